@@ -5,17 +5,14 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
-)
 
-// cgroup is the path of a cgroup v2 directory.
-type cgroup string
+	"allstop/internal/command/kernel"
+)
 
 // cgroupFactory creates the cgroups of one Runner, as children of the agent's own. There is no common
 // parent to remove, so each supervisor cleans up alone after the agent's death.
@@ -47,7 +44,7 @@ func newCgroupFactory(config Config) (*cgroupFactory, error) {
 	}
 	stale, err := factory.listCgroups()
 	for _, child := range stale {
-		err = errors.Join(err, child.removeTree())
+		err = errors.Join(err, child.RemoveTree())
 	}
 	if err != nil {
 		return nil, err
@@ -90,57 +87,24 @@ func (f *cgroupFactory) checkSupport() error {
 	if err != nil {
 		return err
 	}
-	if _, err = os.Stat(probe.getFilePath("cgroup.kill")); err != nil {
+	if _, err = os.Stat(probe.GetFilePath("cgroup.kill")); err != nil {
 		err = fmt.Errorf("the kernel is older than Linux 5.14: %w", err)
 	}
 	return errors.Join(err, unix.Rmdir(string(probe)))
 }
 
-func (f *cgroupFactory) createCgroup() (cgroup, error) {
+func (f *cgroupFactory) createCgroup() (kernel.Cgroup, error) {
 	path := filepath.Join(f.parent, f.namePrefix+rand.Text()[:12])
-	return cgroup(path), os.Mkdir(path, 0o755)
+	return kernel.Cgroup(path), os.Mkdir(path, 0o755)
 }
 
-func (f *cgroupFactory) listCgroups() ([]cgroup, error) {
+func (f *cgroupFactory) listCgroups() ([]kernel.Cgroup, error) {
 	entries, err := os.ReadDir(f.parent)
-	var children []cgroup
+	var children []kernel.Cgroup
 	for _, entry := range entries {
 		if strings.HasPrefix(entry.Name(), f.namePrefix) {
-			children = append(children, cgroup(filepath.Join(f.parent, entry.Name())))
+			children = append(children, kernel.Cgroup(filepath.Join(f.parent, entry.Name())))
 		}
 	}
 	return children, err
-}
-
-func (c cgroup) getFilePath(name string) string {
-	return string(c) + "/" + name
-}
-
-func (c cgroup) writeFile(name, value string) error {
-	return writeKernelFile(c.getFilePath(name), value)
-}
-
-// removeTree kills the processes of the cgroup, and removes it with any cgroups that they created.
-func (c cgroup) removeTree() error {
-	err := retryWhile(unix.EBUSY, staleRemovalTimeout, func() error {
-		if err := c.writeFile("cgroup.kill", "1"); err != nil {
-			return err
-		}
-		var directories []string
-		err := filepath.WalkDir(string(c), func(path string, entry fs.DirEntry, err error) error {
-			if err == nil && entry.IsDir() {
-				directories = append(directories, path)
-			}
-			return err
-		})
-		for _, directory := range slices.Backward(directories) {
-			err = errors.Join(err, unix.Rmdir(directory))
-		}
-		return err
-	})
-	// A supervisor and an agent may destroy the same cgroup at the same time.
-	if err == nil || errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENODEV) {
-		return nil
-	}
-	return fmt.Errorf("remove cgroup %s: %w", c, err)
 }

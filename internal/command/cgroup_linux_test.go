@@ -14,7 +14,7 @@ func TestAgentDestroysOnlyItsOwnStaleCgroups(t *testing.T) {
 	}
 	child, err := factory.createCgroup()
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, child.removeTree()) })
+	t.Cleanup(func() { require.NoError(t, child.RemoveTree()) })
 
 	_, err = newCgroupFactory(Config{AgentName: "second", Directory: config.Directory})
 	require.NoError(t, err)

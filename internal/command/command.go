@@ -10,6 +10,7 @@ import (
 	"sync"
 	"syscall"
 
+	"allstop/internal/command/supervisor"
 	"allstop/internal/intercept"
 	"allstop/internal/removal"
 	"allstop/internal/wakeup"
@@ -42,7 +43,7 @@ type Process struct {
 	HandleClose func()
 
 	// session is nil unless the process examines another command. streams, unless nil, are its stdout, stderr and stdin.
-	session *sessionView
+	session *supervisor.SessionView
 	streams []*os.File
 	// slotCount is 0 if the command holds no slot.
 	slotCount int
@@ -51,29 +52,17 @@ type Process struct {
 }
 
 // KilledExitCode is the exit code after SIGKILL.
-const KilledExitCode = 137
+const KilledExitCode = supervisor.KilledExitCode
 
 // Exit describes the end of a command.
-type Exit struct {
-	// Code is the exit code of the first process, or 128 plus the number of the signal that ended it.
-	// It is -1 if the command never ran.
-	Code int
-	// Signal is the signal that ended the first process, or 0.
-	Signal syscall.Signal
-	// IsOutputTruncated is set if ReadOutput omits a part of a stream.
-	IsOutputTruncated bool
-	// IsOutOfMemory is set if the command was killed at its memory limit, or by the kernel for lack of memory.
-	IsOutOfMemory bool
-	// Survivors describes the processes that were killed and have not exited, and is usually empty. They run no user code.
-	Survivors string
-}
+type Exit = supervisor.Exit
 
 // Command is one run of a native command. All methods are safe for concurrent use.
 type Command struct {
 	group *Group
 	// directoryMutex guards the creation of the directory against Close. directory is empty before that.
 	directoryMutex  sync.Mutex
-	directory       commandDirectory
+	directory       supervisor.Directory
 	unlockDirectory func()
 	// directoryUserCount counts the command, until Close, and the calls of RetainDirectory.
 	directoryUserCount int
@@ -117,12 +106,12 @@ func (c *Command) CreateDirectory(getKey func() []byte) (err error) {
 
 // GetDirectory returns the agent's path of the command's working directory. The caller puts inputs there before StartProcess.
 func (c *Command) GetDirectory() string {
-	return c.directory.getWorkPath()
+	return c.directory.GetWorkPath()
 }
 
 // GetVisibleDirectory returns the path under which the command sees GetDirectory.
 func (c *Command) GetVisibleDirectory() string {
-	return c.directory.getView(c.group.runner.DescribeSandbox().IsIsolated).workPath
+	return c.directory.GetView(c.group.runner.DescribeSandbox().IsIsolated).WorkPath
 }
 
 // AcquireSlots waits for cpus slots, or for all if cpus exceeds Config.Slots. Commands of one group are
@@ -337,7 +326,7 @@ func (c *Command) ReadOutput() (stdout, stderr []byte) {
 // OpenOutput opens the regular file at path, relative to the working directory. It never follows a link
 // out of that directory. The error wraps fs.ErrNotExist if there is no such file.
 func (c *Command) OpenOutput(path string) (*os.File, error) {
-	return c.directory.openOutput(path, c.group.runner.platform.checkOutput)
+	return openOutputFile(c.directory, path, c.group.runner.platform.checkOutput)
 }
 
 // Close kills the command, waits for it and removes its directory.

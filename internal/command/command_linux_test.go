@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/command/supervisor"
 	"allstop/internal/limits"
 	"allstop/internal/wakeup"
 )
@@ -41,7 +42,7 @@ func TestEnvironmentIsFixed(t *testing.T) {
 	longEntry := "LONG=\xff" + strings.Repeat("x", 100_000)
 	require.NoError(t, command.StartProcess(t.Context(), Process{Argv: []string{"env"}, Env: []string{longEntry, "TMPDIR=/elsewhere"}}))
 	require.ElementsMatch(t,
-		[]string{longEntry, "TMPDIR=/elsewhere", "PATH=" + defaultPath, "HOME=/allstop/home"},
+		[]string{longEntry, "TMPDIR=/elsewhere", "PATH=" + supervisor.DefaultPath, "HOME=/allstop/home"},
 		strings.Fields(waitForSuccess(t, command)))
 
 	for range 2 {

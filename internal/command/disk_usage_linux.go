@@ -10,10 +10,9 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
-)
 
-// blockSize is the unit of unix.Stat_t.Blocks.
-const blockSize = 512
+	"allstop/internal/command/kernel"
+)
 
 // measureTree counts blocks, because files may be sparse. It skips what it cannot read.
 func (p *linuxPlatform) measureTree(path string) (usage DiskUsage) {
@@ -41,7 +40,7 @@ func measureDirectory(directory *os.File, usage *DiskUsage) *os.File {
 	for _, name := range names {
 		var status unix.Stat_t
 		if unix.Fstatat(int(directory.Fd()), name, &status, unix.AT_SYMLINK_NOFOLLOW) == nil {
-			usage.addUsage(DiskUsage{status.Blocks * blockSize, 1})
+			usage.addUsage(DiskUsage{status.Blocks * kernel.BlockSize, 1})
 		}
 		if status.Mode&unix.S_IFMT != unix.S_IFDIR {
 			continue
@@ -73,20 +72,20 @@ type unlinkedFiles struct {
 func (t *supervisedTree) measureUnlinkedFiles() (usage DiskUsage) {
 	files := unlinkedFiles{map[uint64]bool{}, map[uint64]int64{}}
 	files.addDevice(string(t.directory))
-	threads, _ := listDescendantThreads(t.supervisor.process.Process.Pid)
+	threads, _ := kernel.ListDescendantThreads(t.supervisor.process.Process.Pid)
 	isListed := map[int]bool{}
 	for _, thread := range threads {
-		if thread.state == stateExited || isListed[thread.pid] {
+		if thread.State == kernel.StateExited || isListed[thread.PID] {
 			continue
 		}
-		if isListed[thread.pid] = true; t.overlay != nil {
-			files.addDevice(thread.getPath() + "root" + t.overlay.getMountPoint())
+		if isListed[thread.PID] = true; t.overlay != nil {
+			files.addDevice(thread.GetPath() + "root" + t.overlay.GetMountPoint())
 		}
-		paths, _ := filepath.Glob(thread.getPath() + "fd/*")
+		paths, _ := filepath.Glob(thread.GetPath() + "fd/*")
 		for _, path := range paths {
 			_ = files.addFile(path) // The descriptor may have been closed.
 		}
-		files.addMappedFiles(thread.tid)
+		files.addMappedFiles(thread.TID)
 	}
 	for _, size := range files.sizesByInode {
 		usage.addUsage(DiskUsage{size, 1})
@@ -104,7 +103,7 @@ func (u unlinkedFiles) addFile(path string) error {
 	var status unix.Stat_t
 	err := unix.Stat(path, &status)
 	if err == nil && status.Nlink == 0 && u.isCountedDevice[status.Dev] {
-		u.sizesByInode[status.Ino] = status.Blocks * blockSize
+		u.sizesByInode[status.Ino] = status.Blocks * kernel.BlockSize
 	}
 	return err
 }
@@ -125,12 +124,4 @@ func (u unlinkedFiles) addMappedFiles(tid int) {
 			u.sizesByInode[mapping.Inode] = max(u.sizesByInode[mapping.Inode], mapping.Offset+int64(mapping.EndAddr-mapping.StartAddr))
 		}
 	}
-}
-
-// getMountPoint returns a directory that is on the overlay, as the command sees it.
-func (o *Overlay) getMountPoint() string {
-	if o.IsRoot {
-		return "/"
-	}
-	return o.Roots[0]
 }

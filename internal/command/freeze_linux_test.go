@@ -11,10 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"allstop/internal/wakeup"
-
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"allstop/internal/command/kernel"
+	"allstop/internal/wakeup"
 )
 
 // requireNoProgress freezes group repeatedly, and checks that command prints only between the freezes.
@@ -156,11 +157,11 @@ func TestPriorityStaysLowAfterFreezes(t *testing.T) {
 		group := runner.NewGroup("build")
 		command := startScript(t, group, "while :; do nice; done")
 		requireNoProgress(t, group, command, 50)
-		require.GreaterOrEqual(t, getCommandNice(), 10)
+		require.GreaterOrEqual(t, kernel.GetCommandNice(), 10)
 		command.KillProcesses()
 		waitForClose(t, command.Done(), "the kill")
 		for line := range strings.Lines(readStdout(command)) {
-			require.Equal(t, fmt.Sprintln(getCommandNice()), line)
+			require.Equal(t, fmt.Sprintln(kernel.GetCommandNice()), line)
 		}
 	})
 }

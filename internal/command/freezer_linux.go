@@ -8,27 +8,30 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"allstop/internal/command/kernel"
+	"allstop/internal/command/tracing"
 )
 
 // freezer stops and continues the descendants of one supervisor.
 type freezer interface {
 	// advanceFreeze asks every thread to stop, without waiting. Unless isFrozen, it must be called
 	// again, while t holds its stops; tids then holds threads that were asked and may need the processor in order to comply.
-	advanceFreeze(t *tracer) (isFrozen bool, tids []int, err error)
+	advanceFreeze(t *tracing.Tracer) (isFrozen bool, tids []int, err error)
 	thawProcesses() error
 }
 
 // cgroupFreezer uses the cgroup v2 freezer.
 type cgroupFreezer struct {
-	cgroup      cgroup
+	cgroup      kernel.Cgroup
 	isRequested bool
 }
 
 // advanceFreeze reads cgroup.events instead of waiting for its notification, which the kernel delays by
 // up to 10 ms after the previous one.
-func (f *cgroupFreezer) advanceFreeze(*tracer) (bool, []int, error) {
+func (f *cgroupFreezer) advanceFreeze(*tracing.Tracer) (bool, []int, error) {
 	if !f.isRequested {
-		if err := f.cgroup.writeFile("cgroup.freeze", "1"); err != nil {
+		if err := f.cgroup.WriteFile("cgroup.freeze", "1"); err != nil {
 			return false, nil, err
 		}
 		f.isRequested = true
@@ -37,7 +40,7 @@ func (f *cgroupFreezer) advanceFreeze(*tracer) (bool, []int, error) {
 	if err != nil {
 		return false, nil, err
 	}
-	tids, err := readIntegers(f.cgroup.getFilePath("cgroup.threads"))
+	tids, err := kernel.ReadIntegers(f.cgroup.GetFilePath("cgroup.threads"))
 	// A thread that its tracer has just continued counts as frozen until it is scheduled, and then completes its system call.
 	if err != nil || !isFrozen || slices.ContainsFunc(tids, isRunnable) {
 		return false, tids, err
@@ -47,18 +50,18 @@ func (f *cgroupFreezer) advanceFreeze(*tracer) (bool, []int, error) {
 }
 
 func (f *cgroupFreezer) readFrozen() (bool, error) {
-	events, err := readKernelFile(f.cgroup.getFilePath("cgroup.events"))
+	events, err := kernel.ReadFile(f.cgroup.GetFilePath("cgroup.events"))
 	return bytes.Contains(events, []byte("frozen 1")) || bytes.Contains(events, []byte("populated 0")), err
 }
 
 func isRunnable(tid int) bool {
-	letter, _ := readStateLetter(threadStatus{pid: tid, tid: tid}.getPath())
+	letter, _ := kernel.ReadStateLetter(kernel.ThreadStatus{PID: tid, TID: tid}.GetPath())
 	return letter == 'R'
 }
 
 func (f *cgroupFreezer) thawProcesses() error {
 	f.isRequested = false
-	return f.cgroup.writeFile("cgroup.freeze", "0")
+	return f.cgroup.WriteFile("cgroup.freeze", "0")
 }
 
 // signalFreezer needs no cgroup. It holds each thread with ptrace. One that has a tracer within the command is
@@ -75,10 +78,10 @@ type signalFreezer struct {
 
 // advanceFreeze confirms only if two consecutive listings are equal and show every thread stopped,
 // because one listing can miss a process whose parent exits meanwhile.
-func (f *signalFreezer) advanceFreeze(t *tracer) (bool, []int, error) {
-	var previous []threadStatus
+func (f *signalFreezer) advanceFreeze(t *tracing.Tracer) (bool, []int, error) {
+	var previous []kernel.ThreadStatus
 	for listingCount := 0; ; listingCount++ {
-		threads, err := listDescendantThreads(f.supervisorPID)
+		threads, err := kernel.ListDescendantThreads(f.supervisorPID)
 		if err != nil {
 			return false, nil, err
 		}
@@ -96,84 +99,77 @@ func (f *signalFreezer) advanceFreeze(t *tracer) (bool, []int, error) {
 //
 // A process gets SIGSTOP only once its ancestors have stopped. A parent inside waitpid with WUNTRACED, such
 // as a shell with job control, would otherwise learn of the stop and act on it after the thaw.
-func (f *signalFreezer) stopThreads(t *tracer, threads []threadStatus) (isSettled bool, tids []int, err error) {
+func (f *signalFreezer) stopThreads(t *tracing.Tracer, threads []kernel.ThreadStatus) (isSettled bool, tids []int, err error) {
 	allThreads := threads
-	threads = slices.DeleteFunc(slices.Clone(threads), func(thread threadStatus) bool {
-		return thread.state == stateStopped || thread.state == stateExited
+	threads = slices.DeleteFunc(slices.Clone(threads), func(thread kernel.ThreadStatus) bool {
+		return thread.State == kernel.StateStopped || thread.State == kernel.StateExited
 	})
 	var targetTIDs []int
 	for _, thread := range threads {
-		targetTIDs = append(targetTIDs, thread.tid)
+		targetTIDs = append(targetTIDs, thread.TID)
 	}
 	// A refusal counts only if the thread is still there in a later listing, because an exiting thread is refused too.
-	earlierOutcomes := t.getOutcomes()
+	earlierOutcomes := t.GetOutcomes()
 	f.interruptThreads(t, targetTIDs)
-	outcomes := t.getOutcomes()
+	outcomes := t.GetOutcomes()
 	isSettled = true
 	blocksChildren := map[int]bool{}
 	for _, thread := range threads {
-		isDeferred := blocksChildren[thread.parentPID]
-		blocksChildren[thread.pid] = blocksChildren[thread.pid] || isDeferred || thread.mayRun()
-		isAsked := outcomes[thread.tid]
-		if _, wasTried := earlierOutcomes[thread.tid]; wasTried && !isAsked && !isDeferred {
+		isDeferred := blocksChildren[thread.ParentPID]
+		blocksChildren[thread.PID] = blocksChildren[thread.PID] || isDeferred || thread.MayRun()
+		isAsked := outcomes[thread.TID]
+		if _, wasTried := earlierOutcomes[thread.TID]; wasTried && !isAsked && !isDeferred {
 			if err := f.signalThread(thread, allThreads); err != nil {
 				return false, nil, err
 			}
 			isAsked = true
 		}
-		isSettled = isSettled && isAsked && !thread.mayRun()
-		if isAsked && thread.mayRun() {
-			tids = append(tids, thread.tid)
+		isSettled = isSettled && isAsked && !thread.MayRun()
+		if isAsked && thread.MayRun() {
+			tids = append(tids, thread.TID)
 		}
 	}
 	return isSettled, tids, nil
 }
 
 // interruptThreads asks tids to stop, unless an earlier batch is unfinished.
-func (f *signalFreezer) interruptThreads(t *tracer, tids []int) {
+func (f *signalFreezer) interruptThreads(t *tracing.Tracer, tids []int) {
 	if f.batchDone == nil && len(tids) > 0 {
-		f.batchDone = t.interruptThreads(tids)
+		f.batchDone = t.InterruptThreads(tids)
 	}
 	if f.batchDone != nil {
 		select {
 		case <-f.batchDone:
 			f.batchDone = nil
-		case <-time.After(seizeTimeout):
+		case <-time.After(tracing.SeizeTimeout):
 		}
 	}
 }
 
 // signalThread addresses the thread, because a signal to its process might go to one that cannot take it, such as one in vfork.
-func (f *signalFreezer) signalThread(thread threadStatus, allThreads []threadStatus) error {
-	status := readThreadStatus(thread.tid)
-	tracerTID := int(parseField(status, "TracerPid:"))
-	if index := slices.IndexFunc(allThreads, func(other threadStatus) bool { return other.tid == tracerTID }); index >= 0 {
-		if allThreads[index].mayRun() {
+func (f *signalFreezer) signalThread(thread kernel.ThreadStatus, allThreads []kernel.ThreadStatus) error {
+	status := kernel.ReadThreadStatus(thread.TID)
+	tracerTID := int(kernel.ParseField(status, "TracerPid:"))
+	if index := slices.IndexFunc(allThreads, func(other kernel.ThreadStatus) bool { return other.TID == tracerTID }); index >= 0 {
+		if allThreads[index].MayRun() {
 			return nil
 		}
 		// GDB would report SIGSTOP. A traced thread waits for its tracer at any signal, and debuggers pass these on in silence.
 		for _, signal := range []unix.Signal{unix.SIGURG, unix.SIGWINCH} {
-			if !hasSignal(status, "SigBlk:", signal) && !hasSignal(status, "SigCgt:", signal) {
-				return sendThreadSignal(thread, signal)
+			if !kernel.HasSignal(status, "SigBlk:", signal) && !kernel.HasSignal(status, "SigCgt:", signal) {
+				return kernel.SendThreadSignal(thread, signal)
 			}
 		}
 	}
-	if !f.signalledPIDs[thread.pid] {
-		process, err := os.FindProcess(thread.pid)
+	if !f.signalledPIDs[thread.PID] {
+		process, err := os.FindProcess(thread.PID)
 		if err != nil {
 			return err
 		}
 		f.signalled = append(f.signalled, process)
-		f.signalledPIDs[thread.pid] = true
+		f.signalledPIDs[thread.PID] = true
 	}
-	return sendThreadSignal(thread, unix.SIGSTOP)
-}
-
-func sendThreadSignal(thread threadStatus, signal unix.Signal) error {
-	if err := unix.Tgkill(thread.pid, thread.tid, signal); err != nil && !isProcessGone(err) {
-		return os.NewSyscallError("tgkill", err)
-	}
-	return nil
+	return kernel.SendThreadSignal(thread, unix.SIGSTOP)
 }
 
 // thawProcesses continues children first, so that a parent with job control does not find them stopped.

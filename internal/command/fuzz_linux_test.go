@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"allstop/internal/command/kernel"
 )
 
 // A command chooses its own name, which precedes the state in /proc/PID/stat.
@@ -13,8 +15,8 @@ func FuzzProcessNameCannotFakeAStop(f *testing.F) {
 	f.Add("a) T 1 (b")
 	f.Fuzz(func(t *testing.T, name string) {
 		require.NoError(t, os.WriteFile(directory+"stat", []byte("7 ("+name+") R 1 7 7\n"), 0o600))
-		state, err := readThreadState(directory)
+		state, err := kernel.ReadThreadState(directory)
 		require.NoError(t, err)
-		require.Equal(t, stateRunning, state)
+		require.Equal(t, kernel.StateRunning, state)
 	})
 }

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"allstop/internal/command/kernel"
 )
 
 func newInPlaceGroup(t testing.TB, freezer string) *Group {
@@ -133,7 +135,7 @@ func TestInPlaceDaemonOutlivesFreezesAndRunner(t *testing.T) {
 		require.Empty(t, listCgroups(t, group.runner))
 		for _, pid := range pids {
 			waitUntil(t, "a sleeping daemon without a tracer", func() bool {
-				status := string(readThreadStatus(pid))
+				status := string(kernel.ReadThreadStatus(pid))
 				return strings.Contains(status, "State:\tS") && strings.Contains(status, "TracerPid:\t0")
 			})
 		}

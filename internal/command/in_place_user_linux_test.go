@@ -12,6 +12,8 @@ import (
 
 	"github.com/creack/pty"
 	"github.com/stretchr/testify/require"
+
+	"allstop/internal/command/kernel"
 )
 
 func TestInPlaceConsoleCommandOwnsTerminal(t *testing.T) {
@@ -42,7 +44,7 @@ func TestInPlaceConsoleCommandOwnsTerminal(t *testing.T) {
 		pid, err := strconv.Atoi(strings.TrimSpace(typeAndExpect("", "pid ")))
 		require.NoError(t, err)
 		typeAndExpect("\x1a", "suspended 148")
-		waitUntil(t, "the stop of the command", func() bool { return strings.Contains(string(readThreadStatus(pid)), "State:\tT") })
+		waitUntil(t, "the stop of the command", func() bool { return strings.Contains(string(kernel.ReadThreadStatus(pid)), "State:\tT") })
 		typeAndExpect("\ntext\n", "read text")
 		typeAndExpect("\x03", "handled text")
 		typeAndExpect("", "exited 7")
@@ -68,7 +70,7 @@ func TestInPlaceCommandsOfOrdinaryUser(t *testing.T) {
 			if factory, _ := selectCgroups(Config{Freezer: freezer, Directory: directory}); factory != nil {
 				delegated, err := factory.createCgroup()
 				require.NoError(t, err)
-				defer func() { require.NoError(t, delegated.removeTree()) }()
+				defer func() { require.NoError(t, delegated.RemoveTree()) }()
 				require.NoError(t, exec.Command("chown", "-R", strconv.Itoa(userID), string(delegated)).Run())
 				handle, err := os.Open(string(delegated))
 				require.NoError(t, err)

@@ -6,6 +6,9 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"allstop/internal/command/kernel"
+	"allstop/internal/command/supervisor"
 )
 
 // inputTime is the modification and access time of every input: 2000-01-01 in Unix time. ZIP cannot store one before 1980.
@@ -13,8 +16,8 @@ const inputTime = 946684800
 
 // normalizeDirectory gives the content of directory fixed modes and times, and gives it to owner unless that is nil.
 // The directory becomes searchable last, so no other command can redirect the walk with a link.
-func normalizeDirectory(directory commandDirectory, owner *account) error {
-	for _, child := range directory.listChildren() {
+func normalizeDirectory(directory supervisor.Directory, owner *kernel.Account) error {
+	for _, child := range directory.ListChildren() {
 		err := filepath.WalkDir(child, func(path string, entry fs.DirEntry, err error) error {
 			if err != nil {
 				return err
@@ -28,7 +31,7 @@ func normalizeDirectory(directory commandDirectory, owner *account) error {
 	return os.Chmod(string(directory), 0o711)
 }
 
-func normalizeFile(path string, entry fs.DirEntry, owner *account) error {
+func normalizeFile(path string, entry fs.DirEntry, owner *kernel.Account) error {
 	info, err := entry.Info()
 	if err != nil {
 		return err

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"allstop/internal/native"
+	"allstop/internal/command/inspector"
 	"allstop/internal/pb"
 	"allstop/internal/wakeup"
 )
@@ -34,18 +34,11 @@ type stableState struct {
 	// earlierFreezes holds the start and end times of the command's earlier freezes.
 	earlierFreezes [][2]time.Time
 	// saved replaces the search for core files after the end, if SaveProcesses has succeeded.
-	saved []savedProcess
+	saved []inspector.SavedProcess
 	// saveFailure explains why SaveProcesses has written no core files.
 	saveFailure atomic.Value
 	// reports maps a pb.NativeDetail to a *pb.NativeCommand, so that two inspections are equal.
 	reports sync.Map
-}
-
-// savedProcess is a process with a core file, whose path is relative to the command's directory.
-type savedProcess struct {
-	summary  *pb.NativeProcess
-	image    *native.Image
-	corePath string
 }
 
 // NewUnwinder returns an Unwinder that ends with ctx. The caller must close it.

@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/command/kernel"
+	"allstop/internal/command/supervisor"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 )
@@ -88,7 +90,7 @@ func runSession(t *testing.T, command *Command, session Session) (string, error)
 	stdinWriter.Close()
 	session.Stdin, session.Stdout, session.Stderr = stdin, writer, writer
 	_, sessionErr := command.RunSession(t.Context(), session, func() {})
-	closeFiles([]*os.File{stdin, writer})
+	kernel.CloseFiles([]*os.File{stdin, writer})
 	output, err := io.ReadAll(reader)
 	require.NoError(t, err)
 	return string(output), sessionErr
@@ -112,7 +114,7 @@ func TestStacksOfDeadlock(t *testing.T) {
 				findLine(t, "join"), findLine(t, "second lock"), findLine(t, "inlined call")))
 			require.Len(t, report.Processes, 2)
 			shell, subject := report.Processes[0], report.Processes[1]
-			require.EqualValues(t, firstProcessID, shell.Pid)
+			require.EqualValues(t, supervisor.FirstProcessID, shell.Pid)
 			require.Equal(t, shell.Pid, subject.ParentPid)
 			require.Equal(t, []string{"./subject", "deadlock"}, subject.Argv)
 			require.Positive(t, subject.ResidentSize)
@@ -176,15 +178,15 @@ func TestCrashKeepsInputNamedCore(t *testing.T) {
 }
 
 func TestCorePattern(t *testing.T) {
-	for pattern, name := range map[corePattern]string{"core": "core.101", "/tmp/core.%e.%p": "core.a b.101", "%e+%p.dump": "test+101.dump"} {
-		require.True(t, pattern.isPrivate(true), pattern)
-		require.Regexp(t, pattern.compileName(), name)
-		require.NotRegexp(t, pattern.compileName(), "score")
+	for pattern, name := range map[kernel.CorePattern]string{"core": "core.101", "/tmp/core.%e.%p": "core.a b.101", "%e+%p.dump": "test+101.dump"} {
+		require.True(t, pattern.IsPrivate(true), pattern)
+		require.Regexp(t, pattern.CompileName(), name)
+		require.NotRegexp(t, pattern.CompileName(), "score")
 	}
-	for _, pattern := range []corePattern{"", "|/usr/share/apport/apport -p%p", "|handler", "@/run/socket", "/var/crash/%p", "../core"} {
-		require.False(t, pattern.isPrivate(true), pattern)
+	for _, pattern := range []kernel.CorePattern{"", "|/usr/share/apport/apport -p%p", "|handler", "@/run/socket", "/var/crash/%p", "../core"} {
+		require.False(t, pattern.IsPrivate(true), pattern)
 	}
-	require.False(t, corePattern("/tmp/core").isPrivate(false))
+	require.False(t, kernel.CorePattern("/tmp/core").IsPrivate(false))
 }
 
 func TestHeldCommand(t *testing.T) {

@@ -13,6 +13,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"allstop/internal/command/kernel"
+	"allstop/internal/command/tracing"
 )
 
 func startTree(t *testing.T, group *Group) (*Command, []int) {
@@ -71,7 +74,7 @@ func getSupervisorPID(command *Command) int {
 	return command.tree.(*supervisedTree).supervisor.process.Process.Pid
 }
 
-func listCgroups(t *testing.T, runner *Runner) []cgroup {
+func listCgroups(t *testing.T, runner *Runner) []kernel.Cgroup {
 	factory := runner.platform.(*linuxPlatform).cgroups
 	if factory == nil {
 		return nil
@@ -128,26 +131,28 @@ func TestFrozenCommandDoesNotContinueWhenAgentDies(t *testing.T) {
 	const prelude = `echo 'int vfork(), creat(), pause(); int main() { if (!vfork()) creat("forked", 0600), pause(); }' | cc -w -std=gnu89 -x c - -o waiter
 		./waiter & until [ -e forked ]; do sleep 0.01; done`
 	agent, pids := startAgent(t, newTestRunner(t, Config{Freezer: FreezerSignal, Slots: 1}), "frozen", prelude)
-	threads, err := listDescendantThreads(agent.Process.Pid)
+	threads, err := kernel.ListDescendantThreads(agent.Process.Pid)
 	require.NoError(t, err)
 	var supervisorTIDs []int
 	vforkCount := 0
 	for _, thread := range threads {
-		if thread.state == stateInVfork {
-			pids, vforkCount = append(pids, thread.pid), vforkCount+1
+		if thread.State == kernel.StateInVfork {
+			pids, vforkCount = append(pids, thread.PID), vforkCount+1
 		}
-		if thread.parentPID == agent.Process.Pid {
-			supervisorTIDs = append(supervisorTIDs, thread.tid)
+		if thread.ParentPID == agent.Process.Pid {
+			supervisorTIDs = append(supervisorTIDs, thread.TID)
 		}
 	}
 	// The kernel would undo a SIGSTOP once the supervisor's process group is orphaned.
-	holder := newTracer(agent.Process.Pid)
-	holder.holdStops()
-	defer holder.close()
+	holder := tracing.NewTracer(agent.Process.Pid)
+	holder.HoldStops()
+	defer holder.Close()
 	waitUntil(t, "the stop of the supervisor", func() bool {
-		threads, _ := listDescendantThreads(agent.Process.Pid)
-		holder.interruptThreads(supervisorTIDs)
-		return !slices.ContainsFunc(threads, func(thread threadStatus) bool { return slices.Contains(supervisorTIDs, thread.tid) && thread.mayRun() })
+		threads, _ := kernel.ListDescendantThreads(agent.Process.Pid)
+		holder.InterruptThreads(supervisorTIDs)
+		return !slices.ContainsFunc(threads, func(thread kernel.ThreadStatus) bool {
+			return slices.Contains(supervisorTIDs, thread.TID) && thread.MayRun()
+		})
 	})
 	require.Positive(t, vforkCount)
 	require.NoError(t, agent.Process.Kill())

@@ -15,6 +15,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"allstop/internal/command/kernel"
+	"allstop/internal/command/supervisor"
 )
 
 // testTimeout bounds every wait. It is long, because commands get little time on a loaded machine.
@@ -28,7 +31,7 @@ const corePatternVariable = "COMMAND_TEST_CORE_PATTERN"
 
 func TestMain(m *testing.M) {
 	RunHelperIfRequested()
-	corePatternPath = cmp.Or(os.Getenv(corePatternVariable), corePatternPath)
+	kernel.CorePatternPath = cmp.Or(os.Getenv(corePatternVariable), kernel.CorePatternPath)
 	switch os.Getenv(roleVariable) {
 	case "spawner":
 		runSpawner()
@@ -161,10 +164,10 @@ const treeScript = `
 	until [ -e exit ]; do sleep 0.01; done`
 
 // listSleepProcesses returns the descendants of rootPID that have executed the sleep command of treeScript.
-func listSleepProcesses(rootPID int) []threadStatus {
-	threads, _ := listDescendantThreads(rootPID)
-	return slices.DeleteFunc(threads, func(thread threadStatus) bool {
-		arguments, _ := os.ReadFile(thread.getPath() + "cmdline")
+func listSleepProcesses(rootPID int) []kernel.ThreadStatus {
+	threads, _ := kernel.ListDescendantThreads(rootPID)
+	return slices.DeleteFunc(threads, func(thread kernel.ThreadStatus) bool {
+		arguments, _ := os.ReadFile(thread.GetPath() + "cmdline")
 		return string(arguments) != "sleep\x00600\x00"
 	})
 }
@@ -177,7 +180,7 @@ func waitForTree(t testing.TB, rootPID int, readOutput func() string) []int {
 	waitUntil(t, "four processes", func() bool {
 		pids = nil
 		for _, thread := range listSleepProcesses(rootPID) {
-			pids = append(pids, thread.pid, thread.parentPID)
+			pids = append(pids, thread.PID, thread.ParentPID)
 		}
 		return len(pids) == 6
 	})
@@ -185,7 +188,7 @@ func waitForTree(t testing.TB, rootPID int, readOutput func() string) []int {
 	pids = slices.Compact(slices.Sorted(slices.Values(pids)))
 	pids = slices.DeleteFunc(pids, func(pid int) bool {
 		arguments, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
-		return strings.HasPrefix(string(arguments), supervisorName)
+		return strings.HasPrefix(string(arguments), supervisor.ProcessName)
 	})
 	require.Len(t, pids, 4)
 	return pids

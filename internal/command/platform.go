@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"syscall"
 
+	"allstop/internal/command/inspector"
+	"allstop/internal/command/supervisor"
 	"allstop/internal/pb"
 	"allstop/internal/wakeup"
 )
@@ -14,9 +16,9 @@ type platform interface {
 	getFreezer() string
 	describeSandbox() Sandbox
 	// createDirectory implements Command.CreateDirectory. unlock must follow the removal of directory.
-	createDirectory(getKey func() []byte) (directory commandDirectory, unlock func(), err error)
+	createDirectory(getKey func() []byte) (directory supervisor.Directory, unlock func(), err error)
 	// prepareTree does the slow part of a start, which a freeze need not wait for.
-	prepareTree(directory commandDirectory, process Process) (processTree, error)
+	prepareTree(directory supervisor.Directory, process Process) (processTree, error)
 	// checkOutput refuses a file that a command cannot have written.
 	checkOutput(info fs.FileInfo) error
 	// measureTree returns the disk space of the files below path.
@@ -25,8 +27,8 @@ type platform interface {
 	newUnwinder(ctx context.Context) Unwinder
 	// The next three examine c during state.
 	describeProcesses(ctx context.Context, c *Command, state *stableState, detail pb.NativeDetail, unwinder Unwinder) (*pb.NativeCommand, error)
-	saveProcesses(ctx context.Context, c *Command, state *stableState) ([]savedProcess, error)
-	prepareSession(ctx context.Context, c *Command, state *stableState, session Session, directory commandDirectory) (argv []string, err error)
+	saveProcesses(ctx context.Context, c *Command, state *stableState) ([]inspector.SavedProcess, error)
+	prepareSession(ctx context.Context, c *Command, state *stableState, session Session, directory supervisor.Directory) (argv []string, err error)
 	// close requires that every processTree was released.
 	close()
 }

@@ -10,8 +10,12 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
+	"allstop/internal/command/inspector"
+	"allstop/internal/command/kernel"
+	"allstop/internal/command/supervisor"
 	"allstop/internal/removal"
 )
 
@@ -24,9 +28,9 @@ type linuxPlatform struct {
 	// cgroups is nil with the signal freezer.
 	cgroups *cgroupFactory
 	// account is nil if commands run as the agent's user.
-	account *account
+	account *kernel.Account
 	// sandbox is nil if commands are not isolated.
-	sandbox *sandbox
+	sandbox *supervisor.Sandbox
 	// directory holds the directories of isolated commands, and stableDirectories those of others.
 	directory                 string
 	stableDirectories         stableDirectories
@@ -42,18 +46,18 @@ type linuxPlatform struct {
 }
 
 type idleSupervisor struct {
-	supervisor *supervisor
+	supervisor *supervisorHandle
 	timer      *time.Timer
 }
 
 func newPlatform(config Config) (platform, error) {
-	if err := checkProcChildren(); err != nil {
+	if err := kernel.CheckProcChildren(); err != nil {
 		return nil, err
 	}
 	p := &linuxPlatform{directory: config.Directory, slotCount: config.Slots, threadCapacity: measureThreadCapacity()}
 	p.startPermits = make(chan struct{}, runtime.NumCPU())
 	var err error
-	if p.account, err = lookUpAccount(config.User); err != nil {
+	if p.account, err = kernel.LookUpAccount(config.User); err != nil {
 		return nil, err
 	}
 	if p.cgroups, err = selectCgroups(config); err != nil {
@@ -94,8 +98,8 @@ func selectCgroups(config Config) (*cgroupFactory, error) {
 	return nil, fmt.Errorf("freezer is %q, expected %q, %q or %q", config.Freezer, FreezerAuto, FreezerCgroup, FreezerSignal)
 }
 
-func newSandbox(config Config, commandAccount *account) (*sandbox, error) {
-	s := &sandbox{}
+func newSandbox(config Config, commandAccount *kernel.Account) (*supervisor.Sandbox, error) {
+	s := &supervisor.Sandbox{}
 	for _, path := range append([]string{config.Directory}, config.HiddenPaths...) {
 		path, err := resolvePath(path)
 		if err != nil {
@@ -131,7 +135,7 @@ func resolvePath(path string) (string, error) {
 
 // checkIsolation builds one whole sandbox, because hosts refuse different steps of it.
 func (p *linuxPlatform) checkIsolation() error {
-	directory, err := createCommandDirectory(p.directory)
+	directory, err := supervisor.CreateDirectory(p.directory)
 	if err != nil {
 		return err
 	}
@@ -143,7 +147,7 @@ func (p *linuxPlatform) checkIsolation() error {
 	return errors.Join(err, removal.RemoveTree(string(directory)))
 }
 
-func (p *linuxPlatform) createDirectory(getKey func() []byte) (directory commandDirectory, unlock func(), err error) {
+func (p *linuxPlatform) createDirectory(getKey func() []byte) (directory supervisor.Directory, unlock func(), err error) {
 	if p.isInPlace {
 		// Only core files need a directory, so few clients get here.
 		directories, err := openStableDirectories()
@@ -155,7 +159,7 @@ func (p *linuxPlatform) createDirectory(getKey func() []byte) (directory command
 	if !p.isIsolated() {
 		return p.stableDirectories.createDirectory(getKey())
 	}
-	directory, err = createCommandDirectory(p.directory)
+	directory, err = supervisor.CreateDirectory(p.directory)
 	return directory, func() {}, err
 }
 
@@ -174,10 +178,10 @@ func (p *linuxPlatform) checkOutput(info fs.FileInfo) error {
 	if p.account == nil {
 		return nil
 	}
-	return p.account.checkOwner(info)
+	return p.account.CheckOwner(info)
 }
 
-func (p *linuxPlatform) acquireSupervisor() (*supervisor, error) {
+func (p *linuxPlatform) acquireSupervisor() (*supervisorHandle, error) {
 	for s := p.popIdleSupervisor(); s != nil; s = p.popIdleSupervisor() {
 		if s.isAlive() {
 			return s, nil
@@ -194,7 +198,7 @@ func (p *linuxPlatform) acquireSupervisor() (*supervisor, error) {
 	return s, nil
 }
 
-func (p *linuxPlatform) popIdleSupervisor() *supervisor {
+func (p *linuxPlatform) popIdleSupervisor() *supervisorHandle {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.idle) == 0 {
@@ -207,7 +211,7 @@ func (p *linuxPlatform) popIdleSupervisor() *supervisor {
 }
 
 // releaseSupervisor keeps s, which has no descendants, for another command.
-func (p *linuxPlatform) releaseSupervisor(s *supervisor) {
+func (p *linuxPlatform) releaseSupervisor(s *supervisorHandle) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	entry := &idleSupervisor{supervisor: s}
@@ -222,13 +226,13 @@ func (p *linuxPlatform) releaseSupervisor(s *supervisor) {
 	p.idle = append(p.idle, entry)
 }
 
-func (p *linuxPlatform) closeSupervisor(s *supervisor) {
+func (p *linuxPlatform) closeSupervisor(s *supervisorHandle) {
 	s.close()
 	p.supervisors.Done()
 }
 
 // abandonSupervisor is closeSupervisor for one whose descendants may never exit. Nothing waits for it.
-func (p *linuxPlatform) abandonSupervisor(s *supervisor) {
+func (p *linuxPlatform) abandonSupervisor(s *supervisorHandle) {
 	go s.close()
 	p.supervisors.Done()
 }
@@ -238,4 +242,28 @@ func (p *linuxPlatform) close() {
 		go p.closeSupervisor(s)
 	}
 	p.supervisors.Wait()
+}
+
+// RunHelperIfRequested must be the first statement of main, and of TestMain in every package that runs
+// commands. It returns unless this process was started as a supervisor or an unwinder.
+func RunHelperIfRequested() {
+	helpers := map[string]func() error{supervisor.ProcessName: supervisor.RunProcess, inspector.ProcessName: inspector.RunProcess}
+	if len(os.Args) != 1 || helpers[os.Args[0]] == nil {
+		return
+	}
+	if err := helpers[os.Args[0]](); err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %v\n", os.Args[0], err)
+		os.Exit(1)
+	}
+	// os.Exit(0) sleeps for a second under the race detector.
+	syscall.Exit(0)
+}
+
+func (p *linuxPlatform) describeSandbox() Sandbox {
+	description := Sandbox{IsIsolated: p.isIsolated(), NewHostFilter: p.sandbox.NewHostFilter, GetCorePath: getCorePath}
+	if p.account != nil {
+		description.HasOwnAccount, description.UID, description.GID = true, int(p.account.Uid), int(p.account.Gid)
+		description.CanExecute = p.account.CanExecute
+	}
+	return description
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"os"
 	"slices"
+
+	"allstop/internal/command/supervisor"
 )
 
 // Session describes a program that examines a frozen or ended command. It runs as a command of its own, with the account,
@@ -24,20 +26,11 @@ type Session struct {
 	IsTerminal            bool
 }
 
-// sessionView is what a supervisor must know about the examined command.
-type sessionView struct {
-	Directory  commandDirectory
-	Argv       []string
-	IsTerminal bool
-	// NeedsRoot requests the view's root directory with the reply to the preparation.
-	NeedsRoot bool
-}
-
 // newSessionProcess returns a process that runs argv in a copy of the view of c. closeView must follow its end.
 func (c *Command) newSessionProcess(ctx context.Context, argv []string, needsRoot bool, killProcesses func()) (process Process, closeView func(), err error) {
 	process = Process{
 		Argv: argv, Env: c.process.Env, WorkPath: c.process.WorkPath, MemoryLimit: c.process.MemoryLimit, HandleClose: func() {},
-		session: &sessionView{Directory: c.directory, Argv: c.process.Argv, NeedsRoot: needsRoot},
+		session: &supervisor.SessionView{Directory: c.directory, Argv: c.process.Argv, NeedsRoot: needsRoot},
 	}
 	if c.process.Overlay != nil {
 		err = c.process.CopyOverlay(ctx, &process, killProcesses)

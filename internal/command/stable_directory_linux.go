@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"allstop/internal/command/supervisor"
 )
 
 // Without a sandbox, a command sees the real path of its directory, and a compiler records that in its output.
@@ -63,7 +65,7 @@ func tryLockDirectory(path string) (*os.File, error) {
 }
 
 // createDirectory returns the first free directory for key. unlock must follow its removal.
-func (s stableDirectories) createDirectory(key []byte) (directory commandDirectory, unlock func(), err error) {
+func (s stableDirectories) createDirectory(key []byte) (directory supervisor.Directory, unlock func(), err error) {
 	digest := sha256.Sum256(key)
 	for index := 0; ; index++ {
 		path := fmt.Sprintf("%s/%x-%d", s, digest[:6], index)
@@ -77,9 +79,9 @@ func (s stableDirectories) createDirectory(key []byte) (directory commandDirecto
 		if lock == nil {
 			continue
 		}
-		if err := errors.Join(os.Chmod(path, 0o700), emptyDirectory(path), commandDirectory(path).createChildren()); err != nil {
+		if err := errors.Join(os.Chmod(path, 0o700), emptyDirectory(path), supervisor.Directory(path).CreateChildren()); err != nil {
 			return "", nil, errors.Join(err, lock.Close())
 		}
-		return commandDirectory(path), func() { lock.Close() }, nil
+		return supervisor.Directory(path), func() { lock.Close() }, nil
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/command/kernel"
 	"allstop/internal/wakeup"
 )
 
@@ -46,8 +47,8 @@ func TestFreezesChangeNoResult(t *testing.T) {
 // runExecutor replaces itself again and again, from a thread other than the first.
 func runExecutor() {
 	os.Stdout.WriteString("x")
-	thread := startDisposableThread()
-	panic(<-thread.submitOperation(func() error {
+	thread := kernel.StartDisposableThread()
+	panic(<-thread.SubmitOperation(func() error {
 		return syscall.Exec(os.Args[0], os.Args, os.Environ())
 	}))
 }

@@ -10,34 +10,31 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"allstop/internal/command/inspector"
+	"allstop/internal/command/kernel"
+	"allstop/internal/command/supervisor"
+	"allstop/internal/command/tracing"
 	"allstop/internal/intercept"
 	"allstop/internal/limits"
 	"allstop/internal/wakeup"
-
-	"golang.org/x/sys/unix"
-)
-
-const (
-	// minimumPollInterval and maximumPollInterval bound the time between two checks of a freeze.
-	minimumPollInterval = 100 * time.Microsecond
-	maximumPollInterval = 10 * time.Millisecond
-	// boostCompletionTimeout is how long a freeze that has raised priorities continues despite a thaw.
-	// Only in a frozen tree is no fork under way whose child would keep the raised priority.
-	boostCompletionTimeout = 50 * time.Millisecond
 )
 
 // supervisedTree implements processTree with a supervisor from the pool.
 type supervisedTree struct {
 	platform   *linuxPlatform
-	directory  commandDirectory
+	directory  supervisor.Directory
 	program    string
 	overlay    *Overlay
-	supervisor *supervisor
-	tracer     *tracer
+	supervisor *supervisorHandle
+	tracer     *tracing.Tracer
 	// stopsReleased is the result of tracer.releaseStops at the last thaw.
 	stopsReleased <-chan struct{}
+	// server is nil unless the command has a watcher.
+	server *intercept.Server
 	// crashes is nil if the kernel writes the core files, or nobody does.
-	crashes *crashRecorder
+	crashes *inspector.CrashRecorder
 	// stderr is nil if the output is merged, and both are if the command has the caller's streams.
 	stdout, stderr *outputPipe
 	exit           chan Exit
@@ -45,7 +42,7 @@ type supervisedTree struct {
 	isSupervisorBroken, hasSurvivors, hasDaemons bool
 }
 
-func (p *linuxPlatform) prepareTree(directory commandDirectory, process Process) (processTree, error) {
+func (p *linuxPlatform) prepareTree(directory supervisor.Directory, process Process) (processTree, error) {
 	tree := &supervisedTree{platform: p, directory: directory, program: process.Argv[0], overlay: process.Overlay, exit: make(chan Exit, 1)}
 	prepare := tree.prepareSandboxed
 	if p.isInPlace {
@@ -59,7 +56,7 @@ func (p *linuxPlatform) prepareTree(directory commandDirectory, process Process)
 }
 
 // openStreams returns the descriptors that accompany request.
-func (t *supervisedTree) openStreams(process Process, request *prepareRequest, sizeLimit int) (streams []*os.File, err error) {
+func (t *supervisedTree) openStreams(process Process, request *supervisor.PrepareRequest, sizeLimit int) (streams []*os.File, err error) {
 	if process.streams != nil {
 		return process.streams, nil
 	}
@@ -76,7 +73,7 @@ func (t *supervisedTree) openStreams(process Process, request *prepareRequest, s
 }
 
 // sendPreparation passes request to a supervisor from the pool.
-func (t *supervisedTree) sendPreparation(request *prepareRequest, streams []*os.File) (reply supervisorReply, err error) {
+func (t *supervisedTree) sendPreparation(request *supervisor.PrepareRequest, streams []*os.File) (reply supervisor.Reply, err error) {
 	if account := t.platform.account; account != nil {
 		// Only the owner of a pipe can open it as /dev/stdout.
 		for _, stream := range streams {
@@ -88,8 +85,8 @@ func (t *supervisedTree) sendPreparation(request *prepareRequest, streams []*os.
 	if t.supervisor, err = t.platform.acquireSupervisor(); err != nil {
 		return reply, err
 	}
-	t.tracer = newTracer(t.supervisor.process.Process.Pid)
-	if reply, err = t.supervisor.exchangeMessages(supervisorRequest{Prepare: request}, streams...); err != nil {
+	t.tracer = tracing.NewTracer(t.supervisor.process.Process.Pid)
+	if reply, err = t.supervisor.exchangeMessages(supervisor.Request{Prepare: request}, streams...); err != nil {
 		if t.isSupervisorBroken = true; reply.IsUnobservable {
 			err = fmt.Errorf("%w: %w", intercept.ErrUnavailable, err)
 		}
@@ -108,16 +105,16 @@ func (t *supervisedTree) prepareSandboxed(process Process) error {
 	if err := normalizeDirectory(t.directory, t.platform.account); err != nil {
 		return fmt.Errorf("set the modes and times of the command's files: %w", err)
 	}
-	view := t.directory.getView(t.platform.isIsolated())
-	request := &prepareRequest{
-		Argv: process.Argv, Env: view.buildEnvironment(process.Env), Directory: t.directory, WorkPath: process.WorkPath,
+	view := t.directory.GetView(t.platform.isIsolated())
+	request := &supervisor.PrepareRequest{
+		Argv: process.Argv, Env: view.BuildEnvironment(process.Env), Directory: t.directory, WorkPath: process.WorkPath,
 		Account: t.platform.account, MemoryLimit: cmp.Or(process.MemoryLimit, math.MaxInt64), Session: process.session,
 		IsPreferred: process.isPreferred,
 		Overlay:     process.Overlay, IsObserved: process.Observer != nil, ThreadLimits: t.platform.computeThreadLimits(process.slotCount),
-		CorePattern: readCorePattern(),
+		CorePattern: kernel.ReadCorePattern(),
 	}
 	if !filepath.IsAbs(request.WorkPath) {
-		request.WorkPath = filepath.Join(view.workPath, request.WorkPath)
+		request.WorkPath = filepath.Join(view.WorkPath, request.WorkPath)
 	}
 	streams, err := t.openStreams(process, request, limits.CommandOutputSize)
 	if err != nil {
@@ -135,7 +132,7 @@ func (t *supervisedTree) prepareSandboxed(process Process) error {
 
 func (t *supervisedTree) startProcess(killed <-chan struct{}, freezeRequested wakeup.Signal) error {
 	// If the supervisor is gone, receiveReplies notices.
-	_ = t.supervisor.socket.sendMessage(supervisorRequest{Start: true})
+	_ = t.supervisor.socket.SendMessage(supervisor.Request{Start: true})
 	started := make(chan error, 1)
 	go t.receiveReplies(started)
 	select {
@@ -156,26 +153,26 @@ func (t *supervisedTree) startProcess(killed <-chan struct{}, freezeRequested wa
 }
 
 // boostStart gives the fork and the exec the agent's priority until isDone, because a freeze waits for them.
-// The program runs for a moment afterwards, so boostNice would let it starve the agent.
+// The program runs for a moment afterwards, so kernel.BoostNice would let it starve the agent.
 func (t *supervisedTree) boostStart(isDone func() bool) {
 	pid := t.supervisor.process.Process.Pid
-	boost := priorityBoost{nice: readNice(pid)}
-	defer boost.restorePriorities(pid, t.platform.isInPlace)
-	for startTime := time.Now(); !isDone(); sleepBetweenPolls(time.Since(startTime)) {
+	boost := kernel.PriorityBoost{Nice: kernel.ReadNice(pid)}
+	defer boost.RestorePriorities(pid, t.platform.isInPlace)
+	for startTime := time.Now(); !isDone(); kernel.SleepBetweenPolls(time.Since(startTime)) {
 		// The next iteration finds what a failed listing has missed.
-		tids, _ := listThreadIDs(pid)
-		threads, _ := listDescendantThreads(pid)
+		tids, _ := kernel.ListThreadIDs(pid)
+		threads, _ := kernel.ListDescendantThreads(pid)
 		for _, thread := range threads {
-			tids = append(tids, thread.tid)
+			tids = append(tids, thread.TID)
 		}
-		boost.raisePriorities(tids)
+		boost.RaisePriorities(tids)
 	}
 }
 
 // receiveReplies delivers the outcome of the start to started, and unless that is an error, the exit to t.exit.
 func (t *supervisedTree) receiveReplies(started chan<- error) {
-	var reply supervisorReply
-	if err := t.supervisor.socket.receiveMessage(&reply); err != nil {
+	var reply supervisor.Reply
+	if err := t.supervisor.socket.ReceiveMessage(&reply); err != nil {
 		t.isSupervisorBroken = true
 		started <- fmt.Errorf("start %q: lost the supervisor: %w", t.program, err)
 		return
@@ -190,12 +187,12 @@ func (t *supervisedTree) receiveReplies(started chan<- error) {
 		return
 	}
 	started <- nil
-	if firstPID := reply.PID; !reply.HasEnded && t.supervisor.socket.receiveMessage(&reply) != nil {
+	if firstPID := reply.PID; !reply.HasEnded && t.supervisor.socket.ReceiveMessage(&reply) != nil {
 		// A PID namespace ends with its init. Without one, only the process group and the cgroup identify the tree.
 		if !t.platform.isIsolated() {
 			_ = unix.Kill(-firstPID, unix.SIGKILL)
 		}
-		reply = supervisorReply{Exit: Exit{Code: KilledExitCode}, IsUnusable: true, Notice: "its supervisor process ended"}
+		reply = supervisor.Reply{Exit: Exit{Code: KilledExitCode}, IsUnusable: true, Notice: "its supervisor process ended"}
 	}
 	if reply.Notice != "" {
 		cmp.Or(t.stderr, t.stdout).appendNotice("the command was killed, because " + reply.Notice)
@@ -213,16 +210,16 @@ func (t *supervisedTree) receiveReplies(started chan<- error) {
 // describeSurvivors names the processes by their pids on the node.
 func (t *supervisedTree) describeSurvivors() string {
 	pids := []int{t.supervisor.process.Process.Pid}
-	threads, _ := listDescendantThreads(pids[0])
+	threads, _ := kernel.ListDescendantThreads(pids[0])
 	if len(threads) == 0 {
 		// The launcher thread exits just now, and one listing can miss the children that pass to another thread.
-		threads, _ = listDescendantThreads(pids[0])
+		threads, _ = kernel.ListDescendantThreads(pids[0])
 	}
-	if threads = slices.DeleteFunc(threads, func(thread threadStatus) bool { return thread.state == stateExited }); len(threads) > 0 {
+	if threads = slices.DeleteFunc(threads, func(thread kernel.ThreadStatus) bool { return thread.State == kernel.StateExited }); len(threads) > 0 {
 		pids = nil
 	}
 	for _, thread := range threads {
-		pids = append(pids, thread.pid)
+		pids = append(pids, thread.PID)
 	}
 	return fmt.Sprintf("the processes %v of %q were killed, but are in uninterruptible sleep (state D) and have not exited",
 		slices.Compact(pids), t.program)
@@ -230,12 +227,6 @@ func (t *supervisedTree) describeSurvivors() string {
 
 func (t *supervisedTree) getExit() <-chan Exit {
 	return t.exit
-}
-
-func sleepBetweenPolls(elapsed time.Duration) {
-	// Go's timers have a resolution of a millisecond in an idle process.
-	interval := unix.NsecToTimespec(int64(min(max(elapsed/16, minimumPollInterval), maximumPollInterval)))
-	_ = unix.Nanosleep(&interval, nil)
 }
 
 // freezeProcesses retries after an error, such as a lack of descriptors; the group stays unconfirmed meanwhile.
@@ -247,9 +238,9 @@ func (t *supervisedTree) freezeProcesses(thawed, killed <-chan struct{}, confirm
 		case <-killed:
 		}
 	}
-	t.tracer.holdStops()
-	boost := priorityBoost{nice: boostNice}
-	defer boost.restorePriorities(t.supervisor.process.Process.Pid, t.platform.isInPlace)
+	t.tracer.HoldStops()
+	boost := kernel.PriorityBoost{Nice: kernel.BoostNice}
+	defer boost.RestorePriorities(t.supervisor.process.Process.Pid, t.platform.isInPlace)
 	hasLogged := false
 	for startTime := time.Now(); ; {
 		isFrozen, tids, err := t.supervisor.freezer.advanceFreeze(t.tracer)
@@ -261,10 +252,10 @@ func (t *supervisedTree) freezeProcesses(thawed, killed <-chan struct{}, confirm
 			slog.Warn("cannot freeze a command", "directory", t.directory, "error", err)
 			hasLogged = true
 		}
-		boost.raisePriorities(tids)
+		boost.RaisePriorities(tids)
 		elapsed := time.Since(startTime)
-		sleepBetweenPolls(elapsed)
-		isAbandoned := wakeup.IsClosed(thawed) && (!boost.isActive() || elapsed > boostCompletionTimeout)
+		kernel.SleepBetweenPolls(elapsed)
+		isAbandoned := wakeup.IsClosed(thawed) && (!boost.IsActive() || elapsed > kernel.BoostCompletionTimeout)
 		if isAbandoned || wakeup.IsClosed(killed) || len(t.exit) > 0 {
 			return
 		}
@@ -272,7 +263,7 @@ func (t *supervisedTree) freezeProcesses(thawed, killed <-chan struct{}, confirm
 }
 
 func (t *supervisedTree) thawProcesses() {
-	defer func() { t.stopsReleased = t.tracer.releaseStops() }()
+	defer func() { t.stopsReleased = t.tracer.ReleaseStops() }()
 	if err := t.supervisor.freezer.thawProcesses(); err != nil {
 		slog.Warn("cannot thaw a command", "directory", t.directory, "error", err)
 	}
@@ -280,19 +271,19 @@ func (t *supervisedTree) thawProcesses() {
 
 func (t *supervisedTree) signalProcesses(signal unix.Signal) {
 	// If the supervisor is gone, receiveReplies notices.
-	_ = t.supervisor.socket.sendMessage(supervisorRequest{Signal: signal})
+	_ = t.supervisor.socket.SendMessage(supervisor.Request{Signal: signal})
 }
 
 func (t *supervisedTree) killProcesses() {
 	// If the supervisor is gone, receiveReplies notices.
-	_ = t.supervisor.socket.sendMessage(supervisorRequest{})
+	_ = t.supervisor.socket.SendMessage(supervisor.Request{})
 }
 
 func (t *supervisedTree) killFrozenProcesses() {
 	t.killProcesses()
 	// The supervisor acts later, and no process must run between the thaw and its death.
-	threads, _ := listDescendantThreads(t.supervisor.process.Process.Pid)
-	_ = killThreads(threads) // The supervisor reports those that survive.
+	threads, _ := kernel.ListDescendantThreads(t.supervisor.process.Process.Pid)
+	_ = kernel.KillThreads(threads) // The supervisor reports those that survive.
 }
 
 func (t *supervisedTree) readOutput() (stdout, stderr []byte) {
@@ -301,13 +292,16 @@ func (t *supervisedTree) readOutput() (stdout, stderr []byte) {
 
 func (t *supervisedTree) releaseResources() {
 	if t.hasDaemons {
-		t.tracer.detachThreads(func(int) bool { return true })
+		t.tracer.DetachThreads(func(int) bool { return true })
 	}
 	if t.tracer != nil {
-		t.tracer.close()
+		t.tracer.Close()
+	}
+	if t.server != nil {
+		t.server.Close()
 	}
 	if t.crashes != nil {
-		t.crashes.close()
+		t.crashes.Close()
 	}
 	switch {
 	case t.hasSurvivors:

@@ -2,27 +2,18 @@ package command
 
 import (
 	"path/filepath"
-	"strings"
+
+	"allstop/internal/command/supervisor"
 )
 
 // SandboxPath holds the command's own directories.
-const SandboxPath = sandboxPath
+const SandboxPath = supervisor.SandboxPath
 
 // KernelDirectories are the node's in every sandbox.
-var KernelDirectories = []string{"/dev", "/proc"}
+var KernelDirectories = supervisor.KernelDirectories
 
-// Overlay describes an overlay file system. Its subdirectory with the name i appears at Roots[i], which need not
-// exist on the host. The command must not be able to reach the layers by any other path.
-type Overlay struct {
-	Roots []string
-	// IsRoot makes the whole overlay the command's root directory instead. It must have the KernelDirectories and SandboxPath.
-	IsRoot bool
-	// Umask is that of the command, if IsRoot is set.
-	Umask int
-	// LowerDirectories has the uppermost one first.
-	LowerDirectories              []string
-	UpperDirectory, WorkDirectory string
-}
+// Overlay describes the file system that shows a command its files.
+type Overlay = supervisor.Overlay
 
 // Sandbox describes how the commands of a Runner relate to its host.
 type Sandbox struct {
@@ -45,18 +36,8 @@ func (r *Runner) DescribeSandbox() Sandbox { return r.platform.describeSandbox()
 
 // ListSearchPath returns the directories in which Argv[0] is searched.
 func (p *Process) ListSearchPath() []string {
-	return filepath.SplitList(findSearchPath(p.Env))
+	return filepath.SplitList(supervisor.FindSearchPath(p.Env))
 }
 
 // IsInspection reports whether the process of CopyOverlay never starts. Its files are then read without an Observer.
 func (p *Process) IsInspection() bool { return p.session.NeedsRoot }
-
-func findSearchPath(env []string) string {
-	searchPath := defaultPath
-	for _, entry := range env {
-		if value, found := strings.CutPrefix(entry, "PATH="); found {
-			searchPath = value
-		}
-	}
-	return searchPath
-}

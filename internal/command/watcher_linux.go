@@ -7,6 +7,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"allstop/internal/command/inspector"
+	"allstop/internal/command/kernel"
+	"allstop/internal/command/supervisor"
+	"allstop/internal/command/tracing"
 	"allstop/internal/intercept"
 )
 
@@ -14,29 +18,29 @@ import (
 // calls. The agent is outside the command's PID namespace, so there TracerPid reads 0.
 // journal/failed-commands.md and journal/transparent-recording.md have the alternatives.
 type watcher struct {
-	tracer *tracer
+	tracer *tracing.Tracer
 	// launcherTID is the supervisor's thread that forks the first process.
 	launcherTID int
 	server      *intercept.Server
 	// isObserved is set if the command has an Observer. Without hasListener, its calls arrive as stops, so no thread may be detached.
 	isObserved, hasListener bool
 	// crashes is nil if the kernel writes the core files.
-	crashes *crashRecorder
+	crashes *inspector.CrashRecorder
 }
 
 // watchOptions make the kernel trace the children of a traced thread.
 const watchOptions = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE
 
 // startWatcher follows the preparation of a command, and serves its calls until its launcher thread has exited.
-func (t *supervisedTree) startWatcher(reply supervisorReply, workPath string, observer intercept.Handler) error {
+func (t *supervisedTree) startWatcher(reply supervisor.Reply, workPath string, observer intercept.Handler) error {
 	w := &watcher{tracer: t.tracer, launcherTID: t.supervisor.findThread(reply.LauncherTID), isObserved: observer != nil, hasListener: reply.HasListener}
 	w.server = intercept.NewServer(intercept.Config{WorkingDirectory: workPath, Handler: observer, ReleaseThread: w.releaseThread})
 	if reply.NeedsCrashRecorder {
-		t.crashes = newCrashRecorder(t.tracer, t.directory)
+		t.crashes = inspector.NewCrashRecorder(t.tracer, string(t.directory))
 		w.crashes = t.crashes
 	}
 	if w.hasListener {
-		listener := t.supervisor.socket.takeLastFile()
+		listener := t.supervisor.socket.TakeLastFile()
 		if listener == nil {
 			t.isSupervisorBroken = true
 			return errors.New("the seccomp listener has not arrived; the agent may have too many open files")
@@ -47,15 +51,16 @@ func (t *supervisedTree) startWatcher(reply supervisorReply, workPath string, ob
 			}
 		}()
 	}
-	t.tracer.setWatcher(w)
+	t.server = w.server
+	t.tracer.SetWatch(&tracing.Watch{LauncherTID: w.launcherTID, KeepsStoppedProcesses: !w.hasListener, HandleStop: w.handleStop})
 	var err error
-	<-t.tracer.submitOperation(func() { err = callPtrace(unix.PTRACE_SEIZE, w.launcherTID, w.getOptions()) })
+	<-t.tracer.SubmitOperation(func() { err = tracing.CallPtrace(unix.PTRACE_SEIZE, w.launcherTID, w.getOptions()) })
 	if err == nil {
 		return nil
 	}
-	t.tracer.setWatcher(nil)
+	t.tracer.SetWatch(nil)
 	err = fmt.Errorf("the agent may not trace the command: %w", err)
-	if w.crashes.recordFailure(err); w.isObserved {
+	if w.crashes.RecordFailure(err); w.isObserved {
 		t.isSupervisorBroken = true
 		return fmt.Errorf("%w: %w", intercept.ErrUnavailable, err)
 	}
@@ -69,27 +74,29 @@ func (w *watcher) getOptions() int {
 	return watchOptions | unix.PTRACE_O_TRACESECCOMP
 }
 
-// handleStop runs on the tracer's thread. If it returns true, the tracer must hold its stops until a call of releaseStops.
-func (w *watcher) handleStop(stop traceStop) (isHeld bool) {
-	switch event := stop.getEvent(); {
+// handleStop implements tracing.Watch.HandleStop.
+func (w *watcher) handleStop(stop tracing.Stop) (isHeld bool) {
+	switch event := stop.GetEvent(); {
 	case event == unix.PTRACE_EVENT_SECCOMP:
-		report := w.server.PrepareStoppedCall(stop.tid)
+		report := w.server.PrepareStoppedCall(stop.TID)
 		go func() {
-			defer w.tracer.releaseStops()
-			if report() != nil && stop.tid != w.launcherTID {
-				_ = unix.Kill(stop.tid, unix.SIGKILL) // It may have been killed already.
+			defer w.tracer.ReleaseStops()
+			if report() != nil && stop.TID != w.launcherTID {
+				_ = unix.Kill(stop.TID, unix.SIGKILL) // It may have been killed already.
 			}
 		}()
 		return true
-	case stop.tid == w.launcherTID:
+	case stop.TID == w.launcherTID:
 	case event == unix.PTRACE_EVENT_STOP:
 		// The launcher thread cannot pass this option on, because its supervisor must outlive the agent.
-		_ = unix.PtraceSetOptions(stop.tid, w.getOptions()|unix.PTRACE_O_EXITKILL)
+		_ = unix.PtraceSetOptions(stop.TID, w.getOptions()|unix.PTRACE_O_EXITKILL)
 	case event == 0:
 		if w.isObserved {
-			w.server.UndoInterruption(stop.tid, func() bool { return !hasSignal(readThreadStatus(stop.tid), "SigCgt:", stop.status.StopSignal()) })
+			w.server.UndoInterruption(stop.TID, func() bool {
+				return !kernel.HasSignal(kernel.ReadThreadStatus(stop.TID), "SigCgt:", stop.Status.StopSignal())
+			})
 		}
-		return w.crashes != nil && w.crashes.handleSignal(stop)
+		return w.crashes != nil && w.crashes.HandleSignal(stop)
 	}
 	return false
 }
@@ -99,30 +106,12 @@ func (w *watcher) releaseThread(callerTID, innerTID int) error {
 	if !w.hasListener {
 		return errors.New("it called ptrace, which the agent needs itself on a host that has a seccomp listener already")
 	}
-	w.crashes.recordFailure(errors.New("the command has used ptrace, so the agent has stopped watching the traced processes"))
-	w.tracer.detachThreads(func(tid int) bool {
+	w.crashes.RecordFailure(errors.New("the command has used ptrace, so the agent has stopped watching the traced processes"))
+	w.tracer.DetachThreads(func(tid int) bool {
 		if innerTID == 0 {
 			return tid == callerTID
 		}
-		return parseInnermostID(readThreadStatus(tid)) == innerTID
+		return kernel.ParseInnermostID(kernel.ReadThreadStatus(tid)) == innerTID
 	})
 	return nil
-}
-
-// installFilter runs on the launcher thread, and must be its last step before the start.
-func (j *job) installFilter() error {
-	install := intercept.InstallTraceFilter
-	if j.request.IsObserved {
-		install = intercept.InstallFilter
-	}
-	listener, err := install()
-	if err != nil && !j.request.IsObserved {
-		// The command then runs without a watcher.
-		return nil
-	}
-	j.preparation.LauncherTID, j.preparation.IsUnobservable = unix.Gettid(), err != nil
-	if j.preparation.HasListener = listener != nil; listener != nil {
-		j.replyFiles = append(j.replyFiles, listener)
-	}
-	return err
 }

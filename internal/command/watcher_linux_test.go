@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/command/inspector"
 	"allstop/test/harness"
 )
 
@@ -59,7 +60,7 @@ func TestCrashesMeetFreezes(t *testing.T) {
 		freezeUntilDone(t, group, command)
 		waitForSuccess(t, command)
 		processes := describeCommand(t, command).Processes
-		require.Len(t, processes, maxCoreCount)
+		require.Len(t, processes, inspector.MaxCoreCount)
 		require.Equal(t, "SIGBUS", processes[0].Signal)
 	})
 }

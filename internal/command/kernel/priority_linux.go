@@ -1,4 +1,4 @@
-package command
+package kernel
 
 import (
 	"fmt"
@@ -19,27 +19,27 @@ const (
 	preferredNice = 3
 	// commandSlice shortens the round of the run queue. Kernels before Linux 6.12 ignore it.
 	commandSlice = 500 * time.Microsecond
-	// boostNice applies between the request to stop a thread and its stop, when it runs no user code.
-	boostNice = -20
+	// BoostNice applies between the request to stop a thread and its stop, when it runs no user code.
+	BoostNice = -20
 )
 
-// getCommandNice never returns a higher priority than the agent's, which would need privilege.
-var getCommandNice = sync.OnceValue(func() int {
-	return max(commandNice, readNice(os.Getpid()))
+// GetCommandNice never returns a higher priority than the agent's, which would need privilege.
+var GetCommandNice = sync.OnceValue(func() int {
+	return max(commandNice, ReadNice(os.Getpid()))
 })
 
-// readNice returns the nice value of thread tid, or 20 if it has exited.
-func readNice(tid int) int {
+// ReadNice returns the nice value of thread tid, or 20 if it has exited.
+func ReadNice(tid int) int {
 	// The system call returns 20 minus the nice value.
 	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, tid)
 	return 20 - max(priority, 0)
 }
 
-// lowerPriority gives thread tid the priority of commands.
-func lowerPriority(tid int, isPreferred bool) error {
-	nice := getCommandNice()
+// LowerPriority gives thread tid the priority of commands.
+func LowerPriority(tid int, isPreferred bool) error {
+	nice := GetCommandNice()
 	if isPreferred {
-		nice = max(preferredNice, readNice(tid))
+		nice = max(preferredNice, ReadNice(tid))
 	}
 	attributes := unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: int32(nice), Runtime: uint64(commandSlice)}
 	// Some sandboxes lack sched_setattr.
@@ -52,29 +52,32 @@ func lowerPriority(tid int, isPreferred bool) error {
 	return nil
 }
 
-// priorityBoost moves threads that must stop to the front of the run queue. It does nothing unless the
+// PriorityBoost moves threads that must stop to the front of the run queue. It does nothing unless the
 // agent has CAP_SYS_NICE or an RLIMIT_NICE of 40. It serves one freeze or one start.
-type priorityBoost struct {
-	nice int
+type PriorityBoost struct {
+	// Nice is the value to which threads are raised.
+	Nice int
 	// originalNices maps each raised thread to the nice value that it had.
 	originalNices map[int]int
 }
 
-func (b *priorityBoost) isActive() bool {
+// IsActive reports whether any priority has been raised.
+func (b *PriorityBoost) IsActive() bool {
 	return len(b.originalNices) > 0
 }
 
-func (b *priorityBoost) raisePriorities(tids []int) {
+// RaisePriorities raises those of tids that have not been raised yet.
+func (b *PriorityBoost) RaisePriorities(tids []int) {
 	if b.originalNices == nil {
 		b.originalNices = make(map[int]int, len(tids))
 	}
 	for _, tid := range tids {
-		// A thread that already has b.nice has been raised, or has inherited it.
-		nice := readNice(tid)
-		if nice <= b.nice {
+		// A thread that already has b.Nice has been raised, or has inherited it.
+		nice := ReadNice(tid)
+		if nice <= b.Nice {
 			continue
 		}
-		if err := unix.Setpriority(unix.PRIO_PROCESS, tid, b.nice); err == nil {
+		if err := unix.Setpriority(unix.PRIO_PROCESS, tid, b.Nice); err == nil {
 			b.originalNices[tid] = nice
 		} else if !isProcessGone(err) {
 			return
@@ -82,29 +85,29 @@ func (b *priorityBoost) raisePriorities(tids []int) {
 	}
 }
 
-// restorePriorities also covers descendants of supervisorPID that have inherited the boost from a fork that was under way.
-func (b *priorityBoost) restorePriorities(supervisorPID int, isInPlace bool) {
-	if !b.isActive() {
+// RestorePriorities also covers descendants of supervisorPID that have inherited the boost from a fork that was under way.
+func (b *PriorityBoost) RestorePriorities(supervisorPID int, isInPlace bool) {
+	if !b.IsActive() {
 		return
 	}
 	// A failed listing leaves the threads that were raised directly.
-	threads, _ := listDescendantThreads(supervisorPID)
-	processNices := map[int]int{supervisorPID: getCommandNice()}
+	threads, _ := ListDescendantThreads(supervisorPID)
+	processNices := map[int]int{supervisorPID: GetCommandNice()}
 	if isInPlace {
-		processNices[supervisorPID] = readNice(supervisorPID)
+		processNices[supervisorPID] = ReadNice(supervisorPID)
 	}
 	for _, thread := range threads {
-		if _, isKnown := processNices[thread.pid]; !isKnown {
-			processNices[thread.pid] = processNices[thread.parentPID]
+		if _, isKnown := processNices[thread.PID]; !isKnown {
+			processNices[thread.PID] = processNices[thread.ParentPID]
 		}
-		if nice, isRaised := b.originalNices[thread.tid]; isRaised {
-			processNices[thread.pid] = nice
+		if nice, isRaised := b.originalNices[thread.TID]; isRaised {
+			processNices[thread.PID] = nice
 		} else {
-			b.originalNices[thread.tid] = processNices[thread.pid]
+			b.originalNices[thread.TID] = processNices[thread.PID]
 		}
 	}
 	for tid, nice := range b.originalNices {
-		if readNice(tid) == b.nice {
+		if ReadNice(tid) == b.Nice {
 			// An agent that could raise the priority fails to lower it only if the thread has exited.
 			_ = unix.Setpriority(unix.PRIO_PROCESS, tid, nice)
 		}

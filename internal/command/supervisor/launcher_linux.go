@@ -1,4 +1,4 @@
-package command
+package supervisor
 
 import (
 	"bufio"
@@ -12,6 +12,10 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"allstop/internal/command/kernel"
+	"allstop/internal/intercept"
+	"allstop/internal/limits"
 )
 
 // busyExecutableTimeout bounds the retries after ETXTBSY. The error occurs if the agent forked while it
@@ -41,13 +45,13 @@ func (j *job) startProcess() (pid int, err error) {
 		return 0, err
 	}
 	if !j.IsInPlace {
-		if err := errors.Join(lowerPriority(unix.Gettid(), request.IsPreferred), j.limitCoreSize(), j.limitThreads()); err != nil {
+		if err := errors.Join(kernel.LowerPriority(unix.Gettid(), request.IsPreferred), j.limitCoreSize(), j.limitThreads()); err != nil {
 			return 0, err
 		}
 	}
-	err = retryWhile(unix.ETXTBSY, busyExecutableTimeout, func() (err error) {
+	err = kernel.RetryWhile(unix.ETXTBSY, busyExecutableTimeout, func() (err error) {
 		if j.IsIsolated {
-			setNextProcessID(firstProcessID)
+			setNextProcessID(FirstProcessID)
 		}
 		pid, err = syscall.ForkExec(path, request.Argv, attributes)
 		return err
@@ -79,7 +83,7 @@ func describeInterpreter(path, workPath string) string {
 }
 
 // describeArgumentSizes compares the arguments and environment of request with the limits of execve(2).
-func describeArgumentSizes(request *prepareRequest) string {
+func describeArgumentSizes(request *PrepareRequest) string {
 	const pointerSize, maxTotalSize = 8, 6 << 20
 	var longestSize, totalSize int
 	for _, text := range slices.Concat(request.Argv, request.Env) {
@@ -93,12 +97,12 @@ func describeArgumentSizes(request *prepareRequest) string {
 }
 
 // resolveProgram finds request.Argv[0] as execvp would in the command's directory and environment.
-func resolveProgram(request *prepareRequest) (string, error) {
+func resolveProgram(request *PrepareRequest) (string, error) {
 	name := request.Argv[0]
 	if strings.Contains(name, "/") {
 		return name, nil
 	}
-	searchPath := findSearchPath(request.Env)
+	searchPath := FindSearchPath(request.Env)
 	for _, directory := range filepath.SplitList(searchPath) {
 		if !filepath.IsAbs(directory) {
 			directory = filepath.Join(request.WorkPath, directory)
@@ -122,4 +126,42 @@ func getShellExitCode(startError error) int {
 		return 126
 	}
 	return 0
+}
+
+// canKernelWriteCore runs on the launcher thread. The kernel would replace an input that has the name of the core file.
+func (j *job) canKernelWriteCore() bool {
+	if !j.request.CorePattern.IsPrivate(j.IsIsolated) {
+		return false
+	}
+	_, err := os.Lstat(j.request.CorePattern.GetPath(j.request.WorkPath))
+	return err != nil
+}
+
+// limitCoreSize sets the limit that the command of request inherits.
+func (j *job) limitCoreSize() error {
+	// For a pipe, the kernel ignores every limit but 1, and would give the memory of the process to the host's handler.
+	limit := unix.Rlimit{Cur: 1, Max: j.limits[unix.RLIMIT_CORE].Max}
+	if j.canKernelWriteCore() {
+		limit.Cur = limits.CoreFileSize
+	}
+	limit.Cur = min(limit.Cur, limit.Max)
+	return resourceLimits{unix.RLIMIT_CORE: limit}.applyLimits()
+}
+
+// installFilter runs on the launcher thread, and must be its last step before the start.
+func (j *job) installFilter() error {
+	install := intercept.InstallTraceFilter
+	if j.request.IsObserved {
+		install = intercept.InstallFilter
+	}
+	listener, err := install()
+	if err != nil && !j.request.IsObserved {
+		// The command then runs without a watcher.
+		return nil
+	}
+	j.preparation.LauncherTID, j.preparation.IsUnobservable = unix.Gettid(), err != nil
+	if j.preparation.HasListener = listener != nil; listener != nil {
+		j.replyFiles = append(j.replyFiles, listener)
+	}
+	return err
 }

@@ -1,8 +1,7 @@
-package command
+package supervisor
 
 import (
 	"bytes"
-	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -10,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"allstop/internal/command/kernel"
 )
 
 const (
@@ -35,8 +36,8 @@ type memoryMonitor struct {
 }
 
 func readKernelKillCount() int64 {
-	content, _ := readKernelFile("/proc/vmstat")
-	return parseField(content, "oom_kill ")
+	content, _ := kernel.ReadFile("/proc/vmstat")
+	return kernel.ParseField(content, "oom_kill ")
 }
 
 // hasKernelKilled reports whether the kernel has killed any process for lack of memory since the command began.
@@ -46,7 +47,7 @@ func (m *memoryMonitor) hasKernelKilled() bool {
 
 func (m *memoryMonitor) watchSharedMemory(path string) {
 	// A host may have no such directory.
-	m.sharedMemory, _ = openPath(path + "/.")
+	m.sharedMemory, _ = kernel.OpenPath(path + "/.")
 }
 
 func (m *memoryMonitor) close() {
@@ -83,28 +84,28 @@ func measureUpperBound() int64 {
 	var host unix.Sysinfo_t
 	_ = unix.Sysinfo(&host) // The address is valid.
 	size := int64(host.Sharedram+host.Totalswap-host.Freeswap) * int64(host.Unit)
-	for _, name := range listNamespaceProcesses() {
-		content, _ := readKernelFile("/proc/" + name + "/status")
+	for _, name := range kernel.ListNamespaceProcesses() {
+		content, _ := kernel.ReadFile("/proc/" + name + "/status")
 		if content != nil && !bytes.Contains(content, []byte("\nRssAnon:")) {
 			return math.MaxInt64 // The first thread has exited, and others may have the memory.
 		}
-		size += parseField(content, "RssAnon:") << 10
+		size += kernel.ParseField(content, "RssAnon:") << 10
 	}
 	return size
 }
 
 func (m *memoryMonitor) measureUsage(isProportional bool) int64 {
 	// A process that is missing from the listing has exited, or is in the next one.
-	threads, _ := listDescendantThreads(os.Getpid())
+	threads, _ := kernel.ListDescendantThreads(os.Getpid())
 	var privateSize, sharedSize int64
 	isCounted, memoryFileSizes := map[int]bool{}, map[uint64]int64{}
 	for _, thread := range threads {
-		if thread.state == stateExited || isCounted[thread.pid] || isProportional && sharesMemoryWithParent(thread) {
+		if thread.State == kernel.StateExited || isCounted[thread.PID] || isProportional && sharesMemoryWithParent(thread) {
 			continue
 		}
-		isCounted[thread.pid] = true
+		isCounted[thread.PID] = true
 		addMemoryFiles(memoryFileSizes, thread)
-		private, shared := readProcessMemory(thread, isProportional)
+		private, shared := kernel.ReadProcessMemory(thread, isProportional)
 		privateSize, sharedSize = privateSize+private, sharedSize+shared
 	}
 	var fileSize int64
@@ -120,38 +121,19 @@ func (m *memoryMonitor) measureUsage(isProportional bool) int64 {
 }
 
 // addMemoryFiles records, by inode, the size of each file from memfd_create that the process has open.
-func addMemoryFiles(sizes map[uint64]int64, thread threadStatus) {
-	paths, _ := filepath.Glob(thread.getPath() + "fd/*")
+func addMemoryFiles(sizes map[uint64]int64, thread kernel.ThreadStatus) {
+	paths, _ := filepath.Glob(thread.GetPath() + "fd/*")
 	for _, path := range paths {
 		var status unix.Stat_t
 		if target, _ := os.Readlink(path); strings.HasPrefix(target, "/memfd:") && unix.Stat(path, &status) == nil {
-			sizes[status.Ino] = status.Blocks * blockSize
+			sizes[status.Ino] = status.Blocks * kernel.BlockSize
 		}
 	}
 }
 
 // sharesMemoryWithParent is true between vfork and execve.
-func sharesMemoryWithParent(thread threadStatus) bool {
+func sharesMemoryWithParent(thread kernel.ThreadStatus) bool {
 	const compareAddressSpaces = 1 // KCMP_VM
-	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(thread.tid), uintptr(thread.parentPID), compareAddressSpaces, 0, 0, 0)
+	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(thread.TID), uintptr(thread.ParentPID), compareAddressSpaces, 0, 0, 0)
 	return errno == 0 && order == 0
-}
-
-// readProcessMemory returns bytes, and zeros for a process that has exited.
-func readProcessMemory(thread threadStatus, isProportional bool) (privateSize, sharedSize int64) {
-	if isProportional {
-		// The file is unreadable for a process that forbids tracing, and lacks these fields before Linux 5.3.
-		if content, _ := readKernelFile(thread.getPath() + "smaps_rollup"); bytes.Contains(content, []byte("Pss_Anon:")) {
-			return (parseField(content, "Pss_Anon:") + parseField(content, "SwapPss:")) << 10, parseField(content, "Pss_Shmem:") << 10
-		}
-	}
-	content, _ := readKernelFile(thread.getPath() + "status")
-	return (parseField(content, "RssAnon:") + parseField(content, "VmSwap:")) << 10, parseField(content, "RssShmem:") << 10
-}
-
-// parseField returns the number after name, which begins a line other than the first, or 0.
-func parseField(content []byte, name string) (value int64) {
-	_, rest, _ := bytes.Cut(content, []byte("\n"+name))
-	_, _ = fmt.Fscan(bytes.NewReader(rest), &value)
-	return value
 }

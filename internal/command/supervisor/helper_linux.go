@@ -1,21 +1,22 @@
-package command
+package supervisor
 
 import (
 	"errors"
 	"fmt"
 	"os"
-	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"allstop/internal/command/kernel"
 )
 
-// supervisorName is argv[0] of a supervisor.
-const supervisorName = "allstop-supervisor"
+// ProcessName is argv[0] of a supervisor.
+const ProcessName = "allstop-supervisor"
 
 // helper is the state of a supervisor process.
 type helper struct {
-	supervisorConfig
-	socket *messageSocket
+	Config
+	socket *kernel.MessageSocket
 	limits resourceLimits
 	// nullDevice is the stdin of most commands.
 	nullDevice *os.File
@@ -25,51 +26,36 @@ type helper struct {
 	cgroupDirectory *os.File
 	// launcher is the thread that forks the next command, and launcherReady delivers the result of its setup.
 	// The command inherits its namespaces and low priority, while the rest of the supervisor stays responsive.
-	launcher      *disposableThread
+	launcher      *kernel.DisposableThread
 	launcherReady <-chan error
 }
 
-// RunHelperIfRequested must be the first statement of main, and of TestMain in every package that runs
-// commands. It returns unless this process was started as a supervisor or an unwinder.
-func RunHelperIfRequested() {
-	helpers := map[string]func() error{supervisorName: runSupervisor, unwinderName: runUnwinder}
-	if len(os.Args) != 1 || helpers[os.Args[0]] == nil {
-		return
-	}
-	if err := helpers[os.Args[0]](); err != nil {
-		fmt.Fprintf(os.Stderr, "%s: %v\n", os.Args[0], err)
-		os.Exit(1)
-	}
-	// os.Exit(0) sleeps for a second under the race detector.
-	syscall.Exit(0)
-}
-
-// runSupervisor runs commands, one at a time, until the agent closes the socket or dies.
-func runSupervisor() (err error) {
+// RunProcess runs commands, one at a time, until the agent closes the socket or dies.
+func RunProcess() (err error) {
 	h := &helper{}
-	if h.socket, err = newMessageSocket(os.Stdin); err != nil {
+	if h.socket, err = kernel.NewMessageSocket(os.Stdin); err != nil {
 		return fmt.Errorf("open the socket to the agent: %w", err)
 	}
 	// This takes descriptor 0, which the socket has left.
 	if h.nullDevice, err = os.Open(os.DevNull); err != nil {
 		return err
 	}
-	if err := h.socket.receiveMessage(&h.supervisorConfig); err != nil {
+	if err := h.socket.ReceiveMessage(&h.Config); err != nil {
 		return fmt.Errorf("receive the configuration: %w", err)
 	}
 	if h.Cgroup != "" {
 		defer func() {
 			if h.hasDaemons {
-				err = errors.Join(err, h.Cgroup.releaseProcesses())
+				err = errors.Join(err, h.Cgroup.ReleaseProcesses())
 			}
-			err = errors.Join(err, h.Cgroup.removeTree())
+			err = errors.Join(err, h.Cgroup.RemoveTree())
 		}()
 	}
 	if err := h.initializeProcess(); err != nil {
-		return h.socket.sendMessage(supervisorReply{Error: err.Error()})
+		return h.socket.SendMessage(Reply{Error: err.Error()})
 	}
 	h.startLauncher()
-	h.sendReply(supervisorReply{})
+	h.sendReply(Reply{})
 	h.serveRequests()
 	return nil
 }
@@ -79,7 +65,7 @@ func (h *helper) initializeProcess() (err error) {
 		return fmt.Errorf("become a subreaper: %w", err)
 	}
 	// The name would be "exe" in process listings.
-	_ = writeKernelFile("/proc/self/comm", supervisorName)
+	_ = kernel.WriteFile("/proc/self/comm", ProcessName)
 	if h.Cgroup != "" {
 		if h.cgroupDirectory, err = os.Open(string(h.Cgroup)); err != nil {
 			return err
@@ -109,8 +95,8 @@ func (h *helper) startLauncher() {
 	if h.IsIsolated {
 		setNextProcessID(firstSupervisorThreadID)
 	}
-	h.launcher = startDisposableThread()
-	h.launcherReady = h.launcher.submitOperation(func() error {
+	h.launcher = kernel.StartDisposableThread()
+	h.launcherReady = h.launcher.SubmitOperation(func() error {
 		if h.IsInPlace {
 			return nil
 		}
@@ -125,8 +111,8 @@ func (h *helper) startLauncher() {
 }
 
 // sendReply ignores errors, because the next receive fails as well.
-func (h *helper) sendReply(reply supervisorReply, files ...*os.File) {
-	_ = h.socket.sendMessage(reply, files...)
+func (h *helper) sendReply(reply Reply, files ...*os.File) {
+	_ = h.socket.SendMessage(reply, files...)
 }
 
 // serveRequests returns when the socket has closed and no descendant can run.
@@ -141,8 +127,8 @@ func (h *helper) serveRequests() {
 	}
 	defer endJob()
 	for {
-		var request supervisorRequest
-		if h.socket.receiveMessage(&request) != nil {
+		var request Request
+		if h.socket.ReceiveMessage(&request) != nil {
 			return
 		}
 		switch {
@@ -152,7 +138,7 @@ func (h *helper) serveRequests() {
 			current.signalProcessGroup(request.Signal)
 		case request.Prepare != nil:
 			endJob()
-			current = h.beginJob(request.Prepare, h.socket.takeFiles())
+			current = h.beginJob(request.Prepare, h.socket.TakeFiles())
 		default:
 			endJob()
 		}

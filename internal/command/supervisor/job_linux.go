@@ -1,4 +1,4 @@
-package command
+package supervisor
 
 import (
 	"errors"
@@ -9,12 +9,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"allstop/internal/command/kernel"
 	"allstop/internal/wakeup"
 )
 
 const (
-	// signalExitBase is added to a signal number to form an exit code, as shells do.
-	signalExitBase = 128
+	// SignalExitBase is added to a signal number to form an exit code, as shells do.
+	SignalExitBase = 128
 	// killTimeout is how long a killed process may stay in uninterruptible sleep before its command ends without it.
 	killTimeout = time.Second
 )
@@ -22,18 +23,18 @@ const (
 // job is one command, as its supervisor sees it.
 type job struct {
 	*helper
-	request *prepareRequest
+	request *PrepareRequest
 	// streams are stdout and stderr, followed by stdin unless that is the null device.
 	streams []*os.File
 	// outputReader is nil unless request.AwaitsOutputEnd is set. It is never read.
 	outputReader *os.File
 	// preparation is the reply to the preparation, which replyFiles accompany.
-	preparation supervisorReply
+	preparation Reply
 	replyFiles  []*os.File
 	// started and killed close at the agent's request, and done after the last reply.
 	started, killed, done chan struct{}
 	// finished delivers the end of the first process once the output has ended too, or the failure to create that process.
-	finished chan supervisorReply
+	finished chan Reply
 	// firstPID is 0 until the first process has executed its program.
 	firstPID atomic.Int64
 	// hasKernelThreadLimit is set once the kernel refuses forks just above the command's limit.
@@ -41,11 +42,11 @@ type job struct {
 	memory               memoryMonitor
 }
 
-func (h *helper) beginJob(request *prepareRequest, streams []*os.File) *job {
+func (h *helper) beginJob(request *PrepareRequest, streams []*os.File) *job {
 	j := &job{
 		helper: h, request: request, streams: streams, memory: memoryMonitor{limit: request.MemoryLimit, isIsolated: h.IsIsolated},
 		started: make(chan struct{}), killed: make(chan struct{}), done: make(chan struct{}),
-		finished: make(chan supervisorReply, 1),
+		finished: make(chan Reply, 1),
 	}
 	if request.AwaitsOutputEnd {
 		j.streams, j.outputReader = streams[:2], streams[2]
@@ -58,56 +59,56 @@ func (j *job) superviseCommand() {
 	defer close(j.done)
 	defer j.memory.close()
 	defer j.outputReader.Close()
-	defer closeFiles(j.streams)
+	defer kernel.CloseFiles(j.streams)
 	launcher := j.launcher
-	var reply supervisorReply
+	var reply Reply
 	defer func() {
 		// The launcher's exit would move survivors to another thread, while the agent lists each thread's children.
 		if !reply.HasSurvivors {
-			launcher.close()
+			launcher.Close()
 			j.startLauncher()
 		}
 	}()
 	err := <-j.launcherReady
 	if err == nil && j.IsIsolated {
-		err = <-launcher.submitOperation(j.mountView)
+		err = <-launcher.SubmitOperation(j.mountView)
 	}
 	if err == nil && (j.request.IsObserved || j.preparation.NeedsCrashRecorder) {
-		err = <-launcher.submitOperation(j.installFilter)
+		err = <-launcher.SubmitOperation(j.installFilter)
 	}
 	if err != nil {
-		j.sendReply(supervisorReply{Error: err.Error(), IsUnobservable: j.preparation.IsUnobservable})
+		j.sendReply(Reply{Error: err.Error(), IsUnobservable: j.preparation.IsUnobservable})
 		return
 	}
 	j.sendReply(j.preparation, j.replyFiles...)
-	closeFiles(j.replyFiles)
+	kernel.CloseFiles(j.replyFiles)
 	select {
 	case <-j.started:
 	case <-j.killed:
 		// The agent expects a reply only if it has asked for the start, which then precedes the kill.
 		select {
 		case <-j.started:
-			j.sendReply(supervisorReply{HasEnded: true, Exit: Exit{Code: KilledExitCode}})
+			j.sendReply(Reply{HasEnded: true, Exit: Exit{Code: KilledExitCode}})
 		default:
 		}
 		return
 	}
 	var pid int
-	launched := launcher.submitOperation(func() (err error) {
+	launched := launcher.SubmitOperation(func() (err error) {
 		pid, err = j.startProcess()
 		return err
 	})
 	go func() {
 		if err := <-launched; err != nil {
-			j.finished <- supervisorReply{Error: err.Error(), Exit: Exit{Code: getShellExitCode(err)}}
+			j.finished <- Reply{Error: err.Error(), Exit: Exit{Code: getShellExitCode(err)}}
 			return
 		}
 		j.firstPID.Store(int64(pid))
-		j.sendReply(supervisorReply{PID: pid})
-		closeFiles(j.streams)
+		j.sendReply(Reply{PID: pid})
+		kernel.CloseFiles(j.streams)
 		exit := reapUntilExit(pid)
 		j.awaitOutputEnd()
-		j.finished <- supervisorReply{Exit: exit}
+		j.finished <- Reply{Exit: exit}
 	}()
 	if j.IsInPlace {
 		reply = j.awaitInPlaceEnd()
@@ -155,7 +156,7 @@ func (j *job) mountView() error {
 
 // awaitEnd returns once the first process has exited, the agent has killed the command or it has exceeded
 // a limit, and no process can run any more.
-func (j *job) awaitEnd() supervisorReply {
+func (j *job) awaitEnd() Reply {
 	j.memory.kernelKillCount = readKernelKillCount()
 	timer := time.NewTimer(j.memory.getInterval())
 	defer timer.Stop()
@@ -192,7 +193,7 @@ func (j *job) awaitEnd() supervisorReply {
 
 // killDescendants returns when this process has no child, which for a subreaper means no descendant, or when
 // one has resisted for killTimeout. reply is nil unless j.finished has delivered it.
-func (j *job) killDescendants(reply *supervisorReply) supervisorReply {
+func (j *job) killDescendants(reply *Reply) Reply {
 	// A process outside the command may have been given the pipe.
 	j.outputReader.Close()
 	for startTime := time.Now(); reply == nil || hasChildren(); {
@@ -201,14 +202,14 @@ func (j *job) killDescendants(reply *supervisorReply) supervisorReply {
 			_ = unix.Kill(-1, unix.SIGKILL)
 		}
 		// The next iteration finds what a failed or outdated listing has missed.
-		threads, _ := listDescendantThreads(os.Getpid())
-		isRefused := !j.IsIsolated && errors.Is(killThreads(threads), unix.EPERM)
+		threads, _ := kernel.ListDescendantThreads(os.Getpid())
+		isRefused := !j.IsIsolated && errors.Is(kernel.KillThreads(threads), unix.EPERM)
 		// Without a process, the launcher itself is blocked, for example in the search of PATH.
 		isBlocked := isRefused || reply == nil && j.firstPID.Load() == 0 ||
-			slices.ContainsFunc(threads, func(thread threadStatus) bool { return thread.state == stateUninterruptible })
+			slices.ContainsFunc(threads, func(thread kernel.ThreadStatus) bool { return thread.State == kernel.StateUninterruptible })
 		if elapsed := time.Since(startTime); isBlocked && elapsed > killTimeout {
 			if reply == nil {
-				reply = &supervisorReply{Exit: Exit{Code: KilledExitCode}}
+				reply = &Reply{Exit: Exit{Code: KilledExitCode}}
 			}
 			reply.HasSurvivors = true
 			break
@@ -220,14 +221,6 @@ func (j *job) killDescendants(reply *supervisorReply) supervisorReply {
 		}
 	}
 	return *reply
-}
-
-// killThreads fails with EPERM if an in-place command has changed its account, as sudo does.
-func killThreads(threads []threadStatus) (err error) {
-	for _, thread := range threads {
-		err = errors.Join(err, unix.Tgkill(thread.pid, thread.tid, unix.SIGKILL))
-	}
-	return err
 }
 
 // hasChildren reaps the children that have exited, and reports whether any is left.
@@ -249,7 +242,7 @@ func reapUntilExit(firstPID int) Exit {
 		}
 		switch {
 		case status.Signaled():
-			return Exit{Code: signalExitBase + int(status.Signal()), Signal: status.Signal()}
+			return Exit{Code: SignalExitBase + int(status.Signal()), Signal: status.Signal()}
 		case status.Exited():
 			return Exit{Code: status.ExitStatus()}
 		}

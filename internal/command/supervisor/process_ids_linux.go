@@ -1,9 +1,11 @@
-package command
+package supervisor
 
 import (
 	"runtime"
 	"strconv"
 	"sync"
+
+	"allstop/internal/command/kernel"
 )
 
 // A supervisor's threads take their ids from the PID namespace of its commands. They are created between commands,
@@ -11,8 +13,8 @@ import (
 
 const (
 	firstSupervisorThreadID = 2
-	// firstProcessID is the pid of a command's first process.
-	firstProcessID = 100
+	// FirstProcessID is the pid of a command's first process.
+	FirstProcessID = 100
 	// reservedThreadCount covers the supervisor's GOMAXPROCS, the network poller, and the goroutines of a job that block in system calls.
 	reservedThreadCount = 10
 )
@@ -20,7 +22,7 @@ const (
 // setNextProcessID gives the next process or thread of the namespace the lowest free id from id on.
 func setNextProcessID(id int) {
 	// Without CONFIG_CHECKPOINT_RESTORE, pids keep rising as they do on the host.
-	_ = writeKernelFile("/proc/sys/kernel/ns_last_pid", strconv.Itoa(id-1))
+	_ = kernel.WriteFile("/proc/sys/kernel/ns_last_pid", strconv.Itoa(id-1))
 }
 
 // reserveThreads occupies reservedThreadCount threads at once. The Go runtime keeps them, and creates none while one is idle.

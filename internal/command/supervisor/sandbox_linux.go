@@ -1,4 +1,4 @@
-package command
+package supervisor
 
 import (
 	"errors"
@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"allstop/internal/command/kernel"
 	"allstop/internal/filetree"
 )
 
@@ -34,8 +35,8 @@ var (
 		unix.CAP_SETGID, unix.CAP_SETUID, unix.CAP_NET_BIND_SERVICE}
 )
 
-// sandbox describes what the commands of a Runner must not see. Its paths are absolute and have no links.
-type sandbox struct {
+// Sandbox describes what the commands of a Runner must not see. Its paths are absolute and have no links.
+type Sandbox struct {
 	HiddenPaths []string
 	// ReplaceableFile is hidden even if it is replaced while a command runs. It may be empty.
 	ReplaceableFile string
@@ -53,19 +54,6 @@ func bindPath(source, target string) error {
 		return fmt.Errorf("bind %s to %s: %w", source, target, err)
 	}
 	return nil
-}
-
-// openPath returns a handle that still reaches path after a mount has covered it.
-func openPath(path string) (*os.File, error) {
-	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return nil, &os.PathError{Op: "open", Path: path, Err: err}
-	}
-	return os.NewFile(uintptr(descriptor), path), nil
-}
-
-func getHandlePath(handle *os.File) string {
-	return fmt.Sprint("/proc/self/fd/", handle.Fd())
 }
 
 // mirrorEntry creates target as a view of source, which has the file type of mode.
@@ -117,7 +105,7 @@ func mirrorDirectory(source, target string, omittedNames, addedNames []string) e
 }
 
 // replaceRoot gives the supervisor a root with a mount point for commands and with the /proc of its PID namespace.
-func (s *sandbox) replaceRoot() error {
+func (s *Sandbox) replaceRoot() error {
 	// The host's later mounts arrive, and none leaves.
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
 		return fmt.Errorf("detach the mounts from the host's: %w", err)
@@ -125,7 +113,7 @@ func (s *sandbox) replaceRoot() error {
 	// The new root is assembled on the one directory of the host that it does not need.
 	const assemblyPath = "/proc"
 	omittedNames := []string{"proc", strings.TrimPrefix(s.ReplaceableFile, "/")}
-	if err := mirrorDirectory("/", assemblyPath, omittedNames, []string{"proc", sandboxPath[1:]}); err != nil {
+	if err := mirrorDirectory("/", assemblyPath, omittedNames, []string{"proc", SandboxPath[1:]}); err != nil {
 		return err
 	}
 	if err := mountFileSystem("proc", assemblyPath+"/proc", unix.MS_NODEV|unix.MS_NOEXEC, ""); err != nil {
@@ -160,7 +148,7 @@ func enterNamespaces() error {
 }
 
 // mountView follows enterNamespaces, and gives the calling thread the view of the command of request.
-func (s *sandbox) mountView(request *prepareRequest) error {
+func (s *Sandbox) mountView(request *PrepareRequest) error {
 	if request.Overlay != nil && request.Overlay.IsRoot {
 		return s.mountKernelView(request)
 	}
@@ -170,7 +158,7 @@ func (s *sandbox) mountView(request *prepareRequest) error {
 		argv = request.Session.Argv
 	}
 	for _, path := range findNamedEntries(slices.Concat(argv, request.Env)) {
-		if handle, err := openPath(path); err == nil {
+		if handle, err := kernel.OpenPath(path); err == nil {
 			defer handle.Close()
 			namedEntries = append(namedEntries, handle)
 		}
@@ -181,7 +169,7 @@ func (s *sandbox) mountView(request *prepareRequest) error {
 	for _, handle := range namedEntries {
 		if info, err := handle.Stat(); err != nil || info.Mode()&fs.ModeSymlink != 0 || handle.Name() == s.ReplaceableFile {
 			continue
-		} else if err := mirrorEntry(getHandlePath(handle), handle.Name(), info.Mode()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		} else if err := mirrorEntry(kernel.GetHandlePath(handle), handle.Name(), info.Mode()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
@@ -189,7 +177,7 @@ func (s *sandbox) mountView(request *prepareRequest) error {
 }
 
 // mountKernelView is mountView for a command that will see nothing of the host but the KernelDirectories.
-func (s *sandbox) mountKernelView(request *prepareRequest) error {
+func (s *Sandbox) mountKernelView(request *PrepareRequest) error {
 	if err := mountPrivatePaths(request, []string{sharedMemoryPath}); err != nil {
 		return err
 	}
@@ -220,7 +208,7 @@ func findNamedEntries(texts []string) []string {
 	return slices.Compact(paths)
 }
 
-func mountPrivatePaths(request *prepareRequest, paths []string) error {
+func mountPrivatePaths(request *PrepareRequest, paths []string) error {
 	if err := mountDirectory(request); err != nil {
 		return err
 	}
@@ -229,7 +217,7 @@ func mountPrivatePaths(request *prepareRequest, paths []string) error {
 		if path == sharedMemoryPath {
 			err = mountFileSystem("tmpfs", path, unix.MS_NODEV, "mode=1777")
 		} else {
-			err = bindPath(commandDirectory(sandboxPath).getTemporaryPath(), path)
+			err = bindPath(Directory(SandboxPath).getTemporaryPath(), path)
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -240,7 +228,7 @@ func mountPrivatePaths(request *prepareRequest, paths []string) error {
 
 // hidePaths covers each hidden directory with an empty one, and each hidden file with a device that cannot be opened.
 // It skips the paths that the command cannot reach anyway.
-func (s *sandbox) hidePaths(isReachable func(path string) bool) error {
+func (s *Sandbox) hidePaths(isReachable func(path string) bool) error {
 	var emptyPath string
 	for _, path := range slices.Concat(s.HiddenPaths, systemHiddenPaths) {
 		if !isReachable(path) {
@@ -268,12 +256,12 @@ func (s *sandbox) hidePaths(isReachable func(path string) bool) error {
 	if _, err := os.Lstat(s.ReplaceableFile); err != nil || !isReachable(s.ReplaceableFile) {
 		return nil //nolint:nilerr // The command cannot reach the file either.
 	}
-	parent, err := openPath(filepath.Dir(s.ReplaceableFile))
+	parent, err := kernel.OpenPath(filepath.Dir(s.ReplaceableFile))
 	if err != nil {
 		return err
 	}
 	defer parent.Close()
-	return mirrorDirectory(getHandlePath(parent), parent.Name(), []string{filepath.Base(s.ReplaceableFile)}, nil)
+	return mirrorDirectory(kernel.GetHandlePath(parent), parent.Name(), []string{filepath.Base(s.ReplaceableFile)}, nil)
 }
 
 // dropCapabilities limits what the children of the calling thread have after execve. The thread keeps its own.

@@ -1,4 +1,4 @@
-package command
+package supervisor
 
 import (
 	"errors"
@@ -11,36 +11,14 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"allstop/internal/command/kernel"
 	"allstop/internal/filetree"
 )
 
-func (p *linuxPlatform) describeSandbox() Sandbox {
-	description := Sandbox{IsIsolated: p.isIsolated(), NewHostFilter: p.sandbox.newHostFilter, GetCorePath: getCorePath}
-	if p.account != nil {
-		description.HasOwnAccount, description.UID, description.GID = true, int(p.account.Uid), int(p.account.Gid)
-		description.CanExecute = p.account.canExecute
-	}
-	return description
-}
-
-// canExecute asks the kernel, which also knows access control lists.
-func (a *account) canExecute(path string) bool {
-	var groups []int
-	for _, group := range a.Groups {
-		groups = append(groups, int(group))
-	}
-	thread := startDisposableThread()
-	defer thread.close()
-	return !errors.Is(<-thread.submitOperation(func() error {
-		// These calls of package unix affect one thread.
-		return errors.Join(unix.Setgroups(groups), unix.Setfsgid(int(a.Gid)), unix.Setfsuid(int(a.Uid)),
-			unix.Faccessat2(unix.AT_FDCWD, path, unix.X_OK, unix.AT_EACCESS))
-	}), unix.EACCES)
-}
-
-func (s *sandbox) newHostFilter(argv, env []string) func(string) bool {
+// NewHostFilter implements command.Sandbox.NewHostFilter.
+func (s *Sandbox) NewHostFilter(argv, env []string) func(string) bool {
 	namedEntries := findNamedEntries(slices.Concat(argv, env))
-	excludedPaths := slices.Concat([]string{sandboxPath, "/proc", "/sys"}, s.HiddenPaths, systemHiddenPaths)
+	excludedPaths := slices.Concat([]string{SandboxPath, "/proc", "/sys"}, s.HiddenPaths, systemHiddenPaths)
 	return func(path string) bool {
 		isWithin := func(directory string) bool { return filetree.IsWithin(path, directory) }
 		if slices.ContainsFunc(excludedPaths, isWithin) || path == s.ReplaceableFile {
@@ -51,24 +29,24 @@ func (s *sandbox) newHostFilter(argv, env []string) func(string) bool {
 }
 
 // mountRoots calls mountSandbox, which hides the layers, and then mounts the overlay of request, if it has one.
-func mountRoots(request *prepareRequest, mountSandbox func(*prepareRequest) error) error {
+func mountRoots(request *PrepareRequest, mountSandbox func(*PrepareRequest) error) error {
 	overlay := request.Overlay
 	if overlay == nil {
 		return mountSandbox(request)
 	}
 	var layers []string
 	for _, path := range append([]string{overlay.UpperDirectory, overlay.WorkDirectory}, overlay.LowerDirectories...) {
-		handle, err := openPath(path)
+		handle, err := kernel.OpenPath(path)
 		if err != nil {
 			return err
 		}
 		defer handle.Close()
-		layers = append(layers, getHandlePath(handle))
+		layers = append(layers, kernel.GetHandlePath(handle))
 	}
 	if err := mountSandbox(request); err != nil {
 		return err
 	}
-	target := commandDirectory(sandboxPath).getWorkPath()
+	target := Directory(SandboxPath).GetWorkPath()
 	for _, root := range overlay.Roots {
 		target = overlay.Roots[0]
 		if err := createMountPoint(root, request.Account); err != nil {
@@ -95,15 +73,15 @@ func mountRoots(request *prepareRequest, mountSandbox func(*prepareRequest) erro
 	return nil
 }
 
-// enterRoot makes the mount at path, which is below sandboxPath, the root directory of the calling thread.
+// enterRoot makes the mount at path, which is below SandboxPath, the root directory of the calling thread.
 func enterRoot(path string) error {
 	for _, directory := range KernelDirectories {
 		if err := bindPath(directory, path+directory); err != nil {
 			return err
 		}
 	}
-	if err := unix.Mount(sandboxPath, path+sandboxPath, "", unix.MS_BIND, ""); err != nil {
-		return fmt.Errorf("bind %s: %w", sandboxPath, err)
+	if err := unix.Mount(SandboxPath, path+SandboxPath, "", unix.MS_BIND, ""); err != nil {
+		return fmt.Errorf("bind %s: %w", SandboxPath, err)
 	}
 	// pivot_root would visit every thread of the machine. On top of "/", the mount has the same paths in /proc.
 	if err := unix.Chdir(path); err != nil {
@@ -116,10 +94,10 @@ func enterRoot(path string) error {
 }
 
 // createMountPoint makes path a directory that the commands of owner reach without a link. It writes nothing on the host.
-func createMountPoint(path string, owner *account) error {
+func createMountPoint(path string, owner *kernel.Account) error {
 	// The supervisor relies on these directories, with privileges that the command lacks.
 	isWithin := func(directory string) bool { return filetree.IsWithin(path, directory) }
-	if slices.ContainsFunc([]string{sandboxPath, "/proc", "/sys", "/dev"}, isWithin) && !isWithin(sharedMemoryPath) {
+	if slices.ContainsFunc([]string{SandboxPath, "/proc", "/sys", "/dev"}, isWithin) && !isWithin(sharedMemoryPath) {
 		return errors.New("the sandbox reserves this path")
 	}
 	parent := "/"
@@ -145,7 +123,7 @@ func createMountPoint(path string, owner *account) error {
 }
 
 // hasPermission reports whether path is a directory whose mode gives permission to the commands of owner.
-func hasPermission(path string, owner *account, permission uint32) bool {
+func hasPermission(path string, owner *kernel.Account, permission uint32) bool {
 	var status unix.Stat_t
 	switch {
 	case unix.Lstat(path, &status) != nil || status.Mode&unix.S_IFMT != unix.S_IFDIR:
@@ -171,15 +149,15 @@ func coverDirectory(directory, descendant string) error {
 // addDirectoryEntry replaces directory with a read-only mirror in which name is a directory.
 func addDirectoryEntry(directory, name string) error {
 	if directory != "/" {
-		handle, err := openPath(directory)
+		handle, err := kernel.OpenPath(directory)
 		if err != nil {
 			return err
 		}
 		defer handle.Close()
-		return mirrorDirectory(getHandlePath(handle), directory, nil, []string{name})
+		return mirrorDirectory(kernel.GetHandlePath(handle), directory, nil, []string{name})
 	}
 	// A mount on "/" has no effect. The new root is assembled elsewhere: a command with an overlay has no use for this directory.
-	assemblyPath := commandDirectory(sandboxPath).getWorkPath()
+	assemblyPath := Directory(SandboxPath).GetWorkPath()
 	if err := errors.Join(mirrorDirectory("/", assemblyPath, nil, []string{name}), unix.Chdir(assemblyPath)); err != nil {
 		return err
 	}

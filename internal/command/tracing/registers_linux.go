@@ -1,4 +1,4 @@
-package command
+package tracing
 
 import (
 	"bytes"
@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"allstop/internal/command/kernel"
 	"allstop/internal/native"
 	"allstop/internal/wakeup"
 )
@@ -18,36 +19,36 @@ import (
 // traceStopTimeout bounds the wait for frozen threads to get the processor and enter a ptrace stop.
 const traceStopTimeout = 2 * time.Second
 
-// readRegisters returns the registers of threads, by tid. t must hold its stops.
+// ReadRegisters returns the registers of threads, by tid. t must hold its stops.
 //
 // The signal freezer's tracer holds them already. Under the cgroup freezer, PTRACE_INTERRUPT moves a thread from the freezer
 // into a ptrace stop, within the kernel. PTRACE_ATTACH, which debuggers
 // use, would wait for a SIGSTOP that a frozen thread never takes.
-func readRegisters(t *tracer, threads []threadStatus, killed <-chan struct{}) map[int]native.Thread {
+func ReadRegisters(t *Tracer, threads []kernel.ThreadStatus, killed <-chan struct{}) map[int]native.Thread {
 	registers := map[int]native.Thread{}
-	isRead := func(thread threadStatus) bool {
-		general := readRegisterSet(thread.tid, elf.NT_PRSTATUS)
+	isRead := func(thread kernel.ThreadStatus) bool {
+		general := readRegisterSet(thread.TID, elf.NT_PRSTATUS)
 		if general != nil {
-			registers[thread.tid] = native.Thread{Registers: general, FloatRegisters: readRegisterSet(thread.tid, elf.NT_FPREGSET)}
+			registers[thread.TID] = native.Thread{Registers: general, FloatRegisters: readRegisterSet(thread.TID, elf.NT_FPREGSET)}
 		}
 		return general != nil
 	}
-	<-t.submitOperation(func() {
-		pending := slices.DeleteFunc(slices.Clone(threads), func(thread threadStatus) bool {
-			if isRead(thread) || thread.state == stateInVfork || thread.state == stateUninterruptible {
+	<-t.SubmitOperation(func() {
+		pending := slices.DeleteFunc(slices.Clone(threads), func(thread kernel.ThreadStatus) bool {
+			if isRead(thread) || thread.State == kernel.StateInVfork || thread.State == kernel.StateUninterruptible {
 				return true
 			}
-			isInterrupted, _ := interruptThread(thread.tid)
+			isInterrupted, _ := interruptThread(thread.TID)
 			return !isInterrupted
 		})
 		for startTime := time.Now(); len(pending) > 0 && time.Since(startTime) < traceStopTimeout && !wakeup.IsClosed(killed); {
-			sleepBetweenPolls(time.Since(startTime))
+			kernel.SleepBetweenPolls(time.Since(startTime))
 			pending = slices.DeleteFunc(pending, isRead)
 		}
 	})
 	for _, thread := range threads {
-		if _, found := registers[thread.tid]; !found {
-			registers[thread.tid] = readSystemCallRegisters(thread)
+		if _, found := registers[thread.TID]; !found {
+			registers[thread.TID] = readSystemCallRegisters(thread)
 		}
 	}
 	return registers
@@ -66,8 +67,8 @@ func readRegisterSet(tid int, kind elf.NType) []byte {
 
 // readSystemCallRegisters serves a thread that waits in vfork or has another tracer. Its stack ends at the first
 // function that needs a frame pointer.
-func readSystemCallRegisters(thread threadStatus) native.Thread {
-	content, err := readKernelFile(thread.getPath() + "syscall")
+func readSystemCallRegisters(thread kernel.ThreadStatus) native.Thread {
+	content, err := kernel.ReadFile(thread.GetPath() + "syscall")
 	var words []uint64
 	for _, field := range strings.Fields(string(content)) {
 		word, _ := strconv.ParseUint(field, 0, 64)

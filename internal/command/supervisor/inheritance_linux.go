@@ -1,4 +1,4 @@
-package command
+package supervisor
 
 import (
 	"fmt"
@@ -8,15 +8,13 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"allstop/internal/command/kernel"
 )
 
 // This file gives a supervisor the process state that commands inherit, whatever the agent was started with.
 
-const (
-	commandUmask = 0o022
-	// signalCount includes the real-time signals.
-	signalCount = 64
-)
+const commandUmask = 0o022
 
 // softLimits are the resource limits of a command, as far as the agent's hard limits allow them.
 var softLimits = map[int]uint64{
@@ -59,7 +57,7 @@ func (l resourceLimits) applyLimits() error {
 func resetProcessState() error {
 	unix.Umask(commandUmask)
 	// The kernel would otherwise kill the largest process, which is the agent if many small commands exhaust the memory.
-	if err := writeKernelFile("/proc/self/oom_score_adj", "1000"); err != nil {
+	if err := kernel.WriteFile("/proc/self/oom_score_adj", "1000"); err != nil {
 		return err
 	}
 	resetSignalActions()
@@ -80,8 +78,8 @@ func resetProcessState() error {
 func resetSignalActions() {
 	signal.Notify(make(chan os.Signal, 1))
 	// Package signal does not touch those that C libraries reserve. The kernel's struct sigaction begins with the handler.
-	const ignoreHandler, signalSetSize = 1, signalCount / 8
-	for number := uintptr(1); number <= signalCount; number++ {
+	const ignoreHandler, signalSetSize = 1, kernel.SignalCount / 8
+	for number := uintptr(1); number <= kernel.SignalCount; number++ {
 		var action, defaultAction [8]uintptr
 		_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, number, 0, uintptr(unsafe.Pointer(&action)), signalSetSize, 0, 0)
 		if action[0] == ignoreHandler {

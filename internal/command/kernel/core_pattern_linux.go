@@ -1,0 +1,40 @@
+package kernel
+
+import (
+	"path/filepath"
+	"regexp"
+	"strings"
+)
+
+// CorePattern is the host's kernel.core_pattern, which no namespace can override.
+type CorePattern string
+
+// CorePatternPath is a variable for the sake of tests, which must not change the host.
+var CorePatternPath = "/proc/sys/kernel/core_pattern"
+
+// ReadCorePattern returns an empty pattern if the host does not show it.
+func ReadCorePattern() CorePattern {
+	content, _ := ReadFile(CorePatternPath)
+	return CorePattern(strings.TrimSuffix(string(content), "\n"))
+}
+
+// IsPrivate reports whether core files stay in a command's directory. Otherwise they would show its memory to the host's other users.
+func (p CorePattern) IsPrivate(isIsolated bool) bool {
+	directory := filepath.Dir(string(p))
+	isForwarded := p == "" || p[0] == '|' || p[0] == '@'
+	return !isForwarded && (directory == "." || isIsolated && (directory == "/tmp" || directory == "/var/tmp"))
+}
+
+// CompileName returns a pattern of the files' names.
+func (p CorePattern) CompileName() *regexp.Regexp {
+	name := regexp.QuoteMeta(strings.ToValidUTF8(filepath.Base(string(p)), "%."))
+	return regexp.MustCompile("(?s)^" + regexp.MustCompile(`%\\?.`).ReplaceAllString(name, ".*") + `(\.\d+)?$`)
+}
+
+// GetPath returns the file that an isolated command's crash would replace, or "".
+func (p CorePattern) GetPath(workPath string) string {
+	if !p.IsPrivate(true) {
+		return ""
+	}
+	return filepath.Join(workPath, string(p))
+}

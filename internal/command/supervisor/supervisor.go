@@ -1,0 +1,72 @@
+// Package supervisor is the helper process that starts a command and outlasts it, and its protocol.
+//
+// A supervisor builds the command's sandbox, adopts its orphans, enforces its limits, and kills it when the socket
+// to the agent closes. It runs one command at a time. Package command starts supervisors and reuses them.
+package supervisor
+
+import (
+	"strings"
+	"syscall"
+)
+
+// KilledExitCode is the exit code after SIGKILL.
+const KilledExitCode = 137
+
+// Exit describes the end of a command.
+type Exit struct {
+	// Code is the exit code of the first process, or 128 plus the number of the signal that ended it.
+	// It is -1 if the command never ran.
+	Code int
+	// Signal is the signal that ended the first process, or 0.
+	Signal syscall.Signal
+	// IsOutputTruncated is set if command.Command.ReadOutput omits a part of a stream.
+	IsOutputTruncated bool
+	// IsOutOfMemory is set if the command was killed at its memory limit, or by the kernel for lack of memory.
+	IsOutOfMemory bool
+	// Survivors describes the processes that were killed and have not exited, and is usually empty. They run no user code.
+	Survivors string
+}
+
+// SessionView is what a supervisor must know about the examined command.
+type SessionView struct {
+	Directory  Directory
+	Argv       []string
+	IsTerminal bool
+	// NeedsRoot requests the view's root directory with the reply to the preparation.
+	NeedsRoot bool
+}
+
+// KernelDirectories are the node's in every sandbox.
+var KernelDirectories = []string{"/dev", "/proc"}
+
+// Overlay describes an overlay file system. Its subdirectory with the name i appears at Roots[i], which need not
+// exist on the host. The command must not be able to reach the layers by any other path.
+type Overlay struct {
+	Roots []string
+	// IsRoot makes the whole overlay the command's root directory instead. It must have the KernelDirectories and SandboxPath.
+	IsRoot bool
+	// Umask is that of the command, if IsRoot is set.
+	Umask int
+	// LowerDirectories has the uppermost one first.
+	LowerDirectories              []string
+	UpperDirectory, WorkDirectory string
+}
+
+// GetMountPoint returns a directory that is on the overlay, as the command sees it.
+func (o *Overlay) GetMountPoint() string {
+	if o.IsRoot {
+		return "/"
+	}
+	return o.Roots[0]
+}
+
+// FindSearchPath returns the PATH of a command with env.
+func FindSearchPath(env []string) string {
+	searchPath := DefaultPath
+	for _, entry := range env {
+		if value, found := strings.CutPrefix(entry, "PATH="); found {
+			searchPath = value
+		}
+	}
+	return searchPath
+}
