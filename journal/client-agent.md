@@ -64,8 +64,10 @@ Both ran once, on one controller and four nodes as processes of a shared 32-core
 |---|---|
 | In 11 of 120 seeds the agent left its build after 2 s without a connection. Its own connections took the outage for a wrong address. | They inherit that the pool has been reached. |
 | In 1 of 150, the coordinator accepted no new connection for 45 s, and the agent gave up after 30 s. | None. That is an explicit error, and the pool cannot tell such a client from a suspended one. The simulation now expects it. |
+| With `--lasting "cut from some connections"`, calls waited 42 s in 1 of 32 seeds. The agent abandoned its stream, but gRPC opened the next one on the same stalled connection. | The agent drops its connections when it abandons a stream. |
+| With `--lasting pause`, nobody could connect to anybody in 3 of 32 seeds. | A defect of the simulation: its processes shared the turnstiles of `transport`, and a paused one held them. |
 
-After that, 10,000 schedules with 13,668 calls and 2,870 faults of clients passed. Each of five deliberately broken builds failed within 6 seeds of 60 schedules:
+After the first two, 10,000 schedules with 13,668 calls and 2,870 faults of clients passed. Each of five deliberately broken builds failed within 6 seeds of 60 schedules:
 a report before the freeze (3 seeds), a report during an effect (4), a repeated call (6), a stop that ignores the client (1), and a new call after a recovery (2).
 
 One real run remains unexplained. At a load average of 50 to 110, a stop after a suspension of 100 s never became complete, and 47 repetitions did not show it again.

@@ -53,6 +53,9 @@ func (c *Client) Clone() (*Client, error) {
 	return clone, err
 }
 
+// DropConnections fails the calls in progress as a failover does. Later calls connect again.
+func (c *Client) DropConnections() { c.dialer.DropConnections() }
+
 // Close closes all connections.
 func (c *Client) Close() { c.dialer.Close() }
 

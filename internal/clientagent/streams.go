@@ -70,6 +70,9 @@ func (a *Agent) keepStream(isControl bool) error {
 		switch {
 		case a.ctx.Err() != nil:
 			return nil
+		case ctx.Err() != nil:
+			// The controller is silent, or only this connection is. gRPC would keep using that for at least 15 s.
+			pool.DropConnections()
 		case err == nil:
 			return status.Error(codes.Unavailable, "the coordinator closed the stream before the build ended")
 		}

@@ -87,6 +87,13 @@ func (s *connectionSet) CloseRevoked() {
 func (s *connectionSet) closeAll() {
 	s.mutex.Lock()
 	s.isClosed = true
+	s.mutex.Unlock()
+	s.DropConnections()
+}
+
+// DropConnections closes the present connections, as if their peers had.
+func (s *connectionSet) DropConnections() {
+	s.mutex.Lock()
 	connections := slices.Collect(maps.Keys(s.connections))
 	s.mutex.Unlock()
 	for _, c := range connections {

@@ -83,7 +83,18 @@ var basePatches = []patch{
 	prependStatement("crypto/ecdh", "x25519ScalarMult(", "dst[0] = 1; return"),
 	prependStatement("runtime", "gcComputeStartingStackSize(", "startingStackSize = 16 << 10; return"),
 
-	// Native processes, and the socket for shells beside them. These are the only patches of the product.
+	// The product's turnstiles are package variables, which a paused process would hold for all others.
+	addFile("allstop/internal/transport", `package transport; import "runtime"
+		type turnstileKey struct { shared *turnstile; processID int }
+		var processTurnstiles = map[turnstileKey]*turnstile{}
+		func getProcessTurnstile(shared *turnstile) *turnstile {
+			key := turnstileKey{shared, runtime.GetSimulatedProcessID()}
+			if processTurnstiles[key] == nil { processTurnstiles[key] = &turnstile{passage: make(chan struct{}, 1)} }
+			return processTurnstiles[key]
+		}`),
+	prependStatement("allstop/internal/transport", "(t *turnstile) waitForTurn(", "t = getProcessTurnstile(t)"),
+
+	// Native processes, and the socket for shells beside them.
 	addFile("allstop/internal/command", commandSource),
 	prependStatement("allstop/internal/command", "newPlatform(", "return simulatedPlatform{directory: config.Directory}, nil"),
 	prependStatement("allstop/internal/command", "newInPlacePlatform(", "return simulatedPlatform{}, nil"),
