@@ -197,9 +197,11 @@ func (s *Server) DropPendingOutput(name string) {
 
 func (s *Server) endPendingLocked(node *pathNode) {
 	// Only a fact that a cache has is worth an observation before its next use.
-	if node.isPending, node.observationTime = false, 0; node.isCached {
+	if node.isPending = false; node.isCached {
 		s.observeLocked(node, node.parent.getAccess(), readClock())
 	}
+	// That observation has not covered the ancestors.
+	node.observationTime = 0
 }
 
 // findOutput returns the node of the path name, which may have links among its ancestors.

@@ -14,8 +14,12 @@ import (
 	"allstop/internal/pb"
 )
 
-// blockSize is what a file takes beside its content, at most.
-const blockSize = 4 << 10
+const (
+	// blockSize is what a file takes beside its content, at most.
+	blockSize = 4 << 10
+	// maxCachedFileCount bounds the memory of a fileCache to about 100 MB.
+	maxCachedFileCount = 200_000
+)
 
 // fileKey identifies an inode that layers link to. Two paths never share one, because compilers identify headers by it.
 type fileKey struct {
@@ -69,8 +73,8 @@ func deriveResult[T any](f *cachedFile, path, name string, derive func(*os.File)
 // fileCache holds the files of all layers of a node. The zero value is ready for concurrent use.
 type fileCache struct {
 	// slots maps a fileKey to its *fileSlot.
-	slots sync.Map
-	size  atomic.Int64
+	slots           sync.Map
+	size, fileCount atomic.Int64
 }
 
 type fileSlot struct {
@@ -93,7 +97,7 @@ type fileRequest struct {
 
 // provideFile creates the requested file unless it is cached. Concurrent calls for one key create it once.
 func (s *Service) provideFile(ctx context.Context, request fileRequest) (*cachedFile, error) {
-	if s.files.size.Load() > s.capacity {
+	if s.files.size.Load() > s.capacity || s.files.fileCount.Load() > maxCachedFileCount {
 		// The layers would keep any file that is evicted alone.
 		s.ReclaimSpace()
 	}
@@ -114,6 +118,7 @@ func (s *Service) provideFile(ctx context.Context, request fileRequest) (*cached
 		s.files.emptySlot(slot)
 		slot.file = file
 		s.files.size.Add(file.key.size + blockSize)
+		s.files.fileCount.Add(1)
 	}
 	if request.linkPath != "" {
 		err = os.Link(slot.file.path, request.linkPath)
@@ -146,6 +151,7 @@ func (c *fileCache) emptySlot(slot *fileSlot) {
 	if slot.file != nil {
 		_ = os.Remove(slot.file.path) // The next agent removes what is left.
 		c.size.Add(-slot.file.key.size - blockSize)
+		c.fileCount.Add(-1)
 		slot.file = nil
 	}
 }

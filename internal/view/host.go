@@ -137,14 +137,9 @@ func computeDigest(name string, stamp fileStamp) (digest string, err error) {
 }
 
 // readInterpreter returns the interpreter of a script or the dynamic linker of a program, and otherwise "".
-func readInterpreter(name string) string {
+func readInterpreter(file io.ReaderAt) string {
 	// The kernel reads headerSize bytes of a script's first line.
 	const headerSize, maxPathSize = 256, 4096
-	file, err := openRegularFile(name)
-	if err != nil {
-		return ""
-	}
-	defer file.Close()
 	header := make([]byte, headerSize)
 	_, _ = file.ReadAt(header, 0) // The rest of a short file stays zero.
 	if line, isScript := strings.CutPrefix(string(header), "#!"); isScript {

@@ -24,8 +24,8 @@ import (
 
 const (
 	maxIdleLayerCount = 64
-	// maxLayerNodeCount bounds the memory of a layer that is kept.
-	maxLayerNodeCount = 100_000
+	// maxIdleNodeCount bounds the memory of the layers that are kept to about 100 MB.
+	maxIdleNodeCount = 250_000
 )
 
 // reservedPaths are mount points in a user's file system. /sys stays empty.
@@ -94,14 +94,21 @@ func createDirectory(path string, permissions os.FileMode) error {
 // releaseLayer keeps released for a later command if isIntact is set.
 func (p *layerPool) releaseLayer(released *layer, isIntact bool) {
 	p.mutex.Lock()
-	if isIntact && released.generation == p.generation && released.nodeCount <= maxLayerNodeCount {
-		if p.idleLayers, released = append(p.idleLayers, released), nil; len(p.idleLayers) > maxIdleLayerCount {
-			released, p.idleLayers = p.idleLayers[0], p.idleLayers[1:]
+	removed := []*layer{released}
+	if isIntact && released.generation == p.generation {
+		p.idleLayers = append(p.idleLayers, released)
+		firstIndex := len(p.idleLayers)
+		for nodeCount := 0; firstIndex > max(len(p.idleLayers)-maxIdleLayerCount, 0); firstIndex-- {
+			if nodeCount += p.idleLayers[firstIndex-1].nodeCount; nodeCount > maxIdleNodeCount {
+				break
+			}
 		}
+		removed = slices.Clone(p.idleLayers[:firstIndex])
+		p.idleLayers = slices.Delete(p.idleLayers, 0, firstIndex)
 	}
 	p.mutex.Unlock()
-	if released != nil {
-		removeDirectory(released.top.diskPath)
+	for _, old := range removed {
+		removeDirectory(old.top.diskPath)
 	}
 }
 

@@ -108,11 +108,12 @@ func ContainsText(content io.Reader, texts []string) (bool, error) {
 	for keptSize := 0; ; keptSize = copy(buffer[:], buffer[chunkSize:]) {
 		size, err := io.ReadFull(content, buffer[keptSize:])
 		chunk := buffer[:keptSize+size]
-		if slices.ContainsFunc(texts, func(text string) bool { return bytes.Contains(chunk, []byte(text)) }) {
+		switch {
+		case slices.ContainsFunc(texts, func(text string) bool { return bytes.Contains(chunk, []byte(text)) }):
 			return true, nil
-		} else if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
 			return false, nil
-		} else if err != nil {
+		case err != nil:
 			return false, err
 		}
 	}

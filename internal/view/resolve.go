@@ -2,6 +2,7 @@ package view
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -20,7 +21,7 @@ const (
 	// maxDirectoryCount bounds Session.directories.
 	maxDirectoryCount = 4096
 	// maxTransferCount bounds the concurrent transfers of one command's inputs.
-	maxTransferCount = 16
+	maxTransferCount = 32
 )
 
 // zone says where the content of a path comes from.
@@ -151,7 +152,14 @@ func (s *Session) useInterpreter(tid int, e *entry) error {
 		defer func() { e.isExecuted = false }()
 		program = cmp.Or(getSandboxPath(tid, e.path), program)
 	}
-	interpreter := readInterpreter(program)
+	var interpreter string
+	if program == e.diskPath && e.layerNode != nil && e.layerNode.file != nil {
+		// A file that cannot be opened has none.
+		interpreter, _ = deriveResult(e.layerNode.file, program, "interpreter", func(file *os.File) (string, error) { return readInterpreter(file), nil })
+	} else if file, err := openRegularFile(program); err == nil {
+		interpreter = readInterpreter(file)
+		file.Close()
+	}
 	if interpreter == "" {
 		return nil
 	}
@@ -300,6 +308,8 @@ func (s *Session) addChild(parent *entry, name, remainingPath string) (e *entry,
 		if target, isLink := strings.CutPrefix(e.hostState, linkState); isLink {
 			e.link = target
 		}
+	case s.tracer != nil && parent.path == "/dev/shm":
+		return nil, &InputError{Path: e.path, cause: errors.New("a node has its own /dev/shm, in which the user's files would seem absent")}
 	default:
 		e.zone, e.isDirectory = zonePrivate, true
 	}

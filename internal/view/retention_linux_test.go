@@ -3,7 +3,10 @@ package view
 import (
 	"context"
 	"fmt"
+	"os/exec"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -38,4 +41,34 @@ func TestNextBuildCopiesOnlyChangedFiles(t *testing.T) {
 	remaining, err := filepath.Glob(f.directory + "/*")
 	require.NoError(t, err)
 	require.Empty(t, remaining)
+}
+
+func TestKeptFilesStayWithinTheCapacity(t *testing.T) {
+	f := newFixture(t, command.Config{})
+	f.capacity = 1 << 20
+	for index := range 20 {
+		content := strings.Repeat(fmt.Sprint(index%10), 200<<10)
+		r := f.startScript(f.newTree(files{fmt.Sprint(index): content}), "cat *")
+		require.Equal(t, content, r.waitForSuccess())
+		r.command.Close()
+		usage, err := exec.Command("du", "-sk", f.directory).Output()
+		require.NoError(t, err)
+		size, err := strconv.ParseInt(strings.Fields(string(usage))[0], 10, 64)
+		require.NoError(t, err)
+		require.Less(t, size<<10, f.capacity+300<<10)
+	}
+}
+
+func TestLayerOfOneUserIsNeverThatOfAnother(t *testing.T) {
+	f := newFixture(t, command.Config{})
+	getLayer := func(owner string) *layer {
+		f.beginBuild(owner)
+		r := f.startScript(f.newTree(files{"data": owner}), "cat data")
+		defer r.command.Close()
+		require.Equal(t, owner, r.waitForSuccess())
+		return r.layer
+	}
+	first := getLayer("alice")
+	require.NotSame(t, first, getLayer("bob"))
+	require.Same(t, first, getLayer("alice"))
 }

@@ -50,7 +50,15 @@ func (u *UserFiles) ComputeProof(secret facts.Secret) []byte { return secret.Com
 // FetchInputs brings the declared inputs to the node concurrently, where a linker would look them up one after another.
 func (u *UserFiles) FetchInputs(ctx context.Context) {
 	inputs := slices.DeleteFunc(slices.Clone(u.Hints.Facts), func(fact *pb.FileFact) bool { return !isRegular(fact) })
-	_ = fetchFiles(ctx, u, inputs) // A command that needs a file fetches it again, and gets the error.
+	var refs []*pb.ArtifactRef
+	for _, input := range inputs {
+		if input.Artifact != nil {
+			refs = append(refs, input.Artifact)
+		}
+	}
+	// A command that needs a file fetches it again, and gets the error. One check of all pins spares each file its own.
+	_ = u.store.artifacts.CheckPinned(ctx, u.store.build, refs...)
+	_ = fetchFiles(ctx, u, inputs)
 }
 
 func (u *UserFiles) findFile(ctx context.Context, e *entry, remainingPath string) (*pb.FileFact, error) {

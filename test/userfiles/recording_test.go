@@ -73,8 +73,9 @@ func TestRecordingCost(t *testing.T) {
 	require.NoError(t, err)
 	var scripts []string
 	for line := range strings.Lines(string(listing)) {
-		if before, rest, found := strings.Cut(line, " -MD "); found {
-			scripts = append(scripts, before+strings.TrimSuffix(rest[strings.Index(rest, " -c "):], "\n"))
+		before, rest, _ := strings.Cut(line, " -MD ")
+		if _, source, found := strings.Cut(rest, " -c "); found {
+			scripts = append(scripts, before+" -c "+strings.TrimSuffix(source, "\n"))
 		}
 	}
 	p := newProject(t, startCluster(t), "alice", nil)
