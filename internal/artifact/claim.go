@@ -194,7 +194,11 @@ func (s *Service) acceptRange(key claimKey, result *pb.RangeContent) error {
 		return err
 	}
 	defer temporary.close()
-	if err = handleChunks(result.GetChunks(), temporary.writeChunk); err == nil {
+	err = handleChunks(result.GetChunks(), func(chunk *pb.ArtifactChunk) error {
+		yieldBeforeChunk(int(chunk.GetSize()))
+		return temporary.writeChunk(chunk)
+	})
+	if err == nil {
 		err = s.store.commitFetched(temporary, key.id, s.remote.getView().membersByName[key.hint.node], key.build)
 	}
 	if errors.Is(err, ErrCorrupt) {

@@ -106,6 +106,7 @@ func (s *storeServer) ReadRanges(ctx context.Context, request *pb.ReadRangesRequ
 	if _, err := transport.RequireRole(ctx, memberRoles...); err != nil {
 		return nil, err
 	}
+	transport.YieldToControl()
 	response, err := s.service.serveRanges(ctx, request)
 	return response, convertToStatus(err)
 }
