@@ -77,3 +77,20 @@ The check costs a read of `/proc` for each thread. `BenchmarkFreeze` p50 in ms, 
 |---|---|---|
 | 2 processes | 0.59, 0.61, 0.99 | 0.66, 0.93, 1.09 |
 | 6 processes | 0.81, 0.76, 1.03 | 0.84, 1.40, 1.45 |
+
+## Listings of real builds
+
+On the Pool, listing all stacks of a Ninja build took 3.5 s, and up to 12.7 s. The guess was one unwinding for each request, but one request already fetched them all. The cost was in each node's helper,
+which parsed all call frame information and all symbol names of `cc1plus` for some twenty frames. It now finds one entry through `.eh_frame_hdr`, and decodes only the names that it prints.
+`BenchmarkCompiler` fell from 66 to 69 ms to 16 to 18 ms (three runs each, not alternating).
+
+A listing still waited for the slowest of hundreds of saturated nodes, for frames that a build with more than 1,000 threads does not get anyway. So it also omits them above 64 running commands.
+A selected thread has its native frames as before, and a command that waits for a slot no longer causes a request.
+
+`bench pool --traffic native --builds 4 --threads-per-node 17 --compilers-per-node 4 --stacks 4000` on 180 one-core machines has 765 threads in each build, of which 180 run `c++`. One run each:
+
+| Version | `stopped` to all stacks, p50 / max ms | Stops |
+|---|---|---|
+| 0962a31 | 1,112 / 1,513 | 28 |
+| The cheaper helper | 375 / 620 | 45 |
+| That, and no native frames above 64 commands | 71 / 98 | 36 |

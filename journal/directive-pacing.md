@@ -1,0 +1,50 @@
+# Pacing directives
+
+## Problem
+
+On the Pool a stop had a p50 of 92 ms and a p99 of about 200, against 40 to 50 ms for the bare barrier at the same time. All of a controller's control links shared one token bucket of 6,500 packets a second, with a burst of 300.
+
+## The roofline
+
+A controller's interface passes 16,000 to 18,000 packets a second each way. Its sockets counted 7.7 packets for each node and stop of `bench pool`: 2.6 sent and 3.0 received with data, and 2.1 bare acknowledgements.
+Only two of them are the stop. The rest are resumes, breakpoints, stop requests, heartbeats and progress.
+
+| For 22 stops a second on 300 nodes | Three controllers | Five |
+|---|---|---|
+| Packets a second at each, both ways | 17,000 | 10,000 |
+| Share of the bucket's rate that directives take, at 2.3 broadcasts for each stop | 78% | 47% |
+| The same for stops alone | 34% | 20% |
+
+So the interface has room, but the bucket is nearly always empty, and a broadcast then takes 46 ms instead of leaving at once. The queue cannot be much longer, because the frames of one link share a packet.
+Below that lies the slowest of 300 nodes, whose [tail is mostly the machines'](slow-nodes.md#why-a-node-is-late).
+
+## Method
+
+I had 180 one-core machines. Each had the Pool's load under `bench pool --traffic messages --duration 30s`, and each of 40 builds used 90. Temporary code scaled the bucket by the same factor, to 1,950 packets a second and a burst of 90.
+This reproduces the Pool's queue. **It does not reproduce the load on the interface, nor the tail of 300 nodes**, so the Pool will be slower, and may gain less.
+
+A first attempt put every build on all 180 nodes. All variants were then equal, since every packet carried the frames of all builds.
+
+## Options
+
+Each run had about 750 stops, all complete. Times are p50 / p99 in milliseconds. The first three rows alternated, and the last two ran afterwards.
+
+| Variant | Stop | Median report, p50 | `setBreakpoints` p99 |
+|---|---|---|---|
+| One bucket, first in, first out | 75 / 166, 76 / 156 | 30, 31 | 109, 101 |
+| One bucket, stops first | 75 / 144, 77 / 130 | 31, 31 | 200, 208 |
+| The same with five controllers | 67 / 159, 64 / 127 | 23, 22 | 123, 127 |
+| **A second bucket for stops** | 46 / 125, 47 / 129, 53 / 136 | 9, 11, 13 | 139, 156, 152 |
+| The same with five controllers | 48 / 109 | 10 | 118 |
+
+Priority alone was a wrong guess. It left the median as it was, and its better p99 came in runs in which the barrier's was better too: 76 to 100 ms against 72 to 144. I did not keep the barrier's figures for the last two rows.
+
+Stops now have their own bucket, and are charged to the shared one without waiting for it. Resumes and breakpoints get the rest, in order, and pay for the gain with about 45 ms at p99.
+The first packet of a resume skips the queue, since it may cause the next stop. The largest burst grows from 300 packets to 600, in a queue of 1,000.
+
+With the real rates, every build on 180 nodes and 38 stops a second, a controller has the Pool's packet rate. One run of 0962a31 gave 58 / 188 ms, and one of this design 57 / 127 ms. Its interfaces dropped no packet.
+
+## Not built
+
+Routers that fan out directives and gather reports would take nearly all packets off the controllers. They would add two hops through busy interfaces, and the repairs for a failed relay that [the tree](fan-out.md) needed.
+With the median report at about 10 ms and the last at 45, little is left for them to gain here. On 600 machines that is still to be seen.
