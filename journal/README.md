@@ -31,6 +31,9 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [grid](grid.md) | Aggregating scattered messages, and the Pool at its full rate |
 | [message-path](message-path.md) | Routers against an overlay, and the cost of a packet |
 | [control-isolation](control-isolation.md) | The four queues in which stops waited behind data |
+| [directive-pacing](directive-pacing.md) | The packets of a stop, and a budget of its own |
+| [slow-nodes](slow-nodes.md) | Why nodes are late, leaving them, and replay during a stop |
+| [debug-state-copies](debug-state-copies.md) | Resumes and breakpoints during a Raft election |
 | [link-transport](link-transport.md) | Framed TLS against gRPC streams |
 | [event-log-replication](event-log-replication.md) | The replicated log and its cost |
 | [controller-replication](controller-replication.md) | Raft, and controllers with empty or old disks |
