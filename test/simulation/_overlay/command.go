@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"time"
 
+	"allstop/internal/command/inspector"
+	"allstop/internal/command/supervisor"
 	"allstop/internal/pb"
 	"allstop/internal/wakeup"
 	"allstop/test/simulation/kernel"
@@ -36,16 +38,16 @@ func (simulatedPlatform) describeProcesses(context.Context, *Command, *stableSta
 	return &pb.NativeCommand{}, nil
 }
 
-func (simulatedPlatform) saveProcesses(context.Context, *Command, *stableState) ([]savedProcess, error) {
+func (simulatedPlatform) saveProcesses(context.Context, *Command, *stableState) ([]inspector.SavedProcess, error) {
 	return nil, nil
 }
 
-func (p simulatedPlatform) createDirectory(func() []byte) (commandDirectory, func(), error) {
-	directory, err := createCommandDirectory(p.directory)
+func (p simulatedPlatform) createDirectory(func() []byte) (supervisor.Directory, func(), error) {
+	directory, err := supervisor.CreateDirectory(p.directory)
 	return directory, func() {}, err
 }
 
-func (simulatedPlatform) prepareTree(directory commandDirectory, process Process) (processTree, error) {
+func (simulatedPlatform) prepareTree(directory supervisor.Directory, process Process) (processTree, error) {
 	time.Sleep(kernel.DrawDuration(time.Millisecond))
 	return &simulatedTree{directory: directory, argv: process.Argv, exit: make(chan Exit, 1), changed: wakeup.NewSignal()}, nil
 }
@@ -53,15 +55,15 @@ func (simulatedPlatform) prepareTree(directory commandDirectory, process Process
 type simulatedTree struct {
 	// processTree is nil, like simulatedPlatform.platform.
 	processTree
-	directory          commandDirectory
+	directory          supervisor.Directory
 	argv               []string
 	exit               chan Exit
 	changed            wakeup.Signal
 	isFrozen, isKilled bool
 }
 
-func (t *simulatedTree) startProcess(<-chan struct{}) error {
-	go func() { t.exit <- Exit{Code: kernel.RunProgram(t.directory.getWorkPath(), t.argv, t.waitForThaw)} }()
+func (t *simulatedTree) startProcess(<-chan struct{}, wakeup.Signal) error {
+	go func() { t.exit <- Exit{Code: kernel.RunProgram(t.directory.GetWorkPath(), t.argv, t.waitForThaw)} }()
 	return nil
 }
 
