@@ -66,7 +66,7 @@ func (a *SharedAction) StoreOutputs(session *view.Session, output []byte, storeF
 }
 
 func (a *SharedAction) inspectOutput(outputs *Outputs, content *io.SectionReader) (err error) {
-	if !a.files.Hints.IsRelocatable {
+	if !a.files.Hints.IsRelocatable && !a.files.Hints.IsTest {
 		// No known tool writes PATH.
 		if hasMarker, err := view.ContainsText(content, []string{view.SearchMarker}); hasMarker || err != nil {
 			return cmp.Or(err, errSearchPathInOutput)

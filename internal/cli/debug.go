@@ -23,6 +23,7 @@ func (app *application) newDebugCommand() *cobra.Command {
 		Short: "Debug a build in the terminal, with GDB's commands",
 		Long: `Debug the build program FILE, or stop the running build BUILD and debug it. Ctrl-C pauses the build.
 A FILE whose name ends in .ninja is a Ninja manifest, and its directory is the build directory.
+If FILE is a build directory, its tests run: all, or those that match a regular expression among the further arguments.
 A BUILD that has failed opens as it was at its failure, and --core opens a file that dump has written.
 If stdin is not a terminal, it is a script with one command a line. If the build has ended when
 the debugger quits, the exit code is that of run.

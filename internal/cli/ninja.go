@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"allstop/internal/client"
+	"allstop/internal/debugger"
 	"allstop/internal/ninjabuild"
 	"allstop/internal/pb"
 )
@@ -201,9 +202,9 @@ func (app *application) exitWithSummary(summary ninjaSummary, exitCode int) erro
 	return printErr
 }
 
-// validateDebugArguments accepts targets only after a Ninja manifest.
+// validateDebugArguments accepts further arguments only after a Ninja manifest or a build directory.
 func validateDebugArguments(command *cobra.Command, arguments []string) error {
-	if len(arguments) > 0 && ninjabuild.IsManifest(arguments[0]) {
+	if len(arguments) > 0 && debugger.IsClientBuild(arguments[0]) {
 		return nil
 	}
 	return cobra.MaximumNArgs(1)(command, arguments)

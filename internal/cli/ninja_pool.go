@@ -2,11 +2,9 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"allstop/internal/client"
@@ -16,7 +14,6 @@ import (
 	"allstop/internal/poolexecutor"
 	"allstop/internal/remotecommand"
 	"allstop/internal/safetext"
-	"allstop/internal/trace"
 )
 
 const (
@@ -33,56 +30,20 @@ func (app *application) runNinjaBuild(ctx context.Context, flags *ninjaFlags) (n
 		return summary, nil, err
 	}
 	isVerbose := options.Explains || !options.IsQuiet && !options.IsStandIn
-	var pool *client.Client
-	closePool, stopWatching := func() {}, func() {}
-	defer func() { closePool() }()
-	executor := poolexecutor.NewExecutor(options, poolexecutor.Config{
-		Options: &pb.BuildOptions{MaxNodes: flags.maxNodeCount}, Labels: flags.labels, RemotePatterns: flags.remotePatterns,
-		Workspaces: flags.workspaces, IgnoresCache: flags.ignoresCache, CapturesConsole: flags.isBackgroundCopy, LogsOutput: true,
-		OpenPool: func(ctx context.Context) (*client.Client, error) {
-			opened, closeOpened, err := app.openPool(ctx, flags.nodeCount)
-			if err == nil {
-				pool, closePool = opened, closeOpened
-			}
-			return opened, err
-		},
-		OnSubmit: func(status *pb.BuildStatus, _ *pb.Program) error {
-			if isVerbose {
-				fmt.Fprintf(app.Stderr, "%s: started\n", client.FormatBuildID(status.Build))
-			}
-			stopWatching = app.watchConditions(ctx, pool, status.Build)
-			return app.reportSubmission(flags, status)
-		},
+	link := app.newPoolLink(&flags.poolFlags, isVerbose)
+	defer func() { link.closePool() }()
+	config := link.newConfig(ctx, func(status *pb.BuildStatus) error { return app.reportSubmission(flags, status) })
+	config.Labels, config.Workspaces = flags.labels, flags.workspaces
+	executor := poolexecutor.NewNinjaExecutor(options, poolexecutor.NinjaConfig{
+		Config: config, RemotePatterns: flags.remotePatterns, IgnoresCache: flags.ignoresCache, CapturesConsole: flags.isBackgroundCopy, LogsOutput: true,
 	})
 	summary, err := ninjabuild.RunBuild(ctx, options, executor)
-	stopWatching()
+	link.stopWatching()
 	status := executor.GetStatus()
 	if status != nil && isVerbose {
 		app.printNinjaSummary(status, executor.GetSummary())
 	}
-	if errors.Is(err, poolexecutor.ErrBuildEnded) && status.GetState() == pb.BuildState_BUILD_STATE_FAILED {
-		err = withExitCode(exitBuildFailed, fmt.Errorf("%w: %s", err, status.End.GetError()))
-	}
-	return summary, status, err
-}
-
-// watchConditions says when build is stopped or waits, until the returned function is called.
-func (app *application) watchConditions(ctx context.Context, pool *client.Client, build uint64) (stop func()) {
-	printer := &progressPrinter{writer: app.Stderr, monitor: trace.NewMonitor(), showsOnlyConditions: true}
-	stopRefreshing := printer.startRefreshing()
-	ctx, cancel := context.WithCancel(ctx)
-	var watcher sync.WaitGroup
-	watcher.Go(func() {
-		// The executor reports the loss of the pool.
-		_, _ = pool.WatchBuild(ctx, &pb.WatchBuildRequest{Build: build, Follow: true}, func(progress *pb.BuildProgress) {
-			printer.handleProgress(progress, time.Now())
-		})
-	})
-	return func() {
-		cancel()
-		watcher.Wait()
-		stopRefreshing()
-	}
+	return summary, status, explainEarlyEnd(err, status)
 }
 
 func (app *application) printNinjaSummary(status *pb.BuildStatus, summary poolexecutor.Summary) {

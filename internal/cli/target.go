@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"allstop/internal/client"
+	"allstop/internal/debugger"
 	"allstop/internal/limits"
-	"allstop/internal/ninjabuild"
 	"allstop/internal/pb"
 	"allstop/internal/watchdog"
 )
@@ -56,11 +56,11 @@ func (f *poolFlags) validatePoolFlags() error {
 	return validateNodeCount(f.nodeCount)
 }
 
-// prepareBuild validates the flags and compiles file, before any cluster is involved. A Ninja manifest gives no build.
+// prepareBuild validates the flags and compiles file, before any cluster is involved. A Ninja manifest or a directory gives no build.
 func (f *submissionFlags) prepareBuild(ctx context.Context, file string) (client.Submission, *client.PreparedBuild, error) {
 	params, err := parseAssignments("param", f.params)
 	submission := client.Submission{File: file, Workspace: f.workspace, Params: params, Options: &pb.BuildOptions{MaxNodes: f.maxNodeCount}}
-	if err := cmp.Or(err, f.validatePoolFlags()); err != nil || ninjabuild.IsManifest(file) {
+	if err := cmp.Or(err, f.validatePoolFlags()); err != nil || debugger.IsClientBuild(file) {
 		return submission, nil, err
 	}
 	build, err := client.PrepareBuild(ctx, submission)

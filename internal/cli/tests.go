@@ -15,6 +15,7 @@ import (
 	"allstop/internal/client"
 	"allstop/internal/ninjabuild"
 	"allstop/internal/pb"
+	"allstop/internal/poolexecutor"
 	"allstop/internal/testsuite"
 )
 
@@ -54,6 +55,7 @@ With --json, the lines for the tests go to stderr, and the output is that of run
 	set.StringVar(&flags.junitPath, "junit", "", "write the results to `FILE` as JUnit XML")
 	set.StringArrayVar(&flags.labelAssignments, "label", nil, "use only nodes with the label `KEY=VALUE`; repeatable")
 	set.StringArrayVar(&flags.workspaces, "workspace", nil, "let nodes read the files below `DIR` too; repeatable")
+	set.StringArrayVar(&flags.envAssignments, "env", nil, "set `KEY=VALUE` in the environment of all tests, also on nodes; repeatable")
 	set.BoolVar(&flags.options.Explains, "explain", false, "say where each test runs, and why")
 	set.BoolVar(&flags.detach, "detach", false, "print the JSON object of the started build, and leave it running")
 	set.BoolVar(&flags.isBackgroundCopy, backgroundCopyFlag, false, "")
@@ -66,6 +68,9 @@ With --json, the lines for the tests go to stderr, and the output is that of run
 
 func (app *application) runTestCommand(ctx context.Context, flags *testFlags) (err error) {
 	flags.labels, err = parseAssignments("label", flags.labelAssignments)
+	if err == nil {
+		flags.options.Env, err = parseAssignments("env", flags.envAssignments)
+	}
 	if err := cmp.Or(err, flags.validatePoolFlags(), app.validateRunFlags(&runFlags{detach: flags.detach})); err != nil {
 		return err
 	}
@@ -84,6 +89,12 @@ func (app *application) runTestCommand(ctx context.Context, flags *testFlags) (e
 	}
 	if err := app.buildMesonTests(ctx, flags); err != nil {
 		return err
+	}
+	// The tests' own variables may extend these.
+	for name, value := range flags.options.Env {
+		if err := os.Setenv(name, value); err != nil {
+			return newUsageError("--env %s: %v", name, err)
+		}
 	}
 	start := time.Now()
 	suite, err := testsuite.LoadSuite(ctx, flags.selection)
@@ -123,7 +134,19 @@ func (app *application) buildMesonTests(ctx context.Context, flags *testFlags) e
 }
 
 // runTestSuite also returns the last status of the build on the pool, or nil if there was none.
-func (app *application) runTestSuite(ctx context.Context, _ *testFlags, suite *testsuite.Suite, options testsuite.Options) ([]*testsuite.Result, *pb.BuildStatus, error) {
+func (app *application) runTestSuite(ctx context.Context, flags *testFlags, suite *testsuite.Suite, options testsuite.Options) ([]*testsuite.Result, *pb.BuildStatus, error) {
+	if app.getConfigPath() != "" || flags.isFlagSet("nodes") {
+		link := app.newPoolLink(&flags.poolFlags, true)
+		defer func() { link.closePool() }()
+		config := link.newConfig(ctx, func(status *pb.BuildStatus) error { return app.reportSubmission(&flags.ninjaFlags, status) })
+		config.Labels, config.Workspaces, config.Variables, config.Explains = flags.labels, flags.workspaces, flags.options.Env, flags.options.Explains
+		executor := poolexecutor.NewTestExecutor(config)
+		results, err := testsuite.RunSuite(ctx, suite, executor, options)
+		if link.stopWatching(); !errors.Is(err, ninjabuild.ErrUnavailable) {
+			return results, executor.GetStatus(), explainEarlyEnd(err, executor.GetStatus())
+		}
+		app.printNotice(err.Error() + "; running the tests on this machine")
+	}
 	results, err := testsuite.RunSuite(ctx, suite, testsuite.LocalExecutor{}, options)
 	return results, nil, err
 }

@@ -21,7 +21,7 @@ type Submission struct {
 	// Workspace is the workspace directory; empty for the directory of File.
 	Workspace string
 	Params    map[string]string
-	// Targets applies if File is a Ninja manifest.
+	// Targets applies if File is a Ninja manifest. If it is a build directory, Targets has regular expressions for the names of tests.
 	Targets []string
 	// IsPoolTemporary makes all edges of a Ninja manifest run on the client, since the pool has no other machine and no cache.
 	IsPoolTemporary bool

@@ -60,6 +60,8 @@ type Agent struct {
 	gate     *gate
 	calls    *callTable
 	debugger *commanddebug.Service
+	// failures maps the id of a thread to the command.Process of its last command that failed.
+	failures sync.Map
 	// endSignal is 0 until SetEndSignal.
 	endSignal atomic.Int32
 	// build is set by JoinBuild.
@@ -69,14 +71,19 @@ type Agent struct {
 // New returns an agent whose gate is closed until its build runs. The caller must close it.
 func New(config Config) (*Agent, error) {
 	a := &Agent{config: config, key: []byte(rand.Text()), done: make(chan struct{}), gate: newGate(config.Commands), calls: newCallTable()}
-	a.debugger = commanddebug.NewService(commanddebug.Config{NodeName: ids.ClientNode, IsDiskFull: func() bool { return false }})
-	stopSessions, err := a.serveSessions()
+	a.debugger = newDebugger()
+	stopSessions, err := serveSessions(getSocketName(a.GetKeyDigest()), a.debugger)
 	if err != nil {
 		return nil, err
 	}
 	a.ctx, a.cancel = context.WithCancelCause(context.Background())
 	go func() {
-		a.debugger.ExpireSubjects(a.ctx)
+		retention, endRetention := context.WithCancel(context.Background())
+		context.AfterFunc(a.ctx, func() {
+			a.saveFailures()
+			endRetention()
+		})
+		a.debugger.ExpireSubjects(retention)
 		stopSessions()
 		a.interruptCommands()
 		config.Commands.Close()
@@ -84,6 +91,10 @@ func New(config Config) (*Agent, error) {
 		close(a.done)
 	}()
 	return a, nil
+}
+
+func newDebugger() *commanddebug.Service {
+	return commanddebug.NewService(commanddebug.Config{NodeName: ids.ClientNode, IsDiskFull: func() bool { return false }})
 }
 
 // GetKeyDigest returns the value of pb.BuildOptions.ClientKeyDigest for the submission.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"syscall"
@@ -22,6 +23,8 @@ type CommandResult struct {
 	command.Exit
 	// Output holds stdout and stderr, merged.
 	Output []byte
+	// TimedOut is set if RunCommandUntil has ended the command.
+	TimedOut bool
 }
 
 // localCommand is the command of a call.
@@ -55,7 +58,12 @@ func newRecordedCommand(argv []string, output []byte) *pb.RecordedCommand {
 
 // RunCommand runs process as the command of call, which must be one of run_on_client, and returns once it has ended and
 // the gate is open. A stop freezes it. The end of ctx kills it. Debuggers can still examine the most recent ones that have failed.
-func (a *Agent) RunCommand(ctx context.Context, call *Call, process command.Process) (result CommandResult, err error) {
+func (a *Agent) RunCommand(ctx context.Context, call *Call, process command.Process) (CommandResult, error) {
+	return a.RunCommandUntil(ctx, call, process, nil)
+}
+
+// RunCommandUntil is RunCommand with a timeout. Once expired closes, it saves the processes for debuggers and kills them.
+func (a *Agent) RunCommandUntil(ctx context.Context, call *Call, process command.Process, expired <-chan struct{}) (result CommandResult, err error) {
 	if !call.IsCommand {
 		return result, errors.New("a command can run only for a call of run_on_client")
 	}
@@ -73,7 +81,7 @@ func (a *Agent) RunCommand(ctx context.Context, call *Call, process command.Proc
 	}
 	defer context.AfterFunc(ctx, local.process.KillProcesses)()
 	err = local.process.StartProcess(ctx, process)
-	<-local.process.Done()
+	result.TimedOut = awaitCommand(ctx, local.process, expired)
 	result.Exit = local.process.GetExit()
 	result.Output, _ = local.process.ReadOutput()
 	// The gate opens at the latest when the agent has ended.
@@ -83,13 +91,36 @@ func (a *Agent) RunCommand(ctx context.Context, call *Call, process command.Proc
 			a.debugger.RemoveSubject(subject)
 			return
 		}
-		subject.SetFailure(fmt.Sprint("failed with exit code ", result.Code))
+		if subject.SetFailure(fmt.Sprint("failed with exit code ", result.Code)); result.TimedOut {
+			subject.SetFailure("timed out")
+		}
+		a.failures.Store(subject.Thread, process)
 		a.debugger.RetainSubject(subject)
 	})
 	if ctx.Err() != nil {
 		return result, ctx.Err()
 	}
 	return result, err
+}
+
+// awaitCommand returns once process is done, and reports whether expired has ended it.
+func awaitCommand(ctx context.Context, process *command.Command, expired <-chan struct{}) bool {
+	select {
+	case <-process.Done():
+		return false
+	case <-expired:
+	}
+	process.HoldProcesses()
+	select {
+	case <-process.Held():
+		if err := process.SaveProcesses(ctx); err != nil {
+			slog.Debug("cannot save the processes of a command that has timed out", "error", err)
+		}
+		process.KillProcesses()
+	case <-process.Done():
+	}
+	<-process.Done()
+	return process.GetExit().Code != 0
 }
 
 // interruptTimeout bounds the wait for commands to exit after the signal of SetEndSignal.

@@ -2,6 +2,7 @@ package clientagent
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -50,19 +51,19 @@ func (l peerListener) Accept() (net.Conn, error) {
 	}
 }
 
-// serveSessions listens before the key digest is known to anybody else, so no other process can take the socket's name.
-func (a *Agent) serveSessions() (stop func(), err error) {
-	listener, err := net.Listen("unix", getSocketName(a.GetKeyDigest()))
+// serveSessions must be called before anybody else knows socketName, so that no other process can take it.
+func serveSessions(socketName string, debugger *commanddebug.Service) (stop func(), err error) {
+	listener, err := net.Listen("unix", socketName)
 	if err != nil {
 		return nil, fmt.Errorf("open the local socket for debuggers: %w", err)
 	}
 	server := grpc.NewServer(grpc.MaxRecvMsgSize(transport.MaxFrameSize))
-	pb.RegisterNativeServiceServer(server, sessionServer{debugger: a.debugger})
+	pb.RegisterNativeServiceServer(server, sessionServer{debugger: debugger})
 	go server.Serve(peerListener{listener}) //nolint:errcheck // It ends with stop.
 	return server.Stop, nil
 }
 
-// RunSession is pool.RunSession, but also finds a command of a client agent that this account runs on this machine.
+// RunSession is pool.RunSession, but also finds a command of a client agent that this account runs, or has run, on this machine.
 func RunSession(ctx context.Context, pool *client.Client, session client.Session) (exitCode int, err error) {
 	if exitCode, err = pool.RunSession(ctx, session); status.Code(err) != codes.NotFound {
 		return exitCode, err
@@ -73,12 +74,31 @@ func RunSession(ctx context.Context, pool *client.Client, session client.Session
 	}
 	socket, dialErr := new(net.Dialer).DialContext(ctx, "unix", getSocketName(build.ClientKeyDigest))
 	if dialErr != nil {
+		if saved := findSavedFailure(build.ClientKeyDigest, session.Start.Target.Thread); saved != nil {
+			return saved.runSession(ctx, session)
+		}
 		return 0, err
 	}
 	defer socket.Close()
 	if checkPeer(socket) != nil {
 		return 0, err
 	}
+	return runLocalSession(ctx, socket, session)
+}
+
+// runOwnSession runs session on a command of debugger, which belongs to this process.
+func runOwnSession(ctx context.Context, debugger *commanddebug.Service, session client.Session) (exitCode int, err error) {
+	socketName := getSocketName([]byte(rand.Text()))
+	stop, err := serveSessions(socketName, debugger)
+	if err != nil {
+		return 0, err
+	}
+	defer stop()
+	socket, err := new(net.Dialer).DialContext(ctx, "unix", socketName)
+	if err != nil {
+		return 0, err
+	}
+	defer socket.Close()
 	return runLocalSession(ctx, socket, session)
 }
 

@@ -3,11 +3,13 @@ package command
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"allstop/internal/command/inspector"
+	"allstop/internal/native"
 	"allstop/internal/pb"
 	"allstop/internal/wakeup"
 )
@@ -181,6 +183,25 @@ func (c *Command) SaveProcesses(ctx context.Context) error {
 		c.ended.reports.Store(detail, report)
 	}
 	return nil
+}
+
+// SavedCore is a core file that SaveProcesses has written.
+type SavedCore struct {
+	PID  int
+	Path string
+}
+
+// ListSavedCores returns those of a command that has ended, the innermost process first. They last as long as its directory.
+func (c *Command) ListSavedCores() (cores []SavedCore) {
+	var summaries []*pb.NativeProcess
+	paths := map[*pb.NativeProcess]string{}
+	for _, process := range c.ended.saved {
+		summaries, paths[process.Summary] = append(summaries, process.Summary), filepath.Join(string(c.directory), process.CorePath)
+	}
+	for _, summary := range native.ListInnermostFirst(summaries) {
+		cores = append(cores, SavedCore{int(summary.Pid), paths[summary]})
+	}
+	return cores
 }
 
 // ReadStableFiles calls read while the files of the command exist. It fails unless they cannot have changed meanwhile.

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// retentionDuration lets an engineer open the failures of the previous night.
-	retentionDuration      = 24 * time.Hour
+	// RetentionDuration lets an engineer open the failures of the previous night.
+	RetentionDuration      = 24 * time.Hour
 	retentionCheckInterval = time.Second
 )
 
@@ -42,7 +42,7 @@ func (s *Service) RetainSubject(subject *Subject) {
 		releaseDirectory()
 	}
 	go func() {
-		s.retention.addCommand(retainedCommand{subject.Build, subject.HasTree, subject.Command.MeasureDiskUsage(), time.Now().Add(retentionDuration), release})
+		s.retention.addCommand(retainedCommand{subject.Build, subject.HasTree, subject.Command.MeasureDiskUsage(), time.Now().Add(RetentionDuration), release})
 	}()
 }
 

@@ -37,7 +37,7 @@ func TestRetentionEnds(t *testing.T) {
 		var releaseCount atomic.Int32
 		s := NewService(Config{IsDiskFull: isDiskFull.Load})
 		add := func() {
-			s.retention.addCommand(retainedCommand{expiryTime: time.Now().Add(retentionDuration), release: func() { releaseCount.Add(1) }})
+			s.retention.addCommand(retainedCommand{expiryTime: time.Now().Add(RetentionDuration), release: func() { releaseCount.Add(1) }})
 		}
 		requireReleased := func(delay time.Duration, expectedCount int) {
 			time.Sleep(delay)
@@ -47,7 +47,7 @@ func TestRetentionEnds(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		go s.ExpireSubjects(ctx)
 		add()
-		requireReleased(retentionDuration, 0)
+		requireReleased(RetentionDuration, 0)
 		add()
 		requireReleased(retentionCheckInterval, 1)
 		isDiskFull.Store(true)

@@ -87,7 +87,8 @@ func (s *Service) RemoveSubject(subject *Subject) {
 	s.subjects.CompareAndDelete(subject.getKey(), subject)
 }
 
-func (s *Service) findSubject(build uint64, thread uint32) *Subject {
+// FindSubject returns nil if the thread has no command.
+func (s *Service) FindSubject(build uint64, thread uint32) *Subject {
 	found, _ := s.subjects.Load(threadKey{build, thread})
 	subject, _ := found.(*Subject)
 	return subject
@@ -124,7 +125,7 @@ func (s *Service) InspectCommands(request *pb.InspectCommandsRequest, stream grp
 func (s *Service) InspectThreads(ctx context.Context, build uint64, threads []uint32, detail pb.NativeDetail) []*pb.NativeCommand {
 	var subjects []*Subject
 	for _, thread := range threads {
-		if subject := s.findSubject(build, thread); subject != nil {
+		if subject := s.FindSubject(build, thread); subject != nil {
 			subjects = append(subjects, subject)
 		}
 	}

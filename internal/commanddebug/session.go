@@ -47,7 +47,7 @@ func (s *Service) ServeSession(stream grpc.BidiStreamingServer[pb.SessionInput, 
 		return err
 	}
 	thread := first.Start.GetTarget().GetThread()
-	current := &session{start: first.Start, subject: s.findSubject(first.Start.GetBuild(), thread), stream: stream}
+	current := &session{start: first.Start, subject: s.FindSubject(first.Start.GetBuild(), thread), stream: stream}
 	if current.subject == nil {
 		return convertError(thread, command.ErrKilled)
 	}

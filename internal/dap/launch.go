@@ -9,7 +9,6 @@ import (
 
 	"allstop/internal/client"
 	"allstop/internal/debugger"
-	"allstop/internal/ninjabuild"
 	"allstop/internal/pb"
 	"allstop/internal/watchdog"
 )
@@ -60,6 +59,7 @@ type launchArguments struct {
 	Program     string     `json:"program"`
 	Params      parameters `json:"params"`
 	Targets     []string   `json:"targets"`
+	Tests       string     `json:"tests"`
 	Nodes       int        `json:"nodes"`
 	MaxNodes    uint32     `json:"maxNodes"`
 	StopOnEntry bool       `json:"stopOnEntry"`
@@ -76,11 +76,14 @@ func (a *adapter) handleLaunch(request *request, arguments launchArguments) (any
 		return a.requestDump(request, arguments.buildArguments)
 	}
 	if arguments.Program == "" {
-		return nil, errors.New("launch needs the argument program, the path of a .star or .ninja file")
+		return nil, errors.New("launch needs the argument program, the path of a .star or .ninja file, or of a build directory with tests")
 	}
 	submission := client.Submission{
 		File: arguments.resolvePath(arguments.Program), Workspace: arguments.resolvePath(arguments.Workspace), Params: arguments.Params, Targets: arguments.Targets,
 		Options: &pb.BuildOptions{MaxNodes: arguments.MaxNodes, NoDebug: arguments.NoDebug, CancelOnSessionExpiry: true},
+	}
+	if arguments.Tests != "" {
+		submission.Targets = []string{arguments.Tests}
 	}
 	return a.requestBuild(request, arguments.buildArguments, func(ctx context.Context, configPath string, handle func(debugger.Event)) (*watchdog.Pool, *debugger.Session, error) {
 		pool, err := a.preparePool(ctx, configPath, cmp.Or(arguments.Nodes, defaultNodeCount), submission)
@@ -106,7 +109,7 @@ func (a *adapter) preparePool(ctx context.Context, configPath string, nodeCount 
 	if configPath != "" {
 		return watchdog.ConnectPool(configPath)
 	}
-	if !ninjabuild.IsManifest(submission.File) {
+	if !debugger.IsClientBuild(submission.File) {
 		if _, err := client.PrepareBuild(ctx, submission); err != nil {
 			return nil, err
 		}

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"allstop/internal/client"
-	"allstop/internal/ninjabuild"
 	"allstop/internal/pb"
 	"allstop/internal/replay"
 )
@@ -37,7 +36,7 @@ type Session struct {
 	events    *eventDelivery
 	// watchStatus starts reportWaitingReasons, once.
 	watchStatus func()
-	// clientFinished is nil unless this process runs the engine of a Ninja build, and closes once that has returned.
+	// clientFinished is nil unless this process is the client of the build, and closes once that work has ended.
 	clientFinished <-chan struct{}
 
 	isStarted        atomic.Bool
@@ -60,8 +59,8 @@ type Session struct {
 func LaunchBuild(ctx context.Context, pool Pool, submission client.Submission, handle func(Event), announce func(text string)) (*Session, error) {
 	session := &Session{pool: pool, id: rand.Text()}
 	var err error
-	if ninjabuild.IsManifest(submission.File) {
-		handle, err = session.submitNinjaBuild(ctx, submission, handle, announce)
+	if IsClientBuild(submission.File) {
+		handle, err = session.submitClientBuild(ctx, submission, handle, announce)
 	} else {
 		err = session.submitProgram(ctx, submission, announce)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -160,7 +161,9 @@ func resolveTargetBreakpoint(program *pb.Program, breakpoint *pb.Breakpoint) err
 			ranges = append(ranges, uint32(index), uint32(index+1))
 		}
 	}
-	if ranges == nil {
+	if ranges == nil && IsTestBuild(program) {
+		return errors.New("no test of this build has that name, or is defined on that line")
+	} else if ranges == nil {
 		location := fmt.Sprintf("a build or rule statement on line %d", breakpoint.Line)
 		if breakpoint.Function != "" {
 			location = fmt.Sprintf("the output or rule %q", breakpoint.Function)
@@ -169,6 +172,11 @@ func resolveTargetBreakpoint(program *pb.Program, breakpoint *pb.Breakpoint) err
 	}
 	breakpoint.Line, breakpoint.TargetRanges = line, ranges
 	return nil
+}
+
+// IsTestBuild reports whether the targets of program are tests.
+func IsTestBuild(program *pb.Program) bool {
+	return program.GetTargetMap().GetEntryFunction() == "run_test"
 }
 
 // GetMainFile returns the file that the user submitted.

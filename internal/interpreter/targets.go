@@ -13,7 +13,9 @@ import (
 // the index of that target, so what it holds does not grow with their number.
 
 // targetVariables are the locals of the entry function that describe a target. Its other locals are not listed.
-var targetVariables = []string{"rule", "command", "inputs", "implicit_inputs", "order_only_inputs", "outputs", "reason", "result"}
+var targetVariables = []string{
+	"rule", "command", "inputs", "implicit_inputs", "order_only_inputs", "outputs", "reason", "name", "argv", "directory", "env", "timeout_ms", "result",
+}
 
 // resolveInSource is index.ResolveBreakpoint, and puts a breakpoint on targets at the start of their entry function.
 func resolveInSource(index *source.Index, targets *pb.TargetMap, requested *pb.Breakpoint) (source.Breakpoint, error) {

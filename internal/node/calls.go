@@ -44,7 +44,7 @@ func newErrorOutcome(err error) *pb.Outcome {
 // performCall executes a builtin and records it. The failure of the builtin is an outcome like any other.
 func (t *threadRun) performCall(request *pb.Request) (*pb.Outcome, error) {
 	t.replay.passedSiteCount = 0
-	if !t.preservesFailedJob(request) && t.releaseFailedJob(false) != nil {
+	if !preservesFailedJob(request) && t.releaseFailedJob(false) != nil {
 		return nil, errInterrupted
 	}
 	h, call := t.host, &pb.CallRecord{Operation: shard.GetOperation(request)}

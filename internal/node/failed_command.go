@@ -10,14 +10,14 @@ import (
 // waits or does anything that another thread can observe, so no program can tell that a timed-out process outlived its call.
 
 // preservesFailedJob reports whether a thread may keep its failed command during request.
-func (t *thread) preservesFailedJob(request *pb.Request) bool {
+func preservesFailedJob(request *pb.Request) bool {
 	switch request.Kind.(type) {
 	case *pb.Request_Print, *pb.Request_GetTime, *pb.Request_GetNode, *pb.Request_RecordNumber,
 		*pb.Request_ReadArtifact, *pb.Request_WriteArtifact, *pb.Request_FlushArtifact, *pb.Request_SyncArtifact:
 		return true
 	case *pb.Request_ClientCall:
 		// The client decides whether the failure is that of the thread.
-		return t.failedJob == nil || !t.failedJob.HasProcesses()
+		return true
 	}
 	return false
 }

@@ -316,6 +316,78 @@ func (x *ClientAnswer) GetCommands() []*NativeCommand {
 	return nil
 }
 
+// SavedFailure is what a client keeps on its machine of a command that has failed there, for shells and GDB after its end.
+type SavedFailure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1.
+	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	WorkPath      []byte `protobuf:"bytes,2,opt,name=work_path,json=workPath,proto3" json:"work_path,omitempty"`
+	// The NAME=value entries that the command had and the client did not.
+	AddedEnv [][]byte `protobuf:"bytes,3,rep,name=added_env,json=addedEnv,proto3" json:"added_env,omitempty"`
+	// The processes that have a core file beside this message, which is named after their pid. The innermost is first.
+	Pids          []uint32 `protobuf:"varint,4,rep,packed,name=pids,proto3" json:"pids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedFailure) Reset() {
+	*x = SavedFailure{}
+	mi := &file_allstop_v1_client_call_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedFailure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedFailure) ProtoMessage() {}
+
+func (x *SavedFailure) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_client_call_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedFailure.ProtoReflect.Descriptor instead.
+func (*SavedFailure) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_client_call_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SavedFailure) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *SavedFailure) GetWorkPath() []byte {
+	if x != nil {
+		return x.WorkPath
+	}
+	return nil
+}
+
+func (x *SavedFailure) GetAddedEnv() [][]byte {
+	if x != nil {
+		return x.AddedEnv
+	}
+	return nil
+}
+
+func (x *SavedFailure) GetPids() []uint32 {
+	if x != nil {
+		return x.Pids
+	}
+	return nil
+}
+
 var File_allstop_v1_client_call_proto protoreflect.FileDescriptor
 
 const file_allstop_v1_client_call_proto_rawDesc = "" +
@@ -346,7 +418,12 @@ const file_allstop_v1_client_call_proto_rawDesc = "" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12B\n" +
 	"\x0efailed_command\x18\x04 \x01(\v2\x1b.allstop.v1.RecordedCommandR\rfailedCommand\x125\n" +
-	"\bcommands\x18\x05 \x03(\v2\x19.allstop.v1.NativeCommandR\bcommandsB\x15Z\x13allstop/internal/pbb\x06proto3"
+	"\bcommands\x18\x05 \x03(\v2\x19.allstop.v1.NativeCommandR\bcommands\"\x83\x01\n" +
+	"\fSavedFailure\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1b\n" +
+	"\twork_path\x18\x02 \x01(\fR\bworkPath\x12\x1b\n" +
+	"\tadded_env\x18\x03 \x03(\fR\baddedEnv\x12\x12\n" +
+	"\x04pids\x18\x04 \x03(\rR\x04pidsB\x15Z\x13allstop/internal/pbb\x06proto3"
 
 var (
 	file_allstop_v1_client_call_proto_rawDescOnce sync.Once
@@ -360,21 +437,22 @@ func file_allstop_v1_client_call_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_client_call_proto_rawDescData
 }
 
-var file_allstop_v1_client_call_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_allstop_v1_client_call_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_allstop_v1_client_call_proto_goTypes = []any{
 	(*ClientRequest)(nil),          // 0: allstop.v1.ClientRequest
 	(*ClientCall)(nil),             // 1: allstop.v1.ClientCall
 	(*ClientAnswer)(nil),           // 2: allstop.v1.ClientAnswer
-	(*InspectCommandsRequest)(nil), // 3: allstop.v1.InspectCommandsRequest
-	(*RecordedCommand)(nil),        // 4: allstop.v1.RecordedCommand
-	(*NativeCommand)(nil),          // 5: allstop.v1.NativeCommand
+	(*SavedFailure)(nil),           // 3: allstop.v1.SavedFailure
+	(*InspectCommandsRequest)(nil), // 4: allstop.v1.InspectCommandsRequest
+	(*RecordedCommand)(nil),        // 5: allstop.v1.RecordedCommand
+	(*NativeCommand)(nil),          // 6: allstop.v1.NativeCommand
 }
 var file_allstop_v1_client_call_proto_depIdxs = []int32{
 	1, // 0: allstop.v1.ClientRequest.call:type_name -> allstop.v1.ClientCall
 	1, // 1: allstop.v1.ClientRequest.cancellation:type_name -> allstop.v1.ClientCall
-	3, // 2: allstop.v1.ClientRequest.inspection:type_name -> allstop.v1.InspectCommandsRequest
-	4, // 3: allstop.v1.ClientAnswer.failed_command:type_name -> allstop.v1.RecordedCommand
-	5, // 4: allstop.v1.ClientAnswer.commands:type_name -> allstop.v1.NativeCommand
+	4, // 2: allstop.v1.ClientRequest.inspection:type_name -> allstop.v1.InspectCommandsRequest
+	5, // 3: allstop.v1.ClientAnswer.failed_command:type_name -> allstop.v1.RecordedCommand
+	6, // 4: allstop.v1.ClientAnswer.commands:type_name -> allstop.v1.NativeCommand
 	5, // [5:5] is the sub-list for method output_type
 	5, // [5:5] is the sub-list for method input_type
 	5, // [5:5] is the sub-list for extension type_name
@@ -401,7 +479,7 @@ func file_allstop_v1_client_call_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_client_call_proto_rawDesc), len(file_allstop_v1_client_call_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -474,6 +474,8 @@ type FileHints struct {
 	PreprocessorArgv []string `protobuf:"bytes,9,rep,name=preprocessor_argv,json=preprocessorArgv,proto3" json:"preprocessor_argv,omitempty"`
 	// A hash of the content of the declared inputs, which selects among the entries of the cache.
 	InputHash uint64 `protobuf:"fixed64,10,opt,name=input_hash,json=inputHash,proto3" json:"input_hash,omitempty"`
+	// As in userfiles.JobConfig.
+	IsTest bool `protobuf:"varint,20,opt,name=is_test,json=isTest,proto3" json:"is_test,omitempty"`
 	// That of the directory of a compilation's source, in which the compiler looks first.
 	Filters       []*NameFilter `protobuf:"bytes,11,rep,name=filters,proto3" json:"filters,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -578,6 +580,13 @@ func (x *FileHints) GetInputHash() uint64 {
 		return x.InputHash
 	}
 	return 0
+}
+
+func (x *FileHints) GetIsTest() bool {
+	if x != nil {
+		return x.IsTest
+	}
+	return false
 }
 
 func (x *FileHints) GetFilters() []*NameFilter {
@@ -837,7 +846,10 @@ type FileReport struct {
 	MissedDirectoryIds []uint32 `protobuf:"varint,4,rep,packed,name=missed_directory_ids,json=missedDirectoryIds,proto3" json:"missed_directory_ids,omitempty"`
 	MissedNames        []string `protobuf:"bytes,5,rep,name=missed_names,json=missedNames,proto3" json:"missed_names,omitempty"`
 	// What it has written or removed, parents first. A regular file has an artifact, except for the depfile, which has content.
-	Changes       []*FileFact `protobuf:"bytes,6,rep,name=changes,proto3" json:"changes,omitempty"`
+	Changes []*FileFact `protobuf:"bytes,6,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Set if a signal has ended the command, and if it has opened a network socket.
+	IsSignaled    bool `protobuf:"varint,20,opt,name=is_signaled,json=isSignaled,proto3" json:"is_signaled,omitempty"`
+	UsedNetwork   bool `protobuf:"varint,21,opt,name=used_network,json=usedNetwork,proto3" json:"used_network,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -912,6 +924,20 @@ func (x *FileReport) GetChanges() []*FileFact {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *FileReport) GetIsSignaled() bool {
+	if x != nil {
+		return x.IsSignaled
+	}
+	return false
+}
+
+func (x *FileReport) GetUsedNetwork() bool {
+	if x != nil {
+		return x.UsedNetwork
+	}
+	return false
 }
 
 // FileState is what a client keeps about its files between builds. The file holds it as one Zstandard frame.
@@ -1114,7 +1140,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x06hashes\x18\x02 \x03(\aR\x06hashes\"H\n" +
 	"\rInvalidations\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12!\n" +
-	"\frecent_paths\x18\x02 \x03(\tR\vrecentPaths\"\xa7\x03\n" +
+	"\frecent_paths\x18\x02 \x03(\tR\vrecentPaths\"\xc0\x03\n" +
 	"\tFileHints\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05umask\x18\x02 \x01(\rR\x05umask\x12*\n" +
@@ -1127,7 +1153,8 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x11preprocessor_argv\x18\t \x03(\tR\x10preprocessorArgv\x12\x1d\n" +
 	"\n" +
 	"input_hash\x18\n" +
-	" \x01(\x06R\tinputHash\x120\n" +
+	" \x01(\x06R\tinputHash\x12\x17\n" +
+	"\ais_test\x18\x14 \x01(\bR\x06isTest\x120\n" +
 	"\afilters\x18\v \x03(\v2\x16.allstop.v1.NameFilterR\afilters\"\xd0\x02\n" +
 	"\tFileQuery\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.allstop.v1.FileQueryKindR\x04kind\x12\x12\n" +
@@ -1150,7 +1177,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\aanswers\x18\x01 \x03(\fR\aanswers\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12\x1d\n" +
 	"\n" +
-	"log_length\x18\x03 \x01(\rR\tlogLength\"\xe5\x01\n" +
+	"log_length\x18\x03 \x01(\rR\tlogLength\"\xa9\x02\n" +
 	"\n" +
 	"FileReport\x12\x1a\n" +
 	"\bobstacle\x18\x01 \x01(\tR\bobstacle\x12\x1b\n" +
@@ -1158,7 +1185,10 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\bfact_ids\x18\x03 \x03(\rR\afactIds\x120\n" +
 	"\x14missed_directory_ids\x18\x04 \x03(\rR\x12missedDirectoryIds\x12!\n" +
 	"\fmissed_names\x18\x05 \x03(\tR\vmissedNames\x12.\n" +
-	"\achanges\x18\x06 \x03(\v2\x14.allstop.v1.FileFactR\achanges\"\x99\x01\n" +
+	"\achanges\x18\x06 \x03(\v2\x14.allstop.v1.FileFactR\achanges\x12\x1f\n" +
+	"\vis_signaled\x18\x14 \x01(\bR\n" +
+	"isSignaled\x12!\n" +
+	"\fused_network\x18\x15 \x01(\bR\vusedNetwork\"\x99\x01\n" +
 	"\tFileState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12,\n" +

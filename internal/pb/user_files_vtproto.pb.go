@@ -138,6 +138,7 @@ func (m *FileHints) CloneVT() *FileHints {
 	r.UsesFileTimes = m.UsesFileTimes
 	r.IsRelocatable = m.IsRelocatable
 	r.InputHash = m.InputHash
+	r.IsTest = m.IsTest
 	if rhs := m.Facts; rhs != nil {
 		tmpContainer := make([]*FileFact, len(rhs))
 		for k, v := range rhs {
@@ -263,6 +264,8 @@ func (m *FileReport) CloneVT() *FileReport {
 	r := new(FileReport)
 	r.Obstacle = m.Obstacle
 	r.LostPath = m.LostPath
+	r.IsSignaled = m.IsSignaled
+	r.UsedNetwork = m.UsedNetwork
 	if rhs := m.FactIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -582,6 +585,9 @@ func (this *FileHints) EqualVT(that *FileHints) bool {
 			}
 		}
 	}
+	if this.IsTest != that.IsTest {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -774,6 +780,12 @@ func (this *FileReport) EqualVT(that *FileReport) bool {
 				return false
 			}
 		}
+	}
+	if this.IsSignaled != that.IsSignaled {
+		return false
+	}
+	if this.UsedNetwork != that.UsedNetwork {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1169,6 +1181,18 @@ func (m *FileHints) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsTest {
+		i--
+		if m.IsTest {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Filters) > 0 {
 		for iNdEx := len(m.Filters) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Filters[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1506,6 +1530,30 @@ func (m *FileReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UsedNetwork {
+		i--
+		if m.UsedNetwork {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.IsSignaled {
+		i--
+		if m.IsSignaled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Changes) > 0 {
 		for iNdEx := len(m.Changes) - 1; iNdEx >= 0; iNdEx-- {
@@ -1895,6 +1943,9 @@ func (m *FileHints) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IsTest {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2025,6 +2076,12 @@ func (m *FileReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsSignaled {
+		n += 3
+	}
+	if m.UsedNetwork {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3168,6 +3225,26 @@ func (m *FileHints) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTest = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4008,6 +4085,46 @@ func (m *FileReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSignaled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSignaled = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsedNetwork", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UsedNetwork = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

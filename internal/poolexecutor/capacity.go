@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/client"
-	"allstop/internal/ninjabuild"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
 	"allstop/internal/wakeup"
@@ -90,12 +89,4 @@ func (c *capacity) recordRun(isCached bool) {
 	if c.hitAllowance = min(c.hitAllowance+2, maxHitAllowance); !isCached {
 		c.hitAllowance = 0
 	}
-}
-
-// classifyPoolError makes the engine build locally if err says that the pool cannot be reached, unless a debugger needs it.
-func (b *build) classifyPoolError(err error) error {
-	if status.Code(err) == codes.Unavailable && b.config.Options.GetDebugSession() == "" {
-		return fmt.Errorf("%w: %w", ninjabuild.ErrUnavailable, err)
-	}
-	return err
 }

@@ -22,14 +22,14 @@ const (
 type dispatcher struct {
 	mutex sync.Mutex
 	// threads holds, by their serial number, those that are in use. threadsByID has the ones among them that main has reported.
-	threads     map[int]*edgeThread
-	threadsByID map[ids.Thread]*edgeThread
+	threads     map[int]*taskThread
+	threadsByID map[ids.Thread]*taskThread
 	// unknownEnds has the ids of threads that have ended before main reported them.
 	unknownEnds map[ids.Thread]bool
 	lastSerial  int
 
 	// queue and next become the next batches.
-	queue       []*edgeThread
+	queue       []*taskThread
 	next        batch
 	nextChanged wakeup.Signal
 	// batches holds those since main's checkpoint, which a restart of main asks for again. The first has the number firstNumber.
@@ -39,7 +39,7 @@ type dispatcher struct {
 
 // batch is one answer to main.
 type batch struct {
-	spawns []*edgeThread
+	spawns []*taskThread
 	// The next three list serial numbers. Main drops the handle of each thread, after cancelling it or collecting its failure.
 	cancellations, joins, removals []int
 	// result or failure ends main.
@@ -51,19 +51,19 @@ type batch struct {
 
 func newDispatcher() *dispatcher {
 	return &dispatcher{
-		threads: map[int]*edgeThread{}, threadsByID: map[ids.Thread]*edgeThread{}, unknownEnds: map[ids.Thread]bool{},
+		threads: map[int]*taskThread{}, threadsByID: map[ids.Thread]*taskThread{}, unknownEnds: map[ids.Thread]bool{},
 		nextChanged: wakeup.NewSignal(),
 	}
 }
 
-// spawnThread starts a thread of run_edge with variables, which have about size bytes, and with a first step of that kind.
-func (d *dispatcher) spawnThread(name string, variables starlark.Tuple, size int, first stepKind) *edgeThread {
+// spawnThread starts a thread of run_edge or run_test with variables, which have about size bytes, and with a first step of that kind.
+func (d *dispatcher) spawnThread(name string, variables starlark.Tuple, size int, first stepKind) *taskThread {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.lastSerial++
 	serial := starlark.MakeInt(d.lastSerial)
 	arguments := append(variables[:len(variables):len(variables)], starlark.Tuple{serial, step{kind: first}.convertToValue()})
-	t := newEdgeThread(d.lastSerial, starlark.Tuple{serial, starlark.String(name), arguments}, size)
+	t := newTaskThread(d.lastSerial, starlark.Tuple{serial, starlark.String(name), arguments}, size)
 	d.threads[t.serial], d.queue = t, append(d.queue, t)
 	d.nextChanged.NotifyReceiver()
 	return t
@@ -81,7 +81,7 @@ const (
 )
 
 // releaseThread ends the use of t. Any further call of the thread makes it succeed.
-func (d *dispatcher) releaseThread(t *edgeThread, disposal threadDisposal) {
+func (d *dispatcher) releaseThread(t *taskThread, disposal threadDisposal) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	delete(d.threads, t.serial)

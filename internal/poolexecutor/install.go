@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path"
@@ -18,6 +17,7 @@ import (
 	"allstop/internal/durablefile"
 	"allstop/internal/pb"
 	"allstop/internal/sparse"
+	"allstop/internal/wakeup"
 )
 
 const (
@@ -38,48 +38,73 @@ type stagedChange struct {
 
 type stagedChanges []stagedChange
 
-func (b *build) createStagingDirectory() error {
-	directory := b.getStatePath(stagingDirectory)
+// createStagingDirectory also removes those of clients that have been killed. Tests may run beside a build, so each client has its own.
+func (s *session) createStagingDirectory() (err error) {
+	parent := s.getStatePath(stagingDirectory)
+	entries, _ := os.ReadDir(parent) // It may not exist.
+	for _, entry := range entries {
+		if pid, err := strconv.Atoi(entry.Name()); err != nil || !isPresent(fmt.Sprint("/proc/", pid)) {
+			_ = os.RemoveAll(path.Join(parent, entry.Name())) // What stays takes only space.
+		}
+	}
+	directory := s.getStagingDirectory()
 	if err := cmp.Or(os.RemoveAll(directory), os.MkdirAll(directory, 0o777)); err != nil {
 		return err
 	}
 	durablefile.SpreadSubdirectories(directory)
 	for index := range stagingSubdirectoryCount {
-		if err := os.Mkdir(path.Join(directory, strconv.Itoa(index)), 0o700); err != nil {
-			return err
-		}
+		err = cmp.Or(err, os.Mkdir(path.Join(directory, strconv.Itoa(index)), 0o700))
 	}
-	return nil
+	return err
 }
 
-func (b *build) newStagingPath() string {
-	number := b.stagingCount.Add(1)
-	return b.getStatePath(fmt.Sprintf("%s/%d/%d", stagingDirectory, number%stagingSubdirectoryCount, number))
+func (s *session) getStagingDirectory() string {
+	return s.getStatePath(fmt.Sprint(stagingDirectory, "/", os.Getpid()))
+}
+
+func (s *session) removeStagingDirectory() error {
+	err := os.RemoveAll(s.getStagingDirectory())
+	_ = os.Remove(s.getStatePath(stagingDirectory)) // Another client may be using it.
+	return err
+}
+
+func (s *session) newStagingPath() string {
+	number := s.stagingCount.Add(1)
+	return fmt.Sprintf("%s/%d/%d", s.getStagingDirectory(), number%stagingSubdirectoryCount, number)
+}
+
+// readFileClock returns the modification time that a file in the build directory would get now.
+func (s *session) readFileClock() time.Time {
+	filePath := s.newStagingPath()
+	defer os.Remove(filePath)
+	if err := os.WriteFile(filePath, nil, 0o600); err == nil {
+		if info, err := os.Stat(filePath); err == nil {
+			return info.ModTime()
+		}
+	}
+	// The installation will report the error.
+	return time.Now()
 }
 
 // stageChanges downloads the content of changes. The caller must call removeFiles, also after an error.
-func (r *jobRun) stageChanges(ctx context.Context, changes []*pb.FileFact) (staged stagedChanges, err error) {
+func (t *task) stageChanges(ctx context.Context, changes []*pb.FileFact) (staged stagedChanges, err error) {
 	var downloads []*client.Download
-	r.mutex.Lock()
+	t.mutex.Lock()
 	priority := int64(ordinaryPriority)
-	if r.isUrgent || r.job.IsRestat {
-		// The dependents of an edge with restat wait for its installation.
+	if wakeup.IsClosed(t.urgent) {
 		priority = urgentPriority
 	}
 	for _, change := range changes {
 		next := stagedChange{FileFact: change}
 		if change.Kind == pb.FileKind_FILE_KIND_REGULAR || change.Kind == pb.FileKind_FILE_KIND_LINK {
-			next.stagingPath = r.newStagingPath()
+			next.stagingPath = t.newStagingPath()
 		}
 		if staged = append(staged, next); change.Kind == pb.FileKind_FILE_KIND_REGULAR && change.Artifact != nil {
-			downloads = append(downloads, r.downloader.StartDownload(ctx, change.Artifact, next.stagingPath, priority))
+			downloads = append(downloads, t.downloader.StartDownload(ctx, change.Artifact, next.stagingPath, priority))
 		}
 	}
-	r.downloads = downloads
-	r.mutex.Unlock()
-	if r.job.IsRestat {
-		r.expeditePrerequisites()
-	}
+	t.downloads = downloads
+	t.mutex.Unlock()
 	for _, change := range staged {
 		if change.Kind == pb.FileKind_FILE_KIND_LINK {
 			err = cmp.Or(err, os.Symlink(change.Text, change.stagingPath))
@@ -120,15 +145,12 @@ func isSameFile(firstPath, secondPath string) bool {
 	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
 }
 
-// installChanges takes the changes of a run that began at runTime. If the user has changed a path since, the run counts as having
+// installChanges takes the changes of a run that began at runTime, and the set of its declared outputs.
+// If the user has changed a path since, the run counts as having
 // come first, and that path stays as it is. Where that cannot be, because the path is a declared output or its new content
 // derives from the old, installChanges changes nothing and fails. The declared outputs come last, so that an edge whose installation
 // is cut short stays out of date.
-func (r *jobRun) installChanges(staged stagedChanges, runTime time.Time) error {
-	isOutput := map[string]bool{r.resolvePath(r.job.Depfile): true}
-	for _, output := range r.job.Outputs {
-		isOutput[r.resolvePath(output)] = true
-	}
+func (t *task) installChanges(staged stagedChanges, isOutput map[string]bool, runTime time.Time) error {
 	var removals []string
 	var sideChanges, outputChanges []*stagedChange
 	for index := range staged {
@@ -137,7 +159,7 @@ func (r *jobRun) installChanges(staged stagedChanges, runTime time.Time) error {
 		if info, err := os.Lstat(change.Path); err == nil && !(info.IsDir() && isDirectory) {
 			switch changeTime := getChangeTime(info); {
 			case info.IsDir():
-			case changeTime.Before(runTime) || r.writes.hasInstalled(change.Path, info):
+			case changeTime.Before(runTime) || t.writes.hasInstalled(change.Path, info):
 				if change.Kind == pb.FileKind_FILE_KIND_REGULAR && countLinks(info) > 1 {
 					return fmt.Errorf("%s has further hard links", change.Path)
 				}
@@ -157,7 +179,7 @@ func (r *jobRun) installChanges(staged stagedChanges, runTime time.Time) error {
 		}
 	}
 	for _, removal := range removals {
-		if err := r.removeUnchanged(removal, runTime); err != nil {
+		if err := t.removeUnchanged(removal, runTime); err != nil {
 			return err
 		}
 	}
@@ -189,16 +211,16 @@ func setDirectoryTimes(staged stagedChanges, isOutput map[string]bool, runTime t
 }
 
 // removeUnchanged is os.RemoveAll for what the user has not changed since runTime.
-func (r *jobRun) removeUnchanged(filePath string, runTime time.Time) error {
+func (t *task) removeUnchanged(filePath string, runTime time.Time) error {
 	info, err := os.Lstat(filePath)
 	if err == nil && info.IsDir() {
 		var entries []fs.DirEntry
 		entries, err = os.ReadDir(filePath)
 		for index := 0; index < len(entries) && err == nil; index++ {
-			err = r.removeUnchanged(path.Join(filePath, entries[index].Name()), runTime)
+			err = t.removeUnchanged(path.Join(filePath, entries[index].Name()), runTime)
 		}
 	}
-	if err == nil && (info.IsDir() || !getChangeTime(info).After(runTime) || r.writes.hasInstalled(filePath, info)) {
+	if err == nil && (info.IsDir() || !getChangeTime(info).After(runTime) || t.writes.hasInstalled(filePath, info)) {
 		err = os.Remove(filePath)
 	}
 	// ErrExist stands for a directory that is not empty.
@@ -238,25 +260,11 @@ func (c *stagedChange) copyEntry(mode fs.FileMode, modified time.Time) error {
 	var err error
 	if c.Kind == pb.FileKind_FILE_KIND_LINK {
 		err = os.Symlink(c.Text, temporaryPath)
-	} else if err = copyFile(c.stagingPath, temporaryPath); err == nil {
+	} else if err = sparse.CopyFile(c.stagingPath, temporaryPath); err == nil {
 		err = cmp.Or(os.Chmod(temporaryPath, mode), os.Chtimes(temporaryPath, modified, modified))
 	}
 	if err != nil {
 		return err
 	}
 	return os.Rename(temporaryPath, c.Path)
-}
-
-func copyFile(sourcePath, destinationPath string) error {
-	source, err := os.Open(sourcePath)
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	destination, err := os.OpenFile(destinationPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(sparse.NewWriter(destination), source)
-	return cmp.Or(err, destination.Close())
 }

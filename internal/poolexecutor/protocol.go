@@ -4,15 +4,18 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"go.starlark.net/starlark"
 	"go.starlark.net/starlarkstruct"
 
+	"allstop/internal/interpreter"
 	"allstop/internal/interpreter/value"
+	"allstop/internal/limits"
 )
 
 // A thread calls the client with the tuple (serial, kind, details). The serial number of main is 0, and it asks for a batch.
-// The thread of an edge names the kind of the step that it has taken, and the answer is its next step.
+// The thread of a task names the kind of the step that it has taken, and the answer is its next step.
 
 // mainSerial is the serial number of main.
 const mainSerial = 0
@@ -31,7 +34,7 @@ const (
 	stepEnd   stepKind = "end"
 )
 
-// step tells the thread of an edge what to do next.
+// step tells the thread of a task what to do next.
 type step struct {
 	kind   stepKind
 	fields starlark.StringDict
@@ -47,7 +50,21 @@ func (s step) convertToValue() starlark.Value {
 
 // newEndStep makes the thread print log unless that is empty, and succeed.
 func newEndStep(log string) step {
-	return step{kind: stepEnd, fields: starlark.StringDict{"failure": starlark.None, "log": starlark.String(log)}}
+	return step{kind: stepEnd, fields: starlark.StringDict{"failure": starlark.None, "result": starlark.None, "log": starlark.String(log)}}
+}
+
+// newRemoteStep takes arguments of run_on_user_files.
+func newRemoteStep(arguments starlark.StringDict) step {
+	options := starlark.NewDict(len(arguments))
+	for _, name := range arguments.Keys() {
+		_ = options.SetKey(starlark.String(name), arguments[name]) // A string is hashable.
+	}
+	return step{kind: stepRemote, fields: starlark.StringDict{"options": options}}
+}
+
+// shortenOutput returns what the failure of a thread says of the output of its command.
+func shortenOutput(output []byte) string {
+	return interpreter.ShortenText(strings.TrimRight(string(output), "\n"), limits.DiagnosticSize/2)
 }
 
 func newFailureStep(text string, exitCode int, output string) step {
@@ -67,20 +84,25 @@ func newIntegerList(numbers []int) *starlark.List {
 	return starlark.NewList(elements)
 }
 
-// maxPathListSize bounds a variable such as inputs, which only debuggers read.
-const maxPathListSize = 1 << 20
-
-// newPathList returns paths, with one element in place of those beyond maxPathListSize, and the size of their text.
-func newPathList(paths []string) (list *starlark.List, size int) {
-	elements := make([]starlark.Value, 0, len(paths))
-	for index, path := range paths {
-		if size += len(path); size > maxPathListSize {
-			elements = append(elements, starlark.String(fmt.Sprintf("... and %d more", len(paths)-index)))
-			break
-		}
-		elements = append(elements, starlark.String(path))
+func newStringList(texts []string) *starlark.List {
+	elements := make([]starlark.Value, len(texts))
+	for index, text := range texts {
+		elements[index] = starlark.String(text)
 	}
-	return starlark.NewList(elements), size
+	return starlark.NewList(elements)
+}
+
+// maxShownListSize bounds a variable such as inputs, which only debuggers read.
+const maxShownListSize = 1 << 20
+
+// newShownList returns texts, with one element in place of those beyond maxShownListSize, and their size.
+func newShownList(texts []string) (list *starlark.List, size int) {
+	for index, text := range texts {
+		if size += len(text); size > maxShownListSize {
+			return newStringList(append(texts[:index:index], fmt.Sprintf("... and %d more", len(texts)-index))), size
+		}
+	}
+	return newStringList(texts), size
 }
 
 // message is the payload of a call.
@@ -121,6 +143,11 @@ func (m message) getText(name string) string {
 
 // getInteger returns -1 unless the field is a small integer.
 func (m message) getInteger(name string) int { return convertInteger(m.getField(name)) }
+
+// getDuration returns that of the command whose result the details are.
+func (m message) getDuration() time.Duration {
+	return time.Duration(max(m.getInteger("duration_ms"), 1)) * time.Millisecond
+}
 
 func convertInteger(v starlark.Value) int {
 	if integer, isInteger := v.(starlark.Int); isInteger {

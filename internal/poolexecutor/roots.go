@@ -9,7 +9,6 @@ import (
 
 	"allstop/internal/filetree"
 	"allstop/internal/ninja"
-	"allstop/internal/ninjabuild"
 	"allstop/internal/remotecommand"
 )
 
@@ -23,9 +22,9 @@ func isSharedDirectory(directory string) bool {
 		func(shared string) bool { return filetree.IsWithin(shared, directory) })
 }
 
-// findRoots returns the build directory, and then the top directories of the manifest's sources and addedDirectories.
-// It must be called during BeginPlan.
-func findRoots(plan *ninjabuild.Plan, addedDirectories []string) ([]string, error) {
+// findRoots returns buildDirectory, and then addedDirectories and the top directories of the project that inputDirectories belong to.
+// One of those whose value is true counts even if it belongs to no project.
+func findRoots(buildDirectory string, inputDirectories map[string]bool, addedDirectories []string) ([]string, error) {
 	var roots []string
 	for _, directory := range addedDirectories {
 		absolute, err := filepath.Abs(directory)
@@ -37,15 +36,15 @@ func findRoots(plan *ninjabuild.Plan, addedDirectories []string) ([]string, erro
 		}
 		roots = append(roots, absolute)
 	}
-	tops, parent := map[string]string{}, path.Dir(plan.Directory)
-	for directory, hasSource := range listInputDirectories(plan.Graph) {
-		if directory = ninja.ResolvePath(plan.Directory, directory); isSystemDirectory(directory) {
+	tops, parent := map[string]string{}, path.Dir(buildDirectory)
+	for directory, hasSource := range inputDirectories {
+		if directory = ninja.ResolvePath(buildDirectory, directory); isSystemDirectory(directory) {
 			continue
 		}
 		top := findTopDirectory(directory, tops)
 		switch {
 		case top != "":
-		case !hasSource, filetree.IsWithin(directory, plan.Directory), isSharedDirectory(directory):
+		case !hasSource, filetree.IsWithin(directory, buildDirectory), isSharedDirectory(directory):
 			continue
 		case filetree.IsWithin(directory, parent) && !isSharedDirectory(parent):
 			top = parent
@@ -55,7 +54,7 @@ func findRoots(plan *ninjabuild.Plan, addedDirectories []string) ([]string, erro
 		roots = append(roots, top)
 	}
 	slices.Sort(roots)
-	outermost := []string{plan.Directory}
+	outermost := []string{buildDirectory}
 	for _, root := range slices.Compact(roots) {
 		root, err := filepath.EvalSymlinks(root)
 		if err == nil && !slices.ContainsFunc(outermost, func(outer string) bool { return filetree.IsWithin(root, outer) }) {

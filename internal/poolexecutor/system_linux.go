@@ -4,6 +4,9 @@ import (
 	"io/fs"
 	"syscall"
 	"time"
+
+	"allstop/internal/command"
+	"allstop/internal/ninjabuild"
 )
 
 // getChangeTime returns a time that also advances if a file gets an old modification time, or is moved into place.
@@ -12,3 +15,11 @@ func getChangeTime(info fs.FileInfo) time.Time {
 }
 
 func countLinks(info fs.FileInfo) int { return int(info.Sys().(*syscall.Stat_t).Nlink) }
+
+// convertExit returns Ninja's code for exit.
+func convertExit(exit command.Exit) int {
+	if exit.Signal != 0 {
+		return ninjabuild.GetExitCode(syscall.WaitStatus(exit.Signal))
+	}
+	return exit.Code
+}

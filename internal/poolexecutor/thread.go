@@ -9,11 +9,11 @@ import (
 	"allstop/internal/ids"
 )
 
-// edgeThread is the client's end of a thread of run_edge.
-type edgeThread struct {
+// taskThread is the client's end of a thread of run_edge or run_test.
+type taskThread struct {
 	serial int
 	calls  chan *threadCall
-	// ended closes when the thread has ended, and released when its job no longer receives its calls.
+	// ended closes when the thread has ended, and released when its task no longer receives its calls.
 	ended, released chan struct{}
 
 	// dispatcher.mutex guards the next three fields. spawn is the element of a batch, until it is in one.
@@ -21,7 +21,7 @@ type edgeThread struct {
 	spawnSize int
 	id        ids.Thread
 
-	// openCall is the last call that the job has received and not answered, or nil. It belongs to the job's goroutine.
+	// openCall is the last call that the task has received and not answered, or nil. It belongs to the task's goroutine.
 	openCall *threadCall
 }
 
@@ -34,14 +34,14 @@ type threadCall struct {
 	answer chan step
 }
 
-func newEdgeThread(serial int, spawn starlark.Value, spawnSize int) *edgeThread {
-	return &edgeThread{
+func newTaskThread(serial int, spawn starlark.Value, spawnSize int) *taskThread {
+	return &taskThread{
 		serial: serial, calls: make(chan *threadCall), ended: make(chan struct{}), released: make(chan struct{}), spawn: spawn, spawnSize: spawnSize,
 	}
 }
 
-// deliverCall passes a call to the thread's job, and returns the answer.
-func (t *edgeThread) deliverCall(ctx context.Context, call *clientagent.Call, m message) (step, error) {
+// deliverCall passes a call to the thread's task, and returns the answer.
+func (t *taskThread) deliverCall(ctx context.Context, call *clientagent.Call, m message) (step, error) {
 	delivered := &threadCall{Call: call, message: m, ctx: ctx, answer: make(chan step, 1)}
 	for calls := t.calls; ; calls = nil {
 		select {
@@ -60,7 +60,7 @@ func (t *edgeThread) deliverCall(ctx context.Context, call *clientagent.Call, m 
 }
 
 // answerCall does nothing unless a call is open. The answer is lost if the thread has been restarted, which then calls again.
-func (t *edgeThread) answerCall(next step) {
+func (t *taskThread) answerCall(next step) {
 	if t.openCall != nil {
 		t.openCall.answer <- next
 		t.openCall = nil

@@ -1,4 +1,4 @@
-"""The build program of `allstop ninja`. The client decides what runs, and each edge that it starts is a thread.
+"""The build program of `allstop ninja` and `allstop test`. The client decides what runs, and each edge or test that it starts is a thread.
 
 protocol.go describes the values that the threads exchange with the client.
 """
@@ -8,33 +8,47 @@ SETTINGS = json.decode(get_param("settings"))
 # Main replaces its history after this many batches.
 CHECKPOINT_INTERVAL = 32
 
+# A debugger shows the parameters of the next two functions between index and start, and result, as the variables of the thread.
+
 def run_edge(index, rule, command, inputs, implicit_inputs, order_only_inputs, outputs, reason, start):  # buildifier: disable=unused-variable
-    """A debugger shows the parameters from rule to reason, and result, as the variables of the edge."""
+    end = take_steps(start, ["/bin/sh", "-c", command], SETTINGS["directory"])
+    result = end.result  # buildifier: disable=unused-variable
+    finish_thread(end)
+
+def run_test(index, name, argv, directory, env, timeout_ms, start):  # buildifier: disable=unused-variable
+    end = take_steps(start, argv, directory)
+    result = end.result  # buildifier: disable=unused-variable
+    finish_thread(end)
+
+def take_steps(start, argv, directory):
+    """Does what the client says, until that is to end.
+
+    Args:
+      start: the serial number of the thread, and its first step.
+      argv: the command of a remote step that has none of its own.
+      directory: the working directory of that command.
+
+    Returns:
+      The last step.
+    """
     serial, step = start
     while step.kind != "end":
         if step.kind == "remote":
-            result = run_on_user_files(
-                ["/bin/sh", "-c", step.command or command],
-                SETTINGS["directory"],
-                step.hints,
-                env = SETTINGS["env"],
-                cpus = step.cpus,
-                priority = step.priority,
-                cache = step.cache,
-                force = step.force,
-            )
-            step = call_client((serial, step.kind, result), activity = "artifact")
+            options = {"argv": argv, "env": SETTINGS["env"]} | step.options
+            step = call_client((serial, step.kind, run_on_user_files(cwd = directory, **options)), activity = "artifact")
         elif step.kind == "local":
             step = run_on_client((serial, step.kind, None))
         else:
             step = call_client((serial, step.kind, None), activity = "artifact")
-    if step.failure:
-        result = step.result
-        fail(step.failure)
-    if step.log:
-        print(step.log)  # buildifier: disable=print
+    return step
 
-def dispatch_edges(first_number, threads, thread_ids):
+def finish_thread(end):
+    if end.failure:
+        fail(end.failure)
+    if end.log:
+        print(end.log)  # buildifier: disable=print
+
+def dispatch_threads(first_number, threads, thread_ids):
     """Carries out the client's batches, from first_number on.
 
     Args:
@@ -45,11 +59,12 @@ def dispatch_edges(first_number, threads, thread_ids):
     Returns:
       The result of the build.
     """
+    entry_function = run_test if SETTINGS["entry_function"] == "run_test" else run_edge
     for number in range(first_number, first_number + CHECKPOINT_INTERVAL):
         batch = call_client((0, "batch", struct(number = number, first_number = first_number, thread_ids = thread_ids)))
         thread_ids = []
         for serial, name, arguments in batch.spawns:
-            threads[serial] = spawn_thread(run_edge, name = name, labels = SETTINGS["labels"], *arguments)
+            threads[serial] = spawn_thread(entry_function, name = name, labels = SETTINGS["labels"], *arguments)
             thread_ids.append(threads[serial].id)
         for serial in batch.cancellations:
             cancel_thread(threads.pop(serial))
@@ -61,7 +76,7 @@ def dispatch_edges(first_number, threads, thread_ids):
             fail(batch.failure)
         if batch.result != None:
             return batch.result
-    return continue_as(dispatch_edges, first_number + CHECKPOINT_INTERVAL, threads, thread_ids)
+    return continue_as(dispatch_threads, first_number + CHECKPOINT_INTERVAL, threads, thread_ids)
 
 def main():
-    return dispatch_edges(0, {}, [])
+    return dispatch_threads(0, {}, [])

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -14,6 +15,8 @@ import (
 	"allstop/internal/pb"
 	"allstop/internal/workspace"
 )
+
+const targetTableVersion = 1
 
 // upload is the workspace of a build, which holds only what debuggers show. It implements client.Upload.
 type upload struct {
@@ -33,6 +36,11 @@ func (u *upload) addContent(name string, content []byte) *pb.ArtifactRef {
 	source := newContentSource(name, content)
 	u.files, u.sources = append(u.files, &pb.WorkspaceFile{Path: name, Artifact: source.Artifact}), append(u.sources, source)
 	return source.Artifact
+}
+
+// addTargetFile adds the text of the file at name, which is relative to the build directory, to u and to table.
+func (u *upload) addTargetFile(table *pb.TargetTable, name string, text []byte) {
+	table.Files = append(table.Files, &pb.WorkspaceFile{Path: formatName(name), Artifact: u.addContent(fmt.Sprint("files/", len(table.Files)), text)})
 }
 
 func (u *upload) UploadFiles(ctx context.Context, connection grpc.ClientConnInterface, uploadID string) (*pb.ArtifactRef, error) {

@@ -254,7 +254,9 @@ func (s *State) shareBuild(request *pb.ShareBuildRequest) (*pb.BuildRecord, erro
 
 // FormatBuildName gives the directory of a Ninja build, by which a client finds it after the program has been discarded.
 func FormatBuildName(program *pb.Program) string {
-	if targets := program.GetTargetMap(); targets != nil {
+	if targets := program.GetTargetMap(); targets.GetEntryFunction() == "run_test" {
+		return "test -C " + targets.Directory
+	} else if targets != nil {
 		return "ninja -C " + targets.Directory
 	}
 	return program.GetMainFile()

@@ -82,7 +82,7 @@ func NewClassifier(config Config) (*Classifier, error) {
 		}
 	}
 	c := &Classifier{directory: config.Directory, patterns: config.Patterns}
-	c.variables, c.environmentProblem = selectVariables(config)
+	c.variables, c.environmentProblem = SelectVariables(config)
 	return c, nil
 }
 

@@ -20,8 +20,8 @@ var ForwardedVariables = []string{
 // UnsupportedVariables add code or flags to a compiler, or make all compilers append to one file. While one is set, no command is understood.
 var UnsupportedVariables = []string{"LD_PRELOAD", "LD_AUDIT", "CCC_OVERRIDE_OPTIONS", "DEPENDENCIES_OUTPUT", "SUNPRO_DEPENDENCIES"}
 
-// selectVariables returns the environment of remote commands, and the reason if there can be none.
-func selectVariables(config Config) (variables map[string]string, problem string) {
+// SelectVariables returns the environment of remote commands, and the reason if there can be none.
+func SelectVariables(config Config) (variables map[string]string, problem string) {
 	// Python's bytecode would be an undeclared output of whichever edge comes first, and an input of all others.
 	variables = map[string]string{"PYTHONDONTWRITEBYTECODE": "1"}
 	for _, assignment := range config.Environment {

@@ -3,6 +3,8 @@ package sparse
 
 import (
 	"bytes"
+	"errors"
+	"io"
 	"os"
 )
 
@@ -58,4 +60,19 @@ func (w *Writer) Write(content []byte) (int, error) {
 		return 0, err
 	}
 	return len(content), nil
+}
+
+// CopyFile creates destinationPath, which only its owner can read, with the content of sourcePath.
+func CopyFile(sourcePath, destinationPath string) error {
+	source, err := os.Open(sourcePath)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	destination, err := os.OpenFile(destinationPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(NewWriter(destination), source)
+	return errors.Join(err, destination.Close())
 }

@@ -63,7 +63,9 @@ func resolveLocation(program *pb.Program, checkout *debugger.Checkout, currentFi
 			return debugger.Frame{Function: text, File: function.File, Line: function.Line}, nil
 		}
 	}
-	if program.TargetMap != nil {
+	if debugger.IsTestBuild(program) {
+		return debugger.Frame{}, fmt.Errorf("no test of this build has the name %q", text)
+	} else if program.TargetMap != nil {
 		return debugger.Frame{}, fmt.Errorf("no edge of this build has the output or rule %q; edges that are up to date or not needed do not run, and %s", text, debugger.NativeBreakpointNotice)
 	}
 	return debugger.Frame{}, fmt.Errorf("no location %q in the program, expected FILE:LINE, LINE or FUNCTION; %s", text, debugger.NativeBreakpointNotice)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -65,6 +66,14 @@ func readMesonJSON(ctx context.Context, directory string, result any, arguments 
 		err = json.Unmarshal(output, result)
 	}
 	return err
+}
+
+// readMesonSourceDirectory returns "" if Meson has not recorded it.
+func readMesonSourceDirectory(directory string) string {
+	var info struct{ Directories struct{ Source string } }
+	content, _ := os.ReadFile(filepath.Join(directory, "meson-info", "meson-info.json"))
+	_ = json.Unmarshal(content, &info)
+	return info.Directories.Source
 }
 
 func loadMesonTests(ctx context.Context, selection Selection) (tests []*Test, err error) {

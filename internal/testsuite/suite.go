@@ -19,6 +19,8 @@ import (
 type Suite struct {
 	// Directory is absolute, and has no symbolic links.
 	Directory string
+	// SourceDirectory is set if the files that define the tests are unknown.
+	SourceDirectory string
 	// Tests is in the order in which they should start, the longest first.
 	Tests []*Test
 }
@@ -133,6 +135,7 @@ func LoadSuite(ctx context.Context, selection Selection) (*Suite, error) {
 	suite := &Suite{Directory: selection.Directory}
 	switch {
 	case IsMesonDirectory(suite.Directory):
+		suite.SourceDirectory = readMesonSourceDirectory(suite.Directory)
 		suite.Tests, err = loadMesonTests(ctx, selection)
 	case isPresent(filepath.Join(suite.Directory, "CTestTestfile.cmake")):
 		suite.Tests, err = loadCTestTests(ctx, selection)

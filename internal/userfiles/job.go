@@ -43,6 +43,8 @@ type JobConfig struct {
 	// PreprocessorArgv is, for a relocatable compilation, the same command with the further flags -E -P -w. A node runs it
 	// if an input mentions __FILE__, in order to learn whether that was expanded.
 	PreprocessorArgv []string
+	// IsTest is set for a command that is never cached. It sees PATH unchanged, and also reports what it has written if it fails.
+	IsTest bool
 }
 
 // Job is one command, over all its runs. It is not safe for concurrent use.
@@ -90,6 +92,7 @@ func (j *Job) EncodeHints() ([]byte, error) {
 	hints := &pb.FileHints{
 		Platform: runtime.GOOS + "/" + runtime.GOARCH, Umask: s.umask, Roots: s.roots,
 		UsesFileTimes: config.UsesFileTimes, IsRelocatable: config.IsRelocatable, PreprocessorArgv: config.PreprocessorArgv,
+		IsTest: config.IsTest,
 	}
 	isHinted := map[*pathNode]bool{}
 	addFact := func(node *pathNode, fact *pb.FileFact) {
@@ -168,6 +171,8 @@ type Verification struct {
 	// UsedPaths are the files and links that it used, ListedPaths the directories that it listed, and MissedPaths the
 	// absent paths that it looked up and did not create. None has a link among its ancestors.
 	UsedPaths, ListedPaths, MissedPaths []string
+	// IsSignaled and UsedNetwork are as in pb.FileReport.
+	IsSignaled, UsedNetwork bool
 }
 
 // VerifyReport compares the field report of a result of run_on_user_files with the user's machine. It fails for a malformed report.
@@ -193,7 +198,7 @@ func (j *Job) VerifyReport(encoded []byte) (*Verification, error) {
 			return &Verification{Obstacle: obstacle}, err
 		}
 	}
-	v.Time = time.Unix(0, j.outputTimeNs)
+	v.Time, v.IsSignaled, v.UsedNetwork = time.Unix(0, j.outputTimeNs), report.IsSignaled, report.UsedNetwork
 	return v, nil
 }
 

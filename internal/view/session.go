@@ -63,7 +63,8 @@ type Session struct {
 	// failure is why the command was killed.
 	failure error
 	// sideEffect describes the first thing that the command did which its dependencies and outputs do not cover.
-	sideEffect string
+	sideEffect  string
+	usedNetwork bool
 }
 
 func (s *Store) newSession(ctx context.Context) *Session {
@@ -113,7 +114,9 @@ func (s *Store) StartSession(ctx context.Context, tree *filetree.Tree, process *
 func (u *UserFiles) StartSession(ctx context.Context, process *command.Process, killProcesses func()) (*Session, error) {
 	session := u.newSession(ctx)
 	session.tracer = newTracer(u.Hints.Roots, process.ListSearchPath())
-	process.Env = setVariable(process.Env, "PATH", SearchMarker+":"+strings.Join(session.tracer.searchPath, ":"))
+	if !u.Hints.IsTest {
+		process.Env = setVariable(process.Env, "PATH", SearchMarker+":"+strings.Join(session.tracer.searchPath, ":"))
+	}
 	if !hasVariable(process.Env, "TMPDIR") {
 		// /tmp is the user's.
 		process.Env = append(process.Env, "TMPDIR="+command.SandboxPath+"/tmp")
@@ -227,6 +230,7 @@ func (s *Session) observePath(tid int, name string, effect intercept.Effect) (*e
 func (s *Session) HandleNetwork() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.usedNetwork = true
 	s.noteSideEffect("it opened a network socket")
 }
 

@@ -170,3 +170,48 @@ test("a deadlocked C test among 300 commands is traced to its source line", asyn
   await workbench.page.locator(".statusbar-item", { hasText: `Ln ${line},` }).waitFor();
   await workbench.getRows("variables", /pid 100.*ledger_test 217/).waitFor();
 });
+
+test("a deadlocked test of a CMake project is traced to its source line, live and after its timeout", async (testContext) => {
+  const fixture = new Fixture(testContext);
+  const line = findLine(fixture.copyProgram("examples/deadlock/ledger_test.c", "ledger_test.c"), "pthread_mutex_lock(&target->lock)");
+  const sourceDirectory = path.dirname(fixture.writeFile("workspace/CMakeLists.txt", `cmake_minimum_required(VERSION 3.22)
+project(ledger C)
+enable_testing()
+add_executable(ledger_test ledger_test.c)
+foreach(case 216 217 218)
+  add_test(NAME case-\${case} COMMAND ledger_test \${case} 0)
+endforeach()
+`));
+  const buildDirectory = path.join(sourceDirectory, "build");
+  const cluster = await fixture.startCluster(3);
+  await runProgram("cmake", ["-S", sourceDirectory, "-B", buildDirectory, "-G", "Ninja", "-DCMAKE_BUILD_TYPE=Debug"]);
+  await cluster.runCommand("ninja", "-C", buildDirectory);
+  const workbench = await Workbench.open(fixture, fixture.writeFile("workspace/empty.star", ""), { "allstop.config": cluster.configPath });
+  const traceDeadlock = async (build) => {
+    await workbench.runCommand("Allstop: Attach to a Running Build");
+    await workbench.getQuickPickItems(build).click();
+    await workbench.expandRow("call-stack", "case-217");
+    await waitUntil(async () => {
+      await workbench.getRows("call-stack", new RegExp(`^transfer\\s*ledger_test\\.c\\s*${line}:1`)).click();
+      await workbench.page.locator(".tab.active", { hasText: "ledger_test.c" }).waitFor({ timeout: RETRY_INTERVAL_MS });
+    });
+    await workbench.page.locator(".statusbar-item", { hasText: `Ln ${line},` }).waitFor();
+    await workbench.page.keyboard.press("Shift+F5");
+    await workbench.waitForSessionEnd();
+    await workbench.runCommand("View: Close All Editors");
+  };
+
+  const { build: hangingBuild } = await cluster.runCommand("test", "-C", buildDirectory, "--detach");
+  await waitUntil(async () => {
+    await cluster.runCommand("pause", hangingBuild);
+    if (!/transfer/.test(JSON.stringify(await cluster.runCommand("inspect", hangingBuild, "native")))) {
+      await runProgram("allstop", ["resume", hangingBuild, "--config", cluster.configPath]);
+      assert.fail("the test has not reached its deadlock");
+    }
+  });
+  await traceDeadlock(hangingBuild);
+  await cluster.runCommand("kill", hangingBuild);
+
+  const { stdout } = await cluster.runCommand("test", "-C", buildDirectory, "--timeout", "2s").then(assert.fail, (error) => error);
+  await traceDeadlock(JSON.parse(stdout).build);
+});

@@ -22,9 +22,10 @@ type userRun struct {
 	action *actioncache.SharedAction
 	// unconfirmed, unless nil, is a cached result for which the job runs the preprocessor instead of its command.
 	unconfirmed *pb.CommandResult
-	// session is that of the last process, and outputs is nil unless that has succeeded.
-	session *view.Session
-	outputs *actioncache.Outputs
+	// session and isSignaled are those of the last process, and outputs is nil unless its changes count.
+	isSignaled bool
+	session    *view.Session
+	outputs    *actioncache.Outputs
 }
 
 // runOnUserFiles is RunJob. Whatever keeps the command from running here goes into the report, so that the client can run it itself.
@@ -56,7 +57,7 @@ func (e *Executor) runOnUserFiles(ctx context.Context, job *Job) (*pb.CommandRes
 			report.LostPath = input.Path
 		}
 		report.Obstacle = err.Error()
-	} else if result.ExitCode == 0 {
+	} else if report.IsSignaled = run.isSignaled; run.outputs != nil && (result.ExitCode == 0 || run.files.Hints.IsTest) {
 		report.Changes = run.outputs.Changes
 	}
 	result.Stdout, result.Stderr, result.Report = append(result.Stdout, result.Stderr...), nil, facts.EncodeMessage(report)
@@ -105,11 +106,11 @@ func (r *userRun) startSession(ctx context.Context, process *command.Command, de
 // storeUserChanges follows the end of process.
 func (e *Executor) storeUserChanges(ctx context.Context, job *Job, process *command.Command, result *pb.CommandResult) (err error) {
 	run := job.userRun
-	result.DurationMs = uint32(time.Since(job.startTime).Milliseconds())
+	result.DurationMs, run.isSignaled = uint32(time.Since(job.startTime).Milliseconds()), process.GetExit().Signal != 0
 	switch {
 	case process.GetExit().IsOutputTruncated:
 		return fmt.Errorf("its output exceeds the limit of %d bytes", limits.CommandOutputSize)
-	case result.ExitCode != 0:
+	case result.ExitCode != 0 && (run.unconfirmed != nil || !run.files.Hints.IsTest):
 		return nil
 	case run.unconfirmed != nil:
 		if run.action.ConfirmResult(ctx, run.session) {
@@ -118,7 +119,7 @@ func (e *Executor) storeUserChanges(ctx context.Context, job *Job, process *comm
 		return nil
 	}
 	// A command whose files the node has removed has not succeeded.
-	if run.outputs, err = run.action.StoreOutputs(run.session, result.Stdout, e.storeFile); err == nil && process.GetDiskNotice() == "" {
+	if run.outputs, err = run.action.StoreOutputs(run.session, result.Stdout, e.storeFile); err == nil && !run.files.Hints.IsTest && process.GetDiskNotice() == "" {
 		run.action.AddResult(ctx, run.session, run.outputs, result)
 	}
 	return cmp.Or(err, ctx.Err())

@@ -55,7 +55,7 @@ async function startServer(fixture, settings) {
 }
 
 class Workbench {
-  /** Opens program in an editor, with its directory as the workspace. */
+  /** Opens program, a Starlark file, in an editor, with its directory as the workspace. */
   static async open(fixture, program, settings = {}) {
     const url = new URL(await startServer(fixture, settings));
     url.searchParams.set("folder", path.dirname(program));

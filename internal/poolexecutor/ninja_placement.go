@@ -36,18 +36,18 @@ type ruleHistory map[*ninja.Rule]int
 // to parse the commands of a large plan. It therefore leaves most to RunJob, which can still run a job on the client.
 func (r *jobRun) findLocalReason() string {
 	rule := r.job.Edge.Rule
-	if r.job.UsesConsole || r.ruleHistory[rule] < trustedRunLength {
-		if reason := r.classifyJob(r.job).LocalReason; reason != "" {
-			r.ruleHistory[rule] = 0
+	if r.job.UsesConsole || r.build.ruleHistory[rule] < trustedRunLength {
+		if reason := r.build.classifyJob(r.job).LocalReason; reason != "" {
+			r.build.ruleHistory[rule] = 0
 			return reason
 		}
-		r.ruleHistory[rule]++
+		r.build.ruleHistory[rule]++
 	}
 	switch {
-	case r.config.IsLocalOnly:
+	case r.build.options.IsLocalOnly:
 		r.isLocalByChoice = true
 		return "the build has no pool for it"
-	case r.prefersClient && r.planned.HasOutputs && r.planned.HasHistory:
+	case r.build.prefersClient && r.planned.HasOutputs && r.planned.HasHistory:
 		// The pool's cache is unlikely to have the result of an edit.
 		r.isLocalByChoice = true
 		return "a small rebuild ends sooner here"
@@ -58,8 +58,8 @@ func (r *jobRun) findLocalReason() string {
 // hasCloserInputs reports whether the job is among the last, and its inputs reach the client sooner than they would reach a node.
 // That is typical of the final link, since the client downloads all outputs in any case.
 func (r *jobRun) hasCloserInputs() bool {
-	counts := r.statistics.getCounts()
-	if r.command.IsCompilation || len(r.config.Labels) > 0 || counts.Remote <= counts.Cached || r.stragglers.countRuns() >= runtime.GOMAXPROCS(0) {
+	counts := r.build.statistics.getCounts()
+	if r.command.IsCompilation || len(r.config.Labels) > 0 || counts.Remote <= counts.Cached || r.build.stragglers.countRuns() >= runtime.GOMAXPROCS(0) {
 		return false
 	}
 	var inputSize int64

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"allstop/internal/ninja"
-	"allstop/internal/wakeup"
 )
 
 const (
@@ -28,39 +27,14 @@ type stragglers struct {
 	runCount   int
 	// samples has the last durations of each rule's commands.
 	samples map[*ninja.Rule][]time.Duration
-
-	// The clock is the time since origin, less the stops. waitTime is zero unless waitForGate is waiting.
-	origin, waitTime time.Time
 }
 
 func newStragglers() *stragglers {
-	return &stragglers{startTimes: map[*jobRun]time.Duration{}, samples: map[*ninja.Rule][]time.Duration{}, origin: time.Now()}
-}
-
-// getClock returns a time that stands still during a stop, from at most stragglerCheckInterval after its start.
-func (s *stragglers) getClock() time.Duration {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.waitTime.IsZero() {
-		return s.waitTime.Sub(s.origin)
-	}
-	return time.Since(s.origin)
-}
-
-func (s *stragglers) waitForGate(ctx context.Context, b *build) error {
-	s.mutex.Lock()
-	s.waitTime = time.Now()
-	s.mutex.Unlock()
-	return b.RunEffect(ctx, func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.origin, s.waitTime = s.origin.Add(time.Since(s.waitTime)), time.Time{}
-	})
+	return &stragglers{startTimes: map[*jobRun]time.Duration{}, samples: map[*ninja.Rule][]time.Duration{}}
 }
 
 // watchRun returns the function that ends the run.
-func (s *stragglers) watchRun(r *jobRun) (endRun func()) {
-	now := s.getClock()
+func (s *stragglers) watchRun(r *jobRun, now time.Duration) (endRun func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.startTimes[r] = now
@@ -114,9 +88,9 @@ func (s *stragglers) takeStragglers(now time.Duration, slotCount int) (taken []*
 }
 
 // repeatStragglers returns when ctx ends.
-func (b *build) repeatStragglers(ctx context.Context) {
-	for wakeup.SleepFor(ctx, stragglerCheckInterval) && b.stragglers.waitForGate(ctx, b) == nil {
-		for _, r := range b.stragglers.takeStragglers(b.stragglers.getClock(), b.capacity.getSize().slotCount) {
+func (b *ninjaBuild) repeatStragglers(ctx context.Context) {
+	for b.clock.sleepFor(ctx, stragglerCheckInterval) {
+		for _, r := range b.stragglers.takeStragglers(b.clock.readTime(), b.capacity.getSize().slotCount) {
 			r.straggling.NotifyReceiver()
 		}
 	}

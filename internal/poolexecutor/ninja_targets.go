@@ -12,11 +12,8 @@ import (
 	"allstop/internal/pb"
 )
 
-const (
-	targetTableVersion = 1
-	// failureFrameCount bounds the targets that the text of a failure lists.
-	failureFrameCount = 20
-)
+// failureFrameCount bounds the targets that the text of a failure lists.
+const failureFrameCount = 20
 
 // targetTable numbers the edges of a plan for debuggers. It is immutable.
 type targetTable struct {
@@ -67,9 +64,9 @@ func (t *targetTable) getEdge(edge *ninja.Edge) (int, *ninjabuild.PlannedEdge) {
 	return -1, &ninjabuild.PlannedEdge{Edge: edge, HasCommand: true}
 }
 
-// uploadTable adds the table and the text of the Ninja files to files, and returns the former. It must be called during BeginPlan.
-func (t *targetTable) uploadTable(plan *ninjabuild.Plan, files *upload) (*pb.ArtifactRef, error) {
-	table := &pb.TargetTable{FormatVersion: targetTableVersion}
+// describeTargets adds the text of the Ninja files to workspace. It must be called during BeginPlan.
+func (t *targetTable) describeTargets(plan *ninjabuild.Plan, workspace *upload) (*pb.TargetTable, error) {
+	table := &pb.TargetTable{}
 	ruleNumbers, isNeeded := map[*ninja.Rule]uint32{}, map[string]bool{plan.Graph.Files[0]: true}
 	for _, edge := range t.edges {
 		target := &pb.Target{EndLine: uint32(edge.EndLine)}
@@ -100,10 +97,9 @@ func (t *targetTable) uploadTable(plan *ninjabuild.Plan, files *upload) (*pb.Art
 		if err != nil {
 			return nil, err
 		}
-		table.Files = append(table.Files, &pb.WorkspaceFile{Path: formatName(name), Artifact: files.addContent(fmt.Sprint("manifests/", len(table.Files)), text)})
+		workspace.addTargetFile(table, name, text)
 	}
-	encoded, err := table.MarshalVT()
-	return files.addContent("targets", encoded), err
+	return table, nil
 }
 
 // formatChain returns a line for edge and for each target that needs it.

@@ -1,0 +1,102 @@
+//go:build linux
+
+package suites_test
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness"
+)
+
+const faultyProgram = `#include <pthread.h>
+#include <string.h>
+static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+static void lock_twice(void) {
+  pthread_mutex_lock(&mutex);
+  pthread_mutex_lock(&mutex);
+}
+static int follow_null(volatile int *pointer) {
+  return *pointer;
+}
+int main(int count, char **arguments) {
+  if (strcmp(arguments[1], "hang") == 0) lock_twice();
+  return follow_null(0);
+}
+`
+
+// runOnPool runs allstop with a cache directory of the test's own.
+func runOnPool(t *testing.T, cluster *harness.Cluster, directory, input string, arguments ...string) harness.Result {
+	command := cluster.NewCommand(arguments...)
+	command.Env = append(command.Environ(), "XDG_CACHE_HOME="+filepath.Join(directory, "../../cache"), "IS_CLIENT=1")
+	command.Stdin = strings.NewReader(input)
+	return harness.RunCommand(t, command)
+}
+
+func TestFailedTestsKeepTheirEvidence(t *testing.T) {
+	t.Parallel()
+	cluster := harness.BorrowCluster(t)
+	directory := configureCMake(t, `
+add_test(NAME hangs COMMAND ../faulty hang)
+add_test(NAME crashes COMMAND ../faulty crash)
+add_test(NAME fixture_hangs COMMAND ../faulty hang)
+set_tests_properties(hangs fixture_hangs PROPERTIES TIMEOUT 1 ENVIRONMENT COLOR=blue)
+set_tests_properties(fixture_hangs PROPERTIES FIXTURES_SETUP unused DEPENDS "hangs;crashes")
+`)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "../faulty.c"), []byte(faultyProgram), 0o644))
+	harness.RunCommand(t, exec.Command("cc", "-g", "-o", filepath.Join(directory, "../faulty"), filepath.Join(directory, "../faulty.c"))).RequireSuccess(t)
+	result := runOnPool(t, cluster, directory, "", "test", "-C", directory, "--json", "--explain")
+	require.Equal(t, 1, result.ExitCode, result.Stderr)
+	harness.RequireInOrder(t, result.Stderr, "hangs: it ran on node-", "fixture_hangs: it runs on this machine")
+	build := harness.DecodeJSON[struct{ Build string }](t, result.Stdout).Build
+
+	_, gdbErr := exec.LookPath("gdb")
+	for name, frame := range map[string]string{"hangs": `lock_twice.*faulty.c:6`, "crashes": `follow_null.*faulty.c:9`, "fixture_hangs": `lock_twice.*faulty.c:6`} {
+		require.Regexp(t, frame, runOnPool(t, cluster, directory, "", "inspect", build, "native", name).RequireSuccess(t), name)
+		if gdbErr == nil {
+			require.Regexp(t, "(?s)"+frame, runOnPool(t, cluster, directory, "backtrace\n", "gdb", build, name).RequireSuccess(t), name)
+		}
+	}
+	for _, name := range []string{"hangs", "fixture_hangs"} {
+		output := runOnPool(t, cluster, directory, "", "shell", build, name, "--", "sh", "-c", "echo $COLOR; pwd").RequireSuccess(t)
+		require.Equal(t, "blue\n"+directory+"\n", output, name)
+	}
+}
+
+func TestFailureThatANodeMayHaveCausedIsRepeatedOnTheClient(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	directory := configureCMake(t, fmt.Sprintf(`
+add_test(NAME network COMMAND bash -c "exec 3<>/dev/tcp/127.0.0.1/%d && test -n \"$IS_CLIENT\"")
+script(withheld "cat ../.git/HEAD")
+script(plain "echo details >log && test -n \"$IS_CLIENT\"")
+`, listener.Addr().(*net.TCPAddr).Port))
+	require.NoError(t, os.MkdirAll(filepath.Join(directory, "../.git"), 0o755))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "../.git/HEAD"), nil, 0o644))
+	cluster := harness.BorrowCluster(t)
+	result := runOnPool(t, cluster, directory, "", "test", "-C", directory, "--json")
+	require.Equal(t, map[string]string{"network": "passed", "withheld": "passed", "plain": "failed"}, harness.DecodeJSON[summary](t, result.Stdout).getStatuses(), result.Stderr)
+	require.FileExists(t, filepath.Join(directory, "log"))
+	runOnPool(t, cluster, directory, "", "test", "-C", directory, "-R", "plain", "--env", "IS_CLIENT=1").RequireSuccess(t)
+}
+
+func TestDebuggerLaunchesTests(t *testing.T) {
+	t.Parallel()
+	directory := configureCMake(t, "add_test(NAME first COMMAND true)\nadd_test(NAME second COMMAND test -e repaired)\nadd_test(NAME other COMMAND false)\n")
+	script := "break absent\nbreak first\nrun\nbacktrace\nprint argv[0].endswith('true')\ndelete\ncontinue\nprint name, result.exit_code\ncontinue\ncontinue\n"
+	result := runOnPool(t, harness.BorrowCluster(t), directory, script, "debug", directory, "first", "second")
+	output := result.Stdout + result.Stderr
+	require.Equal(t, 1, result.ExitCode, output)
+	require.Contains(t, output, `no test of this build has the name "absent"`)
+	require.Regexp(t, `(?s)first at ../CMakeLists.txt:10.*True`, result.Stdout)
+	require.Contains(t, output, "1 passed, 1 failed and 0 skipped")
+}
