@@ -192,6 +192,10 @@ func (a *SharedAction) ConfirmResult(ctx context.Context, session *view.Session)
 	return true
 }
 
+// absolutePathPattern matches a command line with which __FILE__ may begin with a root: it names one, or a relative directory
+// of system headers, whose paths GCC may make absolute, or it has flags in a file.
+var absolutePathPattern = regexp.MustCompile(`\x00|(-isystem|-idirafter|-iwithprefix|sysroot=?|INCLUDE_PATH=) *[^/ =]|[ ,]@`)
+
 // rootDefinitionPattern matches a command line that defines a macro as a path in a root.
 var rootDefinitionPattern = regexp.MustCompile("(^|[ ,'\"])-D *[^ ]*\x00")
 
@@ -258,6 +262,7 @@ func (a *SharedAction) inspectRun(session *view.Session, outputs *Outputs, resul
 		}
 	}
 	isRelocatable, mentionsRoots = session.InspectInputs()
-	mentionsRoots = mentionsRoots || rootDefinitionPattern.MatchString(a.relocation.MarkRoots(strings.Join(a.request.Argv, " ")))
+	commandLine := a.relocation.MarkRoots(strings.Join(slices.Concat(a.request.Argv, a.listVariables(false)), " "))
+	mentionsRoots = mentionsRoots && absolutePathPattern.MatchString(commandLine) || rootDefinitionPattern.MatchString(commandLine)
 	return isRelocatable && (!mentionsRoots || a.isCompilation()), mentionsRoots
 }

@@ -843,6 +843,7 @@ type FileReport struct {
 	LostPath string   `protobuf:"bytes,2,opt,name=lost_path,json=lostPath,proto3" json:"lost_path,omitempty"`
 	FactIds  []uint32 `protobuf:"varint,3,rep,packed,name=fact_ids,json=factIds,proto3" json:"fact_ids,omitempty"`
 	// The absent paths that it looked up: the id of a directory's fact, and in parallel a name in that directory.
+	// A name ends with a slash if the command has only looked below it, so that a regular file is as good as nothing.
 	MissedDirectoryIds []uint32 `protobuf:"varint,4,rep,packed,name=missed_directory_ids,json=missedDirectoryIds,proto3" json:"missed_directory_ids,omitempty"`
 	MissedNames        []string `protobuf:"bytes,5,rep,name=missed_names,json=missedNames,proto3" json:"missed_names,omitempty"`
 	// What it has written or removed, parents first. A regular file has an artifact, except for the depfile, which has content.

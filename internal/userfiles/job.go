@@ -236,11 +236,16 @@ func (j *Job) verifyAbsences(report *pb.FileReport, v *Verification) error {
 	}
 	for index, name := range report.MissedNames {
 		record, err := s.findRecord(report.MissedDirectoryIds[index])
+		name, mayBeFile := strings.CutSuffix(name, "/")
 		if err != nil || !isValidName(name) {
 			return cmp.Or(err, fmt.Errorf("the report has missed %q, expected a file name", name))
 		}
 		node := record.node.getChild(name)
 		if !j.replacedOutputs[node] && !s.isAbsent(node, j.startTime) {
+			if mayBeFile && s.observeNode(node, j.startTime).Kind == pb.FileKind_FILE_KIND_REGULAR {
+				v.UsedPaths = append(v.UsedPaths, node.path)
+				continue
+			}
 			j.rejectFact(factRecord{node: node}, v)
 			if record.node.hasCachedFilter.Swap(false) {
 				s.invalidatePath(node.path)

@@ -123,7 +123,9 @@ func (s *Session) listEntries() []*entry {
 	return s.entries
 }
 
-// isOnlyNonDirectory reports whether e has done no more than make the lookup of a path below it fail.
-func (e *entry) isOnlyNonDirectory() bool {
-	return e.exists() && !e.isResolved && !e.hasContent && !e.isDirectory && e.link == ""
+// isDeadEnd reports whether e has done no more than make the lookup of a path below it fail.
+func (e *entry) isDeadEnd() bool {
+	return !e.isResolved && !e.hasContent && !e.isDirectory && e.link == "" && e.fact.GetKind() != pb.FileKind_FILE_KIND_WITHHELD
 }
+
+func (e *entry) isOnlyNonDirectory() bool { return e.exists() && e.isDeadEnd() }

@@ -99,6 +99,10 @@ func (r *replay) replayLookup(parent *pb.FileFact, name, state string) (*pb.File
 		return nil, err
 	case fact.GetKind() == pb.FileKind_FILE_KIND_WITHHELD:
 		return nil, &InputError{Path: fact.Path, cause: errors.New(fact.Text)}
+	case state == nonDirectoryState && (fact == nil || isRegular(fact)):
+		name, fact = name+"/", nil
+	case state == nonDirectoryState:
+		return nil, fmt.Errorf("%q was added", fact.Path)
 	case !r.hasState(fact, state):
 		return nil, errors.New(describeDifference(&pb.Dependency{Path: []byte(parent.Path + "/" + name), State: []byte(state)}, string(r.appendState(nil, fact))))
 	}

@@ -11,8 +11,13 @@ import (
 // A trace is replayed in the order of its recording, up to the first difference. Each path that it asks the user's
 // machine for is therefore one that the user's own run would look up, and no path of another user is revealed.
 
-// libraryCacheState is that of a file which only the dynamic linker has read. Steps of kind LIBRARY have the rest.
-const libraryCacheState = "c"
+const (
+	// libraryCacheState is that of a file which only the dynamic linker has read. Steps of kind LIBRARY have the rest.
+	libraryCacheState = "c"
+	// nonDirectoryState stands for any regular file, and for an absent path. Under Meson, a program often has the name of a
+	// directory of headers, and must not affect the compilations that run after its link.
+	nonDirectoryState = "n"
+)
 
 // TraceOptions must be equal for the recording of a trace and its replay.
 type TraceOptions struct {
@@ -102,9 +107,12 @@ func (c *traceEncoder) encodeEntry(e *entry) uint32 {
 		number = c.addStep(pb.TraceStepKind_TRACE_STEP_KIND_ROOT, 0, getRootMarker(e.rootNumber-1), "")
 	default:
 		state := c.appendState(nil, e.fact)
-		if e == c.tracer.libraryCache && !e.isReadAsData {
+		switch {
+		case e.isDeadEnd():
+			state = []byte(nonDirectoryState)
+		case e == c.tracer.libraryCache && !e.isReadAsData:
 			state = []byte(libraryCacheState)
-		} else if e.isFile() {
+		case e.isFile():
 			state = append(state, e.layerNode.file.secret[:]...)
 		}
 		number = c.addStep(pb.TraceStepKind_TRACE_STEP_KIND_UNSPECIFIED, c.encodeEntry(e.parent), e.getName(), string(state))

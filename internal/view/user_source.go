@@ -169,7 +169,9 @@ func (s *Session) ListUses() *pb.FileReport {
 // addUses leaves the ids of report sorted, in which order they compress best.
 func (s *Session) addUses(report *pb.FileReport) {
 	for _, e := range s.entries {
-		if e.parent.isDirectory {
+		if e.parent.isDirectory && e.isDeadEnd() {
+			addUse(report, e.parent.fact, e.getName()+"/", nil)
+		} else if e.parent.isDirectory {
 			addUse(report, e.parent.fact, e.getName(), e.fact)
 		}
 		if e.listingID != 0 {

@@ -93,6 +93,23 @@ func TestReasonOfAMissNamesItsCause(t *testing.T) {
 	requireReason(`the variable PATH leads to another "as"`)
 }
 
+func TestProgramNamedLikeADirectoryOfHeadersIsNoInput(t *testing.T) {
+	t.Parallel()
+	requirePrograms(t, "gcc")
+	p := newProject(t, startCluster(t), "alice", files{"src/main.c": "#include <tool/n.h>\n", "src/tool/n.h": "int n;\n"})
+	p.system = "windows"
+	const script = "gcc -I. -I../src -c ../src/main.c"
+	p.requireLocalResult(script)
+	for _, content := range []string{"first", "second"} {
+		p.writeFiles(files{"build/tool": content})
+		o := p.beginJob(script).runOnce()
+		require.True(t, o.isCached && o.ChangedPath == "", "%+v", o)
+		p.startBuild()
+	}
+	runOnHost(t, p.getPath("build"), "rm tool; mkdir tool; echo 'int m;' > tool/n.h")
+	require.Equal(t, fmt.Sprintf("%q was added", p.getPath("build/tool")), p.requireLocalResult(script).reason)
+}
+
 func TestClockAndFileTimesAreNeverStale(t *testing.T) {
 	t.Parallel()
 	requirePrograms(t, "gcc")
