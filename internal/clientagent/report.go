@@ -1,23 +1,13 @@
 package clientagent
 
 import (
-	"context"
-	"math"
 	"time"
 
 	"github.com/klauspost/compress/s2"
 
+	"allstop/internal/epoch"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
-)
-
-const (
-	// reportTimeout is the time from a directive until the agent reports even if some commands have not frozen, as a node does.
-	reportTimeout = 170 * time.Millisecond
-	// cutSequence is that of the directive that stops a failed build. No other directive of its term can override it.
-	cutSequence = math.MaxUint64
-	// cutInspectionTimeout bounds the delay that native stacks add to the end of a failed build.
-	cutInspectionTimeout = 3 * time.Second
 )
 
 // applyDirective answers directive on the stream of s.
@@ -40,7 +30,7 @@ func (a *Agent) confirmStop(s sender, ordered *stop, receiveTime time.Time) {
 		case <-ordered.ctx.Done():
 		}
 	}
-	for timeout := time.After(reportTimeout - time.Since(receiveTime)); ; {
+	for timeout := time.After(epoch.ReportTimeout - time.Since(receiveTime)); ; {
 		report := ordered.report.CloneVT()
 		select {
 		case <-ordered.frozen:
@@ -54,8 +44,9 @@ func (a *Agent) confirmStop(s sender, ordered *stop, receiveTime time.Time) {
 		}
 		report.TotalNs = int64(time.Since(receiveTime))
 		report.FreezeNs = report.TotalNs
-		if report.Sequence == cutSequence {
-			s.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Cut{Cut: a.encodeCut(report)}})
+		if report.Sequence == epoch.CutSequence {
+			dump := &pb.NodeDump{Report: report, ClientCommands: a.calls.recordCommands(0), Commands: a.debugger.InspectForCut(a.ctx, a.build)}
+			s.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Cut{Cut: encodeDump(dump)}})
 			return
 		}
 		s.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Report{Report: report}})
@@ -63,15 +54,6 @@ func (a *Agent) confirmStop(s sender, ordered *stop, receiveTime time.Time) {
 			return
 		}
 	}
-}
-
-// encodeCut returns the agent's part of the cut of a failed build, with the native stacks, since those end with the build.
-func (a *Agent) encodeCut(report *pb.Report) *pb.StoredPart {
-	ctx, cancel := context.WithTimeout(a.ctx, cutInspectionTimeout)
-	defer cancel()
-	dump := &pb.NodeDump{Report: report, ClientCommands: a.calls.recordCommands(0)}
-	dump.Commands = a.debugger.InspectThreads(ctx, a.build, a.debugger.ListThreads(a.build), pb.NativeDetail_NATIVE_DETAIL_SOURCES)
-	return encodeDump(dump)
 }
 
 // encodeDump leaves out the native stacks of the last commands, as far as limits.ClientDumpSize requires.

@@ -119,7 +119,7 @@ func (f *savedFailure) listDebuggerArguments(start *pb.SessionStart) ([]string, 
 	if len(f.Pids) == 0 {
 		return nil, errors.New("the command has ended on this machine, where only a test that times out leaves core files")
 	}
-	pid := cmp.Or(uint32(start.Pid), f.Pids[0])
+	pid := cmp.Or(start.Pid, f.Pids[0])
 	if !slices.Contains(f.Pids, pid) {
 		return nil, fmt.Errorf("the command has no process with pid %d; its processes are %v", pid, f.Pids)
 	}

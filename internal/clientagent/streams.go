@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"allstop/internal/epoch"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 	"allstop/internal/wakeup"
@@ -116,7 +117,7 @@ func (a *Agent) handleFrame(s sender, frame *pb.ControllerFrame) {
 	case *pb.ControllerFrame_Directive:
 		a.applyDirective(s, kind.Directive)
 	case *pb.ControllerFrame_TakeCut:
-		a.applyDirective(s, &pb.Directive{Sequence: cutSequence, Mode: pb.Mode_MODE_STOP})
+		a.applyDirective(s, &pb.Directive{Sequence: epoch.CutSequence, Mode: pb.Mode_MODE_STOP})
 	case *pb.ControllerFrame_End:
 		a.cancel(errBuildEnded)
 		go func() {

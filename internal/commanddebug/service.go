@@ -27,6 +27,8 @@ import (
 const (
 	// inspectionTimeout bounds one request, since a command can supply debug information that takes arbitrarily long.
 	inspectionTimeout = time.Minute
+	// cutInspectionTimeout bounds the delay that native stacks add to the end of a failed build.
+	cutInspectionTimeout = 3 * time.Second
 	// maxUnwinderCount bounds the concurrent requests for stacks, and maxCaptureCount the commands that one reads at a time.
 	maxUnwinderCount = 4
 	maxCaptureCount  = 16
@@ -102,6 +104,13 @@ func (s *Service) ListThreads(build uint64) (threads []uint32) {
 		}
 	}
 	return threads
+}
+
+// InspectForCut returns the processes and native stacks of all commands of build, since they end with it.
+func (s *Service) InspectForCut(ctx context.Context, build uint64) []*pb.NativeCommand {
+	ctx, cancel := context.WithTimeout(ctx, cutInspectionTimeout)
+	defer cancel()
+	return s.InspectThreads(ctx, build, s.ListThreads(build), pb.NativeDetail_NATIVE_DETAIL_SOURCES)
 }
 
 // InspectCommands implements pb.NativeServiceServer.

@@ -1,6 +1,17 @@
 package epoch
 
-import "allstop/internal/pb"
+import (
+	"time"
+
+	"allstop/internal/pb"
+)
+
+const (
+	// ReportTimeout is the time from a directive until a participant reports even if some threads have not stopped. It lists those as unconfirmed.
+	ReportTimeout = 170 * time.Millisecond
+	// CutSequence is that of the directive that stops a failed build. No other directive of its term can override it.
+	CutSequence = 1<<64 - 1
+)
 
 // Gate specifies which threads of a build may run on a node.
 type Gate uint8

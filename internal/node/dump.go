@@ -2,15 +2,14 @@ package node
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"log/slog"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/klauspost/compress/s2"
 
+	"allstop/internal/epoch"
 	"allstop/internal/ids"
 	"allstop/internal/interpreter"
 	"allstop/internal/limits"
@@ -21,13 +20,9 @@ import (
 // This file hands out the recordings of threads: to a debugger during a stop, and as this node's part of the cut of a failed build.
 
 const (
-	// cutSequence is that of the directive that stops a failed build. No other directive of its term can override it.
-	cutSequence = math.MaxUint64
 	// A larger part goes to the artifact store. The coordinator holds the parts of all nodes of a cut at once.
 	maxInlineDumpSize = 1 << 20
 	maxInlineCutSize  = 32 << 10
-	// cutInspectionTimeout bounds the delay that native stacks add to the end of a failed build.
-	cutInspectionTimeout = 3 * time.Second
 )
 
 // newRecording returns the fields of the thread's recording that its shard does not hold. errorText is that of its result, if any.
@@ -73,7 +68,7 @@ func (b *build) storeNodeDump(dump *pb.NodeDump, maxInlineSize int, send func(*p
 	go func() {
 		var commands, compressed []byte
 		if dump.Report != nil && err == nil {
-			commands, err = b.encodeCommands()
+			commands, err = (&pb.NodeDump{Commands: b.node.shared.Debugger.InspectForCut(b.ctx, b.id)}).MarshalVT()
 		}
 		if err == nil {
 			compressed, err = compressConcatenation(encoded, commands)
@@ -108,23 +103,14 @@ func compressConcatenation(contents ...[]byte) ([]byte, error) {
 	return s2.ConcatBlocks(nil, blocks...)
 }
 
-// encodeCommands returns a pb.NodeDump with the processes and native stacks, since they end with the build.
-func (b *build) encodeCommands() ([]byte, error) {
-	ctx, cancel := context.WithTimeout(b.ctx, cutInspectionTimeout)
-	defer cancel()
-	debugger := b.node.shared.Debugger
-	commands := debugger.InspectThreads(ctx, b.id, debugger.ListThreads(b.id), pb.NativeDetail_NATIVE_DETAIL_SOURCES)
-	return (&pb.NodeDump{Commands: commands}).MarshalVT()
-}
-
 // stopForCut closes the gate of a failed build. sendGateFrame gets the report.
 func (b *build) stopForCut(term uint64, receiveTime time.Time) {
-	b.applyDirective(term, &pb.Directive{Sequence: cutSequence, Mode: pb.Mode_MODE_STOP}, receiveTime)
+	b.applyDirective(term, &pb.Directive{Sequence: epoch.CutSequence, Mode: pb.Mode_MODE_STOP}, receiveTime)
 }
 
 // sendGateFrame sends a frame of the gate to the coordinator. The report for a cut goes with the recordings and messages.
 func (b *build) sendGateFrame(frame *pb.NodeFrame) {
-	if frame.GetReport().GetSequence() != cutSequence {
+	if frame.GetReport().GetSequence() != epoch.CutSequence {
 		b.link.sendFrame(frame)
 		return
 	}

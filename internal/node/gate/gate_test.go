@@ -107,7 +107,7 @@ func TestReportWaitsForThreadsCommandsAndOutput(t *testing.T) {
 func TestLateFreezeGivesOnePartialAndOneCompleteReport(t *testing.T) {
 	runGateTest(t, func(t *testing.T, f *fixture) {
 		f.sendDirective(pb.Mode_MODE_STOP, nil)
-		f.passTime(reportTimeout - 1)
+		f.passTime(epoch.ReportTimeout - 1)
 		require.Zero(t, f.reportCount)
 		f.passTime(time.Hour)
 		f.gate.AdvanceStop()

@@ -14,9 +14,6 @@ import (
 // This file is a node's part of a stop, in order: a thread hits, the node requests an epoch, the
 // coordinator's directive arrives, the gate closes in phases, and the report is sent.
 
-// reportTimeout is the time from a directive until the node reports even if some threads have not stopped. It lists those as unconfirmed.
-const reportTimeout = 170 * time.Millisecond
-
 var stopDuration = metrics.Factory.NewHistogram(prometheus.HistogramOpts{
 	Name:    "allstop_node_stop_duration_seconds",
 	Help:    "Time from a stop directive to the node's report.",
@@ -127,7 +124,7 @@ func (g *Gate) AdvanceStop() {
 	if g.isFrozen && report.freezeTime.IsZero() {
 		report.freezeTime = now
 	}
-	deadline := report.receiveTime.Add(reportTimeout)
+	deadline := report.receiveTime.Add(epoch.ReportTimeout)
 	isStopped := g.config.Scheduler.CountActiveTasks() == 0 && g.isFrozen && !g.config.Host.IsRecovering()
 	switch {
 	case !isStopped && now.Before(deadline):
