@@ -94,3 +94,5 @@ A selected thread has its native frames as before, and a command that waits for 
 | 0962a31 | 1,112 / 1,513 | 28 |
 | The cheaper helper | 375 / 620 | 45 |
 | That, and no native frames above 64 commands | 71 / 98 | 36 |
+
+Target 4 on one host is still missed. A profile of `bench storms` with 25 listings of 4,000 stacks had two thirds of its CPU time in the benchmark's own client, and one third in the adapter. I changed neither.
