@@ -23,9 +23,9 @@ type ninjaFlags struct {
 	poolFlags
 	options ninjabuild.Options
 	// The flags of the pool executor.
-	remotePatterns, workspaces []string
-	labels                     map[string]string
-	ignoresCache               bool
+	remotePatterns, workspaces         []string
+	labels                             map[string]string
+	ignoresCache, downloadsTargetsOnly bool
 
 	envAssignments, labelAssignments, debugModes, warningFlags []string
 	tool, statusFormat                                         string
@@ -78,6 +78,7 @@ or without work, and result is {"edges", "cached"}.`,
 	set.BoolVar(&flags.showsVersion, "version", false, "print the version of Ninja that this command implements")
 	set.BoolVar(&options.Explains, "explain", false, "say why each edge is out of date, and why the cache did not have its result")
 	set.BoolVar(&flags.ignoresCache, "no-cache", false, "run each edge that is out of date, whatever the cache holds")
+	set.BoolVar(&flags.downloadsTargetsOnly, "targets-only", false, "download only the targets and what local edges need; the rest stays out of date")
 	set.StringArrayVar(&flags.remotePatterns, "remote", nil, "let programs whose name or path matches `PATTERN` run on the pool; repeatable")
 	set.StringArrayVar(&flags.labelAssignments, "label", nil, "use only nodes with the label `KEY=VALUE`; repeatable")
 	set.StringArrayVar(&flags.workspaces, "workspace", nil, "let the pool also read `DIR`; repeatable")

@@ -35,7 +35,8 @@ func (app *application) runNinjaBuild(ctx context.Context, flags *ninjaFlags) (n
 	config := link.newConfig(ctx, func(status *pb.BuildStatus) error { return app.reportSubmission(flags, status) })
 	config.Labels, config.Workspaces = flags.labels, flags.workspaces
 	executor := poolexecutor.NewNinjaExecutor(options, poolexecutor.NinjaConfig{
-		Config: config, RemotePatterns: flags.remotePatterns, IgnoresCache: flags.ignoresCache, CapturesConsole: flags.isBackgroundCopy, LogsOutput: true,
+		Config: config, RemotePatterns: flags.remotePatterns, IgnoresCache: flags.ignoresCache, CapturesConsole: flags.isBackgroundCopy,
+		DownloadsTargetsOnly: flags.downloadsTargetsOnly, LogsOutput: true,
 	})
 	summary, err := ninjabuild.RunBuild(ctx, options, executor)
 	link.stopWatching()

@@ -62,6 +62,8 @@ type Plan struct {
 	// ReadFileClock returns the modification time that a file in the build directory would get now. It may lag behind
 	// time.Now. It is safe for concurrent use, and writes Ninja's lock file.
 	ReadFileClock func() time.Time
+	// Drained closes once no further job will start, although some may not have returned.
+	Drained <-chan struct{}
 }
 
 // PlannedEdge is an edge of a plan.
@@ -77,6 +79,8 @@ type PlannedEdge struct {
 	Duration, CriticalPath time.Duration
 	// HasOutputs is set if all outputs exist, and HasHistory if Duration is no estimate.
 	HasOutputs, HasHistory bool
+	// IsTarget is set if the user has asked for one of its outputs, or if it is a validation.
+	IsTarget bool
 }
 
 // Job is one run of an edge's command. The directories of its outputs and its response file exist.
@@ -93,6 +97,8 @@ type Job struct {
 	UsesConsole                                bool
 	// IsRestat is set if the engine compares the modification times of the outputs before and after the command.
 	IsRestat bool
+	// HoldsDependents is set for an edge with restat, and for one that writes a dyndep file. Their dependents wait for RunJob.
+	HoldsDependents bool
 	// CriticalPath is as in PlannedEdge. The job with the longest should run first.
 	CriticalPath time.Duration
 	// Reason says why the edge is out of date.
@@ -101,7 +107,7 @@ type Job struct {
 	StartTime time.Time
 	// ReleaseDependents declares that the command has succeeded, although its outputs are not on disk yet, so that the engine
 	// may start the jobs that need them. If the job fails after all, the plan ends at once.
-	// It also frees the job's slot, and does only that for an edge with restat or one that writes a dyndep file.
+	// It also frees the job's slot, and does only that if HoldsDependents is set.
 	// It does not block, and may be called once, during RunJob.
 	ReleaseDependents func()
 	// SwitchToLocal gives up the job's slot, and waits as a job of LocalQueue does. It updates StartTime.
@@ -121,6 +127,8 @@ type Result struct {
 	Output []byte
 	// IsRemote is set if the outputs come from the pool, and IsCached if no command ran there.
 	IsRemote, IsCached bool
+	// IsOmitted is set if the outputs have stayed on the pool, so that the edge remains out of date.
+	IsOmitted bool
 	// InputTime, unless zero, replaces Job.StartTime in Ninja's log: the outputs reflect every change of an input until then.
 	// The edge stays out of date if an input has a later modification time, so it must not precede that of an installed input.
 	InputTime time.Time

@@ -69,6 +69,7 @@ func (r *scheduler) newJobRun(t *task) *jobRun {
 	run.switched = make(chan error, 1)
 	job := &run.job
 	job.Inputs, job.OrderOnlyInputs = ninja.ListPaths(slices.Concat(t.Inputs, t.ImplicitInputs)), ninja.ListPaths(t.OrderOnlyInputs)
+	job.HoldsDependents = job.IsRestat || r.writesDyndepFile(t)
 	job.ListPrerequisites = func() []*Job { return listPrerequisites(t) }
 	job.ReleaseDependents = func() { r.events <- event{t, eventReleased} }
 	job.WaitForPrerequisites = func(ctx context.Context) error {
@@ -121,7 +122,7 @@ func (r *scheduler) startJob(t *task) error {
 		run.result, run.err = r.executor.RunJob(r.jobContext, job)
 		if run.endTime = time.Now(); run.err == nil && run.result.ExitCode == exitInterrupted {
 			run.err = ErrInterrupted
-		} else if run.err == nil && !r.IsDryRun {
+		} else if run.err == nil && !r.IsDryRun && !run.result.IsOmitted {
 			r.examineResult(run)
 		}
 		r.events <- event{t, eventReturned}
@@ -218,6 +219,9 @@ func (r *scheduler) finishJob(t *task) error {
 	}
 	if job.ResponseFile != "" && !r.KeepsResponseFiles {
 		_ = r.files.removeFile(job.ResponseFile) // As in Ninja, a response file that stays is no failure.
+	}
+	if run.result.IsOmitted {
+		return nil
 	}
 	isUnchanged := false
 	for index, output := range t.Outputs {

@@ -41,8 +41,10 @@ func (s *scan) addTargets(targets []*ninja.Node) error {
 			if err := s.visitNode(target); err != nil {
 				return err
 			}
-			if _, err := s.addTask(target, nil); err != nil {
+			if t, err := s.addTask(target, nil); err != nil {
 				return err
+			} else if t != nil {
+				t.IsTarget = true
 			}
 		}
 	}

@@ -61,6 +61,9 @@ type scheduler struct {
 	events chan event
 	// activeCount is the number of calls of RunJob whose return has not been handled.
 	activeCount int
+	// unreleased has the ready jobs that have neither released their dependents nor returned. drained is Plan.Drained, until it closes.
+	unreleased map[*task]bool
+	drained    chan struct{}
 	// switching has the jobs that wait in SwitchToLocal.
 	switching map[*task]bool
 	failure   FailureError
@@ -79,7 +82,8 @@ func (b *build) runPlan(ctx context.Context, s *scan, isRegeneration bool) error
 	}
 	defer clock.Close()
 	computePriorities(s.tasks)
-	if err := b.beginPlan(ctx, s, isRegeneration, clock); ctx.Err() != nil && err != nil {
+	drained := make(chan struct{})
+	if err := b.beginPlan(ctx, s, isRegeneration, clock, drained); ctx.Err() != nil && err != nil {
 		return ErrInterrupted
 	} else if err != nil {
 		return err
@@ -87,6 +91,7 @@ func (b *build) runPlan(ctx context.Context, s *scan, isRegeneration bool) error
 	jobContext, cancelJobs := context.WithCancel(ctx)
 	defer cancelJobs()
 	r := &scheduler{scan: s, isRegeneration: isRegeneration, clock: clock, jobContext: jobContext, events: make(chan event, 3*len(b.graph.Edges)), switching: map[*task]bool{}}
+	r.unreleased, r.drained = map[*task]bool{}, drained
 	r.queues = queues{pools: map[*ninja.Pool]*poolState{}, local: b.openLocalSlots(), jobLimit: b.JobCount, getRemoteCapacity: b.executor.GetRemoteCapacity}
 	defer r.local.Close()
 	r.followsNinjaOrder = b.runsLocally()
@@ -113,8 +118,8 @@ func (b *build) runsLocally() bool {
 	return isLocal || b.IsDryRun
 }
 
-func (b *build) beginPlan(ctx context.Context, s *scan, isRegeneration bool, clock *fileClock) error {
-	plan := &Plan{Directory: b.files.path, Graph: b.graph, IsRegeneration: isRegeneration, Environment: b.environment, ReadFileClock: clock.readTime}
+func (b *build) beginPlan(ctx context.Context, s *scan, isRegeneration bool, clock *fileClock, drained <-chan struct{}) error {
+	plan := &Plan{Directory: b.files.path, Graph: b.graph, IsRegeneration: isRegeneration, Environment: b.environment, ReadFileClock: clock.readTime, Drained: drained}
 	if !b.runsLocally() {
 		plan.Edges = s.describeTasks()
 	}
@@ -150,6 +155,10 @@ func (r *scheduler) runTasks(ctx context.Context) error {
 			}
 			if r.activeCount == 0 {
 				return r.getOutcome()
+			}
+			if r.drained != nil && (len(r.unreleased) == 0 || r.hasReachedFailureLimit()) {
+				close(r.drained)
+				r.drained = nil
 			}
 		}
 		select {
@@ -210,7 +219,8 @@ func (r *scheduler) handleEvent(ctx context.Context, e event) error {
 	r.releaseSlots(t)
 	switch e.kind {
 	case eventReleased:
-		if !t.run.job.IsRestat && !r.writesDyndepFile(t) {
+		if !t.run.job.HoldsDependents {
+			delete(r.unreleased, t)
 			return r.releaseTask(t)
 		}
 		return nil
@@ -221,6 +231,7 @@ func (r *scheduler) handleEvent(ctx context.Context, e event) error {
 	case eventReturned:
 	}
 	r.activeCount--
+	delete(r.unreleased, t)
 	if err := r.handleReturn(ctx, t); err != nil || t.isFinished || !t.isReleased {
 		return err
 	}
@@ -264,7 +275,7 @@ func (r *scheduler) advanceTask(t *task) error {
 	switch {
 	case t.isFinished || t.unreleasedCount > 0:
 	case t.HasCommand && t.run == nil:
-		t.run = r.newJobRun(t)
+		t.run, r.unreleased[t] = r.newJobRun(t), true
 		t.queue = r.executor.ChooseQueue(&t.run.job)
 		r.enqueueTask(t)
 	case t.HasCommand && t.unfinishedCount == 0:

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -132,11 +131,14 @@ func isPresent(filePath string) bool {
 	return err == nil
 }
 
-// hasChange accepts a path with links among its ancestors.
-func hasChange(changes []*pb.FileFact, filePath string) bool {
-	return slices.ContainsFunc(changes, func(change *pb.FileFact) bool {
-		return change.Path == filePath || path.Base(change.Path) == path.Base(filePath) && isSameFile(change.Path, filePath)
-	})
+// findChange returns nil if changes lack filePath, which may have links among its ancestors.
+func findChange(changes []*pb.FileFact, filePath string) *pb.FileFact {
+	for _, change := range changes {
+		if change.Path == filePath || path.Base(change.Path) == path.Base(filePath) && isSameFile(change.Path, filePath) {
+			return change
+		}
+	}
+	return nil
 }
 
 func isSameFile(firstPath, secondPath string) bool {

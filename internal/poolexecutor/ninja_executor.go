@@ -24,6 +24,10 @@ type NinjaConfig struct {
 	// IsLocalOnly keeps all commands on the client.
 	IsLocalOnly  bool
 	IgnoresCache bool
+	// DownloadsTargetsOnly leaves on the pool the outputs that neither the user nor a command on the client needs. It saves their
+	// download, but they stay out of date, and status lines come only at the end. It suits a build directory that is used once, as
+	// in CI. See journal/ninja-pool.md.
+	DownloadsTargetsOnly bool
 	// CapturesConsole keeps console edges from the terminal, which belongs to something else.
 	CapturesConsole bool
 	// LogsOutput copies the output of commands to the build's log.
@@ -93,6 +97,8 @@ type ninjaBuild struct {
 	statistics  *statistics
 	failures    *failureCounter
 	ruleHistory ruleHistory
+	// omission is nil unless DownloadsTargetsOnly is set.
+	omission *omission
 	// prefersClient is set for a small rebuild.
 	prefersClient bool
 	logSize       atomic.Int64
@@ -124,6 +130,10 @@ func (b *ninjaBuild) BeginPlan(ctx context.Context, plan *ninjabuild.Plan) error
 		return err
 	}
 	b.goroutines.Go(func() { b.repeatStragglers(b.background) })
+	if b.options.DownloadsTargetsOnly {
+		b.omission = newOmission(plan)
+		b.goroutines.Go(func() { b.omission.followPlan(b.background) })
+	}
 	return nil
 }
 

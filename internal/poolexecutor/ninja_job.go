@@ -96,6 +96,8 @@ func (b *ninjaBuild) RunJob(ctx context.Context, job *ninjabuild.Job) (*ninjabui
 	r := b.runs[job]
 	b.runMutex.Unlock()
 	defer r.forgetJob(ctx)
+	b.omission.changeBusyCount(1)
+	defer b.omission.changeBusyCount(-1)
 	r.command, r.startTime = b.classifyJob(job), b.clock.readTime()
 	result, err := r.runWithThread(ctx)
 	if _, isLost := errors.AsType[*poolLossError](err); isLost && b.config.Options.GetDebugSession() == "" && ctx.Err() == nil {

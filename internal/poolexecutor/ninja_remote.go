@@ -3,6 +3,7 @@ package poolexecutor
 import (
 	"cmp"
 	"context"
+	"os"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"allstop/internal/ninjabuild"
 	"allstop/internal/pb"
 	"allstop/internal/userfiles"
+	"allstop/internal/wakeup"
 )
 
 // runRemotely sets localReason instead of returning a result if the job must run on the client.
@@ -70,8 +72,7 @@ func (r *jobRun) runAndInstall(ctx context.Context, run *nodeRun) (*ninjabuild.R
 	if err != nil {
 		return nil, err
 	}
-	if r.job.IsRestat && r.expediteDownloads() {
-		// Its dependents wait for its installation.
+	if r.job.HoldsDependents && r.expediteDownloads() {
 		r.expeditePrerequisites()
 	}
 	if r.outputSize.Store(run.accepted.size); !r.isReleased {
@@ -81,16 +82,35 @@ func (r *jobRun) runAndInstall(ctx context.Context, run *nodeRun) (*ninjabuild.R
 		r.outputTime.Store(run.accepted.time)
 	}
 	verification = run.accepted.verification
-	isOutput := map[string]bool{}
-	for _, output := range append([]string{cmp.Or(r.job.Depfile, r.job.Outputs[0])}, r.job.Outputs...) {
-		isOutput[r.resolvePath(output)] = true
-	}
-	if err := run.installAcceptedChanges(ctx, isOutput, func(ctx context.Context) error { return r.waitForTurn(ctx, run) }); err != nil {
+	if err := r.installOutputs(ctx, run, result); err != nil {
 		return nil, err
 	}
 	result.InputTime = verification.Time
 	result.UsedPaths, result.ListedPaths, result.MissedPaths = listInputs(verification), verification.ListedPaths, verification.MissedPaths
 	return result, nil
+}
+
+// installOutputs sets result.IsOmitted instead if nothing needs them.
+func (r *jobRun) installOutputs(ctx context.Context, run *nodeRun, result *ninjabuild.Result) error {
+	isOutput := map[string]bool{}
+	for _, output := range append([]string{cmp.Or(r.job.Depfile, r.job.Outputs[0])}, r.job.Outputs...) {
+		isOutput[r.resolvePath(output)] = true
+	}
+	if o := r.build.omission; o != nil && !wakeup.IsClosed(r.urgent) {
+		isRequested := o.isRequested[r.planned]
+		if isRequested {
+			// Its prerequisites may never be installed.
+			if err := run.installAcceptedChanges(ctx, isOutput, func(context.Context) error { return nil }); err != nil {
+				return err
+			}
+		}
+		r.finishThread(r.formatLog(result.Output))
+		isNeeded, err := r.waitForDemand(ctx)
+		if result.IsOmitted = !isRequested && !isNeeded; err != nil || isRequested || !isNeeded {
+			return cmp.Or(err, r.job.WaitForPrerequisites(ctx))
+		}
+	}
+	return run.installAcceptedChanges(ctx, isOutput, func(ctx context.Context) error { return r.waitForTurn(ctx, run) })
 }
 
 // waitForTurn returns nil once all that the accepted run was built on is on the disk.
@@ -119,8 +139,9 @@ func (r *jobRun) runSuccessfully(ctx context.Context, run *nodeRun) (*ninjabuild
 		return nil, nil, newObstacle("it exited with code %d on %s", exitCode, call.Node)
 	}
 	for _, output := range run.fileConfig.ReplacedOutputs {
-		if outputPath := r.resolvePath(output); !hasChange(verification.Changes, outputPath) && isPresent(outputPath) {
-			return nil, nil, newObstacle("it has not written %s", output)
+		// A program that truncates the old file keeps its mode, which the node has not seen.
+		if old, err := os.Lstat(r.resolvePath(output)); err == nil && findChange(verification.Changes, r.resolvePath(output)).GetPermissions() != uint32(old.Mode().Perm()) {
+			return nil, nil, newObstacle("it has not written %s with its present mode", output)
 		}
 	}
 	result := &ninjabuild.Result{Output: []byte(call.getText("stdout")), IsRemote: true, IsCached: call.getField("cached") == starlark.True, Duration: call.getDuration()}

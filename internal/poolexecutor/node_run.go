@@ -148,7 +148,7 @@ func (r *nodeRun) acceptChanges(verification *userfiles.Verification, isReleased
 			change.ModifiedNs = verification.Time.UnixNano() + int64(change.TimeRank)
 		}
 	}
-	r.accepted, err = r.writes.acceptRun(verification, r.hintTime, isReleased)
+	r.accepted, err = r.writes.acceptRun(verification, r.hintTime, isReleased, r.expediteDownloads)
 	return true, err
 }
 

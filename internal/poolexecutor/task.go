@@ -181,9 +181,11 @@ func (e *startError) Error() string {
 	return fmt.Sprintf("start the command of %s: %v", e.taskName, e.cause)
 }
 
-// finishThread makes the thread print log unless that is empty, and succeed.
+// finishThread makes the thread, if there is one, print log unless that is empty, and succeed.
 func (t *task) finishThread(log string) {
-	t.thread.answerCall(newEndStep(log))
+	if t.thread != nil {
+		t.thread.answerCall(newEndStep(log))
+	}
 	t.releaseThread(leaveThread)
 }
 

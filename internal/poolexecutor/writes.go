@@ -34,6 +34,8 @@ type pathWrites struct {
 type acceptance struct {
 	time uint64
 	size int64
+	// expedite asks for its installation.
+	expedite func() bool
 	// verification and predecessors belong to the job's goroutine. The latter were pending on the same paths, and must settle first.
 	verification *userfiles.Verification
 	predecessors []*acceptance
@@ -68,8 +70,8 @@ func listFileChanges(verification *userfiles.Verification) []*pb.FileFact {
 
 // acceptRun takes a run whose hints were made after the clock showed hintTime. A job that others may wait for must not itself wait for
 // another acceptance, which isReleased rules out. The error is a *repetitionError or an *obstacleError.
-func (t *writeTable) acceptRun(verification *userfiles.Verification, hintTime uint64, isReleased bool) (*acceptance, error) {
-	a, changes := &acceptance{verification: verification, settled: make(chan struct{})}, listFileChanges(verification)
+func (t *writeTable) acceptRun(verification *userfiles.Verification, hintTime uint64, isReleased bool, expedite func() bool) (*acceptance, error) {
+	a, changes := &acceptance{verification: verification, expedite: expedite, settled: make(chan struct{})}, listFileChanges(verification)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, change := range changes {
@@ -119,6 +121,7 @@ func isSameChange(a, b *pb.FileFact) bool {
 // waitForPredecessors reports whether all of them have been installed.
 func (a *acceptance) waitForPredecessors(ctx context.Context) (bool, error) {
 	for _, predecessor := range a.predecessors {
+		predecessor.expedite()
 		select {
 		case <-predecessor.settled:
 		case <-ctx.Done():

@@ -19,7 +19,7 @@ func TestRemoteEdges(t *testing.T) {
 	runOnCluster(t, map[string]func(*testing.T, *harness.Cluster){
 		"compilation": testCompilation, "failure on the pool only": testFailureOnThePoolOnly, "failure": testRemoteFailure,
 		"many failures": testManyFailures, "file created meanwhile": testFileCreatedMeanwhile, "source edited meanwhile": testSourceEditedMeanwhile,
-		"shared files": testSharedFiles, "side effects": testSideEffects, "labels": testLabels, "summary": testSummary, "interrupt": testInterrupt, "kill": testKill,
+		"targets only": testTargetsOnly, "shared files": testSharedFiles, "side effects": testSideEffects, "labels": testLabels, "summary": testSummary, "interrupt": testInterrupt, "kill": testKill,
 	})
 }
 
@@ -141,6 +141,31 @@ func testSourceEditedMeanwhile(t *testing.T, cluster *harness.Cluster) {
 	p.runNinja().RequireSuccess(t)
 	require.Equal(t, "new\n", p.readFile("out/a"))
 	p.requireNoWork()
+}
+
+func testTargetsOnly(t *testing.T, cluster *harness.Cluster) {
+	p := newProject(t, cluster, `rule copy
+  command = ../targets.tool $in >$out
+build a: copy ../source
+build b: copy a
+build c: copy b
+build d: copy ../source
+build e: copy d
+build local: run e
+  script = cat d e >local
+build all: phony c local
+build broken: run c
+  script = false
+`, map[string]string{"targets.tool": "cat $1; echo 1", "source": ""})
+	p.requireRuns(map[string]string{"a": "node", "b": "node", "c": "node", "d": "node", "e": "node", "local": "client"}, "--targets-only", "all")
+	require.Equal(t, "1\n1\n1\n", p.readFile("out/c"))
+	require.Equal(t, "1\n1\n1\n", p.readFile("out/local"))
+	require.NoFileExists(t, p.getPath("out/a"))
+	require.NoFileExists(t, p.getPath("out/b"))
+
+	require.Equal(t, 1, p.runNinja("--targets-only", "broken").ExitCode)
+	require.Equal(t, "1\n1\n", p.readFile("out/b"))
+	require.Contains(t, p.runNinja("all").Stdout, "no work to do")
 }
 
 func testSharedFiles(t *testing.T, cluster *harness.Cluster) {
