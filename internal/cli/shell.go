@@ -23,8 +23,8 @@ import (
 
 const sessionTargetHelp = `THREAD is an id, a name, or a part of only one name. The thread must be in a command of a stopped
 build, or have failed because of its command. A node keeps
-the command of a failed thread for up to 24 hours, also after the build has ended. A Ninja edge that
-runs locally can be opened only on that machine, by the same account, and until the build ends.`
+the command of a failed thread for up to 24 hours, also after the build has ended. An edge or test that
+runs on the client can be opened only on that machine, by the same account.`
 
 func (app *application) newShellCommand() *cobra.Command {
 	command := &cobra.Command{

@@ -3,6 +3,7 @@ package poolexecutor
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"go.starlark.net/starlark"
@@ -62,7 +63,7 @@ func (d *dispatcher) spawnThread(name string, variables starlark.Tuple, size int
 	defer d.mutex.Unlock()
 	d.lastSerial++
 	serial := starlark.MakeInt(d.lastSerial)
-	arguments := append(variables[:len(variables):len(variables)], starlark.Tuple{serial, step{kind: first}.convertToValue()})
+	arguments := slices.Concat(variables, starlark.Tuple{starlark.Tuple{serial, step{kind: first}.convertToValue()}})
 	t := newTaskThread(d.lastSerial, starlark.Tuple{serial, starlark.String(name), arguments}, size)
 	d.threads[t.serial], d.queue = t, append(d.queue, t)
 	d.nextChanged.NotifyReceiver()

@@ -158,7 +158,7 @@ func (t *task) installChanges(staged stagedChanges, isOutput map[string]bool, ru
 	for index := range staged {
 		change := &staged[index]
 		isDeclared, isDirectory := isOutput[change.Path], change.Kind == pb.FileKind_FILE_KIND_DIRECTORY
-		if info, err := os.Lstat(change.Path); err == nil && !(info.IsDir() && isDirectory) {
+		if info, err := os.Lstat(change.Path); err == nil && (!info.IsDir() || !isDirectory) {
 			switch changeTime := getChangeTime(info); {
 			case info.IsDir():
 			case changeTime.Before(runTime) || t.writes.hasInstalled(change.Path, info):

@@ -56,8 +56,8 @@ func (s *stragglers) countRuns() int {
 func (s *stragglers) addSample(rule *ninja.Rule, duration time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	samples := append(s.samples[rule], duration)
-	s.samples[rule] = samples[max(len(samples)-maxSampleCount, 0):]
+	samples := s.samples[rule]
+	s.samples[rule] = append(samples[max(len(samples)+1-maxSampleCount, 0):], duration)
 }
 
 // takeStragglers returns the runs to repeat at the clock now. Only a build that leaves half of slotCount unused has any,

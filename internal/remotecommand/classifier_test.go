@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -208,5 +209,13 @@ func BenchmarkClassifyCommand(b *testing.B) {
 	b.SetBytes(int64(len(request.Command)))
 	for b.Loop() {
 		require.Empty(b, classifier.ClassifyCommand(request).LocalReason)
+	}
+}
+
+func TestManualListsTheVariables(t *testing.T) {
+	page, err := os.ReadFile("../../docs/ninja.md")
+	require.NoError(t, err)
+	for _, name := range slices.Concat(ForwardedVariables, UnsupportedVariables) {
+		require.Contains(t, string(page), "`"+name+"`")
 	}
 }

@@ -187,10 +187,11 @@ endforeach()
   await runProgram("cmake", ["-S", sourceDirectory, "-B", buildDirectory, "-G", "Ninja", "-DCMAKE_BUILD_TYPE=Debug"]);
   await cluster.runCommand("ninja", "-C", buildDirectory);
   const workbench = await Workbench.open(fixture, fixture.writeFile("workspace/empty.star", ""), { "allstop.config": cluster.configPath });
-  const traceDeadlock = async (build) => {
+  const attachToBuild = async (build) => {
     await workbench.runCommand("Allstop: Attach to a Running Build");
     await workbench.getQuickPickItems(build).click();
-    await workbench.expandRow("call-stack", "case-217");
+  };
+  const traceDeadlock = async () => {
     await waitUntil(async () => {
       await workbench.getRows("call-stack", new RegExp(`^transfer\\s*ledger_test\\.c\\s*${line}:1`)).click();
       await workbench.page.locator(".tab.active", { hasText: "ledger_test.c" }).waitFor({ timeout: RETRY_INTERVAL_MS });
@@ -209,9 +210,13 @@ endforeach()
       assert.fail("the test has not reached its deadlock");
     }
   });
-  await traceDeadlock(hangingBuild);
+  await attachToBuild(hangingBuild);
+  await workbench.expandRow("call-stack", "case-217");
+  await traceDeadlock();
   await cluster.runCommand("kill", hangingBuild);
 
   const { stdout } = await cluster.runCommand("test", "-C", buildDirectory, "--timeout", "2s").then(assert.fail, (error) => error);
-  await traceDeadlock(JSON.parse(stdout).build);
+  // The failed test is the only thread, so VS Code lists its frames at once.
+  await attachToBuild(JSON.parse(stdout).build);
+  await traceDeadlock();
 });
