@@ -114,8 +114,8 @@ var restrictedHosts = map[string]func(*project){
 	// The limit belongs to the new user namespace, and so does not affect the host.
 	"noNamespaces": func(p *project) {
 		p.wrapper = []string{
-			"unshare", "--map-root-user", "sh", "-ec", `echo 0 > /proc/sys/user/max_user_namespaces; exec "$@"`, "sh",
-			"setpriv", "--bounding-set=-all", "--inh-caps=-all",
+			"unshare", "--map-current-user", "--keep-caps", "sh", "-ec", `echo 0 > /proc/sys/user/max_user_namespaces; exec "$@"`, "sh",
+			"setpriv", "--bounding-set=-all", "--inh-caps=-all", "--ambient-caps=-all",
 		}
 	},
 }

@@ -107,7 +107,7 @@ func (p *project) runShell(script string) string {
 	p.t.Helper()
 	waitForClockTick()
 	command := exec.CommandContext(harness.NewContext(p.t), "sh", "-ec", script)
-	command.Dir, command.Env = p.directory, append(p.newAllstopCommand().Env, p.environment...)
+	command.Dir, command.Env = p.directory, slices.Concat(p.newAllstopCommand().Env, p.environment)
 	return harness.RunCommand(p.t, command).RequireSuccess(p.t)
 }
 
@@ -165,7 +165,7 @@ func (p *project) newBuildCommand(toolMode mode, arguments ...string) *exec.Cmd 
 	}
 	commandLine = slices.Concat(p.wrapper, commandLine, []string{"-C", p.getPath("out")}, arguments)
 	command := exec.CommandContext(harness.NewContext(p.t), commandLine[0], commandLine[1:]...)
-	command.Env, command.WaitDelay = append(p.newAllstopCommand().Env, p.environment...), time.Second
+	command.Env, command.WaitDelay = slices.Concat(p.newAllstopCommand().Env, p.environment), time.Second
 	waitForClockTick()
 	return command
 }

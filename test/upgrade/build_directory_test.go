@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,7 +32,7 @@ func runInProject(t *testing.T, directory, script string) string {
 	archive, err := filepath.Abs(buildDirectoryArchive)
 	require.NoError(t, err)
 	command := exec.CommandContext(harness.NewContext(t), "unshare", append(arguments, "sh", "-ec", `mount --bind "$0" /mnt; cd /mnt; `+script, directory)...)
-	command.Env = append(harness.NewCommand(t.Context()).Env, "allstop="+harness.GetBinary(), "archive="+archive)
+	command.Env = slices.Concat(harness.NewCommand(t.Context()).Env, []string{"allstop=" + harness.GetBinary(), "archive=" + archive})
 	return harness.RunCommand(t, command).RequireSuccess(t)
 }
 
