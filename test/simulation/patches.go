@@ -94,9 +94,10 @@ var basePatches = []patch{
 		}`),
 	prependStatement("allstop/internal/transport", "(t *turnstile) waitForTurn(", "t = getProcessTurnstile(t)"),
 
-	// Native processes, and the socket for shells beside them.
+	// Native processes, and what a client keeps for shells beside them.
 	addFile("allstop/internal/command", commandSource),
 	prependStatement("allstop/internal/command", "newPlatform(", "return simulatedPlatform{directory: config.Directory}, nil"),
 	prependStatement("allstop/internal/command", "newInPlacePlatform(", "return simulatedPlatform{}, nil"),
-	prependStatement("allstop/internal/clientagent", "(a *Agent) serveSessions(", "return func() {}, nil"),
+	prependStatement("allstop/internal/clientagent", "serveSessions(", "return func() {}, nil"),
+	prependStatement("allstop/internal/clientagent", "(a *Agent) saveFailures(", "return"),
 }
