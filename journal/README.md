@@ -65,6 +65,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [ninja-rebuilds](ninja-rebuilds.md) | Stale outputs of Ninja builds, and the time of one edit and of a cached checkout |
 | [ninja-fidelity](ninja-fidelity.md) | Concurrent writes, permissions and ignored files in Ninja builds |
 | [ninja-pool](ninja-pool.md) | Which commands are understood; edges and tests as threads that the client drives; acceptance, installation and failures |
+| [ninja-engine](ninja-engine.md) | The client as Ninja: its logs, the further reasons to run an edge, and the time of an unchanged build |
 | [client-agent](client-agent.md) | The client as a member of its build: calls that run once, its part in stops, and its death |
 | [action-cache](action-cache.md) | Keys, dependencies and storage of cached results |
 | [security-model](security-model.md) | Identity, authorization and limits |
