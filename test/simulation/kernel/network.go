@@ -25,8 +25,9 @@ type Route struct {
 	ResumeTime time.Time
 	// Delay is added to the latency.
 	Delay time.Duration
-	// LossRate is the probability that a packet is dropped.
-	LossRate float64
+	// LossRate is the probability that a packet, or its retransmission, is dropped before LossEndTime.
+	LossRate    float64
+	LossEndTime time.Time
 }
 
 // GetRoute returns the route from h to destination.
@@ -40,7 +41,7 @@ func (h *Host) GetRoute(destination *Host) *Route {
 func (r *Route) drawLatency() time.Duration { return minLatency + r.Delay + rand.N(maxJitter) }
 
 func (r *Route) dropsPacket(sendTime time.Time) bool {
-	return sendTime.Before(r.ResumeTime) || r.LossRate > 0 && rand.Float64() < r.LossRate
+	return sendTime.Before(r.ResumeTime) || r.LossRate > 0 && sendTime.Before(r.LossEndTime) && rand.Float64() < r.LossRate
 }
 
 // drawArrivalTime returns when a segment arrives, after retransmissions with exponential backoff.

@@ -183,7 +183,7 @@ func (f *fault) degradeRoutes(delay time.Duration, lossRate float64) {
 	setConditions := func(delay time.Duration, lossRate float64) {
 		for _, other := range f.pool.listMembers() {
 			for _, route := range []*kernel.Route{f.target.GetRoute(other.Host), other.GetRoute(f.target.Host)} {
-				route.Delay, route.LossRate = delay, lossRate
+				route.Delay, route.LossRate, route.LossEndTime = delay, lossRate, f.endTime
 			}
 		}
 	}
