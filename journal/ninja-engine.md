@@ -70,6 +70,10 @@ Three alternating runs of fd4cbed, on eight cores of an otherwise idle AMD EPYC 
 `misc/output_test.py` of Ninja's main branch passes 23 of 25 with 1.13.2 installed, against none before. One failure is `-t compdb-targets`, whose output 1.13.2 gives differently.
 The other needs directory inputs, which no release has.
 
+A test of 1.13.1 expects two parallel commands to end in the order of their starts. It failed 6 of 12 times, and 1 of 12 with Ninja, because each job's goroutine started its process
+whenever it was scheduled. Processes now start in the order of their jobs, and it fails 3 of 24 times, at a load average of 110. That change is later than the table above.
+At such loads, 10,000 short edges then took 0.76 and 0.83 times as long as with Ninja.
+
 ## Migration of format version 1
 
 Its export to Ninja's logs cannot be trusted in either direction. The migration therefore decides each edge by the old rule. It logs an up-to-date edge afresh, with the hash of the log's version,

@@ -117,6 +117,9 @@ type Job struct {
 	// ListPrerequisites returns the jobs that this one needs, directly or through edges that do not run, and that have been
 	// released but not logged. It may be called only during ChooseQueue.
 	ListPrerequisites func() []*Job
+
+	// turn, if set, makes a LocalExecutor start processes in the order of their jobs, as Ninja does.
+	turn *startTurn
 }
 
 // Result is the end of a command.

@@ -114,7 +114,10 @@ func (r *scheduler) startJob(t *task) error {
 		}
 		job.StartTime, run.isWatched = r.clock.readTime(), r.selectWatchedOutputs(t.Edge)
 	}
-	if !r.runsLocally() {
+	if r.runsLocally() {
+		r.lastTurn = r.lastTurn.newSuccessor()
+		job.turn = r.lastTurn
+	} else {
 		job.DiscoveredInputs = ninja.ListPaths(r.edges[t.Index].discovered)
 	}
 	r.activeCount++

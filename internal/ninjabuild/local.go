@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"sync"
 	"syscall"
 	"time"
 
@@ -24,6 +25,31 @@ func GetInterruptSignal(ctx context.Context) syscall.Signal {
 		return cause.Signal
 	}
 	return syscall.SIGTERM
+}
+
+// startTurn is a position in a sequence of starts. A nil one waits for nothing.
+type startTurn struct {
+	// previousEnded is nil for the first.
+	previousEnded, ended chan struct{}
+}
+
+func (t *startTurn) newSuccessor() *startTurn {
+	successor := &startTurn{ended: make(chan struct{})}
+	if t != nil {
+		successor.previousEnded = t.ended
+	}
+	return successor
+}
+
+// waitForTurn returns a function that ends the turn, and may be called repeatedly.
+func (t *startTurn) waitForTurn() (endTurn func()) {
+	if t == nil {
+		return func() {}
+	}
+	if t.previousEnded != nil {
+		<-t.previousEnded
+	}
+	return sync.OnceFunc(func() { close(t.ended) })
 }
 
 // LocalExecutor runs every job as a plain child process, as Ninja does.
@@ -65,7 +91,9 @@ func (e *LocalExecutor) RunJob(ctx context.Context, job *Job) (*Result, error) {
 	if job.UsesConsole {
 		run = e.runOnConsole
 	}
-	state, err := run(ctx, []string{"/bin/sh", "-c", job.Command}, result)
+	endTurn := job.turn.waitForTurn()
+	defer endTurn()
+	state, err := run(ctx, []string{"/bin/sh", "-c", job.Command}, endTurn, result)
 	switch {
 	case ctx.Err() != nil:
 		// A command may answer the signal with the exit code 0.
@@ -78,7 +106,7 @@ func (e *LocalExecutor) RunJob(ctx context.Context, job *Job) (*Result, error) {
 }
 
 // runInBackground returns once the shell has exited and no process holds its output open.
-func (e *LocalExecutor) runInBackground(ctx context.Context, argv []string, result *Result) (*os.ProcessState, error) {
+func (e *LocalExecutor) runInBackground(ctx context.Context, argv []string, onStart func(), result *Result) (*os.ProcessState, error) {
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		return nil, err
@@ -87,6 +115,7 @@ func (e *LocalExecutor) runInBackground(ctx context.Context, argv []string, resu
 	process, err := os.StartProcess(argv[0], argv, &os.ProcAttr{
 		Dir: e.plan.Directory, Env: e.plan.Environment, Files: []*os.File{e.null, writer, writer}, Sys: processgroup.NewAttributes(),
 	})
+	onStart()
 	if _ = writer.Close(); err != nil {
 		return nil, err
 	}
@@ -102,7 +131,7 @@ func (e *LocalExecutor) runInBackground(ctx context.Context, argv []string, resu
 	return process.Wait()
 }
 
-func (e *LocalExecutor) runOnConsole(ctx context.Context, argv []string, _ *Result) (*os.ProcessState, error) {
+func (e *LocalExecutor) runOnConsole(ctx context.Context, argv []string, onStart func(), _ *Result) (*os.ProcessState, error) {
 	command := exec.CommandContext(ctx, argv[0], argv[1:]...)
 	command.Dir, command.Env, command.Stdin, command.Stdout, command.Stderr = e.plan.Directory, e.plan.Environment, e.Stdin, e.Stdout, e.Stderr
 	command.Cancel = func() error {
@@ -112,7 +141,10 @@ func (e *LocalExecutor) runOnConsole(ctx context.Context, argv []string, _ *Resu
 		}
 		return nil
 	}
-	err := command.Run()
+	err := command.Start()
+	if onStart(); err == nil {
+		err = command.Wait()
+	}
 	return command.ProcessState, err
 }
 

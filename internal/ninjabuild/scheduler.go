@@ -53,6 +53,7 @@ type scheduler struct {
 	isRegeneration bool
 	// followsNinjaOrder selects Ninja's order of ready edges, on which a manifest with missing dependencies may rely.
 	followsNinjaOrder bool
+	lastTurn          *startTurn
 	clock             *fileClock
 	versions          versionCache
 	// jobContext ends when the plan is aborted.
