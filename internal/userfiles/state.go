@@ -2,7 +2,6 @@ package userfiles
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -127,7 +126,8 @@ func (s *stateFiles) listQueriedPaths() (paths []string) {
 }
 
 func (s *stateFiles) saveFiles() error {
-	return errors.Join(s.project.saveContent(), s.shared.saveContent())
+	_ = s.shared.saveContent() // An account need not have a writable home.
+	return s.project.saveContent()
 }
 
 func (f *stateFile) saveContent() error {

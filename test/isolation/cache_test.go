@@ -161,7 +161,7 @@ def main():
 
 func TestHostWithoutNamespacesRefusesTreesAndCachesNothing(t *testing.T) {
 	t.Parallel()
-	cluster := startWrappedCluster(t, os.Geteuid(), getNamespaceDenial()...)
+	cluster := harness.StartWrappedCluster(t, os.Geteuid(), getNamespaceDenial()...)
 	require.Contains(t, evaluateExpression[string](t, cluster, `run_command(["true"], cache = True).reason`), "cannot isolate commands")
 	path := writeTreeProgram(t, nil, "\ndef main(): run_in_tree(['true'], TREE, '/project')")
 	e2e.RequireFailure(t, cluster.WaitForBuild(runBuild(t, cluster, path, "--detach").Build), "cannot create namespaces")

@@ -40,7 +40,7 @@ func runForAgents(t *testing.T, test func(t *testing.T, cluster *harness.Cluster
 	runForAccounts(t, test)
 	t.Run("no namespaces", func(t *testing.T) {
 		t.Parallel()
-		test(t, startWrappedCluster(t, os.Geteuid(), getNamespaceDenial()...))
+		test(t, harness.StartWrappedCluster(t, os.Geteuid(), getNamespaceDenial()...))
 	})
 	for _, freezer := range []string{"auto", "signal"} {
 		t.Run("daemons with freezer "+freezer, func(t *testing.T) {

@@ -53,8 +53,8 @@ func TestForkLoopsSpareOtherBuilds(t *testing.T) {
 	scripts := []string{`while :; do sleep 600 & done`, `exec sh -c 'while :; do sleep 600 & done'`, `f() { f | f; }; f`}
 	t.Run("limit of the account", func(t *testing.T) {
 		// No other test has this account, whose threads the kernel counts together.
-		id := fmt.Sprint(unprivilegedID + 1)
-		cluster := startWrappedCluster(t, unprivilegedID+1, "prlimit", "--nproc=1200", "setpriv", "--reuid", id, "--regid", id, "--clear-groups")
+		id := fmt.Sprint(harness.UnprivilegedID + 1)
+		cluster := harness.StartWrappedCluster(t, harness.UnprivilegedID+1, "prlimit", "--nproc=1200", "setpriv", "--reuid", id, "--regid", id, "--clear-groups")
 		requireContainedFailures(t, cluster, "more than 400 processes and threads", scripts...)
 	})
 	t.Run("limit of the cgroup", func(t *testing.T) {
@@ -64,7 +64,7 @@ func TestForkLoopsSpareOtherBuilds(t *testing.T) {
 		}
 		t.Cleanup(func() { harness.WaitUntil(t, "the cgroup is empty", func() bool { return os.Remove(cgroup) == nil }) })
 		require.NoError(t, os.WriteFile(cgroup+"/pids.max", []byte("1200"), 0))
-		cluster := startWrappedCluster(t, 0, "sh", "-c", `echo $$ > "$0/cgroup.procs" && exec "$@"`, cgroup)
+		cluster := harness.StartWrappedCluster(t, 0, "sh", "-c", `echo $$ > "$0/cgroup.procs" && exec "$@"`, cgroup)
 		requireContainedFailures(t, cluster, "more than 400 processes and threads", scripts...)
 	})
 }
@@ -72,7 +72,7 @@ func TestForkLoopsSpareOtherBuilds(t *testing.T) {
 func TestCommandThatFillsTheDiskSparesOtherBuilds(t *testing.T) {
 	t.Parallel()
 	t.Run("own account", func(t *testing.T) { testFullDisk(t, os.Geteuid(), "env") })
-	t.Run("unprivileged", func(t *testing.T) { testFullDisk(t, unprivilegedID, getAccountChange()...) })
+	t.Run("unprivileged", func(t *testing.T) { testFullDisk(t, harness.UnprivilegedID, harness.GetAccountChange()...) })
 }
 
 // mappingScript fills the disk with files that have neither a name nor a descriptor.
@@ -102,7 +102,7 @@ func testFullDisk(t *testing.T, ownerID int, wrapper ...string) {
 		t.Skipf("mounting a tmpfs needs privilege: %v", err)
 	}
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
-	startWrappedMembers(t, cluster, ownerID, wrapper)
+	harness.StartWrappedMembers(t, cluster, ownerID, wrapper)
 	requireContainedFailures(t, cluster, "the node's disk is nearly full", mappingScript, deepDirectoryScript,
 		`head -c 200M /dev/zero > zeros`,
 		`head -c 200M /dev/zero > /tmp/zeros; sleep 600`,

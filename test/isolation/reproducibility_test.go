@@ -80,7 +80,7 @@ func TestReadmeBuildWithDebugInformationHasOneDigest(t *testing.T) {
 func TestLocalClusterWithoutNamespacesSurvivesNodeLoss(t *testing.T) {
 	t.Parallel()
 	path, linkLine := writeReadmeBuild(t)
-	cluster := startWrappedCluster(t, os.Geteuid(), getNamespaceDenial()...)
+	cluster := harness.StartWrappedCluster(t, os.Geteuid(), getNamespaceDenial()...)
 	require.Contains(t, evaluateExpression[string](t, cluster, `run_shell("pwd")`), "/tmp/allstop-commands-")
 	require.Len(t, buildWithNodeLoss(t, cluster, path, linkLine), 64)
 }
@@ -88,7 +88,7 @@ func TestLocalClusterWithoutNamespacesSurvivesNodeLoss(t *testing.T) {
 func TestLocalClustersWithoutNamespacesDoNotCompeteForADirectory(t *testing.T) {
 	t.Parallel()
 	getDirectory := func() string {
-		return evaluateExpression[string](t, startWrappedCluster(t, os.Geteuid(), getNamespaceDenial()...), `run_shell("pwd")`)
+		return evaluateExpression[string](t, harness.StartWrappedCluster(t, os.Geteuid(), getNamespaceDenial()...), `run_shell("pwd")`)
 	}
 	firstDirectory := getDirectory()
 	require.NotEqual(t, firstDirectory, getDirectory())
@@ -135,7 +135,7 @@ directory 755
 `
 	plain := getResult[[][2]string](t, harness.StartCluster(t, 3, "--controllers", "1").RunProgram(stateProgram))
 	const script = `umask 077; ulimit -Ss 4096; ulimit -Sf 4000000; exec ionice -c 3 setarch -R env --ignore-signal --block-signal=USR1 "$@"`
-	unusual := getResult[[][2]string](t, startWrappedCluster(t, os.Geteuid(), "sh", "-c", script, "sh").RunProgram(stateProgram))
+	unusual := getResult[[][2]string](t, harness.StartWrappedCluster(t, os.Geteuid(), "sh", "-c", script, "sh").RunProgram(stateProgram))
 	for _, actual := range append(unusual, plain...) {
 		require.Equal(t, [2]string{expectedState, plain[0][1]}, actual)
 	}

@@ -86,7 +86,7 @@ func prepareNode(t *testing.T, cluster *harness.Cluster) (arguments []string, di
 
 // startNode returns once the node of prepareNode has run a command.
 func startNode(t *testing.T, cluster *harness.Cluster, arguments, wrapper []string) {
-	node := wrapCommand(t, harness.NewCommand(harness.NewContext(t), arguments...), wrapper)
+	node := harness.WrapCommand(t, harness.NewCommand(harness.NewContext(t), arguments...), wrapper)
 	require.NoError(t, node.Start())
 	t.Cleanup(func() {
 		require.NoError(t, node.Process.Signal(os.Interrupt))
@@ -105,8 +105,8 @@ func TestRenewedCredentialsStayHidden(t *testing.T) {
 	path := filepath.Join(nodeDirectory, "node.pem")
 	var wrapper []string
 	if os.Geteuid() == 0 {
-		wrapper = getAccountChange()
-		require.NoError(t, errors.Join(os.Chown(nodeDirectory, unprivilegedID, -1), os.Chown(path, unprivilegedID, -1)))
+		wrapper = harness.GetAccountChange()
+		require.NoError(t, errors.Join(os.Chown(nodeDirectory, harness.UnprivilegedID, -1), os.Chown(path, harness.UnprivilegedID, -1)))
 	}
 	startNode(t, cluster, arguments, wrapper)
 	build := cluster.SubmitProgram(shellFunction+`
@@ -120,7 +120,7 @@ def main():
 	e2e.WaitForFile(t, filepath.Join(directory, "started"))
 	harness.RunAllstop(t, "credentials", "renew", path, "--authority", filepath.Join(cluster.Directory, "credentials")).RequireSuccess(t)
 	if os.Geteuid() == 0 {
-		require.NoError(t, os.Chown(path, unprivilegedID, -1))
+		require.NoError(t, os.Chown(path, harness.UnprivilegedID, -1))
 	}
 	e2e.CreateFile(t, filepath.Join(directory, "released"))
 	e2e.RequireResult(t, `".\n./data\n"`, cluster.WaitForBuild(build))
@@ -130,7 +130,7 @@ func TestNodeWithoutNamespacesRefusesToStart(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, 3, "--controllers", "1")
 	arguments, _ := prepareNode(t, cluster)
-	refusal := harness.RunCommand(t, wrapCommand(t, harness.NewCommand(harness.NewContext(t), arguments...), getNamespaceDenial()))
+	refusal := harness.RunCommand(t, harness.WrapCommand(t, harness.NewCommand(harness.NewContext(t), arguments...), getNamespaceDenial()))
 	require.Equal(t, 3, refusal.ExitCode)
 	require.Regexp(t, "cannot isolate commands.*--isolation optional", refusal.Stderr)
 	startNode(t, cluster, append(arguments, "--isolation", "optional"), getNamespaceDenial())

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"os/exec"
 	"strings"
 	"testing"
 
@@ -17,6 +16,7 @@ import (
 	"allstop/internal/facts"
 	"allstop/internal/pb"
 	"allstop/internal/userfiles"
+	"allstop/test/harness"
 )
 
 var sharedFiles = files{
@@ -36,31 +36,35 @@ var sharedFiles = files{
 
 func TestAnotherDirectoryHitsOnlyForEqualOutputs(t *testing.T) {
 	t.Parallel()
-	requirePrograms(t, "gcc")
+	testOtherDirectories(t, "gcc")
+}
+
+func TestAnotherDirectoryHitsOnlyForEqualOutputsOfClang(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	t.Parallel()
+	testOtherDirectories(t, "clang")
+}
+
+func testOtherDirectories(t *testing.T, compiler string) {
+	requirePrograms(t, compiler)
 	cluster := startCluster(t)
 	first, second, third := newProject(t, cluster, "ci", sharedFiles), newProject(t, cluster, "a-longer-name", sharedFiles), newProject(t, cluster, "carol", sharedFiles)
 	second.env, second.buildName = []string{"PATH=" + second.getPath("bin") + ":/usr/local/bin:/usr/bin"}, "out"
-	compilers := []string{"gcc"}
-	if _, err := exec.LookPath("clang"); err == nil && !testing.Short() {
-		compilers = append(compilers, "clang")
-	}
-	for _, compiler := range compilers {
-		for arguments, expectsHit := range map[string]bool{
-			"-ISRC/include -c SRC/plain.c": true, "-I../src/include -c ../src/plain.c": true, "-ISRC/include -c SRC/warning.c": true, "-c SRC/unused.c": true,
-			"-c ../src/length.c": true, "-ffile-prefix-map=SRC=. -c SRC/literal.c": true, "-c SRC/message.c": false, "-DROOT='\"SRC\"' -c SRC/unused.c": true,
-			"-O2 -c SRC/inline.c": true, "-O2 -DUSED -c SRC/inline.c": false,
-			"-g -c SRC/unused.c": false, "-g -gz -c ../src/unused.c": false, "-c SRC/literal.c": false, "-c SRC/length.c": false, "-c SRC/wide.c": false,
-			"-DROOT='\"SRC\"' -c SRC/defined.c": false, "-flto -frandom-seed=1 -c SRC/unused.c": false, "-I.. -c SRC/outside.c": false,
-		} {
-			script := compiler + " " + arguments
-			require.False(t, first.requireLocalResult(script).isCached, script)
-			o := second.requireLocalResult(script)
-			require.Equal(t, expectsHit, o.isCached, "%s: %s", script, o.reason)
-			require.NotContains(t, o.reason, first.directory)
-			require.Equal(t, expectsHit, third.requireLocalResult(script).isCached, script)
-			require.True(t, first.runScript(script).isCached, script)
-			require.True(t, second.runScript(script).isCached, script)
-		}
+	for arguments, expectsHit := range map[string]bool{
+		"-ISRC/include -c SRC/plain.c": true, "-I../src/include -c ../src/plain.c": true, "-ISRC/include -c SRC/warning.c": true, "-c SRC/unused.c": true,
+		"-c ../src/length.c": true, "-ffile-prefix-map=SRC=. -c SRC/literal.c": true, "-c SRC/message.c": false, "-DROOT='\"SRC\"' -c SRC/unused.c": true,
+		"-O2 -c SRC/inline.c": true, "-O2 -DUSED -c SRC/inline.c": false,
+		"-g -c SRC/unused.c": false, "-g -gz -c ../src/unused.c": false, "-c SRC/literal.c": false, "-c SRC/length.c": false, "-c SRC/wide.c": false,
+		"-DROOT='\"SRC\"' -c SRC/defined.c": false, "-flto -frandom-seed=1 -c SRC/unused.c": false, "-I.. -c SRC/outside.c": false,
+	} {
+		script := compiler + " " + arguments
+		require.False(t, first.requireLocalResult(script).isCached, script)
+		o := second.requireLocalResult(script)
+		require.Equal(t, expectsHit, o.isCached, "%s: %s", script, o.reason)
+		require.NotContains(t, o.reason, first.directory)
+		require.Equal(t, expectsHit, third.requireLocalResult(script).isCached, script)
+		require.True(t, first.runScript(script).isCached, script)
+		require.True(t, second.runScript(script).isCached, script)
 	}
 }
 

@@ -71,7 +71,11 @@ func newProject(t *testing.T, cluster *harness.Cluster, user string, content fil
 	configPath := filepath.Join(t.TempDir(), "client.json")
 	administrator, err := client.LoadConfig(cluster.ConfigPath)
 	require.NoError(t, err)
-	harness.RunAllstop(t, "credentials", "issue", "user", user, "--authority", filepath.Join(cluster.Directory, "credentials"),
+	authority := filepath.Join(cluster.Directory, "authority")
+	if _, err := os.Stat(authority); err != nil {
+		authority = filepath.Join(cluster.Directory, "credentials")
+	}
+	harness.RunAllstop(t, "credentials", "issue", "user", user, "--authority", authority,
 		"--controllers", strings.Join(administrator.Controllers, ","), "--output", configPath).RequireSuccess(t)
 	config, err := client.LoadConfig(configPath)
 	require.NoError(t, err)

@@ -19,9 +19,28 @@ import (
 	"allstop/test/harness/e2e"
 )
 
+// runForAccounts runs test on a local cluster and, as root, also on one of an unprivileged account, and on a pool whose commands have their own.
+func runForAccounts(t *testing.T, test func(t *testing.T, cluster *harness.Cluster)) {
+	starters := map[string]func(*testing.T) *harness.Cluster{"own": startCluster}
+	if os.Geteuid() == 0 {
+		starters["separate"] = func(t *testing.T) *harness.Cluster { return harness.StartPool(t, nil, make([][]string, 3)).Client }
+		starters["unprivileged"] = harness.StartUnprivilegedCluster
+	}
+	for name, start := range starters {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, start(t))
+		})
+	}
+}
+
 func TestCommandSeesTheFilesOfTheUser(t *testing.T) {
 	t.Parallel()
-	p := newProject(t, startCluster(t), "alice", files{
+	runForAccounts(t, testFilesOfTheUser)
+}
+
+func testFilesOfTheUser(t *testing.T, cluster *harness.Cluster) {
+	p := newProject(t, cluster, "alice", files{
 		"src/thé a.h": "1", "src/d/x": "2", "src/d/empty": "", "src/link": "-> d/../d", "src/tool": "#!/bin/sh\necho tool", "src/\xff": "3",
 		"build/core/kept": "4", "build/old": "5", "src/outside": "-> ../vendor", "vendor/v.h": "6",
 	})
@@ -34,6 +53,7 @@ func TestCommandSeesTheFilesOfTheUser(t *testing.T) {
 	} {
 		p.requireLocalResult(script)
 	}
+	require.Equal(t, "home tmp work\n", p.runScript("cd /allstop/../allstop; echo *; ls /sys").output, "the node's root is covered")
 	o := p.runScript("rm -r new/d; ln -s old made; mkdir -m 700 closed; test -e absent; cat ../src/link/x; ls ../src/d >/dev/null")
 	var changes []string
 	for _, change := range o.Changes {
@@ -170,7 +190,11 @@ const crashSource = "#include <unistd.h>\nint main(int count, char **words) {\n 
 func TestDebuggersOpenACommandOnUserFiles(t *testing.T) {
 	t.Parallel()
 	requirePrograms(t, "cc", "gdb")
-	p := newProject(t, startCluster(t), "alice", files{"src/crash.c": crashSource, "src/unused": "unused\n"})
+	runForAccounts(t, testDebuggers)
+}
+
+func testDebuggers(t *testing.T, cluster *harness.Cluster) {
+	p := newProject(t, cluster, "alice", files{"src/crash.c": crashSource, "src/unused": "unused\n"})
 	runOnHost(t, p.getPath("src"), "cc -g crash.c -o crash")
 	runOnBuild := func(subcommand string, arguments ...string) string {
 		return p.cluster.RunAllstop(append([]string{subcommand, client.FormatBuildID(p.build)}, arguments...)...).RequireSuccess(t)

@@ -80,17 +80,14 @@ func enterRoot(path string) error {
 			return err
 		}
 	}
-	if err := unix.Mount(SandboxPath, path+SandboxPath, "", unix.MS_BIND, ""); err != nil {
-		return fmt.Errorf("bind %s: %w", SandboxPath, err)
+	// chroot would need a further capability. The old root stays mounted, because an unmount takes milliseconds.
+	if err := unix.PivotRoot(path, path+SandboxPath); err != nil {
+		return os.NewSyscallError("pivot_root", err)
 	}
-	// pivot_root would visit every thread of the machine. On top of "/", the mount has the same paths in /proc.
-	if err := unix.Chdir(path); err != nil {
-		return os.NewSyscallError("chdir", err)
+	if err := unix.Mount(SandboxPath+SandboxPath, SandboxPath, "", unix.MS_BIND, ""); err != nil {
+		return fmt.Errorf("cover the host's root with %s: %w", SandboxPath, err)
 	}
-	if err := unix.Mount(".", "/", "", unix.MS_MOVE, ""); err != nil {
-		return fmt.Errorf("move %s to /: %w", path, err)
-	}
-	return os.NewSyscallError("chroot", unix.Chroot("."))
+	return os.Chdir("/")
 }
 
 // createMountPoint makes path a directory that the commands of owner reach without a link. It writes nothing on the host.
