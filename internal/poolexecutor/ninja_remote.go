@@ -163,13 +163,13 @@ func newPriority(remainingDuration time.Duration) starlark.Value {
 
 // listInputs returns the paths that a run has used, and has neither written nor removed.
 func listInputs(verification *userfiles.Verification) []string {
-	isChanged, removedPaths := make(map[string]bool, len(verification.Changes)), []string{}
+	isChanged, replacedPaths := make(map[string]bool, len(verification.Changes)), []string{}
 	for _, change := range verification.Changes {
-		if isChanged[change.Path] = true; change.Kind == pb.FileKind_FILE_KIND_UNSPECIFIED {
-			removedPaths = append(removedPaths, change.Path)
+		if isChanged[change.Path] = true; change.Kind != pb.FileKind_FILE_KIND_DIRECTORY {
+			replacedPaths = append(replacedPaths, change.Path)
 		}
 	}
 	return slices.DeleteFunc(verification.UsedPaths, func(used string) bool {
-		return isChanged[used] || slices.ContainsFunc(removedPaths, func(removed string) bool { return filetree.IsWithin(used, removed) })
+		return isChanged[used] || slices.ContainsFunc(replacedPaths, func(replaced string) bool { return filetree.IsWithin(used, replaced) })
 	})
 }

@@ -188,9 +188,10 @@ func testSharedFiles(t *testing.T, cluster *harness.Cluster) {
 
 func testSideEffects(t *testing.T, cluster *harness.Cluster) {
 	p := newProject(t, cluster, "build a: run\n  script = ../a.tool\nbuild b: run a\n  script = ../b.tool\n", map[string]string{
-		"a.tool":       "rm -r old; mkdir -p new/inner; echo x >new/inner/x; chmod 600 new/inner/x; ln -s new/inner/x a; echo y >../generated",
-		"b.tool":       "test ! -e old && cat a ../generated >b",
-		"out/old/file": "",
+		"a.tool":            "rm -r old replaced; echo >replaced; mkdir -p new/inner; echo x >new/inner/x; chmod 600 new/inner/x; ln -s new/inner/x a; echo y >../generated",
+		"b.tool":            "test ! -e old && cat a ../generated >b",
+		"out/old/file":      "",
+		"out/replaced/file": "",
 	})
 	p.requireRuns(map[string]string{"a": "node", "b": "node"})
 	require.Equal(t, "x\ny\n", p.readFile("out/b"))
