@@ -65,7 +65,7 @@ func (f *cgroupFreezer) thawProcesses() error {
 }
 
 // signalFreezer needs no cgroup. It holds each thread with ptrace. One that has a tracer within the command is
-// held by that. Any other that cannot be traced gets SIGSTOP and SIGCONT, which its process and its parent can observe.
+// held by that. Any other that cannot or must not be traced gets SIGSTOP and SIGCONT, which its process and its parent can observe.
 type signalFreezer struct {
 	supervisorPID int
 	// batchDone is nil unless the tracer is asking threads to stop.
@@ -89,6 +89,7 @@ func (f *signalFreezer) advanceFreeze(t *tracing.Tracer) (bool, []int, error) {
 			return false, tids, err
 		}
 		if listingCount > 0 && slices.Equal(threads, previous) {
+			f.holdSignalledThreads(t, threads)
 			return true, nil, nil
 		}
 		previous = threads
@@ -105,11 +106,17 @@ func (f *signalFreezer) stopThreads(t *tracing.Tracer, threads []kernel.ThreadSt
 		return thread.State == kernel.StateStopped || thread.State == kernel.StateExited
 	})
 	var targetTIDs []int
-	for _, thread := range threads {
-		targetTIDs = append(targetTIDs, thread.TID)
-	}
 	// A refusal counts only if the thread is still there in a later listing, because an exiting thread is refused too.
 	earlierOutcomes := t.GetOutcomes()
+	needsSignal := map[int]bool{}
+	for _, thread := range threads {
+		if _, isKnown := needsSignal[thread.PID]; !isKnown {
+			needsSignal[thread.PID] = !earlierOutcomes[thread.TID] && !t.HasWatch() && hasSanitizer(thread)
+		}
+		if !needsSignal[thread.PID] {
+			targetTIDs = append(targetTIDs, thread.TID)
+		}
+	}
 	f.interruptThreads(t, targetTIDs)
 	outcomes := t.GetOutcomes()
 	isSettled = true
@@ -118,7 +125,7 @@ func (f *signalFreezer) stopThreads(t *tracing.Tracer, threads []kernel.ThreadSt
 		isDeferred := blocksChildren[thread.ParentPID]
 		blocksChildren[thread.PID] = blocksChildren[thread.PID] || isDeferred || thread.MayRun()
 		isAsked := outcomes[thread.TID]
-		if _, wasTried := earlierOutcomes[thread.TID]; wasTried && !isAsked && !isDeferred {
+		if _, wasTried := earlierOutcomes[thread.TID]; (wasTried || needsSignal[thread.PID]) && !isAsked && !isDeferred {
 			if err := f.signalThread(thread, allThreads); err != nil {
 				return false, nil, err
 			}
@@ -130,6 +137,26 @@ func (f *signalFreezer) stopThreads(t *tracing.Tracer, threads []kernel.ThreadSt
 		}
 	}
 	return isSettled, tids, nil
+}
+
+// hasSanitizer recognizes LeakSanitizer by its terabytes of address space. At its exit, such a process forks a child
+// that attaches to it, and fails if it has been seized while that child could run.
+func hasSanitizer(thread kernel.ThreadStatus) bool {
+	const minSize = 2 << 40
+	return kernel.ParseField(kernel.ReadThreadStatus(thread.TID), "VmSize:")<<10 >= minSize
+}
+
+// holdSignalledThreads keeps the SIGCONT of a shell's fg from continuing a console command. No thread may be running.
+func (f *signalFreezer) holdSignalledThreads(t *tracing.Tracer, threads []kernel.ThreadStatus) {
+	var tids []int
+	for _, thread := range threads {
+		if f.signalledPIDs[thread.PID] {
+			tids = append(tids, thread.TID)
+		}
+	}
+	if len(tids) > 0 {
+		<-t.InterruptThreads(tids)
+	}
 }
 
 // interruptThreads asks tids to stop, unless an earlier batch is unfinished.

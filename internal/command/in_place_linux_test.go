@@ -158,18 +158,23 @@ func TestInPlaceFreezeStopsEveryKindOfDescendant(t *testing.T) {
 }
 
 func TestInPlaceFreezesDoNotDisturbTracers(t *testing.T) {
-	const build = `echo 'int usleep(); void *malloc(); int main() { usleep(300000); return !malloc(1); }' | cc -w -std=gnu89 -x c - -o subject `
-	for program, script := range map[string]string{
-		"strace": build + `&& for i in 1 2 3; do strace -f -o trace ./subject && grep -c 'exited with 0' trace; done | grep -c 1`,
-		"gdb":    build + `&& for i in 1 2 3; do gdb -nx -batch -ex run ./subject; done | grep -c 'exited normally'`,
-		"cc":     build + `-fsanitize=address && for i in 1 2 3; do ./subject 2>&1; done | grep -c 'detected memory leaks'`,
+	const build = `echo 'void *malloc(); int main() { return !malloc(1); }' | cc -w -std=gnu89 -x c - -o subject `
+	for program, test := range map[string]struct {
+		flags, script, expectedLine string
+		runCount                    int
+	}{
+		"strace": {"", "strace -f ./subject", "exited with 0", 40},
+		"gdb":    {"", "gdb -nx -batch -ex run ./subject", "exited normally", 3},
+		"cc":     {"-fsanitize=address", "./subject", "detected memory leaks", 20},
 	} {
 		t.Run(program, func(t *testing.T) {
 			requirePrograms(t, "cc", program)
 			runInPlaceForFreezers(t, func(t *testing.T, group *Group) {
+				script := fmt.Sprintf("%s%s && for i in $(seq %d); do %s; done; :", build, test.flags, test.runCount, test.script)
 				command := startInPlaceScript(t, group, script)
 				freezeUntilDone(t, group, command)
-				require.Equal(t, "3\n", waitForSuccess(t, command))
+				output := waitForSuccess(t, command)
+				require.Equal(t, test.runCount, strings.Count(output, test.expectedLine), output)
 			})
 		})
 	}
@@ -204,6 +209,27 @@ func TestInPlaceCommandsDieWithClient(t *testing.T) {
 			for _, pid := range pids {
 				waitUntil(t, "the exit of a descendant", func() bool { return hasExited(pid) })
 			}
+		}
+	})
+}
+
+func TestInPlaceFreezeResistsContinueSignal(t *testing.T) {
+	requirePrograms(t, "cc")
+	const script = `echo 'int write(); int main() { for (;;) write(1, "x", 1), usleep(100); }' | cc -w -std=gnu89 $FLAGS -x c - -o subject && exec ./subject`
+	runInPlaceForFreezers(t, func(t *testing.T, group *Group) {
+		for _, flags := range []string{"", "-fsanitize=address"} {
+			command := startInPlaceScript(t, group, script, "FLAGS="+flags)
+			requireNoProgress(t, group, command, 5)
+			waitForClose(t, group.FreezeCommands(), "the freeze")
+			output := readStdout(command)
+			threads, err := kernel.ListDescendantThreads(getSupervisorPID(command))
+			require.NoError(t, err)
+			require.NoError(t, syscall.Kill(threads[0].PID, syscall.SIGCONT))
+			time.Sleep(50 * time.Millisecond)
+			require.Equal(t, output, readStdout(command))
+			group.ThawCommands()
+			waitUntil(t, "new output", func() bool { return readStdout(command) != output })
+			command.Close()
 		}
 	})
 }

@@ -263,6 +263,13 @@ func (t *Tracer) SetWatch(w *Watch) {
 	t.watch = w
 }
 
+// HasWatch reports whether the threads are traced between their stops too.
+func (t *Tracer) HasWatch() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.watch != nil
+}
+
 // DetachThreads returns once no thread for which isSelected holds is traced. One in vfork cannot stop yet, and is detached before it runs again.
 func (t *Tracer) DetachThreads(isSelected func(tid int) bool) {
 	for startTime, isTraced := time.Now(), true; isTraced; kernel.SleepBetweenPolls(time.Since(startTime)) {
