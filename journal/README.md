@@ -61,6 +61,9 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [command-views](command-views.md) | Trees at their real paths, and recording what a command uses: seccomp against FUSE |
 | [ninja](ninja.md) | Running Ninja manifests: what is out of date, scheduling, and outputs |
 | [cold-builds](cold-builds.md) | Cold Ninja builds: idle nodes, priorities, prefetching, and the cost of interception |
+| [in-place-commands](in-place-commands.md) | Freezing the client's own commands, with daemons, terminals, debuggers and sanitizers |
+| [transparent-recording](transparent-recording.md) | No `EINTR` from interception; 32-bit programs, long paths, and hosts that have a listener |
+| [recording-cost](recording-cost.md) | A memo of lookups inside GCC, and where the CPU time of an edge goes |
 | [preloaded-library](preloaded-library.md) | Recording lookups inside the compiler: its gain, and why it was removed |
 | [ninja-rebuilds](ninja-rebuilds.md) | Stale outputs of Ninja builds, and the time of one edit and of a cached checkout |
 | [ninja-fidelity](ninja-fidelity.md) | Concurrent writes, permissions and ignored files in Ninja builds |

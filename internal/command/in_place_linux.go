@@ -37,9 +37,9 @@ func (t *supervisedTree) prepareInPlace(process Process) error {
 		request.ProcessGroupID, process.streams = unix.Getpgrp(), []*os.File{os.Stdout, os.Stderr, os.Stdin}
 	}
 	process.MergesOutput = true
-	streams, err := t.openStreams(process, request, unlimitedOutputSize)
-	if err == nil {
-		_, err = t.sendPreparation(request, streams)
+	if t.pendingStreams, err = t.openStreams(process, request, unlimitedOutputSize); err != nil {
+		return err
 	}
-	return err
+	t.pendingPreparation = request
+	return t.acquireSupervisor()
 }

@@ -118,6 +118,14 @@ func TestObservedFreezeDoesNotWaitForHandler(t *testing.T) {
 	})
 }
 
+func TestObservedProcessStaysProtectedAfterStopSignal(t *testing.T) {
+	script := `sh -c 'kill -STOP $$; exec "$0" timer' ` + compileObserved(t, "-O") + ` &
+		until grep -qi ') t' /proc/$!/stat; do sleep 0.01; done
+		while sleep 0.05; do kill -CONT $! 2>/dev/null || break; done; wait $!`
+	command, _ := startObserved(t, newTestRunner(t, Config{Slots: 1}).NewGroup("build"), script, nil)
+	waitForSuccess(t, command)
+}
+
 func TestTracerInCommandLeavesOtherProcessesProtected(t *testing.T) {
 	requirePrograms(t, "strace")
 	script := "strace -f -o /dev/null sh -c '(cat subject.c)' >/dev/null; " + compileObserved(t, "-O") + " timer"

@@ -31,6 +31,9 @@ type supervisedTree struct {
 	tracer     *tracing.Tracer
 	// stopsReleased is the result of tracer.releaseStops at the last thaw.
 	stopsReleased <-chan struct{}
+	// pendingPreparation and pendingStreams accompany the start of an in-place command.
+	pendingPreparation *supervisor.PrepareRequest
+	pendingStreams     []*os.File
 	// server is nil unless the command has a watcher.
 	server *intercept.Server
 	// crashes is nil if the kernel writes the core files, or nobody does.
@@ -72,6 +75,13 @@ func (t *supervisedTree) openStreams(process Process, request *supervisor.Prepar
 	return []*os.File{t.stdout.writer, t.stderr.writer}, nil
 }
 
+func (t *supervisedTree) acquireSupervisor() (err error) {
+	if t.supervisor, err = t.platform.acquireSupervisor(); err == nil {
+		t.tracer = tracing.NewTracer(t.supervisor.process.Process.Pid)
+	}
+	return err
+}
+
 // sendPreparation passes request to a supervisor from the pool.
 func (t *supervisedTree) sendPreparation(request *supervisor.PrepareRequest, streams []*os.File) (reply supervisor.Reply, err error) {
 	if account := t.platform.account; account != nil {
@@ -82,18 +92,14 @@ func (t *supervisedTree) sendPreparation(request *supervisor.PrepareRequest, str
 			}
 		}
 	}
-	if t.supervisor, err = t.platform.acquireSupervisor(); err != nil {
+	if err := t.acquireSupervisor(); err != nil {
 		return reply, err
 	}
-	t.tracer = tracing.NewTracer(t.supervisor.process.Process.Pid)
 	if reply, err = t.supervisor.exchangeMessages(supervisor.Request{Prepare: request}, streams...); err != nil {
 		if t.isSupervisorBroken = true; reply.IsUnobservable {
 			err = fmt.Errorf("%w: %w", intercept.ErrUnavailable, err)
 		}
 		return reply, fmt.Errorf("prepare %q: %w", t.program, err)
-	}
-	if request.AwaitsOutputEnd {
-		t.stdout.writer.Close()
 	}
 	return reply, nil
 }
@@ -132,7 +138,11 @@ func (t *supervisedTree) prepareSandboxed(process Process) error {
 
 func (t *supervisedTree) startProcess(killed <-chan struct{}, freezeRequested wakeup.Signal) error {
 	// If the supervisor is gone, receiveReplies notices.
-	_ = t.supervisor.socket.SendMessage(supervisor.Request{Start: true})
+	_ = t.supervisor.socket.SendMessage(supervisor.Request{Prepare: t.pendingPreparation, Start: true}, t.pendingStreams...)
+	if t.stdout != nil && t.stderr == nil {
+		// The supervisor waits until the pipe has no writer.
+		t.stdout.writer.Close()
+	}
 	started := make(chan error, 1)
 	go t.receiveReplies(started)
 	select {

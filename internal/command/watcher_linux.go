@@ -52,7 +52,7 @@ func (t *supervisedTree) startWatcher(reply supervisor.Reply, workPath string, o
 		}()
 	}
 	t.server = w.server
-	t.tracer.SetWatch(&tracing.Watch{LauncherTID: w.launcherTID, KeepsStoppedProcesses: !w.hasListener, HandleStop: w.handleStop})
+	t.tracer.SetWatch(&tracing.Watch{LauncherTID: w.launcherTID, KeepsStoppedProcesses: w.isObserved, HandleStop: w.handleStop})
 	var err error
 	<-t.tracer.SubmitOperation(func() { err = tracing.CallPtrace(unix.PTRACE_SEIZE, w.launcherTID, w.getOptions()) })
 	if err == nil {

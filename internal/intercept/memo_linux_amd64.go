@@ -137,6 +137,8 @@ type lookupMemo struct {
 	callCounts map[uint64]int
 	// mappingSite is the return address of the call that maps the table, or 0.
 	mappingSite uint64
+	// mapping holds the last patched call.
+	mapping native.Mapping
 	// usedPaddingSize is the size of the routines so far.
 	usedPaddingSize    int
 	checkedDirectories map[string]bool
@@ -230,17 +232,20 @@ func (m *lookupMemo) patchCall(c *call, r *routine) (isPatched bool, err error) 
 	if string(site) != string(loadNumber)+callInstruction && c.returnAddress != m.mappingSite {
 		return false, nil
 	}
-	listing, err := os.ReadFile("/proc/" + strconv.Itoa(m.tid) + "/maps")
-	mappings := native.ParseMappings(string(listing))
-	index := slices.IndexFunc(mappings, func(mapping native.Mapping) bool { return mapping.End > c.returnAddress })
-	if index < 0 {
-		return false, err
+	if c.returnAddress < m.mapping.Start || c.returnAddress >= m.mapping.End {
+		listing, err := os.ReadFile("/proc/" + strconv.Itoa(m.tid) + "/maps")
+		mappings := native.ParseMappings(string(listing))
+		index := slices.IndexFunc(mappings, func(mapping native.Mapping) bool { return mapping.End > c.returnAddress })
+		if index < 0 {
+			return false, err
+		}
+		m.mapping = mappings[index]
 	}
 	// The last instruction before the padding may end with zeros.
 	const guardSize = 16
 	code := slices.Concat(r.getCode(), loadNumber)
 	padding := make([]byte, guardSize+len(code)+jumpSize)
-	codeAddress := int64(mappings[index].End) - int64(m.usedPaddingSize+len(code)+jumpSize)
+	codeAddress := int64(m.mapping.End) - int64(m.usedPaddingSize+len(code)+jumpSize)
 	if _, err := m.memory.ReadAt(padding, codeAddress-guardSize); err != nil || len(bytes.Trim(padding, "\x00")) > 0 {
 		return false, err
 	}

@@ -95,11 +95,10 @@ func (h *helper) startLauncher() {
 	if h.IsIsolated {
 		setNextProcessID(firstSupervisorThreadID)
 	}
-	h.launcher = kernel.StartDisposableThread()
+	if h.launcher = kernel.StartDisposableThread(); h.IsInPlace {
+		return
+	}
 	h.launcherReady = h.launcher.SubmitOperation(func() error {
-		if h.IsInPlace {
-			return nil
-		}
 		if h.IsIsolated {
 			reserveThreads()
 			if err := enterNamespaces(); err != nil {
@@ -132,15 +131,16 @@ func (h *helper) serveRequests() {
 			return
 		}
 		switch {
-		case request.Start:
-			close(current.started)
 		case request.Signal != 0:
 			current.signalProcessGroup(request.Signal)
 		case request.Prepare != nil:
 			endJob()
 			current = h.beginJob(request.Prepare, h.socket.TakeFiles())
-		default:
+		case !request.Start:
 			endJob()
+		}
+		if request.Start {
+			close(current.started)
 		}
 	}
 }

@@ -64,24 +64,14 @@ func (j *job) superviseCommand() {
 	var reply Reply
 	defer func() {
 		// The launcher's exit would move survivors to another thread, while the agent lists each thread's children.
-		if !reply.HasSurvivors {
+		if !reply.HasSurvivors && !j.IsInPlace {
 			launcher.Close()
 			j.startLauncher()
 		}
 	}()
-	err := <-j.launcherReady
-	if err == nil && j.IsIsolated {
-		err = <-launcher.SubmitOperation(j.mountView)
-	}
-	if err == nil && (j.request.IsObserved || j.preparation.NeedsCrashRecorder) {
-		err = <-launcher.SubmitOperation(j.installFilter)
-	}
-	if err != nil {
-		j.sendReply(Reply{Error: err.Error(), IsUnobservable: j.preparation.IsUnobservable})
+	if !j.IsInPlace && !j.prepareSandbox() {
 		return
 	}
-	j.sendReply(j.preparation, j.replyFiles...)
-	kernel.CloseFiles(j.replyFiles)
 	select {
 	case <-j.started:
 	case <-j.killed:
@@ -118,6 +108,24 @@ func (j *job) superviseCommand() {
 	reply.HasEnded = true
 	reply.IsUnusable = reply.HasSurvivors || reply.HasDaemons || j.limits.applyLimits() != nil
 	j.sendReply(reply)
+}
+
+// prepareSandbox sends the reply to the preparation.
+func (j *job) prepareSandbox() (isPrepared bool) {
+	err := <-j.launcherReady
+	if err == nil && j.IsIsolated {
+		err = <-j.launcher.SubmitOperation(j.mountView)
+	}
+	if err == nil && (j.request.IsObserved || j.preparation.NeedsCrashRecorder) {
+		err = <-j.launcher.SubmitOperation(j.installFilter)
+	}
+	if err != nil {
+		j.sendReply(Reply{Error: err.Error(), IsUnobservable: j.preparation.IsUnobservable})
+		return false
+	}
+	j.sendReply(j.preparation, j.replyFiles...)
+	kernel.CloseFiles(j.replyFiles)
+	return true
 }
 
 // awaitOutputEnd returns once the pipe of j.outputReader has no writer, or that file is closed.

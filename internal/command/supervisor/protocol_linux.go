@@ -9,6 +9,7 @@ import (
 // The agent and a supervisor run the same executable, so their protocol has no version. The agent sends a
 // Config, and then for each command a request to prepare it and one to start it. Each gets a
 // Reply. If the reply to the start does not have HasEnded, a second one follows that has.
+// An in-place command is prepared by the request that starts it.
 
 // Config is the first message to a supervisor.
 type Config struct {

@@ -199,9 +199,9 @@ func (t *Tracer) endStopLocked(stop Stop) {
 	}
 	isGroupStop := stop.GetEvent() == unix.PTRACE_EVENT_STOP && stop.Status.StopSignal() != unix.SIGTRAP
 	switch {
-	case isGroupStop && t.watch != nil && t.watch.KeepsStoppedProcesses:
+	case isGroupStop && t.watch != nil && t.watch.KeepsStoppedProcesses && !t.leavingTIDs[stop.TID]:
 		request = unix.PTRACE_LISTEN
-	// A process that has stopped itself leaves the watch, because /proc would show its state as that of a traced one.
+	// Otherwise a process that has stopped itself leaves the watch, because /proc would show its state as that of a traced one.
 	case isGroupStop, t.watch == nil, t.leavingTIDs[stop.TID]:
 		request = unix.PTRACE_DETACH
 		delete(t.leavingTIDs, stop.TID)
