@@ -43,6 +43,9 @@ The cgroup freezer is invisible to them. The other one failed twice, in a test t
 |---|---|---|
 | `gdb -batch -ex run` never reported a normal exit | A traced process cannot be seized, so it got `SIGSTOP`, at which GDB stops. | A traced thread waits for its tracer at any signal. Once that tracer is frozen, the thread gets `SIGURG`, which it ignores and GDB passes on in silence. |
 | LeakSanitizer had a fatal error in 6 of 8 runs of 20 programs, with a freeze every millisecond | It clones a child that attaches to its parent. The freezer had seized the parent, and not yet the child. | A process with terabytes of address space gets `SIGSTOP` instead: 0 of 8. |
+| A longer run still had 9 fatal errors in 960 programs | The first guess was the order of the thaw, and fixing that left 9. The size was read at the listing, and the tracer's thread seized the process milliseconds later, after its `execve`. | The tracer reads the size just before each seizure: 0 in 800. |
+
+In 3 of those 800, LeakSanitizer attached but did not report the program's only leak. The likely cause is a stale pointer on a stack that it had suspended at an unusual point; 1,200 runs without freezes did not show it. The test now leaks 100 blocks.
 
 Seizing such a child first would only narrow the window, because the child can appear after the listing. On a node, a filter announces each attach, but an in-place command must have no filter.
 

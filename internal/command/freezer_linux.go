@@ -18,7 +18,7 @@ type freezer interface {
 	// advanceFreeze asks every thread to stop, without waiting. Unless isFrozen, it must be called
 	// again, while t holds its stops; tids then holds threads that were asked and may need the processor in order to comply.
 	advanceFreeze(t *tracing.Tracer) (isFrozen bool, tids []int, err error)
-	thawProcesses() error
+	thawProcesses(t *tracing.Tracer) error
 }
 
 // cgroupFreezer uses the cgroup v2 freezer.
@@ -59,7 +59,7 @@ func isRunnable(tid int) bool {
 	return letter == 'R'
 }
 
-func (f *cgroupFreezer) thawProcesses() error {
+func (f *cgroupFreezer) thawProcesses(*tracing.Tracer) error {
 	f.isRequested = false
 	return f.cgroup.WriteFile("cgroup.freeze", "0")
 }
@@ -74,6 +74,8 @@ type signalFreezer struct {
 	// among them. The handles are immune to the reuse of pids during a long freeze.
 	signalled     []*os.Process
 	signalledPIDs map[int]bool
+	// heldTIDs are the threads of signalled, once the freeze is confirmed.
+	heldTIDs []int
 }
 
 // advanceFreeze confirms only if two consecutive listings are equal and show every thread stopped,
@@ -108,14 +110,8 @@ func (f *signalFreezer) stopThreads(t *tracing.Tracer, threads []kernel.ThreadSt
 	var targetTIDs []int
 	// A refusal counts only if the thread is still there in a later listing, because an exiting thread is refused too.
 	earlierOutcomes := t.GetOutcomes()
-	needsSignal := map[int]bool{}
 	for _, thread := range threads {
-		if _, isKnown := needsSignal[thread.PID]; !isKnown {
-			needsSignal[thread.PID] = !earlierOutcomes[thread.TID] && !t.HasWatch() && hasSanitizer(thread)
-		}
-		if !needsSignal[thread.PID] {
-			targetTIDs = append(targetTIDs, thread.TID)
-		}
+		targetTIDs = append(targetTIDs, thread.TID)
 	}
 	f.interruptThreads(t, targetTIDs)
 	outcomes := t.GetOutcomes()
@@ -125,7 +121,7 @@ func (f *signalFreezer) stopThreads(t *tracing.Tracer, threads []kernel.ThreadSt
 		isDeferred := blocksChildren[thread.ParentPID]
 		blocksChildren[thread.PID] = blocksChildren[thread.PID] || isDeferred || thread.MayRun()
 		isAsked := outcomes[thread.TID]
-		if _, wasTried := earlierOutcomes[thread.TID]; (wasTried || needsSignal[thread.PID]) && !isAsked && !isDeferred {
+		if _, wasTried := earlierOutcomes[thread.TID]; wasTried && !isAsked && !isDeferred {
 			if err := f.signalThread(thread, allThreads); err != nil {
 				return false, nil, err
 			}
@@ -141,28 +137,27 @@ func (f *signalFreezer) stopThreads(t *tracing.Tracer, threads []kernel.ThreadSt
 
 // hasSanitizer recognizes LeakSanitizer by its terabytes of address space. At its exit, such a process forks a child
 // that attaches to it, and fails if it has been seized while that child could run.
-func hasSanitizer(thread kernel.ThreadStatus) bool {
+func hasSanitizer(tid int) bool {
 	const minSize = 2 << 40
-	return kernel.ParseField(kernel.ReadThreadStatus(thread.TID), "VmSize:")<<10 >= minSize
+	return kernel.ParseField(kernel.ReadThreadStatus(tid), "VmSize:")<<10 >= minSize
 }
 
 // holdSignalledThreads keeps the SIGCONT of a shell's fg from continuing a console command. No thread may be running.
 func (f *signalFreezer) holdSignalledThreads(t *tracing.Tracer, threads []kernel.ThreadStatus) {
-	var tids []int
 	for _, thread := range threads {
 		if f.signalledPIDs[thread.PID] {
-			tids = append(tids, thread.TID)
+			f.heldTIDs = append(f.heldTIDs, thread.TID)
 		}
 	}
-	if len(tids) > 0 {
-		<-t.InterruptThreads(tids)
+	if len(f.heldTIDs) > 0 {
+		<-t.InterruptThreads(f.heldTIDs, nil)
 	}
 }
 
 // interruptThreads asks tids to stop, unless an earlier batch is unfinished.
 func (f *signalFreezer) interruptThreads(t *tracing.Tracer, tids []int) {
 	if f.batchDone == nil && len(tids) > 0 {
-		f.batchDone = t.InterruptThreads(tids)
+		f.batchDone = t.InterruptThreads(tids, hasSanitizer)
 	}
 	if f.batchDone != nil {
 		select {
@@ -200,7 +195,11 @@ func (f *signalFreezer) signalThread(thread kernel.ThreadStatus, allThreads []ke
 }
 
 // thawProcesses continues children first, so that a parent with job control does not find them stopped.
-func (f *signalFreezer) thawProcesses() error {
+func (f *signalFreezer) thawProcesses(t *tracing.Tracer) error {
+	// A sanitizer must find its process untraced as soon as it runs.
+	if len(f.heldTIDs) > 0 {
+		<-t.DetachStoppedThreads(f.heldTIDs)
+	}
 	var failure error
 	for _, process := range slices.Backward(f.signalled) {
 		if err := process.Signal(unix.SIGCONT); !errors.Is(err, os.ErrProcessDone) {
@@ -208,7 +207,7 @@ func (f *signalFreezer) thawProcesses() error {
 		}
 		failure = errors.Join(failure, process.Release())
 	}
-	f.signalled, f.batchDone = nil, nil
+	f.signalled, f.heldTIDs, f.batchDone = nil, nil, nil
 	clear(f.signalledPIDs)
 	return failure
 }

@@ -158,7 +158,8 @@ func TestInPlaceFreezeStopsEveryKindOfDescendant(t *testing.T) {
 }
 
 func TestInPlaceFreezesDoNotDisturbTracers(t *testing.T) {
-	const build = `echo 'void *malloc(); int main() { return !malloc(1); }' | cc -w -std=gnu89 -x c - -o subject `
+	// A stale pointer on the stack can hide one leak from LeakSanitizer, depending on where it suspends the thread.
+	const build = `echo 'void *malloc(); int main() { int i; for (i = 0; i < 100; i++) malloc(1); return 0; }' | cc -w -std=gnu89 -x c - -o subject `
 	for program, test := range map[string]struct {
 		flags, script, expectedLine string
 		runCount                    int

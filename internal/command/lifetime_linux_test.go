@@ -149,7 +149,7 @@ func TestFrozenCommandDoesNotContinueWhenAgentDies(t *testing.T) {
 	defer holder.Close()
 	waitUntil(t, "the stop of the supervisor", func() bool {
 		threads, _ := kernel.ListDescendantThreads(agent.Process.Pid)
-		holder.InterruptThreads(supervisorTIDs)
+		holder.InterruptThreads(supervisorTIDs, nil)
 		return !slices.ContainsFunc(threads, func(thread kernel.ThreadStatus) bool {
 			return slices.Contains(supervisorTIDs, thread.TID) && thread.MayRun()
 		})

@@ -274,7 +274,7 @@ func (t *supervisedTree) freezeProcesses(thawed, killed <-chan struct{}, confirm
 
 func (t *supervisedTree) thawProcesses() {
 	defer func() { t.stopsReleased = t.tracer.ReleaseStops() }()
-	if err := t.supervisor.freezer.thawProcesses(); err != nil {
+	if err := t.supervisor.freezer.thawProcesses(t.tracer); err != nil {
 		slog.Warn("cannot thaw a command", "directory", t.directory, "error", err)
 	}
 }

@@ -228,13 +228,19 @@ func (t *Tracer) ReleaseStops() <-chan struct{} {
 }
 
 // InterruptThreads asks tids to stop. It may be repeated, and must be for a running thread: execve can give its tid to an untraced one.
-func (t *Tracer) InterruptThreads(tids []int) (done <-chan struct{}) {
+// Without a watch, a thread counts as one that cannot be traced if isExcluded, unless nil, holds just before its seizure.
+func (t *Tracer) InterruptThreads(tids []int, isExcluded func(tid int) bool) (done <-chan struct{}) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	outcomes := t.outcomes
+	outcomes, checksExclusion := t.outcomes, t.watch == nil && isExcluded != nil
 	return t.submitOperationLocked(func() {
 		for _, tid := range tids {
-			if isInterrupted, exists := interruptThread(tid); exists {
+			isInterrupted, exists := false, true
+			// Only this thread writes outcomes.
+			if !checksExclusion || outcomes[tid] || !isExcluded(tid) {
+				isInterrupted, exists = interruptThread(tid)
+			}
+			if exists {
 				t.mutex.Lock()
 				outcomes[tid] = isInterrupted
 				t.mutex.Unlock()
@@ -263,11 +269,17 @@ func (t *Tracer) SetWatch(w *Watch) {
 	t.watch = w
 }
 
-// HasWatch reports whether the threads are traced between their stops too.
-func (t *Tracer) HasWatch() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.watch != nil
+// DetachStoppedThreads returns tids to the stop that a signal has caused, although the stops are held.
+func (t *Tracer) DetachStoppedThreads(tids []int) (done <-chan struct{}) {
+	return t.SubmitOperation(func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		for _, tid := range tids {
+			if CallPtrace(unix.PTRACE_DETACH, tid, 0) == nil {
+				t.stops = slices.DeleteFunc(t.stops, func(stop Stop) bool { return stop.TID == tid })
+			}
+		}
+	})
 }
 
 // DetachThreads returns once no thread for which isSelected holds is traced. One in vfork cannot stop yet, and is detached before it runs again.
