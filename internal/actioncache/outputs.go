@@ -19,7 +19,13 @@ import (
 
 // encodedPathMarkers occur in object code that holds paths in a form which a search does not find: the compressed or
 // bit-packed sections of link-time optimization, and names with the hash of a path.
-var encodedPathMarkers = []string{".gnu.lto_", ".llvm.lto", ".llvmbc", ".zdebug", ".__uniq.", "__clangast", ".llvm.offloading", "_cuid_", "__llvm_prf", "__llvm_cov"}
+var encodedPathMarkers = []string{
+	".gnu.lto_", ".llvm.lto", ".llvmbc", ".zdebug", ".__uniq.", "__clangast", ".llvm.offloading", "_cuid_", "__llvm_prf", "__llvm_cov",
+	"__omp_offloading_",
+}
+
+// symbolReplacer turns a root into the part of a symbol that tools derive from it.
+var symbolReplacer = strings.NewReplacer("/", "_", ".", "_", "+", "_", "@", "_", "-", "_")
 
 // maxPreprocessedSize bounds the memory of one confirmation.
 const maxPreprocessedSize = 16 << 20
@@ -43,6 +49,11 @@ func newSectionReader(change *pb.FileFact, file *os.File) *io.SectionReader {
 func (a *SharedAction) StoreOutputs(session *view.Session, output []byte, storeFile func(*os.File) (*pb.ArtifactRef, error)) (*Outputs, error) {
 	if bytes.Contains(output, []byte(view.SearchMarker)) {
 		return nil, fmt.Errorf("the command's output: %w", errSearchPathInOutput)
+	}
+	if a.isCompilation() {
+		if path := session.FindEqualHeader(); path != "" {
+			return nil, fmt.Errorf("it read %q and a file with equal content, which #pragma once tells apart by their times or inodes", path)
+		}
 	}
 	outputs := &Outputs{secrets: map[string]facts.Secret{}}
 	var err error
@@ -76,7 +87,11 @@ func (a *SharedAction) inspectOutput(outputs *Outputs, content *io.SectionReader
 		return nil
 	}
 	if outputs.mayDependOnRoots = !view.IsObjectCode(content) || hasCompressedSection(content); !outputs.mayDependOnRoots {
-		outputs.mayDependOnRoots, err = view.ContainsText(content, slices.Concat(a.relocation.GetRoots(), encodedPathMarkers))
+		texts := slices.Concat(a.relocation.GetRoots(), encodedPathMarkers)
+		for _, root := range a.relocation.GetRoots() {
+			texts = append(texts, symbolReplacer.Replace(root))
+		}
+		outputs.mayDependOnRoots, err = view.ContainsText(content, texts)
 	}
 	return err
 }
@@ -95,7 +110,7 @@ func hasCompressedSection(content *io.SectionReader) (isCompressed bool) {
 
 // findExpansion reports whether the text that the preprocessor has written in session may lead the compiler to a root.
 func (a *SharedAction) findExpansion(session *view.Session) (isFound bool) {
-	texts, fileCount := slices.Concat(a.relocation.GetRoots(), view.FileMacros), 0
+	texts, fileCount := a.listRootSources(session), 0
 	_, err := session.ScanChanges(func(change *pb.FileFact, file *os.File) (err error) {
 		if change.Path != a.files.Hints.Depfile && !isFound {
 			fileCount++

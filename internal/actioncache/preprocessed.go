@@ -23,7 +23,7 @@ type declaration struct {
 }
 
 // keepingFlagPattern matches the flags that make a compiler emit unused functions.
-var keepingFlagPattern = regexp.MustCompile(`-fkeep-|-femit-all-decls|[ ,]@`)
+var keepingFlagPattern = regexp.MustCompile(`-fkeep-|-femit-all-decls`)
 
 // compilesText reports whether any of texts is in a part of the preprocessed source that can affect what commandLine makes of it.
 func compilesText(commandLine string, source []byte, texts []string) bool {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -178,7 +177,7 @@ func (a *SharedAction) restoreResult(entry *pb.CacheEntry, report *pb.FileReport
 
 func (a *SharedAction) getNewPermissions() uint32 { return 0o666 &^ a.files.Hints.Umask }
 
-// NeedsConfirmation reports whether the result of FindResult comes from other roots, and an input mentions view.FileMacros.
+// NeedsConfirmation reports whether the result of FindResult comes from other roots, which the compiler may have seen.
 func (a *SharedAction) NeedsConfirmation() bool { return a.unconfirmed != nil }
 
 // ConfirmResult reports whether the result of FindResult is valid, given that the preprocessor has succeeded in session.
@@ -191,13 +190,6 @@ func (a *SharedAction) ConfirmResult(ctx context.Context, session *view.Session)
 	_ = a.cache.sendEntry(ctx, a.key, a.files.Hints.InputHash, a.unconfirmed) // The next user repeats the confirmation.
 	return true
 }
-
-// absolutePathPattern matches a command line with which __FILE__ may begin with a root: it names one, or a relative directory
-// of system headers, whose paths GCC may make absolute, or it has flags in a file.
-var absolutePathPattern = regexp.MustCompile(`\x00|(-isystem|-idirafter|-iwithprefix|sysroot=?|INCLUDE_PATH=) *[^/ =]|[ ,]@`)
-
-// rootDefinitionPattern matches a command line that defines a macro as a path in a root.
-var rootDefinitionPattern = regexp.MustCompile("(^|[ ,'\"])-D *[^ ]*\x00")
 
 // AddResult caches a successful run in session, or adds to the reason of result why it cannot.
 func (a *SharedAction) AddResult(ctx context.Context, session *view.Session, outputs *Outputs, result *pb.CommandResult) {
@@ -213,8 +205,8 @@ func (a *SharedAction) AddResult(ctx context.Context, session *view.Session, out
 
 func (a *SharedAction) storeRun(ctx context.Context, session *view.Session, outputs *Outputs, result *pb.CommandResult) error {
 	run, key := &pb.SharedRun{IsTiedToRoots: true}, a.tiedKey
-	if isRelocatable, mentionsRoots := a.inspectRun(session, outputs, result); isRelocatable {
-		if run.IsTiedToRoots, key = false, a.key; mentionsRoots {
+	if isRelocatable, needsConfirmation := a.inspectRun(session, outputs, result); isRelocatable {
+		if run.IsTiedToRoots, key = false, a.key; needsConfirmation {
 			run.UnconfirmedRoots = a.hashRoots()
 		}
 	}
@@ -240,29 +232,4 @@ func (a *SharedAction) storeRun(ctx context.Context, session *view.Session, outp
 		return err
 	}
 	return a.cache.sendEntry(ctx, key, a.files.Hints.InputHash, &pb.CacheEntry{Result: stored, SharedRun: run})
-}
-
-// inspectRun reports whether a run in other roots would have had the same result. If mentionsRoots is set, that holds only
-// if the preprocessor expands no root.
-func (a *SharedAction) inspectRun(session *view.Session, outputs *Outputs, result *pb.CommandResult) (isRelocatable, mentionsRoots bool) {
-	if a.relocation.GetRoots() == nil || a.expandsRoots || outputs.mayDependOnRoots {
-		return false, false
-	}
-	texts := [][]byte{result.Stdout}
-	for _, change := range outputs.Changes {
-		// Only the directories of the roots move.
-		if !strings.HasPrefix(a.relocation.MarkRoots(change.Path), "\x00") {
-			return false, false
-		}
-		texts = append(texts, change.Content, []byte(change.Text))
-	}
-	for _, text := range texts {
-		if bytes.IndexByte(text, 0) >= 0 || !session.NamesOnlyFiles(a.relocation.MarkRoots(string(text)), a.relocation) {
-			return false, false
-		}
-	}
-	isRelocatable, mentionsRoots = session.InspectInputs()
-	commandLine := a.relocation.MarkRoots(strings.Join(slices.Concat(a.request.Argv, a.listVariables(false)), " "))
-	mentionsRoots = mentionsRoots && absolutePathPattern.MatchString(commandLine) || rootDefinitionPattern.MatchString(commandLine)
-	return isRelocatable && (!mentionsRoots || a.isCompilation()), mentionsRoots
 }

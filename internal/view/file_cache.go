@@ -3,6 +3,7 @@ package view
 import (
 	"context"
 	"errors"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"sync"
@@ -50,6 +51,8 @@ type cachedFile struct {
 	path string
 	// secret is zero unless key.owner is empty.
 	secret facts.Secret
+	// checksum shows later builds whether the disk has damaged the file.
+	checksum uint32
 	// results holds what has been derived from the content.
 	results sync.Map
 }
@@ -96,7 +99,7 @@ type fileRequest struct {
 }
 
 // provideFile creates the requested file unless it is cached. Concurrent calls for one key create it once.
-func (s *Service) provideFile(ctx context.Context, request fileRequest) (*cachedFile, error) {
+func (s *Store) provideFile(ctx context.Context, request fileRequest) (*cachedFile, error) {
 	if s.files.size.Load() > s.capacity || s.files.fileCount.Load() > maxCachedFileCount {
 		// The layers would keep any file that is evicted alone.
 		s.ReclaimSpace()
@@ -106,10 +109,11 @@ func (s *Service) provideFile(ctx context.Context, request fileRequest) (*cached
 		return nil, err
 	}
 	defer slot.lock.Release(1)
-	if slot.file == nil || request.accepts != nil && !request.accepts(slot.file) {
+	if slot.file == nil || request.accepts != nil && !request.accepts(slot.file) || !s.isIntact(slot.file, slot.file.path) {
 		file := &cachedFile{key: request.key, path: s.newPath("file")}
 		if err = request.writeContent(file); err == nil {
-			err = errors.Join(os.Chmod(file.path, file.key.permissions), setModificationTime(file.path, file.key.modifiedNs), s.setOwner(file.path))
+			file.checksum, err = computeChecksum(file.path)
+			err = errors.Join(err, os.Chmod(file.path, file.key.permissions), setModificationTime(file.path, file.key.modifiedNs), s.setOwner(file.path))
 		}
 		if err != nil {
 			_ = os.Remove(file.path) // It may be absent.
@@ -117,6 +121,7 @@ func (s *Service) provideFile(ctx context.Context, request fileRequest) (*cached
 		}
 		s.files.emptySlot(slot)
 		slot.file = file
+		s.intactFiles.Store(file, nil)
 		s.files.size.Add(file.key.size + blockSize)
 		s.files.fileCount.Add(1)
 	}
@@ -124,6 +129,32 @@ func (s *Service) provideFile(ctx context.Context, request fileRequest) (*cached
 		err = os.Link(slot.file.path, request.linkPath)
 	}
 	return slot.file, err
+}
+
+// isIntact reads file, which has a link at path, unless the build has done so.
+func (s *Store) isIntact(file *cachedFile, path string) bool {
+	if _, isVerified := s.intactFiles.Load(file); isVerified {
+		return true
+	}
+	checksum, err := computeChecksum(path)
+	if err != nil || checksum != file.checksum {
+		return false
+	}
+	s.intactFiles.Store(file, nil)
+	return true
+}
+
+var checksumTable = sync.OnceValue(func() *crc32.Table { return crc32.MakeTable(crc32.Castagnoli) })
+
+func computeChecksum(path string) (uint32, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	hash := crc32.New(checksumTable())
+	_, err = facts.Hasher{Hash: hash}.AddContent(file)
+	return hash.Sum32(), err
 }
 
 func (s *Service) setOwner(path string) error {

@@ -188,7 +188,7 @@ func (s *Session) correctNode(parent *layerNode, name string, fact *pb.FileFact)
 	switch node = parent.children[name]; {
 	case fact == nil:
 		return nil, s.removeNode(parent, name)
-	case node != nil && showsSameFile(node.fact, fact):
+	case node != nil && showsSameFile(node.fact, fact) && (node.file == nil || s.store.isIntact(node.file, node.diskPath)):
 		return node, nil
 	case node == nil || node.kind != pb.FileKind_FILE_KIND_DIRECTORY || fact.Kind != node.kind:
 		if node != nil && node.file != nil {

@@ -98,9 +98,6 @@ func (r Relocation) NamesAncestor(text string) bool {
 	return false
 }
 
-// FileMacros expand to the path of a source file, from which a compiler can compute a value that does not contain it.
-var FileMacros = []string{"__FILE__", "__BASE_FILE__", "__builtin_FILE", "source_location"}
-
 // ContainsText reports whether the rest of content has any of texts.
 func ContainsText(content io.Reader, texts []string) (bool, error) {
 	const chunkSize, overlapSize = 60 << 10, 4 << 10
@@ -137,15 +134,14 @@ func (e *entry) mentionsText(texts []string) bool {
 	return isFound || err != nil
 }
 
-// InspectInputs reports whether the ended command would have found the same files in other roots, and whether one of
-// those files mentions FileMacros.
-func (s *Session) InspectInputs() (isRelocatable, mentionsFileMacro bool) {
+// IsIndependentOfRoots reports whether the ended command would have found the same files in other roots.
+func (s *Session) IsIndependentOfRoots() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	roots := s.tracer.roots
 	for _, e := range s.entries {
 		if e.rootNumber > 0 && !e.isDirectory || e.isAboveRoot && e.hasContent {
-			return false, false
+			return false
 		}
 		if !e.isFile() || !e.hasContent {
 			continue
@@ -153,16 +149,38 @@ func (s *Session) InspectInputs() (isRelocatable, mentionsFileMacro bool) {
 		// A program also finds the directories of its own installation.
 		if prefix := path.Dir(path.Dir(e.path)); !e.isInRoot && path.Base(path.Dir(e.path)) == "bin" && prefix != "/usr" &&
 			slices.ContainsFunc(roots, func(root string) bool { return filetree.IsWithin(root, prefix) }) {
-			return false, false
+			return false
 		}
 		if e.isInRoot && e.mentionsText(roots) {
-			return false, false
+			return false
 		}
-		// These headers use the macros only as literals for their assertions, and nearly every compilation reads them.
-		isStandardHeader := !e.isInRoot && (strings.HasSuffix(e.path, "/assert.h") || strings.Contains(e.path, "/c++/"))
-		mentionsFileMacro = mentionsFileMacro || !isStandardHeader && e.mentionsText(FileMacros)
 	}
-	return !s.tracer.hasLeftRoots, mentionsFileMacro
+	return !s.tracer.hasLeftRoots
+}
+
+// HasRead reports whether the command has read or executed a file whose path matches pattern.
+func (s *Session) HasRead(pattern *regexp.Regexp) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.entries, func(e *entry) bool { return e.hasContent && e.isFile() && pattern.MatchString(e.path) })
+}
+
+// FindEqualHeader returns "" unless the command has read two files with equal content that may have #pragma once. Compilers
+// take those for one file if their times or inodes are equal, which neither a view nor a trace keeps.
+func (s *Session) FindEqualHeader() string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isRead := make(map[string]bool, len(s.entries))
+	for _, e := range s.entries {
+		if !e.hasContent || !e.isFile() {
+			continue
+		}
+		if isRead[string(e.fact.Proof)] && e.mentionsText([]string{"once", "import"}) {
+			return e.path
+		}
+		isRead[string(e.fact.Proof)] = true
+	}
+	return ""
 }
 
 // NamesOnlyFiles reports whether each path with a root in text, in which the roots are marked, is that of a file or

@@ -34,12 +34,12 @@ func TestRootsThatCannotMove(t *testing.T) {
 func TestTextIsFoundAcrossChunks(t *testing.T) {
 	for _, boundary := range []int{64 << 10, 124 << 10} {
 		for offset := boundary - 10; offset <= boundary; offset++ {
-			isFound, err := ContainsText(strings.NewReader(strings.Repeat(" ", offset)+"__FILE__"), FileMacros)
+			isFound, err := ContainsText(strings.NewReader(strings.Repeat(" ", offset)+"__FILE__"), []string{"__FILE__"})
 			require.NoError(t, err)
 			require.True(t, isFound, offset)
 		}
 	}
-	isFound, err := ContainsText(strings.NewReader(strings.Repeat("__FILE_ ", 50_000)), FileMacros)
+	isFound, err := ContainsText(strings.NewReader(strings.Repeat("__FILE_ ", 50_000)), []string{"__FILE__"})
 	require.NoError(t, err)
 	require.False(t, isFound)
 }

@@ -3,6 +3,7 @@ package view
 import (
 	"context"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
@@ -71,4 +72,17 @@ func TestLayerOfOneUserIsNeverThatOfAnother(t *testing.T) {
 	first := getLayer("alice")
 	require.NotSame(t, first, getLayer("bob"))
 	require.Same(t, first, getLayer("alice"))
+}
+
+func TestLaterBuildReplacesADamagedFile(t *testing.T) {
+	f := newFixture(t, command.Config{})
+	tree := f.newTree(files{"data": "intact"})
+	for range 2 {
+		r := f.startScript(tree, "cat data")
+		require.Equal(t, "intact", r.waitForSuccess())
+		path := r.findEntry(sourceRoot + "/data").diskPath
+		r.command.Close()
+		require.NoError(t, os.WriteFile(path, []byte("damage"), 0o644))
+		f.beginBuild("alice")
+	}
 }

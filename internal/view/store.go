@@ -57,6 +57,8 @@ type Store struct {
 	toolSize                   atomic.Int64
 	observations               hostObservations
 	packs                      packCache
+	// intactFiles is the set of each *cachedFile that the build has written or verified.
+	intactFiles sync.Map
 	// trees maps a treeKey to its *filetree.Tree. loadLock serializes additions.
 	trees    sync.Map
 	loadLock *semaphore.Weighted
@@ -88,6 +90,7 @@ func (s *Store) Close() {
 	s.toolPrefetcher.cancel()
 	s.facts.Close()
 	s.trees.Clear()
+	s.intactFiles.Clear()
 	s.packs.removePacks()
 }
 

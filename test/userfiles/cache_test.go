@@ -25,6 +25,8 @@ var sharedFiles = files{
 	"src/warning.c":   "#include <n.h>\n#warning deprecated\nint n = N;\n",
 	"src/unused.c":    "#define FAIL() fail(__FILE__, __LINE__)\nint n;\n",
 	"src/inline.c":    "static inline int getLength(void) { return sizeof(__FILE__); }\n#ifdef USED\nint f(void) { return getLength(); }\n#endif\n",
+	"src/pasted.c":    "#define JOIN(a, b) a##b\nint length = sizeof(JOIN(__FI, LE__));\n",
+	"src/lambda.cc":   "template <class T> int measure(T) { return sizeof(__PRETTY_FUNCTION__); }\nint f() { return measure([] {}); }\n",
 	"src/literal.c":   "const char *name = __FILE__;\n",
 	"src/length.c":    "int length = sizeof(__FILE__);\n",
 	"src/wide.c":      "#define JOIN(a, b) a##b\n#define WIDEN(text) JOIN(L, text)\nconst void *name = WIDEN(__FILE__);\n",
@@ -54,6 +56,7 @@ func testOtherDirectories(t *testing.T, compiler string) {
 		"-ISRC/include -c SRC/plain.c": true, "-I../src/include -c ../src/plain.c": true, "-ISRC/include -c SRC/warning.c": true, "-c SRC/unused.c": true,
 		"-c ../src/length.c": true, "-ffile-prefix-map=SRC=. -c SRC/literal.c": true, "-c SRC/message.c": false, "-DROOT='\"SRC\"' -c SRC/unused.c": true,
 		"-O2 -c SRC/inline.c": true, "-O2 -DUSED -c SRC/inline.c": false,
+		"-DROOT=__FILE__ -c SRC/defined.c": false, "-c SRC/pasted.c": false, "-O2 -c SRC/lambda.cc": compiler == "gcc",
 		"-g -c SRC/unused.c": false, "-g -gz -c ../src/unused.c": false, "-c SRC/literal.c": false, "-c SRC/length.c": false, "-c SRC/wide.c": false,
 		"-DROOT='\"SRC\"' -c SRC/defined.c": false, "-flto -frandom-seed=1 -c SRC/unused.c": false, "-I.. -c SRC/outside.c": false,
 	} {
@@ -66,6 +69,31 @@ func testOtherDirectories(t *testing.T, compiler string) {
 		require.True(t, first.runScript(script).isCached, script)
 		require.True(t, second.runScript(script).isCached, script)
 	}
+}
+
+func TestLinkMovesOnlyWithRelativePathsAndWithoutDebugInformation(t *testing.T) {
+	t.Parallel()
+	requirePrograms(t, "gcc", "ld", "strip", "ar")
+	cluster := startCluster(t)
+	first, second := newProject(t, cluster, "ci", sharedFiles), newProject(t, cluster, "a-longer-name", sharedFiles)
+	isRelocatable := func(config *userfiles.JobConfig) {
+		config.IsRelocatable, config.ReplacedOutputs = true, []string{"out"}
+	}
+	for script, expectsHit := range map[string]bool{
+		"gcc -shared ../src/unused.c -o out": true, "ld -r -b binary ../src/unused.c -o out": true, "rm -f out; ar qcD out ../src/unused.c": true,
+		"ld -r -b binary SRC/unused.c -o out": false, "gcc -g -shared ../src/unused.c -o out && strip out": false,
+	} {
+		first.requireLocalResult(script, isRelocatable)
+		require.Equal(t, expectsHit, second.requireLocalResult(script, isRelocatable).isCached, script)
+	}
+}
+
+func TestEqualHeadersWithPragmaOnceKeepACompilationOnTheClient(t *testing.T) {
+	t.Parallel()
+	requirePrograms(t, "gcc")
+	const header = "#pragma once\n+ 1\n"
+	p := newProject(t, startCluster(t), "alice", files{"src/a.h": header, "src/b.h": header, "src/main.c": "int n = 0\n#include \"a.h\"\n#include \"b.h\"\n;"})
+	require.Contains(t, p.runScript("gcc -c SRC/main.c").Obstacle, "#pragma once")
 }
 
 func TestReasonOfAMissNamesItsCause(t *testing.T) {
