@@ -23,6 +23,9 @@ The FIFO test must not look at a path that has not been answered, because the ov
 
 Tracing adds a fault of its own: an ignored signal now wakes its thread, and `epoll_wait` returns `EINTR`. That result becomes `ERESTARTNOHAND`.
 
+A second fault showed in 17 of GLib's tests. A traced child's pidfd becomes readable while only the tracer can reap it, so `waitid` with `WNOHANG` finds nothing, and GLib reports success for a child that has failed.
+Each thread is therefore detached at `PTRACE_EVENT_EXIT`, even during a freeze. The tracer must not seize it again: `PTRACE_SEIZE` waits for an `execve`, which waits for the other threads at that very stop.
+
 When a command attaches to a thread, the agent now releases only that thread. Before, it let go of all, which would have ended the protection of the surrounding shell script.
 
 `TestObservationChangesNoResult` runs these cases as 64-bit and 32-bit programs, under both freezers. With the edit disabled, all four variants fail within 0.4 s.

@@ -76,7 +76,7 @@ func TestObservationChangesNoResult(t *testing.T) {
 			program := compileObserved(t, flag)
 			runForFreezers(t, func(t *testing.T, runner *Runner) {
 				group := runner.NewGroup("build")
-				for _, check := range []string{"timer", "read", "fifo", "epoll", "deep", "network"} {
+				for _, check := range []string{"timer", "read", "fifo", "epoll", "pidfd", "deep", "network"} {
 					command, recorder := startObserved(t, group, program+" "+check, nil)
 					// A freeze interrupts epoll_wait as SIGSTOP does.
 					if check != "epoll" {
@@ -124,6 +124,14 @@ func TestObservedProcessStaysProtectedAfterStopSignal(t *testing.T) {
 		while sleep 0.05; do kill -CONT $! 2>/dev/null || break; done; wait $!`
 	command, _ := startObserved(t, newTestRunner(t, Config{Slots: 1}).NewGroup("build"), script, nil)
 	waitForSuccess(t, command)
+}
+
+func TestObservedFreezeMeetsExecOfThreadedProcess(t *testing.T) {
+	runForFreezers(t, func(t *testing.T, runner *Runner) {
+		group := runner.NewGroup("build")
+		command, _ := startObserved(t, group, roleVariable+"=executor exec "+getExecutable(t), nil)
+		requireNoProgress(t, group, command, 30)
+	})
 }
 
 func TestTracerInCommandLeavesOtherProcessesProtected(t *testing.T) {

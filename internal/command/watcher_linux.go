@@ -28,8 +28,8 @@ type watcher struct {
 	crashes *inspector.CrashRecorder
 }
 
-// watchOptions make the kernel trace the children of a traced thread.
-const watchOptions = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE
+// watchOptions make the kernel trace the children of a traced thread, and stop each thread before its exit.
+const watchOptions = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEEXIT
 
 // startWatcher follows the preparation of a command, and serves its calls until its launcher thread has exited.
 func (t *supervisedTree) startWatcher(reply supervisor.Reply, workPath string, observer intercept.Handler) error {

@@ -3,13 +3,16 @@
 #include <assert.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <pthread.h>
 #include <signal.h>
 #include <string.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/time.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 static volatile sig_atomic_t signal_count;
@@ -66,6 +69,17 @@ int main(int argument_count, char **arguments) {
         struct epoll_event event;
         start_child();
         assert(epoll_wait(epoll_create1(0), &event, 1, 400) == 0);
+    } else if (strcmp(check, "pidfd") == 0) {
+        for (int index = 0; index < 50; index++) {
+            pid_t pid = fork();
+            if (pid == 0) {
+                _exit(3);
+            }
+            siginfo_t exit = {0};
+            struct pollfd event = {.fd = syscall(SYS_pidfd_open, pid, 0), .events = POLLIN};
+            assert(poll(&event, 1, -1) == 1 && close(event.fd) == 0);
+            assert(waitid(P_PID, pid, &exit, WEXITED | WNOHANG) == 0 && exit.si_status == 3);
+        }
     } else if (strcmp(check, "deep") == 0) {
         char name[201] = {0};
         memset(name, 'd', 200);

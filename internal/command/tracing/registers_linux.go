@@ -38,7 +38,7 @@ func ReadRegisters(t *Tracer, threads []kernel.ThreadStatus, killed <-chan struc
 			if isRead(thread) || thread.State == kernel.StateInVfork || thread.State == kernel.StateUninterruptible {
 				return true
 			}
-			isInterrupted, _ := interruptThread(thread.TID)
+			isInterrupted, _ := t.interruptThread(thread.TID)
 			return !isInterrupted
 		})
 		for startTime := time.Now(); len(pending) > 0 && time.Since(startTime) < traceStopTimeout && !wakeup.IsClosed(killed); {

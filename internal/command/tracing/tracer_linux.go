@@ -43,6 +43,8 @@ type Tracer struct {
 	watch *Watch
 	// leavingTIDs holds the threads that are detached at the end of their next stop despite a watch.
 	leavingTIDs map[int]bool
+	// exitingTIDs holds the threads that were detached at their exit. Only the tracer's thread uses it.
+	exitingTIDs map[int]bool
 }
 
 // Watch keeps the threads of a command traced between their stops.
@@ -66,7 +68,7 @@ func (s Stop) GetEvent() int { return int(s.Status >> 16) }
 
 // NewTracer returns a tracer for the descendants of supervisorPID. The caller must close it.
 func NewTracer(supervisorPID int) *Tracer {
-	return &Tracer{SupervisorPID: supervisorPID, hasOperations: wakeup.NewSignal(), outcomes: map[int]bool{}, leavingTIDs: map[int]bool{}}
+	return &Tracer{SupervisorPID: supervisorPID, hasOperations: wakeup.NewSignal(), outcomes: map[int]bool{}, leavingTIDs: map[int]bool{}, exitingTIDs: map[int]bool{}}
 }
 
 // CallPtrace performs a request without an address. It must run in an operation of a Tracer.
@@ -167,8 +169,13 @@ func (t *Tracer) recordEvent(stop Stop) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.stops = slices.DeleteFunc(t.stops, func(earlier Stop) bool { return earlier.TID == stop.TID })
+	delete(t.exitingTIDs, stop.TID)
 	switch {
 	case !stop.Status.Stopped():
+		delete(t.leavingTIDs, stop.TID)
+	case stop.GetEvent() == unix.PTRACE_EVENT_EXIT:
+		// The pidfd of a traced zombie is readable before its parent can reap it. The thread runs no more user code.
+		t.exitingTIDs[stop.TID] = CallPtrace(unix.PTRACE_DETACH, stop.TID, 0) == nil
 		delete(t.leavingTIDs, stop.TID)
 	case t.watch != nil && t.watch.HandleStop(stop):
 		t.stops, t.holdCount = append(t.stops, stop), t.holdCount+1
@@ -238,7 +245,7 @@ func (t *Tracer) InterruptThreads(tids []int, isExcluded func(tid int) bool) (do
 			isInterrupted, exists := false, true
 			// Only this thread writes outcomes.
 			if !checksExclusion || outcomes[tid] || !isExcluded(tid) {
-				isInterrupted, exists = interruptThread(tid)
+				isInterrupted, exists = t.interruptThread(tid)
 			}
 			if exists {
 				t.mutex.Lock()
@@ -249,7 +256,11 @@ func (t *Tracer) InterruptThreads(tids []int, isExcluded func(tid int) bool) (do
 	})
 }
 
-func interruptThread(tid int) (isInterrupted, exists bool) {
+// interruptThread seizes no thread needlessly, because that waits for an execve, which may wait for the tracer.
+func (t *Tracer) interruptThread(tid int) (isInterrupted, exists bool) {
+	if isInterrupted = unix.PtraceInterrupt(tid) == nil; isInterrupted || t.exitingTIDs[tid] {
+		return isInterrupted, isInterrupted
+	}
 	seizeErr := CallPtrace(unix.PTRACE_SEIZE, tid, unix.PTRACE_O_EXITKILL)
 	isInterrupted = unix.PtraceInterrupt(tid) == nil
 	return isInterrupted, isInterrupted || !errors.Is(seizeErr, unix.ESRCH)
