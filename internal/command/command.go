@@ -155,6 +155,17 @@ func (c *Command) releaseSlotsLocked() {
 	}
 }
 
+// PreferIfEarly must follow AcquireSlots. It gives the command more of the CPU than later ones if at most half of the slots are in use.
+// Work that starts in the order of its urgency then keeps that order where slots share a core.
+func (c *Command) PreferIfEarly() {
+	runner := c.group.runner
+	runner.mutex.Lock()
+	defer runner.mutex.Unlock()
+	if c.slots != nil && c.slots.isEarly {
+		c.slots.isPreferred = true
+	}
+}
+
 // StartProcess runs process, after waiting while the group is frozen; ctx bounds that wait only.
 // If StartProcess fails, Done closes.
 func (c *Command) StartProcess(ctx context.Context, process Process) error {

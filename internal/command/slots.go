@@ -50,8 +50,8 @@ type slotRequest struct {
 	granted        chan struct{}
 	// element is the position in account.queue; nil once granted.
 	element *list.Element
-	// isPreferred is set at the grant if the request has passed other users.
-	isPreferred bool
+	// At the grant, isPreferred is set if the request has passed other users, and isEarly if it has left half of the slots free.
+	isPreferred, isEarly bool
 }
 
 func newSlotScheduler(capacity int) slotScheduler {
@@ -132,7 +132,7 @@ func (s *slotScheduler) grantRequests() {
 		account.queue.Remove(request.element)
 		account.queuedCount -= request.count
 		s.updateAccount(account, account.usedCount+request.count, false, now)
-		request.element = nil
+		request.element, request.isEarly = nil, 2*s.countActiveSlots() <= s.capacity
 		close(request.granted)
 	}
 }

@@ -79,7 +79,7 @@ func (p *placer) runRound(ctx context.Context) error {
 		return nil
 	}
 	if len(plan.shards) == 0 {
-		plan.addShard(nil, plan.chooseOwner(nil))
+		plan.addShard(nil, plan.chooseNewOwner(nil))
 	}
 	leases := make([]*pb.Lease, len(requests))
 	for index, request := range requests {

@@ -223,6 +223,9 @@ func (e *Executor) acquireSlots(ctx context.Context, job *Job, process *command.
 	if err := process.AcquireSlots(ctx, slotCount, job.rank); err != nil {
 		return err
 	}
+	if job.Request.View.GetPriority() > 0 {
+		process.PreferIfEarly()
+	}
 	// The host cancels a job without a command in order to run it on another node. It does so under the lock that
 	// HandleSlotChange takes, so either it sees the command, or this function sees the cancellation.
 	job.setProgress(process, nil)
