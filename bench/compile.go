@@ -26,10 +26,10 @@ const buildPollInterval = 200 * time.Millisecond
 type compileRun struct {
 	// poolRun holds the settings and figures of the debug sessions.
 	*poolRun
-	directory, ninjaFlags              string
-	fileCount, libraryCount, editCount int
-	seed                               uint64
-	hasDebuggers, usesCache, usesNinja bool
+	directory, ninjaFlags                 string
+	fileCount, libraryCount, editCount    int
+	seed                                  uint64
+	hasDebuggers, usesCache, comparesCold bool
 }
 
 func defineCompile(flags *flag.FlagSet) func(context.Context, *environment) error {
@@ -40,9 +40,9 @@ func defineCompile(flags *flag.FlagSet) func(context.Context, *environment) erro
 	flags.IntVar(&run.fileCount, "files", 4000, "source files of a project")
 	flags.IntVar(&run.libraryCount, "libraries", 40, "shared libraries of a project")
 	flags.Uint64Var(&run.seed, "seed", 0, "the seed of the first project; a new one gives a cold cache (default: random)")
-	flags.IntVar(&run.editCount, "edits", 0, "rebuilds after an edit of one source file")
+	flags.IntVar(&run.editCount, "edits", 0, "rebuilds after an edit of one source file, each followed by one with ninja")
 	flags.BoolVar(&run.usesCache, "warm", false, "also time a clean build from the cache, and compare its outputs")
-	flags.BoolVar(&run.usesNinja, "ninja", false, "also time the edits and a cold build with ninja on this machine, and compare the outputs")
+	flags.BoolVar(&run.comparesCold, "ninja", false, "also time a cold build with ninja on this machine, and compare the outputs")
 	flags.StringVar(&run.ninjaFlags, "flags", "", "further flags of allstop ninja, separated by spaces")
 	flags.BoolVar(&run.hasDebuggers, "debug", false, "attach a session to each cold build, which pauses it and lists its stacks")
 	flags.DurationVar(&run.stopInterval, "stop-interval", 2*time.Second, "the mean time for which a session lets its build run")
@@ -106,14 +106,14 @@ func (r *compileRun) measureProject(ctx context.Context, p *project) error {
 		}
 	}
 	for range r.editCount {
-		if digest, err = r.editProject(ctx, p, "allstop, one edit", r.newAllstopCommand(ctx, p)); err == nil && r.usesNinja {
+		if digest, err = r.editProject(ctx, p, "allstop, one edit", r.newAllstopCommand(ctx, p)); err == nil {
 			digest, err = r.editProject(ctx, p, "ninja, one edit", newNinjaCommand(ctx, p))
 		}
 		if err != nil {
 			return err
 		}
 	}
-	if r.usesNinja {
+	if r.comparesCold {
 		return rebuild("ninja, cold", newNinjaCommand(ctx, p))
 	}
 	return nil
