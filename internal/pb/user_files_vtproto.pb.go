@@ -139,6 +139,7 @@ func (m *FileHints) CloneVT() *FileHints {
 	r.IsRelocatable = m.IsRelocatable
 	r.InputHash = m.InputHash
 	r.IsTest = m.IsTest
+	r.IsLookupOnly = m.IsLookupOnly
 	if rhs := m.Facts; rhs != nil {
 		tmpContainer := make([]*FileFact, len(rhs))
 		for k, v := range rhs {
@@ -586,6 +587,9 @@ func (this *FileHints) EqualVT(that *FileHints) bool {
 		}
 	}
 	if this.IsTest != that.IsTest {
+		return false
+	}
+	if this.IsLookupOnly != that.IsLookupOnly {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1180,6 +1184,18 @@ func (m *FileHints) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsLookupOnly {
+		i--
+		if m.IsLookupOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.IsTest {
 		i--
@@ -1944,6 +1960,9 @@ func (m *FileHints) SizeVT() (n int) {
 		}
 	}
 	if m.IsTest {
+		n += 3
+	}
+	if m.IsLookupOnly {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3245,6 +3264,26 @@ func (m *FileHints) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsTest = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLookupOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLookupOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

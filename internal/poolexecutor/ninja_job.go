@@ -126,10 +126,11 @@ func (r *jobRun) runWithThread(ctx context.Context) (result *ninjabuild.Result, 
 	if err := r.build.failures.admitCommand(ctx); err != nil {
 		return nil, err
 	}
-	if r.localReason = cmp.Or(r.localReason, r.command.LocalReason); r.localReason == "" && r.hasCloserInputs() {
-		r.localReason, r.isLocalByChoice = "its large inputs arrive here first", true
-	} else if r.localReason == "" {
-		result, err = r.runRemotely(ctx)
+	if r.localReason = cmp.Or(r.localReason, r.command.LocalReason); r.localReason == "" {
+		isLookupOnly := r.hasCloserInputs()
+		if result, err = r.runRemotely(ctx, isLookupOnly); isLookupOnly && r.localReason != "" {
+			r.localReason, r.isLocalByChoice = "its large inputs arrive here first", true
+		}
 	}
 	if r.localReason != "" {
 		result, err = r.runInLocalSlot(ctx, func() (*ninjabuild.Result, error) { return r.runLocally(ctx) })

@@ -58,8 +58,7 @@ func (r *jobRun) findLocalReason() string {
 // hasCloserInputs reports whether the job is among the last, and its inputs reach the client sooner than they would reach a node.
 // That is typical of the final link, since the client downloads all outputs in any case.
 func (r *jobRun) hasCloserInputs() bool {
-	counts := r.build.statistics.getCounts()
-	if r.command.IsCompilation || len(r.config.Labels) > 0 || counts.Remote <= counts.Cached || r.build.stragglers.countRuns() >= runtime.GOMAXPROCS(0) {
+	if r.command.IsCompilation || r.command.HasAddedProgram || len(r.config.Labels) > 0 || r.build.stragglers.countRuns() >= runtime.GOMAXPROCS(0) {
 		return false
 	}
 	var inputSize int64

@@ -17,10 +17,11 @@ import (
 )
 
 // runRemotely sets localReason instead of returning a result if the job must run on the client.
-func (r *jobRun) runRemotely(ctx context.Context) (result *ninjabuild.Result, err error) {
+func (r *jobRun) runRemotely(ctx context.Context, isLookupOnly bool) (result *ninjabuild.Result, err error) {
 	run := &nodeRun{task: r.task, fileConfig: r.describeFiles(), readFileClock: r.build.plan.ReadFileClock, cpuCount: 1, fields: starlark.StringDict{
 		"priority": newPriority(r.job.CriticalPath), "cache": starlark.Bool(r.command.UncachedReason == ""),
 	}}
+	run.fileConfig.IsLookupOnly = isLookupOnly
 	if r.command.Text != r.job.Command {
 		run.fields["argv"] = newStringList([]string{"/bin/sh", "-c", r.command.Text})
 	}

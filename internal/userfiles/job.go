@@ -45,6 +45,8 @@ type JobConfig struct {
 	PreprocessorArgv []string
 	// IsTest is set for a command that is never cached. It sees PATH unchanged, and also reports what it has written if it fails.
 	IsTest bool
+	// IsLookupOnly is set for a command that runs on the client unless the cache has its result.
+	IsLookupOnly bool
 }
 
 // Job is one command, over all its runs. It is not safe for concurrent use.
@@ -92,7 +94,7 @@ func (j *Job) EncodeHints() ([]byte, error) {
 	hints := &pb.FileHints{
 		Platform: runtime.GOOS + "/" + runtime.GOARCH, Umask: s.umask, Roots: s.roots,
 		UsesFileTimes: config.UsesFileTimes, IsRelocatable: config.IsRelocatable, PreprocessorArgv: config.PreprocessorArgv,
-		IsTest: config.IsTest,
+		IsTest: config.IsTest, IsLookupOnly: config.IsLookupOnly,
 	}
 	isHinted := map[*pathNode]bool{}
 	addFact := func(node *pathNode, fact *pb.FileFact) {

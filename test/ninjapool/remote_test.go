@@ -254,3 +254,13 @@ func testKill(t *testing.T, cluster *harness.Cluster) {
 	require.Contains(t, running.requireExit(1), build+": cancelled")
 	require.NoFileExists(t, p.getPath("out/b"))
 }
+
+func TestLinkOfLargeInputsRunsOnTheClientUnlessCached(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, harness.BorrowCluster(t), "build large.a: run ../data\n  script = rm -f large.a && ar qcD large.a ../data\n", map[string]string{"data": t.TempDir()})
+	require.NoError(t, os.Truncate(p.getPath("data"), 64<<20))
+	for _, step := range []struct{ expected, flag string }{{"client", "-k1"}, {"node", "--label=os=linux"}, {"cache", "-k1"}} {
+		p.requireRuns(map[string]string{"large.a": step.expected}, step.flag)
+		require.NoError(t, os.Remove(p.getPath("out/large.a")))
+	}
+}

@@ -74,6 +74,9 @@ func (e *Executor) prepareUserRun(ctx context.Context, job *Job) (result *pb.Com
 	if result, job.runReason = run.action.FindResult(ctx, job.ForceReason); result != nil && !run.action.NeedsConfirmation() {
 		return result, nil
 	}
+	if run.files.Hints.IsLookupOnly {
+		return nil, errors.New("the cache lacks its result")
+	}
 	run.unconfirmed = result
 	run.files.FetchInputs(ctx)
 	return nil, nil
