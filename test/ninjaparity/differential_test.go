@@ -24,7 +24,7 @@ import (
 const (
 	graphEdgeCount = 16
 	stepCount      = 10
-	quickSeedCount = 2
+	quickSeedCount = 3
 )
 
 var (

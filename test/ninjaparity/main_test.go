@@ -4,8 +4,10 @@
 package ninjaparity_test
 
 import (
+	"maps"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,23 +39,34 @@ var (
 	allstopModes = []mode{withoutPool, withPool, withRemoteScripts}
 )
 
-// runInModes runs scenario in parallel subtests, with a new project for each of modes.
+// runInModes runs scenario in parallel subtests, with a new project for each of modes. Only withoutPool and the last mode are quick tests.
 func runInModes(t *testing.T, modes []mode, scenario func(*testing.T, *project)) {
+	runInQuickAndLongModes(t, modes, modes[len(modes)-1], scenario)
+}
+
+func runInQuickAndLongModes(t *testing.T, modes []mode, quickMode mode, scenario func(*testing.T, *project)) {
 	t.Parallel()
 	for _, mode := range modes {
 		t.Run(string(mode), func(t *testing.T) {
+			if mode != withoutPool && mode != quickMode {
+				harness.SkipUnlessLong(t)
+			}
 			t.Parallel()
 			scenario(t, newProject(t, mode))
 		})
 	}
 }
 
-// runCases calls runInModes in a subtest for each element of cases.
+// runCases is runInModes for each element of cases. A pool costs ten times the CPU time, so only the first case uses one in a quick test.
 func runCases[Case any](t *testing.T, modes []mode, cases map[string]Case, scenario func(*testing.T, *project, Case)) {
 	t.Parallel()
-	for name, testCase := range cases {
+	for index, name := range slices.Sorted(maps.Keys(cases)) {
+		quickMode := withoutPool
+		if index == 0 {
+			quickMode = modes[len(modes)-1]
+		}
 		t.Run(name, func(t *testing.T) {
-			runInModes(t, modes, func(t *testing.T, p *project) { scenario(t, p, testCase) })
+			runInQuickAndLongModes(t, modes, quickMode, func(t *testing.T, p *project) { scenario(t, p, cases[name]) })
 		})
 	}
 }
