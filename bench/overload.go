@@ -54,9 +54,9 @@ func defineOverload(flags *flag.FlagSet) func(context.Context, *environment) err
 		}
 		err = runConcurrently(operations, func(operation func() error) error { return operation() })
 		printOverloadFigures(builds, idle, loaded)
-		fmt.Printf("5  %d nodes had a failure verdict\n", len(suspects))
+		fmt.Printf("5  %d nodes were declared unreachable or dead\n", len(suspects))
 		if len(suspects) > 0 {
-			err = errors.Join(err, fmt.Errorf("nodes had a failure verdict: %v", suspects))
+			err = errors.Join(err, fmt.Errorf("nodes were declared unreachable or dead: %v", suspects))
 		}
 		return err
 	}

@@ -70,7 +70,7 @@ func newPoolRun(flags *flag.FlagSet) *poolRun {
 	flags.DurationVar(&run.operationTimeout, "operation-timeout", 10*time.Second, "the time after which an attach, a stop or a listing counts as failed")
 	flags.IntVar(&run.stackCount, "stacks", 50, "threads whose stacks a session requests at each stop, beside the merged stacks of all")
 	flags.IntVar(&run.snapshotInterval, "snapshot-interval", 0, "stops of a session between two checks of a whole snapshot (default: none)")
-	flags.StringVar(&run.metricsAddresses, "metrics", "", "the controllers' --metrics addresses, separated by commas, for exact counts of their verdicts")
+	flags.StringVar(&run.metricsAddresses, "metrics", "", "the controllers' --metrics addresses, separated by commas, for exact counts of their health changes")
 	return run
 }
 
@@ -99,7 +99,7 @@ func (r *poolRun) measurePool(ctx context.Context) error {
 		return err
 	}
 	addresses := strings.FieldsFunc(r.metricsAddresses, func(character rune) bool { return character == ',' })
-	initialVerdicts, err := readVerdicts(ctx, addresses)
+	initialHealthChanges, err := readHealthChanges(ctx, addresses)
 	if err != nil {
 		return err
 	}
@@ -119,11 +119,11 @@ func (r *poolRun) measurePool(ctx context.Context) error {
 	cleanupCtx, cancelCleanup := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancelCleanup()
 	err = r.figures.printFigures(builds, r.duration, time.Since(r.startTime))
-	var verdictErr error
-	backgroundGroup.Go(func() { verdictErr = printVerdicts(cleanupCtx, addresses, initialVerdicts) })
+	var healthErr error
+	backgroundGroup.Go(func() { healthErr = printHealthChanges(cleanupCtx, addresses, initialHealthChanges) })
 	killErr := r.killBuilds(cleanupCtx, builds)
 	backgroundGroup.Wait()
-	return errors.Join(err, verdictErr, killErr)
+	return errors.Join(err, healthErr, killErr)
 }
 
 // planBuilds divides the load of the pool between the builds, and prints the size of one.

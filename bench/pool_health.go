@@ -14,13 +14,13 @@ import (
 	"allstop/internal/wakeup"
 )
 
-// poolHealthInterval separates the listings of the nodes. A shorter verdict shows only in the controllers' metrics.
+// poolHealthInterval separates the listings of the nodes. A briefer health change shows only in the controllers' metrics.
 const poolHealthInterval = 500 * time.Millisecond
 
-var verdictPattern = regexp.MustCompile(`(?m)^allstop_node_verdicts_total\{health="(\w+)"\} (\S+)$`)
+var healthChangePattern = regexp.MustCompile(`(?m)^allstop_node_verdicts_total\{health="(\w+)"\} (\S+)$`)
 
-// verdictCounts holds one controller's number of verdicts, by health.
-type verdictCounts map[string]float64
+// healthChangeCounts holds one controller's number of health changes, by health.
+type healthChangeCounts map[string]float64
 
 // pollNodeHealth records which of liveNodes a controller lists in another state, until ctx ends.
 func (r *poolRun) pollNodeHealth(ctx context.Context, liveNodes []nodeStatus) {
@@ -36,8 +36,8 @@ func (r *poolRun) pollNodeHealth(ctx context.Context, liveNodes []nodeStatus) {
 	}
 }
 
-func readVerdicts(ctx context.Context, addresses []string) (map[string]verdictCounts, error) {
-	verdicts := map[string]verdictCounts{}
+func readHealthChanges(ctx context.Context, addresses []string) (map[string]healthChangeCounts, error) {
+	changes := map[string]healthChangeCounts{}
 	var errs []error
 	for _, address := range addresses {
 		text, err := fetchMetrics(ctx, address)
@@ -45,13 +45,13 @@ func readVerdicts(ctx context.Context, addresses []string) (map[string]verdictCo
 			errs = append(errs, fmt.Errorf("read --metrics %s: %w", address, err))
 			continue
 		}
-		verdicts[address] = verdictCounts{}
-		for _, match := range verdictPattern.FindAllStringSubmatch(text, -1) {
-			verdicts[address][match[1]], err = strconv.ParseFloat(match[2], 64)
+		changes[address] = healthChangeCounts{}
+		for _, match := range healthChangePattern.FindAllStringSubmatch(text, -1) {
+			changes[address][match[1]], err = strconv.ParseFloat(match[2], 64)
 			errs = append(errs, err)
 		}
 	}
-	return verdicts, errors.Join(errs...)
+	return changes, errors.Join(errs...)
 }
 
 func fetchMetrics(ctx context.Context, address string) (string, error) {
@@ -71,12 +71,12 @@ func fetchMetrics(ctx context.Context, address string) (string, error) {
 	return string(text), err
 }
 
-// printVerdicts prints each controller's verdicts since initial was read.
-func printVerdicts(ctx context.Context, addresses []string, initial map[string]verdictCounts) error {
-	final, err := readVerdicts(ctx, addresses)
+// printHealthChanges prints each controller's health changes since initial was read.
+func printHealthChanges(ctx context.Context, addresses []string, initial map[string]healthChangeCounts) error {
+	final, err := readHealthChanges(ctx, addresses)
 	for _, address := range addresses {
 		if counts, found := final[address]; found {
-			fmt.Printf("1  verdicts of the controller at %s: %.0f dead, %.0f unreachable\n",
+			fmt.Printf("1  health changes in the controller at %s: %.0f dead, %.0f unreachable\n",
 				address, counts["dead"]-initial[address]["dead"], counts["unreachable"]-initial[address]["unreachable"])
 		}
 	}

@@ -185,7 +185,7 @@ func (r *silentRun) endIncident(ctx context.Context, build string, duration time
 	default:
 		r.lateStopCount++
 		r.healthyStops = append(r.healthyStops, incident.stops...)
-		effect = "no verdict"
+		effect = "no health change"
 	}
 	if incident.faultedProcess != nil || duration > stallDuration {
 		nodes := slices.Sorted(maps.Keys(incident.nodes))
@@ -240,9 +240,9 @@ func (r *silentRun) printIncidentFigures(isRight bool) {
 	r.unreachableDelays.printRow("2  fault to a stop that shows unreachable or lost")
 	r.recoveries.printRow("11 node fault to a complete stop")
 	r.failovers.printRow("11 coordinator fault to a complete stop")
-	fmt.Printf("11 %d epochs checked; %d incidents without a verdict; the result is right: %t\n", r.epochCount, r.lateStopCount, isRight)
+	fmt.Printf("11 %d epochs checked; %d incidents without a health change; the result is right: %t\n", r.epochCount, r.lateStopCount, isRight)
 }
 
-func formatClockTime(moment time.Time) string {
-	return moment.UTC().Format("15:04:05.000")
+func formatClockTime(timestamp time.Time) string {
+	return timestamp.UTC().Format("15:04:05.000")
 }

@@ -2,10 +2,10 @@
  * The epoch protocol of internal/epoch, for two nodes and the coordinators of two terms, with a
  * debug session attached. This file has the environment and the properties.
  *
- * Control links are FIFO until they reset. Timeouts and verdicts come at any moment. At the
+ * Control links are FIFO until they reset. Timeouts and health changes come at any moment. At the
  * failover, the first coordinator crashes, or with DEPOSED=1 keeps running and serving its user.
  *
- * Bounds: HITS breakpoint hits, REQUESTS user requests, FAULTS resets or verdicts, and TERMS of 1 or 2.
+ * Bounds: HITS breakpoint hits, REQUESTS user requests, FAULTS resets or health changes, and TERMS of 1 or 2.
  */
 
 #define NODES 2

@@ -343,7 +343,7 @@ inline handleFrame() {
 	fi
 }
 
-/* SetTopology, with a verdict that node is unreachable. */
+/* SetTopology, which declares node unreachable. */
 inline loseContact() {
 	M(node).isAlive = false;
 	dropReport(node);

@@ -3,7 +3,7 @@
  * It follows internal/node/shardlog.go, internal/coordinator/planner.go and internal/eventlog.
  *
  * The planner may start a generation on any node at any time, which covers every right or wrong
- * verdict. Any step may be delayed for ever, which covers crashes, pauses and partitions. A
+ * failure detection. Any step may be delayed for ever, which covers crashes, pauses and partitions. A
  * restarted node is another node. Each generation has two backups of its own.
  *
  * A shard's state is the set of its records, as a bit mask. Bits are allocated in rising order,

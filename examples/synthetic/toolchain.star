@@ -1,4 +1,4 @@
-"""A stand-in for a compiler and a linker: commands that burn CPU and write files."""
+"""A simulated compiler and linker: commands that burn CPU and write files."""
 
 # About a millisecond of awk on a current processor.
 ITERATIONS_PER_MS = 30000

@@ -26,11 +26,11 @@ type claimKey struct {
 	build        uint64
 	id           contentID
 	hint         locationHint
-	wantsContent bool
+	needsContent bool
 }
 
 func (k claimKey) getLength() int64 {
-	if k.wantsContent {
+	if k.needsContent {
 		return k.id.size
 	}
 	return 0
@@ -70,14 +70,14 @@ func (s *Service) FetchPinned(ctx context.Context, build uint64, refs ...*pb.Art
 	return group.Wait()
 }
 
-func (s *Service) claimRefs(ctx context.Context, build uint64, refs []*pb.ArtifactRef, wantsContent bool) ([]claimKey, error) {
+func (s *Service) claimRefs(ctx context.Context, build uint64, refs []*pb.ArtifactRef, needsContent bool) ([]claimKey, error) {
 	keys := make([]claimKey, len(refs))
 	for index, ref := range refs {
 		id, err := parseRef(ref)
 		if err != nil {
 			return nil, err
 		}
-		keys[index] = claimKey{build, id, getHint(ref), wantsContent && id.size <= rangeSize}
+		keys[index] = claimKey{build, id, getHint(ref), needsContent && id.size <= rangeSize}
 	}
 	return keys, cmp.Or(s.claimArtifacts(ctx, keys)...)
 }
@@ -88,9 +88,9 @@ func (s *Service) claimArtifacts(ctx context.Context, keys []claimKey) []error {
 	batches := map[locationHint][]*claim{}
 	for index, key := range keys {
 		isPinned, hasCopy := s.store.describeCopy(key.id, key.build)
-		key.wantsContent = key.wantsContent && !hasCopy
+		key.needsContent = key.needsContent && !hasCopy
 		switch {
-		case isPinned && !key.wantsContent:
+		case isPinned && !key.needsContent:
 		case key.hint.node == s.name || key.hint.node == "":
 			results[index] = newUnpinnedError(key)
 		default:
@@ -186,7 +186,7 @@ func (s *Service) acceptRange(key claimKey, result *pb.RangeContent) error {
 	if result.GetIsLost() {
 		return newUnpinnedError(key)
 	}
-	if !key.wantsContent || len(result.GetChunks()) == 0 && key.id.size > 0 {
+	if !key.needsContent || len(result.GetChunks()) == 0 && key.id.size > 0 {
 		return s.store.pinObject(key.id, key.build)
 	}
 	temporary, err := s.store.createTemporary(io.Discard)

@@ -68,7 +68,7 @@ func TestLossIsReportedOnlyAfterEveryLiveNodeAnswered(t *testing.T) {
 	require.ErrorIs(t, <-result, ErrLost)
 }
 
-func TestWrongDeathVerdictLosesNothing(t *testing.T) {
+func TestLiveNodeDeclaredDeadLosesNothing(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	content := generateContent(1, 100)

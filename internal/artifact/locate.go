@@ -74,19 +74,19 @@ func (s *search) queryPredictedNodes(ctx context.Context) {
 }
 
 // queryAllNodes returns once the search is complete, or its failure is proved: at least two nodes have
-// answered, and all others are dead. Dead nodes are asked too, since a verdict may be out of date. If they
+// answered, and all others are dead. Dead nodes are asked too, since their health state may be out of date. If they
 // could hold all copies, they are asked for lossGracePeriod after the last new answer.
 func (s *search) queryAllNodes(ctx context.Context) error {
 	answered := map[uint64]bool{} // by fingerprint, so that a new incarnation is asked again
 	var answerTime time.Time
-	// hasStaleVerdict is set once a dead node has answered, so that the others may be alive too.
-	hasStaleVerdict := false
+	// hasStaleHealth is set once a dead node has answered, so that the others may be alive too.
+	hasStaleHealth := false
 	var wait waitState
 	wait.recordProgress()
 	for delay := time.Duration(0); !s.isComplete(); delay = min(2*delay+retryInterval, maxSearchDelay) {
 		view := s.remote.getView()
 		s.silent = slices.DeleteFunc(slices.Clone(view.members), func(m *member) bool { return answered[computeFingerprint(m)] })
-		isUncertain := hasStaleVerdict && len(s.silent) > 0 || s.isAbsenceUncertain(view)
+		isUncertain := hasStaleHealth && len(s.silent) > 0 || s.isAbsenceUncertain(view)
 		mayAnswer := func(m *member) bool { return !m.isDead() || !s.remote.peers.GetStatus(m.GetName()).IsDead }
 		if delay > 0 && len(answered) >= 2 && !slices.ContainsFunc(s.silent, mayAnswer) && (!isUncertain || time.Since(answerTime) > lossGracePeriod) {
 			return nil
@@ -109,7 +109,7 @@ func (s *search) queryAllNodes(ctx context.Context) error {
 		}
 		for _, m := range s.queryMembers(ctx, queries, locateTimeout, searchCallPermits) {
 			answered[computeFingerprint(m)], answerTime = true, time.Now()
-			hasStaleVerdict = hasStaleVerdict || m.isDead()
+			hasStaleHealth = hasStaleHealth || m.isDead()
 			wait.recordProgress()
 		}
 	}

@@ -78,7 +78,7 @@ func TestDownloadAsksNodesThatOnlyThisControllerDeclaredDead(t *testing.T) {
 }
 
 // The nodes without a copy return first, as they may when a partition heals.
-func TestDownloadWaitsForHoldersWhileVerdictsAreStale(t *testing.T) {
+func TestDownloadWaitsForHoldersWhileHealthStatesAreStale(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
 	alice := c.connectAs(identity.RoleUser, "alice", c.startGateway())
@@ -143,7 +143,7 @@ func TestCallReachesNodeThatOnlyOneControllerDeclaredDead(t *testing.T) {
 	caller.requireContent(ref, []byte("content"))
 }
 
-func TestReadWaitsForDeadNodeThatHasAnsweredSinceItsVerdict(t *testing.T) {
+func TestReadWaitsForNodeThatHasAnsweredSinceItWasDeclaredDead(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	reader, holder := c.nodes[0], c.nodes[1]

@@ -16,22 +16,22 @@ import (
 )
 
 // A starting member may have forgotten votes and acknowledged entries. It ignores all Raft messages
-// until it has completed two steps with its witnesses: other voters, so many that every quorum that
+// until it has completed two steps with its fence peers: other voters, so many that every quorum that
 // it ever was a part of includes one of them.
 //
-//  1. It chooses a fence term far above the terms of the witnesses.
-//  2. The witnesses raise their terms to the fence term, and then report their last log positions.
+//  1. It chooses a fence term far above the terms of the fence peers.
+//  2. The fence peers raise their terms to the fence term, and then report their last log positions.
 //     The highest of these is the watermark.
 //
 // The fence voids what the member did earlier: no vote or acknowledgement of a lower term can still
 // complete a quorum, and the next leader has no stale record of the member's log. Every committed
-// entry that the member acknowledged is in a witness's log. From then on the member votes as if its
+// entry that the member acknowledged is in a fence peer's log. From then on the member votes as if its
 // own log reached the watermark: only for a candidate whose log does, itself included.
 //
-// A member answers as a witness from its disk while it is itself starting, so that a whole group can
+// A member answers as a fence peer from its disk while it is itself starting, so that a whole group can
 // restart. Such an answer may be stale too, so it counts only if all other voters answer.
 
-// fenceGap exceeds any number of elections that a minority could have held unknown to the witnesses.
+// fenceGap exceeds any number of elections that a minority could have held unknown to the fence peers.
 const fenceGap = 1000
 
 type recovery struct {
@@ -60,22 +60,22 @@ func (n *Node) advanceRecovery() error {
 	if r.complete {
 		return nil
 	}
-	witnesses, reason := n.findWitnesses()
+	fencePeers, reason := n.findFencePeers()
 	if reason == "" && r.fenceTerm == 0 {
 		r.fenceTerm = n.raft.BasicStatus().GetTerm() + fenceGap
-		for _, witness := range witnesses {
-			r.fenceTerm = max(r.fenceTerm, witness.Term+fenceGap)
+		for _, fencePeer := range fencePeers {
+			r.fenceTerm = max(r.fenceTerm, fencePeer.Term+fenceGap)
 		}
 		for _, peer := range n.network.peers {
 			n.sendFence(peer)
 		}
-		witnesses, reason = n.findWitnesses()
+		fencePeers, reason = n.findFencePeers()
 	}
 	if r.waitingReason = reason; reason != "" {
 		return nil
 	}
-	for _, witness := range witnesses {
-		if position := (logPosition{witness.LastLogTerm, witness.LastLogIndex}); compareLogPositions(position, r.watermark) > 0 {
+	for _, fencePeer := range fencePeers {
+		if position := (logPosition{fencePeer.LastLogTerm, fencePeer.LastLogIndex}); compareLogPositions(position, r.watermark) > 0 {
 			r.watermark = position
 		}
 	}
@@ -92,9 +92,9 @@ func (n *Node) advanceRecovery() error {
 	return nil
 }
 
-// findWitnesses returns the statuses of the other voters that have reached the fence term. The reason
+// findFencePeers returns the statuses of the other voters that have reached the fence term. The reason
 // is empty if they suffice.
-func (n *Node) findWitnesses() (witnesses []*pb.RaftStatus, reason string) {
+func (n *Node) findFencePeers() (fencePeers []*pb.RaftStatus, reason string) {
 	configuration := n.getNewestConfiguration()
 	isNewGroup := configuration.GetIndex() == 0
 	if !isNewGroup && findMember(configuration.Members, n.config.Name) == nil {
@@ -117,7 +117,7 @@ func (n *Node) findWitnesses() (witnesses []*pb.RaftStatus, reason string) {
 			missing = append(missing, name)
 			continue
 		}
-		witnesses = append(witnesses, peer.status)
+		fencePeers = append(fencePeers, peer.status)
 		if peer.status.Recovered {
 			recoveredCount++
 		}
@@ -129,9 +129,9 @@ func (n *Node) findWitnesses() (witnesses []*pb.RaftStatus, reason string) {
 	case isNewGroup && !n.config.Bootstrap:
 		return nil, "no controller has any state; restore the data directory, or create a new pool with --bootstrap"
 	case len(missing) == 0, recoveredCount > len(voters)-quorumSize:
-		return witnesses, ""
-	case n.config.TrustDisk && len(witnesses)+1 >= quorumSize:
-		return witnesses, ""
+		return fencePeers, ""
+	case n.config.TrustDisk && len(fencePeers)+1 >= quorumSize:
+		return fencePeers, ""
 	}
 	return nil, fmt.Sprintf("waiting for an answer from %s, to check that the data directory has lost nothing; "+
 		"if they are gone for good and the directory was neither emptied nor restored, start with --trust-disk", strings.Join(missing, ", "))

@@ -66,7 +66,7 @@ func TestMajorityWithoutCommittedCommandWaits(t *testing.T) {
 	})
 }
 
-// As above, but the holder answers as a witness, and is cut off before it can win an election.
+// As above, but the holder answers as a fence peer, and is cut off before it can win an election.
 func TestMemberVotesOnlyForLogThatReachesWatermark(t *testing.T) {
 	runWithDiskFaults(t, 3, func(_ *testing.T, group *testGroup, target *testMember, damage func()) {
 		holder, lagging := group.members[1], group.members[2]

@@ -25,7 +25,7 @@ var (
 	})
 	nodeGauge = metrics.Factory.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "allstop_nodes",
-		Help: "Registered nodes, by this controller's verdict.",
+		Help: "Registered nodes, by their health as this controller sees it.",
 	}, []string{"health"})
 	buildGauge = metrics.Factory.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "allstop_builds",

@@ -9,32 +9,32 @@ import (
 
 // describeNodes returns the registered nodes for a user. A node that is silent towards this controller
 // is alive if another controller has a session with it: the fault is then in the path between the two.
-// If none has, their verdicts apply while this controller has none, as after it has started or regained its quorum.
+// If none has, their health states apply while this controller has none, as after it has started or regained its quorum.
 func (c *controller) describeNodes(ctx context.Context) []*pb.NodeStatus {
 	nodes := c.ListNodes()
 	if countNodes(nodes, isConnected) == len(nodes) {
 		return nodes
 	}
-	return mergeVerdicts(nodes, c.fetchPeerSessions(ctx))
+	return mergeHealthStates(nodes, c.fetchPeerSessions(ctx))
 }
 
-func mergeVerdicts(nodes []*pb.NodeStatus, peerSessions map[string]*pb.NodeSessionList) []*pb.NodeStatus {
-	hasSession, verdicts := map[string]bool{}, map[string]pb.NodeHealth{}
+func mergeHealthStates(nodes []*pb.NodeStatus, peerSessions map[string]*pb.NodeSessionList) []*pb.NodeStatus {
+	hasSession, healthStates := map[string]bool{}, map[string]pb.NodeHealth{}
 	for _, sessions := range peerSessions {
 		for _, name := range sessions.Nodes {
 			hasSession[name] = true
 		}
-		for name, verdict := range sessions.Verdicts {
-			verdicts[name] = max(verdicts[name], verdict)
+		for name, health := range sessions.HealthStates {
+			healthStates[name] = max(healthStates[name], health)
 		}
 	}
 	nodes = slices.Clone(nodes)
 	for index, node := range nodes {
 		name := node.Record.Peer.Name
-		if verdict, hasVerdict := verdicts[name]; !isAlive(node) && hasSession[name] {
+		if health, hasHealth := healthStates[name]; !isAlive(node) && hasSession[name] {
 			nodes[index] = &pb.NodeStatus{Record: node.Record, Health: pb.NodeHealth_NODE_HEALTH_ALIVE}
-		} else if isAlive(node) && !isConnected(node) && !hasSession[name] && hasVerdict {
-			nodes[index] = &pb.NodeStatus{Record: node.Record, Health: verdict}
+		} else if isAlive(node) && !isConnected(node) && !hasSession[name] && hasHealth {
+			nodes[index] = &pb.NodeStatus{Record: node.Record, Health: health}
 		}
 	}
 	return nodes

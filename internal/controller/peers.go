@@ -79,13 +79,13 @@ func (s *controllerService) ListNodeSessions(ctx context.Context, _ *pb.Empty) (
 	if _, err := transport.RequireRole(ctx, identity.RoleController); err != nil {
 		return nil, err
 	}
-	list := &pb.NodeSessionList{Verdicts: map[string]pb.NodeHealth{}}
+	list := &pb.NodeSessionList{HealthStates: map[string]pb.NodeHealth{}}
 	for _, node := range s.controller.ListNodes() {
 		if node.Load != nil {
 			list.Nodes = append(list.Nodes, node.Record.Peer.Name)
 		}
 		if !isAlive(node) {
-			list.Verdicts[node.Record.Peer.Name] = node.Health
+			list.HealthStates[node.Record.Peer.Name] = node.Health
 		}
 	}
 	return list, nil

@@ -18,7 +18,7 @@ import (
 type poolService struct {
 	pb.UnsafePoolServiceServer
 	controller *controller
-	verdict    nodeVerdict
+	lastCheck  nodeCheckResult
 }
 
 func (s *poolService) SubmitBuild(ctx context.Context, request *pb.SubmitBuildRequest) (*pb.BuildStatus, error) {

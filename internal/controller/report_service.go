@@ -16,14 +16,14 @@ import (
 
 const (
 	reportInterval = 500 * time.Millisecond
-	// verdictLifetime exceeds the duration of a check, so that a watching client always has a verdict after the first.
-	verdictLifetime = 4 * time.Second
+	// checkResultLifetime exceeds the duration of a check, so that a watching client always has a result after the first.
+	checkResultLifetime = 4 * time.Second
 	// syncNodeCount is the number of nodes that store a synced artifact.
 	syncNodeCount = 2
 )
 
-// nodeVerdict is the latest result of findNodeProblem, which all clients share.
-type nodeVerdict struct {
+// nodeCheckResult is the latest result of findNodeProblem, which all clients share.
+type nodeCheckResult struct {
 	mutex      sync.Mutex
 	isChecking bool
 	checkTime  time.Time
@@ -44,25 +44,25 @@ func (s *poolService) WatchController(_ *pb.Empty, stream grpc.ServerStreamingSe
 	return status.FromContextError(ctx.Err()).Err()
 }
 
-// createReport returns the latest verdict, and starts the next check unless one is running or has just ended.
+// createReport returns the latest result, and starts the next check unless one is running or has just ended.
 func (s *poolService) createReport() *pb.ControllerReport {
-	verdict := &s.verdict
-	verdict.mutex.Lock()
-	defer verdict.mutex.Unlock()
-	age := time.Since(verdict.checkTime)
-	if !verdict.isChecking && age > reportInterval/2 {
-		verdict.isChecking = true
+	lastCheck := &s.lastCheck
+	lastCheck.mutex.Lock()
+	defer lastCheck.mutex.Unlock()
+	age := time.Since(lastCheck.checkTime)
+	if !lastCheck.isChecking && age > reportInterval/2 {
+		lastCheck.isChecking = true
 		go func() {
 			problem := s.controller.findNodeProblem(context.Background())
-			verdict.mutex.Lock()
-			defer verdict.mutex.Unlock()
-			verdict.isChecking, verdict.checkTime, verdict.problem = false, time.Now(), problem
+			lastCheck.mutex.Lock()
+			defer lastCheck.mutex.Unlock()
+			lastCheck.isChecking, lastCheck.checkTime, lastCheck.problem = false, time.Now(), problem
 		}()
 	}
-	if age > verdictLifetime {
+	if age > checkResultLifetime {
 		return &pb.ControllerReport{}
 	}
-	return &pb.ControllerReport{Checked: true, NodeProblem: verdict.problem}
+	return &pb.ControllerReport{Checked: true, NodeProblem: lastCheck.problem}
 }
 
 // findNodeProblem returns why this controller cannot store or fetch artifacts, or "". It needs no more than

@@ -28,7 +28,7 @@ const (
 
 func (l *clientLink) isSilent() bool { return l.health != pb.NodeHealth_NODE_HEALTH_ALIVE }
 
-// updateTopology gives the debug server the shards, and the verdicts on the nodes and on the client.
+// updateTopology gives the debug server the shards, and the health states of the nodes and of the client.
 func (c *Coordinator) updateTopology() {
 	nodes := c.nodes.all
 	if c.client != nil {

@@ -34,7 +34,7 @@ var ErrDeposed = errors.New("the build's coordinator has changed")
 
 // Pool is the controller, as a coordinator sees it.
 type Pool interface {
-	// ListNodes returns the registered nodes, sorted by name, with this controller's verdicts.
+	// ListNodes returns the registered nodes, sorted by name, with this controller's health states.
 	ListNodes() []*pb.NodeStatus
 	// SendFrame encodes frame once, before it returns, and never blocks. It skips the nodes without a session.
 	SendFrame(frame *pb.ControllerFrame, nodes ...string)
@@ -89,7 +89,7 @@ type Coordinator struct {
 	readyGenerations map[ids.Shard]uint32
 	recoveryErrors   map[ids.Shard]recoveryError
 	waitingReason    string
-	// nodes is the pool as of the last placement round or later. The debug server has the same verdicts.
+	// nodes is the pool as of the last placement round or later. The debug server has the same health states.
 	nodes       nodeIndex
 	slots       slotTable
 	threads     *snapshot.ThreadTable

@@ -111,7 +111,7 @@ func (c *Coordinator) publishShards(shards []*pb.Shard) {
 	}
 }
 
-// refreshTopology gives the debug server the verdicts in nodes, unless it has them.
+// refreshTopology gives the debug server the health states in nodes, unless it has them.
 func (c *Coordinator) refreshTopology(nodes []*pb.NodeStatus) {
 	if !slices.EqualFunc(c.nodes.all, nodes, func(left, right *pb.NodeStatus) bool {
 		return left.Health == right.Health && left.Record.Peer.EqualVT(right.Record.Peer)

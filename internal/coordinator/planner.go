@@ -114,7 +114,7 @@ func (p *plan) reassignShard(record *pb.Shard, owner *pb.NodeStatus) bool {
 // repairShards activates the generations that are ready, moves shards off dead, draining and impaired nodes,
 // and replaces failed backups. A stopped build is not drained, since its threads would show as lost.
 func (p *plan) repairShards(readyGenerations map[ids.Shard]uint32, isStopped bool, now time.Time) {
-	if p.isMassSilence(now) {
+	if p.isCorrelatedSilence(now) {
 		return
 	}
 	for _, record := range p.shards {

@@ -297,7 +297,7 @@ func TestLossOfOwnerAndBackupFailsTheBuild(t *testing.T) {
 	require.Contains(t, pool.repairShards(false).fatalError, "cannot be proved complete", "neither can return, so there is no wait")
 }
 
-// TestPlannerInvariants checks what spec/sealing.pml assumes of the planner, under any verdicts.
+// TestPlannerInvariants checks what spec/sealing.pml assumes of the planner, under any health states.
 func TestPlannerInvariants(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		pool := newTestPool(rapid.IntRange(2, 6).Draw(t, "node count"), 4)
@@ -306,7 +306,7 @@ func TestPlannerInvariants(t *testing.T) {
 		}
 		var previous []*pb.Shard
 		t.Repeat(map[string]func(*rapid.T){
-			"verdict": func(t *rapid.T) {
+			"change health": func(t *rapid.T) {
 				drawNode(t).Health = rapid.SampledFrom([]pb.NodeHealth{healthAlive, healthUnreachable, healthDead}).Draw(t, "health")
 			},
 			"restart": func(t *rapid.T) { restartNode(drawNode(t)) },
@@ -393,6 +393,6 @@ func TestRepairWaitsWhileManyNodesAreSilent(t *testing.T) {
 	require.Empty(t, plan.changed)
 	require.Equal(t, "waiting for 9 nodes that fell silent together", plan.waitingReason)
 
-	pool.now = pool.now.Add(massSilenceTimeout)
+	pool.now = pool.now.Add(correlatedSilenceTimeout)
 	require.NotEmpty(t, pool.repairShards(false).changed)
 }

@@ -9,32 +9,32 @@ import (
 	"allstop/internal/pb"
 )
 
-// Repairs wait for up to massSilenceTimeout once more than minMassSilenceCount nodes, and more than
-// one in massSilenceDivisor, have fallen silent within massSilenceWindow.
+// Repairs wait for up to correlatedSilenceTimeout once more than minCorrelatedSilenceCount nodes, and more than
+// one in correlatedSilenceDivisor, have fallen silent within correlatedSilenceWindow.
 const (
-	minMassSilenceCount = 8
-	massSilenceDivisor  = 20
-	massSilenceTimeout  = 30 * time.Second
-	// massSilenceWindow is the time in which an unreachable node is declared dead, with a margin for one placement round.
-	massSilenceWindow = membership.DeadTimeout - membership.UnreachableTimeout + placementInterval
+	minCorrelatedSilenceCount = 8
+	correlatedSilenceDivisor  = 20
+	correlatedSilenceTimeout  = 30 * time.Second
+	// correlatedSilenceWindow is the time in which an unreachable node is declared dead, with a margin for one placement round.
+	correlatedSilenceWindow = membership.DeadTimeout - membership.UnreachableTimeout + placementInterval
 )
 
 // silenceTracker tells nodes that have just fallen silent from those that failed earlier.
 type silenceTracker struct {
 	// startTimes holds, for each silent node, when the planner first saw that. It is zero for an earlier failure.
 	startTimes map[string]time.Time
-	// massStartTime is when the present mass silence was detected; zero if there is none.
-	massStartTime time.Time
+	// correlatedStartTime is when the present mass silence was detected; zero if there is none.
+	correlatedStartTime time.Time
 }
 
-// isMassSilence reports whether many nodes have recently fallen silent together. The cause is then
+// isCorrelatedSilence reports whether many nodes have recently fallen silent together. The cause is then
 // more often overload or the network than the nodes, and moving their shards would add to both.
-func (p *plan) isMassSilence(now time.Time) bool {
+func (p *plan) isCorrelatedSilence(now time.Time) bool {
 	t := &p.silences
-	if now.Sub(t.massStartTime) >= massSilenceTimeout {
-		t.massStartTime = time.Time{}
+	if now.Sub(t.correlatedStartTime) >= correlatedSilenceTimeout {
+		t.correlatedStartTime = time.Time{}
 	}
-	detectionTime := cmp.Or(t.massStartTime, now)
+	detectionTime := cmp.Or(t.correlatedStartTime, now)
 	startTimes, recentCount := map[string]time.Time{}, 0
 	for name, node := range p.nodes.byName {
 		if node.Health == pb.NodeHealth_NODE_HEALTH_ALIVE {
@@ -45,15 +45,15 @@ func (p *plan) isMassSilence(now time.Time) bool {
 		if !isKnown && (t.startTimes != nil || node.Health != pb.NodeHealth_NODE_HEALTH_DEAD || p.shardCounts[name] > 0) {
 			startTime = now
 		}
-		if startTimes[name] = startTime; detectionTime.Sub(startTime) <= massSilenceWindow {
+		if startTimes[name] = startTime; detectionTime.Sub(startTime) <= correlatedSilenceWindow {
 			recentCount++
 		}
 	}
-	t.startTimes, t.massStartTime = startTimes, time.Time{}
-	if recentCount <= max(minMassSilenceCount, len(p.nodes.all)/massSilenceDivisor) {
+	t.startTimes, t.correlatedStartTime = startTimes, time.Time{}
+	if recentCount <= max(minCorrelatedSilenceCount, len(p.nodes.all)/correlatedSilenceDivisor) {
 		return false
 	}
-	t.massStartTime = detectionTime
+	t.correlatedStartTime = detectionTime
 	p.waitingReason = fmt.Sprintf("waiting for %d nodes that fell silent together", recentCount)
 	return true
 }

@@ -13,7 +13,7 @@ func TestEarlierDeathsDoNotDelayARepair(t *testing.T) {
 		if !precedeBuild {
 			pool.repairShards(false)
 		}
-		for _, node := range pool.nodes[:minMassSilenceCount] {
+		for _, node := range pool.nodes[:minCorrelatedSilenceCount] {
 			node.Health = healthDead
 		}
 		pool.placeThreads(nil, 1)
@@ -37,7 +37,7 @@ func TestSecondMassSilenceIsDetectedBesideTheNodesOfTheFirst(t *testing.T) {
 		}
 		for range 2 {
 			require.Equal(t, "waiting for 10 nodes that fell silent together", pool.repairShards(false).waitingReason)
-			pool.now = pool.now.Add(massSilenceTimeout / 2)
+			pool.now = pool.now.Add(correlatedSilenceTimeout / 2)
 		}
 		require.Empty(t, pool.repairShards(false).waitingReason)
 	}

@@ -19,7 +19,7 @@ const (
 	// epochSaveDelay keeps the saving of an epoch's span away from the stop and the inspection that
 	// follows it. No node has that span, so a crash within the delay loses it.
 	epochSaveDelay = time.Second
-	// cancelledTraceTimeout bounds how long the last records can delay a kill. Other builds wait beyond a node's verdict.
+	// cancelledTraceTimeout bounds how long the last records can delay a kill. Other builds wait until a silent node is declared dead, and longer.
 	cancelledTraceTimeout = 2 * time.Second
 )
 

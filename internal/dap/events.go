@@ -51,8 +51,8 @@ func (a *adapter) handleEvent(event debugger.Event) {
 		return
 	}
 	// The analysis follows the stopped event, which it would otherwise delay.
-	if hazards := event.Stop.DescribeHazards(); hazards != "" {
-		a.updateState(func() { a.writeConsole(hazards) })
+	if warnings := event.Stop.DescribeWarnings(); warnings != "" {
+		a.updateState(func() { a.writeConsole(warnings) })
 	}
 }
 

@@ -69,13 +69,13 @@ func (s *Stop) writeNativeReport(ctx context.Context, text *strings.Builder, nam
 	return nil
 }
 
-// describeCommandState returns "" for a frozen command that needs no remark.
+// describeCommandState returns "" for a frozen command that needs no note.
 func describeCommandState(command *pb.NativeCommand) string {
-	remarks := []string{command.Error, command.Failure, command.Notice}
-	if cmp.Or(remarks...) == "" && len(command.Processes) == 0 {
+	notes := []string{command.Error, command.Failure, command.Notice}
+	if cmp.Or(notes...) == "" && len(command.Processes) == 0 {
 		return "exited"
 	}
-	return safetext.EscapeLine(strings.Join(slices.DeleteFunc(remarks, func(remark string) bool { return remark == "" }), "; "))
+	return safetext.EscapeLine(strings.Join(slices.DeleteFunc(notes, func(note string) bool { return note == "" }), "; "))
 }
 
 // listProcessFields returns the columns of process after its pid. A crashed process has no times and no size.

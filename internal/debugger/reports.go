@@ -120,12 +120,12 @@ func (s *Stop) writeSummary(text *strings.Builder) {
 	if hit := s.GetPrimaryHit(); hit.GetText() != "" {
 		fmt.Fprintf(text, "Thread %s: %s\n", s.FormatThread(hit.Thread), safetext.EscapeLines(strings.TrimSpace(hit.Text)))
 	}
-	text.WriteString(s.DescribeHazards())
+	text.WriteString(s.DescribeWarnings())
 }
 
-// DescribeHazards returns one line for each finding that the user must not miss: a deadlock, wait
+// DescribeWarnings returns one line for each finding that the user must not miss: a deadlock, wait
 // cycles and violations of the cut. It is empty if there is none.
-func (s *Stop) DescribeHazards() string {
+func (s *Stop) DescribeWarnings() string {
 	if s.present != nil {
 		return ""
 	}

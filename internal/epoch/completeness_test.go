@@ -128,7 +128,7 @@ func TestFailureOfNodeWithOnlyAMessageInFlightMakesARevision(t *testing.T) {
 }
 
 // The report of the parent's node overtakes its event of the spawn, and the child's node has already acknowledged that.
-func TestVerdictListsThreadWhoseSpawnArrivedAfterTheStop(t *testing.T) {
+func TestNodeFailureListsThreadWhoseSpawnArrivedAfterTheStop(t *testing.T) {
 	f := newPausedFixture(t)
 	f.confirmSender(0, 1)
 	f.advanceTime(epoch.StopTimeout)

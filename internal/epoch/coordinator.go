@@ -37,7 +37,7 @@ const (
 	// which follow each node's whole state.
 	TakeoverTimeout = time.Second
 	// ListingTimeout bounds, from the start of a successor's term, the wait of its stops for the thread lists
-	// of all shards. It covers the verdict on a node that failed with the predecessor, and the recovery of its shards.
+	// of all shards. It covers the detection of a node that failed with the predecessor, and the recovery of its shards.
 	ListingTimeout = 4500 * time.Millisecond
 	// RequesterTimeout bounds a stop whose only hit is on a node that has not reported.
 	RequesterTimeout = 3 * time.Second

@@ -204,7 +204,7 @@ func (s *simulation) checkSilentNodes(c *simulatedCoordinator, statuses []*pb.No
 	}
 }
 
-// checkStopDuration: nothing hangs a stop. The longest wait is that for a silent requester's verdict.
+// checkStopDuration: nothing hangs a stop. The longest wait is until a silent requester is declared dead.
 func (s *simulation) checkStopDuration(c *simulatedCoordinator) {
 	since := &c.observation.stoppingSince
 	switch {

@@ -330,7 +330,7 @@ func (s *simulation) getHealth(c *simulatedCoordinator, node string) pb.NodeHeal
 	}
 }
 
-// setTopology passes on the verdicts. The current coordinator first moves the shards of dead and restarted nodes.
+// setTopology passes on the health states. The current coordinator first moves the shards of dead and restarted nodes.
 func (s *simulation) setTopology(c *simulatedCoordinator) {
 	var statuses, alive []*pb.NodeStatus
 	for _, node := range s.nodes {

@@ -99,7 +99,7 @@ func RenderPage(ctx context.Context, stop *debugger.Stop, earlierFailures []Fail
 		Style: template.CSS(style), Script: template.JS(script), ScriptData: template.JS(encodedData),
 		Build: client.FormatBuildID(snapshot.Build), MainFile: debugger.GetMainFile(stop.GetProgram()), Cause: stop.DescribeStop(),
 		Epoch: snapshot.Epoch, Revision: snapshot.Revision,
-		Hazards:     append(strings.FieldsFunc(stop.DescribeHazards(), func(r rune) bool { return r == '\n' }), warnings...),
+		Hazards:     append(strings.FieldsFunc(stop.DescribeWarnings(), func(r rune) bool { return r == '\n' }), warnings...),
 		ThreadCount: len(threads), Statuses: countStatuses(threads),
 		Details: details, EarlierFailures: newFailureList(earlierFailures),
 		Icicle:    newIcicle(groups),

@@ -13,23 +13,23 @@ const frameSize = 1500
 
 var errSizeLimit = errors.New("the size limit is reached")
 
-// MemoryCensus measures the values of one program and of its threads, each of them once.
-type MemoryCensus struct {
+// HeapScan measures the values of one program and of its threads, each of them once.
+type HeapScan struct {
 	counter guard.SizeCounter
 	// sizeLimit ends the traversals, which themselves take time and memory.
 	sizeLimit int
 }
 
-// NewMemoryCensus returns a census, and the size of the program's globals. It measures up to about sizeLimit bytes in all.
-func (p *Program) NewMemoryCensus(sizeLimit int) (census *MemoryCensus, globalSize int) {
-	census = &MemoryCensus{sizeLimit: sizeLimit}
+// NewHeapScan returns a heap scan, and the size of the program's globals. It measures up to about sizeLimit bytes in all.
+func (p *Program) NewHeapScan(sizeLimit int) (scan *HeapScan, globalSize int) {
+	scan = &HeapScan{sizeLimit: sizeLimit}
 	for _, loaded := range p.modules {
-		_ = census.counter.AddValues(slices.Collect(maps.Values(loaded.globals)), census.checkSize)
+		_ = scan.counter.AddValues(slices.Collect(maps.Values(loaded.globals)), scan.checkSize)
 	}
-	return census, census.counter.Size
+	return scan, scan.counter.Size
 }
 
-func (c *MemoryCensus) checkSize(size int) error {
+func (c *HeapScan) checkSize(size int) error {
 	if size > c.sizeLimit {
 		return errSizeLimit
 	}
@@ -38,7 +38,7 @@ func (c *MemoryCensus) checkSize(size int) error {
 
 // MeasureThread returns the memory that t holds, and the most that it has allocated between two calls of its host.
 // It is valid when AnswerQuery is.
-func (c *MemoryCensus) MeasureThread(t *Thread) (heldSize, allocatedSize int) {
+func (c *HeapScan) MeasureThread(t *Thread) (heldSize, allocatedSize int) {
 	t.meter.WaitForOperation()
 	roots, previousSize := t.meter.ListRoots(), c.counter.Size
 	for _, frame := range t.unwoundFrames {

@@ -47,26 +47,26 @@ type RerunHost interface {
 	VisitSite(site int) error
 }
 
-// Rerun executes a thread again, without effects, and can afterwards show it as it was at earlier moments.
+// Rerun executes a thread again, without effects, and can afterwards show it as it was at earlier sites.
 // It is not safe for concurrent use, except for AbortExecution.
 type Rerun struct {
 	thread *Thread
 	host   RerunHost
 	end    *pb.ExecutionPoint
-	// outermostPosition is that of the last statement of the entry function that SaveMoment has seen.
+	// outermostPosition is that of the last statement of the entry function that SaveState has seen.
 	outermostPosition syntax.Position
-	endMoment         *Moment
+	endState          *RerunState
 	err               error
 }
 
-// Moment is the state of a Rerun at one site, or at its end.
-type Moment struct {
+// RerunState is the state of a Rerun at one site, or at its end.
+type RerunState struct {
 	frames []guard.Frame
 	mark   int
 }
 
 // CountFrames returns the number of Starlark frames at the moment.
-func (m Moment) CountFrames() int { return len(m.frames) }
+func (m RerunState) CountFrames() int { return len(m.frames) }
 
 // NewRerun returns a rerun that ends at the point end.
 func (p *Program) NewRerun(self *pb.ThreadRef, entry *pb.Entry, end *pb.ExecutionPoint, host RerunHost) *Rerun {
@@ -80,14 +80,14 @@ func (p *Program) NewRerun(self *pb.ThreadRef, entry *pb.Entry, end *pb.Executio
 
 // RunToEnd returns the moment at the end point, which is valid if StartUndoLog was called, or else the error of the host.
 // An error of the thread itself is an end like any other; the caller compares GetSiteCount with the point.
-func (r *Rerun) RunToEnd() (Moment, error) {
+func (r *Rerun) RunToEnd() (RerunState, error) {
 	if r.thread.RunEntry(); r.thread.meter.HasExceededMemory() {
-		return Moment{}, fmt.Errorf("this machine has too little memory: its heap is limited to %d bytes", guard.GetHeapLimit())
+		return RerunState{}, fmt.Errorf("this machine has too little memory: its heap is limited to %d bytes", guard.GetHeapLimit())
 	}
-	if r.endMoment == nil {
-		return Moment{}, cmp.Or(r.err, errAborted)
+	if r.endState == nil {
+		return RerunState{}, cmp.Or(r.err, errAborted)
 	}
-	return *r.endMoment, nil
+	return *r.endState, nil
 }
 
 // AbortExecution makes RunToEnd return an error. Any goroutine may call it.
@@ -99,17 +99,17 @@ func (r *Rerun) GetSiteCount() uint64 { return r.thread.point.siteCount }
 // GetCallDepth returns the depth of the running call stack, with the frames of builtins.
 func (r *Rerun) GetCallDepth() int { return r.thread.meter.Thread.CallStackDepth() }
 
-// StartUndoLog makes SaveMoment valid, and all earlier moments invalid.
+// StartUndoLog makes SaveState valid, and all earlier saved states invalid.
 func (r *Rerun) StartUndoLog() { r.thread.meter.UndoLog = &guard.UndoLog{} }
 
-// StopUndoLog discards the log, and makes all moments invalid.
+// StopUndoLog discards the log, and makes all saved states invalid.
 func (r *Rerun) StopUndoLog() { r.thread.meter.UndoLog = nil }
 
-// CountSavedElements returns the size of the moments since StartUndoLog, in units of about 16 bytes.
+// CountSavedElements returns the size of the saved states since StartUndoLog, in units of about 16 bytes.
 func (r *Rerun) CountSavedElements() int { return r.thread.meter.UndoLog.CountSavedElements() }
 
-// SaveMoment returns the present state. A method of the host calls it.
-func (r *Rerun) SaveMoment() Moment {
+// SaveState returns the present state. A method of the host calls it.
+func (r *Rerun) SaveState() RerunState {
 	log := r.thread.meter.UndoLog
 	mark := log.AddMark()
 	var frames []guard.Frame
@@ -119,13 +119,13 @@ func (r *Rerun) SaveMoment() Moment {
 	if len(frames) > 0 {
 		r.outermostPosition = frames[len(frames)-1].Position
 	}
-	return Moment{frames: frames, mark: mark}
+	return RerunState{frames: frames, mark: mark}
 }
 
-// RestoreMoment selects the state that the following methods show. It is valid once RunToEnd has returned.
-func (r *Rerun) RestoreMoment(moment Moment) {
-	r.thread.meter.UndoLog.SeekMark(moment.mark)
-	r.thread.unwoundFrames = moment.frames
+// RestoreState selects the state that the following methods show. It is valid once RunToEnd has returned.
+func (r *Rerun) RestoreState(state RerunState) {
+	r.thread.meter.UndoLog.SeekMark(state.mark)
+	r.thread.unwoundFrames = state.frames
 }
 
 // AppendFrames is Thread.AppendFrames.
@@ -199,9 +199,9 @@ func (r *Rerun) saveReturn() {
 
 // saveEnd ends the rerun at the present state.
 func (r *Rerun) saveEnd() error {
-	if r.endMoment == nil {
-		if r.endMoment = (&Moment{}); r.thread.meter.UndoLog != nil {
-			*r.endMoment = r.SaveMoment()
+	if r.endState == nil {
+		if r.endState = (&RerunState{}); r.thread.meter.UndoLog != nil {
+			*r.endState = r.SaveState()
 		}
 	}
 	r.thread.AbortExecution()

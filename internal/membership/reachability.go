@@ -20,9 +20,9 @@ const (
 	reachabilityInterval = 2 * time.Second
 	// reachabilityTimeout covers a call and the call back, with their handshakes.
 	reachabilityTimeout = 1500 * time.Millisecond
-	// isolationTimeout is how long all witnesses must fail. It exceeds the time after which a node that has failed is no longer alive.
+	// isolationTimeout is how long all probe targets must fail. It exceeds the time after which a node that has failed is no longer alive.
 	isolationTimeout = 4 * time.Second
-	witnessCount     = 3
+	probeTargetCount = 3
 )
 
 // MonitorReachability checks, until ctx ends, that some other node and the node self can dial each other.
@@ -30,22 +30,22 @@ const (
 func MonitorReachability(ctx context.Context, peers *transport.Peers, directory transport.Directory, self string, report func(reason string)) {
 	var failureTime time.Time // zero after a success
 	for delay := reachabilityInterval; wakeup.SleepFor(ctx, delay); {
-		startTime, witnesses := time.Now(), selectWitnesses(directory, self)
-		if len(witnesses) > 1 && failureTime.IsZero() {
-			witnesses = witnesses[:1]
-		} else if len(witnesses) < 2 {
+		startTime, targets := time.Now(), selectProbeTargets(directory, self)
+		if len(targets) > 1 && failureTime.IsZero() {
+			targets = targets[:1]
+		} else if len(targets) < 2 {
 			// With one other node, either may be at fault.
-			witnesses = nil
+			targets = nil
 		}
-		reason := askWitnesses(ctx, peers, witnesses)
+		reason := pingTargets(ctx, peers, targets)
 		switch delay = reachabilityInterval; {
 		case reason == "":
 			failureTime = time.Time{}
 			report("")
 		case failureTime.IsZero():
 			failureTime, delay = startTime, 0
-		// The witnesses must have been alive all along, and this process must not have been paused.
-		case time.Since(startTime) > 2*reachabilityTimeout || !slices.EqualFunc(witnesses, selectWitnesses(directory, self), (*pb.Peer).EqualVT):
+		// The probe targets must have been alive all along, and this process must not have been paused.
+		case time.Since(startTime) > 2*reachabilityTimeout || !slices.EqualFunc(targets, selectProbeTargets(directory, self), (*pb.Peer).EqualVT):
 			failureTime = time.Time{}
 		case time.Since(failureTime) >= isolationTimeout:
 			report(reason)
@@ -55,31 +55,31 @@ func MonitorReachability(ctx context.Context, peers *transport.Peers, directory 
 	}
 }
 
-// selectWitnesses returns the live nodes that rank first for self.
-func selectWitnesses(directory transport.Directory, self string) (witnesses []*pb.Peer) {
+// selectProbeTargets returns the live nodes that rank first for self.
+func selectProbeTargets(directory transport.Directory, self string) (targets []*pb.Peer) {
 	selfHash := HashName(self)
 	computeScore := func(peer *pb.Peer) uint64 { return NewCandidate(HashName(peer.GetName())).ComputeScore(selfHash) }
 	for _, node := range directory.ListNodes() {
 		if node.GetHealth() == pb.NodeHealth_NODE_HEALTH_ALIVE && getNodeName(node) != self {
-			index, _ := slices.BinarySearchFunc(witnesses, computeScore(node.Record.Peer), func(peer *pb.Peer, score uint64) int { return cmp.Compare(score, computeScore(peer)) })
-			witnesses = slices.Insert(witnesses, index, node.Record.Peer)
-			witnesses = witnesses[:min(len(witnesses), witnessCount)]
+			index, _ := slices.BinarySearchFunc(targets, computeScore(node.Record.Peer), func(peer *pb.Peer, score uint64) int { return cmp.Compare(score, computeScore(peer)) })
+			targets = slices.Insert(targets, index, node.Record.Peer)
+			targets = targets[:min(len(targets), probeTargetCount)]
 		}
 	}
-	return witnesses
+	return targets
 }
 
-// askWitnesses returns "" unless all of witnesses, and at least one, have failed.
-func askWitnesses(ctx context.Context, peers *transport.Peers, witnesses []*pb.Peer) (reason string) {
+// pingTargets returns "" unless targets is not empty and every ping has failed.
+func pingTargets(ctx context.Context, peers *transport.Peers, targets []*pb.Peer) (reason string) {
 	ctx, cancel := context.WithTimeout(ctx, reachabilityTimeout)
 	defer cancel()
-	results := make(chan error, len(witnesses))
+	results := make(chan error, len(targets))
 	var names []string
-	for _, witness := range witnesses {
-		names = append(names, witness.GetName())
-		go func() { results <- peers.PingDirectly(ctx, witness.GetName(), true) }()
+	for _, target := range targets {
+		names = append(names, target.GetName())
+		go func() { results <- peers.PingDirectly(ctx, target.GetName(), true) }()
 	}
-	for range witnesses {
+	for range targets {
 		switch code := status.Code(<-results); {
 		case code == codes.OK:
 			return ""

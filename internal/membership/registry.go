@@ -17,7 +17,7 @@ import (
 	"allstop/internal/wakeup"
 )
 
-// healthInterval is the resolution of health verdicts, and the age limit of the loads in ListNodes.
+// healthInterval is the resolution of health states, and the age limit of the loads in ListNodes.
 const healthInterval = 125 * time.Millisecond
 
 var healthChangeCount = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
@@ -135,7 +135,7 @@ func (r *Registry) SetReady(ready bool) {
 	}
 }
 
-// updateReadiness returns the nodes whose verdicts it has reset.
+// updateReadiness returns the nodes whose health states it has reset.
 func (r *Registry) updateReadiness(ready bool) (resetNodes []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -159,7 +159,7 @@ func (r *Registry) updateReadiness(ready bool) (resetNodes []string) {
 	return resetNodes
 }
 
-// ListNodes returns the registered nodes, sorted by name, with this controller's verdicts and the
+// ListNodes returns the registered nodes, sorted by name, with this controller's health states and the
 // incarnations of their last heartbeats. Only a node with a session has a load. The caller must not mutate
 // the result.
 func (r *Registry) ListNodes() []*pb.NodeStatus {

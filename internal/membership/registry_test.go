@@ -26,7 +26,7 @@ func TestSilenceWithoutAQuorumIsDiscarded(t *testing.T) {
 	registry.updateHealth(UnreachableTimeout)
 	require.Equal(t, unreachable, getHealth())
 
-	// A verdict from a time with a quorum stands.
+	// A health state that was set with a quorum stays valid.
 	registry.updateHealth(DeadTimeout)
 	registry.SetReady(false)
 	registry.SetReady(true)

@@ -10,7 +10,7 @@ import (
 )
 
 // ListDedicatedRouters returns those of nodes that only route. It includes dead ones, so that
-// rankings do not depend on verdicts, which differ between controllers.
+// rankings do not depend on health states, which differ between controllers.
 func ListDedicatedRouters(nodes []*pb.NodeStatus) (targets []transport.Target) {
 	for _, node := range nodes {
 		if peer := node.Record.Peer; node.Record.Router {

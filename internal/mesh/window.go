@@ -41,8 +41,8 @@ type window struct {
 	isFlushDue bool
 	// isHandling is set while the frames of a packet are handled, and isHandlingRequest if that is a request.
 	isHandling, isHandlingRequest bool
-	// unansweredCount counts this end's requests, and owedCount the peer's.
-	unansweredCount, owedCount uint8
+	// unansweredCount counts this end's requests, and pendingAnswerCount the peer's.
+	unansweredCount, pendingAnswerCount uint8
 	// unansweredTicks is the time since the last answer, and idleTicks since the last packet of any kind.
 	unansweredTicks, idleTicks int
 }
@@ -63,7 +63,7 @@ func (w *window) beginHandling(header packetHeader) {
 
 func (w *window) endHandling() {
 	if w.isHandlingRequest {
-		w.owedCount++
+		w.pendingAnswerCount++
 	}
 	w.isHandling, w.isHandlingRequest = false, false
 }
@@ -76,18 +76,18 @@ func (w *window) mayRequest() bool {
 }
 
 func (w *window) isWriteDue() bool {
-	return w.owedCount > 0 || !w.isHandling && (w.isFlushDue || w.mayRequest())
+	return w.pendingAnswerCount > 0 || !w.isHandling && (w.isFlushDue || w.mayRequest())
 }
 
 // takePacket returns the header of the next packet, and the number of queued bytes that it carries.
 func (w *window) takePacket() (header packetHeader, size int) {
-	header = packetHeader{isRequest: w.mayRequest(), answerCount: w.owedCount}
+	header = packetHeader{isRequest: w.mayRequest(), answerCount: w.pendingAnswerCount}
 	if header.isRequest {
 		w.unansweredCount++
 	}
 	size = min(w.queuedSize, maxPacketSize)
 	w.queuedSize -= size
-	w.owedCount, w.isFlushDue, w.needsRequest = 0, false, w.queuedSize > 0
+	w.pendingAnswerCount, w.isFlushDue, w.needsRequest = 0, false, w.queuedSize > 0
 	return header, size
 }
 

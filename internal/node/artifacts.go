@@ -95,7 +95,7 @@ func (t *threadRun) loadArtifact(ctx context.Context, ref *pb.ArtifactRef) (cont
 		return nil, err
 	}
 	err = b.node.memory.runLoad(ctx, int(ref.Size), func() (err error) {
-		b.awaitCensus()
+		b.awaitHeapScan()
 		content, err = artifacts.ReadArtifact(ctx, b.id, ref)
 		b.runLocked(func() { t.loadedSize = len(content) })
 		return err
@@ -117,12 +117,12 @@ func (n *node) Regenerate(ctx context.Context, request *pb.RegenerateRequest) (*
 	}
 	ref, shardID := request.Artifact, ids.Shard(request.Artifact.GetProducer().GetShard())
 	var host *shardHost
-	var recipe *pb.LogEntryRef
+	var lineageRef *pb.LogEntryRef
 	b := n.findBuild(request.Build)
 	if b != nil {
 		b.runLocked(func() {
 			if host = b.shards.findRunningHost(shardID); host != nil {
-				recipe = host.shard.FindRecipe(ref.GetDigest())
+				lineageRef = host.shard.FindLineage(ref.GetDigest())
 			}
 		})
 	}
@@ -130,7 +130,7 @@ func (n *node) Regenerate(ctx context.Context, request *pb.RegenerateRequest) (*
 		return nil, status.Errorf(codes.Unavailable, "shard %d of build %d is not open on this node", shardID, request.Build)
 	}
 	// The regeneration outlives a caller that cancels. It ends with the shard, because a stop does not reach a node without shards.
-	regenerated, err := b.executor.RegenerateArtifact(host.ctx, ref, recipe, b.segments)
+	regenerated, err := b.executor.RegenerateArtifact(host.ctx, ref, lineageRef, b.segments)
 	if errors.Is(err, context.Canceled) {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}

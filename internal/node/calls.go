@@ -124,7 +124,7 @@ func (t *threadRun) prepareCall(request *pb.Request, call *pb.CallRecord) (err e
 			return t.checkStoreError(err)
 		}
 		err = t.syncArtifacts(artifacts...)
-		call.Request, call.SyncedDigests = request, t.host.shard.ListRecipeDigests(artifacts)
+		call.Request, call.SyncedDigests = request, t.host.shard.ListRegenerableDigests(artifacts)
 		return err
 	}
 

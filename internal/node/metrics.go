@@ -14,7 +14,7 @@ var (
 		Name: "allstop_node_messages_received_total", Help: "Messages returned by receive_message.",
 	})
 	spilledByteCount = metrics.Factory.NewCounter(prometheus.CounterOpts{
-		Name: "allstop_node_spilled_bytes_total", Help: "Compressed histories, results and recipes that were moved to the artifact store.",
+		Name: "allstop_node_spilled_bytes_total", Help: "Compressed histories, results and lineage records that were moved to the artifact store.",
 	})
 	memoryFailureCount = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "allstop_node_memory_failures_total", Help: "Threads and builds that were failed because the agent's heap was over its limit.",

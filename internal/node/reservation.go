@@ -23,7 +23,7 @@ const minBufferSize = 512 << 10
 // sharedMemory bounds what the runtime holds for all builds together, whatever their number.
 type sharedMemory struct {
 	bufferSize atomic.Int64
-	// loads is a semaphore for the bytes that threads are reading from the local store, which no census finds.
+	// loads is a semaphore for the bytes that threads are reading from the local store, which no heap scan finds.
 	loads *semaphore.Weighted
 }
 

@@ -109,14 +109,14 @@ func (h *shardHost) appendRecord(record *pb.Record) { h.writer.AppendEntry(recor
 func (h *shardHost) handleCommit(count uint64) {
 	h.applyEffects(h.shard.CommitRecords(count))
 	h.runCommitWaiters()
-	if h.writer.ShouldCompact() && h.hasRoomForImage() {
+	if h.writer.ShouldCompact() && h.hasMemoryForImage() {
 		h.writer.CompactLog(h.shard.EncodeImage())
 	}
 }
 
-// hasRoomForImage reports whether the heap stays within its limit with a copy of the shard. Measuring
+// hasMemoryForImage reports whether the heap stays within its limit with a copy of the shard. Measuring
 // the shard takes linear time, so a refusal stands for retryInterval.
-func (h *shardHost) hasRoomForImage() bool {
+func (h *shardHost) hasMemoryForImage() bool {
 	const retryInterval = time.Second
 	liveSize, limit := guard.GetLiveSize(), guard.GetHeapLimit()
 	if liveSize <= limit/4 {
@@ -126,11 +126,11 @@ func (h *shardHost) hasRoomForImage() bool {
 		return false
 	}
 	// The estimate counts two copies. The second stands for the growth since liveSize was measured.
-	hasRoom := liveSize+h.shard.EstimateMemory() <= limit
-	if !hasRoom {
+	hasMemory := liveSize+h.shard.EstimateMemory() <= limit
+	if !hasMemory {
 		h.imageRefusalTime = time.Now()
 	}
-	return hasRoom
+	return hasMemory
 }
 
 // commitWaiter waits for the commit of the record at index.

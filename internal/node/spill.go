@@ -12,7 +12,7 @@ import (
 	"allstop/internal/tieredlog"
 )
 
-// This file moves the histories, results and recipes of shards to the artifact store, and reads them back.
+// This file moves the histories, results and lineage records of shards to the artifact store, and reads them back.
 // It never holds the build's lock while it waits for a disk or another node.
 
 // maxChunkReadCount bounds the concurrent reads of a build, each of which may hold a whole segment.

@@ -116,7 +116,7 @@ func (t *thread) close() {
 	delete(t.build.threads, t.id)
 	t.build.threadCount.Add(-1)
 	t.recordWakeup()
-	t.host.trace.EndSpan(t.span, trace.DepartureDetail)
+	t.host.trace.EndSpan(t.span, trace.MigrationDetail)
 	if t.task.HasStarted() {
 		t.wakeIfRunnable()
 	}

@@ -48,7 +48,7 @@ func (t *thread) mayRun() bool {
 	if t.queryCount > 0 {
 		return false
 	}
-	// A thread that has exceeded its memory runs despite a suspension, so that it fails and frees the memory before the next census.
+	// A thread that has exceeded its memory runs despite a suspension, so that it fails and frees the memory before the next heap scan.
 	isSuspended := t.build.suspension.resumed != nil && !t.hasExceededMemory || t.build.suspension.isPermanent
 	return t.isClosed || !isSuspended && t.isAdmittedByGate()
 }

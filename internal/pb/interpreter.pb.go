@@ -836,7 +836,7 @@ type ArtifactRef struct {
 	Digest     []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	Size       int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Executable bool                   `protobuf:"varint,3,opt,name=executable,proto3" json:"executable,omitempty"`
-	// The thread whose shard holds the recipe. Absent for a workspace file.
+	// The thread whose shard holds the lineage record. Absent for a workspace file.
 	Producer *ThreadRef `protobuf:"bytes,4,opt,name=producer,proto3" json:"producer,omitempty"`
 	// The node that stored the first copy: a hint for readers.
 	Node string `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`

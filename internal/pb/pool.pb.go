@@ -23,7 +23,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// NodeHealth is one controller's verdict on a node.
+// NodeHealth is the state of a node in one controller's failure detector.
 type NodeHealth int32
 
 const (

@@ -27,8 +27,8 @@ type NodeSessionList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The names of the nodes that have a session with the controller.
 	Nodes []string `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// The controller's verdicts on the nodes that it does not consider alive, by name.
-	Verdicts      map[string]NodeHealth `protobuf:"bytes,2,rep,name=verdicts,proto3" json:"verdicts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=allstop.v1.NodeHealth"`
+	// The health of the nodes that the controller does not consider alive, by name.
+	HealthStates  map[string]NodeHealth `protobuf:"bytes,2,rep,name=health_states,json=healthStates,proto3" json:"health_states,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=allstop.v1.NodeHealth"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -70,9 +70,9 @@ func (x *NodeSessionList) GetNodes() []string {
 	return nil
 }
 
-func (x *NodeSessionList) GetVerdicts() map[string]NodeHealth {
+func (x *NodeSessionList) GetHealthStates() map[string]NodeHealth {
 	if x != nil {
-		return x.Verdicts
+		return x.HealthStates
 	}
 	return nil
 }
@@ -314,7 +314,7 @@ func (x *ControllerList) GetControllers() []*ControllerStatus {
 	return nil
 }
 
-// ControllerStatus is the answering controller's verdict.
+// ControllerStatus is the state of a controller, as the answering controller sees it.
 type ControllerStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -405,7 +405,7 @@ func (x *ControllerStatus) GetBuildCount() uint32 {
 // ControllerReport tells whether the controller can store and fetch artifacts.
 type ControllerReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unset while the controller has no recent verdict.
+	// Unset while the controller has no recent result of its check.
 	Checked bool `protobuf:"varint,1,opt,name=checked,proto3" json:"checked,omitempty"`
 	// Why it cannot; empty if it can.
 	NodeProblem   string `protobuf:"bytes,2,opt,name=node_problem,json=nodeProblem,proto3" json:"node_problem,omitempty"`
@@ -935,11 +935,11 @@ var File_allstop_v1_pool_api_proto protoreflect.FileDescriptor
 const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\n" +
 	"\x19allstop/v1/pool_api.proto\x12\n" +
-	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x1callstop/v1/debug_state.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\"\xc3\x01\n" +
+	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x1callstop/v1/debug_state.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\"\xd4\x01\n" +
 	"\x0fNodeSessionList\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12E\n" +
-	"\bverdicts\x18\x02 \x03(\v2).allstop.v1.NodeSessionList.VerdictsEntryR\bverdicts\x1aS\n" +
-	"\rVerdictsEntry\x12\x10\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12R\n" +
+	"\rhealth_states\x18\x02 \x03(\v2-.allstop.v1.NodeSessionList.HealthStatesEntryR\fhealthStates\x1aW\n" +
+	"\x11HealthStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\x0e2\x16.allstop.v1.NodeHealthR\x05value:\x028\x01\"2\n" +
 	"\x18CoordinatedBuildsRequest\x12\x16\n" +
@@ -1050,7 +1050,7 @@ var file_allstop_v1_pool_api_proto_goTypes = []any{
 	(*RemoveNodeRequest)(nil),        // 14: allstop.v1.RemoveNodeRequest
 	(*AddControllerRequest)(nil),     // 15: allstop.v1.AddControllerRequest
 	(*RemoveControllerRequest)(nil),  // 16: allstop.v1.RemoveControllerRequest
-	nil,                              // 17: allstop.v1.NodeSessionList.VerdictsEntry
+	nil,                              // 17: allstop.v1.NodeSessionList.HealthStatesEntry
 	(*Program)(nil),                  // 18: allstop.v1.Program
 	(*BuildOptions)(nil),             // 19: allstop.v1.BuildOptions
 	(*BuildStatus)(nil),              // 20: allstop.v1.BuildStatus
@@ -1062,14 +1062,14 @@ var file_allstop_v1_pool_api_proto_goTypes = []any{
 	(*DebugStateCopy)(nil),           // 26: allstop.v1.DebugStateCopy
 }
 var file_allstop_v1_pool_api_proto_depIdxs = []int32{
-	17, // 0: allstop.v1.NodeSessionList.verdicts:type_name -> allstop.v1.NodeSessionList.VerdictsEntry
+	17, // 0: allstop.v1.NodeSessionList.health_states:type_name -> allstop.v1.NodeSessionList.HealthStatesEntry
 	18, // 1: allstop.v1.SubmitBuildRequest.program:type_name -> allstop.v1.Program
 	19, // 2: allstop.v1.SubmitBuildRequest.options:type_name -> allstop.v1.BuildOptions
 	20, // 3: allstop.v1.BuildList.builds:type_name -> allstop.v1.BuildStatus
 	21, // 4: allstop.v1.NodeList.nodes:type_name -> allstop.v1.NodeStatus
 	6,  // 5: allstop.v1.ControllerList.controllers:type_name -> allstop.v1.ControllerStatus
 	10, // 6: allstop.v1.AuditRecordList.records:type_name -> allstop.v1.AuditRecord
-	22, // 7: allstop.v1.NodeSessionList.VerdictsEntry.value:type_name -> allstop.v1.NodeHealth
+	22, // 7: allstop.v1.NodeSessionList.HealthStatesEntry.value:type_name -> allstop.v1.NodeHealth
 	2,  // 8: allstop.v1.PoolService.SubmitBuild:input_type -> allstop.v1.SubmitBuildRequest
 	23, // 9: allstop.v1.PoolService.GetBuild:input_type -> allstop.v1.BuildRequest
 	24, // 10: allstop.v1.PoolService.ListBuilds:input_type -> allstop.v1.Empty

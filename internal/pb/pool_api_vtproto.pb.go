@@ -29,12 +29,12 @@ func (m *NodeSessionList) CloneVT() *NodeSessionList {
 		copy(tmpContainer, rhs)
 		r.Nodes = tmpContainer
 	}
-	if rhs := m.Verdicts; rhs != nil {
+	if rhs := m.HealthStates; rhs != nil {
 		tmpContainer := make(map[string]NodeHealth, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v
 		}
-		r.Verdicts = tmpContainer
+		r.HealthStates = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -395,11 +395,11 @@ func (this *NodeSessionList) EqualVT(that *NodeSessionList) bool {
 			return false
 		}
 	}
-	if len(this.Verdicts) != len(that.Verdicts) {
+	if len(this.HealthStates) != len(that.HealthStates) {
 		return false
 	}
-	for i, vx := range this.Verdicts {
-		vy, ok := that.Verdicts[i]
+	for i, vx := range this.HealthStates {
+		vy, ok := that.HealthStates[i]
 		if !ok {
 			return false
 		}
@@ -888,9 +888,9 @@ func (m *NodeSessionList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Verdicts) > 0 {
-		for k := range m.Verdicts {
-			v := m.Verdicts[k]
+	if len(m.HealthStates) > 0 {
+		for k := range m.HealthStates {
+			v := m.HealthStates[k]
 			baseI := i
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(v))
 			i--
@@ -1756,8 +1756,8 @@ func (m *NodeSessionList) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Verdicts) > 0 {
-		for k, v := range m.Verdicts {
+	if len(m.HealthStates) > 0 {
+		for k, v := range m.HealthStates {
 			_ = k
 			_ = v
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + protohelpers.SizeOfVarint(uint64(v))
@@ -2133,7 +2133,7 @@ func (m *NodeSessionList) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Verdicts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HealthStates", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2160,8 +2160,8 @@ func (m *NodeSessionList) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Verdicts == nil {
-				m.Verdicts = make(map[string]NodeHealth)
+			if m.HealthStates == nil {
+				m.HealthStates = make(map[string]NodeHealth)
 			}
 			var mapkey string
 			var mapvalue NodeHealth
@@ -2242,7 +2242,7 @@ func (m *NodeSessionList) UnmarshalVT(dAtA []byte) error {
 					iNdEx += skippy
 				}
 			}
-			m.Verdicts[mapkey] = mapvalue
+			m.HealthStates[mapkey] = mapvalue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -136,7 +136,7 @@ const (
 	SpillRecord_LOG_REDO    SpillRecord_Log = 2
 	// Of the shard.
 	SpillRecord_LOG_RESULTS SpillRecord_Log = 3
-	SpillRecord_LOG_RECIPES SpillRecord_Log = 4
+	SpillRecord_LOG_LINEAGE SpillRecord_Log = 4
 	SpillRecord_LOG_ARCHIVE SpillRecord_Log = 5
 )
 
@@ -147,7 +147,7 @@ var (
 		1: "LOG_HISTORY",
 		2: "LOG_REDO",
 		3: "LOG_RESULTS",
-		4: "LOG_RECIPES",
+		4: "LOG_LINEAGE",
 		5: "LOG_ARCHIVE",
 	}
 	SpillRecord_Log_value = map[string]int32{
@@ -155,7 +155,7 @@ var (
 		"LOG_HISTORY":     1,
 		"LOG_REDO":        2,
 		"LOG_RESULTS":     3,
-		"LOG_RECIPES":     4,
+		"LOG_LINEAGE":     4,
 		"LOG_ARCHIVE":     5,
 	}
 )
@@ -1505,7 +1505,7 @@ func (*Record_ClientCall) isRecord_Kind() {}
 type CallRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Operation Operation              `protobuf:"varint,1,opt,name=operation,proto3,enum=allstop.v1.Operation" json:"operation,omitempty"`
-	// Present if the call has an effect or is a recipe.
+	// Present if the call has an effect or produces an artifact.
 	Request *Request `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	// Without a received message, which the mailbox holds.
 	Outcome *Outcome `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
@@ -1517,7 +1517,7 @@ type CallRecord struct {
 	Line *LogLine `protobuf:"bytes,6,opt,name=line,proto3" json:"line,omitempty"`
 	// For a join of a thread that has failed.
 	CollectsFailure bool `protobuf:"varint,7,opt,name=collects_failure,json=collectsFailure,proto3" json:"collects_failure,omitempty"`
-	// For a checkpoint: the synced artifacts that have a recipe.
+	// For a checkpoint: the synced artifacts that have a lineage record.
 	SyncedDigests [][]byte `protobuf:"bytes,8,rep,name=synced_digests,json=syncedDigests,proto3" json:"synced_digests,omitempty"`
 	// For a command whose stderr is a warning.
 	WarningHash   uint64 `protobuf:"fixed64,9,opt,name=warning_hash,json=warningHash,proto3" json:"warning_hash,omitempty"`
@@ -1945,8 +1945,8 @@ type ShardImage struct {
 	Spans     []*SpanBatch `protobuf:"bytes,17,rep,name=spans,proto3" json:"spans,omitempty"`
 	SpanCount uint64       `protobuf:"varint,18,opt,name=span_count,json=spanCount,proto3" json:"span_count,omitempty"`
 	// Request values: commands and writes.
-	Recipes             *TieredLog        `protobuf:"bytes,10,opt,name=recipes,proto3" json:"recipes,omitempty"`
-	RecipeOffsets       []*RecipeOffset   `protobuf:"bytes,16,rep,name=recipe_offsets,json=recipeOffsets,proto3" json:"recipe_offsets,omitempty"`
+	Lineage             *TieredLog        `protobuf:"bytes,10,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	LineageOffsets      []*LineageOffset  `protobuf:"bytes,16,rep,name=lineage_offsets,json=lineageOffsets,proto3" json:"lineage_offsets,omitempty"`
 	Archive             *RecordingArchive `protobuf:"bytes,25,opt,name=archive,proto3" json:"archive,omitempty"`
 	DroppedMessageCount uint64            `protobuf:"varint,11,opt,name=dropped_message_count,json=droppedMessageCount,proto3" json:"dropped_message_count,omitempty"`
 	// For each thread that has moved away, the shard that its envelopes are forwarded to.
@@ -2083,16 +2083,16 @@ func (x *ShardImage) GetSpanCount() uint64 {
 	return 0
 }
 
-func (x *ShardImage) GetRecipes() *TieredLog {
+func (x *ShardImage) GetLineage() *TieredLog {
 	if x != nil {
-		return x.Recipes
+		return x.Lineage
 	}
 	return nil
 }
 
-func (x *ShardImage) GetRecipeOffsets() []*RecipeOffset {
+func (x *ShardImage) GetLineageOffsets() []*LineageOffset {
 	if x != nil {
-		return x.RecipeOffsets
+		return x.LineageOffsets
 	}
 	return nil
 }
@@ -2179,8 +2179,8 @@ func (x *LinkImage) GetAccepted() uint64 {
 	return 0
 }
 
-// RecipeOffset locates the recipe of an artifact that is not known to be synced.
-type RecipeOffset struct {
+// LineageOffset locates the lineage record of an artifact that is not known to be synced.
+type LineageOffset struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -2188,20 +2188,20 @@ type RecipeOffset struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RecipeOffset) Reset() {
-	*x = RecipeOffset{}
+func (x *LineageOffset) Reset() {
+	*x = LineageOffset{}
 	mi := &file_allstop_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RecipeOffset) String() string {
+func (x *LineageOffset) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RecipeOffset) ProtoMessage() {}
+func (*LineageOffset) ProtoMessage() {}
 
-func (x *RecipeOffset) ProtoReflect() protoreflect.Message {
+func (x *LineageOffset) ProtoReflect() protoreflect.Message {
 	mi := &file_allstop_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2213,19 +2213,19 @@ func (x *RecipeOffset) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RecipeOffset.ProtoReflect.Descriptor instead.
-func (*RecipeOffset) Descriptor() ([]byte, []int) {
+// Deprecated: Use LineageOffset.ProtoReflect.Descriptor instead.
+func (*LineageOffset) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
-func (x *RecipeOffset) GetDigest() []byte {
+func (x *LineageOffset) GetDigest() []byte {
 	if x != nil {
 		return x.Digest
 	}
 	return nil
 }
 
-func (x *RecipeOffset) GetOffset() uint64 {
+func (x *LineageOffset) GetOffset() uint64 {
 	if x != nil {
 		return x.Offset
 	}
@@ -2374,7 +2374,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\vLOG_HISTORY\x10\x01\x12\f\n" +
 	"\bLOG_REDO\x10\x02\x12\x0f\n" +
 	"\vLOG_RESULTS\x10\x03\x12\x0f\n" +
-	"\vLOG_RECIPES\x10\x04\x12\x0f\n" +
+	"\vLOG_LINEAGE\x10\x04\x12\x0f\n" +
 	"\vLOG_ARCHIVE\x10\x05\"_\n" +
 	"\fAcceptRecord\x12\x1d\n" +
 	"\n" +
@@ -2391,7 +2391,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"uses_retry\x18\x03 \x01(\bR\tusesRetry\x12$\n" +
 	"\x04redo\x18\x04 \x01(\v2\x10.allstop.v1.RedoR\x04redo\x125\n" +
 	"\breturned\x18\x05 \x03(\v2\x19.allstop.v1.ThreadMessageR\breturned\x12\x18\n" +
-	"\aprinted\x18\x06 \x03(\x06R\aprinted\"\x98\a\n" +
+	"\aprinted\x18\x06 \x03(\x06R\aprinted\"\x9b\a\n" +
 	"\n" +
 	"ShardImage\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x121\n" +
@@ -2410,9 +2410,9 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x05spans\x18\x11 \x03(\v2\x15.allstop.v1.SpanBatchR\x05spans\x12\x1d\n" +
 	"\n" +
 	"span_count\x18\x12 \x01(\x04R\tspanCount\x12/\n" +
-	"\arecipes\x18\n" +
-	" \x01(\v2\x15.allstop.v1.TieredLogR\arecipes\x12?\n" +
-	"\x0erecipe_offsets\x18\x10 \x03(\v2\x18.allstop.v1.RecipeOffsetR\rrecipeOffsets\x126\n" +
+	"\alineage\x18\n" +
+	" \x01(\v2\x15.allstop.v1.TieredLogR\alineage\x12B\n" +
+	"\x0flineage_offsets\x18\x10 \x03(\v2\x19.allstop.v1.LineageOffsetR\x0elineageOffsets\x126\n" +
 	"\aarchive\x18\x19 \x01(\v2\x1c.allstop.v1.RecordingArchiveR\aarchive\x122\n" +
 	"\x15dropped_message_count\x18\v \x01(\x04R\x13droppedMessageCount\x12@\n" +
 	"\bforwards\x18\f \x03(\v2$.allstop.v1.ShardImage.ForwardsEntryR\bforwards\x1a;\n" +
@@ -2422,8 +2422,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\tLinkImage\x12\"\n" +
 	"\facknowledged\x18\x01 \x01(\x04R\facknowledged\x12,\n" +
 	"\x06outbox\x18\x02 \x03(\v2\x14.allstop.v1.EnvelopeR\x06outbox\x12\x1a\n" +
-	"\baccepted\x18\x03 \x01(\x04R\baccepted\">\n" +
-	"\fRecipeOffset\x12\x16\n" +
+	"\baccepted\x18\x03 \x01(\x04R\baccepted\"?\n" +
+	"\rLineageOffset\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset*\xcb\x04\n" +
 	"\tOperation\x12\x19\n" +
@@ -2489,7 +2489,7 @@ var file_allstop_v1_shard_proto_goTypes = []any{
 	(*RewindRecord)(nil),      // 18: allstop.v1.RewindRecord
 	(*ShardImage)(nil),        // 19: allstop.v1.ShardImage
 	(*LinkImage)(nil),         // 20: allstop.v1.LinkImage
-	(*RecipeOffset)(nil),      // 21: allstop.v1.RecipeOffset
+	(*LineageOffset)(nil),     // 21: allstop.v1.LineageOffset
 	nil,                       // 22: allstop.v1.ThreadImage.ChannelsEntry
 	nil,                       // 23: allstop.v1.ThreadImage.UncreditedEntry
 	nil,                       // 24: allstop.v1.ShardImage.ForwardsEntry
@@ -2561,8 +2561,8 @@ var file_allstop_v1_shard_proto_depIdxs = []int32{
 	20, // 49: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
 	37, // 50: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
 	36, // 51: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
-	32, // 52: allstop.v1.ShardImage.recipes:type_name -> allstop.v1.TieredLog
-	21, // 53: allstop.v1.ShardImage.recipe_offsets:type_name -> allstop.v1.RecipeOffset
+	32, // 52: allstop.v1.ShardImage.lineage:type_name -> allstop.v1.TieredLog
+	21, // 53: allstop.v1.ShardImage.lineage_offsets:type_name -> allstop.v1.LineageOffset
 	38, // 54: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
 	24, // 55: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
 	4,  // 56: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope

@@ -30,8 +30,8 @@ const (
 //
 // RegenerationService is served by nodes, for nodes.
 type RegenerationServiceClient interface {
-	// Produces a lost artifact again from the recipe in its producer's shard.
-	// UNAVAILABLE if that shard is not open on this node; DATA_LOSS if the recipe fails.
+	// Produces a lost artifact again from the lineage record in its producer's shard.
+	// UNAVAILABLE if that shard is not open on this node; DATA_LOSS if the recorded request fails.
 	Regenerate(ctx context.Context, in *RegenerateRequest, opts ...grpc.CallOption) (*ArtifactRef, error)
 }
 
@@ -59,8 +59,8 @@ func (c *regenerationServiceClient) Regenerate(ctx context.Context, in *Regenera
 //
 // RegenerationService is served by nodes, for nodes.
 type RegenerationServiceServer interface {
-	// Produces a lost artifact again from the recipe in its producer's shard.
-	// UNAVAILABLE if that shard is not open on this node; DATA_LOSS if the recipe fails.
+	// Produces a lost artifact again from the lineage record in its producer's shard.
+	// UNAVAILABLE if that shard is not open on this node; DATA_LOSS if the recorded request fails.
 	Regenerate(context.Context, *RegenerateRequest) (*ArtifactRef, error)
 	mustEmbedUnimplementedRegenerationServiceServer()
 }

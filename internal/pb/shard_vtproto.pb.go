@@ -632,7 +632,7 @@ func (m *ShardImage) CloneVT() *ShardImage {
 	r.Results = m.Results.CloneVT()
 	r.LineCount = m.LineCount
 	r.SpanCount = m.SpanCount
-	r.Recipes = m.Recipes.CloneVT()
+	r.Lineage = m.Lineage.CloneVT()
 	r.Archive = m.Archive.CloneVT()
 	r.DroppedMessageCount = m.DroppedMessageCount
 	if rhs := m.Threads; rhs != nil {
@@ -695,12 +695,12 @@ func (m *ShardImage) CloneVT() *ShardImage {
 		}
 		r.Spans = tmpContainer
 	}
-	if rhs := m.RecipeOffsets; rhs != nil {
-		tmpContainer := make([]*RecipeOffset, len(rhs))
+	if rhs := m.LineageOffsets; rhs != nil {
+		tmpContainer := make([]*LineageOffset, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.RecipeOffsets = tmpContainer
+		r.LineageOffsets = tmpContainer
 	}
 	if rhs := m.Forwards; rhs != nil {
 		tmpContainer := make(map[uint32]uint32, len(rhs))
@@ -745,11 +745,11 @@ func (m *LinkImage) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *RecipeOffset) CloneVT() *RecipeOffset {
+func (m *LineageOffset) CloneVT() *LineageOffset {
 	if m == nil {
-		return (*RecipeOffset)(nil)
+		return (*LineageOffset)(nil)
 	}
-	r := new(RecipeOffset)
+	r := new(LineageOffset)
 	r.Offset = m.Offset
 	if rhs := m.Digest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -763,7 +763,7 @@ func (m *RecipeOffset) CloneVT() *RecipeOffset {
 	return r
 }
 
-func (m *RecipeOffset) CloneMessageVT() proto.Message {
+func (m *LineageOffset) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1963,7 +1963,7 @@ func (this *ShardImage) EqualVT(that *ShardImage) bool {
 	if this.LineCount != that.LineCount {
 		return false
 	}
-	if !this.Recipes.EqualVT(that.Recipes) {
+	if !this.Lineage.EqualVT(that.Lineage) {
 		return false
 	}
 	if this.DroppedMessageCount != that.DroppedMessageCount {
@@ -2016,17 +2016,17 @@ func (this *ShardImage) EqualVT(that *ShardImage) bool {
 			}
 		}
 	}
-	if len(this.RecipeOffsets) != len(that.RecipeOffsets) {
+	if len(this.LineageOffsets) != len(that.LineageOffsets) {
 		return false
 	}
-	for i, vx := range this.RecipeOffsets {
-		vy := that.RecipeOffsets[i]
+	for i, vx := range this.LineageOffsets {
+		vy := that.LineageOffsets[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &RecipeOffset{}
+				p = &LineageOffset{}
 			}
 			if q == nil {
-				q = &RecipeOffset{}
+				q = &LineageOffset{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -2105,7 +2105,7 @@ func (this *LinkImage) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *RecipeOffset) EqualVT(that *RecipeOffset) bool {
+func (this *LineageOffset) EqualVT(that *LineageOffset) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -2120,8 +2120,8 @@ func (this *RecipeOffset) EqualVT(that *RecipeOffset) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *RecipeOffset) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*RecipeOffset)
+func (this *LineageOffset) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*LineageOffset)
 	if !ok {
 		return false
 	}
@@ -3829,9 +3829,9 @@ func (m *ShardImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x8a
 		}
 	}
-	if len(m.RecipeOffsets) > 0 {
-		for iNdEx := len(m.RecipeOffsets) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.RecipeOffsets[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.LineageOffsets) > 0 {
+		for iNdEx := len(m.LineageOffsets) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LineageOffsets[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -3915,8 +3915,8 @@ func (m *ShardImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x58
 	}
-	if m.Recipes != nil {
-		size, err := m.Recipes.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Lineage != nil {
+		size, err := m.Lineage.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -4099,7 +4099,7 @@ func (m *LinkImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *RecipeOffset) MarshalVT() (dAtA []byte, err error) {
+func (m *LineageOffset) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -4112,12 +4112,12 @@ func (m *RecipeOffset) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *RecipeOffset) MarshalToVT(dAtA []byte) (int, error) {
+func (m *LineageOffset) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *RecipeOffset) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *LineageOffset) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -4916,8 +4916,8 @@ func (m *ShardImage) SizeVT() (n int) {
 	if m.LineCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LineCount))
 	}
-	if m.Recipes != nil {
-		l = m.Recipes.SizeVT()
+	if m.Lineage != nil {
+		l = m.Lineage.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.DroppedMessageCount != 0 {
@@ -4951,8 +4951,8 @@ func (m *ShardImage) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.RecipeOffsets) > 0 {
-		for _, e := range m.RecipeOffsets {
+	if len(m.LineageOffsets) > 0 {
+		for _, e := range m.LineageOffsets {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -4996,7 +4996,7 @@ func (m *LinkImage) SizeVT() (n int) {
 	return n
 }
 
-func (m *RecipeOffset) SizeVT() (n int) {
+func (m *LineageOffset) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -9398,7 +9398,7 @@ func (m *ShardImage) UnmarshalVT(dAtA []byte) error {
 			}
 		case 10:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Recipes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -9425,10 +9425,10 @@ func (m *ShardImage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Recipes == nil {
-				m.Recipes = &TieredLog{}
+			if m.Lineage == nil {
+				m.Lineage = &TieredLog{}
 			}
-			if err := m.Recipes.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Lineage.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -9738,7 +9738,7 @@ func (m *ShardImage) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 16:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecipeOffsets", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LineageOffsets", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -9765,8 +9765,8 @@ func (m *ShardImage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.RecipeOffsets = append(m.RecipeOffsets, &RecipeOffset{})
-			if err := m.RecipeOffsets[len(m.RecipeOffsets)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.LineageOffsets = append(m.LineageOffsets, &LineageOffset{})
+			if err := m.LineageOffsets[len(m.LineageOffsets)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10004,7 +10004,7 @@ func (m *LinkImage) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *RecipeOffset) UnmarshalVT(dAtA []byte) error {
+func (m *LineageOffset) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -10027,10 +10027,10 @@ func (m *RecipeOffset) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: RecipeOffset: wiretype end group for non-group")
+			return fmt.Errorf("proto: LineageOffset: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RecipeOffset: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: LineageOffset: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -76,7 +76,7 @@ func (t *Timeline) FindDestination(ctx context.Context, start Position, motion M
 		} else {
 			position++
 		}
-		if found := s.testStatement(w.getMoment(position).statement, restoreRerun); found != nil {
+		if found := s.testStatement(w.getSavedState(position).statement, restoreRerun); found != nil {
 			return *found, nil
 		}
 	}

@@ -119,9 +119,9 @@ func (t *Timeline) AnswerQuery(ctx context.Context, position Position, query *pb
 }
 
 // restorePosition makes the rerun of the window show position.
-func (t *Timeline) restorePosition(ctx context.Context, position Position) (moment, error) {
+func (t *Timeline) restorePosition(ctx context.Context, position Position) (savedState, error) {
 	if position < FirstPosition || position > t.end {
-		return moment{}, fmt.Errorf("position %d of thread %d is out of range, expected 1 to %d", position, t.getThreadID(), t.end)
+		return savedState{}, fmt.Errorf("position %d of thread %d is out of range, expected 1 to %d", position, t.getThreadID(), t.end)
 	}
 	if t.window == nil || position < t.window.first || position > t.window.getLast() {
 		r := t.replayer
@@ -131,7 +131,7 @@ func (t *Timeline) restorePosition(ctx context.Context, position Position) (mome
 		}
 		var err error
 		if t.window, err = t.recordWindow(ctx, position); err != nil {
-			return moment{}, err
+			return savedState{}, err
 		}
 		r.windowed = append(r.windowed, t)
 	}

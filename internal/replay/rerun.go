@@ -70,11 +70,11 @@ func (t *Timeline) newReader(ctx context.Context, log *pb.TieredLog) *tieredlog.
 }
 
 // visitStatements calls visit before each statement. end is nil if visit has ended the pass.
-func (p *pass) visitStatements(visit func(statement) bool) (end *interpreter.Moment, err error) {
+func (p *pass) visitStatements(visit func(statement) bool) (end *interpreter.RerunState, err error) {
 	t := p.timeline
 	p.visit = visit
 	defer context.AfterFunc(p.ctx, p.rerun.AbortExecution)()
-	endMoment, err := p.rerun.RunToEnd()
+	endState, err := p.rerun.RunToEnd()
 	if errors.Is(err, errVisited) {
 		return nil, nil
 	}
@@ -87,7 +87,7 @@ func (p *pass) visitStatements(visit func(statement) bool) (end *interpreter.Mom
 	if err = cmp.Or(p.ctx.Err(), t.replayer.manifestErr, err); err != nil {
 		return nil, fmt.Errorf("replay thread %d: %w", t.getThreadID(), err)
 	}
-	return &endMoment, nil
+	return &endState, nil
 }
 
 func newDivergenceError(format string, arguments ...any) error {

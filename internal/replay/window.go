@@ -17,23 +17,23 @@ var (
 
 // window is an ended rerun that can show consecutive positions.
 type window struct {
-	rerun   *interpreter.Rerun
-	first   Position
-	moments []moment
+	rerun       *interpreter.Rerun
+	first       Position
+	savedStates []savedState
 }
 
-type moment struct {
+type savedState struct {
 	statement
-	state interpreter.Moment
+	state interpreter.RerunState
 }
 
-func (w *window) getLast() Position { return w.first + Position(len(w.moments)) - 1 }
+func (w *window) getLast() Position { return w.first + Position(len(w.savedStates)) - 1 }
 
-func (w *window) getMoment(position Position) moment { return w.moments[position-w.first] }
+func (w *window) getSavedState(position Position) savedState { return w.savedStates[position-w.first] }
 
-func (w *window) restorePosition(position Position) moment {
-	selected := w.getMoment(position)
-	w.rerun.RestoreMoment(selected.state)
+func (w *window) restorePosition(position Position) savedState {
+	selected := w.getSavedState(position)
+	w.rerun.RestoreState(selected.state)
 	return selected
 }
 
@@ -51,7 +51,7 @@ func (t *Timeline) recordWindow(ctx context.Context, target Position) (*window, 
 		if current.position == w.first {
 			w.rerun.StartUndoLog()
 		}
-		w.moments = append(w.moments, moment{current, w.rerun.SaveMoment()})
+		w.savedStates = append(w.savedStates, savedState{current, w.rerun.SaveState()})
 		isFull := w.rerun.CountSavedElements() > maxWindowElementCount
 		if current.position >= target {
 			// Only a pass that reaches the end is checked against the recording.
@@ -59,7 +59,7 @@ func (t *Timeline) recordWindow(ctx context.Context, target Position) (*window, 
 		}
 		if remaining := target - current.position - 1; isFull && remaining > 0 {
 			// The size of a statement is known only once it has run. The next attempt assumes that it stays the same.
-			w.first, w.moments = target-min(remaining, Position(len(w.moments))*3/4+1), nil
+			w.first, w.savedStates = target-min(remaining, Position(len(w.savedStates))*3/4+1), nil
 			w.rerun.StopUndoLog()
 		}
 		return true
@@ -68,7 +68,7 @@ func (t *Timeline) recordWindow(ctx context.Context, target Position) (*window, 
 		return nil, err
 	}
 	if end != nil && w.getLast() < t.end {
-		w.moments = append(w.moments, moment{statement{position: t.end, site: noSite, depth: end.CountFrames()}, *end})
+		w.savedStates = append(w.savedStates, savedState{statement{position: t.end, site: noSite, depth: end.CountFrames()}, *end})
 	}
 	return w, nil
 }

@@ -102,10 +102,10 @@ func (s *state) applyEffect(thread *pb.ThreadImage, call *pb.CallRecord, step *p
 			removePrintedHash(thread, step.TextHash)
 		}
 		if call.Request != nil {
-			s.addRecipe(listArtifacts(step), call.Request)
+			s.addLineage(listArtifacts(step), call.Request)
 		}
 	case pb.Operation_OPERATION_SYNC_ARTIFACT:
-		s.deleteRecipes(call.Request.GetSyncArtifact().Digest)
+		s.deleteLineage(call.Request.GetSyncArtifact().Digest)
 	}
 }
 
@@ -160,7 +160,7 @@ func (s *state) printLine(thread *pb.ThreadImage, line *pb.LogLine) uint64 {
 
 // setCheckpoint moves the restart point of thread to its present step. The node has synced its artifacts.
 func (s *state) setCheckpoint(thread *pb.ThreadImage, call *pb.CallRecord) {
-	s.deleteRecipes(call.SyncedDigests...)
+	s.deleteLineage(call.SyncedDigests...)
 	thread.CheckpointOffset = GetHistorySize(thread)
 	thread.Printed = nil
 }

@@ -49,9 +49,9 @@ func (s *state) loadImage(image *pb.ShardImage) {
 		s.threads[GetThreadID(thread)] = thread
 		s.countThreadLogs(thread, 1)
 	}
-	s.results, s.recipes = image.Results, image.Recipes
+	s.results, s.lineage = image.Results, image.Lineage
 	s.countLog(s.results, 1)
-	s.countLog(s.recipes, 1)
+	s.countLog(s.lineage, 1)
 	s.resultThreads, s.resultOffsets = image.ResultThreads, image.ResultOffsets
 	for _, result := range image.ReportedResults {
 		s.addReportedResult(result)
@@ -74,8 +74,8 @@ func (s *state) loadImage(image *pb.ShardImage) {
 	for _, link := range s.links {
 		s.countEnvelopes(1, link.Outbox...)
 	}
-	for _, recipe := range image.RecipeOffsets {
-		s.recipeOffsets[string(recipe.Digest)] = recipe.Offset
+	for _, entry := range image.LineageOffsets {
+		s.lineageOffsets[string(entry.Digest)] = entry.Offset
 	}
 	s.spans, s.spanCount = image.Spans, image.SpanCount
 	s.droppedMessageCount = image.DroppedMessageCount
@@ -89,7 +89,7 @@ func (s *state) buildImage() *pb.ShardImage {
 		ResultThreads:       s.resultThreads,
 		ResultOffsets:       s.resultOffsets,
 		ReportedResults:     s.reportedResults,
-		Recipes:             s.recipes,
+		Lineage:             s.lineage,
 		Archive:             s.archive,
 		Ended:               s.ended,
 		Watched:             encodeSet(s.watched),
@@ -108,8 +108,8 @@ func (s *state) buildImage() *pb.ShardImage {
 	for _, id := range slices.Sorted(maps.Keys(s.threads)) {
 		image.Threads = append(image.Threads, s.threads[id])
 	}
-	for _, digest := range slices.Sorted(maps.Keys(s.recipeOffsets)) {
-		image.RecipeOffsets = append(image.RecipeOffsets, &pb.RecipeOffset{Digest: []byte(digest), Offset: s.recipeOffsets[digest]})
+	for _, digest := range slices.Sorted(maps.Keys(s.lineageOffsets)) {
+		image.LineageOffsets = append(image.LineageOffsets, &pb.LineageOffset{Digest: []byte(digest), Offset: s.lineageOffsets[digest]})
 	}
 	return image
 }

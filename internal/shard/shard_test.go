@@ -154,21 +154,21 @@ func TestRestartKeepsSpilledMessagesOutOfMemoryAndInOrder(t *testing.T) {
 	}
 }
 
-func TestRecipeIsReadableAfterItsSpillUntilItsArtifactIsSynced(t *testing.T) {
+func TestLineageIsReadableAfterItsSpillUntilItsArtifactIsSynced(t *testing.T) {
 	w := newSimulation(1, map[string]int{})
 	shard, ref := w.owners[0].shard, &pb.ArtifactRef{Digest: []byte("digest")}
 	write := &pb.Request{Kind: &pb.Request_WriteArtifact{WriteArtifact: []byte("content")}}
 	shard.RecordCall(ids.MainThread, &pb.CallRecord{Operation: GetOperation(write), Request: write, Outcome: &pb.Outcome{Artifact: ref}})
 	w.owners[0].advanceSpill()
 	w.owners[0].advanceSpill()
-	require.Empty(t, shard.state.recipes.Tail)
+	require.Empty(t, shard.state.lineage.Tail)
 
-	recipe := &pb.Request{}
-	require.NoError(t, tieredlog.ReadReferencedEntry(shard.FindRecipe(ref.Digest), w, recipe))
-	require.True(t, write.EqualVT(recipe))
+	request := &pb.Request{}
+	require.NoError(t, tieredlog.ReadReferencedEntry(shard.FindLineage(ref.Digest), w, request))
+	require.True(t, write.EqualVT(request))
 
 	artifacts, err := ListArtifactsSinceCheckpoint(shard.state.threads[ids.MainThread], w)
 	require.NoError(t, err)
-	shard.RecordCall(ids.MainThread, &pb.CallRecord{Operation: pb.Operation_OPERATION_SAVE_CHECKPOINT, SyncedDigests: shard.ListRecipeDigests(artifacts)})
-	require.Nil(t, shard.FindRecipe(ref.Digest))
+	shard.RecordCall(ids.MainThread, &pb.CallRecord{Operation: pb.Operation_OPERATION_SAVE_CHECKPOINT, SyncedDigests: shard.ListRegenerableDigests(artifacts)})
+	require.Nil(t, shard.FindLineage(ref.Digest))
 }

@@ -11,9 +11,9 @@ const (
 // EstimateMemory returns the approximate size of the shard in bytes. It takes time proportional to its threads and messages.
 func (s *Shard) EstimateMemory() int {
 	state := s.state
-	encodedSize := state.results.SizeVT() + state.recipes.SizeVT() + state.archive.SizeVT() + state.unsavedLogSize
+	encodedSize := state.results.SizeVT() + state.lineage.SizeVT() + state.archive.SizeVT() + state.unsavedLogSize
 	messageCount := 0
-	entryCount := len(state.resultIndexes) + len(state.watched) + len(state.forwards) + 2*len(state.recipeOffsets)
+	entryCount := len(state.resultIndexes) + len(state.watched) + len(state.forwards) + 2*len(state.lineageOffsets)
 	for _, thread := range state.threads {
 		encodedSize += thread.SizeVT()
 		messageCount += len(thread.Mailbox)

@@ -9,7 +9,7 @@ import (
 	"allstop/internal/tieredlog"
 )
 
-// Histories, redo steps, results, recipes and the archive grow for as long as a build runs, so they are tiered logs.
+// Histories, redo steps, results, lineage records and the archive grow for as long as a build runs, so they are tiered logs.
 // The node spills their tails in the background, which keeps the state, its images and its event log small.
 
 const (
@@ -64,7 +64,7 @@ func (s *Shard) planSpill(tailSize, totalSize int) *Spill {
 			}
 		}
 	}
-	addTargets(0, pb.SpillRecord_LOG_RESULTS, pb.SpillRecord_LOG_RECIPES, pb.SpillRecord_LOG_ARCHIVE)
+	addTargets(0, pb.SpillRecord_LOG_RESULTS, pb.SpillRecord_LOG_LINEAGE, pb.SpillRecord_LOG_ARCHIVE)
 	for id := range s.state.threads {
 		addTargets(id, pb.SpillRecord_LOG_HISTORY, pb.SpillRecord_LOG_REDO)
 	}
@@ -112,7 +112,7 @@ func (s *state) getLog(thread ids.Thread, kind pb.SpillRecord_Log) *pb.TieredLog
 	case pb.SpillRecord_LOG_RESULTS:
 		return s.results
 	}
-	return s.recipes
+	return s.lineage
 }
 
 func (s *state) applySpill(thread ids.Thread, record *pb.SpillRecord) {

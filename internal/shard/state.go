@@ -46,10 +46,10 @@ type state struct {
 	// spans has the last of the shard's spanCount spans, including all that the coordinator has not saved.
 	spans     []*pb.SpanBatch
 	spanCount uint64
-	// recipeOffsets maps a digest to its offset in recipes.
-	recipes       *pb.TieredLog
-	recipeOffsets map[string]uint64
-	archive       *pb.RecordingArchive
+	// lineageOffsets maps a digest to its offset in lineage.
+	lineage        *pb.TieredLog
+	lineageOffsets map[string]uint64
+	archive        *pb.RecordingArchive
 	// spillableSize is the size of the tails worth spilling, and outboxSize that of the spawns, results and messages in outboxes.
 	spillableSize, outboxSize int
 
@@ -75,16 +75,16 @@ type changes struct {
 
 func newState(id ids.Shard) *state {
 	return &state{
-		id:            id,
-		threads:       map[ids.Thread]*pb.ThreadImage{},
-		results:       &pb.TieredLog{},
-		resultIndexes: map[ids.Thread]uint32{},
-		watched:       map[ids.Thread]bool{},
-		collected:     map[ids.Thread]bool{},
-		forwards:      map[ids.Thread]ids.Shard{},
-		recipes:       &pb.TieredLog{},
-		recipeOffsets: map[string]uint64{},
-		archive:       &pb.RecordingArchive{Log: &pb.TieredLog{}},
+		id:             id,
+		threads:        map[ids.Thread]*pb.ThreadImage{},
+		results:        &pb.TieredLog{},
+		resultIndexes:  map[ids.Thread]uint32{},
+		watched:        map[ids.Thread]bool{},
+		collected:      map[ids.Thread]bool{},
+		forwards:       map[ids.Thread]ids.Shard{},
+		lineage:        &pb.TieredLog{},
+		lineageOffsets: map[string]uint64{},
+		archive:        &pb.RecordingArchive{Log: &pb.TieredLog{}},
 	}
 }
 

@@ -91,7 +91,7 @@ func (s *shell) handleStop(ctx context.Context, stop *debugger.Stop) {
 	if debugger.IsPropagatedFailure(hit) && !s.skipsPropagatedFailures {
 		s.printf("This thread joined a failed thread; `catch failure root` skips such stops.\n")
 	}
-	s.printf("%s", stop.DescribeHazards())
+	s.printf("%s", stop.DescribeWarnings())
 	if !isPlainStep || s.thread != previousThread || frame.Function != previousFunction || s.isInPast != wasInPast {
 		s.printThread()
 	}

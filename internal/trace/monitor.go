@@ -12,8 +12,8 @@ import (
 const (
 	// SucceededDetail ends the span of a thread that has returned.
 	SucceededDetail = "succeeded"
-	// DepartureDetail ends the span of a thread that moves to another shard.
-	DepartureDetail = "left the node"
+	// MigrationDetail ends the span of a thread that moves to another shard.
+	MigrationDetail = "left the node"
 	// CacheHitDetail ends the wait of a command that the cache has answered.
 	CacheHitDetail = "cache hit"
 )
@@ -175,7 +175,7 @@ func (m *Monitor) GetActivity(now time.Time, countLimit int) (activity Activity)
 // A failover can lose the record of that node's loss.
 func (t *threadHistory) hasAbandoned(command mergedSpan) bool {
 	return slices.ContainsFunc(t.threadSpans, func(span mergedSpan) bool {
-		return span.StartUnixUs > command.StartUnixUs && span.Detail != DepartureDetail
+		return span.StartUnixUs > command.StartUnixUs && span.Detail != MigrationDetail
 	})
 }
 

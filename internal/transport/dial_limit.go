@@ -28,7 +28,7 @@ func (d *Dialer) dialLane(ctx context.Context, target Target, lane Lane) (*conne
 		}
 		releasePermit := sync.OnceFunc(func() { d.dialPermits.Release(1) })
 		defer releasePermit()
-		dialTurnstile.waitForTurn()
+		dialThrottle.waitForAdmission()
 		defer time.AfterFunc(dialPermitTimeout, releasePermit).Stop()
 	}
 	return d.dialProtocol(ctx, target, formatProtocol(ProtocolVersion, lane))

@@ -108,9 +108,9 @@ func (s *Server) chooseTLSConfig(hello *tls.ClientHelloInfo) (*tls.Config, error
 	config := newTLSConfig(s.credentials, hello.SupportedProtos[index])
 	if _, servesBulkData := s.services[laneStream]; servesBulkData {
 		// Both costly steps of the handshake yield to all other work.
-		handshakeTurnstile.waitForTurn()
+		handshakeThrottle.waitForAdmission()
 		config.VerifyConnection = func(tls.ConnectionState) error {
-			handshakeTurnstile.waitForTurn()
+			handshakeThrottle.waitForAdmission()
 			return nil
 		}
 	}

@@ -27,7 +27,7 @@ const (
 	// the target is dead, since all of them would otherwise load the controllers.
 	tunnelRetryDelay = time.Second
 	deadRetryDelay   = time.Minute
-	// refutationLifetime is how long an answer outweighs a verdict of death.
+	// refutationLifetime is how long an answer outweighs the health state "dead".
 	refutationLifetime = 10 * time.Second
 )
 
@@ -39,7 +39,7 @@ type nodeState struct {
 }
 
 // pathSelector chooses the path to a node for as long as its nodeState holds. ErrNodeDead therefore follows
-// only attempts that began after the verdict.
+// only attempts that began after the node was declared dead.
 type pathSelector struct {
 	nodeState
 	peers  *Peers
@@ -142,7 +142,7 @@ func (s *pathSelector) listPaths(first Target, avoidsFirst bool) (paths []Target
 }
 
 // probePaths chooses the path that answers a ping first. It adds a ping when the previous one has failed or is overdue, or
-// at once for a dead node. A pending tunnel to that node may still refute the verdict, but the direct path has only its timeout.
+// at once for a dead node. A pending tunnel to that node may still prove it alive, but the direct path has only its timeout.
 func (s *pathSelector) probePaths(first Target, avoidsFirst bool) error {
 	type result struct {
 		path Target

@@ -21,7 +21,7 @@ import (
 const pingDelay = 250 * time.Millisecond
 
 // ErrNodeDead reports that membership has declared the node dead, and that no path reaches it. A controller refuses a
-// tunnel only to a node without a session, so a verdict that stems from one controller's isolation does not cause this error.
+// tunnel only to a node without a session, so a health state that stems from one controller's isolation does not cause this error.
 var ErrNodeDead = status.Error(codes.Unavailable, "node is dead")
 
 var errPathChanged = errors.New("another path to the node has answered first")
@@ -35,7 +35,7 @@ type Directory interface {
 }
 
 // Peers reaches nodes by name. It chooses the path, which is direct or a tunnel, and keeps one gRPC connection and
-// a few streams for each node. It judges only paths: whether a node is alive is for the Directory to say.
+// a few streams for each node. It tracks only the state of paths: whether a node is alive is for the Directory to say.
 // It is safe for concurrent use.
 type Peers struct {
 	pb.UnimplementedPeerServiceServer
@@ -75,7 +75,7 @@ func (p *Peers) getSelector(name string) (*pathSelector, error) {
 type PathStatus struct {
 	// IsResponsive is false for a while after the path has failed, unless the node answers.
 	IsResponsive bool
-	// IsDead is the verdict of the Directory, unless the node has lately answered in spite of it.
+	// IsDead reports whether the Directory lists the node as dead and the node has not answered recently.
 	IsDead    bool
 	HasStream bool
 }

@@ -9,13 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestTurnstilePausesOnlyAfterLateProbe(t *testing.T) {
+func TestThrottlePausesOnlyAfterLateProbe(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		tested := &turnstile{passage: make(chan struct{}, 1)}
+		tested := &throttle{semaphore: make(chan struct{}, 1)}
 		measurePasses := func(countPerCPU int) time.Duration {
 			startTime := time.Now()
 			for range countPerCPU * runtime.NumCPU() {
-				tested.waitForTurn()
+				tested.waitForAdmission()
 			}
 			return time.Since(startTime)
 		}
@@ -24,8 +24,8 @@ func TestTurnstilePausesOnlyAfterLateProbe(t *testing.T) {
 			<-tested.probeEndTime
 			tested.probeEndTime <- time.Now()
 		}
-		require.Zero(t, measurePasses(idlePassCount))
-		require.Equal(t, probeDuration, measurePasses(idlePassCount))
+		require.Zero(t, measurePasses(idleAdmissionCount))
+		require.Equal(t, probeDuration, measurePasses(idleAdmissionCount))
 		delayProbe(5 * time.Millisecond)
 		require.Equal(t, pauseFactor*5*time.Millisecond, measurePasses(1))
 		require.Equal(t, probeDuration, measurePasses(1))

@@ -134,8 +134,8 @@ func (s *scanner) omitPath(entryPath string, isDirectory bool, reason Reason) {
 	s.omissions = append(s.omissions, Omission{entryPath, reason})
 }
 
-// verdict is the decision about one entry.
-type verdict struct {
+// entryDecision says whether one entry is in the file set.
+type entryDecision struct {
 	// reason is reasonNone for an entry that is in the file set, or a directory that the walk enters.
 	reason Reason
 	// admitsCredential is true if the user has chosen this very file, by tracking or by naming it.
@@ -144,9 +144,9 @@ type verdict struct {
 	inner selection
 }
 
-// judgeEntry applies, in this order: the exclusions of .allstopignore, Git's index, the
+// classifyEntry applies, in this order: the exclusions of .allstopignore, Git's index, the
 // negations of .allstopignore, Git's rules, and the names of credentials.
-func (selected selection) judgeEntry(entryPath string, entry fs.DirEntry) verdict {
+func (selected selection) classifyEntry(entryPath string, entry fs.DirEntry) entryDecision {
 	rule, allstopRule := findRules(selected.rules, entryPath, entry.IsDir())
 	listed := selected.gitTree.findChild(entry.Name())
 	if listed != nil && !listed.isListed && !entry.IsDir() {
@@ -155,7 +155,7 @@ func (selected selection) judgeEntry(entryPath string, entry fs.DirEntry) verdic
 	isTracked := listed != nil && listed.isTracked
 	isRestored := rule != nil && rule == allstopRule && rule.isNegated
 	isNamed := isRestored && rule.admitsCredential
-	result := verdict{admitsCredential: isTracked || isNamed, inner: selected}
+	result := entryDecision{admitsCredential: isTracked || isNamed, inner: selected}
 	if isCredentialName(entry.Name()) && !isNamed {
 		result.inner.untrackedReason = ReasonCredential
 	}
@@ -192,7 +192,7 @@ func (s *scanner) visitEntry(entryPath string, entry fs.DirEntry, selected selec
 	if listed := selected.gitTree.findChild(entry.Name()); isMetadataName(entry.Name()) && (listed == nil || !listed.isTracked) {
 		return nil
 	}
-	result := selected.judgeEntry(entryPath, entry)
+	result := selected.classifyEntry(entryPath, entry)
 	switch {
 	case !entry.IsDir() && !entry.Type().IsRegular() && entry.Type() != fs.ModeSymlink:
 		s.omitPath(entryPath, false, ReasonSpecialFile)

@@ -18,8 +18,8 @@ import (
 
 const (
 	replicaCount = 3
-	// repairTimeout is the time until the verdict on a node, and then until its artifacts are repaired.
-	repairTimeout = verdictDuration + 30*time.Second
+	// repairTimeout is the time until a node is declared dead, and then until its artifacts are repaired.
+	repairTimeout = failureDetectionDuration + 30*time.Second
 	// downloadCount is the number of the newest artifacts, and of random ones, that are downloaded after each fault.
 	downloadCount    = 10
 	initialNodeCount = 6

@@ -35,22 +35,22 @@ def main():
 			servedSizes[node] = node.ReadMetric(series)
 		}
 		require.NoError(t, os.WriteFile(gate, nil, 0o644))
-		var victim *harness.Daemon
+		var faultTarget *harness.Daemon
 		harness.WaitUntil(t, "a node serves the artifact", func() bool {
 			for _, index := range random.Perm(len(pool.Nodes)) {
-				if victim = pool.Nodes[index]; victim.ReadMetric(series) > servedSizes[victim]+1e5 {
+				if faultTarget = pool.Nodes[index]; faultTarget.ReadMetric(series) > servedSizes[faultTarget]+1e5 {
 					return true
 				}
 			}
 			return false
 		})
-		victim.SendSignal(signal)
+		faultTarget.SendSignal(signal)
 		faultTime := time.Now()
 		ended := pool.Client.WaitForBuild(build)
 		require.Equal(t, "true", string(ended.Result), ended.Error)
-		t.Logf("%s was %v; the build ended after %v", victim.Name, signal, time.Since(faultTime))
-		victim.KillProcess()
-		victim.StartProcess()
+		t.Logf("%s was %v; the build ended after %v", faultTarget.Name, signal, time.Since(faultTime))
+		faultTarget.KillProcess()
+		faultTarget.StartProcess()
 		pool.WaitUntilHealthy()
 	}
 }

@@ -32,7 +32,7 @@ func TestFleetProgram(t *testing.T) {
 	stdout, err := fleet.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, fleet.Start())
-	var victim *harness.Daemon
+	var faultTarget *harness.Daemon
 	faultCount := 0
 	for scanner := bufio.NewScanner(stdout); scanner.Scan(); {
 		t.Log(scanner.Text())
@@ -40,18 +40,18 @@ func TestFleetProgram(t *testing.T) {
 		if _, err := fmt.Sscanf(scanner.Text(), "HOLDING %s coordinator=%s", &build, &coordinator); err != nil {
 			continue
 		}
-		if victim != nil {
-			victim.StartProcess()
+		if faultTarget != nil {
+			faultTarget.StartProcess()
 			pool.WaitUntilHealthy()
-			victim = nil
+			faultTarget = nil
 			continue
 		}
-		if victim = chooseElement(random, pool.Nodes); faultCount%2 == 1 {
-			victim = pool.Controllers[slices.IndexFunc(pool.Controllers, func(controller *harness.Daemon) bool { return controller.Name == coordinator })]
+		if faultTarget = chooseElement(random, pool.Nodes); faultCount%2 == 1 {
+			faultTarget = pool.Controllers[slices.IndexFunc(pool.Controllers, func(controller *harness.Daemon) bool { return controller.Name == coordinator })]
 		}
-		victim.KillProcess()
+		faultTarget.KillProcess()
 		faultCount++
-		t.Log("killed", victim.Name)
+		t.Log("killed", faultTarget.Name)
 	}
 	require.NoError(t, fleet.Wait())
 	require.GreaterOrEqual(t, faultCount, 2)

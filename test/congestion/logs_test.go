@@ -95,7 +95,7 @@ def main():
 		if isStopped {
 			cluster.RunAllstop("pause", build).RequireSuccess(t)
 			node.KillProcess()
-			time.Sleep(verdictDuration + logRepairDuration)
+			time.Sleep(failureDetectionDuration + logRepairDuration)
 		}
 		history.checkNext(t, readLog(t, cluster, build), isStopped)
 		if fault == "silent node" {

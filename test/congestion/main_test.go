@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// verdictDuration is the silence after which a node is dead.
-	verdictDuration = 4 * time.Second
-	// logRepairDuration is the time from a verdict or a restart until the event logs have new backups.
+	// failureDetectionDuration is the silence after which a node is dead.
+	failureDetectionDuration = 4 * time.Second
+	// logRepairDuration is the time from the detection of a failure, or from a restart, until the event logs have new backups.
 	logRepairDuration = time.Second
 )
 

@@ -51,13 +51,13 @@ func buildWithNodeLoss(t *testing.T, cluster *harness.Cluster, path string, link
 	snapshot, err := client.GetSnapshot(ctx)
 	require.NoError(t, err)
 	// Two nodes have the label linux. The objects of one that does not run main exist nowhere else.
-	victim := cluster.GetMember("node-0")
-	if snapshot.Threads[0].Node == victim.Name {
-		victim = cluster.GetMember("node-1")
+	faultTarget := cluster.GetMember("node-0")
+	if snapshot.Threads[0].Node == faultTarget.Name {
+		faultTarget = cluster.GetMember("node-1")
 	}
-	search := exec.Command("grep", "-rlq", "debug_info", filepath.Join(victim.DataDirectory, "artifacts"))
-	require.Zero(t, harness.RunCommand(t, search).ExitCode, "%s holds no object file", victim.Name)
-	cluster.KillMember(victim.Name)
+	search := exec.Command("grep", "-rlq", "debug_info", filepath.Join(faultTarget.DataDirectory, "artifacts"))
+	require.Zero(t, harness.RunCommand(t, search).ExitCode, "%s holds no object file", faultTarget.Name)
+	cluster.KillMember(faultTarget.Name)
 	require.NoError(t, client.ContinueBuild(ctx, snapshot.Threads[0].ID))
 	build, err := client.WaitForEnd(ctx)
 	require.NoError(t, err)

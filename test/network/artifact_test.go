@@ -72,7 +72,7 @@ def main(): [spawn_thread(produce, index) for index in range(%d)]
 			require.Equal(t, content, string(downloaded))
 		}
 	}
-	// The client reaches only the controller whose verdicts are wrong, and two nodes return before the others.
+	// The client reaches only the controller whose health states are wrong, and two nodes return before the others.
 	pool.Network.CutTraffic("controller-0", "node-*")
 	harness.WaitUntil(t, "the controller has declared all nodes dead", func() bool {
 		return pool.Controllers[0].ReadMetric(`allstop_nodes{health="dead"}`) == float64(len(pool.Nodes))

@@ -20,7 +20,7 @@ import (
 const (
 	// workerCount repeats a constant of ringProgram.
 	workerCount = 8
-	// progressTimeout bounds each call of the client beside a fault. A verdict on a silent member takes 4 s.
+	// progressTimeout bounds each call of the client beside a fault. A silent member is declared dead after 4 s.
 	progressTimeout = 30 * time.Second
 )
 

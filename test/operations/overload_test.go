@@ -67,7 +67,7 @@ func (d *daemon) confineToOneCPU() {
 	}
 }
 
-func TestCPUSaturationCausesNoVerdict(t *testing.T) {
+func TestCPUSaturationCausesNoHealthChange(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	t.Setenv("GOMAXPROCS", "2")
 	p := startPool(t, poolOptions{nodeCount: 3})
@@ -102,9 +102,9 @@ def main():
 	require.Equal(t, "running", p.getBuild(build).State)
 	p.runClient("kill", build)
 
-	// The metric does count a verdict.
+	// The metric does count a health change.
 	p.nodes[0].killProcess()
-	harness.WaitUntil(t, "a verdict", func() bool {
+	harness.WaitUntil(t, "a health change", func() bool {
 		return p.controllers[0].readMetric(`allstop_node_verdicts_total{health="unreachable"}`) > 0
 	})
 }

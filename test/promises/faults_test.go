@@ -71,13 +71,13 @@ def main():
 `, dap.SourceBreakpoint{Line: 9})
 	stopped, _ := d.requireStop("breakpoint", 9)
 	before := d.readSnapshot()
-	var victim string
+	var faultTarget string
 	for _, thread := range before.Threads {
 		if thread.Node != findThread(before, "main").Node {
-			victim = thread.Node
+			faultTarget = thread.Node
 		}
 	}
-	cluster.SendSignal(victim, syscall.SIGSTOP)
+	cluster.SendSignal(faultTarget, syscall.SIGSTOP)
 	start := time.Now()
 	revision := d.readEvent("allstop/revision")
 	assert.Less(t, time.Since(start), 5*time.Second)
@@ -94,7 +94,7 @@ def main():
 			if thread.State == "stopped" {
 				frames, err := d.GetStack(d.ctx, thread.ID)
 				assert.Equal(t, []any{nil, len(thread.Frames), thread.Name}, []any{err, len(frames), body.Threads[index].Name})
-				assert.NotEqual(t, victim, thread.Node)
+				assert.NotEqual(t, faultTarget, thread.Node)
 			} else {
 				assert.Regexp(t, `^\[(unconfirmed|unreachable|lost)\].*`+thread.Name, body.Threads[index].Name)
 			}
@@ -105,7 +105,7 @@ def main():
 	stopped, _ = d.requireStop("step", 10)
 	assert.False(t, stopped.Complete)
 	assertPartial()
-	cluster.SendSignal(victim, syscall.SIGKILL)
+	cluster.SendSignal(faultTarget, syscall.SIGKILL)
 	requireResult(t, d.requireEnd(stopped.ThreadId, 0), "[[1, 2, 3]]")
 }
 

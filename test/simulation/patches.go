@@ -83,16 +83,16 @@ var basePatches = []patch{
 	prependStatement("crypto/ecdh", "x25519ScalarMult(", "dst[0] = 1; return"),
 	prependStatement("runtime", "gcComputeStartingStackSize(", "startingStackSize = 16 << 10; return"),
 
-	// The product's turnstiles are package variables, which a paused process would hold for all others.
+	// The product's throttles are package variables, which a paused process would hold for all others.
 	addFile("allstop/internal/transport", `package transport; import "runtime"
-		type turnstileKey struct { shared *turnstile; processID int }
-		var processTurnstiles = map[turnstileKey]*turnstile{}
-		func getProcessTurnstile(shared *turnstile) *turnstile {
-			key := turnstileKey{shared, runtime.GetSimulatedProcessID()}
-			if processTurnstiles[key] == nil { processTurnstiles[key] = &turnstile{passage: make(chan struct{}, 1)} }
-			return processTurnstiles[key]
+		type throttleKey struct { shared *throttle; processID int }
+		var processThrottles = map[throttleKey]*throttle{}
+		func getProcessThrottle(shared *throttle) *throttle {
+			key := throttleKey{shared, runtime.GetSimulatedProcessID()}
+			if processThrottles[key] == nil { processThrottles[key] = &throttle{semaphore: make(chan struct{}, 1)} }
+			return processThrottles[key]
 		}`),
-	prependStatement("allstop/internal/transport", "(t *turnstile) waitForTurn(", "t = getProcessTurnstile(t)"),
+	prependStatement("allstop/internal/transport", "(t *throttle) waitForAdmission(", "t = getProcessThrottle(t)"),
 
 	// Native processes, and what a client keeps for shells beside them.
 	addFile("allstop/internal/command", commandSource),

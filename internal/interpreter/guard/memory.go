@@ -16,8 +16,8 @@ import (
 const (
 	// heapCheckInterval is the estimated allocation between two readings of the heap size.
 	heapCheckInterval = 16 << 20
-	// sparedSize is the memory that an execution without NotifyPressure may hold even when the heap is over its limit.
-	sparedSize = 4 << 20
+	// exemptSize is the memory that an execution without NotifyPressure may hold even when the heap is over its limit.
+	exemptSize = 4 << 20
 )
 
 // memoryAudit decides when to measure the memory that a thread can reach.
@@ -25,8 +25,8 @@ type memoryAudit struct {
 	// uncheckedSize is the estimated allocation since the heap size was read.
 	uncheckedSize int
 	pollTime      time.Time
-	// allowance is the estimated allocation that remains until the next traversal is due.
-	allowance int
+	// remainingBudget is the estimated allocation that remains until the next traversal is due.
+	remainingBudget int
 	// pendingSize is nonzero while an audit waits for the end of a short statement. It is the
 	// largest estimated allocation between two polls in that time.
 	pendingSize int
@@ -81,7 +81,7 @@ func (m *Meter) trackAllocation(estimatedAllocation int) error {
 func (m *Meter) auditMemory() error {
 	audit := &m.memory
 	estimatedAllocation := audit.pendingSize
-	audit.allowance -= audit.uncheckedSize
+	audit.remainingBudget -= audit.uncheckedSize
 	audit.uncheckedSize, audit.pendingSize, audit.isAuditing = 0, 0, true
 	defer func() { audit.isAuditing = false }()
 	isHeapFull := GetLiveSize() > GetHeapLimit()
@@ -89,17 +89,17 @@ func (m *Meter) auditMemory() error {
 		m.NotifyPressure()
 		isHeapFull = false
 	}
-	if !isHeapFull && (m.IgnoresThreadLimit || audit.allowance > 0 || getHeapSize() < limits.ThreadMemory) {
+	if !isHeapFull && (m.IgnoresThreadLimit || audit.remainingBudget > 0 || getHeapSize() < limits.ThreadMemory) {
 		return nil
 	}
 	size, err := m.measureReachable()
 	if err != nil {
 		return err
 	}
-	audit.allowance = max(limits.ThreadMemory-size, limits.ThreadMemory/4)
+	audit.remainingBudget = max(limits.ThreadMemory-size, limits.ThreadMemory/4)
 	// The heap limit covers what the limit of a thread cannot: operands of unfinished expressions,
 	// and many threads that each stay within theirs.
-	if !isHeapFull || max(size, estimatedAllocation) < sparedSize {
+	if !isHeapFull || max(size, estimatedAllocation) < exemptSize {
 		return nil
 	}
 	return m.checkHeap(0)

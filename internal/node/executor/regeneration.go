@@ -28,7 +28,7 @@ const (
 	regenerationCallTimeout = 3 * time.Second
 )
 
-// regenerationError reports that ref is lost, and that its recipe did not produce it again.
+// regenerationError reports that ref is lost, and that its lineage record did not produce it again.
 type regenerationError struct {
 	ref     *pb.ArtifactRef
 	lostErr error
@@ -102,37 +102,37 @@ func (e *Executor) callRegenerate(ctx context.Context, callee *pb.Peer, request 
 	})
 }
 
-// RegenerateArtifact produces ref again from the request that recipe refers to in store. recipe is nil if ref has none.
+// RegenerateArtifact produces ref again from the request that lineageRef refers to in store. lineageRef is nil if ref has none.
 // Concurrent calls share one run, whose command stops and resumes with the build. If the first call's ctx ends, all return its error.
-func (e *Executor) RegenerateArtifact(ctx context.Context, ref *pb.ArtifactRef, recipe *pb.LogEntryRef, store tieredlog.Store) (*pb.ArtifactRef, error) {
-	// The key has the shard, because one shard's recipe may need the same digest from another.
+func (e *Executor) RegenerateArtifact(ctx context.Context, ref *pb.ArtifactRef, lineageRef *pb.LogEntryRef, store tieredlog.Store) (*pb.ArtifactRef, error) {
+	// The key has the shard, because one shard's lineage record may need the same digest from another.
 	key := fmt.Sprintf("%d/%x", ref.GetProducer().GetShard(), ref.GetDigest())
 	regenerated, err, _ := e.regenerations.Do(key, func() (any, error) {
-		regenerated, err := e.followRecipe(ctx, ref, recipe, store)
+		regenerated, err := e.repeatRequest(ctx, ref, lineageRef, store)
 		return regenerated, cmp.Or(ctx.Err(), err)
 	})
 	return regenerated.(*pb.ArtifactRef), err
 }
 
-func (e *Executor) followRecipe(ctx context.Context, ref *pb.ArtifactRef, recipeRef *pb.LogEntryRef, store tieredlog.Store) (*pb.ArtifactRef, error) {
-	recipe := &pb.Request{}
-	if recipeRef != nil {
-		if err := tieredlog.ReadReferencedEntry(recipeRef, store, recipe); err != nil {
-			return nil, fmt.Errorf("read its recipe: %w", err)
+func (e *Executor) repeatRequest(ctx context.Context, ref *pb.ArtifactRef, lineageRef *pb.LogEntryRef, store tieredlog.Store) (*pb.ArtifactRef, error) {
+	request := &pb.Request{}
+	if lineageRef != nil {
+		if err := tieredlog.ReadReferencedEntry(lineageRef, store, request); err != nil {
+			return nil, fmt.Errorf("read its lineage record: %w", err)
 		}
 	}
-	if content, isWrite := recipe.GetKind().(*pb.Request_WriteArtifact); isWrite {
+	if content, isWrite := request.GetKind().(*pb.Request_WriteArtifact); isWrite {
 		return e.Artifacts.PutContent(e.Build, bytes.NewReader(content.WriteArtifact), false)
 	}
 	// Since the caller searched, the command may have run again: for another of its outputs, or in a
-	// restarted thread, which may even have synced the artifact and so discarded the recipe.
+	// restarted thread, which may even have synced the artifact and so discarded the lineage record.
 	if e.Artifacts.FetchArtifact(ctx, e.Build, ref) == nil {
 		return &pb.ArtifactRef{Node: e.Node.Peer.Name}, nil
 	}
-	if recipeRef == nil {
-		return nil, errors.New("it has no recipe, because it had been synced")
+	if lineageRef == nil {
+		return nil, errors.New("it has no lineage record, because it had been synced")
 	}
-	job := &Job{Request: recipe.GetCommand(), Producer: ref.Producer, regeneratedArtifact: ref}
+	job := &Job{Request: request.GetCommand(), Producer: ref.Producer, regeneratedArtifact: ref}
 	e.Host.TraceRegeneration(job)
 	result, err := e.prepareJob(ctx, job, time.Now())
 	if result == nil && err == nil {
@@ -146,5 +146,5 @@ func (e *Executor) followRecipe(ctx context.Context, ref *pb.ArtifactRef, recipe
 			return output.Artifact, nil
 		}
 	}
-	return nil, fmt.Errorf("command %q exited with code %d and did not produce the same digest", recipe.GetCommand().Argv, result.ExitCode)
+	return nil, fmt.Errorf("command %q exited with code %d and did not produce the same digest", request.GetCommand().Argv, result.ExitCode)
 }

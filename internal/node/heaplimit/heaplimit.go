@@ -1,5 +1,5 @@
 // Package heaplimit keeps the Go heap, which all builds on a node share, within its limit. While it is, nothing is
-// measured. Beyond it, all threads are suspended, a census charges each build for what it holds, and the one that holds most loses memory.
+// measured. Beyond it, all threads are suspended, a heap scan charges each build for what it holds, and the one that holds most loses memory.
 package heaplimit
 
 import (
@@ -23,13 +23,13 @@ const (
 	drainCheckCount    = 8
 )
 
-// A census waits up to collectionTimeout after the end of a build for its memory.
+// A heap scan waits up to collectionTimeout after the end of a build for its memory.
 const (
 	collectionTimeout      = 5 * time.Second
 	collectionPollInterval = 10 * time.Millisecond
 )
 
-// Build is a build on the node, as a census sees it.
+// Build is a build on the node, as a heap scan sees it.
 type Build interface {
 	// SuspendThreads keeps the threads at their next safe point, where they allocate nothing, until resume is called.
 	SuspendThreads() (resume func())
@@ -66,7 +66,7 @@ func (e *Enforcer) RequestMemory(size int) {
 	e.pressure.NotifyReceiver()
 }
 
-// AddEndedBuild must precede the closing of a build. No census finds its memory afterwards, so until isCollected
+// AddEndedBuild must precede the closing of a build. No heap scan finds its memory afterwards, so until isCollected
 // returns true, other builds are failed only if their own charges exceed the limit.
 func (e *Enforcer) AddEndedBuild(isCollected func() bool) {
 	e.forgetCollectedBuilds()
@@ -102,7 +102,7 @@ func (e *Enforcer) EnforceLimit(ctx context.Context) {
 		}
 	}
 	watchCollection(struct{}{})
-	// checkedSize is the live size at the last census, for as long as the heap stays over its limit.
+	// checkedSize is the live size at the last heap scan, for as long as the heap stays over its limit.
 	checkedSize := 0
 	for {
 		select {
@@ -151,7 +151,7 @@ func (e *Enforcer) reclaimMemory() (liveSize int) {
 			return liveSize
 		}
 	}
-	for _, chosen := range selectVictims(charges, usedSize, limit, capacity) {
+	for _, chosen := range selectFailureTargets(charges, usedSize, limit, capacity) {
 		chosen.fail(chosen.size, limit)
 	}
 	return liveSize

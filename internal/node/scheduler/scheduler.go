@@ -9,7 +9,7 @@ import (
 )
 
 // maxStartingCount bounds the goroutines that wait for their first time slice. Without it, the stacks
-// of a burst of spawns fill the heap before a census can take the build's lock.
+// of a burst of spawns fill the heap before a heap scan can take the build's lock.
 const maxStartingCount = 2048
 
 // Scheduler holds the tasks of one build. The build's lock must be held for all its methods and those of its tasks.

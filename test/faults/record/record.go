@@ -1,5 +1,5 @@
 // Package record defines the file in which the fault suite writes what it did and saw on one cluster:
-// a JSON object on each line, in the order of completion. It contains observations, never verdicts.
+// a JSON object on each line, in the order of completion. It contains observations, never conclusions.
 package record
 
 import (

@@ -11,8 +11,8 @@ import (
 	"allstop/test/dapclient"
 )
 
-// verdictDelay is how long a snapshot may lag behind the verdict "dead", which takes 4 of the 5 s allowed.
-const verdictDelay = time.Second
+// maxSnapshotLag is how long a snapshot may lag behind the health state "dead", which takes 4 of the 5 s allowed.
+const maxSnapshotLag = time.Second
 
 // holdStop keeps the stop for HoldDuration, checks that nothing changes except by a failure, and
 // returns the last snapshot.
@@ -47,11 +47,11 @@ func (s *session) holdStop(ctx context.Context, first dapclient.Snapshot, counte
 			return last, err
 		}
 		for node, since := range deadSince {
-			if requestTime.Sub(since) >= verdictDelay {
+			if requestTime.Sub(since) >= maxSnapshotLag {
 				s.Counts.DeadNodeChecks++
 				s.expect(!slices.ContainsFunc(snapshot.Threads, func(thread dapclient.Thread) bool {
 					return thread.Node == node && (thread.State == "stopped" || thread.State == "unconfirmed")
-				}), "a thread of %s is neither unreachable nor lost %v after its verdict", node, requestTime.Sub(since))
+				}), "a thread of %s is neither unreachable nor lost %v after the node was declared dead", node, requestTime.Sub(since))
 			}
 		}
 	}

@@ -85,7 +85,7 @@ func (b *build) runAgent(digests chan<- []byte, statuses <-chan *pb.BuildStatus)
 	if b.agent.hasGivenUp = agent.Err() != nil && b.mayLackCoordinator(); b.hasDeadAgent() {
 		// This is the job of the client's watchdog.
 		b.pool.clientProcess.StartGoroutine(func() {
-			time.Sleep(rand.N(2 * verdictTimeout))
+			time.Sleep(rand.N(2 * failureDetectionTimeout))
 			retryUntilSuccess("the kill of a dead client's build", func(ctx context.Context) error {
 				_, err := b.pool.client.KillBuild(ctx, status.Build)
 				return err
@@ -153,7 +153,7 @@ func (f *fault) killAgents() {
 	f.target.process = f.target.NewProcess()
 }
 
-// drawAgentFault returns a fault of the client, with a duration that reaches a verdict if isFailure is set.
+// drawAgentFault returns a fault of the client, with a duration long enough to be detected if isFailure is set.
 func drawAgentFault(isFailure bool) (faultKind, time.Duration) {
 	if !isFailure {
 		return drawElement(agentFaults), kernel.DrawDuration(maxDisturbanceDuration)

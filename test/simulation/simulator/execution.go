@@ -54,7 +54,7 @@ func (b *build) stopBuild() {
 	b.pauseBuild()
 }
 
-// pauseBuild returns once the build is stopped. Unless a controller has a fault, one request and verdictTimeout must suffice.
+// pauseBuild returns once the build is stopped. Unless a controller has a fault, one request and failureDetectionTimeout must suffice.
 func (b *build) pauseBuild() {
 	retryUntilSuccess("a pause", func(context.Context) error {
 		if b.isStopped() || b.hasEnded() {
@@ -71,9 +71,9 @@ func (b *build) pauseBuild() {
 		if err != nil {
 			return err
 		}
-		hasStopped := b.waitUntil(verdictTimeout-time.Since(requestTime), b.isStopped)
-		if time.Since(requestTime) >= verdictTimeout && !b.hasEnded() && requestTime.After(b.pool.controlRecoveryTime) {
-			reportViolation("P3 late stop", "a pause gave no stop within %v", verdictTimeout)
+		hasStopped := b.waitUntil(failureDetectionTimeout-time.Since(requestTime), b.isStopped)
+		if time.Since(requestTime) >= failureDetectionTimeout && !b.hasEnded() && requestTime.After(b.pool.controlRecoveryTime) {
+			reportViolation("P3 late stop", "a pause gave no stop within %v", failureDetectionTimeout)
 		}
 		if !hasStopped {
 			return errors.New("no stop followed the request")

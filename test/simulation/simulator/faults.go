@@ -43,7 +43,7 @@ type faultKind struct {
 	inject func(*fault)
 }
 
-// disturbances lose no state and are too short for a verdict, so any number of them may overlap.
+// disturbances lose no state and are too short to be detected as failures, so any number of them may overlap.
 var disturbances = []faultKind{
 	{"stall connections", (*fault).stallConnections},
 	{"reset connections", func(f *fault) { f.resetConnections(); f.endTime = time.Now() }},
@@ -114,9 +114,9 @@ func (p *pool) injectFault(kind faultKind, target *member, duration time.Duratio
 // getRecoveryTime allows for a retransmission that comes as long after the fault as that has lasted.
 func (f *fault) getRecoveryTime() time.Time { return f.endTime.Add(f.duration) }
 
-// noteControlFault allows verdictTimeout for a failover.
+// noteControlFault allows failureDetectionTimeout for a failover.
 func (f *fault) noteControlFault() {
-	extendTime(&f.pool.controlRecoveryTime, f.getRecoveryTime().Add(verdictTimeout))
+	extendTime(&f.pool.controlRecoveryTime, f.getRecoveryTime().Add(failureDetectionTimeout))
 }
 
 func extendTime(deadline *time.Time, minimum time.Time) {
@@ -263,7 +263,7 @@ func (f *fault) drainNode() {
 			return err
 		})
 	}
-	extendTime(&f.target.rejoinTime, f.endTime.Add(verdictTimeout))
+	extendTime(&f.target.rejoinTime, f.endTime.Add(failureDetectionTimeout))
 	setDraining(true)
 	time.Sleep(f.duration)
 	setDraining(false)

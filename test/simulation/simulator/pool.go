@@ -42,7 +42,7 @@ type member struct {
 	killTime time.Time
 	// The member sends no packet from silenceStart to silenceEnd.
 	silenceStart, silenceEnd time.Time
-	// rejoinTime is when the member has learned of any verdict that its faults so far have caused.
+	// rejoinTime is when the member has learned of any health change that its faults so far have caused.
 	rejoinTime time.Time
 }
 

@@ -165,11 +165,11 @@ func (d *driver) enterPhase(entered phase) {
 			defer func() { d.activeFaultCount-- }()
 			time.Sleep(kernel.DrawDuration(maxDelay))
 			if d.repairDuration > 0 && rand.N(3) == 0 {
-				time.Sleep(rand.N(verdictTimeout)) // The fault may coincide with another's failover or recovery.
+				time.Sleep(rand.N(failureDetectionTimeout)) // The fault may coincide with another's failover or recovery.
 			}
-			defer time.AfterFunc(verdictTimeout, func() {
+			defer time.AfterFunc(failureDetectionTimeout, func() {
 				if d.build != nil {
-					d.build.checkVerdict(planned.target)
+					d.build.checkFailureDetection(planned.target)
 				}
 			}).Stop()
 			repairDuration := d.pool.injectFault(planned.kind, planned.target, planned.duration)

@@ -10,8 +10,8 @@ import (
 	"allstop/test/simulation/kernel"
 )
 
-// verdictTimeout is the promised time within which a silent node's threads are unreachable or lost.
-const verdictTimeout = 5 * time.Second
+// failureDetectionTimeout is the promised time within which a silent node's threads are unreachable or lost.
+const failureDetectionTimeout = 5 * time.Second
 
 // maxClockSkew is how far a node advances its build clock to that of a peer, which may be a fenced node that has not stopped.
 const maxClockSkew = 250 * time.Millisecond
@@ -135,16 +135,16 @@ func (b *build) checkConfirmation(thread *debugger.Thread, snapshot *pb.Snapshot
 	}
 }
 
-// checkVerdict requires that no thread is shown as stopped on a node that nobody has heard for verdictTimeout.
-func (b *build) checkVerdict(node *member) {
+// checkFailureDetection requires that no thread is shown as stopped on a node that nobody has heard for failureDetectionTimeout.
+func (b *build) checkFailureDetection(node *member) {
 	lastContactTime := node.LastContactTime
-	if !b.isStopped() || time.Since(lastContactTime) < verdictTimeout || b.pool.controlRecoveryTime.After(lastContactTime) {
+	if !b.isStopped() || time.Since(lastContactTime) < failureDetectionTimeout || b.pool.controlRecoveryTime.After(lastContactTime) {
 		return
 	}
-	counts["check: verdict on a silent node"]++
+	counts["check: detection of a silent node"]++
 	for _, thread := range b.stop.stoppedThreads {
 		if thread.Node == node.Name {
-			reportViolation("P3 late verdict", "%s is shown as stopped, but %s has been silent for %v", thread.Name, node.Name, time.Since(lastContactTime))
+			reportViolation("P3 late failure detection", "%s is shown as stopped, but %s has been silent for %v", thread.Name, node.Name, time.Since(lastContactTime))
 		}
 	}
 }

@@ -35,8 +35,8 @@ func (c *BuildCharge) AddThread(thread ThreadCharge) {
 	}
 }
 
-// victim is a thread or a build to fail.
-type victim struct {
+// failureTarget is a thread or a build to fail.
+type failureTarget struct {
 	fail func(size, limit int)
 	size int
 }
@@ -58,15 +58,15 @@ func findFloodingBuilds(charges []*BuildCharge) (flooding []*BuildCharge) {
 	return flooding
 }
 
-// selectVictims takes from the largest charge, again and again, until usedSize is safely within limit. It
+// selectFailureTargets repeatedly chooses a target in the largest charge, until usedSize is safely within limit. It
 // prefers a thread to its build. Beyond capacity the agent itself is at risk.
-func selectVictims(charges []*BuildCharge, usedSize, limit, capacity int) (victims []victim) {
+func selectFailureTargets(charges []*BuildCharge, usedSize, limit, capacity int) (targets []failureTarget) {
 	isCritical, chargedSize := usedSize > capacity, 0
 	for _, charge := range charges {
 		chargedSize += charge.Size
 	}
-	// What no census finds belongs to the agent, or to builtins and loops that iterate over temporary values.
-	isUnexplained := chargedSize < usedSize/3 || chargedSize < usedSize/2 && isRankingInDoubt(charges)
+	// What no heap scan finds belongs to the agent, or to builtins and loops that iterate over temporary values.
+	isUnexplained := chargedSize < usedSize/3 || chargedSize < usedSize/2 && isRankingUncertain(charges)
 	if isUnexplained && !isCritical {
 		return nil
 	} else if isUnexplained {
@@ -87,25 +87,25 @@ func selectVictims(charges []*BuildCharge, usedSize, limit, capacity int) (victi
 	firstSize := 0
 	for charges = slices.Clone(charges); usedSize > limit/8*7 && len(charges) > 0; {
 		largest := slices.MaxFunc(charges, func(a, b *BuildCharge) int { return a.Size - b.Size })
-		// Charges are estimates, so a far smaller build is judged only after the memory of the first is free.
+		// Charges are estimates, so a far smaller build is considered only after the memory of the first is free.
 		if firstSize = cmp.Or(firstSize, largest.Size); largest.Size < max(firstSize/2, minFailedThreadSize) {
 			break
 		}
 		freedSize := largest.Size
 		if thread, found := largest.takeThread(); found && (thread.Fail != nil || !isCritical) {
 			if freedSize = thread.Size; thread.Fail != nil {
-				victims = append(victims, victim{thread.Fail, thread.Size})
+				targets = append(targets, failureTarget{thread.Fail, thread.Size})
 			}
 		} else {
-			victims = append(victims, victim{largest.Fail, largest.Size})
+			targets = append(targets, failureTarget{largest.Fail, largest.Size})
 		}
 		usedSize, largest.Size = usedSize-freedSize, largest.Size-freedSize
 	}
-	return victims
+	return targets
 }
 
-// isRankingInDoubt reports whether temporary values could make another of charges the largest.
-func isRankingInDoubt(charges []*BuildCharge) bool {
+// isRankingUncertain reports whether temporary values could make another of charges the largest.
+func isRankingUncertain(charges []*BuildCharge) bool {
 	upperBound := slices.MaxFunc(charges, func(a, b *BuildCharge) int { return a.Size - b.Size }).getUpperBound()
 	return slices.ContainsFunc(charges, func(charge *BuildCharge) bool { return charge.getUpperBound() > upperBound })
 }

@@ -28,7 +28,7 @@ func TestControllerThatCannotReachNodesListsOnlyDeadOnesAsDead(t *testing.T) {
 	harness.WaitUntil(t, "controller-0 has declared all nodes dead", func() bool { return isolated.ReadMetric(deadSeries) == 3 })
 	require.Equal(t, expected, listNodes())
 
-	// A controller that has just started or regained its quorum has no verdicts of its own.
+	// A controller that has just started or regained its quorum has no health states of its own.
 	harness.WaitUntil(t, "controller-1 has declared node-2 dead", func() bool { return pool.Controllers[1].ReadMetric(deadSeries) == 1 })
 	isolated.KillProcess()
 	isolated.StartProcess()

@@ -56,15 +56,15 @@ func (t *threadRun) awaitResumption() {
 		t.isReplaySuspended = true
 		b.suspension.replayCount++
 		b.Unlock()
-		b.awaitCensus()
+		b.awaitHeapScan()
 		b.Lock()
 		t.isReplaySuspended = false
 		b.suspension.replayCount--
 	}
 }
 
-// awaitCensus returns once the census in progress, if any, has ended. It is called without the lock.
-func (b *build) awaitCensus() {
+// awaitHeapScan returns once the heap scan in progress, if any, has ended. It is called without the lock.
+func (b *build) awaitHeapScan() {
 	var resumed chan struct{}
 	if b.runLocked(func() { resumed = b.suspension.resumed }); resumed != nil {
 		<-resumed
@@ -122,11 +122,11 @@ func (b *build) MeasureMemory(sizeLimit int) *heaplimit.BuildCharge {
 	if charge.Size += stateSize; program == nil {
 		return charge
 	}
-	census, globalSize := program.NewMemoryCensus(sizeLimit)
+	scan, globalSize := program.NewHeapScan(sizeLimit)
 	charge.Size += globalSize
 	for t, measured := range threads {
 		t.queryMutex.Lock()
-		heldSize, allocatedSize := census.MeasureThread(t.interpreter)
+		heldSize, allocatedSize := scan.MeasureThread(t.interpreter)
 		t.queryMutex.Unlock()
 		measured.Size, measured.AllocatedSize = measured.Size+heldSize, allocatedSize
 		charge.AddThread(measured)
