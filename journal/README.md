@@ -70,6 +70,8 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [ninja-pool](ninja-pool.md) | Which commands are understood; edges and tests as threads that the client drives; acceptance, installation and failures |
 | [ninja-engine](ninja-engine.md) | The client as Ninja: its logs, the further reasons to run an edge, and the time of an unchanged build |
 | [client-agent](client-agent.md) | The client as a member of its build: calls that run once, its part in stops, and its death |
+| [user-files](user-files.md) | Commands on the user's own file system: facts, their verification, layers and the first wave |
+| [shared-cache](shared-cache.md) | One cache for all users and directories, and the ways in which a directory leaks into an output |
 | [action-cache](action-cache.md) | Keys, dependencies and storage of cached results |
 | [security-model](security-model.md) | Identity, authorization and limits |
 | [deployment](deployment.md) | Following the deployment page |

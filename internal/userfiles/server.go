@@ -73,7 +73,9 @@ func NewServer(config Config) *Server {
 		if s.policy.revealPath(root); index == 0 {
 			s.buildDirectory = root
 		}
-		if !slices.ContainsFunc(s.roots, func(other string) bool { return filetree.IsWithin(root, other) }) {
+		// Sources that a package has installed, such as /usr/src/googletest, have one path for all users, which outputs may name.
+		isInstalled := filetree.IsWithin(root, "/usr") && !filetree.IsWithin(s.buildDirectory, "/usr")
+		if !isInstalled && !slices.ContainsFunc(s.roots, func(other string) bool { return filetree.IsWithin(root, other) }) {
 			s.roots = append(slices.DeleteFunc(s.roots, func(other string) bool { return filetree.IsWithin(other, root) }), root)
 		}
 	}

@@ -119,3 +119,8 @@ func TestMalformedReportsAreRefused(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestOnlyOutermostDirectoriesOfTheProjectAreRoots(t *testing.T) {
+	server := NewServer(Config{Roots: []string{"/absent/src/build", "/absent/src", "/usr/src/absent", "/absent/src/vendor", "/absent/other"}})
+	require.Equal(t, []string{"/absent/src", "/absent/other"}, server.roots)
+}

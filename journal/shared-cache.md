@@ -1,0 +1,69 @@
+# One cache for a team
+
+## Problem
+
+At 0962a31 a hit needed the same user, directory, `PATH`, processor and `ld.so.cache`, so each of 80 engineers built cold. Sharing entries must let nobody poison or read another's work, and another directory may hit only if its outputs would be the same bytes.
+
+## Having, not knowing
+
+| Option | Outcome |
+|---|---|
+| Require that the build pins each input | A hit would upload the sources and the compiler first. Not built. |
+| **A secret hash** | SHA-256 of the content and a suffix. It takes the same pass as the digest, and cannot be derived from it, because the suffix does not begin like the padding. |
+
+Entries hold secrets. A client sends the hash of the secret and its user's name, so a proof in a dump is of no use to anyone else. The same proof lets users share the files that a node keeps.
+A node hashes what it shows to a command and records that, so a client that lies adds only true entries. Each hint that changes the meaning of an entry is in its key.
+
+An entry lists its lookups in the order of their first use, and a replay stops at the first difference. Each path that it asks for, or names as the reason, is then one that the user's own run would look up. Batching the unknown paths of an entry would save round trips, and reveal another's.
+
+## What the key leaves out
+
+- **`PATH`.** Dropping the failed lookups in its directories is unsound: with `PATH` set to the include path, a missed header would vanish from the entry. A virtual directory of links changes what Clang takes for its installation.
+  So `PATH` begins with an absent marker, after which a search is recognizable, and is recorded as one step. A command that writes the marker runs on the client.
+- **`ld.so.cache`.** The entry has the cache's answers for the libraries that were looked up. A cache that is not sorted, or that a program reads as data, counts with its whole content.
+- **The processor.** `-march=native` runs on the client.
+- **The clock.** Searching sources for `__TIME__` misses token pasting. GCC looks up the time zone only if it expands such a macro, with any `TZ`, so that lookup prevents caching. A compiler on musl with a `TZ` such as `UTC0` opens no file, and would be missed.
+  `run_in_tree` lost the search of its outputs for dates and keys, and so now caches only on request.
+
+## Another directory
+
+The first rule was that the outputs must not contain the directory, and that the preprocessor must confirm it if a source mentions `__FILE__`. An independent check then got wrong bytes in five ways:
+
+| Input | Why | Now |
+|---|---|---|
+| `ld -b binary /abs/file` | The path becomes a symbol with underscores. | Only links with relative paths move. |
+| `gcc -g ... && strip` | The build id hashes the stripped directory. | No link with `-g` moves. |
+| `-DX=__FILE__`, or a pasted `__FILE__`, in `sizeof` | No source mentions it. | Every compilation with an absolute path is confirmed. |
+| `sizeof(__PRETTY_FUNCTION__)` of a lambda in Clang | The name has the lambda's path. | It counts as an expansion. |
+| Equal headers with `#pragma once` | GCC compares their times, and Clang their inodes. | The edge runs on the client. |
+
+The lesson: absence from the output proves nothing, so each way in which a tool learns of the directory needs its own argument. The general test is a second run in another directory.
+At the first user it doubles the cost of a cold build, at the second it is a miss, and it is still only two samples. It was not built. The preprocessor runs at the second user, once for the team, so a user with one directory pays nothing.
+
+On libgit2 the confirmation at first refused 17 of the 67 objects that were equal. All expanded `__FILE__` in one `static inline` function that they never call, so the confirmation now leaves out such functions. For C++ templates and methods it does not.
+fmt's tests missed because `/usr/src/googletest` counted as a directory of the project.
+
+| A second user, in another directory | Compilations with equal objects | Hits among those | Wrong hits |
+|---|---|---|---|
+| GLib, Meson, release | 431 of 431 | 431 | 0 |
+| libgit2, CMake, release | 67; the others contain `__FILE__` | 67 | 0 |
+| fmt and its test libraries, CMake | 7 of 7 | 7 | 0 |
+
+GLib took 2.8 s instead of 29, at a load average of 70. Its 35 links ran again.
+
+Left open: GCC shortens the path of a system header to an absolute one if that is shorter. Once an entry with a relative `-isystem` is confirmed, a root that is shorter than its `../` prefix could differ.
+
+## The cost of a hit
+
+500 C files with seven system headers, on 8 cores of an idle machine with four nodes; six builds of each commit:
+
+| | Time | Daemons, ms a hit | Client, ms a hit |
+|---|---|---|---|
+| `ninja` with a warm `ccache` | 0.36 to 0.46 s | | 4.5 to 5.6 |
+| d6ec19f | 0.31 to 0.37 s | 2.2 to 2.7 | 1.3 to 1.6 |
+| 34d2eaf | 0.33 to 0.37 s | 2.3 to 2.6 | 1.6 to 1.7 |
+
+**The target of half of `ccache` is missed.** The build is bound by CPU time, and the profile is flat: the lookup, replay and report are 30% of a node's time and 20% of the client's. The rest is the edge's thread, its event log, the download and the installation.
+Halving that needs lookups in batches without threads, which would lose the breakpoint on a cached edge. A replay without allocations took the nodes from 1.4 to 1.1 s for libgit2's 181 hits on a loaded host, and shows nothing above.
+
+Calls to the cache go through the routers. Each command asks a node that it may never ask again, and on the real machines the first packet of a pair can take seconds. That was not measured there.
