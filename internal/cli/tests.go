@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -143,6 +144,9 @@ func (app *application) runTestSuite(ctx context.Context, flags *testFlags, suit
 		executor := poolexecutor.NewTestExecutor(config)
 		results, err := testsuite.RunSuite(ctx, suite, executor, options)
 		if link.stopWatching(); !errors.Is(err, ninjabuild.ErrUnavailable) {
+			if slices.ContainsFunc(results, func(r *testsuite.Result) bool { return r.Status == testsuite.StatusFailed && r.GetLastRun().Node != "" }) {
+				app.printNotice("A test on a node gets only part of your environment; --env KEY=VALUE adds to it.")
+			}
 			return results, executor.GetStatus(), explainEarlyEnd(err, executor.GetStatus())
 		}
 		app.printNotice(err.Error() + "; running the tests on this machine")

@@ -213,9 +213,8 @@ func (r *jobRun) runLocally(ctx context.Context) (*ninjabuild.Result, error) {
 }
 
 func (r *jobRun) describeFailure(result *ninjabuild.Result) step {
-	output, command := shortenOutput(result.Output), interpreter.ShortenText(r.job.Command, limits.DiagnosticSize/4)
-	text := strings.TrimSpace(fmt.Sprintf("the command exited with code %d\n%s\n%s", result.ExitCode, command, output))
-	return newFailureStep(text+formatChain(r.planned), result.ExitCode, output)
+	heading := fmt.Sprintf("the command exited with code %d\n%s", result.ExitCode, interpreter.ShortenText(r.job.Command, limits.DiagnosticSize/4))
+	return newFailureStep(heading, formatChain(r.planned), result.ExitCode, false, result.Output)
 }
 
 // expeditePrerequisites moves the downloads that the job needs on the disk ahead of others.

@@ -62,14 +62,15 @@ func newRemoteStep(arguments starlark.StringDict) step {
 	return step{kind: stepRemote, fields: starlark.StringDict{"options": options}}
 }
 
-// shortenOutput returns what the failure of a thread says of the output of its command.
-func shortenOutput(output []byte) string {
-	return interpreter.ShortenText(strings.TrimRight(string(output), "\n"), limits.DiagnosticSize/2)
-}
-
-func newFailureStep(text string, exitCode int, output string) step {
-	result := newStruct(starlark.StringDict{"exit_code": starlark.MakeInt(exitCode), "stdout": starlark.String(output)})
-	return step{kind: stepEnd, fields: starlark.StringDict{"failure": starlark.String(text), "result": result}}
+// newFailureStep makes the thread fail with its command's output between heading and trailer.
+func newFailureStep(heading, trailer string, exitCode int, timedOut bool, output []byte) step {
+	text := interpreter.ShortenText(string(output), limits.DiagnosticSize/2)
+	// The fields are those of a command's result on a node.
+	result := newStruct(starlark.StringDict{
+		"exit_code": starlark.MakeInt(exitCode), "stdout": starlark.String(text), "stderr": starlark.String(""),
+		"timed_out": starlark.Bool(timedOut), "cached": starlark.False, "out_of_memory": starlark.False,
+	})
+	return step{kind: stepEnd, fields: starlark.StringDict{"failure": starlark.String(strings.TrimSpace(heading+"\n"+text) + trailer), "result": result}}
 }
 
 func newStruct(fields starlark.StringDict) starlark.Value {

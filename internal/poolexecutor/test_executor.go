@@ -45,8 +45,6 @@ type TestExecutor struct {
 	environmentProblem string
 	localSlots         *semaphore.Weighted
 	localSlotCount     int
-	// hasSetup is set once a fixture has run, which may have left a process on the client.
-	hasSetup                atomic.Bool
 	testCount, failureCount atomic.Int64
 }
 
@@ -150,7 +148,6 @@ func (e *TestExecutor) RunTest(ctx context.Context, test *testsuite.Test, decide
 	defer r.closeTask(ctx)
 	e.testCount.Add(1)
 	if test.IsSetup {
-		e.hasSetup.Store(true)
 		r.localReason = "it is a fixture, which may start or end a process"
 	} else if !isText(slices.Concat(test.Argv, test.ApplyEnvironment(e.nodeEnvironment), []string{test.Directory})) {
 		r.localReason = "its command is not UTF-8"
@@ -167,8 +164,7 @@ func (e *TestExecutor) RunTest(ctx context.Context, test *testsuite.Test, decide
 			r.finishThread("")
 			return nil
 		}
-		output := shortenOutput(run.Output)
-		isFinal, err := r.failThread(ctx, newFailureStep(strings.TrimSpace(decision.Failure+"\n"+output), run.ExitCode, output))
+		isFinal, err := r.failThread(ctx, newFailureStep(decision.Failure, "", run.ExitCode, run.TimedOut, run.Output))
 		if isFinal || err != nil {
 			e.failureCount.Add(1)
 			return err
@@ -239,8 +235,8 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *nodeRun) (*testsu
 		return nil, newObstacle("%s could not start it, or a program that it runs", call.Node)
 	case run.ExitCode != 0 && verification.UsedNetwork:
 		return nil, newObstacle("it failed on %s, whose network it used", call.Node)
-	case run.ExitCode != 0 && r.executor.hasSetup.Load():
-		return nil, newObstacle("it failed on %s, which lacks the processes of fixtures", call.Node)
+	case run.ExitCode != 0 && r.test.NeedsFixture():
+		return nil, newObstacle("it failed on %s, which lacks the processes of its fixtures", call.Node)
 	}
 	if _, err := attempts.acceptChanges(verification, false); err != nil {
 		return nil, err

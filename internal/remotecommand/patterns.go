@@ -10,13 +10,15 @@ import (
 	"strings"
 
 	"github.com/bmatcuk/doublestar/v4"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // PatternFileName is the name of a file with one pattern on each line.
 const PatternFileName = ".allstopremote"
 
 // ReadPatterns returns the patterns of the file PatternFileName in each of directories that has one.
-// It skips blank lines and those that begin with #.
+// It skips blank lines and those that begin with #. A pattern that begins with ./ or ../ is relative to its file.
 func ReadPatterns(directories ...string) (patterns []string, err error) {
 	for _, directory := range directories {
 		file := path.Join(directory, PatternFileName)
@@ -24,12 +26,17 @@ func ReadPatterns(directories ...string) (patterns []string, err error) {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
-		for index, line := range strings.Split(strings.TrimPrefix(string(content), "\uFEFF"), "\n") {
+		// PowerShell's redirection writes UTF-16. The decoder replaces invalid input, and does not fail.
+		text, _, _ := transform.String(unicode.BOMOverride(transform.Nop), string(content))
+		for index, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n") {
 			if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
 				continue
 			}
 			if err := validatePattern(line); err != nil {
 				return nil, fmt.Errorf("%s:%d: %w", file, index+1, err)
+			}
+			if hasAnyPrefix(line, "./", "../") {
+				line = path.Join(escapePattern(directory), line)
 			}
 			patterns = append(patterns, line)
 		}

@@ -52,6 +52,9 @@ type Test struct {
 	judgeRun             func(*Run) Verdict
 }
 
+// NeedsFixture reports whether the test requires one that has IsSetup.
+func (t *Test) NeedsFixture() bool { return len(t.setups) > 0 }
+
 // Run is the end of one run of a test's command.
 type Run struct {
 	// ExitCode is 128 plus the signal's number if IsSignaled.
