@@ -32,8 +32,12 @@ const (
 	exitNotExecutable, exitNotFound = 126, 127
 )
 
-// accountVariables reach the tests on nodes, beside those that reach compilers.
-var accountVariables = []string{"HOME", "USER", "LOGNAME", "SHELL"}
+var (
+	// accountVariables reach the tests on nodes, beside those that reach compilers.
+	accountVariables = []string{"HOME", "USER", "LOGNAME", "SHELL"}
+	// nodeVariables have a default on a node.
+	nodeVariables = []string{"PATH", "HOME", "TMPDIR"}
+)
 
 // TestExecutor implements testsuite.Executor for one suite.
 type TestExecutor struct {
@@ -147,9 +151,12 @@ func (e *TestExecutor) RunTest(ctx context.Context, test *testsuite.Test, decide
 	r.task = e.newTask(test.Name, r.listTestVariables)
 	defer r.closeTask(ctx)
 	e.testCount.Add(1)
-	if test.IsSetup {
+	switch {
+	case test.IsSetup:
 		r.localReason = "it is a fixture, which may start or end a process"
-	} else if !isText(slices.Concat(test.Argv, test.ApplyEnvironment(e.nodeEnvironment), []string{test.Directory})) {
+	case slices.ContainsFunc(test.UnsetNames, func(name string) bool { return slices.Contains(nodeVariables, name) }):
+		r.localReason = "it removes a variable that a node always sets"
+	case !isText(slices.Concat(test.Argv, test.ApplyEnvironment(e.nodeEnvironment), []string{test.Directory})):
 		r.localReason = "its command is not UTF-8"
 	}
 	for {

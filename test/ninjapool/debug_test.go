@@ -18,7 +18,7 @@ import (
 func TestDebugger(t *testing.T) {
 	runOnCluster(t, map[string]func(*testing.T, *harness.Cluster){
 		"terminal": testTerminal, "failure": testFailureStop, "editor": testEditor, "restart": testRestart,
-		"restart on a node": testRestartOnANode, "edit at a breakpoint": testEditAtBreakpoint, "console edge": testConsoleEdge,
+		"restart of main": testRestartOfMain, "restart on a node": testRestartOnANode, "edit at a breakpoint": testEditAtBreakpoint, "console edge": testConsoleEdge,
 	})
 }
 
@@ -98,6 +98,19 @@ func testRestartOnANode(t *testing.T, cluster *harness.Cluster) {
 	p.cluster.RunAllstop("resume", build).RequireSuccess(t)
 	require.Contains(t, running.requireExit(0), "its thread was restarted")
 	require.Equal(t, "repaired\n", p.readFile("out/a"))
+}
+
+// The chain is longer than the batches between two checkpoints of main.
+func testRestartOfMain(t *testing.T, cluster *harness.Cluster) {
+	const edgeCount = 50
+	manifest := "build 0: run\n  script = touch 0\n"
+	for index := 1; index < edgeCount; index++ {
+		manifest += fmt.Sprintf("build %d: run %d\n  script = echo %[1]d >>log; touch %[1]d\n", index, index-1)
+	}
+	p := newProject(t, cluster, manifest, nil)
+	output := p.runDebugger("break run if outputs == ['40']\nrun\nrestart 1\ncontinue\n").RequireSuccess(t)
+	require.Contains(t, output, "succeeded")
+	require.Len(t, strings.Fields(p.readFile("out/log")), edgeCount-1)
 }
 
 func testEditAtBreakpoint(t *testing.T, cluster *harness.Cluster) {
