@@ -263,3 +263,48 @@ Each reader of the benchmark is a command. The same commands without an input sh
 | The first one on each of 100 nodes | 410 to 529 | 992 to 1,386 |
 | A later one on each of them | 125 to 202 | 165 to 322 |
 | A later one with the input | 654 to 838 | 752 to 929 |
+
+## The store as it works today
+
+An artifact above 64 KiB is synced when a thread reads it, because a replay of that thread needs it. Repair restores the spread over zones when another zone returns.
+
+| Event | Result |
+|---|---|
+| A replica is slow during a sync | A third node is asked within 2 s. A silent node is replaced after 1 s, and a slow one after 5 s. |
+| A source goes silent during a fetch | After 1 s the fetch continues from another copy. |
+| The link between two nodes breaks | Within a few seconds, calls and content go through a tunnel. |
+| A node reaches no other node, or cannot be dialled | Its artifacts travel through tunnels. Within about 7 s it reports an impairment, and its threads move. |
+| A node that is alive answers on no path | After 5 s the operation logs which nodes it waits for. It fails after 2 minutes on a node, or after 20 s on a controller, whose client then tries again. |
+| Fewer than two nodes are alive | Syncs and searches wait. |
+| No node has a copy | The artifact is reported lost once every node that is not dead has answered. Dead nodes are asked too, also through tunnels. If two of them could hold it, as while a partition heals, the search goes on until 10 s after the last answer. |
+| A node is dead, or returns with an empty or old disk | The other holders restore three copies of each synced artifact, for ended builds too. |
+| A node is draining | Its replicas, and the flushed artifacts that it produced, are copied to other nodes. |
+| A copy is corrupt, truncated or missing, or its `fsync` fails | The copy is deleted; a synced one is then restored. Damage that nobody reads is found by checks of size and modification time, and by hashing in rotation at 1 MiB/s. |
+| A disk is full | The node reports an impairment and reclaims space. A failed write leaves no partial file. A sync fails only if no second failure domain has room. |
+
+### Load on a holder
+
+When many nodes read one artifact of 32 KiB or more, they form a tree. The holder serves three of them, and redirects the others to earlier readers,
+which forward the content as it arrives. In a pool of 32 nodes or more, readers ask for the redirect through the routers, so the holder needs no connection to most of them.
+
+Content is compressed by its sender, with S2 between nodes and with Zstandard for uploads and for the outputs of a Ninja build. Readers, routers and controllers forward those bytes.
+
+Serving artifacts must not delay heartbeats or stops. A node sends at most eight large artifacts at once, and pauses its transfers and TLS handshakes while its CPUs are saturated.
+
+### Placement
+
+No catalogue records where artifacts are. A handle names the node that produced the artifact, and a **replica group**. The three replicas are the producer and the two nodes that rendezvous hashing
+of the group ranks first, in as many failure domains as possible. A producer begins a new group after every 256 MiB or 4,096 new files, so it syncs with two peers at a time,
+while its older artifacts are spread over the pool for parallel repair. The digest selects the group of a workspace file, a log or a trace.
+
+A reader asks the producer, then the group, then all nodes. `allstop artifact get` has only a digest, so it may have to ask all nodes.
+
+### Connections
+
+A member keeps one gRPC connection to each node that it calls, and a few TLS streams for reads. They close after one or two idle minutes.
+
+When the direct path to a node fails, they run through a **tunnel**: the caller dials a controller, the
+controller has the node dial back, and it copies the bytes between the two. TLS runs from end to end inside. The caller tries the direct path
+again every 5 s. A call that is merely slow opens no tunnel, as long as the node answers pings.
+
+A caller gives a node up only if that has been declared dead and no controller can open a tunnel to it. A controller that is cut off from the nodes therefore reports no loss.

@@ -34,3 +34,8 @@ A lone writer also waits while its 2 MiB of unsaved lines are saved. A larger wi
 | 8 MiB | 8.0, 8.0, 7.7 | 9.0, 9.0, 12.7 |
 
 It gains for one writer what it loses for eight, and quadruples what every shard may hold and resend.
+
+## The texts of failures
+
+`join_thread` always gets the whole text of a failure. For the build's error, the coordinator keeps the first 4 MiB of failures in full, and another 16 MiB of those that no join has collected.
+Beyond that, it keeps only the first line of a failure that is longer than 1,000 bytes. After a coordinator failover, this shortening begins at 2 MiB for each shard.

@@ -40,3 +40,10 @@ the path 14 s, of which one file took 13 s.
 - An edge that discards a cache hit and then runs was counted as a hit.
 - `join_thread` indented the whole failure that it quoted, the compiler's lines too. It now indents only the stack.
 - The first 60 characters of a CMake edge's command line are nearly the same for all edges, so its row has only its name.
+
+## The two critical paths
+
+| Build | Critical path |
+|---|---|
+| A program | The commands that determined its end. The path leads back from the last thread, through the spawn, result or message for which each thread waited last. It can miss the commands before a thread that only forwards messages. |
+| `allstop ninja` | The chain of dependencies in the manifest whose commands ran longest. `wait` has no manifest, and treats the build as a program. |

@@ -115,3 +115,12 @@ At 846e7f6, on 24 cores of one host, the same run takes 78, 69, 62 and 61 s for 
 
 A node measures how late its own timer fires. That detects a quota, swapping or another tenant, and does not count a build's own Starlark. A lagging node loses its shards, unless more than one in eight lags:
 moving work in an overloaded pool would only add to it. This is tested with an agent that runs a tenth of the time, and its gain on real machines was not measured.
+
+## The rules as they are today
+
+Heartbeats and stops must be on time however busy the builds are.
+
+- They have their own connection between each node and each controller.
+- An agent gives Go more processors than the machine has CPUs. Control work therefore gets a thread at once, and the kernel runs it ahead of busy threads. Commands have a lower priority than the agent.
+- Artifact transfers and TLS handshakes pause whenever a short sleep ends late, which shows that the CPUs are saturated.
+- A controller paces its packets, so that simultaneous stops do not overflow the queue of its network interface. Stops have a budget of their own, and programs and shard tables a smaller one. Nodes send their progress at most four times a second.

@@ -65,3 +65,8 @@ and concurrent ones take 33 to 57% longer at the median.
 
 **What is left.** A page has at least one message, so messages of many megabytes on many nodes still exceed the budget. Bounding that needs a merge of headers, with the values fetched afterwards.
 The smallest pages and the cache add up over listings and builds. A node of an earlier version ignores the page size.
+
+## The bound on lists of messages
+
+The number of pending messages that a debugger lists has no limit, because the coordinator streams them in pages. All lists on one controller share 32 MiB for their pages.
+Beyond that, each list takes 1 MiB, and two pages for each node. Such a page holds 8 KiB, or one message if that is larger. The coordinator also caches up to 8 MiB of answers for each stop.

@@ -74,3 +74,24 @@ The same trial found two silent failures. VS Code ends a session without a messa
 - **The spawn-site frame and `[hit]` marks go only to known editors,** so that a script sees exactly the names and frames of the snapshot.
 - **A stop does not wait for the answer to `Start`.** The coordinator starts `main` at once, and answers when Raft has the start. The adapter announced stops only after that answer,
   so a stalled disk delayed the first `stopped`, and hid the stop altogether if `--max-stop-duration` or another user ended it first. The first stop now answers `configurationDone`.
+
+## Smaller rules as they are today
+
+Continue and Pause always apply to the whole build. Before Continue or a step takes effect, the adapter waits up to 0.6 s for the answers to
+the editor's earlier requests, not counting the time of a failover. A request that is still unanswered then fails.
+
+A request that is waiting for a node when a new revision appears is answered from the new revision, after the announcement. Entries that the `Messages` and `Build` scopes have already listed keep the content of their own revision.
+
+After a coordinator failover a session reconnects by itself and keeps its breakpoints, and requests wait for the successor.
+If the coordinator fails in about the first 20 ms of a stop, its successor has no record of the stop, and gives it a new epoch number. The session then compares the old stop with the new one:
+
+| Comparison | The session |
+|---|---|
+| Both stops are complete, no node has run, and no hit is new | Keeps its stop. Requests, Continue and steps apply to it. The console gives the new number. |
+| Any other | Gets `continued` and a new `stopped`. Pending requests fail with both epoch numbers, so Continue never passes a hit that was not shown. |
+
+So that the editor does not time out, the adapter answers a slow `launch` or `attach` after 7 s, or 3 s in Neovim, and finishes it in the background. The console says what it waits for,
+and a later failure ends the session with its error.
+
+After `launch`, the directory that breakpoints refer to, the checkout, is the submitted directory. After `attach`, it is the `workspace` argument, or else the working directory. If you then set a breakpoint in a file,
+and a directory above that file holds more of the program, that directory becomes the checkout.

@@ -126,3 +126,49 @@ On real processes, `inspect` showed a complete stop while that process was not f
 
 A regeneration now ends with its shard's host, and its callers ask the new owner, as they already did after a failure. Directing former owners too would have needed a rule for
 when they stop being members. `TestRegenerationLeavesTheNodeWithItsShard` has the schedule.
+
+## The waits of a stop as they are today
+
+A node may report before it has opened a new shard of its own. That shard counts as reported and empty, since it will open behind the closed gate.
+A shard that the node is still recovering may have threads, so it counts as lost, and the stop is not complete.
+
+The threads of a shard without a report come from the coordinator's table of where each was last seen. That table lags, so it never decides whether a stop is complete.
+
+**A stop does not wait for messages in flight.** A sender keeps each envelope until it is acknowledged, and its report lists those. The receiver's report
+says how many it has accepted. The rest are in flight.
+
+**A stop waits for earlier log lines.** A report uses the control link, so it can overtake log lines on the bulk link. It therefore says how many lines each shard has
+printed, and the coordinator holds it until they have all arrived.
+
+**Concurrent hits share the epoch.** If 200 threads wake together and run into one breakpoint, the user should see one stop with 200 hits, not 200 stops.
+The coordinator therefore opens an epoch for the first stop request and ignores the others, since every hit is in its node's report.
+Before a node closes its gate, it also gives one time slice to each thread that wakes up to 2 ms after the first hit.
+
+A broadcast can take longer than 2 ms to arrive. So if a message or result had woken the thread of the first hit, the nodes also wait for the sender's other envelopes.
+The sender's node follows the last of those with a **marker**, which tells the other nodes that no more will come. A marker is sent at once, without batching or pacing, together with the envelopes before it.
+The wait for the marker and the wait for the time slices each end after 50 ms at the latest.
+
+**A slow thread or node cannot hold up the stop.** After 170 ms a node reports anyway, and lists the threads that have not stopped as unconfirmed. It reports again once they have.
+After 230 ms the coordinator publishes the reports that it has, as a partial stop. When a user refreshes the stop, the late reports
+form a new **revision** of the snapshot. Guarantees lists the few cases in which a stop waits longer.
+
+While it waits, the coordinator pings the missing nodes every 50 ms, because TCP repeats a lost packet much sooner if another follows it.
+It sends no pings if more than 24 nodes are missing, since the cause is then congestion.
+
+**A lost directive is simply repeated.** A directive states the whole condition that the node must be in, not a change to it. Sending the current
+one again is therefore always right, after a reconnect or a failover.
+
+## Special cases of a stop
+
+| Case | What happens |
+|---|---|
+| The only hit is on a node that has not reported | The stop waits up to 3 s for that node, and is then announced with a notice that names it. |
+| A node dies or is cut off before it has reported its hit | The recovered thread hits again. Only if the report itself is lost with the node does the stop list that thread as not stopped, without its hit. |
+| The coordinator has just failed | Its successor waits for every shard's list of threads, for up to 4.5 s from its start. That covers the recovery of a node that failed at the same time. If a list is still missing, a notice names the node, and a new revision adds its threads once they are recovered. |
+| `main` has no node yet | A pause waits until it has one, and the times count from then. |
+| A late node has spawned a thread, or runs one, in a shard that was added during the stop | `refresh` does not add the late node. The next stop does. |
+
+## Revisions without a change of a thread
+
+Besides `refresh` and a thread that becomes `unreachable` or `lost`, two events cause a new revision. One is the late list of threads after a failover, described above. The other concerns a node without threads, which can still hold a message in flight from a thread that has ended. If that node
+fails, the message can no longer be shown, so a new revision leaves it out and is not `complete`. The message is still delivered after the recovery.

@@ -109,3 +109,27 @@ node processes and TLS over loopback. Each command had a fresh cluster, and ever
 Replication adds 3 to 4 ms to the p99 of a delivery, and about 2 ms from `continue` to `stopped`. It does not slow
 the median stop. Any cost in peak throughput is smaller than the variation between runs. On a real network a
 delivery also pays one round trip to a backup, which loopback hides.
+
+## The steps of a recovery
+
+```mermaid
+sequenceDiagram
+    participant O as Old owner
+    participant B as Both backups
+    participant N as New owner
+    participant C as Coordinator
+    O->>B: records
+    Note over O: Dies or is cut off
+    Note over C: After 4 s of silence, writes the new owner to Raft
+    C->>N: assignment of the shard
+    N->>B: seal the log
+    Note over B: Refuse further records from the old owner
+    B-->>N: their copies
+    Note over N: Restores the longer copy, and replicates it to its own backups
+    N->>C: ready
+    Note over C: Writes to Raft that the new log is the active one
+    C->>N: activation
+    Note over N: Each thread replays its records, and goes on
+```
+
+A thread replays behind a closed gate too, since replay has no effects. A node that has recently been silent for more than twice the pool's median is chosen last, as owner and as backup.

@@ -101,3 +101,25 @@ Evaluation is bounded by steps rather than time, so that two inspections give th
   to float before it looks at `x`, so every product beyond 10<sup>308</sup> failed. `^` carries them now,
   and a differential test runs all hooked operators and methods with and without hooks.
 - That test found that `set.difference()` and four similar methods panic without an argument.
+
+## The rules as they are today
+
+A thread of a lost node is replayed on another from the recorded results of its builtins. Results
+of `math` functions whose last bits depend on the processor (`exp`, `log`, `pow`, `hypot`, `gamma`,
+and the trigonometric and hyperbolic ones) are recorded too. In top-level code, every node uses the results
+that the client computed at the submission.
+
+| Breakpoint on | Stops |
+|---|---|
+| A line with several statements | Once, before the first |
+| `if`, `elif`, `while` | Before each test of the condition |
+| `for` | Once, before the loop. Steps return to the line after each iteration. |
+| A continuation line | Before the statement that it belongs to |
+| A top-level `def`, `else`, a comment, a docstring or a blank line | At the next statement of the function |
+| A function, as `NAME` or `FILE:NAME` | Once in each call, before the first statement |
+| Top-level code | Never; the breakpoint is unverified |
+
+A step that leaves a function stops in the caller, on the line of the call. A lambda has no
+statements, so steps pass over it.
+
+A statement is short if it has less than about 16,000 instructions and 1 MiB of data. One operation on a value of several MiB, such as `json.decode`, finishes in the background while its thread is stopped, and the thread's variables can be read once it has.

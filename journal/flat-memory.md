@@ -97,3 +97,23 @@ treats the builds that hold mostly pending data as one party, and takes from the
 - Messages that nobody has received stay in memory, up to a window for each sender. 500 senders with 3 MB each give a limit error.
 - The store keeps an index entry for each artifact, which no build is charged for: 275 MiB at the peak for 200,000.
 - Each build writes its own pins. The 500 builds took about 1 MB each on every node's disk, until their retention time ends.
+
+## The rules as they are today
+
+| What a build holds | Memory |
+|---|---|
+| Variables of its threads, and its globals | Their size |
+| A thread that has not ended | About 12 KiB, and its arguments |
+| A thread that has ended | Up to about 100 bytes |
+| Messages that have not been received | About twice their size |
+| Results, and the history of each thread's calls | At most about 16 MiB for each shard, and less on a node with many builds. The rest is in the artifact store. |
+
+Threads of one build take turns with large values, so that they do not all hold one at once. A value is large if it is an artifact or a result of 16 KiB or more that the thread reads,
+or a new value of 2 MiB or more. The thread waits while the large values that other threads are working on add up to a sixteenth of the heap limit.
+A turn ends when its thread blocks, or after about 100 ms of computation.
+
+When the heap passes the limit, the node measures each build and selects the one that holds most. If threads that each hold 4 MiB or more account for half of that
+build's memory, the largest of them fail. Otherwise the build fails. The error gives the size and the limit, and the other builds carry on.
+
+Builds that pass data at full speed only slow each other down, because a shard's threads wait while its share of the node's buffers is full. If builds that hold mostly unreceived
+messages make up most of a full heap, the node first lets their buffers drain, and then selects only among them.

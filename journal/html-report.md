@@ -56,3 +56,7 @@ Old and new ran alternately, three times each, on a shared 32-core host with a l
 | 3,999 mailboxes with 50 messages of 1 KB each | 80–110 ms, 35 MiB resident | 720–800 ms, 377 MiB resident, 4.5 MB |
 
 The last row is the price of exact counts: 200 MB are downloaded to keep 4. A request for message headers without values would avoid that, and would matter on a slow link. It is not built.
+
+## Further figures at 611d0a7
+
+The dump of the stop with 300 nodes gave its page in 165–235 ms. Chromium loaded that page in 0.55 s, and applied a filter in 30–48 ms.

@@ -64,3 +64,17 @@ And an output that each build produces again got a new replica group each time; 
 | One node's pin files before and after it | 509 MB, 807 MB | 506 MB, 506 MB |
 
 The pin files still grow by 1 MB for each such build until the retention time frees them. Half of that is a record for the fetch that precedes the record for the sync.
+
+## The thresholds as they are today
+
+| Kind | Begins when | Ends when | Its threads |
+|---|---|---|---|
+| `network` | For 4 s, the node has tried three live nodes (two in a pool of three), and has no working connection in both directions with any of them | It has such a connection with one node | Move |
+| `disk` | The data directory's file system has under 5% of its space free (at most 1 GiB), under 5% of its inodes (at most 10,000), or is read-only | Twice that is free | Move |
+| `memory` | The machine, or a control group of the agent, has under 5% of its memory available (at most 256 MiB) | Twice that is available | Stay |
+| `lag` | In 8 of its last 16 checks, which take about 8 s, the agent waited over 50 ms for the CPU. Or the node has missed stops three times in 10 s. | None of its last 16 checks waited that long, and 30 s have passed since those misses | Move, unless more than one node in eight lags |
+
+A command or artifact operation that fails while the disk is short waits 5 s of build time for its thread to move, and is then repeated there.
+It fails if no other node has the thread's labels and room, or if the same threads have already left three full disks.
+
+Repair leaves 15% of a node's disk free (at most 3 GiB), unless the replicas fit nowhere else.

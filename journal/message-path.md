@@ -80,3 +80,19 @@ worse: 51 / 166 ms against 46 / 120 ms. A node that has reached the limit theref
 | Event logs through the routers | Nine hops for a message. |
 | Gossip about which router has which node | Rendezvous hashing gives the same answer with no state. |
 | Compressing packets of messages | They mix users' data, so sizes would tell one user about another's. |
+
+## The path as it works today
+
+Every member computes the same ranking of the routers for each node, by rendezvous hashing. A node uses the first router of its ranking that answers, and
+routers pass a frame along the receiver's ranking until one reaches it. Routers need no quorum and store nothing, so the failure of one costs about a second.
+A node also has direct links to the two backups of its event logs. One that exchanges messages with fewer than eight nodes
+has little to batch, so it asks each for a direct link, called a **shortcut**. While any direct link is down, its frames use the routers.
+
+A controller's network interface also carries stops and Raft, so a large pool has **dedicated routers**: nodes that only route. They rank before
+the controllers, which then carry messages only while no dedicated router answers.
+
+Each link batches frames at the pace of its own round trips. A frame leaves at once if the link's last packet has been answered, and otherwise when the answer arrives. An idle link therefore adds no
+delay, and a busy one writes one packet for each round trip, however many frames it carries. A router also limits the packets that it sends to all its nodes
+(`--packet-budget`), which leaves its machine time for stops. More load therefore makes packets larger, not more frequent.
+
+Nothing reacts to slowness by sending more. A shard that gets no acknowledgement sends an empty probe, and repeats its envelopes only if the receiver reports a gap.

@@ -72,7 +72,7 @@ not reveal are found by their failed lookup of an omitted path; the client then 
 
 ## Results
 
-[Existing Ninja builds](../docs/ninja.md#performance) has the table. Of target 14 on one host, only the unchanged build is met.
+[Existing Ninja builds](../docs/performance.md) has the table. Of target 14 on one host, only the unchanged build is met.
 
 | Miss | Cause |
 |---|---|

@@ -70,3 +70,16 @@ Why an agent was late could only be inferred from kernel counters. `net/http/ppr
 and a profile costs CPU time and shows what the process does. Letting the client dial the member would require users to reach nodes, and nodes to keep an audit log.
 So a controller authorizes, audits and forwards the request, and a member answers controllers only. A member that does not answer is reported as `ABORTED`, because a client takes
 `UNAVAILABLE` for a failure of the controller and repeats the request. Mutex sampling is on only during a recording.
+
+## The kinds of profiles
+
+| `--kind` | Shows | Open with |
+|---|---|---|
+| `cpu` | Where the process spent processor time during `--seconds`. Commands are other processes, and are not in it. | `go tool pprof` |
+| `heap` | Live memory, and allocations since the start. It forces one garbage collection. | `go tool pprof` |
+| `goroutine` | The stack of every goroutine | `go tool pprof` |
+| `mutex` | Who made others wait for a lock, during `--seconds` and all earlier `mutex` recordings of the process | `go tool pprof` |
+| `trace` | Scheduling, system calls and garbage collection during `--seconds`: why a goroutine ran late | `go tool trace` |
+
+A recording lasts at most 300 s. A member records one profile of each kind at a time, and refuses a second with exit code 2.
+If the member does not answer, the exit code is 3. If the forwarding controller fails, the recording starts again through another.

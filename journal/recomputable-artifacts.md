@@ -99,3 +99,13 @@ report an impairment and move its threads for the sake of a cache. With 60 rebui
 (`TestDiskUseLevelsOffWhileOneOutputIsRebuilt`). `TestFullNodeReclaimsUnsyncedOutputsOfEndedBuilds` now uses 1.5 MB instead of 3, since the larger output is evicted before the test can fill the disk.
 
 `TestBuildsSucceedBesideNodeWithFullDisk` had been changed to refill the disk until the listings and the metric agreed. It fills it once again, and then requires all three. The race had been its removal of the ballast, which is not needed. It passed 12 of 12 runs.
+
+## The paths of the transfers
+
+| Transfer | Path |
+|---|---|
+| Upload | To four nodes that the user's name selects, where later builds reuse the files |
+| An uploaded file of up to 4 MiB, to a node | Down a fixed tree of all nodes, in batches. Each node keeps a copy, and serves eight others. |
+| An output of up to 4 MiB, to a node | Through a dedicated router, if the pool has one |
+| A larger file, to a node | From its holder or an earlier reader |
+| Download | Through all controllers, by priority, in ranges of 4 MiB |

@@ -64,3 +64,11 @@ only their new commands. Going back in all threads at once would need an order o
 
 A message names its sender and sequence, but the sender's history has no sequences, and `continue_as` drops its start. So the send is found by counting back from the sender's last sequence,
 through the steps that a restarted thread has yet to repeat. The stop is at the statement that contains the call, not at the last statement before it, which in `send_message(to, f(x))` is inside `f`.
+
+## The window as it is today
+
+Once a live stop has lasted a second, the debugger starts that run in the background for the thread that the stop selects, so a later first step back is immediate. It gives up after 20 s, 64 MiB of downloads or 512 MiB of memory, and a step back then starts again.
+
+The debugger keeps fewer statements if each of them removes from a large dict or set, or shifts a long list. With 150,000 entries, a step took 90 ms on average at commit 5f7932f.
+
+A thread that is waiting or has failed is inside a statement, so its first step back goes to the start of that statement. Stepping a thread that is in the present runs it for real, and returns the others to the present.

@@ -70,3 +70,16 @@ recorded that in Raft, every 10 s or 1 MiB. Putting the lines themselves in Raft
 ## What is lost
 
 A dead node's threads all land on one node, which then has twice its share until new spawns or moves even that out.
+
+## Placement as it works today
+
+Most spawns do not wait for the coordinator. A node asks it in advance for a **lease**: a batch of unused thread ids, each with the shard in which that thread will run.
+The coordinator assigns those shards round robin over the nodes with the right labels, in proportion to their CPU slots, and begins with the idle and fast ones.
+On each node, the first commands of threads start in the order of their spawns. A program should therefore spawn its longest work first.
+
+A thread can move once, when it calls a command, unless it has exchanged messages or called `get_node`:
+
+- It goes to the node that produced most of its inputs, if that saves 8 MiB of transfers and the node has a free slot.
+- If it waits for a slot, it goes to a node that has a free one. The coordinator learns of those from its own build's commands, and from the heartbeats of all nodes. If none is in the build, the build grows.
+
+Nodes divide their slots fairly between users on their own, because a large build's use of one node is a sample of its use of the pool.

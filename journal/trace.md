@@ -57,3 +57,25 @@ process id for that process's main thread.
 A regeneration had no span. Its first version was lost in a test whose build ended within 250 ms, because only the end of a thread sent spans at once. The end of a regeneration now does too.
 
 A crash still loses a node's last 250 ms, which the timeline now marks. Sending each span at once would only narrow that gap, for a packet to the coordinator for each command. It was not built.
+
+## The spans and their gaps as they are today
+
+| Category | Span | `detail` |
+|---|---|---|
+| `thread` | A thread's time on one node. Each node is a process, and each thread a track with its id. | `succeeded`, `failed`, `cancelled` or `left the node` |
+| `command_wait` | A command waits for its inputs and for CPU slots. | `cache hit`, if no command follows |
+| `command` | The command runs, or is frozen by a stop. | The exit code |
+| `regeneration` | A command runs again to replace a lost artifact, on a track beside its thread. | The exit code |
+| `node_loss` | An instant: a node with threads of the build has failed | |
+| `warning`, `failure`, `retry` | An instant: a successful command wrote to `stderr`, a thread failed, or an attempt did | The text |
+| `epoch` | A stop, until the resume; in the process named after the build | Its cause |
+| `stopping` | The part of a stop before it was reported | The last node to report |
+
+A span with the detail `unfinished` still runs, or its end was never reported. Times are each machine's wall clock.
+
+| Limit | Effect |
+|---|---|
+| A node fails or is drained | Its open spans stay `unfinished`. The spans of work that its threads repeat elsewhere may be missing. Those of results that the build uses are not. |
+| A node loses its link to the coordinator within 4 s of the end of a build | The span of a regeneration on that node may be missing. |
+| An epoch is saved after about 1 s | It is missing if the coordinator crashes sooner. The nodes' spans survive that. |
+| The size of a trace; 100,000 unsaved records in a shard | Later spans are left out, and a marker says so. |

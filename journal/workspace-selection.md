@@ -56,3 +56,8 @@ paths as empty files in the staging directory first.
 
 A hint to pass `--output-directory` comes too late on a temporary cluster: the artifacts are gone and the build must run again.
 Writing to the current directory would put them into the next upload, and the temporary directory has no bound. So they go to the user's cache directory, which keeps ten results.
+
+## Further rules
+
+An `.allstopignore` may be a symbolic link to any file. A linked `.gitignore` is not read, since Git does not read it either. Both files may be UTF-8, or UTF-16 with a byte order mark, and their lines may end in LF, CRLF or CR.
+A workspace of under 32 KiB is sent whole. If the keys of a result are not usable as paths, the outputs that a temporary cluster saves are named by their digests.
