@@ -22,7 +22,7 @@ An entry lists its lookups in the order of their first use, and a replay stops a
   So `PATH` begins with an absent marker, after which a search is recognizable, and is recorded as one step. A command that writes the marker runs on the client.
 - **`ld.so.cache`.** The entry has the cache's answers for the libraries that were looked up. A cache that is not sorted, or that a program reads as data, counts with its whole content.
 - **The processor.** `-march=native` runs on the client.
-- **The clock.** Searching sources for `__TIME__` misses token pasting. GCC looks up the time zone only if it expands such a macro, with any `TZ`, so that lookup prevents caching. A compiler on musl with a `TZ` such as `UTC0` opens no file, and would be missed.
+- **The clock.** Searching sources for `__TIME__` misses token pasting. GCC looks up the time zone only if it expands such a macro, with any `TZ`, so that lookup prevents caching. With a `TZ` such as `UTC0`, musl opens no file, so sources are also searched if `TZ` is set.
   `run_in_tree` lost the search of its outputs for dates and keys, and so now caches only on request.
 
 ## Another directory
@@ -51,7 +51,8 @@ fmt's tests missed because `/usr/src/googletest` counted as a directory of the p
 
 GLib took 2.8 s instead of 29, at a load average of 70. Its 35 links ran again.
 
-Left open: GCC shortens the path of a system header to an absolute one if that is shorter. Once an entry with a relative `-isystem` is confirmed, a root that is shorter than its `../` prefix could differ.
+A second check found `-fsanitize-undefined-strip-path-components`, which keeps only a part of the directory. Flags that shorten or match paths now keep an entry in its directory, and so do plugins and
+`-Xclang`. So does a relative `-isystem` for GCC, which makes such a path absolute if that is shorter. This is a list of known flags, and a compiler may gain another.
 
 ## The cost of a hit
 

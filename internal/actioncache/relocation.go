@@ -21,10 +21,11 @@ import (
 var (
 	// pathWordPattern matches a word of a compilation in which a root is the path of a file, or goes to the preprocessor.
 	pathWordPattern = regexp.MustCompile(`^["']?(-[IJB]|-i(system|quote|dirafter|nclude|macros)|--sysroot=|-f(file|debug|macro)-prefix-map=|-D.*|\w*PATH=.*)?["'\\]*\x00`)
-	// absolutePathPattern matches if __FILE__ may begin with a root. GCC may make the paths of system headers absolute.
-	absolutePathPattern = regexp.MustCompile(`\x00|(-isystem|-idirafter|-iwithprefix|sysroot=?|INCLUDE_PATH=) *[^/ =]`)
-	// hashingFlagPattern matches flags that put a hash of debug information or of paths into an output, and a response file, which may have any.
-	hashingFlagPattern = regexp.MustCompile(`-gsplit-dwarf|-flto|-fprofile|-fcoverage|-ftest-coverage|--coverage|[ ,"']@`)
+	// relativeSystemPattern matches a relative directory of system headers. GCC makes their paths absolute if that is shorter.
+	relativeSystemPattern = regexp.MustCompile(`(-isystem|-idirafter|-iwithprefix|sysroot=?|INCLUDE_PATH=) *[^/ =\x00]`)
+	// opaqueFlagPattern matches the flags that hash, shorten or match paths, and those behind which any flag may hide.
+	opaqueFlagPattern = regexp.MustCompile(`-gsplit-dwarf|-f(lto|profile|sanitize|instrument|xray)|-f[\w-]*(path|coverage|plugin)|--coverage|` +
+		`--warning-suppression|-Xclang|-mllvm|-specs|--config|[ ,"']@`)
 	// linkObstaclePattern matches a root, and the flags for debug information.
 	linkObstaclePattern = regexp.MustCompile(`\x00|[ ,"']-?-g([^c]|$)`)
 	// linkTimeCompilerPattern matches the path of what GCC runs for objects that were compiled with -flto.
@@ -35,10 +36,11 @@ var (
 // if the preprocessor expands no root.
 func (a *SharedAction) inspectRun(session *view.Session, outputs *Outputs, result *pb.CommandResult) (isRelocatable, needsConfirmation bool) {
 	commandLine := a.relocation.MarkRoots(strings.Join(slices.Concat(a.request.Argv, a.listVariables(false)), " "))
-	if a.relocation.GetRoots() == nil || a.expandsRoots || outputs.mayDependOnRoots || hashingFlagPattern.MatchString(commandLine) {
+	if a.relocation.GetRoots() == nil || a.expandsRoots || outputs.mayDependOnRoots || opaqueFlagPattern.MatchString(commandLine) ||
+		relativeSystemPattern.MatchString(commandLine) && !session.HasRead(clangPattern) {
 		return false, false
 	}
-	if !a.isCompilation() && (linkObstaclePattern.MatchString(commandLine) || absolutePathPattern.MatchString(commandLine) || session.HasRead(linkTimeCompilerPattern)) {
+	if !a.isCompilation() && (linkObstaclePattern.MatchString(commandLine) || session.HasRead(linkTimeCompilerPattern)) {
 		return false, false
 	}
 	for word := range strings.FieldsSeq(commandLine) {
@@ -59,7 +61,7 @@ func (a *SharedAction) inspectRun(session *view.Session, outputs *Outputs, resul
 			return false, false
 		}
 	}
-	return session.IsIndependentOfRoots(), absolutePathPattern.MatchString(commandLine)
+	return session.IsIndependentOfRoots(), strings.Contains(commandLine, "\x00")
 }
 
 var (

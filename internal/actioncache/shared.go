@@ -197,6 +197,11 @@ func (a *SharedAction) AddResult(ctx context.Context, session *view.Session, out
 		return
 	}
 	obstacle := session.GetSideEffect()
+	// With a rule in TZ, a compiler that is linked with musl looks up no time zone.
+	hasZone := slices.ContainsFunc(a.request.Env, func(entry string) bool { return strings.HasPrefix(entry, "TZ=") })
+	if obstacle == "" && hasZone && session.MentionsText("__DATE__", "__TIME__", "__TIMESTAMP__") {
+		obstacle = "TZ is set, and an input mentions a macro for the date or time"
+	}
 	if obstacle == "" {
 		obstacle = status.Convert(a.storeRun(ctx, session, outputs, result)).Message()
 	}

@@ -165,6 +165,13 @@ func (s *Session) HasRead(pattern *regexp.Regexp) bool {
 	return slices.ContainsFunc(s.entries, func(e *entry) bool { return e.hasContent && e.isFile() && pattern.MatchString(e.path) })
 }
 
+// MentionsText reports whether a file that the command has read, other than object code, has any of texts.
+func (s *Session) MentionsText(texts ...string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.entries, func(e *entry) bool { return e.hasContent && e.isFile() && e.mentionsText(texts) })
+}
+
 // FindEqualHeader returns "" unless the command has read two files with equal content that may have #pragma once. Compilers
 // take those for one file if their times or inodes are equal, which neither a view nor a trace keeps.
 func (s *Session) FindEqualHeader() string {

@@ -57,6 +57,7 @@ func testOtherDirectories(t *testing.T, compiler string) {
 		"-c ../src/length.c": true, "-ffile-prefix-map=SRC=. -c SRC/literal.c": true, "-c SRC/message.c": false, "-DROOT='\"SRC\"' -c SRC/unused.c": true,
 		"-O2 -c SRC/inline.c": true, "-O2 -DUSED -c SRC/inline.c": false,
 		"-DROOT=__FILE__ -c SRC/defined.c": false, "-c SRC/pasted.c": false, "-O2 -c SRC/lambda.cc": compiler == "gcc",
+		"-isystem ../src/include -c ../src/plain.c": compiler == "clang", "-fsanitize=undefined -c SRC/unused.c": false,
 		"-g -c SRC/unused.c": false, "-g -gz -c ../src/unused.c": false, "-c SRC/literal.c": false, "-c SRC/length.c": false, "-c SRC/wide.c": false,
 		"-DROOT='\"SRC\"' -c SRC/defined.c": false, "-flto -frandom-seed=1 -c SRC/unused.c": false, "-I.. -c SRC/outside.c": false,
 	} {
@@ -159,6 +160,8 @@ func TestClockAndFileTimesAreNeverStale(t *testing.T) {
 			}
 		}
 	}
+	p.env = append(p.env[:1], "TZ=UTC0")
+	require.Contains(t, p.runScript("cat SRC/date.c").reason, "TZ is set")
 	usesFileTimes := func(config *userfiles.JobConfig) { config.UsesFileTimes = true }
 	const script = "stat -c%Y SRC/input"
 	p.requireLocalResult(script, usesFileTimes)
