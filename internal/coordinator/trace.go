@@ -10,6 +10,7 @@ import (
 	"allstop/internal/artifact"
 	"allstop/internal/pb"
 	"allstop/internal/trace"
+	"allstop/internal/transport"
 	"allstop/internal/wakeup"
 )
 
@@ -53,7 +54,8 @@ func (c *Coordinator) runTraceSaver(ctx context.Context) {
 
 func (c *Coordinator) saveTraceTail(ctx context.Context) error {
 	segments, tail := c.getTraceContent()
-	for offset, segment := range trace.SplitTail(tail) {
+	for offset, batches := range transport.SplitBatches(tail.Batches, trace.MaxSegmentSize) {
+		segment := &pb.TraceSegment{FormatVersion: trace.FormatVersion, Batches: batches}
 		if err := c.saveTraceSegment(ctx, len(segments)+offset, segment); err != nil {
 			return err
 		}

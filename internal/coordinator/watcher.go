@@ -80,7 +80,7 @@ func (w *watcher) sendLines(lines []*pb.LogLine) error {
 			w.receivedCounts[line.Shard], unsent = line.Sequence, append(unsent, line)
 		}
 	}
-	for _, batch := range transport.SplitBatches(unsent) {
+	for _, batch := range transport.SplitBatches(unsent, transport.BatchSize) {
 		if err := w.send(&pb.BuildProgress{Lines: batch}); err != nil {
 			return err
 		}
@@ -107,7 +107,7 @@ func (w *watcher) sendNewSpans(ctx context.Context, content segmentedList[*pb.Sp
 }
 
 func (w *watcher) sendSpans(spans []*pb.SpanBatch) error {
-	for _, batch := range transport.SplitBatches(spans) {
+	for _, batch := range transport.SplitBatches(spans, transport.BatchSize) {
 		if err := w.send(&pb.BuildProgress{Spans: batch}); err != nil {
 			return err
 		}

@@ -76,7 +76,7 @@ func (s *Server) SendLines(lines []*pb.LogLine) {
 	if len(s.sessions) == 0 {
 		return
 	}
-	for _, batch := range transport.SplitBatches(unsent) {
+	for _, batch := range transport.SplitBatches(unsent, transport.BatchSize) {
 		event := &pb.DebugEvent{Kind: &pb.DebugEvent_Logs{Logs: &pb.LogSegment{Lines: batch}}}
 		for _, session := range s.sessions {
 			if session.stream != nil && session.stream.carriesLogs {

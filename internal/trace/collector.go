@@ -17,8 +17,8 @@ const (
 	segmentOverhead = 4 << 10
 	// fullSegmentSize is the size of unsaved records at which a segment is due.
 	fullSegmentSize = 1 << 20
-	// maxSegmentSize ends a segment. A node holds all of a segment in memory twice while it receives it.
-	maxSegmentSize = 2 << 20
+	// MaxSegmentSize ends a segment. A node holds all of a segment in memory twice while it receives it.
+	MaxSegmentSize = 2 << 20
 	// maxJoinedSpanCount keeps a joined batch under about 1 MiB.
 	maxJoinedSpanCount = 4000
 )
@@ -138,18 +138,6 @@ func (c *Collector) IsSegmentFull() bool { return c.tailSize >= fullSegmentSize 
 // GetContent returns the saved segments and the tail. Neither changes afterwards.
 func (c *Collector) GetContent() ([]*pb.ArtifactRef, *pb.TraceSegment) {
 	return c.segments, &pb.TraceSegment{FormatVersion: FormatVersion, Batches: c.tail}
-}
-
-// SplitTail divides the tail from GetContent into segments of about maxSegmentSize.
-func SplitTail(tail *pb.TraceSegment) (segments []*pb.TraceSegment) {
-	start, size := 0, 0
-	for index, batch := range tail.Batches {
-		if size += batch.SizeVT(); size >= maxSegmentSize || index == len(tail.Batches)-1 {
-			segments = append(segments, &pb.TraceSegment{FormatVersion: FormatVersion, Batches: tail.Batches[start : index+1]})
-			start, size = index+1, 0
-		}
-	}
-	return segments
 }
 
 // NoteSaved replaces tail, which is a prefix of what GetContent returned, by the artifact that holds it.

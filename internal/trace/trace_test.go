@@ -135,14 +135,3 @@ func BenchmarkRecordSpan(b *testing.B) {
 		_, _ = recorder.TakeThreadSpans(1).MarshalVT()
 	}
 }
-
-func TestSplitTailBoundsSegmentsAndKeepsEveryBatch(t *testing.T) {
-	require.Empty(t, SplitTail(&pb.TraceSegment{}))
-	tail := &pb.TraceSegment{}
-	for range 5 {
-		tail.Batches = append(tail.Batches, &pb.SpanBatch{Spans: []*pb.Span{{Detail: strings.Repeat("a", maxSegmentSize/2)}}})
-	}
-	segments := SplitTail(tail)
-	require.Len(t, segments, 3)
-	require.True(t, slices.Equal(tail.Batches, slices.Concat(segments[0].Batches, segments[1].Batches, segments[2].Batches)))
-}

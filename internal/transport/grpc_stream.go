@@ -11,11 +11,11 @@ import (
 // BatchSize is the size at which a message of a gRPC stream takes no further element of a list.
 const BatchSize = 1 << 20
 
-// SplitBatches returns the parts of elements that successive messages of a gRPC stream should carry.
-func SplitBatches[Element Message](elements []Element) (batches [][]Element) {
+// SplitBatches divides elements into consecutive batches. A batch ends with the element that brings its encoded size to batchSize.
+func SplitBatches[Element Message](elements []Element, batchSize int) (batches [][]Element) {
 	startIndex, size := 0, 0
 	for index, element := range elements {
-		if size += element.SizeVT(); size >= BatchSize || index == len(elements)-1 {
+		if size += element.SizeVT(); size >= batchSize || index == len(elements)-1 {
 			batches = append(batches, slices.Clip(elements[startIndex:index+1]))
 			startIndex, size = index+1, 0
 		}

@@ -30,14 +30,14 @@ func (q *SendQueue[Element]) AddElement(element Element) {
 	q.added.NotifyReceiver()
 }
 
-// SendBatches passes the elements to send, in order and split as by SplitBatches, until send fails or ctx ends.
+// SendBatches passes the elements to send, in order and in batches of about BatchSize, until send fails or ctx ends.
 func (q *SendQueue[Element]) SendBatches(ctx context.Context, send func([]Element) error) error {
 	for q.added.WaitForNotification(ctx, nil) {
 		q.mutex.Lock()
 		elements := q.elements
 		q.elements = nil
 		q.mutex.Unlock()
-		for _, batch := range SplitBatches(elements) {
+		for _, batch := range SplitBatches(elements, BatchSize) {
 			if err := send(batch); err != nil {
 				return err
 			}

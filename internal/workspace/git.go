@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io/fs"
 	"iter"
 	"os"
 	"os/exec"
@@ -108,44 +107,6 @@ func listGitFiles(directory string, isCheckoutRoot bool) (*gitEntry, error) {
 		}
 	}
 	return tree, nil
-}
-
-// IsCheckoutRoot reports whether a directory with entries is the top of a checkout or a submodule.
-func IsCheckoutRoot(entries []fs.DirEntry) bool { return findEntry(entries, gitDirectoryName) != nil }
-
-// ListIgnoredPaths returns the absolute paths of the untracked files and directories that Git ignores in the checkout of directory.
-// An ignored directory stands for all below it. If Git cannot read the checkout, its ignore files decide, also for tracked files.
-func ListIgnoredPaths(directory string) (map[string]bool, error) {
-	checkoutRoot := findCheckoutRoot(directory)
-	if checkoutRoot == "" {
-		return nil, nil
-	}
-	output, err := runGit(checkoutRoot, "ls-files", "-z", "--others", "--ignored", "--exclude-standard", "--directory")
-	isIgnored := map[string]bool{}
-	if errors.Is(err, errNoRepository) || errors.Is(err, errGitMissing) || errors.Is(err, errForeignCheckout) {
-		rules, err := readOuterRules(checkoutRoot, directory, directory+"/")
-		addIgnoredPaths(isIgnored, directory, rules)
-		return isIgnored, err
-	}
-	for record := range splitRecords(output) {
-		isIgnored[filepath.Join(checkoutRoot, record)] = true
-	}
-	return isIgnored, err
-}
-
-// addIgnoredPaths adds what rules and the .gitignore files exclude below the absolute path directory. Like Git, it skips what it cannot read.
-func addIgnoredPaths(isIgnored map[string]bool, directory string, rules []ignoreRule) {
-	prefix := directory + "/"
-	entries, _ := os.ReadDir(directory)
-	ownRules, _ := readIgnoreFile(prefix+gitIgnoreName, ignoreFile{prefix: prefix})
-	rules = slices.Concat(rules, ownRules)
-	for _, entry := range entries {
-		if rule, _ := findRules(rules, prefix+entry.Name(), entry.IsDir()); rule != nil && !rule.isNegated {
-			isIgnored[prefix+entry.Name()] = true
-		} else if entry.IsDir() && !isMetadataName(entry.Name()) {
-			addIgnoredPaths(isIgnored, prefix+entry.Name(), rules)
-		}
-	}
 }
 
 func splitRecords(output string) iter.Seq[string] {
