@@ -65,15 +65,15 @@ func (a *Action) AddResult(ctx context.Context, session *view.Session, result *p
 	if a.key == nil || result.ExitCode != 0 || len(result.Outputs) < len(a.Request.Outputs) {
 		return
 	}
-	dependencies, obstacle := session.ListDependencies()
-	if obstacle == "" {
-		obstacle = status.Convert(a.Cache.AddResult(ctx, *a.key, dependencies, result)).Message()
+	dependencies, uncacheableReason := session.ListDependencies()
+	if uncacheableReason == "" {
+		uncacheableReason = status.Convert(a.Cache.AddResult(ctx, *a.key, dependencies, result)).Message()
 	}
-	noteObstacle(result, obstacle)
+	noteUncacheableReason(result, uncacheableReason)
 }
 
-func noteObstacle(result *pb.CommandResult, obstacle string) {
-	if obstacle != "" {
-		result.RunReason += "; the result was not cached, because " + obstacle
+func noteUncacheableReason(result *pb.CommandResult, uncacheableReason string) {
+	if uncacheableReason != "" {
+		result.RunReason += "; the result was not cached, because " + uncacheableReason
 	}
 }

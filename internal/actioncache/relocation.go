@@ -26,8 +26,8 @@ var (
 	// opaqueFlagPattern matches the flags that hash, shorten or match paths, and those behind which any flag may hide.
 	opaqueFlagPattern = regexp.MustCompile(`-gsplit-dwarf|-f(lto|profile|sanitize|instrument|xray)|-f[\w-]*(path|coverage|plugin)|--coverage|` +
 		`--warning-suppression|-Xclang|-mllvm|-specs|--config|[ ,"']@`)
-	// linkObstaclePattern matches a root, and the flags for debug information.
-	linkObstaclePattern = regexp.MustCompile(`\x00|[ ,"']-?-g([^c]|$)`)
+	// unrelocatableLinkPattern matches a root, and the flags for debug information.
+	unrelocatableLinkPattern = regexp.MustCompile(`\x00|[ ,"']-?-g([^c]|$)`)
 	// linkTimeCompilerPattern matches the path of what GCC runs for objects that were compiled with -flto.
 	linkTimeCompilerPattern = regexp.MustCompile(`/lto1$`)
 )
@@ -40,7 +40,7 @@ func (a *SharedAction) inspectRun(session *view.Session, outputs *Outputs, resul
 		relativeSystemPattern.MatchString(commandLine) && !session.HasRead(clangPattern) {
 		return false, false
 	}
-	if !a.isCompilation() && (linkObstaclePattern.MatchString(commandLine) || session.HasRead(linkTimeCompilerPattern)) {
+	if !a.isCompilation() && (unrelocatableLinkPattern.MatchString(commandLine) || session.HasRead(linkTimeCompilerPattern)) {
 		return false, false
 	}
 	for word := range strings.FieldsSeq(commandLine) {

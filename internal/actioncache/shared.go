@@ -196,16 +196,16 @@ func (a *SharedAction) AddResult(ctx context.Context, session *view.Session, out
 	if !a.request.Cache {
 		return
 	}
-	obstacle := session.GetSideEffect()
+	uncacheableReason := session.GetSideEffect()
 	// With a rule in TZ, a compiler that is linked with musl looks up no time zone.
 	hasZone := slices.ContainsFunc(a.request.Env, func(entry string) bool { return strings.HasPrefix(entry, "TZ=") })
-	if obstacle == "" && hasZone && session.MentionsText("__DATE__", "__TIME__", "__TIMESTAMP__") {
-		obstacle = "TZ is set, and an input mentions a macro for the date or time"
+	if uncacheableReason == "" && hasZone && session.MentionsText("__DATE__", "__TIME__", "__TIMESTAMP__") {
+		uncacheableReason = "TZ is set, and an input mentions a macro for the date or time"
 	}
-	if obstacle == "" {
-		obstacle = status.Convert(a.storeRun(ctx, session, outputs, result)).Message()
+	if uncacheableReason == "" {
+		uncacheableReason = status.Convert(a.storeRun(ctx, session, outputs, result)).Message()
 	}
-	noteObstacle(result, obstacle)
+	noteUncacheableReason(result, uncacheableReason)
 }
 
 func (a *SharedAction) storeRun(ctx context.Context, session *view.Session, outputs *Outputs, result *pb.CommandResult) error {

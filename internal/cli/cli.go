@@ -30,9 +30,9 @@ type application struct {
 	Streams
 	configFlag string
 	json       bool
-	// arguments follow the name of the program, and isStandIn is set if that is ninja.
+	// arguments follow the name of the program, and isDropIn is set if that is ninja.
 	arguments []string
-	isStandIn bool
+	isDropIn  bool
 	// isNinjaBuild selects the format in which followBuild shows the log.
 	isNinjaBuild bool
 	// monitor has the trace of the last build that followBuild followed.
@@ -49,7 +49,7 @@ func ExecuteCommand(ctx context.Context, arguments []string, streams Streams) in
 // ExecuteProgram is ExecuteCommand for all of argv. Under the name ninja, the program is `allstop ninja`.
 func ExecuteProgram(ctx context.Context, argv []string, streams Streams) int {
 	if name := filepath.Base(argv[0]); name == "ninja" || name == "ninja-build" {
-		return (&application{Streams: streams, isStandIn: true}).executeCommand(ctx, append([]string{"ninja"}, argv[1:]...))
+		return (&application{Streams: streams, isDropIn: true}).executeCommand(ctx, append([]string{"ninja"}, argv[1:]...))
 	}
 	return ExecuteCommand(ctx, argv[1:], streams)
 }
@@ -63,8 +63,8 @@ func (app *application) executeCommand(ctx context.Context, arguments []string) 
 	root.SetArgs(arguments)
 	validateHelpTopics(root)
 	command, err := root.ExecuteContextC(ctx)
-	if app.isStandIn {
-		return app.reportStandInError(err)
+	if app.isDropIn {
+		return app.reportDropInError(err)
 	}
 	return app.reportError(command, err)
 }

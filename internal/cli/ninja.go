@@ -94,7 +94,7 @@ or without work, and result is {"edges", "cached"}.`,
 
 func (app *application) runNinjaCommand(command *cobra.Command, flags *ninjaFlags) error {
 	options := &flags.options
-	options.IsStandIn, options.Stdin, options.Stdout, options.Stderr = app.isStandIn, app.Stdin, app.Stdout, app.Stderr
+	options.IsDropIn, options.Stdin, options.Stdout, options.Stderr = app.isDropIn, app.Stdin, app.Stdout, app.Stderr
 	if err := app.validateNinjaFlags(command, flags); err != nil {
 		return err
 	}
@@ -164,13 +164,13 @@ func (app *application) reportNinjaResult(flags *ninjaFlags, counts ninjabuild.S
 	case err == nil:
 		state, exitCode, summary.Result = pb.BuildState_BUILD_STATE_SUCCEEDED, exitSuccess, &ninjaResult{counts.EdgeCount, counts.CachedCount}
 	case isFailure:
-		if summary.Error = new("cannot build " + strings.Join(failure.Outputs, ", ")); app.isStandIn && !isRegeneration {
+		if summary.Error = new("cannot build " + strings.Join(failure.Outputs, ", ")); app.isDropIn && !isRegeneration {
 			exitCode = failure.ExitCode
 		}
 	case errors.Is(err, ninjabuild.ErrInterrupted):
 		state, exitCode = pb.BuildState_BUILD_STATE_CANCELLED, exitInterrupted
 	case isInputError:
-		if !app.isStandIn || !inputError.IsDuringPlan {
+		if !app.isDropIn || !inputError.IsDuringPlan {
 			return withExitCode(exitUsage, err)
 		}
 	case status.GetState() == pb.BuildState_BUILD_STATE_CANCELLED:

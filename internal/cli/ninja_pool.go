@@ -29,7 +29,7 @@ func (app *application) runNinjaBuild(ctx context.Context, flags *ninjaFlags) (n
 		summary, err := ninjabuild.RunBuild(ctx, options, nil)
 		return summary, nil, err
 	}
-	isVerbose := options.Explains || !options.IsQuiet && !options.IsStandIn
+	isVerbose := options.Explains || !options.IsQuiet && !options.IsDropIn
 	link := app.newPoolLink(&flags.poolFlags, isVerbose)
 	defer func() { link.closePool() }()
 	config := link.newConfig(ctx, func(status *pb.BuildStatus) error { return app.reportSubmission(flags, status) })

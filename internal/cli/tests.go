@@ -33,7 +33,7 @@ func (app *application) newTestCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "test",
 		Short: "Run the tests of a CMake or Meson build directory",
-		Long: `Run the tests that ctest or meson test would run, the longest first, and give their verdicts. With a client
+		Long: `Run the tests that ctest or meson test would run, the longest first, and report their outcomes. With a client
 configuration, each is a thread on the pool, and one that hangs or crashes can be debugged afterwards.
 
 With --json, the lines for the tests go to stderr, and the output is that of run. Its result is

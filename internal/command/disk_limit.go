@@ -34,8 +34,8 @@ func (r *Runner) EnforceDiskLimit(limit DiskUsage) bool {
 		}))
 	}
 	r.mutex.Unlock()
-	var victim *Command
-	var victimUsage, victimTotal DiskUsage
+	var largestCommand *Command
+	var largestUsage, buildUsage DiskUsage
 	for _, commands := range groups {
 		usages, total := make([]DiskUsage, len(commands)), DiskUsage{}
 		for index, c := range commands {
@@ -43,16 +43,16 @@ func (r *Runner) EnforceDiskLimit(limit DiskUsage) bool {
 			total.addUsage(usages[index])
 		}
 		for index, usage := range usages {
-			if total.computeFraction(limit) > 1 && usage.computeFraction(limit) > victimUsage.computeFraction(limit) {
-				victim, victimUsage, victimTotal = commands[index], usage, total
+			if total.computeFraction(limit) > 1 && usage.computeFraction(limit) > largestUsage.computeFraction(limit) {
+				largestCommand, largestUsage, buildUsage = commands[index], usage, total
 			}
 		}
 	}
-	if victim != nil {
-		victim.discardFiles(fmt.Sprintf("the command was killed, because the node's disk is nearly full and the commands of its build take %d bytes "+
-			"in %d files there; the limits are then %d bytes and %d files", victimTotal.Size, victimTotal.FileCount, limit.Size, limit.FileCount))
+	if largestCommand != nil {
+		largestCommand.discardFiles(fmt.Sprintf("the command was killed, because the node's disk is nearly full and the commands of its build take %d bytes "+
+			"in %d files there; the limits are then %d bytes and %d files", buildUsage.Size, buildUsage.FileCount, limit.Size, limit.FileCount))
 	}
-	return victim != nil
+	return largestCommand != nil
 }
 
 func (c *Command) listWritablePaths() []string {

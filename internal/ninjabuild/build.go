@@ -44,8 +44,8 @@ type Options struct {
 
 	IsDryRun, IsVerbose, IsQuiet, Explains                bool
 	KeepsDepfiles, KeepsResponseFiles, RejectsPhonyCycles bool
-	// IsStandIn selects the exact messages of Ninja 1.13.
-	IsStandIn bool
+	// IsDropIn selects the exact messages of Ninja 1.13.
+	IsDropIn bool
 
 	// Stdout gets status lines and the output of edges, and Stderr warnings and explanations. Console edges get all three. Stdin may be nil.
 	Stdin          io.Reader
@@ -305,7 +305,7 @@ func (b *build) closeLogs() {
 
 // newEdgeError begins with the position of edge, except where Ninja's exact message is needed.
 func (b *build) newEdgeError(edge *ninja.Edge, format string, arguments ...any) error {
-	if b.IsStandIn {
+	if b.IsDropIn {
 		return fmt.Errorf(format, arguments...)
 	}
 	return edge.NewError(format, arguments...)

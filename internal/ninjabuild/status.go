@@ -70,7 +70,7 @@ func (p *statusPrinter) printDiagnostic(line string) {
 
 func (p *statusPrinter) beginPlan(logVersion int) {
 	p.totalCount, p.startedCount, p.finishedCount, p.runningCount, p.totalWork, p.finishedWork = 0, 0, 0, 0, 0, 0
-	p.showsExitCodes = p.options.IsStandIn || logVersion == ninja.NewestLogVersion
+	p.showsExitCodes = p.options.IsDropIn || logVersion == ninja.NewestLogVersion
 }
 
 func (p *statusPrinter) endPlan() {

@@ -108,8 +108,8 @@ func elideMiddle(line string, width int) string {
 	if len(line) <= width {
 		return line
 	}
-	// forEachPiece passes each character with its column, and each color sequence with -1.
-	forEachPiece := func(visit func(piece string, column int)) (columnCount int) {
+	// forEachToken passes each character with its column, and each color sequence with -1.
+	forEachToken := func(visit func(token string, column int)) (columnCount int) {
 		for rest := line; rest != ""; {
 			_, length := utf8.DecodeRuneInString(rest)
 			column := columnCount
@@ -123,18 +123,18 @@ func elideMiddle(line string, width int) string {
 		}
 		return columnCount
 	}
-	columnCount := forEachPiece(func(string, int) {})
+	columnCount := forEachToken(func(string, int) {})
 	if columnCount <= width {
 		return line
 	}
 	keptCount := max(width-len(ellipsis), 0)
 	gapStart, gapEnd := keptCount/2, columnCount-(keptCount-keptCount/2)
 	var elided strings.Builder
-	forEachPiece(func(piece string, column int) {
+	forEachToken(func(token string, column int) {
 		if column == gapStart {
 			elided.WriteString(ellipsis[:width-keptCount])
 		} else if column < gapStart || column >= gapEnd {
-			elided.WriteString(piece)
+			elided.WriteString(token)
 		}
 	})
 	return elided.String()

@@ -846,7 +846,7 @@ func (x *FileAnswerBatch) GetLogLength() uint32 {
 type FileReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If not empty, why the command cannot run on a node.
-	Obstacle string `protobuf:"bytes,1,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	FallbackReason string `protobuf:"bytes,1,opt,name=fallback_reason,json=fallbackReason,proto3" json:"fallback_reason,omitempty"`
 	// If not empty, an input whose content neither the pool nor the client had.
 	LostPath string   `protobuf:"bytes,2,opt,name=lost_path,json=lostPath,proto3" json:"lost_path,omitempty"`
 	FactIds  []uint32 `protobuf:"varint,3,rep,packed,name=fact_ids,json=factIds,proto3" json:"fact_ids,omitempty"`
@@ -893,9 +893,9 @@ func (*FileReport) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *FileReport) GetObstacle() string {
+func (x *FileReport) GetFallbackReason() string {
 	if x != nil {
-		return x.Obstacle
+		return x.FallbackReason
 	}
 	return ""
 }
@@ -1187,10 +1187,10 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\aanswers\x18\x01 \x03(\fR\aanswers\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12\x1d\n" +
 	"\n" +
-	"log_length\x18\x03 \x01(\rR\tlogLength\"\xa9\x02\n" +
+	"log_length\x18\x03 \x01(\rR\tlogLength\"\xb6\x02\n" +
 	"\n" +
-	"FileReport\x12\x1a\n" +
-	"\bobstacle\x18\x01 \x01(\tR\bobstacle\x12\x1b\n" +
+	"FileReport\x12'\n" +
+	"\x0ffallback_reason\x18\x01 \x01(\tR\x0efallbackReason\x12\x1b\n" +
 	"\tlost_path\x18\x02 \x01(\tR\blostPath\x12\x19\n" +
 	"\bfact_ids\x18\x03 \x03(\rR\afactIds\x120\n" +
 	"\x14missed_directory_ids\x18\x04 \x03(\rR\x12missedDirectoryIds\x12!\n" +

@@ -263,7 +263,7 @@ func (m *FileReport) CloneVT() *FileReport {
 		return (*FileReport)(nil)
 	}
 	r := new(FileReport)
-	r.Obstacle = m.Obstacle
+	r.FallbackReason = m.FallbackReason
 	r.LostPath = m.LostPath
 	r.IsSignaled = m.IsSignaled
 	r.UsedNetwork = m.UsedNetwork
@@ -735,7 +735,7 @@ func (this *FileReport) EqualVT(that *FileReport) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Obstacle != that.Obstacle {
+	if this.FallbackReason != that.FallbackReason {
 		return false
 	}
 	if this.LostPath != that.LostPath {
@@ -1639,10 +1639,10 @@ func (m *FileReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x12
 	}
-	if len(m.Obstacle) > 0 {
-		i -= len(m.Obstacle)
-		copy(dAtA[i:], m.Obstacle)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Obstacle)))
+	if len(m.FallbackReason) > 0 {
+		i -= len(m.FallbackReason)
+		copy(dAtA[i:], m.FallbackReason)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FallbackReason)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -2062,7 +2062,7 @@ func (m *FileReport) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	l = len(m.Obstacle)
+	l = len(m.FallbackReason)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3844,7 +3844,7 @@ func (m *FileReport) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Obstacle", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FallbackReason", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -3872,7 +3872,7 @@ func (m *FileReport) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Obstacle = string(dAtA[iNdEx:postIndex])
+			m.FallbackReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {

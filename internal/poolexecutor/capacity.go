@@ -19,8 +19,8 @@ import (
 const (
 	// minQueuedCount is the least number of jobs that wait on nodes, so that a free slot need not wait for the client.
 	minQueuedCount = 8
-	// maxHitAllowance bounds the further jobs that a series of cache hits admits, since a hit takes no CPU slot.
-	maxHitAllowance = 128
+	// maxExtraJobCount bounds the further jobs that a series of cache hits admits, since a hit takes no CPU slot.
+	maxExtraJobCount = 128
 	// poolRefreshInterval is how soon a build uses nodes that have joined.
 	poolRefreshInterval = 10 * time.Second
 )
@@ -31,9 +31,9 @@ type capacity struct {
 	labels       map[string]string
 	maxNodeCount int
 
-	mutex        sync.Mutex
-	size         poolSize
-	hitAllowance int
+	mutex         sync.Mutex
+	size          poolSize
+	extraJobCount int
 }
 
 // poolSize describes the nodes that a build can use.
@@ -80,13 +80,13 @@ func (c *capacity) getSize() poolSize {
 func (c *capacity) getJobCount() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.size.slotCount + max(c.size.slotCount/4, minQueuedCount) + c.hitAllowance
+	return c.size.slotCount + max(c.size.slotCount/4, minQueuedCount) + c.extraJobCount
 }
 
 func (c *capacity) recordRun(isCached bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.hitAllowance = min(c.hitAllowance+2, maxHitAllowance); !isCached {
-		c.hitAllowance = 0
+	if c.extraJobCount = min(c.extraJobCount+2, maxExtraJobCount); !isCached {
+		c.extraJobCount = 0
 	}
 }

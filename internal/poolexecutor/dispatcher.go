@@ -70,19 +70,19 @@ func (d *dispatcher) spawnThread(name string, variables starlark.Tuple, size int
 	return t
 }
 
-// threadDisposal says what main does with the handle of a thread.
-type threadDisposal int
+// releaseMode says what main does with the handle of a thread.
+type releaseMode int
 
 const (
 	// leaveThread is for a thread that will succeed, or whose failure is that of the build.
-	leaveThread threadDisposal = iota
+	leaveThread releaseMode = iota
 	cancelThread
 	// collectFailure is for a thread that has failed for another reason than its command.
 	collectFailure
 )
 
 // releaseThread ends the use of t. Any further call of the thread makes it succeed.
-func (d *dispatcher) releaseThread(t *taskThread, disposal threadDisposal) {
+func (d *dispatcher) releaseThread(t *taskThread, mode releaseMode) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	delete(d.threads, t.serial)
@@ -91,10 +91,10 @@ func (d *dispatcher) releaseThread(t *taskThread, disposal threadDisposal) {
 	switch {
 	case t.spawn != nil:
 		// takeBatch skips it.
-	case disposal == cancelThread:
+	case mode == cancelThread:
 		d.next.cancellations = append(d.next.cancellations, t.serial)
 		d.nextChanged.NotifyReceiver()
-	case disposal == collectFailure:
+	case mode == collectFailure:
 		d.next.joins = append(d.next.joins, t.serial)
 	default:
 		d.next.removals = append(d.next.removals, t.serial)

@@ -137,12 +137,12 @@ func (r *jobRun) runSuccessfully(ctx context.Context, run *nodeRun) (*ninjabuild
 	}
 	if exitCode := call.getInteger("exit_code"); exitCode != 0 {
 		// Only the user's machine can tell whether the node was the cause, and leave the files that Ninja would.
-		return nil, nil, newObstacle("it exited with code %d on %s", exitCode, call.Node)
+		return nil, nil, newFallbackError("it exited with code %d on %s", exitCode, call.Node)
 	}
 	for _, output := range run.fileConfig.ReplacedOutputs {
 		// A program that truncates the old file keeps its mode, which the node has not seen.
 		if old, err := os.Lstat(r.resolvePath(output)); err == nil && findChange(verification.Changes, r.resolvePath(output)).GetPermissions() != uint32(old.Mode().Perm()) {
-			return nil, nil, newObstacle("it has not written %s with its present mode", output)
+			return nil, nil, newFallbackError("it has not written %s with its present mode", output)
 		}
 	}
 	result := &ninjabuild.Result{Output: []byte(call.getText("stdout")), IsRemote: true, IsCached: call.getField("cached") == starlark.True, Duration: call.getDuration()}

@@ -17,13 +17,13 @@ import (
 // maxNodeRunCount bounds the attempts at one result on nodes, apart from those with more memory.
 const maxNodeRunCount = 4
 
-// obstacleError is why a command runs on the client after all.
-type obstacleError struct{ reason string }
+// fallbackError says why a command falls back from the pool to the client.
+type fallbackError struct{ reason string }
 
-func (e *obstacleError) Error() string { return e.reason }
+func (e *fallbackError) Error() string { return e.reason }
 
-func newObstacle(format string, arguments ...any) error {
-	return &obstacleError{fmt.Sprintf(format, arguments...)}
+func newFallbackError(format string, arguments ...any) error {
+	return &fallbackError{fmt.Sprintf(format, arguments...)}
 }
 
 // repetitionError is why a command runs on the pool once more.
@@ -31,7 +31,7 @@ type repetitionError struct{ reason string }
 
 func (e *repetitionError) Error() string { return e.reason }
 
-// nodeRun is the state of a task between its attempts on nodes. Its methods may return an *obstacleError or a *repetitionError.
+// nodeRun is the state of a task between its attempts on nodes. Its methods may return a *fallbackError or a *repetitionError.
 type nodeRun struct {
 	*task
 	fileConfig userfiles.JobConfig
@@ -57,10 +57,10 @@ func (r *nodeRun) repeatAttempt(ctx context.Context, attempt func() error) (loca
 	for runCount := 1; ; runCount++ {
 		err := attempt()
 		_, isRepetition := errors.AsType[*repetitionError](err)
-		switch _, isObstacle := errors.AsType[*obstacleError](err); {
+		switch _, isFallback := errors.AsType[*fallbackError](err); {
 		case isRepetition && runCount < maxNodeRunCount:
 			r.explainRun(ctx, "it runs again, because %v", err)
-		case isRepetition || isObstacle || errors.Is(err, errThreadEnded):
+		case isRepetition || isFallback || errors.Is(err, errThreadEnded):
 			return err.Error(), nil
 		default:
 			return "", err
@@ -89,9 +89,9 @@ func (r *nodeRun) runAndVerify(ctx context.Context, waitForInputs func(context.C
 	verification, err := r.fileJob.VerifyReport([]byte(call.getText("report")))
 	switch {
 	case err != nil:
-		return nil, nil, newObstacle("%s has sent a malformed report: %v", call.Node, err)
-	case verification.Obstacle != "":
-		return nil, nil, newObstacle("%s", verification.Obstacle)
+		return nil, nil, newFallbackError("%s has sent a malformed report: %v", call.Node, err)
+	case verification.FallbackReason != "":
+		return nil, nil, newFallbackError("%s", verification.FallbackReason)
 	case verification.ChangedPath != "":
 		return nil, nil, &repetitionError{verification.ChangedPath + " differs on this machine"}
 	case verification.LostPath != "":
@@ -115,7 +115,7 @@ func (r *nodeRun) runOnNode(ctx context.Context) (*threadCall, error) {
 		r.hintTime, r.runTime = r.writes.readClock(), r.readFileClock()
 		hints, err := r.fileJob.EncodeHints()
 		if err != nil {
-			return nil, newObstacle("%v", err)
+			return nil, newFallbackError("%v", err)
 		}
 		fields := starlark.StringDict{"hints": starlark.Bytes(hints), "cpus": starlark.MakeInt(r.cpuCount), "force": starlark.String(r.forceReason)}
 		maps.Copy(fields, r.fields)
@@ -125,7 +125,7 @@ func (r *nodeRun) runOnNode(ctx context.Context) (*threadCall, error) {
 		}
 		maxCPUCount := r.capacity.getSize().maxSlotCount
 		if r.cpuCount >= maxCPUCount {
-			return nil, newObstacle("it ran out of memory on %s", call.Node)
+			return nil, newFallbackError("it ran out of memory on %s", call.Node)
 		}
 		r.cpuCount = min(2*r.cpuCount, maxCPUCount)
 		r.explainRun(ctx, "it runs again with %d CPU slots, because it ran out of memory", r.cpuCount)
@@ -171,7 +171,7 @@ func (r *nodeRun) installAcceptedChanges(ctx context.Context, isOutput map[strin
 		r.forceReason = "its output was lost"
 		return &repetitionError{r.forceReason}
 	case err != nil:
-		return newObstacle("its outputs cannot be downloaded: %v", err)
+		return newFallbackError("its outputs cannot be downloaded: %v", err)
 	}
 	if err := waitForTurn(ctx); err != nil {
 		return err
@@ -184,7 +184,7 @@ func (r *nodeRun) installAcceptedChanges(ctx context.Context, isOutput map[strin
 	if gateErr := r.RunEffect(ctx, func() { err = r.installChanges(staged, isOutput, r.runTime) }); gateErr != nil {
 		return gateErr
 	} else if err != nil {
-		return newObstacle("%v", err)
+		return newFallbackError("%v", err)
 	}
 	r.settleChanges(true)
 	return nil

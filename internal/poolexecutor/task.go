@@ -50,9 +50,9 @@ func (t *task) spawnThread(first stepKind) *taskThread {
 	return t.dispatcher.spawnThread(formatName(t.name), variables, size, first)
 }
 
-func (t *task) releaseThread(disposal threadDisposal) {
+func (t *task) releaseThread(mode releaseMode) {
 	if t.thread != nil {
-		t.dispatcher.releaseThread(t.thread, disposal)
+		t.dispatcher.releaseThread(t.thread, mode)
 		t.thread = nil
 	}
 }
@@ -85,7 +85,7 @@ func (t *task) takeStep(ctx context.Context, next step) (*threadCall, error) {
 		case t.thread.openCall = <-t.thread.calls:
 			if next.kind == stepRemote && t.thread.openCall.kind != stepRemote {
 				// Nodes may have cached what the user has edited, and a command that hangs would never get that corrected.
-				return nil, newObstacle("its thread was restarted")
+				return nil, newFallbackError("its thread was restarted")
 			}
 		case backup.openCall = <-backup.calls:
 			if backup.openCall.kind == next.kind {

@@ -239,11 +239,11 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *nodeRun) (*testsu
 	}
 	switch {
 	case run.ExitCode == exitNotExecutable || run.ExitCode == exitNotFound:
-		return nil, newObstacle("%s could not start it, or a program that it runs", call.Node)
+		return nil, newFallbackError("%s could not start it, or a program that it runs", call.Node)
 	case run.ExitCode != 0 && verification.UsedNetwork:
-		return nil, newObstacle("it failed on %s, whose network it used", call.Node)
+		return nil, newFallbackError("it failed on %s, whose network it used", call.Node)
 	case run.ExitCode != 0 && r.test.NeedsFixture():
-		return nil, newObstacle("it failed on %s, which lacks the processes of its fixtures", call.Node)
+		return nil, newFallbackError("it failed on %s, which lacks the processes of its fixtures", call.Node)
 	}
 	if _, err := attempts.acceptChanges(verification, false); err != nil {
 		return nil, err

@@ -69,7 +69,7 @@ func listFileChanges(verification *userfiles.Verification) []*pb.FileFact {
 }
 
 // acceptRun takes a run whose hints were made after the clock showed hintTime. A job that others may wait for must not itself wait for
-// another acceptance, which isReleased rules out. The error is a *repetitionError or an *obstacleError.
+// another acceptance, which isReleased rules out. The error is a *repetitionError or a *fallbackError.
 func (t *writeTable) acceptRun(verification *userfiles.Verification, hintTime uint64, isReleased bool, expedite func() bool) (*acceptance, error) {
 	a, changes := &acceptance{verification: verification, expedite: expedite, settled: make(chan struct{})}, listFileChanges(verification)
 	t.mutex.Lock()
@@ -81,7 +81,7 @@ func (t *writeTable) acceptRun(verification *userfiles.Verification, hintTime ui
 			return nil, &repetitionError{"another edge has changed " + change.Path + " meanwhile"}
 		case wakeup.IsClosed(writes.last.settled):
 		case isReleased:
-			return nil, newObstacle("another edge also writes %s", change.Path)
+			return nil, newFallbackError("another edge also writes %s", change.Path)
 		default:
 			a.predecessors = append(a.predecessors, writes.last)
 		}

@@ -1,7 +1,7 @@
 // Package remotecommand decides which shell commands may run on the pool.
 //
 // A command is understood if it consists of programs that depend only on their arguments, their files and the variables of
-// ForwardedVariables. Any doubt makes a command local, because the user's machine always gives the right result.
+// ForwardedVariables. A command that cannot be classified with certainty is local, because the user's machine always gives the right result.
 package remotecommand
 
 import (
@@ -93,10 +93,10 @@ func (c *Classifier) GetVariables() map[string]string { return c.variables }
 func (c *Classifier) ClassifyCommand(request Request) Command {
 	a := analysis{Classifier: c, request: request, workingDirectory: c.directory}
 	err := a.checkScript(request.Command, true)
-	var obstacle *localError
+	var localErr *localError
 	switch {
-	case errors.As(err, &obstacle):
-		return Command{LocalReason: obstacle.reason, Program: cmp.Or(obstacle.program, a.getProgram())}
+	case errors.As(err, &localErr):
+		return Command{LocalReason: localErr.reason, Program: cmp.Or(localErr.program, a.getProgram())}
 	case len(a.result.MissingPatterns) > 0:
 		patterns := a.result.MissingPatterns
 		return Command{LocalReason: patterns[0] + " is not known to depend only on its files", Program: patterns[0], MissingPatterns: patterns}

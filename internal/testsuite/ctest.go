@@ -31,7 +31,7 @@ type ctestListing struct {
 	}
 }
 
-// ctestProperties has the properties of one test that affect its order, its run or its verdict.
+// ctestProperties has the properties of one test that affect its order, its run or its outcome.
 type ctestProperties struct {
 	Cost                    float64  `json:"COST"`
 	Depends                 []string `json:"DEPENDS"`
@@ -130,34 +130,34 @@ func (p *ctestProperties) configureTest(test *Test) (err error) {
 			patterns[index] = append(patterns[index], pattern)
 		}
 	}
-	test.judgeRun = func(run *Run) Verdict { return p.judgeRun(run, patterns[0], patterns[1], patterns[2]) }
+	test.evaluateRun = func(run *Run) Outcome { return p.evaluateRun(run, patterns[0], patterns[1], patterns[2]) }
 	return nil
 }
 
-func (p *ctestProperties) judgeRun(run *Run, passPatterns, failPatterns, skipPatterns []*regexp.Regexp) Verdict {
+func (p *ctestProperties) evaluateRun(run *Run, passPatterns, failPatterns, skipPatterns []*regexp.Regexp) Outcome {
 	findMatch := func(patterns []*regexp.Regexp) int {
 		return slices.IndexFunc(patterns, func(pattern *regexp.Regexp) bool { return pattern.Match(run.Output) })
 	}
-	verdict := Verdict{Status: StatusPassed}
+	outcome := Outcome{Status: StatusPassed}
 	switch {
 	case run.IsSignaled:
 		// WILL_FAIL does not cover a crash.
 		return newFailure("%s", run.describeExit())
 	case p.SkipReturnCode != nil && run.ExitCode == *p.SkipReturnCode:
-		return Verdict{StatusSkipped, run.describeExit()}
+		return Outcome{StatusSkipped, run.describeExit()}
 	case findMatch(skipPatterns) >= 0:
-		return Verdict{StatusSkipped, fmt.Sprintf("its output matches %q", p.SkipPatterns[findMatch(skipPatterns)])}
+		return Outcome{StatusSkipped, fmt.Sprintf("its output matches %q", p.SkipPatterns[findMatch(skipPatterns)])}
 	case findMatch(failPatterns) >= 0:
-		verdict = newFailure("its output matches %q", p.FailPatterns[findMatch(failPatterns)])
+		outcome = newFailure("its output matches %q", p.FailPatterns[findMatch(failPatterns)])
 	case len(passPatterns) > 0 && findMatch(passPatterns) < 0:
-		verdict = newFailure("its output matches none of %q", p.PassPatterns)
+		outcome = newFailure("its output matches none of %q", p.PassPatterns)
 	case len(passPatterns) == 0 && run.ExitCode != 0:
-		verdict = newFailure("%s", run.describeExit())
+		outcome = newFailure("%s", run.describeExit())
 	}
 	if p.WillFail {
-		return invertVerdict(verdict)
+		return invertOutcome(outcome)
 	}
-	return verdict
+	return outcome
 }
 
 // cmakePatternToken matches an escape, a bracket expression or a brace of CMake's regular expressions.

@@ -126,28 +126,28 @@ func newMesonTest(listed mesonTest, details mesonDetails, selection Selection) *
 		details.Env["MALLOC_PERTURB_"] = new(strconv.Itoa(1 + rand.IntN(255)))
 	}
 	test.setEnvironment(details.Env)
-	test.judgeRun = func(run *Run) Verdict {
-		verdict, isError := judgeMesonRun(run, listed.Protocol)
+	test.evaluateRun = func(run *Run) Outcome {
+		outcome, isError := evaluateMesonRun(run, listed.Protocol)
 		if details.ShouldFail && !isError {
-			return invertVerdict(verdict)
+			return invertOutcome(outcome)
 		}
-		return verdict
+		return outcome
 	}
 	return test
 }
 
-// judgeMesonRun also reports an error, which is a failure that should_fail does not cover.
-func judgeMesonRun(run *Run, protocol string) (verdict Verdict, isError bool) {
+// evaluateMesonRun also reports an error, which is a failure that should_fail does not cover.
+func evaluateMesonRun(run *Run, protocol string) (outcome Outcome, isError bool) {
 	switch {
 	case protocol == "tap":
-		if verdict, isError = judgeTAPOutput(string(run.Output)); run.ExitCode != 0 && verdict.Status != StatusFailed {
+		if outcome, isError = evaluateTAPOutput(string(run.Output)); run.ExitCode != 0 && outcome.Status != StatusFailed {
 			return newFailure("%s", run.describeExit()), true
 		}
-		return verdict, isError
+		return outcome, isError
 	case run.ExitCode == 0:
-		return Verdict{Status: StatusPassed}, false
+		return Outcome{Status: StatusPassed}, false
 	case run.ExitCode == mesonSkipCode:
-		return Verdict{StatusSkipped, run.describeExit()}, false
+		return Outcome{StatusSkipped, run.describeExit()}, false
 	}
 	return newFailure("%s", run.describeExit()), run.ExitCode == mesonErrorCode
 }
@@ -157,9 +157,9 @@ var (
 	tapPlanPattern   = regexp.MustCompile(`^1\.\.(\d+)`)
 )
 
-// judgeTAPOutput reads the Test Anything Protocol, and ignores other lines.
-func judgeTAPOutput(output string) (verdict Verdict, isError bool) {
-	verdict = Verdict{StatusSkipped, "it has skipped all its cases"}
+// evaluateTAPOutput reads the Test Anything Protocol, and ignores other lines.
+func evaluateTAPOutput(output string) (outcome Outcome, isError bool) {
+	outcome = Outcome{StatusSkipped, "it has skipped all its cases"}
 	resultCount, plannedCount := 0, -1
 	for line := range strings.Lines(output) {
 		line = strings.TrimRight(line, "\r\n")
@@ -170,15 +170,15 @@ func judgeTAPOutput(output string) (verdict Verdict, isError bool) {
 		} else if result := tapResultPattern.FindStringSubmatch(line); result != nil {
 			resultCount++
 			isOK, directive := result[1] == "", strings.ToLower(result[2])
-			if verdict.Status != StatusFailed && isOK == (directive == "todo") {
-				verdict = newFailure("%s", line)
-			} else if verdict.Status == StatusSkipped && directive != "skip" {
-				verdict = Verdict{Status: StatusPassed}
+			if outcome.Status != StatusFailed && isOK == (directive == "todo") {
+				outcome = newFailure("%s", line)
+			} else if outcome.Status == StatusSkipped && directive != "skip" {
+				outcome = Outcome{Status: StatusPassed}
 			}
 		}
 	}
 	if plannedCount >= 0 && plannedCount != resultCount {
 		return newFailure("it has reported %d cases, expected the %d of its plan", resultCount, plannedCount), true
 	}
-	return verdict, false
+	return outcome, false
 }

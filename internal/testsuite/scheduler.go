@@ -12,7 +12,7 @@ import (
 // Result is the end of one test.
 type Result struct {
 	Test *Test
-	Verdict
+	Outcome
 	// Runs is empty for a test that has not run. Failures has the reason of each run that was repeated.
 	Runs     []*Run
 	Failures []string
@@ -114,7 +114,7 @@ func (s *scheduler) startTests(ctx context.Context) {
 		}
 		s.waiting = slices.Delete(s.waiting, index, index+1)
 		s.changeUse(test, 1)
-		result := &Result{Test: test, Verdict: s.findObstacle(test)}
+		result := &Result{Test: test, Outcome: s.checkPreconditions(test)}
 		go func() { s.ends <- testEnd{result, s.runTest(ctx, result)} }()
 	}
 }
@@ -127,10 +127,10 @@ func (s *scheduler) changeUse(test *Test, change int) {
 	}
 }
 
-// findObstacle returns the verdict on a test that must not run, and otherwise the zero value.
-func (s *scheduler) findObstacle(test *Test) Verdict {
+// checkPreconditions returns the outcome of a test that must not run, and otherwise the zero value.
+func (s *scheduler) checkPreconditions(test *Test) Outcome {
 	if test.isDisabled {
-		return Verdict{StatusSkipped, "it is disabled"}
+		return Outcome{StatusSkipped, "it is disabled"}
 	}
 	for _, setup := range test.setups {
 		if result := s.results[setup.Index]; result != nil && result.Status == StatusFailed {
@@ -148,10 +148,10 @@ func (s *scheduler) findObstacle(test *Test) Verdict {
 	if len(test.Argv) == 0 {
 		return newFailure("it has not run, because its program was not found; build it first")
 	}
-	return Verdict{}
+	return Outcome{}
 }
 
-// runTest completes result, unless that has a verdict already.
+// runTest completes result, unless that has an outcome already.
 func (s *scheduler) runTest(ctx context.Context, result *Result) error {
 	if result.Status != "" {
 		return nil
@@ -164,11 +164,11 @@ func (s *scheduler) runTest(ctx context.Context, result *Result) error {
 		result.Runs = append(result.Runs, run)
 		switch {
 		case run.StartError != "":
-			result.Verdict = newFailure("it cannot be started: %s", run.StartError)
+			result.Outcome = newFailure("it cannot be started: %s", run.StartError)
 		case run.TimedOut:
-			result.Verdict = newFailure("timed out after %v", test.Timeout)
+			result.Outcome = newFailure("timed out after %v", test.Timeout)
 		default:
-			result.Verdict = test.judgeRun(run)
+			result.Outcome = test.evaluateRun(run)
 		}
 		if result.Status != StatusFailed {
 			return Decision{}

@@ -46,7 +46,7 @@ func (e *checkingExecutor) RunTest(_ context.Context, test *Test, decide func(*R
 }
 
 func newPassingTest(name string, duration time.Duration) *Test {
-	return &Test{Name: name, Argv: []string{"true"}, CPUCount: 1, Duration: duration, judgeRun: func(*Run) Verdict { return Verdict{Status: StatusPassed} }}
+	return &Test{Name: name, Argv: []string{"true"}, CPUCount: 1, Duration: duration, evaluateRun: func(*Run) Outcome { return Outcome{Status: StatusPassed} }}
 }
 
 func runCheckedSuite(t assert.TestingT, suite *Suite, capacity int) ([]*Result, error) {

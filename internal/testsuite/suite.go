@@ -1,6 +1,6 @@
-// Package testsuite runs the tests of a CMake or Meson build directory, and gives the verdicts that ctest and meson test would.
+// Package testsuite runs the tests of a CMake or Meson build directory, and gives the outcomes that ctest and meson test would.
 //
-// It reads the tests, orders them and judges their runs. An Executor runs the commands, on this machine or as threads on a pool.
+// It reads the tests, orders them and evaluates their runs. An Executor runs the commands, on this machine or as threads on a pool.
 package testsuite
 
 import (
@@ -49,7 +49,7 @@ type Test struct {
 	predecessors, setups []*Test
 	locks, requiredFiles []string
 	isSerial, isDisabled bool
-	judgeRun             func(*Run) Verdict
+	evaluateRun          func(*Run) Outcome
 }
 
 // NeedsFixture reports whether the test requires one that has IsSetup.

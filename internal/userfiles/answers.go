@@ -209,7 +209,7 @@ func isSibling(fact *pb.FileFact) bool {
 // listSiblings returns the neighbors of node with its extension, node included. They leave out what the build has yet to write.
 func (a *answer) listSiblings(node *pathNode) (siblings []*pathNode) {
 	extension := path.Ext(node.path)
-	if slices.Contains(solitaryExtensions, extension) || node.parent.path == "/etc" {
+	if slices.Contains(ungroupedExtensions, extension) || node.parent.path == "/etc" {
 		return nil
 	}
 	for _, entry := range node.parent.readNames().entries {
@@ -225,5 +225,5 @@ func (a *answer) listSiblings(node *pathNode) (siblings []*pathNode) {
 	return siblings
 }
 
-// solitaryExtensions are those of files whose neighbors say little about what a command needs next.
-var solitaryExtensions = []string{".a", ".o", ".so"}
+// ungroupedExtensions are those of files whose neighbors say little about what a command needs next.
+var ungroupedExtensions = []string{".a", ".o", ".so"}

@@ -156,11 +156,11 @@ func (j *Job) hideOutput(output string, addFact func(*pathNode, *pb.FileFact)) *
 	return node
 }
 
-// Verification is the verdict on one run. If the first three fields are empty, its result is that of the user's machine,
+// Verification is the result of verifying one run. If the first three fields are empty, its result is that of the user's machine,
 // whatever its exit code.
 type Verification struct {
-	// Obstacle is why the command cannot run on a node.
-	Obstacle string
+	// FallbackReason is why the command cannot run on a node.
+	FallbackReason string
 	// ChangedPath is not as the node saw it. The command must run again, with new hints.
 	ChangedPath string
 	// LostPath is a pending output that the pool has lost. Its producer and then the command must run again.
@@ -192,12 +192,12 @@ func (j *Job) VerifyReport(encoded []byte) (*Verification, error) {
 		return &Verification{ChangedPath: v.ChangedPath}, nil
 	case report.LostPath != "" && j.server.findNode(report.LostPath).hasPendingFact():
 		return &Verification{LostPath: report.LostPath}, nil
-	case report.Obstacle != "":
-		return &Verification{Obstacle: report.Obstacle}, nil
+	case report.FallbackReason != "":
+		return &Verification{FallbackReason: report.FallbackReason}, nil
 	}
 	for _, change := range report.Changes {
-		if obstacle, err := j.checkChange(change); obstacle != "" || err != nil {
-			return &Verification{Obstacle: obstacle}, err
+		if fallbackReason, err := j.checkChange(change); fallbackReason != "" || err != nil {
+			return &Verification{FallbackReason: fallbackReason}, err
 		}
 	}
 	v.Time, v.IsSignaled, v.UsedNetwork = time.Unix(0, j.outputTimeNs), report.IsSignaled, report.UsedNetwork
@@ -261,7 +261,7 @@ func (j *Job) verifyAbsences(report *pb.FileReport, v *Verification) error {
 }
 
 // checkChange keeps the pool from writing where the command's node could not even have looked.
-func (j *Job) checkChange(change *pb.FileFact) (obstacle string, err error) {
+func (j *Job) checkChange(change *pb.FileFact) (fallbackReason string, err error) {
 	s := j.server
 	directory, name := facts.SplitPath(change.Path)
 	isFile := change.Kind == pb.FileKind_FILE_KIND_REGULAR

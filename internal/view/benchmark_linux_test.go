@@ -88,8 +88,8 @@ func BenchmarkCompile(b *testing.B) {
 		for name, runScript := range variants {
 			measureTime(name, func() { runScript(b, scripts[index*7919%len(scripts)]) })
 		}
-		dependencies, obstacle := last.ListDependencies()
-		measureTime("validation", func() { require.Empty(b, obstacle+f.findDifference(tree, dependencies)) })
+		dependencies, uncacheableReason := last.ListDependencies()
+		measureTime("validation", func() { require.Empty(b, uncacheableReason+f.findDifference(tree, dependencies)) })
 		totals["dependencies"] += float64(len(dependencies))
 	}
 	for unit, total := range totals {

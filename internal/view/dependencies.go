@@ -70,8 +70,8 @@ func describeDifference(dependency *pb.Dependency, state string) string {
 }
 
 // ListDependencies returns what the ended command has depended on. If a run with equal dependencies might do
-// something else, or something that the outputs do not cover, it describes that as obstacle instead.
-func (s *Session) ListDependencies() (dependencies []*pb.Dependency, obstacle string) {
+// something else, or something that the outputs do not cover, it describes that as uncacheableReason instead.
+func (s *Session) ListDependencies() (dependencies []*pb.Dependency, uncacheableReason string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.sideEffect != "" {

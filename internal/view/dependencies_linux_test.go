@@ -85,7 +85,7 @@ func TestAccessesIncludeTheDynamicLinker(t *testing.T) {
 
 func TestSideEffectsPreventCaching(t *testing.T) {
 	f := newFixture(t, command.Config{})
-	for script, expectedObstacle := range map[string]string{
+	for script, expectedReason := range map[string]string{
 		"echo 2 >other": "it wrote to",
 		"mkdir new":     `/new" was added while it ran`,
 		"rm other":      `/other" was removed while it ran`,
@@ -95,8 +95,8 @@ func TestSideEffectsPreventCaching(t *testing.T) {
 		runOnHost(t, prefix+setupScript)
 		r := f.startScript(nil, prefix+script)
 		r.waitForSuccess()
-		_, obstacle := r.ListDependencies()
-		require.Contains(t, obstacle, expectedObstacle, script)
+		_, uncacheableReason := r.ListDependencies()
+		require.Contains(t, uncacheableReason, expectedReason, script)
 	}
 }
 

@@ -215,8 +215,8 @@ func (f *fixture) recordDependencies(tree *filetree.Tree, script string) []*pb.D
 	f.Helper()
 	r := f.startScript(tree, script)
 	r.waitForSuccess()
-	dependencies, obstacle := r.ListDependencies()
-	require.Empty(f, obstacle, script)
+	dependencies, uncacheableReason := r.ListDependencies()
+	require.Empty(f, uncacheableReason, script)
 	require.Empty(f, f.findDifference(tree, dependencies), script)
 	r.command.Close()
 	return dependencies

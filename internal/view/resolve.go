@@ -173,7 +173,7 @@ func (s *Session) useInterpreter(tid int, e *entry) error {
 // resolvePath looks up the absolute path name as the kernel is about to, and uses each entry on the way. It returns
 // nil if the lookup fails before the last component. tid is 0 before the command has a process.
 func (s *Session) resolvePath(tid int, name string, followsLink bool) (*entry, error) {
-	defer s.tracer.endExcursion()
+	defer s.tracer.endExternalPath()
 	// A compiler names the same few directories in thousands of calls.
 	slash := strings.LastIndexByte(name, '/') + 1
 	directory := s.directories[name[:slash]]
@@ -183,7 +183,7 @@ func (s *Session) resolvePath(tid int, name string, followsLink bool) (*entry, e
 		if directory, err = s.walkPath(tid, s.top, name[:slash], name[slash:], true); directory == nil {
 			return nil, err
 		}
-		if s.isWalkRepeatable && s.tracer.isAtRest() && len(s.directories) < maxDirectoryCount {
+		if s.isWalkRepeatable && s.tracer.isIdle() && len(s.directories) < maxDirectoryCount {
 			s.directories[name[:slash]] = directory
 		}
 	}

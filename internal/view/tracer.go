@@ -36,11 +36,11 @@ type tracer struct {
 	programNames map[string]bool
 	// usesSearchPath is set if PATH has mattered beyond the first match of each search.
 	usesSearchPath bool
-	// excursion is the path of the current lookup since it has left a root through "..", or empty.
-	excursion string
-	// excursions holds those that have ended at a root. hasLeftRoots is set if one has not.
-	excursions   map[string]bool
-	hasLeftRoots bool
+	// externalPath is the path of the current lookup since it has left a root through "..", or empty.
+	externalPath string
+	// externalPaths holds those that have ended at a root. hasLeftRoots is set if one has not.
+	externalPaths map[string]bool
+	hasLeftRoots  bool
 	libraryTracer
 }
 
@@ -59,7 +59,7 @@ type programSearch struct {
 
 func newTracer(roots, searchPath []string) *tracer {
 	return &tracer{
-		roots: roots, searchPath: searchPath, searches: map[int]*programSearch{}, programNames: map[string]bool{}, excursions: map[string]bool{},
+		roots: roots, searchPath: searchPath, searches: map[int]*programSearch{}, programNames: map[string]bool{}, externalPaths: map[string]bool{},
 		usesSearchPath: slices.ContainsFunc(searchPath, func(directory string) bool { return !path.IsAbs(directory) }),
 		libraryTracer:  libraryTracer{startingThreads: map[int]bool{}, libraryNames: map[string]bool{}},
 	}
@@ -87,8 +87,8 @@ func (t *tracer) enterChild(e *entry) {
 	if t == nil || t.isPaused {
 		return
 	}
-	if t.excursion != "" {
-		t.continueExcursion(e)
+	if t.externalPath != "" {
+		t.extendExternalPath(e)
 	}
 	if !e.isTraced && e.zone == zoneProvided {
 		e.isTraced = true
@@ -99,32 +99,32 @@ func (t *tracer) enterChild(e *entry) {
 func (t *tracer) leaveDirectory(e *entry) {
 	switch {
 	case t == nil || t.isPaused:
-	case t.excursion != "":
-		t.excursion += "/.."
+	case t.externalPath != "":
+		t.externalPath += "/.."
 	case e.rootNumber > 0:
-		t.excursion = e.path + "/.."
+		t.externalPath = e.path + "/.."
 	}
 }
 
-func (t *tracer) continueExcursion(e *entry) {
-	if t.excursion += e.path[len(e.parent.path):]; e.isAboveRoot {
+func (t *tracer) extendExternalPath(e *entry) {
+	if t.externalPath += e.path[len(e.parent.path):]; e.isAboveRoot {
 		return
 	}
 	if e.rootNumber == 0 {
 		t.hasLeftRoots = true
-	} else if !t.excursions[t.excursion] {
-		t.excursions[t.excursion] = true
-		t.addStep(pb.TraceStepKind_TRACE_STEP_KIND_LAYOUT, nil, t.excursion, e.path)
+	} else if !t.externalPaths[t.externalPath] {
+		t.externalPaths[t.externalPath] = true
+		t.addStep(pb.TraceStepKind_TRACE_STEP_KIND_LAYOUT, nil, t.externalPath, e.path)
 	}
-	t.excursion = ""
+	t.externalPath = ""
 }
 
-// isAtRest reports whether the trace has all that the walk so far has met.
-func (t *tracer) isAtRest() bool { return t == nil || !t.isPaused && t.excursion == "" }
+// isIdle reports whether the trace has all that the walk so far has met.
+func (t *tracer) isIdle() bool { return t == nil || !t.isPaused && t.externalPath == "" }
 
-func (t *tracer) endExcursion() {
-	if t != nil && t.excursion != "" {
-		t.excursion, t.hasLeftRoots = "", true
+func (t *tracer) endExternalPath() {
+	if t != nil && t.externalPath != "" {
+		t.externalPath, t.hasLeftRoots = "", true
 	}
 }
 

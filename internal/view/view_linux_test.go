@@ -200,8 +200,8 @@ func TestChangeOfRootFailsOnlyACommandWithATree(t *testing.T) {
 	require.ErrorContains(t, r.EndTransfers(), "change its root directory")
 	r = f.startScript(nil, script)
 	r.waitForSuccess()
-	_, obstacle := r.ListDependencies()
-	require.Contains(t, obstacle, "change its root directory")
+	_, uncacheableReason := r.ListDependencies()
+	require.Contains(t, uncacheableReason, "change its root directory")
 }
 
 func TestOpenedDirectoryOfATreeKeepsItsTimes(t *testing.T) {

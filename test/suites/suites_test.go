@@ -83,7 +83,7 @@ func readReference(t *testing.T, directory, pattern string, statuses map[string]
 	return expected
 }
 
-func TestVerdictsEqualThoseOfCTest(t *testing.T) {
+func TestOutcomesEqualThoseOfCTest(t *testing.T) {
 	forEachMode(t, func(t *testing.T, runTests func(...string) harness.Result) {
 		directory := configureCMake(t, `
 script(passes true)
@@ -128,7 +128,7 @@ script(serial true RUN_SERIAL ON)`)
 	})
 }
 
-func TestVerdictsEqualThoseOfMeson(t *testing.T) {
+func TestOutcomesEqualThoseOfMeson(t *testing.T) {
 	forEachMode(t, func(t *testing.T, runTests func(...string) harness.Result) {
 		directory := configureProject(t, "meson.build", `project('p')
 sh = find_program('sh')

@@ -94,7 +94,7 @@ func TestEqualHeadersWithPragmaOnceKeepACompilationOnTheClient(t *testing.T) {
 	requirePrograms(t, "gcc")
 	const header = "#pragma once\n+ 1\n"
 	p := newProject(t, startCluster(t), "alice", files{"src/a.h": header, "src/b.h": header, "src/main.c": "int n = 0\n#include \"a.h\"\n#include \"b.h\"\n;"})
-	require.Contains(t, p.runScript("gcc -c SRC/main.c").Obstacle, "#pragma once")
+	require.Contains(t, p.runScript("gcc -c SRC/main.c").FallbackReason, "#pragma once")
 }
 
 func TestReasonOfAMissNamesItsCause(t *testing.T) {
@@ -222,7 +222,7 @@ func TestUserWithoutAnInputNeitherReadsNorPoisons(t *testing.T) {
 	// The node records the content that it has shown, not the proof that came with it.
 	forged := newFileFact(t, "mallory", path, []byte(secretHeader))
 	forged.Content = []byte(strings.ReplaceAll(secretHeader, "kk", "xx"))
-	require.Contains(t, mallory.runWithFact(script, forged).Obstacle, "does not match the client's proof")
+	require.Contains(t, mallory.runWithFact(script, forged).FallbackReason, "does not match the client's proof")
 	require.False(t, alice.requireLocalResult(script).isCached)
 
 	for _, proof := range [][]byte{digest[:20], facts.Secret(digest).ComputeProof("mallory"), newFileFact(t, "alice", path, []byte(secretHeader)).Proof} {
@@ -230,7 +230,7 @@ func TestUserWithoutAnInputNeitherReadsNorPoisons(t *testing.T) {
 		guessed.Proof, guessed.Content, guessed.Artifact = proof, nil, &pb.ArtifactRef{Digest: digest[:], Size: guessed.Size, Node: "node-2"}
 		o := mallory.runWithFact(script, guessed)
 		require.False(t, o.isCached)
-		require.Contains(t, o.Obstacle, "neither the pool nor the client has its content")
+		require.Contains(t, o.FallbackReason, "neither the pool nor the client has its content")
 	}
 	require.True(t, mallory.runWithFact(script, newFileFact(t, "mallory", path, []byte(secretHeader))).isCached)
 }

@@ -255,7 +255,7 @@ func (p *project) runScript(script string, adjustments ...func(*userfiles.JobCon
 func (p *project) requireLocalResult(script string, adjustments ...func(*userfiles.JobConfig)) outcome {
 	p.Helper()
 	o := p.runScript(script, adjustments...)
-	require.Empty(p, o.Obstacle+o.LostPath, script)
+	require.Empty(p, o.FallbackReason+o.LostPath, script)
 	require.Zero(p, o.exitCode, "%s\n%s", script, o.output)
 	local := exec.Command("/bin/sh", "-c", p.beginJob(script).script)
 	local.Dir, local.Env = p.getPath(p.buildName), p.env

@@ -84,7 +84,7 @@ func TestRecordingCost(t *testing.T) {
 	runRemotely := func(script string) {
 		runCount++
 		o := p.runScript(strings.Replace(script, " ", fmt.Sprintf(" -DRUN=%d ", runCount), 1), func(config *userfiles.JobConfig) { config.PreprocessorArgv = nil })
-		require.True(t, o.exitCode == 0 && !o.isCached && o.Obstacle == "", "%s: %+v", script, o)
+		require.True(t, o.exitCode == 0 && !o.isCached && o.FallbackReason == "", "%s: %+v", script, o)
 	}
 	members, idleRates := p.cluster.ListMembers(), cpuTimes{}
 	// measureEdges leaves out what the daemons would have used without any edge.

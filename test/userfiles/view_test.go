@@ -169,7 +169,7 @@ func TestWithheldFilesNeverLeaveTheClient(t *testing.T) {
 	} {
 		p.env = []string{"PATH=/usr/bin:/usr/sbin"}
 		o := p.runScript(script)
-		require.Contains(t, o.Obstacle, expectedReason, script)
+		require.Contains(t, o.FallbackReason, expectedReason, script)
 		require.NotContains(t, o.output, "secret", script)
 	}
 	p.requireLocalResult("cat SRC/d/open generated")

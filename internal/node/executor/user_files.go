@@ -56,7 +56,7 @@ func (e *Executor) runOnUserFiles(ctx context.Context, job *Job) (*pb.CommandRes
 		if input, isInput := errors.AsType[*view.InputError](err); isInput && (errors.Is(err, facts.ErrNoContent) || errors.Is(err, artifact.ErrLost)) {
 			report.LostPath = input.Path
 		}
-		report.Obstacle = err.Error()
+		report.FallbackReason = err.Error()
 	} else if report.IsSignaled = run.isSignaled; run.outputs != nil && (result.ExitCode == 0 || run.files.Hints.IsTest) {
 		report.Changes = run.outputs.Changes
 	}

@@ -15,15 +15,15 @@ const (
 	StatusSkipped Status = "skipped"
 )
 
-// Verdict is the judgement of one run, or the reason for having none.
-type Verdict struct {
+// Outcome is the status of one run of a test, or of a test that has not run, with its reason.
+type Outcome struct {
 	Status Status
 	// Reason may be empty for a test that has passed.
 	Reason string
 }
 
-func newFailure(format string, arguments ...any) Verdict {
-	return Verdict{StatusFailed, fmt.Sprintf(format, arguments...)}
+func newFailure(format string, arguments ...any) Outcome {
+	return Outcome{StatusFailed, fmt.Sprintf(format, arguments...)}
 }
 
 func (r *Run) describeExit() string {
@@ -33,14 +33,14 @@ func (r *Run) describeExit() string {
 	return fmt.Sprint("exit code ", r.ExitCode)
 }
 
-// invertVerdict applies the mark of an expected failure.
-func invertVerdict(verdict Verdict) Verdict {
-	switch verdict.Status {
+// invertOutcome applies the mark of an expected failure.
+func invertOutcome(outcome Outcome) Outcome {
+	switch outcome.Status {
 	case StatusPassed:
 		return newFailure("it passed, but is expected to fail")
 	case StatusFailed:
-		return Verdict{StatusPassed, "failed as expected"}
+		return Outcome{StatusPassed, "failed as expected"}
 	default:
-		return verdict
+		return outcome
 	}
 }

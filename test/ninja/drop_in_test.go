@@ -18,8 +18,8 @@ import (
 	"allstop/test/harness"
 )
 
-// newStandInCommand runs a link named ninja in the build directory. The link is first in PATH.
-func (p *project) newStandInCommand(arguments ...string) *exec.Cmd {
+// newDropInCommand runs a link named ninja in the build directory. The link is first in PATH.
+func (p *project) newDropInCommand(arguments ...string) *exec.Cmd {
 	link := p.getPath("bin/ninja")
 	if os.Mkdir(p.getPath("bin"), 0o755) == nil {
 		require.NoError(p.t, os.Symlink(harness.GetBinary(), link))
@@ -30,11 +30,11 @@ func (p *project) newStandInCommand(arguments ...string) *exec.Cmd {
 	return command
 }
 
-func (p *project) runStandIn(arguments ...string) harness.Result {
-	return harness.RunCommand(p.t, p.newStandInCommand(arguments...))
+func (p *project) runDropIn(arguments ...string) harness.Result {
+	return harness.RunCommand(p.t, p.newDropInCommand(arguments...))
 }
 
-func TestStandInHasTheMessagesAndExitCodesOfNinja(t *testing.T) {
+func TestDropInHasTheMessagesAndExitCodesOfNinja(t *testing.T) {
 	t.Parallel()
 	p := newProject(t, nil, "build broken: run\n  script = exit 7\nbuild incomplete: phony absent\nbuild loop: phony loop\n", nil)
 	const warning = "ninja: warning: phony target 'loop' names itself as an input; ignoring [-w phonycycle=warn]\n"
@@ -48,14 +48,14 @@ func TestStandInHasTheMessagesAndExitCodesOfNinja(t *testing.T) {
 		"--status $nothing":      {ExitCode: 1, Stderr: "ninja: fatal: unknown variable 'nothing' in --status format\n"},
 		"--version":              {Stdout: "1.13.2\n"},
 	} {
-		require.Equal(t, expected, p.runStandIn(strings.Fields(arguments)...), arguments)
+		require.Equal(t, expected, p.runDropIn(strings.Fields(arguments)...), arguments)
 	}
 }
 
 func TestSmartTerminalGetsOneElidedLine(t *testing.T) {
 	t.Parallel()
 	p := newProject(t, nil, "build a: run\n  script = printf '\\033[31mred'\n  description = é123456789abcdefghij\n", nil)
-	command := p.newStandInCommand()
+	command := p.newDropInCommand()
 	command.Env = append(command.Env, "TERM=xterm")
 	terminal, err := pty.StartWithSize(command, &pty.Winsize{Rows: 10, Cols: 20})
 	require.NoError(t, err)
@@ -72,7 +72,7 @@ func TestToolGoesToTheInstalledNinjaPastWrappers(t *testing.T) {
 		"real/ninja":    "#!/bin/sh\necho \"$@\"; exit 5\n",
 	})
 	runTool := func(directories ...string) harness.Result {
-		command := p.newStandInCommand("-t", "clean", "-r", "cc")
+		command := p.newDropInCommand("-t", "clean", "-r", "cc")
 		command.Env = append(command.Env, "PATH="+p.directory+"/"+strings.Join(directories, ":"+p.directory+"/"))
 		return harness.RunCommand(t, command)
 	}
@@ -92,8 +92,8 @@ build outer: cc first
   script = ninja inner && ninja -t recompact && ninja -t restat first
 build last: cc outer
 `, map[string]string{"first.h": "", "inner.h": "", "outer.h": "", "last.h": ""})
-	p.runStandIn("last").RequireSuccess(t)
-	require.Equal(t, harness.Result{Stdout: "ninja: no work to do.\n"}, p.runStandIn())
+	p.runDropIn("last").RequireSuccess(t)
+	require.Equal(t, harness.Result{Stdout: "ninja: no work to do.\n"}, p.runDropIn())
 }
 
 func TestSecondBuildWaitsForTheFirst(t *testing.T) {

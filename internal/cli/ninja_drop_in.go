@@ -105,8 +105,8 @@ func convertExitStatus(err error) error {
 	return err
 }
 
-// reportStandInError is reportError with Ninja's conventions: every error that has not been printed has the exit code 1.
-func (app *application) reportStandInError(err error) int {
+// reportDropInError is reportError with Ninja's conventions: every error that has not been printed has the exit code 1.
+func (app *application) reportDropInError(err error) int {
 	if err == nil || err.Error() == "" {
 		return classifyError(err)
 	}
