@@ -14,6 +14,7 @@ import (
 
 	"allstop/internal/client"
 	"allstop/internal/durablefile"
+	"allstop/internal/filestamp"
 	"allstop/internal/pb"
 	"allstop/internal/sparse"
 	"allstop/internal/wakeup"
@@ -159,10 +160,10 @@ func (t *task) installChanges(staged stagedChanges, isOutput map[string]bool, ru
 		change := &staged[index]
 		isDeclared, isDirectory := isOutput[change.Path], change.Kind == pb.FileKind_FILE_KIND_DIRECTORY
 		if info, err := os.Lstat(change.Path); err == nil && (!info.IsDir() || !isDirectory) {
-			switch changeTime := getChangeTime(info); {
+			switch changeTime := filestamp.NewStamp(info).GetChangeTime(); {
 			case info.IsDir():
 			case changeTime.Before(runTime) || t.writes.hasInstalled(change.Path, info):
-				if change.Kind == pb.FileKind_FILE_KIND_REGULAR && countLinks(info) > 1 {
+				if change.Kind == pb.FileKind_FILE_KIND_REGULAR && filestamp.CountLinks(info) > 1 {
 					return fmt.Errorf("%s has further hard links", change.Path)
 				}
 			case isDeclared || isDirectory || change.IsUpdate || changeTime.Equal(runTime):
@@ -222,7 +223,7 @@ func (t *task) removeUnchanged(filePath string, runTime time.Time) error {
 			err = t.removeUnchanged(path.Join(filePath, entries[index].Name()), runTime)
 		}
 	}
-	if err == nil && (info.IsDir() || !getChangeTime(info).After(runTime) || t.writes.hasInstalled(filePath, info)) {
+	if err == nil && (info.IsDir() || !filestamp.NewStamp(info).GetChangeTime().After(runTime) || t.writes.hasInstalled(filePath, info)) {
 		err = os.Remove(filePath)
 	}
 	// ErrExist stands for a directory that is not empty.

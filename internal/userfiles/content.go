@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"allstop/internal/artifact"
+	"allstop/internal/filestamp"
 	"allstop/internal/pb"
 )
 
@@ -23,7 +24,7 @@ type upload struct {
 	node   *pathNode
 	fact   *pb.FileFact
 	digest []byte
-	stamp  fileStamp
+	stamp  filestamp.Stamp
 	// offset is that of the content in its pack.
 	offset int
 }
@@ -76,7 +77,7 @@ func (a *answer) addContent(ctx context.Context, node *pathNode, query *pb.FileQ
 func (a *answer) uploadFile(ctx context.Context, file *upload, isLost bool) error {
 	source := artifact.Source{
 		Name: file.node.path, Artifact: &pb.ArtifactRef{Digest: file.digest, Size: file.fact.Size},
-		Open: func() (io.ReadCloser, error) { return openFile(file.node.path) },
+		Open: func() (io.ReadCloser, error) { return filestamp.OpenFile(file.node.path) },
 	}
 	remembered := a.state.findFile(file.node.path, file.stamp)
 	if remembered != nil && !isLost {
@@ -128,7 +129,7 @@ func (a *answer) uploadGroup(ctx context.Context, candidates []*upload) error {
 
 // readContent returns nil if the file no longer has its digest.
 func (u *upload) readContent() []byte {
-	file, err := openFile(u.node.path)
+	file, err := filestamp.OpenFile(u.node.path)
 	if err != nil {
 		return nil
 	}

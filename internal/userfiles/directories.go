@@ -6,12 +6,13 @@ import (
 	"slices"
 	"strings"
 
+	"allstop/internal/filestamp"
 	"allstop/internal/pb"
 )
 
 // directoryNames holds the entries that a directory has on the disk while it has stamp.
 type directoryNames struct {
-	stamp  fileStamp
+	stamp  filestamp.Stamp
 	isRacy bool
 	// entries is sorted by name. err is set if they cannot be read.
 	entries []fs.DirEntry

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"allstop/internal/facts"
+	"allstop/internal/filestamp"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 	"allstop/internal/workspace"
@@ -21,10 +22,6 @@ import (
 const (
 	// maxLinkCount is the number of links after which the kernel fails a lookup.
 	maxLinkCount = 40
-	// A file that has changed within the resolution of its time stamps may change again and keep its status. The resolution is
-	// a tick of the kernel, or two seconds on a file system without fractions.
-	fineResolution   = 20 * time.Millisecond
-	coarseResolution = 2 * time.Second
 	// credentialHeadSize is how much of a file is searched for a private key.
 	credentialHeadSize  = 4096
 	maxHashAttemptCount = 3
@@ -36,22 +33,6 @@ type monotonicTime int64
 var clockOrigin = time.Now()
 
 func readClock() monotonicTime { return monotonicTime(time.Since(clockOrigin)) + 1 }
-
-// fileStamp is the part of a file's status that changes with its content.
-type fileStamp struct {
-	device, inode               uint64
-	mode                        fs.FileMode
-	size, modifiedNs, changedNs int64
-}
-
-// isRacy must follow the reading of the stamp, and precede that of the content.
-func (s fileStamp) isRacy() bool {
-	resolution := fineResolution
-	if s.changedNs%int64(time.Millisecond) == 0 {
-		resolution = coarseResolution
-	}
-	return time.Since(time.Unix(0, s.changedNs)) < resolution
-}
 
 // pathNode is what the server knows about one path. Nodes form a tree, and are never removed.
 type pathNode struct {
@@ -75,7 +56,7 @@ type pathNode struct {
 	mutex sync.Mutex
 	// fact is nil before the first observation, and stamp is the status from which it was made.
 	fact            *pb.FileFact
-	stamp           fileStamp
+	stamp           filestamp.Stamp
 	isRacy          bool
 	observationTime monotonicTime
 	// isPending is set while fact describes an output that is not on the disk yet.
@@ -234,7 +215,7 @@ func isAbsenceError(err error) bool {
 
 func isRegularOrAbsent(path string) bool {
 	info, err := os.Lstat(path)
-	return isAbsenceError(err) || err == nil && info.Mode().IsRegular() && countLinks(info) == 1
+	return isAbsenceError(err) || err == nil && info.Mode().IsRegular() && filestamp.CountLinks(info) == 1
 }
 
 func matchesFile(fact *pb.FileFact, info fs.FileInfo) bool {
@@ -244,23 +225,23 @@ func matchesFile(fact *pb.FileFact, info fs.FileInfo) bool {
 // readFact returns nil if the status of node shows that its fact is still true.
 func (s *Server) readFact(node *pathNode, parentAccess *directoryAccess) *pb.FileFact {
 	if parentAccess == nil && node != s.top {
-		node.stamp = fileStamp{}
+		node.stamp = filestamp.Stamp{}
 		return &pb.FileFact{}
 	}
 	for range maxHashAttemptCount {
 		info, err := os.Lstat(node.getSystemPath())
 		if err != nil {
-			if node.stamp = (fileStamp{}); isAbsenceError(err) {
+			if node.stamp = (filestamp.Stamp{}); isAbsenceError(err) {
 				return &pb.FileFact{}
 			}
 			return newWithheldFact(err.Error())
 		}
 		// A later job may have named a withheld path.
-		stamp := newFileStamp(info)
+		stamp := filestamp.NewStamp(info)
 		if stamp == node.stamp && !node.isRacy && node.fact.Kind != pb.FileKind_FILE_KIND_WITHHELD {
 			return nil
 		}
-		if node.stamp, node.isRacy = stamp, stamp.isRacy(); node == s.top {
+		if node.stamp, node.isRacy = stamp, stamp.IsRacy(); node == s.top {
 			return nil
 		}
 		if fact := s.describeFile(node, parentAccess); fact != nil {
@@ -283,7 +264,7 @@ func (s *Server) describeFile(node *pathNode, parentAccess *directoryAccess) *pb
 	if reason := s.findWithholdingReason(node, parentAccess); reason != "" {
 		return newWithheldFact(reason)
 	}
-	fact := &pb.FileFact{Kind: convertFileType(stamp.mode), Permissions: uint32(stamp.mode.Perm())}
+	fact := &pb.FileFact{Kind: convertFileType(stamp.GetType()), Permissions: stamp.Mode & 0o777}
 	switch fact.Kind {
 	case pb.FileKind_FILE_KIND_WITHHELD:
 		return newWithheldFact("it is a device, socket or FIFO")
@@ -296,10 +277,10 @@ func (s *Server) describeFile(node *pathNode, parentAccess *directoryAccess) *pb
 			s.policy.revealLinkTarget(node.path)
 		}
 	case pb.FileKind_FILE_KIND_REGULAR:
-		if stamp.size > limits.ArtifactSize {
+		if stamp.Size > limits.ArtifactSize {
 			return newWithheldFact("it is larger than an artifact may be")
 		}
-		fact.Size, fact.ModifiedNs = stamp.size, stamp.modifiedNs
+		fact.Size, fact.ModifiedNs = stamp.Size, stamp.ModifiedNs
 		if remembered := s.state.findFile(node.path, stamp); remembered != nil {
 			fact.Proof, node.digest = remembered.Proof, remembered.Artifact.Digest
 			return fact
@@ -323,7 +304,7 @@ func convertFileType(mode fs.FileMode) pb.FileKind {
 
 // hashFile completes fact, as describeFile does.
 func (s *Server) hashFile(node *pathNode, fact *pb.FileFact) *pb.FileFact {
-	file, err := openFile(node.path)
+	file, err := filestamp.OpenFile(node.path)
 	if isAbsenceError(err) {
 		return nil
 	} else if err != nil {
@@ -334,7 +315,7 @@ func (s *Server) hashFile(node *pathNode, fact *pb.FileFact) *pb.FileFact {
 	if _, err = io.ReadFull(io.TeeReader(file, hasher), head); err == nil && fact.Size > credentialHeadSize {
 		_, err = hasher.AddContent(file)
 	}
-	if info, statErr := file.Stat(); statErr != nil || newFileStamp(info) != node.stamp {
+	if info, statErr := file.Stat(); statErr != nil || filestamp.NewStamp(info) != node.stamp {
 		return nil
 	} else if err != nil {
 		return newWithheldFact(err.Error())

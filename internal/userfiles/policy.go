@@ -1,7 +1,6 @@
 package userfiles
 
 import (
-	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
@@ -172,7 +171,7 @@ func (s *Server) computeAccess(node *pathNode, parent *directoryAccess) *directo
 		parent = &directoryAccess{}
 	}
 	isRevealed := parent.isRevealed || s.policy.isRevealed(node.getSystemPath())
-	isPublic := (parent.isPublic || node.parent == s.top && facts.IsSystemPath(node.path)) && node.stamp.mode&0o005 == 0o005
+	isPublic := (parent.isPublic || node.parent == s.top && facts.IsSystemPath(node.path)) && node.stamp.Mode&0o005 == 0o005
 	previous := node.getAccess()
 	if previous != nil && previous.isRevealed == isRevealed && previous.isPublic == isPublic {
 		return previous
@@ -209,11 +208,11 @@ func (s *Server) findExclusion(node *pathNode, isDirectory bool, parent *directo
 
 // findWithholdingReason returns "" if the fact of node, which exists with its stamp, may be sent.
 func (s *Server) findWithholdingReason(node *pathNode, parent *directoryAccess) string {
-	mode := node.stamp.mode
-	if reason := s.findExclusion(node, mode.IsDir(), parent); reason != "" {
+	stamp := node.stamp
+	if reason := s.findExclusion(node, stamp.IsDirectory(), parent); reason != "" {
 		return reason
 	}
-	if mode.Type() == fs.ModeDir || mode.Type() == fs.ModeSymlink || parent.isRevealed || parent.isPublic && mode&0o004 != 0 || s.policy.isRevealed(node.path) {
+	if stamp.IsDirectory() || stamp.IsLink() || parent.isRevealed || parent.isPublic && stamp.Mode&0o004 != 0 || s.policy.isRevealed(node.path) {
 		return ""
 	}
 	return unnamedReason

@@ -17,6 +17,7 @@ import (
 
 	"allstop/internal/artifact"
 	"allstop/internal/facts"
+	"allstop/internal/filestamp"
 	"allstop/internal/filetree"
 	"allstop/internal/pb"
 )
@@ -166,7 +167,7 @@ func (s *Server) AddPendingOutputs(verification *Verification) {
 		node.setOutputFlag(&node.isOutput)
 		node.mutex.Lock()
 		s.replaceFact(node, fact)
-		node.isPending, node.stamp, node.observationTime = true, fileStamp{}, 0
+		node.isPending, node.stamp, node.observationTime = true, filestamp.Stamp{}, 0
 		node.mutex.Unlock()
 	}
 }
@@ -180,7 +181,7 @@ func (s *Server) MarkInstalled(name string) {
 	if node.isPending && node.fact.Kind == pb.FileKind_FILE_KIND_REGULAR {
 		// The installer has verified the content. A later write would give the file a later time than that of the fact.
 		if info, err := os.Lstat(node.path); err == nil && matchesFile(node.fact, info) {
-			node.stamp, node.isRacy, node.digest = newFileStamp(info), false, node.fact.Artifact.GetDigest()
+			node.stamp, node.isRacy, node.digest = filestamp.NewStamp(info), false, node.fact.Artifact.GetDigest()
 			if node.digest != nil {
 				s.state.rememberFile(node.path, node.stamp, node.fact.Proof, node.fact.Artifact)
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/facts"
+	"allstop/internal/filestamp"
 	"allstop/internal/pb"
 )
 
@@ -36,7 +37,7 @@ func hideWrite(t *testing.T, server *Server, path, content string) {
 	require.NoError(t, os.Chtimes(path, info.ModTime(), info.ModTime()))
 	info, err = os.Stat(path)
 	require.NoError(t, err)
-	server.findNode(path).stamp = newFileStamp(info)
+	server.findNode(path).stamp = filestamp.NewStamp(info)
 }
 
 func TestRacyFileIsHashedAgainAndNotRemembered(t *testing.T) {
@@ -60,7 +61,7 @@ func TestDigestsAreRememberedByStatus(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("old"), 0o644))
 	server := NewServer(config)
 	for queryFact(t, server, path); server.findNode(path).isRacy; queryFact(t, server, path) {
-		time.Sleep(fineResolution)
+		time.Sleep(filestamp.FineResolution)
 	}
 	stamp, proof := server.findNode(path).stamp, queryFact(t, server, path).Proof
 	require.NoError(t, server.Close())

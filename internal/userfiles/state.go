@@ -11,6 +11,7 @@ import (
 
 	"allstop/internal/durablefile"
 	"allstop/internal/facts"
+	"allstop/internal/filestamp"
 	"allstop/internal/filetree"
 	"allstop/internal/pb"
 )
@@ -82,11 +83,11 @@ func (f *stateFile) lockContent() *stateFile {
 }
 
 // findFile returns nil unless the file at path had stamp when it was hashed.
-func (s *stateFiles) findFile(path string, stamp fileStamp) *pb.HashedFile {
+func (s *stateFiles) findFile(path string, stamp filestamp.Stamp) *pb.HashedFile {
 	f := s.lockFile(path)
 	defer f.mutex.Unlock()
 	file := f.files[path]
-	if file.GetArtifact() == nil || stamp != (fileStamp{file.Device, file.Inode, stamp.mode, file.Artifact.Size, file.ModifiedNs, file.ChangedNs}) {
+	if file.GetArtifact() == nil || stamp != (filestamp.Stamp{Device: file.Device, Inode: file.Inode, Mode: stamp.Mode, Size: file.Artifact.Size, ModifiedNs: file.ModifiedNs, ChangedNs: file.ChangedNs}) {
 		return nil
 	}
 	f.usedPaths[path] = true
@@ -94,10 +95,10 @@ func (s *stateFiles) findFile(path string, stamp fileStamp) *pb.HashedFile {
 }
 
 // rememberFile needs a stamp that is not racy.
-func (s *stateFiles) rememberFile(path string, stamp fileStamp, proof []byte, ref *pb.ArtifactRef) {
+func (s *stateFiles) rememberFile(path string, stamp filestamp.Stamp, proof []byte, ref *pb.ArtifactRef) {
 	f := s.lockFile(path)
 	defer f.mutex.Unlock()
-	file := &pb.HashedFile{Path: path, Device: stamp.device, Inode: stamp.inode, ModifiedNs: stamp.modifiedNs, ChangedNs: stamp.changedNs, Proof: proof, Artifact: ref}
+	file := &pb.HashedFile{Path: path, Device: stamp.Device, Inode: stamp.Inode, ModifiedNs: stamp.ModifiedNs, ChangedNs: stamp.ChangedNs, Proof: proof, Artifact: ref}
 	f.isModified = f.isModified || !file.EqualVT(f.files[path])
 	f.files[path], f.usedPaths[path] = file, true
 }

@@ -1,26 +1,12 @@
 package userfiles
 
 import (
-	"io/fs"
 	"os"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 )
-
-func newFileStamp(info fs.FileInfo) fileStamp {
-	status := info.Sys().(*syscall.Stat_t)
-	return fileStamp{status.Dev, status.Ino, info.Mode(), status.Size, status.Mtim.Nano(), status.Ctim.Nano()}
-}
-
-func countLinks(info fs.FileInfo) int { return int(info.Sys().(*syscall.Stat_t).Nlink) }
-
-// openFile neither follows a link nor waits for the writer of a FIFO, which may have replaced a regular file.
-func openFile(path string) (*os.File, error) {
-	return os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
-}
 
 // readFileClock returns the Unix time in nanoseconds that a file gets at least if it is written now.
 func readFileClock() int64 {

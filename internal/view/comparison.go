@@ -6,6 +6,7 @@ import (
 	"time"
 	"unsafe"
 
+	"allstop/internal/filestamp"
 	"allstop/internal/filetree"
 	"allstop/internal/pb"
 )
@@ -40,7 +41,7 @@ func (s *Store) observeHost(dependency *pb.Dependency, requestTime time.Time) st
 		return latest.state
 	}
 	name, startTime := string(dependency.Path), time.Now()
-	state := s.computeHostState(name, readStamp(name), dependency.HasContent)
+	state := s.computeHostState(name, filestamp.ReadStamp(name), dependency.HasContent)
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.latest == nil || len(o.latest) == maxObservationCount {

@@ -11,6 +11,7 @@ import (
 
 	"allstop/internal/command"
 	"allstop/internal/facts"
+	"allstop/internal/filestamp"
 	"allstop/internal/intercept"
 	"allstop/internal/pb"
 )
@@ -93,14 +94,14 @@ func (c *copySource) findHostFile(name string) *pb.FileFact {
 	if directory, _ := facts.SplitPath(name); directory != "" && c.findHostFile(directory).GetKind() != pb.FileKind_FILE_KIND_DIRECTORY {
 		return nil
 	}
-	stamp := readStamp(name)
-	fact := &pb.FileFact{Path: name, Permissions: stamp.mode & 0o777, ModifiedNs: stamp.modifiedNs}
+	stamp := filestamp.ReadStamp(name)
+	fact := &pb.FileFact{Path: name, Permissions: stamp.Mode & 0o777, ModifiedNs: stamp.ModifiedNs}
 	switch {
-	case stamp.isDirectory() && stamp.mode&0o005 == 0o005:
+	case stamp.IsDirectory() && stamp.Mode&0o005 == 0o005:
 		fact.Kind = pb.FileKind_FILE_KIND_DIRECTORY
-	case stamp.isRegular() && stamp.mode&0o004 != 0:
-		fact.Kind, fact.Size, fact.Proof = pb.FileKind_FILE_KIND_REGULAR, stamp.size, fmt.Append(nil, hostProofPrefix, stamp)
-	case stamp.mode&typeMask == typeLink:
+	case stamp.IsRegular() && stamp.Mode&0o004 != 0:
+		fact.Kind, fact.Size, fact.Proof = pb.FileKind_FILE_KIND_REGULAR, stamp.Size, fmt.Append(nil, hostProofPrefix, stamp)
+	case stamp.IsLink():
 		fact.Kind = pb.FileKind_FILE_KIND_LINK
 		fact.Text, _ = os.Readlink(name) // An empty target fails the lookup.
 	default:

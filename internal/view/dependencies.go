@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"allstop/internal/filestamp"
 	"allstop/internal/filetree"
 	"allstop/internal/pb"
 )
@@ -87,7 +88,7 @@ func (s *Session) ListDependencies() (dependencies []*pb.Dependency, uncacheable
 			continue
 		}
 		// Either the command has changed the node's files, or it may have seen two versions of one.
-		stamp := readStamp(name)
+		stamp := filestamp.ReadStamp(name)
 		if state := s.store.computeHostState(name, stamp, e.hasContent); state != e.hostState || e.hasContent && stamp != e.stamp {
 			return nil, describeDifference(dependency, state) + " while it ran"
 		}

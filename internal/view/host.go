@@ -13,68 +13,48 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"allstop/internal/filestamp"
 )
 
 const (
 	// maxDigestCount bounds the memory of hostFiles to about 100 MB.
 	maxDigestCount = 500_000
-	// timestampResolution is that of the coarsest file systems. A file that changed more recently
-	// may change again and keep its stamp.
-	timestampResolution = 2 * time.Second
 )
-
-// The file types of st_mode.
-const (
-	typeMask      = 0o170000
-	typeDirectory = 0o040000
-	typeRegular   = 0o100000
-	typeLink      = 0o120000
-)
-
-// fileStamp is the part of a file's status that changes with its content. It is zero for an absent file.
-type fileStamp struct {
-	device, inode               uint64
-	mode                        uint32
-	size, modifiedNs, changedNs int64
-}
-
-func (s fileStamp) exists() bool      { return s.mode != 0 }
-func (s fileStamp) isDirectory() bool { return s.mode&typeMask == typeDirectory }
-func (s fileStamp) isRegular() bool   { return s.mode&typeMask == typeRegular }
 
 // hostFiles remembers the digests of a node's own files, such as its compilers. The zero value is ready for concurrent use.
 type hostFiles struct {
 	mutex   sync.RWMutex
-	digests map[fileStamp]func() (string, error)
+	digests map[filestamp.Stamp]func() (string, error)
 }
 
 // isDenied reports whether commands cannot execute or search the path name on this node, although the agent can.
-func (s *Service) isDenied(name string, stamp fileStamp) bool {
-	return s.Sandbox.HasOwnAccount && stamp.mode&0o001 == 0 && !s.Sandbox.CanExecute(name)
+func (s *Service) isDenied(name string, stamp filestamp.Stamp) bool {
+	return s.Sandbox.HasOwnAccount && stamp.Mode&0o001 == 0 && !s.Sandbox.CanExecute(name)
 }
 
 // computeHostState returns pb.Dependency.State for the path name on this node, which has stamp.
-func (s *Service) computeHostState(name string, stamp fileStamp, hasContent bool) string {
-	if stamp.isDirectory() && s.isDenied(name, stamp) {
+func (s *Service) computeHostState(name string, stamp filestamp.Stamp, hasContent bool) string {
+	if stamp.IsDirectory() && s.isDenied(name, stamp) {
 		return deniedState
 	}
 	return s.hostFiles.computeState(name, stamp, hasContent)
 }
 
-func (h *hostFiles) computeState(name string, stamp fileStamp, hasContent bool) string {
+func (h *hostFiles) computeState(name string, stamp filestamp.Stamp, hasContent bool) string {
 	state := directoryState
-	switch stamp.mode & typeMask {
+	switch stamp.Mode & filestamp.TypeMask {
 	case 0:
 		return ""
-	case typeLink:
+	case filestamp.TypeLink:
 		target, _ := os.Readlink(name)
 		return linkState + target
-	case typeRegular:
-		if state = string(appendFileState(nil, stamp.mode&^typeMask, stamp.size)); !hasContent {
+	case filestamp.TypeRegular:
+		if state = string(appendFileState(nil, stamp.Mode&^filestamp.TypeMask, stamp.Size)); !hasContent {
 			// The time stands for the content, which ls -l /usr/lib must not have hashed.
-			return state + strconv.FormatInt(stamp.modifiedNs, 10)
+			return state + strconv.FormatInt(stamp.ModifiedNs, 10)
 		}
-	case typeDirectory:
+	case filestamp.TypeDirectory:
 	default:
 		return specialState
 	}
@@ -96,7 +76,7 @@ func (h *hostFiles) computeState(name string, stamp fileStamp, hasContent bool) 
 }
 
 // findDigest returns a function that concurrent callers share.
-func (h *hostFiles) findDigest(name string, stamp fileStamp) func() (string, error) {
+func (h *hostFiles) findDigest(name string, stamp filestamp.Stamp) func() (string, error) {
 	h.mutex.RLock()
 	getDigest := h.digests[stamp]
 	h.mutex.RUnlock()
@@ -104,20 +84,20 @@ func (h *hostFiles) findDigest(name string, stamp fileStamp) func() (string, err
 		return getDigest
 	}
 	getDigest = sync.OnceValues(func() (string, error) { return computeDigest(name, stamp) })
-	if time.Since(time.Unix(0, stamp.changedNs)) > timestampResolution {
+	if time.Since(stamp.GetChangeTime()) > filestamp.CoarseResolution {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
 		if h.digests == nil || len(h.digests) == maxDigestCount {
-			h.digests = map[fileStamp]func() (string, error){}
+			h.digests = map[filestamp.Stamp]func() (string, error){}
 		}
 		h.digests[stamp] = getDigest
 	}
 	return getDigest
 }
 
-func computeDigest(name string, stamp fileStamp) (digest string, err error) {
+func computeDigest(name string, stamp filestamp.Stamp) (digest string, err error) {
 	hash := sha256.New()
-	if stamp.isDirectory() {
+	if stamp.IsDirectory() {
 		var entries []fs.DirEntry
 		entries, err = os.ReadDir(name)
 		for _, entry := range entries {
@@ -130,10 +110,18 @@ func computeDigest(name string, stamp fileStamp) (digest string, err error) {
 			_, err = io.Copy(hash, file)
 		}
 	}
-	if err == nil && readStamp(name) != stamp {
+	if err == nil && filestamp.ReadStamp(name) != stamp {
 		err = fmt.Errorf("%s changed while it was read", name)
 	}
 	return string(hash.Sum(nil)), err
+}
+
+// openRegularFile does not open a device or FIFO, for which that has effects.
+func openRegularFile(name string) (*os.File, error) {
+	if !filestamp.ReadStamp(name).IsRegular() {
+		return nil, fmt.Errorf("%s is not a regular file", name)
+	}
+	return filestamp.OpenFile(name)
 }
 
 // readInterpreter returns the interpreter of a script or the dynamic linker of a program, and otherwise "".

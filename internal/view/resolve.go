@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"allstop/internal/filestamp"
 	"allstop/internal/filetree"
 	"allstop/internal/intercept"
 	"allstop/internal/limits"
@@ -58,7 +59,7 @@ type entry struct {
 	diskPath string
 	traceState
 	// stamp and hostState describe a path on the node.
-	stamp     fileStamp
+	stamp     filestamp.Stamp
 	hostState string
 
 	// isUsed is set once the entry is among the session's entries.
@@ -77,13 +78,13 @@ type entry struct {
 }
 
 func (e *entry) getName() string { return e.path[len(e.parent.path)+1:] }
-func (e *entry) exists() bool    { return e.isDirectory || e.fact != nil || e.stamp.exists() }
-func (e *entry) isFile() bool    { return isRegular(e.fact) || e.stamp.isRegular() }
+func (e *entry) exists() bool    { return e.isDirectory || e.fact != nil || e.stamp.Exists() }
+func (e *entry) isFile() bool    { return isRegular(e.fact) || e.stamp.IsRegular() }
 
 func isRegular(fact *pb.FileFact) bool { return fact.GetKind() == pb.FileKind_FILE_KIND_REGULAR }
 
 func (e *entry) isExecutable() bool {
-	return e != nil && e.isFile() && (e.stamp.mode|e.fact.GetPermissions())&0o111 != 0
+	return e != nil && e.isFile() && (e.stamp.Mode|e.fact.GetPermissions())&0o111 != 0
 }
 
 // usePath records and provides all that a system call of thread tid needs. It returns the result of resolvePath.
@@ -131,7 +132,7 @@ func (s *Session) useContent(e *entry) error {
 			// The command has a directory of its own here, such as /tmp.
 			return nil
 		}
-		e.stamp = readStamp(cmp.Or(e.path, "/"))
+		e.stamp = filestamp.ReadStamp(cmp.Or(e.path, "/"))
 		s.entries = append(s.entries, e)
 		fallthrough
 	case zoneHost:
@@ -143,7 +144,7 @@ func (s *Session) useContent(e *entry) error {
 
 // useInterpreter uses the program that the kernel opens, without a system call, in order to execute e.
 func (s *Session) useInterpreter(tid int, e *entry) error {
-	if e.isExecuted || e.stamp.exists() && s.store.isDenied(e.path, e.stamp) {
+	if e.isExecuted || e.stamp.Exists() && s.store.isDenied(e.path, e.stamp) {
 		return nil
 	}
 	program := e.diskPath
@@ -302,7 +303,7 @@ func (s *Session) addChild(parent *entry, name, remainingPath string) (e *entry,
 			e.zone = zoneProvided
 		}
 	case s.top.zone != zoneProvided && s.isHostPath(e.path):
-		e.zone, e.diskPath, e.stamp = zoneHost, e.path, readStamp(e.path)
+		e.zone, e.diskPath, e.stamp = zoneHost, e.path, filestamp.ReadStamp(e.path)
 		e.hostState = s.store.computeHostState(e.path, e.stamp, false)
 		e.isDirectory = e.hostState == directoryState
 		if target, isLink := strings.CutPrefix(e.hostState, linkState); isLink {

@@ -1,28 +1,10 @@
 package view
 
 import (
-	"fmt"
 	"os"
 
 	"golang.org/x/sys/unix"
 )
-
-// readStamp treats a path that the agent cannot reach as absent, because no command can reach it either.
-func readStamp(name string) fileStamp {
-	var status unix.Stat_t
-	if unix.Lstat(name, &status) != nil {
-		return fileStamp{}
-	}
-	return fileStamp{status.Dev, status.Ino, status.Mode, status.Size, status.Mtim.Nano(), status.Ctim.Nano()}
-}
-
-// openRegularFile does not open a device or FIFO, for which that has effects.
-func openRegularFile(name string) (*os.File, error) {
-	if !readStamp(name).isRegular() {
-		return nil, fmt.Errorf("%s is not a regular file", name)
-	}
-	return os.OpenFile(name, os.O_RDONLY|unix.O_NONBLOCK|unix.O_NOFOLLOW, 0)
-}
 
 func setModificationTime(name string, timeNs int64) error {
 	times := []unix.Timespec{unix.NsecToTimespec(timeNs), unix.NsecToTimespec(timeNs)}

@@ -9,8 +9,6 @@ import (
 
 // Nodes run on Linux only, so nothing calls these functions.
 
-func readStamp(string) fileStamp               { return fileStamp{} }
-func openRegularFile(string) (*os.File, error) { return nil, errors.ErrUnsupported }
-func setModificationTime(string, int64) error  { return errors.ErrUnsupported }
-func createEmptyFile(string) error             { return errors.ErrUnsupported }
-func hasOpaqueAttribute(*os.File) bool         { return false }
+func setModificationTime(string, int64) error { return errors.ErrUnsupported }
+func createEmptyFile(string) error            { return errors.ErrUnsupported }
+func hasOpaqueAttribute(*os.File) bool        { return false }

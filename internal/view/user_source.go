@@ -12,6 +12,7 @@ import (
 
 	"allstop/internal/artifact"
 	"allstop/internal/facts"
+	"allstop/internal/filestamp"
 	"allstop/internal/pb"
 	"allstop/internal/sparse"
 )
@@ -89,7 +90,7 @@ func (u *UserFiles) provideFile(ctx context.Context, fact *pb.FileFact, linkPath
 	}
 	return u.store.provideFile(ctx, fileRequest{key: newFileKey(fact), accepts: accepts, linkPath: linkPath, writeContent: func(file *cachedFile) error {
 		// Elsewhere, the node may have a slow network file system at the same path.
-		if facts.IsSystemPath(fact.Path) && readStamp(fact.Path).size == fact.Size {
+		if facts.IsSystemPath(fact.Path) && filestamp.ReadStamp(fact.Path).Size == fact.Size {
 			if copyFile(fact.Path, file.path) == nil && verifyContent(file) == nil {
 				return nil
 			}
