@@ -12,6 +12,7 @@ import (
 
 	"github.com/google/go-dap"
 
+	"allstop/internal/ids"
 	"allstop/internal/wakeup"
 	"allstop/test/dapclient"
 )
@@ -30,7 +31,7 @@ type poolSession struct {
 	*poolRun
 	build                 string
 	client                *dapclient.Client
-	lastEpoch             uint64
+	lastEpoch             ids.Epoch
 	cycleCount, stopCount int
 }
 

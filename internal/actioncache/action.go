@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/filetree"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/view"
 )
@@ -16,7 +17,7 @@ import (
 type Action struct {
 	Cache *Cache
 	Views *view.Store
-	Build uint64
+	Build ids.Build
 	// Nothing is cached if User is empty.
 	User    string
 	Request *pb.CommandRequest

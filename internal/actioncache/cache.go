@@ -21,6 +21,7 @@ import (
 
 	"allstop/internal/artifact"
 	"allstop/internal/facts"
+	"allstop/internal/ids"
 	"allstop/internal/limits"
 	"allstop/internal/membership"
 	"allstop/internal/mesh"
@@ -82,14 +83,14 @@ func (c *Cache) ReclaimSpace() {
 
 // FindResult returns the newest result under key for whose dependencies findDifference returns "", with its outputs
 // pinned for build. Otherwise it returns why the command must run, and only then do the dependencies remain valid.
-func (c *Cache) FindResult(ctx context.Context, key Key, build uint64, findDifference func([]*pb.Dependency) string) (_ *pb.CommandResult, reason string) {
+func (c *Cache) FindResult(ctx context.Context, key Key, build ids.Build, findDifference func([]*pb.Dependency) string) (_ *pb.CommandResult, reason string) {
 	entry, reason := c.findEntry(ctx, &pb.ListEntriesRequest{Key: key[:]}, build, func(entry *pb.CacheEntry) string { return findDifference(entry.Dependencies) })
 	defer entry.ReturnToVTPool()
 	return entry.GetResult(), reason
 }
 
 // findEntry is FindResult for whole entries.
-func (c *Cache) findEntry(ctx context.Context, request *pb.ListEntriesRequest, build uint64, findDifference func(*pb.CacheEntry) string) (_ *pb.CacheEntry, reason string) {
+func (c *Cache) findEntry(ctx context.Context, request *pb.ListEntriesRequest, build ids.Build, findDifference func(*pb.CacheEntry) string) (_ *pb.CacheEntry, reason string) {
 	owner := c.findOwner(Key(request.Key))
 	record, err := callNode(ctx, c, owner, 0, request, c.listEntries, pb.ActionCacheServiceClient.ListEntries)
 	if err != nil {
@@ -122,7 +123,7 @@ func unpackEntry(packed *pb.PackedEntry) (*pb.CacheEntry, error) {
 }
 
 // claimResult replaces the handles in result with ones that are valid for build.
-func (c *Cache) claimResult(ctx context.Context, build uint64, result *pb.CommandResult) error {
+func (c *Cache) claimResult(ctx context.Context, build ids.Build, result *pb.CommandResult) error {
 	if len(result.Outputs) == 0 {
 		return nil
 	}

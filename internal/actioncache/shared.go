@@ -13,6 +13,7 @@ import (
 
 	"allstop/internal/command"
 	"allstop/internal/facts"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/view"
 )
@@ -27,7 +28,7 @@ const ownerPrefixSize = 8
 // SharedAction is the use of the cache by one call of run_on_user_files. It is not safe for concurrent use.
 type SharedAction struct {
 	cache   *Cache
-	build   uint64
+	build   ids.Build
 	request *pb.CommandRequest
 	files   *view.UserFiles
 	// relocation is the zero value if the result cannot be used for other roots.
@@ -41,7 +42,7 @@ type SharedAction struct {
 }
 
 // NewSharedAction returns the action of request, which runs on files for build.
-func (c *Cache) NewSharedAction(build uint64, request *pb.CommandRequest, files *view.UserFiles) *SharedAction {
+func (c *Cache) NewSharedAction(build ids.Build, request *pb.CommandRequest, files *view.UserFiles) *SharedAction {
 	a := &SharedAction{cache: c, build: build, request: request, files: files}
 	if files.Hints.IsRelocatable {
 		a.relocation = view.NewRelocation(files.Hints.Roots)

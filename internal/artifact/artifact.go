@@ -22,6 +22,7 @@ import (
 	"fmt"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 )
@@ -31,7 +32,7 @@ type Pool interface {
 	// ListNodes returns all registered nodes, sorted by name. The result is immutable.
 	ListNodes() []*pb.NodeStatus
 	// IsPinExpired reports whether Raft has confirmed that build ended and its retention has passed.
-	IsPinExpired(build uint64) bool
+	IsPinExpired(build ids.Build) bool
 }
 
 // NodePool is a node's view of the pool.
@@ -40,7 +41,7 @@ type NodePool interface {
 	// CheckHealth returns an error while the view may be out of date.
 	CheckHealth() error
 	// HasBuildEnded reports whether Raft has confirmed that build ended.
-	HasBuildEnded(build uint64) bool
+	HasBuildEnded(build ids.Build) bool
 }
 
 var (

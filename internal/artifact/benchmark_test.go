@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 )
@@ -42,7 +43,7 @@ func benchmarkOperation(b *testing.B, c *testCluster, content []byte, operation 
 		duration += time.Since(startTime)
 		if len(content) > inlineSize {
 			for _, n := range c.nodes {
-				n.store.collectGarbage(func(uint64) bool { return true }, false)
+				n.store.collectGarbage(func(ids.Build) bool { return true }, false)
 			}
 		}
 	}
@@ -153,7 +154,7 @@ func BenchmarkLimitLoopback(b *testing.B) {
 func BenchmarkSyncForNewBuild(b *testing.B) {
 	c := startCluster(b, 3)
 	ref := c.nodes[0].syncContent(generateContent(1, 300_000))
-	for build := uint64(testBuild + 1); b.Loop(); build++ {
+	for build := ids.Build(testBuild + 1); b.Loop(); build++ {
 		require.NoError(b, c.nodes[0].SyncArtifact(c.ctx, build, ref))
 	}
 }

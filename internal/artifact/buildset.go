@@ -8,6 +8,8 @@ import (
 	"math/bits"
 	"slices"
 	"unique"
+
+	"allstop/internal/ids"
 )
 
 // A word of a buildSet is an index and a bitmap of the 64 builds from 64 times that index.
@@ -23,16 +25,16 @@ type buildSet struct {
 	words unique.Handle[string]
 }
 
-func newBuildSet(build uint64) buildSet {
-	return internWords(appendWord(nil, build/buildsPerWord, 1<<(build%buildsPerWord)))
+func newBuildSet(build ids.Build) buildSet {
+	return internWords(appendWord(nil, uint64(build)/buildsPerWord, 1<<(build%buildsPerWord)))
 }
 
 // collectBuilds returns the set of builds, which it sorts.
-func collectBuilds(builds []uint64) buildSet {
+func collectBuilds(builds []ids.Build) buildSet {
 	var words []byte
 	for slices.Sort(builds); len(builds) > 0; {
-		index, bitmap := builds[0]/buildsPerWord, uint64(0)
-		for ; len(builds) > 0 && builds[0]/buildsPerWord == index; builds = builds[1:] {
+		index, bitmap := uint64(builds[0])/buildsPerWord, uint64(0)
+		for ; len(builds) > 0 && uint64(builds[0])/buildsPerWord == index; builds = builds[1:] {
 			bitmap |= 1 << (builds[0] % buildsPerWord)
 		}
 		words = appendWord(words, index, bitmap)
@@ -82,22 +84,22 @@ func (s buildSet) getEncoding() string {
 	return s.words.Value()
 }
 
-func (s buildSet) containsBuild(build uint64) bool {
+func (s buildSet) containsBuild(build ids.Build) bool {
 	for words := s.getEncoding(); words != ""; words = words[:len(words)-buildWordSize] {
-		if index, bitmap := readWord(words[len(words)-buildWordSize:]); index <= build/buildsPerWord {
-			return index == build/buildsPerWord && bitmap>>(build%buildsPerWord)&1 != 0
+		if index, bitmap := readWord(words[len(words)-buildWordSize:]); index <= uint64(build)/buildsPerWord {
+			return index == uint64(build)/buildsPerWord && bitmap>>(build%buildsPerWord)&1 != 0
 		}
 	}
 	return false
 }
 
 // iterateBuilds yields the newest build first.
-func (s buildSet) iterateBuilds() iter.Seq[uint64] {
-	return func(yield func(uint64) bool) {
+func (s buildSet) iterateBuilds() iter.Seq[ids.Build] {
+	return func(yield func(ids.Build) bool) {
 		for words := s.getEncoding(); words != ""; words = words[:len(words)-buildWordSize] {
 			for index, bitmap := readWord(words[len(words)-buildWordSize:]); bitmap != 0; {
 				position := bits.Len64(bitmap) - 1
-				if bitmap &^= 1 << position; !yield(index*buildsPerWord + uint64(position)) {
+				if bitmap &^= 1 << position; !yield(ids.Build(index*buildsPerWord + uint64(position))) {
 					return
 				}
 			}
@@ -106,7 +108,7 @@ func (s buildSet) iterateBuilds() iter.Seq[uint64] {
 }
 
 // getNewestBuild returns 0 for the empty set.
-func (s buildSet) getNewestBuild() uint64 {
+func (s buildSet) getNewestBuild() ids.Build {
 	for build := range s.iterateBuilds() {
 		return build
 	}

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -23,7 +24,7 @@ import (
 const prefetchConcurrency = 32
 
 type claimKey struct {
-	build        uint64
+	build        ids.Build
 	id           contentID
 	hint         locationHint
 	needsContent bool
@@ -46,14 +47,14 @@ type claim struct {
 }
 
 // CheckPinned returns ErrLost unless build pins each of refs, here or at the node that the reference names. It moves no content.
-func (s *Service) CheckPinned(ctx context.Context, build uint64, refs ...*pb.ArtifactRef) error {
+func (s *Service) CheckPinned(ctx context.Context, build ids.Build, refs ...*pb.ArtifactRef) error {
 	_, err := s.claimRefs(ctx, build, refs, false)
 	return err
 }
 
 // FetchPinned is CheckPinned, and also gives this node a copy of each of refs. It searches no other nodes for one, since its
 // caller can have it recomputed: the error is ErrLost as soon as the holder is dead or has none.
-func (s *Service) FetchPinned(ctx context.Context, build uint64, refs ...*pb.ArtifactRef) error {
+func (s *Service) FetchPinned(ctx context.Context, build ids.Build, refs ...*pb.ArtifactRef) error {
 	keys, err := s.claimRefs(ctx, build, refs, true)
 	if err != nil {
 		return err
@@ -70,7 +71,7 @@ func (s *Service) FetchPinned(ctx context.Context, build uint64, refs ...*pb.Art
 	return group.Wait()
 }
 
-func (s *Service) claimRefs(ctx context.Context, build uint64, refs []*pb.ArtifactRef, needsContent bool) ([]claimKey, error) {
+func (s *Service) claimRefs(ctx context.Context, build ids.Build, refs []*pb.ArtifactRef, needsContent bool) ([]claimKey, error) {
 	keys := make([]claimKey, len(refs))
 	for index, ref := range refs {
 		id, err := parseRef(ref)

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 	"allstop/internal/transport/transporttest"
@@ -40,7 +41,7 @@ type testCluster struct {
 	mutex     sync.Mutex
 	statuses  []*pb.NodeStatus
 	addresses map[[2]string]string // {from, to} -> the address that from dials
-	expired   map[uint64]bool
+	expired   map[ids.Build]bool
 	ended     sync.Map // build -> true
 	// tunnelAddress is that of a controller that only carries tunnels.
 	tunnelAddress string
@@ -91,7 +92,7 @@ func (v testView) ListNodes() []*pb.NodeStatus {
 	return statuses
 }
 
-func (v testView) IsPinExpired(build uint64) bool {
+func (v testView) IsPinExpired(build ids.Build) bool {
 	v.cluster.mutex.Lock()
 	defer v.cluster.mutex.Unlock()
 	return v.cluster.expired[build]
@@ -99,7 +100,7 @@ func (v testView) IsPinExpired(build uint64) bool {
 
 func (v testView) ListControllerAddresses() []string { return []string{v.cluster.tunnelAddress} }
 
-func (v testView) HasBuildEnded(build uint64) bool {
+func (v testView) HasBuildEnded(build ids.Build) bool {
 	_, hasEnded := v.cluster.ended.Load(build)
 	return hasEnded
 }
@@ -133,7 +134,7 @@ func startCountedCluster(t testing.TB, nodeCount int) *testCluster {
 func newCluster(t testing.TB, nodeCount int, countsTraffic bool) *testCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 4*testTimeout)
 	t.Cleanup(cancel)
-	c := &testCluster{t: t, ctx: ctx, pool: transporttest.NewPool(t), addresses: map[[2]string]string{}, expired: map[uint64]bool{}}
+	c := &testCluster{t: t, ctx: ctx, pool: transporttest.NewPool(t), addresses: map[[2]string]string{}, expired: map[ids.Build]bool{}}
 	c.countsTraffic = countsTraffic
 	c.startTunnelServer()
 	for index := range nodeCount {
@@ -256,7 +257,7 @@ func (c *testCluster) limitLink(from string, target *testNode, byteLimit int64) 
 	}()
 }
 
-func (c *testCluster) expireBuild(build uint64) {
+func (c *testCluster) expireBuild(build ids.Build) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.expired[build] = true
@@ -308,7 +309,7 @@ func (n *testNode) hasIntactFile(ref *pb.ArtifactRef) bool {
 }
 
 // hasDurableFile checks the files and the recorded fsync calls, not by the store's index.
-func (n *testNode) hasDurableFile(ref *pb.ArtifactRef, build uint64) bool {
+func (n *testNode) hasDurableFile(ref *pb.ArtifactRef, build ids.Build) bool {
 	pinPath := newPinLog(n.store.disk, build).path
 	for _, path := range []string{n.getPath(ref), filepath.Dir(n.getPath(ref)), pinPath, filepath.Dir(pinPath)} {
 		if _, isSynced := n.syncedPaths.Load(path); !isSynced {
@@ -321,7 +322,7 @@ func (n *testNode) hasDurableFile(ref *pb.ArtifactRef, build uint64) bool {
 }
 
 // listHolders returns the nodes that are not dead and hold ref durably for build.
-func (c *testCluster) listHolders(ref *pb.ArtifactRef, build uint64) (holders []*testNode) {
+func (c *testCluster) listHolders(ref *pb.ArtifactRef, build ids.Build) (holders []*testNode) {
 	statuses := testView{cluster: c}.ListNodes()
 	for index, n := range c.nodes {
 		if statuses[index].GetHealth() != pb.NodeHealth_NODE_HEALTH_DEAD && n.hasDurableFile(ref, build) {

@@ -4,11 +4,13 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+
+	"allstop/internal/ids"
 )
 
 // collectGarbage removes the pins of expired builds, and the objects that lose their last pin.
 // With includeOrphans it also removes files whose pins a crash lost.
-func (s *store) collectGarbage(isExpired func(build uint64) bool, includeOrphans bool) {
+func (s *store) collectGarbage(isExpired func(build ids.Build) bool, includeOrphans bool) {
 	expired := s.selectBuilds(isExpired)
 	if expired.isEmpty() && !includeOrphans {
 		return
@@ -41,9 +43,9 @@ func (s *store) collectGarbage(isExpired func(build uint64) bool, includeOrphans
 }
 
 // selectBuilds returns the builds that have pins and satisfy matches.
-func (s *store) selectBuilds(matches func(build uint64) bool) buildSet {
+func (s *store) selectBuilds(matches func(build ids.Build) bool) buildSet {
 	s.mutex.Lock()
 	builds := slices.Collect(maps.Keys(s.pinLogs))
 	s.mutex.Unlock()
-	return collectBuilds(slices.DeleteFunc(builds, func(build uint64) bool { return !matches(build) }))
+	return collectBuilds(slices.DeleteFunc(builds, func(build ids.Build) bool { return !matches(build) }))
 }

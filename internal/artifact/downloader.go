@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"allstop/internal/ids"
 	"allstop/internal/membership"
 	"allstop/internal/pb"
 )
@@ -28,7 +29,7 @@ const (
 type Downloader struct {
 	ctx         context.Context
 	callGateway GatewayCaller
-	build       uint64
+	build       ids.Build
 
 	mutex sync.Mutex
 	// queue holds the downloads with ranges that have not been requested.
@@ -40,7 +41,7 @@ type Downloader struct {
 }
 
 // NewDownloader returns a downloader that works until ctx ends.
-func NewDownloader(ctx context.Context, callGateway GatewayCaller, build uint64) *Downloader {
+func NewDownloader(ctx context.Context, callGateway GatewayCaller, build ids.Build) *Downloader {
 	return &Downloader{ctx: ctx, callGateway: callGateway, build: build, smallDownloads: map[string][]*Download{}}
 }
 

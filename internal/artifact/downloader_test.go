@@ -17,11 +17,12 @@ import (
 	"google.golang.org/grpc"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
 // downloadOutput checks the file's content, or its absence after an error.
-func (c *testCluster) downloadOutput(callGateway GatewayCaller, build uint64, ref *pb.ArtifactRef) error {
+func (c *testCluster) downloadOutput(callGateway GatewayCaller, build ids.Build, ref *pb.ArtifactRef) error {
 	path := filepath.Join(c.t.TempDir(), "output")
 	if err := NewDownloader(c.ctx, callGateway, build).StartDownload(c.ctx, ref, path, 0).Wait(); err != nil {
 		require.NoFileExists(c.t, path)

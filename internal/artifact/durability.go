@@ -8,6 +8,8 @@ import (
 	"log/slog"
 
 	"golang.org/x/sync/errgroup"
+
+	"allstop/internal/ids"
 )
 
 // syncConcurrency bounds the fsync calls of one batch. Concurrent calls share journal commits.
@@ -35,7 +37,7 @@ func (s *store) makeDurable(replicas []replicaPins) error {
 	s.syncLoadedPins()
 	copies := make([]*storedCopy, len(replicas))
 	var volatileIndexes []int
-	records := map[uint64][]pinRecord{}
+	records := map[ids.Build][]pinRecord{}
 	for index, replica := range replicas {
 		s.visitObject(replica.id.digest, func(o *object) {
 			copies[index] = o.copy

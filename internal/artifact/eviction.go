@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"allstop/internal/ids"
 )
 
 const (
@@ -33,7 +35,7 @@ func (e *evictor) evictCopies() {
 	type candidate struct {
 		name      digest
 		size      int64
-		lastBuild uint64
+		lastBuild ids.Build
 	}
 	var candidates []candidate
 	isEvictable := s.newEvictionFilter(ended, false)
@@ -57,7 +59,7 @@ func (e *evictor) evictCopies() {
 
 // ReclaimSpace deletes all copies that no guarantee depends on: the unsynced ones of ended builds, and those
 // that were fetched from a node that is still alive. Their pins stay until they expire.
-func (s *Service) ReclaimSpace(hasEnded func(build uint64) bool) {
+func (s *Service) ReclaimSpace(hasEnded func(build ids.Build) bool) {
 	isEvictable := s.newEvictionFilter(s.store.selectBuilds(hasEnded), true)
 	s.store.visitObjects(func(name digest, o *object) { s.store.evictIf(isEvictable, name, o) })
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -16,8 +17,8 @@ func TestOnlyTheOldestUnsyncedCopiesOfEndedBuildsAreEvicted(t *testing.T) {
 	n := c.nodes[0]
 	synced := n.syncContent(generateContent(0, size))
 	var refs []*pb.ArtifactRef
-	for build := uint64(1); build <= 10; build++ {
-		ref, err := n.PutContent(build, bytes.NewReader(generateContent(build, size)), false)
+	for build := ids.Build(1); build <= 10; build++ {
+		ref, err := n.PutContent(build, bytes.NewReader(generateContent(uint64(build), size)), false)
 		require.NoError(t, err)
 		refs = append(refs, ref)
 	}

@@ -8,6 +8,8 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+
+	"allstop/internal/ids"
 )
 
 // fetch is a transfer to this node, which concurrent callers share.
@@ -35,7 +37,7 @@ func (t *fetchTable) findTemporary(id contentID) *temporaryFile {
 // fetchCopy transfers id to this node and pins it for build, or waits for another caller's
 // transfer. Without an error, destination has received the verified content too. Otherwise its
 // content is undefined. errAbsent means that the caller must look for the local copy again.
-func (s *Service) fetchCopy(ctx context.Context, id contentID, build uint64, options readOptions, destination io.Writer) (err error) {
+func (s *Service) fetchCopy(ctx context.Context, id contentID, build ids.Build, options readOptions, destination io.Writer) (err error) {
 	own := &fetch{done: make(chan struct{}), isRecomputable: options.isRecomputable}
 	for waitCount := 0; ; waitCount++ {
 		found, isShared := s.fetches.active.LoadOrStore(id, own)
@@ -74,7 +76,7 @@ func (s *Service) fetchCopy(ctx context.Context, id contentID, build uint64, opt
 	return err
 }
 
-func (s *Service) transferCopy(ctx context.Context, own *fetch, id contentID, build uint64, options readOptions, destination io.Writer) error {
+func (s *Service) transferCopy(ctx context.Context, own *fetch, id contentID, build ids.Build, options readOptions, destination io.Writer) error {
 	temporary, err := s.store.createTemporary(destination)
 	if err != nil {
 		return err

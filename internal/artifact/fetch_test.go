@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"allstop/internal/ids"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 )
@@ -121,7 +122,7 @@ func TestConcurrentFetchesAreMerged(t *testing.T) {
 	ref := c.nodes[0].putContent(generateContent(1, 2<<20))
 	c.nodes[1].freeSize.Store(ref.GetSize() + 4096)
 	var group errgroup.Group
-	for build := range uint64(20) {
+	for build := range ids.Build(20) {
 		group.Go(func() error { return c.nodes[1].FetchArtifact(c.ctx, build, ref) })
 	}
 	require.NoError(t, group.Wait())

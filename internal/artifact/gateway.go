@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 )
@@ -33,11 +34,11 @@ type Access interface {
 	SynchronizeState(ctx context.Context) error
 	// ReserveBuild returns the id of the build that uploadID will submit. It is idempotent, and a
 	// reservation that is never submitted expires. Its errors are gRPC status errors.
-	ReserveBuild(ctx context.Context, user identity.Identity, uploadID string) (build uint64, err error)
+	ReserveBuild(ctx context.Context, user identity.Identity, uploadID string) (build ids.Build, err error)
 	// CanReadBuild reports whether user may download, or reuse without uploading, what build pins.
-	CanReadBuild(user identity.Identity, build uint64) bool
+	CanReadBuild(user identity.Identity, build ids.Build) bool
 	// IsBuildOwner reports whether user has submitted build.
-	IsBuildOwner(user identity.Identity, build uint64) bool
+	IsBuildOwner(user identity.Identity, build ids.Build) bool
 }
 
 // RegisterGateway adds the users' artifact service to a controller's server.
@@ -61,7 +62,7 @@ func (g *gateway) admitUser(ctx context.Context) (identity.Identity, error) {
 	return user, g.access.SynchronizeState(ctx)
 }
 
-func (g *gateway) admitUpload(ctx context.Context, request *pb.UploadRequest) (user identity.Identity, build uint64, err error) {
+func (g *gateway) admitUpload(ctx context.Context, request *pb.UploadRequest) (user identity.Identity, build ids.Build, err error) {
 	if user, err = g.admitUser(ctx); err != nil {
 		return user, 0, err
 	}
@@ -73,7 +74,7 @@ func (g *gateway) admitUpload(ctx context.Context, request *pb.UploadRequest) (u
 }
 
 func (g *gateway) canReadCopy(user identity.Identity, location *pb.ArtifactLocation) bool {
-	return slices.ContainsFunc(location.GetBuilds(), func(build uint64) bool { return g.access.CanReadBuild(user, build) })
+	return slices.ContainsFunc(location.GetBuilds(), func(build ids.Build) bool { return g.access.CanReadBuild(user, build) })
 }
 
 func (g *gateway) Reuse(ctx context.Context, request *pb.UploadRequest) (*pb.ReuseResponse, error) {
@@ -89,7 +90,7 @@ func (g *gateway) Reuse(ctx context.Context, request *pb.UploadRequest) (*pb.Reu
 	if err != nil {
 		return nil, convertToStatus(err)
 	}
-	isReadable := func(pinning uint64) bool { return pinning == build || g.access.CanReadBuild(user, pinning) }
+	isReadable := func(pinning ids.Build) bool { return pinning == build || g.access.CanReadBuild(user, pinning) }
 	s := &search{remote: g.remote, digests: digests, refs: refs, buildLimit: reuseBuildLimit,
 		accept: func(index int, location *pb.ArtifactLocation) bool {
 			return location.GetSize() == refs[index].GetSize() && slices.ContainsFunc(location.GetBuilds(), isReadable)

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 )
@@ -22,7 +23,7 @@ import (
 const inputReuseTimeout = 3 * time.Second
 
 // admitBuildUser returns the caller if isPermitted(caller, build). It reads Raft only if that is not known yet.
-func (g *gateway) admitBuildUser(ctx context.Context, build uint64, isPermitted func(identity.Identity, uint64) bool) (identity.Identity, error) {
+func (g *gateway) admitBuildUser(ctx context.Context, build ids.Build, isPermitted func(identity.Identity, ids.Build) bool) (identity.Identity, error) {
 	user, err := transport.RequireRole(ctx, userRoles...)
 	if err != nil || isPermitted(user, build) {
 		return user, err

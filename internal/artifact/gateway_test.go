@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 )
@@ -26,15 +27,16 @@ type testAccess struct{}
 
 func (testAccess) SynchronizeState(context.Context) error { return nil }
 
-func (testAccess) ReserveBuild(_ context.Context, _ identity.Identity, uploadID string) (uint64, error) {
-	return strconv.ParseUint(uploadID, 10, 64)
+func (testAccess) ReserveBuild(_ context.Context, _ identity.Identity, uploadID string) (ids.Build, error) {
+	build, err := strconv.ParseUint(uploadID, 10, 64)
+	return ids.Build(build), err
 }
 
-func (testAccess) CanReadBuild(user identity.Identity, build uint64) bool {
+func (testAccess) CanReadBuild(user identity.Identity, build ids.Build) bool {
 	return (user.Name == "alice") == (build < 100)
 }
 
-func (a testAccess) IsBuildOwner(user identity.Identity, build uint64) bool {
+func (a testAccess) IsBuildOwner(user identity.Identity, build ids.Build) bool {
 	return a.CanReadBuild(user, build)
 }
 
@@ -68,8 +70,8 @@ func TestUploadIsSyncedIncrementalAndPrivate(t *testing.T) {
 	for _, size := range testSizes {
 		sources = append(sources, newSource(generateContent(1, size), &openCount))
 	}
-	requireUpload := func(connection *grpc.ClientConn, build uint64, expectedOpenCount int) {
-		require.NoError(t, UploadSources(c.ctx, connection, strconv.FormatUint(build, 10), slices.Concat(sources, sources)))
+	requireUpload := func(connection *grpc.ClientConn, build ids.Build, expectedOpenCount int) {
+		require.NoError(t, UploadSources(c.ctx, connection, strconv.FormatUint(uint64(build), 10), slices.Concat(sources, sources)))
 		require.EqualValues(t, expectedOpenCount, openCount.Swap(0))
 		for _, source := range sources {
 			require.GreaterOrEqual(t, len(c.listHolders(source.Artifact, build)), 2)

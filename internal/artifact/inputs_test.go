@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -39,7 +40,7 @@ func newFixedCaller(connection grpc.ClientConnInterface) GatewayCaller {
 	}
 }
 
-func (c *testCluster) uploadInputs(callGateway GatewayCaller, build uint64, contents ...[]byte) (refs []*pb.ArtifactRef, openCount int) {
+func (c *testCluster) uploadInputs(callGateway GatewayCaller, build ids.Build, contents ...[]byte) (refs []*pb.ArtifactRef, openCount int) {
 	var counter atomic.Int32
 	var sources []Source
 	for _, content := range contents {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -19,7 +20,7 @@ func (s *Service) LinkCopy(ref *pb.ArtifactRef, path string) error {
 
 // RestoreCopy verifies ref, and returns a handle as if build had produced it on this node. If the store has no intact
 // copy any more, it takes the content from path.
-func (s *Service) RestoreCopy(build uint64, ref *pb.ArtifactRef, path string) (*pb.ArtifactRef, error) {
+func (s *Service) RestoreCopy(build ids.Build, ref *pb.ArtifactRef, path string) (*pb.ArtifactRef, error) {
 	id, err := parseRef(ref)
 	if err != nil {
 		return nil, err

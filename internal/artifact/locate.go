@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 	"allstop/internal/wakeup"
@@ -44,7 +45,7 @@ type search struct {
 	refs []*pb.ArtifactRef
 	// buildLimit and build are as in pb.LocateRequest.
 	buildLimit uint32
-	build      uint64
+	build      ids.Build
 	// accept filters the copies of digests[index].
 	accept func(index int, location *pb.ArtifactLocation) bool
 

@@ -4,13 +4,14 @@ import (
 	"context"
 	"fmt"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
 // CheckWorkspace verifies that manifest and every file that it lists were uploaded for build.
 // Without this check, a forged manifest would give a build any artifact whose digest its owner
 // knows. The error is a gRPC status error.
-func (r *Remote) CheckWorkspace(ctx context.Context, build uint64, manifest *pb.ArtifactRef) error {
+func (r *Remote) CheckWorkspace(ctx context.Context, build ids.Build, manifest *pb.ArtifactRef) error {
 	if err := r.checkPinned(ctx, build, manifest); err != nil {
 		return convertToStatus(err)
 	}
@@ -32,7 +33,7 @@ func (r *Remote) CheckWorkspace(ctx context.Context, build uint64, manifest *pb.
 	return convertToStatus(r.checkPinned(ctx, build, refs...))
 }
 
-func (r *Remote) checkPinned(ctx context.Context, build uint64, refs ...*pb.ArtifactRef) error {
+func (r *Remote) checkPinned(ctx context.Context, build ids.Build, refs ...*pb.ArtifactRef) error {
 	digests, err := parseRefs(refs)
 	if err != nil {
 		return err

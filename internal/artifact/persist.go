@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/wakeup"
 )
@@ -86,7 +87,7 @@ func (s *Service) persistReplicas(ctx context.Context, request *pb.PersistReques
 }
 
 // obtainCopy ensures a verified and pinned copy, from the inline content if there is any.
-func (s *Service) obtainCopy(ctx context.Context, id contentID, build uint64, replica *pb.ArtifactReplica) error {
+func (s *Service) obtainCopy(ctx context.Context, id contentID, build ids.Build, replica *pb.ArtifactReplica) error {
 	if replica.Content == nil {
 		if id.size > inlineSize {
 			defer s.startWriteback(id)()

@@ -1,11 +1,15 @@
 package artifact
 
-import "slices"
+import (
+	"slices"
+
+	"allstop/internal/ids"
+)
 
 // pinKey identifies one build's claim on an object. A build has several if several of its nodes produced the
 // content, since a reader looks in the group that its reference names. A pinFetched needs no group.
 type pinKey struct {
-	build uint64
+	build ids.Build
 	group replicaGroup
 }
 
@@ -69,7 +73,7 @@ func (o *object) getBuilds(minKind pinKind) (builds buildSet) {
 	return builds
 }
 
-func (o *object) isPinnedBy(build uint64) bool {
+func (o *object) isPinnedBy(build ids.Build) bool {
 	return slices.ContainsFunc(o.pins, func(p groupPins) bool { return p.getBuilds(pinFetched).containsBuild(build) })
 }
 

@@ -13,21 +13,22 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
 func TestBuildSetAgreesWithMap(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var set buildSet
-	expected := map[uint64]bool{}
+	expected := map[ids.Build]bool{}
 	for range 2000 {
 		var operand buildSet
 		isAddition := random.IntN(2) == 0
 		for range random.IntN(8) {
 			build := random.Uint64N(300) << (random.IntN(8) / 7 * 50)
-			operand = operand.addBuilds(newBuildSet(build))
-			if expected[build] = true; !isAddition {
-				delete(expected, build)
+			operand = operand.addBuilds(newBuildSet(ids.Build(build)))
+			if expected[ids.Build(build)] = true; !isAddition {
+				delete(expected, ids.Build(build))
 			}
 		}
 		if isAddition {
@@ -39,7 +40,7 @@ func TestBuildSetAgreesWithMap(t *testing.T) {
 		slices.Reverse(builds)
 		require.Equal(t, slices.Sorted(maps.Keys(expected)), builds)
 		probe := random.Uint64N(400)
-		require.Equal(t, expected[probe], set.containsBuild(probe))
+		require.Equal(t, expected[ids.Build(probe)], set.containsBuild(ids.Build(probe)))
 	}
 	parsed, err := parseBuildSet([]byte(set.getEncoding()))
 	require.NoError(t, err)
@@ -66,7 +67,7 @@ func TestMemoryDoesNotGrowWithBuildsOfOneWorkspace(t *testing.T) {
 	const fileCount, buildCount, maxGrowth = 300, 150, 1 << 20
 	c := startCluster(t, 3)
 	remote := c.newRemote()
-	runBuilds := func(firstBuild, endBuild uint64) {
+	runBuilds := func(firstBuild, endBuild ids.Build) {
 		for build := firstBuild; build < endBuild; build++ {
 			var replicas []*pb.ArtifactReplica
 			for index := range fileCount {
@@ -166,9 +167,9 @@ func TestReclaimSparesReplicasAndOnlyCopiesOfRunningBuilds(t *testing.T) {
 	listRemaining := func() []*pb.ArtifactRef {
 		return slices.DeleteFunc([]*pb.ArtifactRef{synced, produced, lastCopy, cached}, func(ref *pb.ArtifactRef) bool { return !n.hasIntactFile(ref) })
 	}
-	n.ReclaimSpace(func(uint64) bool { return false })
+	n.ReclaimSpace(func(ids.Build) bool { return false })
 	require.Equal(t, []*pb.ArtifactRef{synced, produced, lastCopy}, listRemaining())
-	n.ReclaimSpace(func(uint64) bool { return true })
+	n.ReclaimSpace(func(ids.Build) bool { return true })
 	require.Equal(t, []*pb.ArtifactRef{synced}, listRemaining())
 	n.requireContent(cached, []byte("cached"))
 }

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"allstop/internal/ids"
 )
 
 // pinKind explains why a build pins a copy. A pin only changes to a higher kind.
@@ -75,8 +77,8 @@ type pinLog struct {
 	file           *os.File // nil while closed
 }
 
-func newPinLog(d *disk, build uint64) *pinLog {
-	return &pinLog{disk: d, path: filepath.Join(d.pinDirectory, strconv.FormatUint(build, 10))}
+func newPinLog(d *disk, build ids.Build) *pinLog {
+	return &pinLog{disk: d, path: filepath.Join(d.pinDirectory, strconv.FormatUint(uint64(build), 10))}
 }
 
 func (l *pinLog) loadRecords() ([]pinRecord, error) {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -48,7 +49,7 @@ func (f *stagedFiles) moveFile(key stagedKey, path string) bool {
 }
 
 // PrefetchArtifact is FetchArtifact for a caller that calls CopyToFile later. It does not verify a copy that this node has.
-func (s *Service) PrefetchArtifact(ctx context.Context, build uint64, ref *pb.ArtifactRef) error {
+func (s *Service) PrefetchArtifact(ctx context.Context, build ids.Build, ref *pb.ArtifactRef) error {
 	id, err := parseRef(ref)
 	if err != nil {
 		return err
@@ -56,7 +57,7 @@ func (s *Service) PrefetchArtifact(ctx context.Context, build uint64, ref *pb.Ar
 	return s.prefetchCopy(ctx, stagedKey{id, ref.GetExecutable()}, build, readOptions{hint: getHint(ref)})
 }
 
-func (s *Service) prefetchCopy(ctx context.Context, key stagedKey, build uint64, options readOptions) (err error) {
+func (s *Service) prefetchCopy(ctx context.Context, key stagedKey, build ids.Build, options readOptions) (err error) {
 	id := key.id
 	fetchContent := func(destination io.Writer) error { return s.fetchCopy(ctx, id, build, options, destination) }
 	for {

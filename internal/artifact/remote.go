@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"allstop/internal/ids"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
@@ -36,7 +37,7 @@ func NewRemote(peers *transport.Peers, pool Pool) *Remote {
 
 // WriteArtifact stores content, of up to limits.ReadSize bytes, and syncs it for build. content must
 // not be changed later: the request for the third copy may outlive the call.
-func (r *Remote) WriteArtifact(ctx context.Context, build uint64, content []byte) (*pb.ArtifactRef, error) {
+func (r *Remote) WriteArtifact(ctx context.Context, build ids.Build, content []byte) (*pb.ArtifactRef, error) {
 	if err := checkSize(int64(len(content)), limits.ReadSize); err != nil {
 		return nil, err
 	}
@@ -48,7 +49,7 @@ func (r *Remote) WriteArtifact(ctx context.Context, build uint64, content []byte
 }
 
 // ReadArtifact returns the verified content of ref, of up to limits.ReadSize bytes. It adds no pin.
-func (r *Remote) ReadArtifact(ctx context.Context, _ uint64, ref *pb.ArtifactRef) ([]byte, error) {
+func (r *Remote) ReadArtifact(ctx context.Context, _ ids.Build, ref *pb.ArtifactRef) ([]byte, error) {
 	id, buffer, err := prepareRead(ref)
 	if err != nil {
 		return nil, err
@@ -75,7 +76,7 @@ func prepareRead(ref *pb.ArtifactRef) (contentID, *bytes.Buffer, error) {
 }
 
 // SyncArtifact returns once two failure domains hold ref durably for build. It is cheap when repeated.
-func (r *Remote) SyncArtifact(ctx context.Context, build uint64, ref *pb.ArtifactRef) error {
+func (r *Remote) SyncArtifact(ctx context.Context, build ids.Build, ref *pb.ArtifactRef) error {
 	id, err := parseRef(ref)
 	if err != nil {
 		return err
@@ -99,11 +100,11 @@ func (r *Remote) SyncArtifact(ctx context.Context, build uint64, ref *pb.Artifac
 	return err
 }
 
-func newReplica(ref *pb.ArtifactRef, build uint64) *pb.ArtifactReplica {
+func newReplica(ref *pb.ArtifactRef, build ids.Build) *pb.ArtifactReplica {
 	return &pb.ArtifactReplica{Artifact: ref, BuildSet: []byte(newBuildSet(build).getEncoding())}
 }
 
-func newInlineReplica(ref *pb.ArtifactRef, build uint64, content []byte) *pb.ArtifactReplica {
+func newInlineReplica(ref *pb.ArtifactRef, build ids.Build, content []byte) *pb.ArtifactReplica {
 	if content == nil {
 		content = []byte{} // nil would mean that the content is absent
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -14,7 +15,7 @@ import (
 // Both also work on a node whose disk is full.
 
 // WriteSegment stores content and syncs it.
-func (s *Service) WriteSegment(ctx context.Context, build uint64, content []byte) (*pb.ArtifactRef, error) {
+func (s *Service) WriteSegment(ctx context.Context, build ids.Build, content []byte) (*pb.ArtifactRef, error) {
 	ref, err := s.PutContent(build, bytes.NewReader(content), false)
 	if err == nil {
 		err = s.SyncArtifact(ctx, build, ref)
@@ -27,7 +28,7 @@ func (s *Service) WriteSegment(ctx context.Context, build uint64, content []byte
 
 // ReadChunk returns the range of chunk in its segment. The checksum of the range spares it from
 // hashing a local copy of the whole segment.
-func (s *Service) ReadChunk(ctx context.Context, build uint64, chunk *pb.LogChunk) ([]byte, error) {
+func (s *Service) ReadChunk(ctx context.Context, build ids.Build, chunk *pb.LogChunk) ([]byte, error) {
 	id, err := parseRef(chunk.Segment)
 	if err != nil {
 		return nil, err

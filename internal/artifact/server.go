@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 )
@@ -51,7 +52,7 @@ func describeLocation(o *object, request *pb.LocateRequest) *pb.ArtifactLocation
 		return nil
 	}
 	if request.GetBuild() != 0 {
-		return &pb.ArtifactLocation{Size: o.size, Builds: []uint64{request.GetBuild()}}
+		return &pb.ArtifactLocation{Size: o.size, Builds: []ids.Build{request.GetBuild()}}
 	}
 	location := &pb.ArtifactLocation{Size: o.size}
 	for build := range o.getBuilds(pinFetched).iterateBuilds() {

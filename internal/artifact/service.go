@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/membership"
 	"allstop/internal/mesh"
 	"allstop/internal/pb"
@@ -110,7 +111,7 @@ func (s *Service) IsDrained() bool {
 }
 
 // PutContent stores content on this node, without fsync.
-func (s *Service) PutContent(build uint64, content io.Reader, executable bool) (*pb.ArtifactRef, error) {
+func (s *Service) PutContent(build ids.Build, content io.Reader, executable bool) (*pb.ArtifactRef, error) {
 	hint := locationHint{node: s.name}
 	id, err := s.store.writeCopy(content, pinProduced, func(id contentID) (pinKey, error) {
 		hint.group = s.chooseGroup(id)
@@ -125,7 +126,7 @@ func (s *Service) PutContent(build uint64, content io.Reader, executable bool) (
 }
 
 // FetchArtifact ensures that this node has an intact copy of ref.
-func (s *Service) FetchArtifact(ctx context.Context, build uint64, ref *pb.ArtifactRef) error {
+func (s *Service) FetchArtifact(ctx context.Context, build ids.Build, ref *pb.ArtifactRef) error {
 	id, err := parseRef(ref)
 	if err != nil {
 		return err
@@ -133,7 +134,7 @@ func (s *Service) FetchArtifact(ctx context.Context, build uint64, ref *pb.Artif
 	return s.useContent(ctx, id, build, getHint(ref), func(write contentWriter) error { return write(io.Discard) })
 }
 
-func (s *Service) verifyLocalCopy(id contentID, build uint64) error {
+func (s *Service) verifyLocalCopy(id contentID, build ids.Build) error {
 	if err := s.store.pinCopy(id, pinKey{build: build}, pinFetched); err != nil {
 		return err
 	}
@@ -141,7 +142,7 @@ func (s *Service) verifyLocalCopy(id contentID, build uint64) error {
 }
 
 // ReadArtifact returns the verified content of ref, of up to limits.ReadSize bytes.
-func (s *Service) ReadArtifact(ctx context.Context, build uint64, ref *pb.ArtifactRef) ([]byte, error) {
+func (s *Service) ReadArtifact(ctx context.Context, build ids.Build, ref *pb.ArtifactRef) ([]byte, error) {
 	id, buffer, err := prepareRead(ref)
 	if err != nil {
 		return nil, err
@@ -158,7 +159,7 @@ func (s *Service) ReadArtifact(ctx context.Context, build uint64, ref *pb.Artifa
 
 // CopyToFile writes the verified content of ref to path, which must not exist, and creates its
 // parent directories. The file shares no storage with the stored copy. After an error it is absent.
-func (s *Service) CopyToFile(ctx context.Context, build uint64, ref *pb.ArtifactRef, path string) error {
+func (s *Service) CopyToFile(ctx context.Context, build ids.Build, ref *pb.ArtifactRef, path string) error {
 	id, err := parseRef(ref)
 	if err != nil {
 		return err
@@ -179,7 +180,7 @@ type contentWriter = func(destination io.Writer) error
 
 // useContent calls use with the local copy, or else with a fetch, until one of them yields intact
 // content. use returns the error of write. Either way the content is hashed once, and pinned.
-func (s *Service) useContent(ctx context.Context, id contentID, build uint64, hint locationHint, use func(write contentWriter) error) error {
+func (s *Service) useContent(ctx context.Context, id contentID, build ids.Build, hint locationHint, use func(write contentWriter) error) error {
 	for {
 		write := func(destination io.Writer) error { return s.store.readCopy(id, destination) }
 		if err := s.store.pinCopy(id, pinKey{build: build}, pinFetched); errors.Is(err, errAbsent) {
@@ -197,14 +198,14 @@ func (s *Service) useContent(ctx context.Context, id contentID, build uint64, hi
 
 // SyncArtifact returns once two failure domains hold ref durably for build. It is cheap when repeated, and
 // does not copy the artifact to this node unless this node is chosen as a replica.
-func (s *Service) SyncArtifact(ctx context.Context, build uint64, ref *pb.ArtifactRef) error {
+func (s *Service) SyncArtifact(ctx context.Context, build ids.Build, ref *pb.ArtifactRef) error {
 	return s.remote.SyncArtifact(ctx, build, ref)
 }
 
 // RetainArtifact returns once ref survives the failure of any one failure domain, and lets repair sync it
 // later. That is at once if this node has fetched it from its producer in another, live domain;
 // otherwise RetainArtifact is SyncArtifact. Unlike SyncArtifact, it does not protect against a power loss of both nodes.
-func (s *Service) RetainArtifact(ctx context.Context, build uint64, ref *pb.ArtifactRef) error {
+func (s *Service) RetainArtifact(ctx context.Context, build ids.Build, ref *pb.ArtifactRef) error {
 	id, err := parseRef(ref)
 	if err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -53,7 +54,7 @@ func TestReclaimSparesCopiesOfPersistRequestInProgress(t *testing.T) {
 		result <- err
 	}()
 	c.waitUntil("the small copy has arrived", func() bool { return target.hasIntactFile(small) })
-	target.ReclaimSpace(func(uint64) bool { return true })
+	target.ReclaimSpace(func(ids.Build) bool { return true })
 	release()
 	require.NoError(t, <-result)
 	require.True(t, target.hasDurableFile(small, testBuild))

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+
+	"allstop/internal/ids"
 )
 
 // storedCopy describes one file. A replacement has another storedCopy, so that a result obtained
@@ -37,11 +39,11 @@ type store struct {
 	chunks     chunkCache
 	copySyncs  singleflight.Group // by the address of the storedCopy
 
-	loadMutex    sync.Mutex // taken before a partition's
-	loadedBuilds []uint64   // whose logs were read at the start, until fsync has covered them
+	loadMutex    sync.Mutex  // taken before a partition's
+	loadedBuilds []ids.Build // whose logs were read at the start, until fsync has covered them
 
 	mutex   sync.Mutex // taken after a partition's
-	pinLogs map[uint64]*pinLog
+	pinLogs map[ids.Build]*pinLog
 	changed map[digest]struct{} // objects that repair has yet to examine
 }
 
@@ -50,7 +52,7 @@ func openStore(directory string) (*store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &store{disk: d, pinLogs: map[uint64]*pinLog{}, changed: map[digest]struct{}{}}
+	s := &store{disk: d, pinLogs: map[ids.Build]*pinLog{}, changed: map[digest]struct{}{}}
 	for index := range s.partitions {
 		s.partitions[index].objects = map[digest]*object{}
 	}
@@ -66,10 +68,11 @@ func (s *store) loadPins() error {
 		return err
 	}
 	for _, entry := range entries {
-		build, err := strconv.ParseUint(entry.Name(), 10, 64)
+		number, err := strconv.ParseUint(entry.Name(), 10, 64)
 		if err != nil {
 			continue
 		}
+		build := ids.Build(number)
 		records, err := s.getPinLog(build).loadRecords()
 		if err != nil {
 			return err
@@ -162,7 +165,7 @@ func (s *store) visitObjects(visit func(digest, *object)) {
 	}
 }
 
-func (s *store) getPinLog(build uint64) *pinLog {
+func (s *store) getPinLog(build ids.Build) *pinLog {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.pinLogs[build] == nil {
@@ -207,14 +210,14 @@ func (s *store) pinCopy(id contentID, key pinKey, kind pinKind) error {
 }
 
 // pinObject records that build may read id, whether or not the node has a copy.
-func (s *store) pinObject(id contentID, build uint64) error {
+func (s *store) pinObject(id contentID, build ids.Build) error {
 	p := &s.partitions[id.digest[0]]
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return s.addPinLocked(id, s.ensureVerifiedObjectLocked(id), pinKey{build: build}, pinFetched)
 }
 
-func (s *store) describeCopy(id contentID, build uint64) (isPinned, hasCopy bool) {
+func (s *store) describeCopy(id contentID, build ids.Build) (isPinned, hasCopy bool) {
 	s.visitObject(id.digest, func(o *object) {
 		if o.size == id.size {
 			isPinned, hasCopy = o.isPinnedBy(build), o.copy != nil
@@ -271,13 +274,13 @@ func (s *store) writeCopy(content io.Reader, kind pinKind, accept func(contentID
 }
 
 // receiveCopy is writeCopy for content that must match expected.
-func (s *store) receiveCopy(content io.Reader, expected contentID, build uint64, kind pinKind) error {
+func (s *store) receiveCopy(content io.Reader, expected contentID, build ids.Build, kind pinKind) error {
 	_, err := s.writeCopy(content, kind, func(id contentID) (pinKey, error) { return pinKey{build: build}, expected.checkMatch(id) })
 	return err
 }
 
 // commitFetched is commitCopy for a fetch, whose content must match id.
-func (s *store) commitFetched(temporary *temporaryFile, id contentID, source *member, build uint64) error {
+func (s *store) commitFetched(temporary *temporaryFile, id contentID, source *member, build ids.Build) error {
 	actual, err := temporary.finishContent()
 	if err := cmp.Or(err, id.checkMatch(actual)); err != nil {
 		return err

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"allstop/internal/ids"
 )
 
 func TestFullDiskFailsWriteAndAllowsRewrite(t *testing.T) {
@@ -33,7 +35,7 @@ func TestFullDiskFailsWriteAndAllowsRewrite(t *testing.T) {
 	n.freeSize.Store(1 << 30)
 	n.putContent(content)
 	n = n.restartNode(n.directory)
-	n.store.collectGarbage(func(uint64) bool { return false }, true)
+	n.store.collectGarbage(func(ids.Build) bool { return false }, true)
 	require.True(t, n.hasIntactFile(ref))
 }
 
@@ -49,11 +51,11 @@ func TestStoreRecoversFromPowerLoss(t *testing.T) {
 
 	n = n.restartNode(n.directory)
 	require.NoFileExists(t, filepath.Join(n.store.disk.temporaryDirectory, "partial"))
-	n.store.collectGarbage(func(uint64) bool { return true }, false)
+	n.store.collectGarbage(func(ids.Build) bool { return true }, false)
 	n.requireContent(intact, []byte("intact"))
 	require.ErrorIs(t, n.FetchArtifact(c.ctx, testBuild, truncated), ErrLost)
 	n.requireContent(n.putContent([]byte("truncated")), []byte("truncated"))
-	n.store.collectGarbage(func(uint64) bool { return false }, true)
+	n.store.collectGarbage(func(ids.Build) bool { return false }, true)
 	require.NoFileExists(t, n.getPath(orphan))
 	require.True(t, n.hasIntactFile(intact))
 }

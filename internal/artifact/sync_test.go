@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -42,7 +43,7 @@ func TestSyncPinsAndFlushesCopiesThatAlreadyExist(t *testing.T) {
 	}
 	ref = c.nodes[0].putContent(content)
 	require.Empty(t, c.listHolders(ref, testBuild))
-	for _, build := range []uint64{testBuild, testBuild + 1} {
+	for _, build := range []ids.Build{testBuild, testBuild + 1} {
 		require.NoError(t, c.nodes[0].SyncArtifact(c.ctx, build, ref))
 		require.GreaterOrEqual(t, len(c.listHolders(ref, build)), 2)
 	}

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/wakeup"
 )
@@ -122,7 +123,7 @@ func streamSources(ctx context.Context, open func(context.Context, ...grpc.CallO
 // UploadInputs stores one unsynced copy of each source for build, which the user owns, and returns their handles. It sends
 // only what the pool lacks. If the reference of a source is an earlier handle, the copy that it names is reused.
 // The error is ErrCorrupt if the content of a source does not match its reference.
-func UploadInputs(ctx context.Context, callGateway GatewayCaller, build uint64, sources []Source) ([]*pb.ArtifactRef, error) {
+func UploadInputs(ctx context.Context, callGateway GatewayCaller, build ids.Build, sources []Source) ([]*pb.ArtifactRef, error) {
 	distinct, err := removeDuplicates(sources)
 	if err != nil {
 		return nil, err
@@ -146,7 +147,7 @@ func UploadInputs(ctx context.Context, callGateway GatewayCaller, build uint64, 
 
 type inputUploader struct {
 	callGateway GatewayCaller
-	build       uint64
+	build       ids.Build
 
 	mutex       sync.Mutex
 	hints       map[digest]locationHint

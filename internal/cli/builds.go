@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"allstop/internal/client"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/safetext"
 )
@@ -40,9 +41,9 @@ type buildListing struct {
 
 // StopListing holds the fields of `ps --json` that only a stopped build has.
 type StopListing struct {
-	Epoch          uint64 `json:"epoch"`
-	StoppedBy      string `json:"stopped_by"`
-	StopDurationMs int64  `json:"stop_duration_ms"`
+	Epoch          ids.Epoch `json:"epoch"`
+	StoppedBy      string    `json:"stopped_by"`
+	StopDurationMs int64     `json:"stop_duration_ms"`
 }
 
 func (app *application) newPsCommand() *cobra.Command {
@@ -147,7 +148,7 @@ characters in TEXT appear as escapes.
 
 With --json, each line is {"thread", "thread_name", "node", "time_ms", "text"}.`,
 	}
-	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build uint64, _ []string) error {
+	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build ids.Build, _ []string) error {
 		// The writer keeps its first error, which the last Flush returns.
 		writer := bufio.NewWriter(app.Stdout)
 		_, err := pool.WatchBuild(ctx, &pb.WatchBuildRequest{Build: build, Logs: true, Follow: follow}, func(progress *pb.BuildProgress) {
@@ -173,7 +174,7 @@ func (app *application) newKillCommand() *cobra.Command {
 		Short: "Cancel a build",
 		Long:  "Cancel BUILD, running or stopped, and return once its commands are dead. Any that may not be are named on stderr.\nA build that has ended keeps its state.",
 	}
-	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build uint64, _ []string) error {
+	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build ids.Build, _ []string) error {
 		status, err := pool.KillBuild(ctx, build)
 		if err != nil {
 			return err

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"allstop/internal/client"
+	"allstop/internal/ids"
 	"allstop/internal/trace"
 )
 
@@ -163,7 +164,7 @@ func (app *application) wrapPoolRun(run func(ctx context.Context, pool *client.C
 }
 
 // setBuildRun makes command take a build id as its first argument, and passes the others to run.
-func (app *application) setBuildRun(command *cobra.Command, run func(ctx context.Context, pool *client.Client, build uint64, arguments []string) error) {
+func (app *application) setBuildRun(command *cobra.Command, run func(ctx context.Context, pool *client.Client, build ids.Build, arguments []string) error) {
 	if command.Args == nil {
 		command.Args = cobra.ExactArgs(1)
 	}

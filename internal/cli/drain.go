@@ -55,9 +55,9 @@ func describeDraining(response *pb.DrainNodeResponse) string {
 	if len(response.Builds) == 0 {
 		return "draining, copying its artifacts, which needs two other nodes in service"
 	}
-	ids := make([]string, len(response.Builds))
+	names := make([]string, len(response.Builds))
 	for index, build := range response.Builds {
-		ids[index] = client.FormatBuildID(build)
+		names[index] = client.FormatBuildID(build)
 	}
-	return "draining, still used by " + strings.Join(ids, ", ")
+	return "draining, still used by " + strings.Join(names, ", ")
 }

@@ -10,6 +10,7 @@ import (
 
 	"allstop/internal/client"
 	"allstop/internal/debugger"
+	"allstop/internal/ids"
 )
 
 func (app *application) newDumpCommand() *cobra.Command {
@@ -22,7 +23,7 @@ a pool. FILE holds the program, its parameters and every value that its threads 
 		Example: "  allstop dump b-12 --output nightly.dump",
 		Args:    cobra.ExactArgs(1),
 	}
-	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build uint64, _ []string) error {
+	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build ids.Build, _ []string) error {
 		return app.writeDump(ctx, pool, build, outputPath)
 	})
 	command.Flags().StringVarP(&outputPath, "output", "o", "", "`FILE` to write")
@@ -30,7 +31,7 @@ a pool. FILE holds the program, its parameters and every value that its threads 
 	return command
 }
 
-func (app *application) writeDump(ctx context.Context, pool *client.Client, build uint64, path string) error {
+func (app *application) writeDump(ctx context.Context, pool *client.Client, build ids.Build, path string) error {
 	stop, err := openStop(ctx, pool, build)
 	if err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 	"allstop/internal/client"
 	"allstop/internal/debugger"
 	"allstop/internal/htmlreport"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -74,7 +75,7 @@ Two inspections of one revision are identical.`,
 			return app.printStop(ctx, stop, "summary")
 		})
 	}
-	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build uint64, arguments []string) error {
+	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build ids.Build, arguments []string) error {
 		return inspectStop(ctx, arguments, func() (*debugger.Stop, error) { return openStop(ctx, pool, build) })
 	})
 	inspectBuild := command.RunE
@@ -105,7 +106,7 @@ Two inspections of one revision are identical.`,
 }
 
 // openStop returns the stop of a stopped build, or the cut of a failed one.
-func openStop(ctx context.Context, pool *client.Client, build uint64) (*debugger.Stop, error) {
+func openStop(ctx context.Context, pool *client.Client, build ids.Build) (*debugger.Stop, error) {
 	stop, err := debugger.OpenStop(ctx, pool, build)
 	if status.Code(err) == codes.FailedPrecondition {
 		return nil, explainMissingStop(ctx, pool, build, err)
@@ -114,7 +115,7 @@ func openStop(ctx context.Context, pool *client.Client, build uint64) (*debugger
 }
 
 // explainMissingStop adds the commands that help to err, which reports that build is not stopped.
-func explainMissingStop(ctx context.Context, pool *client.Client, build uint64, err error) error {
+func explainMissingStop(ctx context.Context, pool *client.Client, build ids.Build, err error) error {
 	if buildStatus, statusErr := pool.GetBuild(ctx, build); statusErr == nil && buildStatus.End != nil {
 		return fmt.Errorf("%w\n`allstop wait %s` prints its outcome; `allstop debug FILE` runs it again and stops where a thread fails", err, client.FormatBuildID(build))
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"allstop/internal/client"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/poolexecutor"
 	"allstop/internal/trace"
@@ -50,7 +51,7 @@ func (l *poolLink) newConfig(ctx context.Context, onSubmit func(*pb.BuildStatus)
 }
 
 // watchConditions says when build is stopped or waits, until the returned function is called.
-func (app *application) watchConditions(ctx context.Context, pool *client.Client, build uint64) (stop func()) {
+func (app *application) watchConditions(ctx context.Context, pool *client.Client, build ids.Build) (stop func()) {
 	printer := &progressPrinter{writer: app.Stderr, monitor: trace.NewMonitor(), showsOnlyConditions: true}
 	stopRefreshing := printer.startRefreshing()
 	ctx, cancel := context.WithCancel(ctx)

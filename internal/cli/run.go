@@ -10,6 +10,7 @@ import (
 
 	"allstop/internal/client"
 	"allstop/internal/debugger"
+	"allstop/internal/ids"
 	"allstop/internal/interpreter"
 	"allstop/internal/ninjabuild"
 	"allstop/internal/pb"
@@ -122,7 +123,7 @@ func (app *application) finishRun(ctx context.Context, pool *client.Client, stat
 }
 
 // superviseBuild follows a build that this command has started, and kills it if ctx ends.
-func (app *application) superviseBuild(ctx context.Context, pool *client.Client, build uint64) (*pb.BuildStatus, error) {
+func (app *application) superviseBuild(ctx context.Context, pool *client.Client, build ids.Build) (*pb.BuildStatus, error) {
 	id := client.FormatBuildID(build)
 	fmt.Fprintf(app.Stderr, "%s: started\n", id)
 	status, err := app.followBuild(ctx, pool, build)
@@ -143,7 +144,7 @@ func (app *application) newWaitCommand() *cobra.Command {
 		Short: "Wait for a build, and print what run prints",
 		Long:  "Wait until BUILD has ended, with the output and the exit code of run. Ctrl-C leaves the build running.",
 	}
-	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build uint64, _ []string) error {
+	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build ids.Build, _ []string) error {
 		if err := createOutputDirectory(outputDirectory); err != nil {
 			return err
 		}
@@ -163,7 +164,7 @@ func (app *application) newWaitCommand() *cobra.Command {
 }
 
 // followBuild shows the log and the progress of build on stderr until the build has ended.
-func (app *application) followBuild(ctx context.Context, pool *client.Client, build uint64) (*pb.BuildStatus, error) {
+func (app *application) followBuild(ctx context.Context, pool *client.Client, build ids.Build) (*pb.BuildStatus, error) {
 	printer := newProgressPrinter(app.Stderr, time.Now())
 	app.monitor, printer.isNinjaBuild = printer.monitor, app.isNinjaBuild
 	defer printer.startRefreshing()()

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"allstop/internal/client"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -21,7 +22,7 @@ func (app *application) newShareCommand() *cobra.Command {
 with whom it is shared. For the build's owner and administrators.`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build uint64, users []string) error {
+	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build ids.Build, users []string) error {
 		request := &pb.ShareBuildRequest{Build: build, AddedUsers: users}
 		if remove {
 			request.AddedUsers, request.RemovedUsers = nil, users

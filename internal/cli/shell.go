@@ -17,6 +17,7 @@ import (
 	"allstop/internal/client"
 	"allstop/internal/clientagent"
 	"allstop/internal/debugger"
+	"allstop/internal/ids"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 )
@@ -87,7 +88,7 @@ func (app *application) setSessionRun(command *cobra.Command, start *pb.SessionS
 	if command.Args == nil {
 		command.Args = cobra.MinimumNArgs(2)
 	}
-	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build uint64, arguments []string) error {
+	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build ids.Build, arguments []string) error {
 		id, nameErr := debugger.ParseThreadID(arguments[0])
 		start.Build, start.Target, start.Argv = build, &pb.CommandTarget{Thread: id}, arguments[1:]
 		// Without a stop that lists the thread, the controller searches all nodes for its id.

@@ -10,6 +10,7 @@ import (
 
 	"allstop/internal/client"
 	"allstop/internal/debugger"
+	"allstop/internal/ids"
 )
 
 func (app *application) newPauseCommand() *cobra.Command {
@@ -30,8 +31,8 @@ func (app *application) newRefreshCommand() *cobra.Command {
 }
 
 // newStopCommand completes a command that obtains a stop with getStop and prints its summary.
-func (app *application) newStopCommand(getStop func(context.Context, debugger.Caller, uint64) (*debugger.Stop, error), command *cobra.Command) *cobra.Command {
-	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build uint64, _ []string) error {
+func (app *application) newStopCommand(getStop func(context.Context, debugger.Caller, ids.Build) (*debugger.Stop, error), command *cobra.Command) *cobra.Command {
+	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build ids.Build, _ []string) error {
 		stop, err := getStop(ctx, pool, build)
 		if err != nil {
 			return err
@@ -73,7 +74,7 @@ func (app *application) newResumeCommand() *cobra.Command {
 		Short: "Resume a stopped build",
 		Long:  `Resume BUILD, for all debug sessions. With --json, print the object of "run --json".`,
 	}
-	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build uint64, _ []string) error {
+	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build ids.Build, _ []string) error {
 		if err := debugger.ResumeBuild(ctx, pool, build); err != nil {
 			return err
 		}
@@ -91,7 +92,7 @@ func (app *application) newRestartCommand() *cobra.Command {
 not have ended; it may be stopped at its failure. In a stopped build it restarts on resume.`,
 		Args: cobra.ExactArgs(2),
 	}
-	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build uint64, arguments []string) error {
+	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build ids.Build, arguments []string) error {
 		thread, err := debugger.ParseThreadID(arguments[0])
 		if err != nil {
 			return withExitCode(exitUsage, err)
@@ -106,7 +107,7 @@ not have ended; it may be stopped at its failure. In a stopped build it restarts
 }
 
 // confirmAction prints the summary of build under --json, and otherwise message.
-func (app *application) confirmAction(ctx context.Context, pool *client.Client, build uint64, message string) error {
+func (app *application) confirmAction(ctx context.Context, pool *client.Client, build ids.Build, message string) error {
 	if !app.json {
 		return writeText(app.Stdout, client.FormatBuildID(build)+": "+message)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"allstop/internal/client"
+	"allstop/internal/ids"
 	"allstop/internal/trace"
 )
 
@@ -21,7 +22,7 @@ func (app *application) newTraceCommand() *cobra.Command {
 format. Perfetto (https://ui.perfetto.dev) opens it, with a process for each node and a track for each thread.`,
 		Example: "  allstop trace b-12 --output b-12.json",
 	}
-	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build uint64, _ []string) error {
+	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build ids.Build, _ []string) error {
 		status, err := pool.GetBuild(ctx, build)
 		if err != nil {
 			return err

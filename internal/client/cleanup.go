@@ -1,13 +1,16 @@
 package client
 
-import "allstop/internal/pb"
+import (
+	"allstop/internal/ids"
+	"allstop/internal/pb"
+)
 
 // Cleanup is what must happen in the pool if this process dies now. At most one field is set.
 type Cleanup struct {
 	// Submission may have started a build, which must be killed.
 	Submission *pb.SubmitBuildRequest
 	// Build must be killed.
-	Build uint64
+	Build ids.Build
 	// Detach must be sent.
 	Detach *pb.DetachRequest
 }

@@ -16,6 +16,7 @@ import (
 
 	"allstop/internal/artifact"
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 )
@@ -76,7 +77,7 @@ func (c *Client) CallPool(ctx context.Context, call Call) error {
 
 // CallBuild runs call against the coordinator of build, again after each failover. For a build that
 // has ended it chooses any live controller.
-func (c *Client) CallBuild(ctx context.Context, build uint64, call Call) error {
+func (c *Client) CallBuild(ctx context.Context, build ids.Build, call Call) error {
 	return c.router.routeRequest(ctx, request{build: build, call: call})
 }
 
@@ -98,7 +99,7 @@ func CallMethod[Service, Request, Response any](ctx context.Context, c *Client, 
 }
 
 // GetBuild returns the status of build.
-func (c *Client) GetBuild(ctx context.Context, build uint64) (*pb.BuildStatus, error) {
+func (c *Client) GetBuild(ctx context.Context, build ids.Build) (*pb.BuildStatus, error) {
 	status, err := CallMethod(ctx, c, pb.NewPoolServiceClient, pb.PoolServiceClient.GetBuild, &pb.BuildRequest{Build: build})
 	if err != nil {
 		return nil, err
@@ -127,7 +128,7 @@ func (c *Client) ListNodes(ctx context.Context) ([]*pb.NodeStatus, error) {
 }
 
 // KillBuild cancels build, and returns once it has ended and its commands are dead.
-func (c *Client) KillBuild(ctx context.Context, build uint64) (status *pb.BuildStatus, err error) {
+func (c *Client) KillBuild(ctx context.Context, build ids.Build) (status *pb.BuildStatus, err error) {
 	err = c.CallBuild(ctx, build, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
 		status, err = pb.NewBuildServiceClient(connection).KillBuild(ctx, &pb.BuildRequest{Build: build})
 		return err

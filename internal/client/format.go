@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"allstop/internal/ids"
 	"allstop/internal/interpreter"
 	"allstop/internal/pb"
 	"allstop/internal/safetext"
@@ -16,16 +17,18 @@ import (
 const buildIDPrefix = "b-"
 
 // ParseBuildID parses an id such as "b-12". The prefix is optional.
-func ParseBuildID(text string) (uint64, error) {
+func ParseBuildID(text string) (ids.Build, error) {
 	build, err := strconv.ParseUint(strings.TrimPrefix(text, buildIDPrefix), 10, 64)
 	if err != nil || build == noBuild {
 		return 0, fmt.Errorf("invalid build id %q, expected an id such as b-12", text)
 	}
-	return build, nil
+	return ids.Build(build), nil
 }
 
 // FormatBuildID returns the id as users see it.
-func FormatBuildID(build uint64) string { return buildIDPrefix + strconv.FormatUint(build, 10) }
+func FormatBuildID(build ids.Build) string {
+	return buildIDPrefix + strconv.FormatUint(uint64(build), 10)
+}
 
 // FormatBuildState returns "running", "stopped", "succeeded", "failed" or "cancelled".
 func FormatBuildState(state pb.BuildState) string {

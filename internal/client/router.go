@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 	"allstop/internal/wakeup"
@@ -80,7 +81,7 @@ type route struct {
 
 // request is a call together with what the router must know about it.
 type request struct {
-	build uint64
+	build ids.Build
 	// affinity selects the controller that is asked first, so that requests for noBuild can use all of them.
 	affinity uint64
 	// transfer describes a call that moves artifacts to or from the nodes. It is empty for any other.
@@ -89,7 +90,7 @@ type request struct {
 }
 
 type routeKey struct {
-	build           uint64
+	build           ids.Build
 	controllerIndex int
 }
 
@@ -150,7 +151,7 @@ func (r *router) routeRequest(ctx context.Context, request request) error {
 }
 
 // requestStatus asks the controller at address for the status of build.
-func (r *router) requestStatus(ctx context.Context, address string, build uint64) (*pb.BuildStatus, error) {
+func (r *router) requestStatus(ctx context.Context, address string, build ids.Build) (*pb.BuildStatus, error) {
 	connection, err := r.connect(address)
 	if err != nil {
 		return nil, err
@@ -188,7 +189,7 @@ func (r *router) findRoute(ctx context.Context, key routeKey, candidates []strin
 
 // lookUpRoute asks the first of candidates which controller serves build, and the next as soon as the
 // previous has failed or has taken retryInterval.
-func (r *router) lookUpRoute(ctx context.Context, build uint64, candidates []string) (route, error) {
+func (r *router) lookUpRoute(ctx context.Context, build ids.Build, candidates []string) (route, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan lookupResult, len(candidates))
@@ -223,7 +224,7 @@ func (r *router) lookUpRoute(ctx context.Context, build uint64, candidates []str
 }
 
 // deriveRoute returns the route of build, according to one controller's answer.
-func deriveRoute(build uint64, result lookupResult) (route, error) {
+func deriveRoute(build ids.Build, result lookupResult) (route, error) {
 	switch {
 	case build == noBuild && status.Code(result.err) == codes.NotFound:
 		return route{address: result.address}, nil

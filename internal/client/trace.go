@@ -5,11 +5,12 @@ import (
 
 	"google.golang.org/grpc"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
 // GetTrace returns the records of the trace of build, in the order of their collection.
-func (c *Client) GetTrace(ctx context.Context, build uint64) (batches []*pb.SpanBatch, err error) {
+func (c *Client) GetTrace(ctx context.Context, build ids.Build) (batches []*pb.SpanBatch, err error) {
 	err = c.CallBuild(ctx, build, func(ctx context.Context, connection grpc.ClientConnInterface) error {
 		batches = nil
 		stream, err := pb.NewBuildServiceClient(connection).GetTrace(ctx, &pb.BuildRequest{Build: build})

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"allstop/internal/artifact"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -19,11 +20,11 @@ func (c *Client) callGateway(ctx context.Context, affinity uint64, call Call) er
 }
 
 // UploadInputs is artifact.UploadInputs through all controllers.
-func (c *Client) UploadInputs(ctx context.Context, build uint64, sources []artifact.Source) ([]*pb.ArtifactRef, error) {
+func (c *Client) UploadInputs(ctx context.Context, build ids.Build, sources []artifact.Source) ([]*pb.ArtifactRef, error) {
 	return artifact.UploadInputs(ctx, c.callGateway, build, sources)
 }
 
 // NewDownloader returns a downloader that uses all controllers, until ctx ends.
-func (c *Client) NewDownloader(ctx context.Context, build uint64) *Downloader {
+func (c *Client) NewDownloader(ctx context.Context, build ids.Build) *Downloader {
 	return artifact.NewDownloader(ctx, c.callGateway, build)
 }

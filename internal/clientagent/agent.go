@@ -65,7 +65,7 @@ type Agent struct {
 	// endSignal is 0 until SetEndSignal.
 	endSignal atomic.Int32
 	// build is set by JoinBuild.
-	build uint64
+	build ids.Build
 }
 
 // New returns an agent whose gate is closed until its build runs. The caller must close it.

@@ -6,6 +6,7 @@ import (
 
 	"allstop/internal/command"
 	"allstop/internal/epoch"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -42,14 +43,14 @@ func newGate(commands *command.Group) *gate {
 }
 
 // admitTerm returns false for a deposed coordinator.
-func (g *gate) admitTerm(term uint64) bool {
+func (g *gate) admitTerm(term ids.Term) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	return g.participant.AdmitTerm(term)
 }
 
 // applyDirective opens or closes the gate. It returns the status to send and the stop to confirm, each nil if there is none.
-func (g *gate) applyDirective(ctx context.Context, term uint64, directive *pb.Directive) (*pb.GateStatus, *stop) {
+func (g *gate) applyDirective(ctx context.Context, term ids.Term, directive *pb.Directive) (*pb.GateStatus, *stop) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	effects := g.participant.ApplyDirective(term, directive, false, 0)

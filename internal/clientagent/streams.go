@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/epoch"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 	"allstop/internal/wakeup"
@@ -26,9 +27,10 @@ const (
 // sender answers one frame of the coordinator.
 type sender struct {
 	// ctx ends with the stream, after which frames are discarded. The coordinator then repeats its own.
-	ctx         context.Context
-	queue       *frameQueue
-	build, term uint64
+	ctx   context.Context
+	queue *frameQueue
+	build ids.Build
+	term  ids.Term
 }
 
 func (s sender) sendFrame(frame *pb.NodeFrame) {
@@ -39,7 +41,7 @@ func (s sender) sendFrame(frame *pb.NodeFrame) {
 }
 
 // JoinBuild connects the agent to the build that was submitted with its key digest, and returns at once. It must be called at most once.
-func (a *Agent) JoinBuild(build uint64) {
+func (a *Agent) JoinBuild(build ids.Build) {
 	a.build = build
 	for _, isControl := range []bool{true, false} {
 		a.streams.Go(func() {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/limits"
 	"allstop/internal/wakeup"
 )
@@ -23,7 +24,7 @@ type retention struct {
 }
 
 type retainedCommand struct {
-	build      uint64
+	build      ids.Build
 	hasTree    bool
 	size       int64
 	expiryTime time.Time
@@ -82,7 +83,7 @@ func (r *retention) removeCommands(selectCommand func([]retainedCommand) int) {
 // that has the most, so that one build with many failures does not displace the only failure of another.
 func findExcessCommand(commands []retainedCommand) int {
 	var totalSize int64
-	counts, maxCount, treeBuilds := map[uint64]int{}, 0, map[uint64]bool{}
+	counts, maxCount, treeBuilds := map[ids.Build]int{}, 0, map[ids.Build]bool{}
 	for index, command := range commands {
 		if command.size > limits.RetainedSize {
 			return index

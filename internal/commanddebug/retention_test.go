@@ -9,13 +9,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/ids"
 	"allstop/internal/limits"
 )
 
 func TestRetentionLimits(t *testing.T) {
 	var r retention
 	var released []string
-	add := func(name string, build uint64, size int64) {
+	add := func(name string, build ids.Build, size int64) {
 		r.addCommand(retainedCommand{build: build, size: size, release: func() { released = append(released, name) }})
 	}
 	add("only failure", 1, 1)

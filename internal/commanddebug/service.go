@@ -19,6 +19,7 @@ import (
 
 	"allstop/internal/command"
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
@@ -36,7 +37,7 @@ const (
 
 // Subject is the command of one thread.
 type Subject struct {
-	Build   uint64
+	Build   ids.Build
 	Thread  uint32
 	Command *command.Command
 	// HasTree is set if the command keeps the index of a tree in memory.
@@ -51,7 +52,7 @@ type Subject struct {
 func (s *Subject) SetFailure(description string) { s.failure.Store(description) }
 
 type threadKey struct {
-	build  uint64
+	build  ids.Build
 	thread uint32
 }
 
@@ -90,14 +91,14 @@ func (s *Service) RemoveSubject(subject *Subject) {
 }
 
 // FindSubject returns nil if the thread has no command.
-func (s *Service) FindSubject(build uint64, thread uint32) *Subject {
+func (s *Service) FindSubject(build ids.Build, thread uint32) *Subject {
 	found, _ := s.subjects.Load(threadKey{build, thread})
 	subject, _ := found.(*Subject)
 	return subject
 }
 
 // ListThreads returns the threads of build that have a command, also those that have ended by its failure.
-func (s *Service) ListThreads(build uint64) (threads []uint32) {
+func (s *Service) ListThreads(build ids.Build) (threads []uint32) {
 	for key := range s.subjects.Range {
 		if key := key.(threadKey); key.build == build {
 			threads = append(threads, key.thread)
@@ -107,7 +108,7 @@ func (s *Service) ListThreads(build uint64) (threads []uint32) {
 }
 
 // InspectForCut returns the processes and native stacks of all commands of build, since they end with it.
-func (s *Service) InspectForCut(ctx context.Context, build uint64) []*pb.NativeCommand {
+func (s *Service) InspectForCut(ctx context.Context, build ids.Build) []*pb.NativeCommand {
 	ctx, cancel := context.WithTimeout(ctx, cutInspectionTimeout)
 	defer cancel()
 	return s.InspectThreads(ctx, build, s.ListThreads(build), pb.NativeDetail_NATIVE_DETAIL_SOURCES)
@@ -131,7 +132,7 @@ func (s *Service) InspectCommands(request *pb.InspectCommandsRequest, stream grp
 }
 
 // InspectThreads returns a report for each of threads that has a command with processes, or one that has ended.
-func (s *Service) InspectThreads(ctx context.Context, build uint64, threads []uint32, detail pb.NativeDetail) []*pb.NativeCommand {
+func (s *Service) InspectThreads(ctx context.Context, build ids.Build, threads []uint32, detail pb.NativeDetail) []*pb.NativeCommand {
 	var subjects []*Subject
 	for _, thread := range threads {
 		if subject := s.FindSubject(build, thread); subject != nil {

@@ -8,6 +8,7 @@ import (
 
 	"allstop/internal/coordinator"
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 )
@@ -40,7 +41,7 @@ func (c *controller) synchronizeForUser(ctx context.Context) (identity.Identity,
 }
 
 // readBuild authorizes the caller for the build, with a state that is current.
-func (c *controller) readBuild(ctx context.Context, build uint64) (buildAccess, error) {
+func (c *controller) readBuild(ctx context.Context, build ids.Build) (buildAccess, error) {
 	user, err := c.synchronizeForUser(ctx)
 	if err != nil {
 		return buildAccess{}, err
@@ -49,7 +50,7 @@ func (c *controller) readBuild(ctx context.Context, build uint64) (buildAccess, 
 }
 
 // authorizeBuild authorizes user for the build, with the state that this controller has applied.
-func (c *controller) authorizeBuild(user identity.Identity, build uint64) (buildAccess, error) {
+func (c *controller) authorizeBuild(user identity.Identity, build ids.Build) (buildAccess, error) {
 	record, err := c.state.FindBuild(build)
 	if err != nil {
 		return buildAccess{}, c.convertError(err)
@@ -67,7 +68,7 @@ func (c *controller) authorizeBuild(user identity.Identity, build uint64) (build
 // routeBuild authorizes a request for the build's coordinator. It fails with UNAVAILABLE unless the
 // build has ended, or is queued or runs here. In the last case it does not wait for Raft, which must
 // stay off the path of a stop; nodes refuse the frames of a coordinator that has been replaced.
-func (c *controller) routeBuild(ctx context.Context, build uint64) (buildAccess, error) {
+func (c *controller) routeBuild(ctx context.Context, build ids.Build) (buildAccess, error) {
 	user, err := authenticateUser(ctx)
 	if err != nil {
 		return buildAccess{}, err
@@ -86,7 +87,7 @@ func (c *controller) routeBuild(ctx context.Context, build uint64) (buildAccess,
 }
 
 // routeAdmittedBuild is routeBuild, but waits while the build is queued.
-func (c *controller) routeAdmittedBuild(ctx context.Context, build uint64) (buildAccess, error) {
+func (c *controller) routeAdmittedBuild(ctx context.Context, build ids.Build) (buildAccess, error) {
 	for {
 		access, err := c.routeBuild(ctx, build)
 		if err != nil || !access.record.Queued {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 )
@@ -42,7 +43,7 @@ func TestEveryMethodRefusesOtherRolesAndUsers(t *testing.T) {
 	otherUser := pool.authority.NewDialer(identity.RoleUser, "bob")
 	for _, refusal := range []struct {
 		service grpc.ServiceDesc
-		build   uint64
+		build   ids.Build
 		callers []*transport.Dialer
 	}{
 		{pb.BuildService_ServiceDesc, build, []*transport.Dialer{node, controller, otherUser}},

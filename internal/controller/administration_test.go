@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -25,7 +26,7 @@ func TestNodeIsDrainedAndRemoved(t *testing.T) {
 	drain, removal := &pb.DrainNodeRequest{Node: "node-0", Draining: true}, &pb.RemoveNodeRequest{Node: "node-0"}
 	response, err := client.DrainNode(ctx, drain)
 	require.NoError(t, err)
-	require.Equal(t, []uint64{build}, response.Builds)
+	require.Equal(t, []ids.Build{build}, response.Builds)
 	require.False(t, response.Drained)
 	waitUntil(t, func() bool { return len(nodes[1].ListNodes()) > 0 && nodes[1].ListNodes()[0].Record.Draining })
 	_, err = client.KillBuild(ctx, &pb.BuildRequest{Build: build})

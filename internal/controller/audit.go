@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/poolstate"
 	"allstop/internal/wakeup"
@@ -36,7 +37,7 @@ func (w *auditWrites) updatePending(added ...chan struct{}) []chan struct{} {
 	return slices.Clone(w.pending)
 }
 
-func newAuditRecord(user identity.Identity, action string, build uint64, detail string) *pb.AuditRecord {
+func newAuditRecord(user identity.Identity, action string, build ids.Build, detail string) *pb.AuditRecord {
 	detail = strings.ToValidUTF8(detail[:min(len(detail), maxAuditDetailLength)], "")
 	return &pb.AuditRecord{TimeUnixMs: time.Now().UnixMilli(), User: user.Name, Action: action, Build: build, Detail: detail}
 }

@@ -7,6 +7,7 @@ import (
 
 	"allstop/internal/coordinator"
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 )
@@ -33,7 +34,7 @@ func (c *controller) waitForLastCoordinator(ctx context.Context, record *pb.Buil
 	return status.FromContextError(ctx.Err()).Err()
 }
 
-func (c *controller) waitForLocalCoordinator(ctx context.Context, build uint64) {
+func (c *controller) waitForLocalCoordinator(ctx context.Context, build ids.Build) {
 	if term := (*c.coordinators.terms.Load())[build]; term != nil && term.coordinator != nil {
 		select {
 		case <-term.coordinator.Done():

@@ -22,6 +22,7 @@ import (
 	"allstop/internal/artifact"
 	"allstop/internal/consensus"
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/limits"
 	"allstop/internal/membership"
 	"allstop/internal/mesh"
@@ -146,7 +147,7 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 		server:            server,
 		dialer:            dialer,
 		state:             poolstate.New(),
-		debugCopies:       debugCopies{byBuild: map[uint64]*pb.DebugStateCopy{}},
+		debugCopies:       debugCopies{byBuild: map[ids.Build]*pb.DebugStateCopy{}},
 		maintenanceNeeded: wakeup.NewSignal(),
 		view:              &pb.PoolView{},
 		reconciled:        make(chan struct{}),

@@ -10,13 +10,14 @@ import (
 
 	"allstop/internal/coordinator"
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/poolstate"
 )
 
 // coordinatorTerm is one term of one build on this controller.
 type coordinatorTerm struct {
-	term uint64
+	term ids.Term
 	// coordinator and cancel are nil if an earlier process of this controller had the term.
 	coordinator *coordinator.Coordinator
 	cancel      context.CancelFunc
@@ -39,14 +40,14 @@ type coordinatorSet struct {
 	group          sync.WaitGroup
 	// terms maps builds to their latest terms here. It is replaced, never changed, so that routing a
 	// frame takes no lock.
-	terms atomic.Pointer[map[uint64]*coordinatorTerm]
+	terms atomic.Pointer[map[ids.Build]*coordinatorTerm]
 	// wasReady is set once this process has had a current state.
 	wasReady bool
 }
 
 func newCoordinatorSet(ctx context.Context, controllerName string, create func(*pb.BuildRecord) *coordinator.Coordinator, handleReturn func()) *coordinatorSet {
 	s := &coordinatorSet{ctx: ctx, controllerName: controllerName, create: create, handleReturn: handleReturn}
-	s.terms.Store(&map[uint64]*coordinatorTerm{})
+	s.terms.Store(&map[ids.Build]*coordinatorTerm{})
 	return s
 }
 
@@ -75,7 +76,7 @@ func (s *coordinatorSet) updateTerms(state *poolstate.State) {
 		return
 	}
 	terms := maps.Clone(*s.terms.Load())
-	maps.DeleteFunc(terms, func(build uint64, term *coordinatorTerm) bool {
+	maps.DeleteFunc(terms, func(build ids.Build, term *coordinatorTerm) bool {
 		record, _ := state.FindBuild(build)
 		if record.GetTerm() != term.term {
 			term.stopCoordinator()
@@ -110,11 +111,11 @@ func (s *coordinatorSet) updateTerms(state *poolstate.State) {
 	}
 }
 
-func (t *coordinatorTerm) hasTerm(term uint64) bool {
+func (t *coordinatorTerm) hasTerm(term ids.Term) bool {
 	return t != nil && t.term == term
 }
 
-func (s *coordinatorSet) runTerm(ctx context.Context, build uint64, term *coordinatorTerm) {
+func (s *coordinatorSet) runTerm(ctx context.Context, build ids.Build, term *coordinatorTerm) {
 	slog.Info("coordinator started", "build", build, "term", term.term)
 	termCount.Inc()
 	term.coordinator.RunBuild(ctx)

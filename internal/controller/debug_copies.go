@@ -13,6 +13,7 @@ import (
 	"allstop/internal/consensus"
 	"allstop/internal/debugserver"
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 	"allstop/internal/wakeup"
@@ -26,7 +27,7 @@ const copyRetryInterval = 50 * time.Millisecond
 type debugCopies struct {
 	mutex sync.Mutex
 	// byBuild holds the highest term and the newest state of each build.
-	byBuild map[uint64]*pb.DebugStateCopy
+	byBuild map[ids.Build]*pb.DebugStateCopy
 }
 
 func (c *controller) exchangeDebugState(request *pb.DebugStateCopy) (*pb.DebugStateCopy, error) {
@@ -53,7 +54,7 @@ func (c *controller) exchangeDebugState(request *pb.DebugStateCopy) (*pb.DebugSt
 func (c *controller) dropEndedCopies() {
 	c.debugCopies.mutex.Lock()
 	defer c.debugCopies.mutex.Unlock()
-	maps.DeleteFunc(c.debugCopies.byBuild, func(build uint64, _ *pb.DebugStateCopy) bool {
+	maps.DeleteFunc(c.debugCopies.byBuild, func(build ids.Build, _ *pb.DebugStateCopy) bool {
 		record, _ := c.state.FindBuild(build)
 		return record.GetEnd() != nil || c.state.IsExpired(build)
 	})
@@ -68,8 +69,9 @@ func (s *controllerService) ExchangeDebugState(ctx context.Context, request *pb.
 
 // debugCopyStore is the access of one coordinator to the register of its build.
 type debugCopyStore struct {
-	controller  *controller
-	build, term uint64
+	controller *controller
+	build      ids.Build
+	term       ids.Term
 }
 
 func (s debugCopyStore) StoreCopy(ctx context.Context, state *pb.DebugState) error {

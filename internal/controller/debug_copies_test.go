@@ -6,13 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/poolstate"
 )
 
 func TestClaimReturnsTheNewestCopyAndFencesItsWriter(t *testing.T) {
-	c := &controller{state: poolstate.New(), debugCopies: debugCopies{byBuild: map[uint64]*pb.DebugStateCopy{}}}
-	storeCopy := func(term, version uint64) error {
+	c := &controller{state: poolstate.New(), debugCopies: debugCopies{byBuild: map[ids.Build]*pb.DebugStateCopy{}}}
+	storeCopy := func(term ids.Term, version uint64) error {
 		_, err := c.exchangeDebugState(&pb.DebugStateCopy{Build: 1, Term: term, State: &pb.DebugState{Term: term, Version: version}})
 		return err
 	}

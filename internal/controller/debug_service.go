@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/debugserver"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -40,13 +41,13 @@ func requireRunning(access buildAccess, err error) (debugAccess, error) {
 	return debugAccess{buildAccess: access, server: access.coordinator.GetDebugServer()}, nil
 }
 
-func (s *debugService) routeRequest(ctx context.Context, build uint64) (debugAccess, error) {
+func (s *debugService) routeRequest(ctx context.Context, build ids.Build) (debugAccess, error) {
 	return requireRunning(s.controller.routeBuild(ctx, build))
 }
 
 // routeInspection is routeRequest for a call that may report an existing stop without asking any node.
 // It confirms with Raft that the coordinator has not been replaced, so that the stop still holds.
-func (s *debugService) routeInspection(ctx context.Context, build uint64) (debugAccess, error) {
+func (s *debugService) routeInspection(ctx context.Context, build ids.Build) (debugAccess, error) {
 	access, err := s.routeRequest(ctx, build)
 	if err != nil || !access.coordinator.IsStopped() {
 		return access, err

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/membership"
 	"allstop/internal/pb"
 	"allstop/internal/proxytest"
@@ -210,12 +211,12 @@ func (p *testPool) newNode(name string) *testNode {
 }
 
 // waitForTerm waits until some node has a frame of the build with at least that term, and returns its term.
-func waitForTerm(t testing.TB, nodes []*testNode, build, minimum uint64) (term uint64) {
+func waitForTerm(t testing.TB, nodes []*testNode, build ids.Build, minimum ids.Term) (term ids.Term) {
 	t.Helper()
 	waitUntil(t, func() bool {
 		for _, node := range nodes {
 			if seen, found := node.terms.Load(build); found {
-				term = max(term, seen.(uint64))
+				term = max(term, seen.(ids.Term))
 			}
 		}
 		return term >= minimum

@@ -12,6 +12,7 @@ import (
 	"allstop/internal/consensus"
 	"allstop/internal/coordinator"
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/poolstate"
 	"allstop/internal/transport"
@@ -109,11 +110,11 @@ func (c *controller) UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*
 	return result.Record, err
 }
 
-func (c *controller) IsPinExpired(build uint64) bool {
+func (c *controller) IsPinExpired(build ids.Build) bool {
 	return c.state.IsExpired(build)
 }
 
-func (c *controller) ReserveBuild(ctx context.Context, user identity.Identity, uploadID string) (uint64, error) {
+func (c *controller) ReserveBuild(ctx context.Context, user identity.Identity, uploadID string) (ids.Build, error) {
 	if err := checkUploadID(uploadID); err != nil {
 		return 0, err
 	}
@@ -125,11 +126,11 @@ func (c *controller) ReserveBuild(ctx context.Context, user identity.Identity, u
 	return result.Build, err
 }
 
-func (c *controller) CanReadBuild(user identity.Identity, build uint64) bool {
+func (c *controller) CanReadBuild(user identity.Identity, build ids.Build) bool {
 	return user.Role == identity.RoleAdministrator || user.Role == identity.RoleUser && c.state.IsOwnedOrShared(build, user.Name)
 }
 
-func (c *controller) IsBuildOwner(user identity.Identity, build uint64) bool {
+func (c *controller) IsBuildOwner(user identity.Identity, build ids.Build) bool {
 	record, err := c.state.FindBuild(build)
 	return err == nil && record.GetOwner() == user.Name
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"allstop/internal/coordinator"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -56,7 +57,7 @@ func isRunning(record *pb.BuildRecord) bool {
 
 // fetchRemoteStatuses returns the statuses of the running builds among records that other controllers
 // coordinate, as far as those answer in time.
-func (c *controller) fetchRemoteStatuses(ctx context.Context, records []*pb.BuildRecord) map[uint64]*pb.BuildStatus {
+func (c *controller) fetchRemoteStatuses(ctx context.Context, records []*pb.BuildRecord) map[ids.Build]*pb.BuildStatus {
 	requests := map[string]*pb.CoordinatedBuildsRequest{}
 	for _, record := range records {
 		if isRunning(record) && record.Coordinator != c.name {
@@ -66,7 +67,7 @@ func (c *controller) fetchRemoteStatuses(ctx context.Context, records []*pb.Buil
 			requests[record.Coordinator].Builds = append(requests[record.Coordinator].Builds, record.Id)
 		}
 	}
-	statuses := map[uint64]*pb.BuildStatus{}
+	statuses := map[ids.Build]*pb.BuildStatus{}
 	if len(requests) == 0 {
 		return statuses
 	}

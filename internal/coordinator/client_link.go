@@ -26,7 +26,8 @@ type clientStream struct {
 
 // clientLink is the coordinator's end of the two streams of the client agent.
 type clientLink struct {
-	build, term uint64
+	build ids.Build
+	term  ids.Term
 	// silentTickCount counts the ticks of monitorClient since the last message on the control stream.
 	silentTickCount atomic.Int64
 	// isDisconnected is set from the time that a client which was in contact closes its control stream until it opens another.

@@ -114,7 +114,7 @@ func (c *Coordinator) ExecuteEffects() (deadline time.Time) {
 }
 
 // expireStop records the expiry before it resumes the build, so that a crash cannot leave the resume unexplained.
-func (c *Coordinator) expireStop(epoch uint64) {
+func (c *Coordinator) expireStop(epoch ids.Epoch) {
 	if err := c.recordStopExpiry(); err != nil {
 		slog.Warn("cannot record the expiry of the stop, so the build stays stopped", "build", c.record.Id, "error", err)
 		return

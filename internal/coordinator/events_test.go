@@ -100,7 +100,7 @@ func TestHigherTermDeposesTheCoordinator(t *testing.T) {
 
 // A directive can overtake the assignment, and the node then confirms a stop without shard 0.
 func TestMainIsListedBeforeItsShardOpensInEveryTerm(t *testing.T) {
-	for _, term := range []uint64{1, 2} {
+	for _, term := range []ids.Term{1, 2} {
 		c := New(Config{Record: &pb.BuildRecord{Term: term}})
 		t.Cleanup(c.stop)
 		require.Equal(t, []*pb.ThreadInfo{shard.NewMainInfo()}, c.threads.ListShardThreads(0), "term %d", term)

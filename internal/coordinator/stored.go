@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"allstop/internal/artifact"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 )
@@ -26,7 +27,7 @@ type storedMessage interface {
 // messageStore keeps the stored messages of one build on the pool's nodes.
 type messageStore struct {
 	artifacts *artifact.Remote
-	build     uint64
+	build     ids.Build
 }
 
 // writeMessage returns once message is synced.

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"allstop/internal/debugger"
+	"allstop/internal/ids"
 )
 
 const (
@@ -67,7 +68,7 @@ type adapter struct {
 	// stopChanged is nil unless an inspection waits for the next event, which closes it.
 	stopChanged chan struct{}
 	// firstEpoch is the epoch of the stopped event. That of stop is higher after a renumbering.
-	firstEpoch uint64
+	firstEpoch ids.Epoch
 	// noStopErr replaces errRunning as the reason why stop is nil.
 	noStopErr error
 	// pendingInspections were requested since the last resume request. It may be nil.

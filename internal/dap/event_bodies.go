@@ -1,5 +1,7 @@
 package dap
 
+import "allstop/internal/ids"
+
 // stoppedBody and continuedBody replace those of go-dap, which omit false.
 type stoppedBody struct {
 	Reason            string     `json:"reason"`
@@ -8,7 +10,7 @@ type stoppedBody struct {
 	ThreadID          uint32     `json:"threadId"`
 	AllThreadsStopped bool       `json:"allThreadsStopped"`
 	HitBreakpointIDs  []uint32   `json:"hitBreakpointIds,omitempty"`
-	Epoch             uint64     `json:"epoch"`
+	Epoch             ids.Epoch  `json:"epoch"`
 	Revision          uint32     `json:"revision"`
 	Complete          bool       `json:"complete"`
 	HitCount          int        `json:"hitCount"`
@@ -21,8 +23,8 @@ type continuedBody struct {
 }
 
 type revisionBody struct {
-	Epoch    uint64 `json:"epoch"`
-	Revision uint32 `json:"revision"`
+	Epoch    ids.Epoch `json:"epoch"`
+	Revision uint32    `json:"revision"`
 }
 
 // timingBody mirrors pb.StopTiming.

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/debugger"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -34,7 +35,7 @@ func TestWaitForInspectionsIsBoundedExceptForFailover(t *testing.T) {
 }
 
 func TestInspectionIsRepeatedOnlyWithinItsStop(t *testing.T) {
-	newStop := func(epoch uint64, revision uint32) *debugger.Stop {
+	newStop := func(epoch ids.Epoch, revision uint32) *debugger.Stop {
 		return debugger.NewStop(nil, &pb.Program{}, &pb.Snapshot{Epoch: epoch, Revision: revision})
 	}
 	first, revised, errReplaced := newStop(1, 1), newStop(1, 2), status.Error(codes.Aborted, "the revision was replaced")

@@ -14,6 +14,7 @@ import (
 
 	"allstop/internal/client"
 	"allstop/internal/debugger"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -35,7 +36,7 @@ func (p *stalledPool) WatchBuild(context.Context, *pb.WatchBuildRequest, func(*p
 	return nil, nil
 }
 
-func (p *stalledPool) CallBuild(ctx context.Context, _ uint64, call client.Call) error {
+func (p *stalledPool) CallBuild(ctx context.Context, _ ids.Build, call client.Call) error {
 	return call(ctx, p)
 }
 

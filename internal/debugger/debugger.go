@@ -16,21 +16,22 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
 // Caller reaches the coordinator of a build. *client.Client implements it.
 type Caller interface {
-	CallBuild(ctx context.Context, build uint64, call func(context.Context, grpc.ClientConnInterface) error) error
+	CallBuild(ctx context.Context, build ids.Build, call func(context.Context, grpc.ClientConnInterface) error) error
 }
 
 // PauseBuild stops the build until a resume, and returns the stop once it is published.
-func PauseBuild(ctx context.Context, caller Caller, build uint64) (*Stop, error) {
+func PauseBuild(ctx context.Context, caller Caller, build ids.Build) (*Stop, error) {
 	return fetchStop(ctx, caller, build, pb.DebugServiceClient.Pause, &pb.SessionRequest{Build: build})
 }
 
 // GetStop returns the newest revision of a stopped build.
-func GetStop(ctx context.Context, caller Caller, build uint64) (*Stop, error) {
+func GetStop(ctx context.Context, caller Caller, build ids.Build) (*Stop, error) {
 	return fetchStop(ctx, caller, build, pb.DebugServiceClient.GetSnapshot, &pb.BuildRequest{Build: build})
 }
 
@@ -56,12 +57,12 @@ func (s *Stop) InspectNewestRevision(ctx context.Context, inspect func(*Stop) er
 }
 
 // RefreshStop admits the threads that confirmed late, and returns the resulting revision.
-func RefreshStop(ctx context.Context, caller Caller, build uint64) (*Stop, error) {
+func RefreshStop(ctx context.Context, caller Caller, build ids.Build) (*Stop, error) {
 	return fetchStop(ctx, caller, build, pb.DebugServiceClient.Refresh, &pb.BuildRequest{Build: build})
 }
 
 // ResumeBuild ends the open epoch. It names that epoch, so a repetition after a failover cannot end a later one.
-func ResumeBuild(ctx context.Context, caller Caller, build uint64) error {
+func ResumeBuild(ctx context.Context, caller Caller, build ids.Build) error {
 	snapshot, err := fetchSnapshot(ctx, caller, build)
 	if err != nil {
 		return err
@@ -77,7 +78,7 @@ func ResumeBuild(ctx context.Context, caller Caller, build uint64) error {
 }
 
 // RestartThread restarts a thread from its checkpoint. In a stopped build it takes effect at the resume.
-func RestartThread(ctx context.Context, caller Caller, build uint64, thread uint32) error {
+func RestartThread(ctx context.Context, caller Caller, build ids.Build, thread uint32) error {
 	request := &pb.RestartThreadRequest{Build: build, Thread: thread}
 	_, err := callMethod(ctx, caller, build, pb.DebugServiceClient.RestartThread, request)
 	return err
@@ -92,7 +93,7 @@ func DetachSession(ctx context.Context, caller Caller, request *pb.DetachRequest
 // unaryMethod is a method expression of pb.DebugServiceClient.
 type unaryMethod[Request, Response any] = func(pb.DebugServiceClient, context.Context, Request, ...grpc.CallOption) (Response, error)
 
-func callMethod[Request, Response any](ctx context.Context, caller Caller, build uint64, method unaryMethod[Request, Response], request Request) (Response, error) {
+func callMethod[Request, Response any](ctx context.Context, caller Caller, build ids.Build, method unaryMethod[Request, Response], request Request) (Response, error) {
 	var response Response
 	err := caller.CallBuild(ctx, build, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
 		response, err = method(pb.NewDebugServiceClient(connection), ctx, request)
@@ -101,11 +102,11 @@ func callMethod[Request, Response any](ctx context.Context, caller Caller, build
 	return response, err
 }
 
-func fetchSnapshot(ctx context.Context, caller Caller, build uint64) (*pb.Snapshot, error) {
+func fetchSnapshot(ctx context.Context, caller Caller, build ids.Build) (*pb.Snapshot, error) {
 	return callMethod(ctx, caller, build, pb.DebugServiceClient.GetSnapshot, &pb.BuildRequest{Build: build})
 }
 
-func fetchProgram(ctx context.Context, caller Caller, build uint64) (*pb.Program, error) {
+func fetchProgram(ctx context.Context, caller Caller, build ids.Build) (*pb.Program, error) {
 	program, err := callMethod(ctx, caller, build, pb.DebugServiceClient.GetProgram, &pb.BuildRequest{Build: build})
 	if err != nil {
 		return nil, err
@@ -113,7 +114,7 @@ func fetchProgram(ctx context.Context, caller Caller, build uint64) (*pb.Program
 	return program, loadTargets(ctx, caller, build, program)
 }
 
-func fetchStop[Request any](ctx context.Context, caller Caller, build uint64, method unaryMethod[Request, *pb.Snapshot], request Request) (*Stop, error) {
+func fetchStop[Request any](ctx context.Context, caller Caller, build ids.Build, method unaryMethod[Request, *pb.Snapshot], request Request) (*Stop, error) {
 	snapshot, err := callMethod(ctx, caller, build, method, request)
 	if err != nil {
 		return nil, err

@@ -14,12 +14,13 @@ import (
 	"allstop/internal/artifact"
 	"allstop/internal/client"
 	"allstop/internal/dump"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/replay"
 )
 
 // OpenStop is GetStop, but for a build that has failed it returns the cut of that failure.
-func OpenStop(ctx context.Context, pool Pool, build uint64) (*Stop, error) {
+func OpenStop(ctx context.Context, pool Pool, build ids.Build) (*Stop, error) {
 	stop, err := GetStop(ctx, pool, build)
 	if status.Code(err) == codes.FailedPrecondition {
 		if buildStatus, statusErr := pool.GetBuild(ctx, build); statusErr == nil && buildStatus.End != nil {
@@ -49,7 +50,7 @@ func openFailureCut(ctx context.Context, caller Caller, buildStatus *pb.BuildSta
 	return newDumpStop(opened), nil
 }
 
-func newArtifactReader(caller Caller, build uint64, downloadedSize *atomic.Int64) replay.ArtifactReader {
+func newArtifactReader(caller Caller, build ids.Build, downloadedSize *atomic.Int64) replay.ArtifactReader {
 	return dump.CacheArtifacts(func(ctx context.Context, ref *pb.ArtifactRef) (content []byte, err error) {
 		downloadedSize.Add(ref.GetSize())
 		err = caller.CallBuild(ctx, build, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
@@ -105,14 +106,14 @@ func (s *Session) IsPostMortem() bool {
 // dumpPool refuses whatever needs a running build. Sessions on a dump call none of the other methods of Pool.
 type dumpPool struct {
 	Pool
-	build uint64
+	build ids.Build
 }
 
-func (p dumpPool) CallBuild(context.Context, uint64, client.Call) error {
+func (p dumpPool) CallBuild(context.Context, ids.Build, client.Call) error {
 	return fmt.Errorf("this is a recording of build %s, which cannot run or change; step a thread backwards to replay its past", client.FormatBuildID(p.build))
 }
 
-func (p dumpPool) KillBuild(ctx context.Context, build uint64) (*pb.BuildStatus, error) {
+func (p dumpPool) KillBuild(ctx context.Context, build ids.Build) (*pb.BuildStatus, error) {
 	return nil, p.CallBuild(ctx, build, nil)
 }
 

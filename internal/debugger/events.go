@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/client"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/wakeup"
 )
@@ -83,7 +84,7 @@ type eventStream struct {
 	// heldLines were recovered during a stop, after a failover, and wait for the resume.
 	heldLines []*pb.LogLine
 	// endedEpoch is the epoch that repeatResume has ended on this connection, or 0. The stream may still hold revisions of it.
-	endedEpoch uint64
+	endedEpoch ids.Epoch
 }
 
 // openStream returns once the coordinator knows the session.

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -67,7 +68,7 @@ func countSharedHits(earlier, later *pb.Snapshot) (sharedHitCount int) {
 
 // revisionID names a revision in requests to the coordinator.
 type revisionID struct {
-	epoch    uint64
+	epoch    ids.Epoch
 	revision uint32
 }
 
@@ -128,7 +129,7 @@ func HasResumed(err error) bool {
 }
 
 // replacedError is the refusal of a request for a stop whose relation to the present one is unknown.
-type replacedError struct{ epoch, presentEpoch uint64 }
+type replacedError struct{ epoch, presentEpoch ids.Epoch }
 
 func (s *Stop) newReplacedError(present *pb.Snapshot) error {
 	return replacedError{s.snapshot.Epoch, present.Epoch}

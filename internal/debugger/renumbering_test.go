@@ -7,10 +7,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
-func newCompleteSnapshot(epoch uint64, runDigest string, hitIDs ...uint64) *pb.Snapshot {
+func newCompleteSnapshot(epoch ids.Epoch, runDigest string, hitIDs ...uint64) *pb.Snapshot {
 	snapshot := &pb.Snapshot{Epoch: epoch, Revision: 1, Complete: true, RunDigest: []byte(runDigest)}
 	for _, id := range hitIDs {
 		snapshot.Hits = append(snapshot.Hits, &pb.Hit{Id: id, Thread: 1})

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"allstop/internal/client"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/replay"
 )
@@ -19,8 +20,8 @@ type Pool interface {
 	WatchBuild(ctx context.Context, request *pb.WatchBuildRequest, handle func(*pb.BuildProgress)) (*pb.BuildStatus, error)
 	Clone() (*client.Client, error)
 	SetCleanup(cleanup client.Cleanup)
-	GetBuild(ctx context.Context, build uint64) (*pb.BuildStatus, error)
-	KillBuild(ctx context.Context, build uint64) (*pb.BuildStatus, error)
+	GetBuild(ctx context.Context, build ids.Build) (*pb.BuildStatus, error)
+	KillBuild(ctx context.Context, build ids.Build) (*pb.BuildStatus, error)
 }
 
 // Session is one debug session on a build. It owns its breakpoints and shares the build's epochs
@@ -93,7 +94,7 @@ func (s *Session) submitProgram(ctx context.Context, submission client.Submissio
 
 // AttachToBuild opens a session on a build, or on the cut of its failure if it has ended. If the build is stopped,
 // or has failed, the first event reports this. handle and ctx are as for LaunchBuild.
-func AttachToBuild(ctx context.Context, pool Pool, build uint64, handle func(Event)) (*Session, error) {
+func AttachToBuild(ctx context.Context, pool Pool, build ids.Build, handle func(Event)) (*Session, error) {
 	getProgram := sync.OnceValues(func() (*pb.Program, error) { return fetchProgram(ctx, pool, build) })
 	go getProgram() //nolint:errcheck // The later call has the result.
 	status, err := pool.GetBuild(ctx, build)
@@ -134,7 +135,7 @@ func (s *Session) AbandonBuild(ctx context.Context) {
 }
 
 // GetBuild returns the id of the build.
-func (s *Session) GetBuild() uint64 { return s.status.Build }
+func (s *Session) GetBuild() ids.Build { return s.status.Build }
 
 // GetInitialStatus returns the build's status at the launch or attach.
 func (s *Session) GetInitialStatus() *pb.BuildStatus { return s.status }

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"allstop/internal/client"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -51,7 +52,7 @@ func newFakePool(t *testing.T) *fakePool {
 	return pool
 }
 
-func (p *fakePool) CallBuild(ctx context.Context, _ uint64, call client.Call) error {
+func (p *fakePool) CallBuild(ctx context.Context, _ ids.Build, call client.Call) error {
 	return call(ctx, p.connection)
 }
 
@@ -59,13 +60,13 @@ func (p *fakePool) SubmitBuild(context.Context, *client.PreparedBuild) (*pb.Buil
 	return nil, errors.ErrUnsupported
 }
 
-func (p *fakePool) KillBuild(context.Context, uint64) (*pb.BuildStatus, error) {
+func (p *fakePool) KillBuild(context.Context, ids.Build) (*pb.BuildStatus, error) {
 	return nil, errors.ErrUnsupported
 }
 
 func (p *fakePool) SetCleanup(client.Cleanup) {}
 
-func (p *fakePool) GetBuild(_ context.Context, build uint64) (*pb.BuildStatus, error) {
+func (p *fakePool) GetBuild(_ context.Context, build ids.Build) (*pb.BuildStatus, error) {
 	return &pb.BuildStatus{Build: build, End: p.end.Load()}, nil
 }
 
@@ -130,7 +131,7 @@ func (p *fakePool) sendEvents(events ...*pb.DebugEvent) {
 	}
 }
 
-func newStoppedEvent(epoch uint64, revision uint32) *pb.DebugEvent {
+func newStoppedEvent(epoch ids.Epoch, revision uint32) *pb.DebugEvent {
 	return &pb.DebugEvent{Kind: &pb.DebugEvent_Stopped{Stopped: &pb.Snapshot{Epoch: epoch, Revision: revision}}}
 }
 
@@ -192,7 +193,7 @@ func TestSessionAlternatesStoppedAndRunning(t *testing.T) {
 }
 
 func TestSummaryAnnouncesStopOnlyIfAccepted(t *testing.T) {
-	newSummaryEvent := func(epoch uint64) *pb.DebugEvent {
+	newSummaryEvent := func(epoch ids.Epoch) *pb.DebugEvent {
 		event := newStoppedEvent(epoch, 1)
 		event.GetStopped().IsSummary = true
 		return event

@@ -6,11 +6,12 @@ import (
 	"encoding/json"
 
 	"allstop/internal/client"
+	"allstop/internal/ids"
 )
 
 type snapshotDocument struct {
 	Build    string           `json:"build"`
-	Epoch    uint64           `json:"epoch"`
+	Epoch    ids.Epoch        `json:"epoch"`
 	Revision uint32           `json:"revision"`
 	Complete bool             `json:"complete"`
 	Threads  []threadDocument `json:"threads"`

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"allstop/internal/artifact"
+	"allstop/internal/ids"
 	"allstop/internal/interpreter/value"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
@@ -22,7 +23,7 @@ import (
 const targetTableVersion = 1
 
 // loadTargets downloads the target table and the Ninja files of program, if it has any, and adds them to it.
-func loadTargets(ctx context.Context, caller Caller, build uint64, program *pb.Program) error {
+func loadTargets(ctx context.Context, caller Caller, build ids.Build, program *pb.Program) error {
 	const concurrentDownloadCount = 16
 	targets := program.GetTargetMap()
 	if targets == nil || program.Modules[len(program.Modules)-1].IsTargetFile {

@@ -44,7 +44,7 @@ type harness struct {
 	// config has the options of the next term.
 	config debugserver.Config
 	// expiredEpochs receives each Effects.ExpiredEpoch.
-	expiredEpochs chan uint64
+	expiredEpochs chan ids.Epoch
 	// loop owns the server, lines and savedLineCount.
 	loop           *eventloop.Loop
 	savedLineCount int
@@ -64,7 +64,7 @@ type harness struct {
 func runTest(t *testing.T, options *pb.BuildOptions, test func(t *testing.T, h *harness)) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	synctest.Test(t, func(t *testing.T) {
-		h := &harness{t: t, expiredEpochs: make(chan uint64, 10), frames: make(chan func(), 10_000), record: &pb.BuildRecord{Id: 12, Owner: "ada", Options: options}}
+		h := &harness{t: t, expiredEpochs: make(chan ids.Epoch, 10), frames: make(chan func(), 10_000), record: &pb.BuildRecord{Id: 12, Owner: "ada", Options: options}}
 		for index := range uint32(2) {
 			peer := &pb.Peer{Name: fmt.Sprintf("node-%d", index), Incarnation: 1}
 			configuration := &pb.LogConfiguration{Generation: 1, Owner: peer}

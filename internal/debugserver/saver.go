@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"allstop/internal/eventloop"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/wakeup"
 )
@@ -24,7 +25,7 @@ type saver struct {
 	// stopVersion is the version that must be saved before a client may see the stop: the one that records its holder,
 	// or its latest revision after the first. A successor could otherwise resume the stop, or return to an earlier revision.
 	stopVersion uint64
-	epochLimit  uint64
+	epochLimit  ids.Epoch
 	// wake starts a write. HandleTimeout signals it at dueTime, unless that is zero.
 	wake    wakeup.Signal
 	dueTime time.Time
@@ -75,7 +76,8 @@ func (s *Server) isSaved(version uint64) bool {
 // RunStateSaver saves the debug state with updateBuild, outside the event loop, until ctx ends or a write fails.
 func (s *Server) RunStateSaver(ctx context.Context, updateBuild func(context.Context, *pb.BuildUpdate) error) error {
 	for s.saver.wake.WaitForNotification(ctx, nil) {
-		var version, epochLimit uint64
+		var version uint64
+		var epochLimit ids.Epoch
 		var computeState func() *pb.DebugState
 		s.loop.RunEvent(func() {
 			version, epochLimit, s.saver.dueTime = s.saver.version, s.GetRequiredEpochLimit(), time.Time{}

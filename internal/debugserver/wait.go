@@ -9,6 +9,7 @@ import (
 
 	"allstop/internal/epoch"
 	"allstop/internal/eventloop"
+	"allstop/internal/ids"
 	"allstop/internal/snapshot"
 )
 
@@ -66,7 +67,7 @@ func (s *Server) runAfterStopping(ctx context.Context, handle func() error) erro
 }
 
 // runInStop passes handle the published revision, which must be of expectedEpoch unless that is 0.
-func (s *Server) runInStop(ctx context.Context, expectedEpoch uint64, handle func(*snapshot.Revision) error) error {
+func (s *Server) runInStop(ctx context.Context, expectedEpoch ids.Epoch, handle func(*snapshot.Revision) error) error {
 	return s.runAfterStopping(ctx, func() error {
 		if err := s.requireStop(expectedEpoch); err != nil {
 			return err
@@ -75,7 +76,7 @@ func (s *Server) runInStop(ctx context.Context, expectedEpoch uint64, handle fun
 	})
 }
 
-func (s *Server) requireStop(expectedEpoch uint64) error {
+func (s *Server) requireStop(expectedEpoch ids.Epoch) error {
 	if s.hasEnded() {
 		return errBuildEnded
 	}

@@ -66,10 +66,10 @@ const (
 
 // Config describes one term of one build.
 type Config struct {
-	Build uint64
-	Term  uint64
+	Build ids.Build
+	Term  ids.Term
 	// EpochLimit is the highest epoch that earlier terms may have published.
-	EpochLimit uint64
+	EpochLimit ids.Epoch
 	// State is the last saved result of ExportState, or the state of a new build.
 	State       *pb.EpochState
 	Breakpoints *pb.BreakpointSet
@@ -95,7 +95,7 @@ type Effects struct {
 	// Events go to every debug session.
 	Events []*pb.DebugEvent
 	// ExpiredEpoch, unless 0, has reached MaxStopDuration. The caller records that, and then calls ExpireStop.
-	ExpiredEpoch uint64
+	ExpiredEpoch ids.Epoch
 }
 
 // Coordinator is the coordinator's side of the protocol for one term. The first event must be
@@ -120,11 +120,11 @@ type Coordinator struct {
 	heldBy  string
 	clock   buildClock
 
-	nextEpoch  uint64
-	epochLimit uint64
+	nextEpoch  ids.Epoch
+	epochLimit ids.Epoch
 	// endedEpoch is the last epoch that a step or resume ended, and resumedEpoch the last that a resume ended.
-	endedEpoch   uint64
-	resumedEpoch uint64
+	endedEpoch   ids.Epoch
+	resumedEpoch ids.Epoch
 
 	takeover *takeover // in PhaseProbing
 	stop     *stop     // in PhaseStopping and PhaseStopped
@@ -168,7 +168,7 @@ func (c *Coordinator) IsStopped() bool { return c.phase == PhaseStopped }
 func (c *Coordinator) IsInEpoch() bool { return c.stop != nil }
 
 // GetEndedEpoch returns the last epoch that a step or resume ended.
-func (c *Coordinator) GetEndedEpoch() uint64 { return c.endedEpoch }
+func (c *Coordinator) GetEndedEpoch() ids.Epoch { return c.endedEpoch }
 
 // IsStarted reports whether main may start.
 func (c *Coordinator) IsStarted() bool { return c.started }
@@ -217,7 +217,7 @@ func (c *Coordinator) HandleTimeout(now time.Time) {
 }
 
 // GetRequiredEpochLimit returns the limit that Raft should hold. A build without a debugger needs none.
-func (c *Coordinator) GetRequiredEpochLimit() uint64 {
+func (c *Coordinator) GetRequiredEpochLimit() ids.Epoch {
 	if c.isDebugged() && c.nextEpoch+ReservationSize/2 > c.epochLimit {
 		return c.nextEpoch - 1 + ReservationSize
 	}
@@ -225,7 +225,7 @@ func (c *Coordinator) GetRequiredEpochLimit() uint64 {
 }
 
 // HandleReservation notes that Raft holds epochLimit.
-func (c *Coordinator) HandleReservation(epochLimit uint64, now time.Time) {
+func (c *Coordinator) HandleReservation(epochLimit ids.Epoch, now time.Time) {
 	c.epochLimit = max(c.epochLimit, epochLimit)
 	c.publishIfReady(now)
 }

@@ -167,7 +167,7 @@ func newHit(id uint64, thread uint32) *pb.Hit {
 }
 
 // requireStop checks the published revision. states has the first letter of each thread's state, with ? for unconfirmed.
-func (f *fixture) requireStop(expectedEpoch uint64, expectedRevision uint32, states string) *pb.Snapshot {
+func (f *fixture) requireStop(expectedEpoch ids.Epoch, expectedRevision uint32, states string) *pb.Snapshot {
 	f.t.Helper()
 	require.Equal(f.t, epoch.PhaseStopped, f.GetPhase())
 	shown, letters := f.GetRevision().Snapshot, ""
@@ -442,7 +442,7 @@ func TestStopEndsAtMaxStopDuration(t *testing.T) {
 
 func TestEpochsAreReservedAhead(t *testing.T) {
 	f := newFixture(t, 1)
-	for expected := uint64(1); expected <= epoch.ReservationSize; expected++ {
+	for expected := ids.Epoch(1); expected <= epoch.ReservationSize; expected++ {
 		f.pauseBuild()
 		f.confirmNodes(0)
 		f.requireStop(expected, 1, "s")

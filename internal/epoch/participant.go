@@ -3,6 +3,7 @@ package epoch
 import (
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -27,11 +28,11 @@ const (
 // Participant is a node's side of the protocol for one build. It decides the state of the gate;
 // the node carries it out. It is not safe for concurrent use.
 type Participant struct {
-	term     uint64
+	term     ids.Term
 	sequence uint64
 	// mode, epoch and step come from the last directive other than a probe.
 	mode  pb.Mode
-	epoch uint64
+	epoch ids.Epoch
 	step  *pb.Step
 
 	gate Gate
@@ -64,7 +65,7 @@ func NewParticipant(lastHitID uint64) *Participant {
 }
 
 // GetTerm returns the highest term seen.
-func (p *Participant) GetTerm() uint64 { return p.term }
+func (p *Participant) GetTerm() ids.Term { return p.term }
 
 // GetSequence returns the sequence number of the last directive applied in the highest term; 0 if there is none.
 func (p *Participant) GetSequence() uint64 { return p.sequence }
@@ -82,7 +83,7 @@ func (p *Participant) GetRunCount() uint64 { return p.runCount }
 func (p *Participant) GetStep() *pb.Step { return p.step }
 
 // AdmitTerm adopts the term of any frame from a coordinator. It returns false for a deposed coordinator.
-func (p *Participant) AdmitTerm(term uint64) bool {
+func (p *Participant) AdmitTerm(term ids.Term) bool {
 	if term > p.term {
 		p.term, p.sequence = term, 0
 	}
@@ -91,7 +92,7 @@ func (p *Participant) AdmitTerm(term uint64) bool {
 
 // ApplyDirective moves to the absolute state in directive. hostsStep reports whether the stepping
 // thread is on this node, and clockNs is the node's build clock.
-func (p *Participant) ApplyDirective(term uint64, directive *pb.Directive, hostsStep bool, clockNs int64) NodeEffects {
+func (p *Participant) ApplyDirective(term ids.Term, directive *pb.Directive, hostsStep bool, clockNs int64) NodeEffects {
 	if !p.AdmitTerm(term) || directive.Sequence < p.sequence {
 		return NodeEffects{}
 	}

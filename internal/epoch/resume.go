@@ -19,7 +19,7 @@ type step struct {
 }
 
 // ExpireStop resumes the build if it is still stopped in Effects.ExpiredEpoch.
-func (c *Coordinator) ExpireStop(epoch uint64, now time.Time) {
+func (c *Coordinator) ExpireStop(epoch ids.Epoch, now time.Time) {
 	if c.IsStopped() && c.stop.epoch == epoch {
 		c.emitNotice("The build resumed because it was stopped for the pool's limit of %v.", c.config.MaxStopDuration)
 		c.ResumeBuild(now)
@@ -27,11 +27,11 @@ func (c *Coordinator) ExpireStop(epoch uint64, now time.Time) {
 }
 
 // HasResumed reports whether the whole build is known to have run after epoch.
-func (c *Coordinator) HasResumed(epoch uint64) bool { return epoch <= c.resumedEpoch }
+func (c *Coordinator) HasResumed(epoch ids.Epoch) bool { return epoch <= c.resumedEpoch }
 
 // IsRenumbered reports whether the published stop is an earlier term's epoch under a new number,
 // because this coordinator could not prove that nothing ran. A stop with new hits is another stop.
-func (c *Coordinator) IsRenumbered(epoch uint64) bool {
+func (c *Coordinator) IsRenumbered(epoch ids.Epoch) bool {
 	if c.phase != PhaseStopped || !c.stop.inherited || epoch <= c.config.State.ResumedEpoch || epoch > c.config.EpochLimit {
 		return false
 	}
@@ -57,7 +57,7 @@ func (c *Coordinator) StepThread(thread ids.Thread, kind pb.StepKind, now time.T
 	}
 	c.endEpoch()
 	c.sequence++
-	id := c.config.Term<<40 | c.sequence
+	id := uint64(c.config.Term)<<40 | c.sequence
 	c.phase, c.step = PhaseStepping, &step{request: &pb.Step{Id: id, Thread: uint32(thread), Kind: kind}, shard: shard, ownership: r.ownerships[shard]}
 	c.directChangedMembers(now)
 	return nil
@@ -73,7 +73,7 @@ func (c *Coordinator) HandleStepBlocked(blocked *pb.StepBlocked, now time.Time) 
 }
 
 // CheckEpoch fails unless epoch is the published one, or is 0 and one is published.
-func (c *Coordinator) CheckEpoch(epoch uint64) error {
+func (c *Coordinator) CheckEpoch(epoch ids.Epoch) error {
 	if c.phase != PhaseStopped {
 		return errors.New("the build is not stopped")
 	}

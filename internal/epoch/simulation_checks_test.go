@@ -17,21 +17,21 @@ type history struct {
 	// promisedThreads were shown as stopped, and no user has ended an epoch since.
 	promisedThreads map[uint32]bool
 	// hitEpochs gives for each hit the first epoch that showed it.
-	hitEpochs map[int64]uint64
+	hitEpochs map[int64]ids.Epoch
 	// revisions gives the threads of each epoch and revision.
 	revisions map[[2]uint64]*pb.Snapshot
 	// epochTerms gives the first term that published each epoch.
-	epochTerms map[uint64]uint64
+	epochTerms map[ids.Epoch]ids.Term
 }
 
 func newHistory() history {
-	return history{map[uint32]bool{}, map[int64]uint64{}, map[[2]uint64]*pb.Snapshot{}, map[uint64]uint64{}}
+	return history{map[uint32]bool{}, map[int64]ids.Epoch{}, map[[2]uint64]*pb.Snapshot{}, map[ids.Epoch]ids.Term{}}
 }
 
 // observation is what the user of one coordinator has seen.
 type observation struct {
 	last          *pb.Snapshot
-	hitEpochs     map[int64]uint64
+	hitEpochs     map[int64]ids.Epoch
 	runClockNs    int64
 	stoppingSince time.Time
 }
@@ -112,7 +112,7 @@ func (s *simulation) checkNumbering(c *simulatedCoordinator, shown *pb.Snapshot)
 		}
 	case firstTerm != 0:
 		s.coverage["kept epoch"]++
-		if earlier := s.history.revisions[[2]uint64{shown.Epoch, uint64(shown.Revision)}]; !slices.EqualFunc(earlier.GetThreads(), shown.Threads, (*pb.SnapshotThread).EqualVT) ||
+		if earlier := s.history.revisions[[2]uint64{uint64(shown.Epoch), uint64(shown.Revision)}]; !slices.EqualFunc(earlier.GetThreads(), shown.Threads, (*pb.SnapshotThread).EqualVT) ||
 			!slices.EqualFunc(earlier.Stacks, shown.Stacks, (*pb.Stack).EqualVT) {
 			s.failTest("term %d published epoch %d of term %d with other content", c.term, shown.Epoch, firstTerm)
 		}
@@ -121,7 +121,7 @@ func (s *simulation) checkNumbering(c *simulatedCoordinator, shown *pb.Snapshot)
 	default:
 		s.history.epochTerms[shown.Epoch] = c.term
 	}
-	if key := [2]uint64{shown.Epoch, uint64(shown.Revision)}; s.history.revisions[key] == nil || c == s.getCurrent() {
+	if key := [2]uint64{uint64(shown.Epoch), uint64(shown.Revision)}; s.history.revisions[key] == nil || c == s.getCurrent() {
 		s.history.revisions[key] = shown
 	}
 }
@@ -129,7 +129,7 @@ func (s *simulation) checkNumbering(c *simulatedCoordinator, shown *pb.Snapshot)
 // checkHits: a coordinator shows each hit in one epoch, and publishes no stop without a cause, unless the node with the cause is overdue.
 func (s *simulation) checkHits(c *simulatedCoordinator, shown *pb.Snapshot) {
 	if c.observation.hitEpochs == nil {
-		c.observation.hitEpochs = map[int64]uint64{}
+		c.observation.hitEpochs = map[int64]ids.Epoch{}
 	}
 	for _, hit := range shown.Hits {
 		if earlier := c.observation.hitEpochs[hit.TimeUnixNs]; earlier != 0 && earlier != shown.Epoch {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"allstop/internal/epoch"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -38,7 +39,7 @@ type simulatedNode struct {
 	// completedStepID is the last step that a thread of this node completed.
 	completedStepID uint64
 	// reportTerm is the term to which a report is due; 0 if none is.
-	reportTerm uint64
+	reportTerm ids.Term
 
 	clockNs int64
 	// clockStart is zero while the gate is not open.
@@ -75,7 +76,7 @@ func (s *simulation) findThread(node *simulatedNode, id uint32) *simulatedThread
 	return nil
 }
 
-func (s *simulation) applyDirective(node *simulatedNode, term uint64, directive *pb.Directive) {
+func (s *simulation) applyDirective(node *simulatedNode, term ids.Term, directive *pb.Directive) {
 	participant := node.participant
 	hostsStep := s.findThread(node, directive.Step.GetThread()) != nil
 	effects := participant.ApplyDirective(term, directive, hostsStep, node.readClock(s.now))

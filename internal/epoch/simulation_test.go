@@ -63,7 +63,7 @@ type simulatedLink struct {
 
 type simulatedCoordinator struct {
 	*epoch.Coordinator
-	term        uint64
+	term        ids.Term
 	breakpoints *pb.BreakpointSet
 	links       map[string]*simulatedLink
 	// peers holds the incarnation last heard of each node.
@@ -92,7 +92,7 @@ type simulation struct {
 	// The content of Raft.
 	savedState       *pb.EpochState
 	savedBreakpoints *pb.BreakpointSet
-	savedEpochLimit  uint64
+	savedEpochLimit  ids.Epoch
 
 	lastBreakpointID uint32
 	history          history
@@ -217,7 +217,7 @@ func (s *simulation) transmitFrame(link *simulatedLink, lastTime *time.Time, del
 	}
 }
 
-func (s *simulation) sendToCoordinator(node *simulatedNode, term uint64, frame *pb.NodeFrame) {
+func (s *simulation) sendToCoordinator(node *simulatedNode, term ids.Term, frame *pb.NodeFrame) {
 	if node.crashed {
 		return
 	}
@@ -290,7 +290,7 @@ func (s *simulation) saveState(c *simulatedCoordinator) {
 
 func (s *simulation) startCoordinator() {
 	c := &simulatedCoordinator{
-		term: uint64(len(s.coordinators) + 1), breakpoints: s.savedBreakpoints,
+		term: ids.Term(len(s.coordinators) + 1), breakpoints: s.savedBreakpoints,
 		links: map[string]*simulatedLink{}, peers: map[string]*pb.Peer{},
 	}
 	for _, node := range s.nodes {

@@ -13,7 +13,7 @@ import (
 // stop is the open epoch.
 type stop struct {
 	// epoch is the number in directives. After a failover, the snapshot may keep the number that the predecessor published.
-	epoch    uint64
+	epoch    ids.Epoch
 	openTime time.Time
 	// deadline ends the wait for reports, and overdue is set once it has passed.
 	deadline time.Time

@@ -6,11 +6,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/epoch"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
 func TestSuccessorKeepsRevisionOnlyIfNothingRan(t *testing.T) {
-	for runCount, expectedEpoch := range map[uint64]uint64{1: 1, 2: epoch.ReservationSize + 1} {
+	for runCount, expectedEpoch := range map[uint64]ids.Epoch{1: 1, 2: epoch.ReservationSize + 1} {
 		f := newFixture(t, 2)
 		f.pauseBuild()
 		f.confirmNodes(0, 1)

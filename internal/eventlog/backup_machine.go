@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -18,7 +19,7 @@ type backupMachine struct {
 	incarnation uint64
 	store       *blockStore
 	copies      map[ID]*logCopy // A nil value is the tombstone of a dropped log.
-	endedBuilds []uint64
+	endedBuilds []ids.Build
 }
 
 // logCopy is a prefix of one log: a complete image, if any, and the entry stream from its base.
@@ -137,8 +138,8 @@ func (c *logCopy) releaseBlocks() {
 	c.partialContent.releaseBlocks()
 }
 
-func (m *backupMachine) listBuilds() []uint64 {
-	builds := map[uint64]bool{}
+func (m *backupMachine) listBuilds() []ids.Build {
+	builds := map[ids.Build]bool{}
 	for id := range m.copies {
 		builds[id.Build] = true
 	}
@@ -146,7 +147,7 @@ func (m *backupMachine) listBuilds() []uint64 {
 }
 
 // dropBuild replaces the copies and tombstones of build by one record.
-func (m *backupMachine) dropBuild(build uint64) {
+func (m *backupMachine) dropBuild(build ids.Build) {
 	for id, c := range m.copies {
 		if id.Build != build {
 			continue

@@ -25,6 +25,7 @@ import (
 	"sync"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/mesh"
 	"allstop/internal/pb"
 )
@@ -38,7 +39,7 @@ var ErrIncomplete = errors.New("event log is incomplete")
 
 // ID names one generation of the log of a shard.
 type ID struct {
-	Build             uint64
+	Build             ids.Build
 	Shard, Generation uint32
 }
 
@@ -216,7 +217,7 @@ func (s *Service) DropLog(id ID, backups []*pb.Peer) {
 
 // RetainBuilds discards this node's copies of the builds for which hasEnded, called with no lock
 // held, returns true. The node calls it periodically.
-func (s *Service) RetainBuilds(hasEnded func(build uint64) bool) {
+func (s *Service) RetainBuilds(hasEnded func(build ids.Build) bool) {
 	s.backupMutex.Lock()
 	builds := s.backups.listBuilds()
 	s.backupMutex.Unlock()

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/mesh/meshtest"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
@@ -212,9 +213,9 @@ func TestRetainBuildsDropsOnlyEndedBuilds(t *testing.T) {
 	c := startCluster(t)
 	c.backups = c.backups[:1]
 	c.openWriter(testID, nil).commitEntries([]byte("entry"))
-	c.first.service.RetainBuilds(func(build uint64) bool { return build != testID.Build })
+	c.first.service.RetainBuilds(func(build ids.Build) bool { return build != testID.Build })
 	c.requireRecovery(c.owner, nil, []byte("entry"))
-	c.first.service.RetainBuilds(func(uint64) bool { return true })
+	c.first.service.RetainBuilds(func(ids.Build) bool { return true })
 	c.requireIncomplete(c.owner, "has dropped the log")
 	require.Zero(t, c.first.service.backups.store.memorySize)
 }

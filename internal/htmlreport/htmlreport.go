@@ -17,6 +17,7 @@ import (
 
 	"allstop/internal/client"
 	"allstop/internal/debugger"
+	"allstop/internal/ids"
 	"allstop/internal/safetext"
 )
 
@@ -42,7 +43,7 @@ type page struct {
 	ScriptData template.JS
 
 	Build, MainFile, Cause string
-	Epoch                  uint64
+	Epoch                  ids.Epoch
 	Revision               uint32
 	Hazards                []string
 	ThreadCount            int

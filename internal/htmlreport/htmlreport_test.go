@@ -14,12 +14,13 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/debugger"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
 type resumedBuild struct{}
 
-func (resumedBuild) CallBuild(context.Context, uint64, func(context.Context, grpc.ClientConnInterface) error) error {
+func (resumedBuild) CallBuild(context.Context, ids.Build, func(context.Context, grpc.ClientConnInterface) error) error {
 	return errors.New("the build has resumed")
 }
 
@@ -101,7 +102,7 @@ func TestEarlierFailuresAreGroupedAndBounded(t *testing.T) {
 
 type revisedBuild struct{}
 
-func (revisedBuild) CallBuild(context.Context, uint64, func(context.Context, grpc.ClientConnInterface) error) error {
+func (revisedBuild) CallBuild(context.Context, ids.Build, func(context.Context, grpc.ClientConnInterface) error) error {
 	return status.Error(codes.Aborted, "the revision was replaced")
 }
 

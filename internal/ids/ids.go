@@ -1,5 +1,6 @@
-// Package ids gives the identifiers within a build types of their own, so that the compiler tells them apart.
-// The schemas carry them as uint32; code converts them where it reads or writes a protocol message.
+// Package ids gives identifiers types of their own, so that the compiler tells them apart.
+// Protocol messages have fields of the types Build, Term and Epoch, which proto/typedids generates.
+// They carry threads and shards as uint32; code converts those where it reads or writes a message.
 package ids
 
 // Thread identifies a thread within its build. No thread has the id 0.
@@ -16,3 +17,12 @@ const (
 	MainThread Thread = 1
 	MainShard  Shard  = 0
 )
+
+// Build identifies a build within its pool. No build has the id 0.
+type Build uint64
+
+// Term numbers the coordinators of one build. Each failover increments it. It is unrelated to Raft's terms.
+type Term uint64
+
+// Epoch numbers the stops of one build, in ascending order. No stop has the number 0.
+type Epoch uint64

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 	"allstop/internal/wakeup"
@@ -66,12 +67,12 @@ func (a *Agent) ListNodes() []*pb.NodeStatus {
 }
 
 // HasBuildEnded reports whether Raft has confirmed that the build ended.
-func (a *Agent) HasBuildEnded(build uint64) bool {
+func (a *Agent) HasBuildEnded(build ids.Build) bool {
 	return hasBuildEnded(a.view.Load(), build)
 }
 
 // IsPinExpired reports whether Raft has confirmed that the build ended and its retention has passed.
-func (a *Agent) IsPinExpired(build uint64) bool {
+func (a *Agent) IsPinExpired(build ids.Build) bool {
 	return isPinExpired(a.view.Load(), build)
 }
 

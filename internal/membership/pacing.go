@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"allstop/internal/ids"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 )
@@ -29,7 +30,7 @@ type pacer struct {
 	bulkBudget *rate.Limiter
 
 	mu             sync.Mutex
-	lastBuild      uint64
+	lastBuild      ids.Build
 	contentionTime time.Time
 	isLimiting     bool
 }
@@ -39,7 +40,7 @@ func newPacer() *pacer {
 }
 
 // noteFrame precedes the sending of a frame of build.
-func (p *pacer) noteFrame(build uint64, now time.Time) {
+func (p *pacer) noteFrame(build ids.Build, now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if build != p.lastBuild {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/proxytest"
 	"allstop/internal/transport"
@@ -81,7 +82,8 @@ func buildRecord(name string, incarnation uint64) *pb.NodeRecord {
 
 // buildPool returns a view in which the builds below index have ended, and the build index runs.
 func buildPool(index uint64) *pb.PoolView {
-	return &pb.PoolView{Index: index, Nodes: []*pb.NodeStatus{{Record: buildRecord("node-0", 1)}}, LastBuild: index, UnendedBuilds: []uint64{index}}
+	build := ids.Build(index)
+	return &pb.PoolView{Index: index, Nodes: []*pb.NodeStatus{{Record: buildRecord("node-0", 1)}}, LastBuild: build, UnendedBuilds: []ids.Build{build}}
 }
 
 func (c *testController) waitForHealth(t *testing.T, expected pb.NodeHealth) {
@@ -125,19 +127,19 @@ func startSession(t *testing.T) (*transporttest.Pool, *testController, *Agent) {
 	return pool, controller, agent
 }
 
-func buildDirective(build uint64) *pb.ControllerFrame {
+func buildDirective(build ids.Build) *pb.ControllerFrame {
 	return &pb.ControllerFrame{Build: build, Kind: &pb.ControllerFrame_Directive{Directive: &pb.Directive{}}}
 }
 
 func TestFramesArriveInOrderOnBothLinks(t *testing.T) {
 	_, controller, _ := startSession(t)
 	const frameCount = 500
-	for build := range uint64(frameCount) {
+	for build := range ids.Build(frameCount) {
 		controller.SendFrame(buildDirective(build), "node-0")
 		controller.SendFrame(&pb.ControllerFrame{Build: build, Kind: &pb.ControllerFrame_End{End: true}}, "node-0")
 		controller.SendFrame(buildDirective(build), "unknown")
 	}
-	nextBuildByLink := map[bool]uint64{}
+	nextBuildByLink := map[bool]ids.Build{}
 	for range 2 * frameCount {
 		frame := <-controller.frames
 		require.Equal(t, nextBuildByLink[frame.GetEnded()], frame.Build)
@@ -244,7 +246,7 @@ func TestStaleControllerCannotRollBackView(t *testing.T) {
 	require.False(t, agent.IsPinExpired(6))
 
 	view = view.CloneVT()
-	view.Index, view.UnendedBuilds, view.RetainedBuilds = 6, nil, []uint64{5}
+	view.Index, view.UnendedBuilds, view.RetainedBuilds = 6, nil, []ids.Build{5}
 	stale.SetPool(view)
 	waitUntil(t, func() bool { return agent.HasBuildEnded(5) })
 	require.False(t, agent.IsPinExpired(5))
@@ -252,8 +254,8 @@ func TestStaleControllerCannotRollBackView(t *testing.T) {
 
 func TestTwoAddressesOfOneControllerShareOneSession(t *testing.T) {
 	_, controller, agent := startSession(t)
-	for index := uint64(2); index < 20; index++ {
-		view := buildPool(index)
+	for index := ids.Build(2); index < 20; index++ {
+		view := buildPool(uint64(index))
 		view.ControllerAddresses = []string{controller.member.Server.GetAddress()}
 		view.Nodes = append(view.Nodes, &pb.NodeStatus{Record: buildRecord(fmt.Sprint("node-", index), 1)})
 		controller.SetPool(view)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -18,11 +19,11 @@ func IsRevoked(revocations []*pb.Revocation, peer identity.Identity) bool {
 	})
 }
 
-func hasBuildEnded(view *pb.PoolView, build uint64) bool {
+func hasBuildEnded(view *pb.PoolView, build ids.Build) bool {
 	return build > 0 && build <= view.LastBuild && !containsBuild(view.UnendedBuilds, build)
 }
 
-func isPinExpired(view *pb.PoolView, build uint64) bool {
+func isPinExpired(view *pb.PoolView, build ids.Build) bool {
 	return hasBuildEnded(view, build) && !containsBuild(view.RetainedBuilds, build)
 }
 
@@ -87,21 +88,21 @@ func findNode(sortedNodes []*pb.NodeStatus, name string) (index int, found bool)
 	})
 }
 
-func containsBuild(sortedBuilds []uint64, build uint64) bool {
+func containsBuild(sortedBuilds []ids.Build, build ids.Build) bool {
 	_, found := slices.BinarySearch(sortedBuilds, build)
 	return found
 }
 
 // mergeBuilds returns the sorted union of two disjoint lists.
-func mergeBuilds(first, second []uint64) []uint64 {
+func mergeBuilds(first, second []ids.Build) []ids.Build {
 	merged := slices.Concat(first, second)
 	slices.Sort(merged)
 	return merged
 }
 
 // subtractBuilds returns the builds that none of the sorted lists in excluded contains.
-func subtractBuilds(builds []uint64, excluded ...[]uint64) []uint64 {
-	return slices.DeleteFunc(slices.Clone(builds), func(build uint64) bool {
-		return slices.ContainsFunc(excluded, func(list []uint64) bool { return containsBuild(list, build) })
+func subtractBuilds(builds []ids.Build, excluded ...[]ids.Build) []ids.Build {
+	return slices.DeleteFunc(slices.Clone(builds), func(build ids.Build) bool {
+		return slices.ContainsFunc(excluded, func(list []ids.Build) bool { return containsBuild(list, build) })
 	})
 }

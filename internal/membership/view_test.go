@@ -8,13 +8,14 @@ import (
 	"pgregory.net/rapid"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
 // drawLaterView returns a view in which every build of previous has stayed or moved towards expiry.
 func drawLaterView(t *rapid.T, previous *pb.PoolView) *pb.PoolView {
-	view := &pb.PoolView{Index: previous.Index + 1, LastBuild: previous.LastBuild + rapid.Uint64Range(0, 3).Draw(t, "new builds")}
-	for build := uint64(1); build <= view.LastBuild; build++ {
+	view := &pb.PoolView{Index: previous.Index + 1, LastBuild: previous.LastBuild + ids.Build(rapid.Uint64Range(0, 3).Draw(t, "new builds"))}
+	for build := ids.Build(1); build <= view.LastBuild; build++ {
 		switch stage := rapid.IntRange(0, 2).Draw(t, "stage"); {
 		case stage == 0 && !hasBuildEnded(previous, build):
 			view.UnendedBuilds = append(view.UnendedBuilds, build)

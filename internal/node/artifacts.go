@@ -76,7 +76,7 @@ func (t *threadRun) readArtifact(ref *pb.ArtifactRef) (*pb.Outcome, error) {
 	}
 	defer func() { t.loadedSize = 0 }()
 	outcome := &pb.Outcome{}
-	return outcome, t.useArtifacts(func(ctx context.Context, _ uint64, ref *pb.ArtifactRef) (err error) {
+	return outcome, t.useArtifacts(func(ctx context.Context, _ ids.Build, ref *pb.ArtifactRef) (err error) {
 		outcome.Content, err = t.loadArtifact(ctx, ref)
 		return err
 	}, ref)

@@ -61,7 +61,7 @@ func (l *buildLock) newDelayedCall(delay time.Duration, fire func()) (schedule f
 // build connects the parts of one build on this node, and passes each frame of the coordinator to one of them.
 type build struct {
 	node   *node
-	id     uint64
+	id     ids.Build
 	ctx    context.Context
 	cancel context.CancelFunc
 
@@ -98,7 +98,7 @@ type build struct {
 	sortedMessages []*pb.PendingMessage
 }
 
-func newBuild(n *node, id uint64) *build {
+func newBuild(n *node, id ids.Build) *build {
 	// Sequences that start from the wall clock keep rising across restarts of the node.
 	firstSequence := uint64(time.Now().UnixNano())
 	b := &build{

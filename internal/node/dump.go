@@ -104,7 +104,7 @@ func compressConcatenation(contents ...[]byte) ([]byte, error) {
 }
 
 // stopForCut closes the gate of a failed build. sendGateFrame gets the report.
-func (b *build) stopForCut(term uint64, receiveTime time.Time) {
+func (b *build) stopForCut(term ids.Term, receiveTime time.Time) {
 	b.applyDirective(term, &pb.Directive{Sequence: epoch.CutSequence, Mode: pb.Mode_MODE_STOP}, receiveTime)
 }
 

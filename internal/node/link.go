@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 
+	"allstop/internal/ids"
 	"allstop/internal/membership"
 	"allstop/internal/pb"
 )
@@ -13,11 +14,11 @@ import (
 // A broken session loses frames, and a new coordinator knows nothing. In both cases the coordinator asks for the
 // node's whole state, and the node sends it again (beginResync).
 type coordinatorLink struct {
-	build    uint64
+	build    ids.Build
 	nodeName string
 	// session and term are those of the coordinator's last frame.
 	session *membership.Session
-	term    uint64
+	term    ids.Term
 	// syncedSession is the session on which the present coordinator got the whole state, or nil. Events are
 	// changes to that state, so they are sent on no other.
 	syncedSession *membership.Session
@@ -36,12 +37,12 @@ type pendingRequest struct {
 	handleResponse func(*pb.ControllerFrame)
 }
 
-func newCoordinatorLink(build uint64, nodeName string, firstSequence uint64) *coordinatorLink {
+func newCoordinatorLink(build ids.Build, nodeName string, firstSequence uint64) *coordinatorLink {
 	return &coordinatorLink{build: build, nodeName: nodeName, eventSequence: firstSequence, lastRequestID: firstSequence, requests: map[uint64]pendingRequest{}}
 }
 
 // adoptSession follows the coordinator that has sent a frame with term on session.
-func (l *coordinatorLink) adoptSession(session *membership.Session, term uint64) {
+func (l *coordinatorLink) adoptSession(session *membership.Session, term ids.Term) {
 	if term > l.term {
 		// The new coordinator may be on the same controller, and has yet to ask for the whole state.
 		l.syncedSession = nil

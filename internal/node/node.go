@@ -27,6 +27,7 @@ import (
 	"allstop/internal/commanddebug"
 	"allstop/internal/eventlog"
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/interpreter/guard"
 	"allstop/internal/limits"
 	"allstop/internal/membership"
@@ -88,7 +89,7 @@ type node struct {
 	slotVersion     atomic.Uint64
 
 	mu     sync.RWMutex
-	builds map[uint64]*build
+	builds map[ids.Build]*build
 }
 
 // RunDaemon serves until ctx ends, then kills all commands.
@@ -120,7 +121,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 		dialer:          transport.NewDialer(credentials),
 		interpreterPool: scheduler.NewPool(scheduler.ConfigureProcessors()),
 		memory:          newSharedMemory(),
-		builds:          map[uint64]*build{},
+		builds:          map[ids.Build]*build{},
 	}
 	defer n.dialer.Close()
 	if n.server, err = transport.OpenServer(config.ListenAddress, credentials); err != nil {
@@ -253,7 +254,7 @@ func (n *node) listBuilds() []*build {
 	return slices.Collect(maps.Values(n.builds))
 }
 
-func (n *node) findBuild(id uint64) *build {
+func (n *node) findBuild(id ids.Build) *build {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
 	return n.builds[id]
@@ -261,7 +262,7 @@ func (n *node) findBuild(id uint64) *build {
 
 // openBuild returns the build with id, or nil if it has ended. A directive, an assignment or an
 // envelope may each be the first message about a build.
-func (n *node) openBuild(id uint64) *build {
+func (n *node) openBuild(id ids.Build) *build {
 	if b := n.findBuild(id); b != nil || n.agent.HasBuildEnded(id) {
 		return b
 	}

@@ -18,7 +18,7 @@ import (
 // shardServices is all that the shards of a build need from the rest of the node.
 type shardServices struct {
 	ctx      context.Context
-	build    uint64
+	build    ids.Build
 	self     *pb.Peer
 	lock     *buildLock
 	link     *coordinatorLink

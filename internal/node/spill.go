@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"allstop/internal/artifact"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/tieredlog"
 )
@@ -21,7 +22,7 @@ const maxChunkReadCount = 4
 // segmentStore is the tieredlog.Store of a goroutine that does not hold the build's lock.
 type segmentStore struct {
 	ctx         context.Context
-	build       uint64
+	build       ids.Build
 	artifacts   *artifact.Service
 	readPermits *semaphore.Weighted
 }

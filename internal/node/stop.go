@@ -66,7 +66,7 @@ func (t *thread) addHit(hit *pb.Hit) {
 	t.build.gate.AddHit(hit, wakerShard)
 }
 
-func (b *build) applyDirective(term uint64, directive *pb.Directive, receiveTime time.Time) {
+func (b *build) applyDirective(term ids.Term, directive *pb.Directive, receiveTime time.Time) {
 	stepper := b.threads[ids.Thread(directive.Step.GetThread())]
 	b.gate.ApplyDirective(term, directive, stepper != nil, receiveTime)
 	if b.IsRecovering() {

@@ -9,6 +9,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -130,7 +131,7 @@ type LocateRequest struct {
 	// If not 0, each location lists at most this many builds, the newest ones.
 	BuildLimit uint32 `protobuf:"varint,3,opt,name=build_limit,json=buildLimit,proto3" json:"build_limit,omitempty"`
 	// If not 0, only copies that this build pins are reported, and only this build is listed.
-	Build         uint64 `protobuf:"varint,4,opt,name=build,proto3" json:"build,omitempty"`
+	Build         ids.Build `protobuf:"varint,4,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,7 +180,7 @@ func (x *LocateRequest) GetBuildLimit() uint32 {
 	return 0
 }
 
-func (x *LocateRequest) GetBuild() uint64 {
+func (x *LocateRequest) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}
@@ -237,7 +238,7 @@ type ArtifactLocation struct {
 	Index uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Size  int64  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	// The builds that pin the copy.
-	Builds        []uint64 `protobuf:"varint,3,rep,packed,name=builds,proto3" json:"builds,omitempty"`
+	Builds        []ids.Build `protobuf:"varint,3,rep,packed,name=builds,proto3" json:"builds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,7 +287,7 @@ func (x *ArtifactLocation) GetSize() int64 {
 	return 0
 }
 
-func (x *ArtifactLocation) GetBuilds() []uint64 {
+func (x *ArtifactLocation) GetBuilds() []ids.Build {
 	if x != nil {
 		return x.Builds
 	}
@@ -547,7 +548,7 @@ type WriteArtifactRequest struct {
 	// UploadStream takes only one.
 	Artifacts []*ArtifactRef `protobuf:"bytes,1,rep,name=artifacts,proto3" json:"artifacts,omitempty"`
 	// For Write and UploadInputs.
-	Build uint64 `protobuf:"varint,2,opt,name=build,proto3" json:"build,omitempty"`
+	Build ids.Build `protobuf:"varint,2,opt,name=build,proto3" json:"build,omitempty"`
 	// For UploadStream.
 	UploadId      string         `protobuf:"bytes,3,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
 	Chunk         *ArtifactChunk `protobuf:"bytes,4,opt,name=chunk,proto3" json:"chunk,omitempty"`
@@ -592,7 +593,7 @@ func (x *WriteArtifactRequest) GetArtifacts() []*ArtifactRef {
 	return nil
 }
 
-func (x *WriteArtifactRequest) GetBuild() uint64 {
+func (x *WriteArtifactRequest) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}
@@ -615,7 +616,7 @@ func (x *WriteArtifactRequest) GetChunk() *ArtifactChunk {
 
 type PinRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build         ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	Artifacts     []*ArtifactRef         `protobuf:"bytes,2,rep,name=artifacts,proto3" json:"artifacts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -651,7 +652,7 @@ func (*PinRequest) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *PinRequest) GetBuild() uint64 {
+func (x *PinRequest) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}
@@ -668,7 +669,7 @@ func (x *PinRequest) GetArtifacts() []*ArtifactRef {
 // ReadRangesRequest reads artifacts that build pins at holder. Any other node passes it on.
 type ReadRangesRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Build  uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build  ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	Holder string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
 	Ranges []*ArtifactRange       `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// If it is an input group, a node that passes the request on keeps the artifacts.
@@ -710,7 +711,7 @@ func (*ReadRangesRequest) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *ReadRangesRequest) GetBuild() uint64 {
+func (x *ReadRangesRequest) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}
@@ -921,7 +922,7 @@ func (x *RangeContent) GetChunks() []*ArtifactChunk {
 
 type PlaceInputsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Build uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	// A node that one names is asked first.
 	Artifacts []*ArtifactRef `protobuf:"bytes,2,rep,name=artifacts,proto3" json:"artifacts,omitempty"`
 	// Nodes to which an upload has failed.
@@ -960,7 +961,7 @@ func (*PlaceInputsRequest) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *PlaceInputsRequest) GetBuild() uint64 {
+func (x *PlaceInputsRequest) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}

@@ -5,6 +5,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
@@ -78,7 +79,7 @@ func (m *ArtifactLocation) CloneVT() *ArtifactLocation {
 	r.Index = m.Index
 	r.Size = m.Size
 	if rhs := m.Builds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]ids.Build, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Builds = tmpContainer
 	}
@@ -3276,7 +3277,7 @@ func (m *LocateRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint64(b&0x7F) << shift
+				m.Build |= ids.Build(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3472,7 +3473,7 @@ func (m *ArtifactLocation) UnmarshalVT(dAtA []byte) error {
 						break
 					}
 				}
-				m.Builds = append(m.Builds, v)
+				m.Builds = append(m.Builds, ids.Build(v))
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -3508,7 +3509,7 @@ func (m *ArtifactLocation) UnmarshalVT(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Builds) == 0 {
-					m.Builds = make([]uint64, 0, elementCount)
+					m.Builds = make([]ids.Build, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -3526,7 +3527,7 @@ func (m *ArtifactLocation) UnmarshalVT(dAtA []byte) error {
 							break
 						}
 					}
-					m.Builds = append(m.Builds, v)
+					m.Builds = append(m.Builds, ids.Build(v))
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Builds", wireType)
@@ -4160,7 +4161,7 @@ func (m *WriteArtifactRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint64(b&0x7F) << shift
+				m.Build |= ids.Build(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4298,7 +4299,7 @@ func (m *PinRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint64(b&0x7F) << shift
+				m.Build |= ids.Build(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4402,7 +4403,7 @@ func (m *ReadRangesRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint64(b&0x7F) << shift
+				m.Build |= ids.Build(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4931,7 +4932,7 @@ func (m *PlaceInputsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint64(b&0x7F) << shift
+				m.Build |= ids.Build(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -9,6 +9,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -61,7 +62,7 @@ func (*Empty) Descriptor() ([]byte, []int) {
 
 type BuildRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build         ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -96,7 +97,7 @@ func (*BuildRequest) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *BuildRequest) GetBuild() uint64 {
+func (x *BuildRequest) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}
@@ -105,7 +106,7 @@ func (x *BuildRequest) GetBuild() uint64 {
 
 type BuildStatus struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
-	Build              uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build              ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	Name               string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Owner              string                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
 	State              BuildState             `protobuf:"varint,4,opt,name=state,proto3,enum=allstop.v1.BuildState" json:"state,omitempty"`
@@ -121,9 +122,9 @@ type BuildStatus struct {
 	// Why the build, or a part of it, cannot proceed.
 	WaitingReason string `protobuf:"bytes,13,opt,name=waiting_reason,json=waitingReason,proto3" json:"waiting_reason,omitempty"`
 	// While stopped.
-	Epoch          uint64 `protobuf:"varint,14,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	StoppedBy      string `protobuf:"bytes,15,opt,name=stopped_by,json=stoppedBy,proto3" json:"stopped_by,omitempty"`
-	StopTimeUnixMs int64  `protobuf:"varint,16,opt,name=stop_time_unix_ms,json=stopTimeUnixMs,proto3" json:"stop_time_unix_ms,omitempty"`
+	Epoch          ids.Epoch `protobuf:"varint,14,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	StoppedBy      string    `protobuf:"bytes,15,opt,name=stopped_by,json=stoppedBy,proto3" json:"stopped_by,omitempty"`
+	StopTimeUnixMs int64     `protobuf:"varint,16,opt,name=stop_time_unix_ms,json=stopTimeUnixMs,proto3" json:"stop_time_unix_ms,omitempty"`
 	// The users with a debug session.
 	Debuggers []string `protobuf:"bytes,17,rep,name=debuggers,proto3" json:"debuggers,omitempty"`
 	// Set while the build waits for others to end.
@@ -164,7 +165,7 @@ func (*BuildStatus) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *BuildStatus) GetBuild() uint64 {
+func (x *BuildStatus) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}
@@ -255,7 +256,7 @@ func (x *BuildStatus) GetWaitingReason() string {
 	return ""
 }
 
-func (x *BuildStatus) GetEpoch() uint64 {
+func (x *BuildStatus) GetEpoch() ids.Epoch {
 	if x != nil {
 		return x.Epoch
 	}
@@ -299,7 +300,7 @@ func (x *BuildStatus) GetClientKeyDigest() []byte {
 
 type WatchBuildRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Build uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	Logs  bool                   `protobuf:"varint,2,opt,name=logs,proto3" json:"logs,omitempty"`
 	// If unset, the stream ends after the present status and log lines.
 	Follow bool `protobuf:"varint,3,opt,name=follow,proto3" json:"follow,omitempty"`
@@ -341,7 +342,7 @@ func (*WatchBuildRequest) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *WatchBuildRequest) GetBuild() uint64 {
+func (x *WatchBuildRequest) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}
@@ -440,7 +441,7 @@ func (x *BuildProgress) GetSpans() []*SpanBatch {
 
 type SessionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Build uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	// A random identifier that the client chooses.
 	Session       string `protobuf:"bytes,2,opt,name=session,proto3" json:"session,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -477,7 +478,7 @@ func (*SessionRequest) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *SessionRequest) GetBuild() uint64 {
+func (x *SessionRequest) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}
@@ -493,7 +494,7 @@ func (x *SessionRequest) GetSession() string {
 
 type AttachRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Build   uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build   ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	Session string                 `protobuf:"bytes,2,opt,name=session,proto3" json:"session,omitempty"`
 	// If set, the stream carries the build's log lines from now on.
 	Logs          bool `protobuf:"varint,3,opt,name=logs,proto3" json:"logs,omitempty"`
@@ -531,7 +532,7 @@ func (*AttachRequest) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *AttachRequest) GetBuild() uint64 {
+func (x *AttachRequest) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}
@@ -554,7 +555,7 @@ func (x *AttachRequest) GetLogs() bool {
 
 type DetachRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Build   uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build   ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	Session string                 `protobuf:"bytes,2,opt,name=session,proto3" json:"session,omitempty"`
 	// Holds a stopped build as the pause command does.
 	StayStopped   bool `protobuf:"varint,3,opt,name=stay_stopped,json=stayStopped,proto3" json:"stay_stopped,omitempty"`
@@ -592,7 +593,7 @@ func (*DetachRequest) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *DetachRequest) GetBuild() uint64 {
+func (x *DetachRequest) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}
@@ -674,7 +675,7 @@ func (x *DebugEvent) GetStopped() *Snapshot {
 	return nil
 }
 
-func (x *DebugEvent) GetRunning() uint64 {
+func (x *DebugEvent) GetRunning() ids.Epoch {
 	if x != nil {
 		if x, ok := x.Kind.(*DebugEvent_Running); ok {
 			return x.Running
@@ -730,7 +731,7 @@ type DebugEvent_Stopped struct {
 
 type DebugEvent_Running struct {
 	// The build runs, or one thread steps. The value is the last epoch that ended.
-	Running uint64 `protobuf:"varint,2,opt,name=running,proto3,oneof"`
+	Running ids.Epoch `protobuf:"varint,2,opt,name=running,proto3,oneof"`
 }
 
 type DebugEvent_Logs struct {
@@ -765,7 +766,7 @@ func (*DebugEvent_Ended) isDebugEvent_Kind() {}
 
 type SetBreakpointsRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Build   uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build   ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	Session string                 `protobuf:"bytes,2,opt,name=session,proto3" json:"session,omitempty"`
 	// The client has resolved each line to a statement. Ids are the client's own.
 	Breakpoints   []*Breakpoint `protobuf:"bytes,3,rep,name=breakpoints,proto3" json:"breakpoints,omitempty"`
@@ -805,7 +806,7 @@ func (*SetBreakpointsRequest) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *SetBreakpointsRequest) GetBuild() uint64 {
+func (x *SetBreakpointsRequest) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}
@@ -887,10 +888,10 @@ func (x *SetBreakpointsResponse) GetIds() []uint32 {
 
 type ResumeRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Build   uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build   ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	Session string                 `protobuf:"bytes,2,opt,name=session,proto3" json:"session,omitempty"`
 	// 0 for whichever epoch is open.
-	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch ids.Epoch `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// If set, steps this thread instead.
 	StepThread    uint32   `protobuf:"varint,4,opt,name=step_thread,json=stepThread,proto3" json:"step_thread,omitempty"`
 	StepKind      StepKind `protobuf:"varint,5,opt,name=step_kind,json=stepKind,proto3,enum=allstop.v1.StepKind" json:"step_kind,omitempty"`
@@ -928,7 +929,7 @@ func (*ResumeRequest) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *ResumeRequest) GetBuild() uint64 {
+func (x *ResumeRequest) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}
@@ -942,7 +943,7 @@ func (x *ResumeRequest) GetSession() string {
 	return ""
 }
 
-func (x *ResumeRequest) GetEpoch() uint64 {
+func (x *ResumeRequest) GetEpoch() ids.Epoch {
 	if x != nil {
 		return x.Epoch
 	}
@@ -965,8 +966,8 @@ func (x *ResumeRequest) GetStepKind() StepKind {
 
 type ListMessagesRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	Build    uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Epoch    uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Build    ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Epoch    ids.Epoch              `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Revision uint32                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Messages to or from this thread; 0 for all.
 	Thread        uint32 `protobuf:"varint,4,opt,name=thread,proto3" json:"thread,omitempty"`
@@ -1004,14 +1005,14 @@ func (*ListMessagesRequest) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *ListMessagesRequest) GetBuild() uint64 {
+func (x *ListMessagesRequest) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}
 	return 0
 }
 
-func (x *ListMessagesRequest) GetEpoch() uint64 {
+func (x *ListMessagesRequest) GetEpoch() ids.Epoch {
 	if x != nil {
 		return x.Epoch
 	}
@@ -1079,8 +1080,8 @@ func (x *MessageList) GetMessages() []*PendingMessage {
 
 type QueryThreadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Build         ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Epoch         ids.Epoch              `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Query         *Query                 `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1116,14 +1117,14 @@ func (*QueryThreadRequest) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *QueryThreadRequest) GetBuild() uint64 {
+func (x *QueryThreadRequest) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}
 	return 0
 }
 
-func (x *QueryThreadRequest) GetEpoch() uint64 {
+func (x *QueryThreadRequest) GetEpoch() ids.Epoch {
 	if x != nil {
 		return x.Epoch
 	}
@@ -1139,7 +1140,7 @@ func (x *QueryThreadRequest) GetQuery() *Query {
 
 type RestartThreadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build         ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	Thread        uint32                 `protobuf:"varint,2,opt,name=thread,proto3" json:"thread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1175,7 +1176,7 @@ func (*RestartThreadRequest) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_build_api_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *RestartThreadRequest) GetBuild() uint64 {
+func (x *RestartThreadRequest) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}

@@ -9,6 +9,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -599,7 +600,7 @@ func (x *AddEntryRequest) GetEntry() *PackedEntry {
 
 type OutputClaim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build         ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	Artifacts     []*ArtifactRef         `protobuf:"bytes,2,rep,name=artifacts,proto3" json:"artifacts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -635,7 +636,7 @@ func (*OutputClaim) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_cache_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *OutputClaim) GetBuild() uint64 {
+func (x *OutputClaim) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}

@@ -9,6 +9,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -79,7 +80,7 @@ func (x *ClientFrameBatch) GetFrames() []*NodeFrame {
 
 type ClientHello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Build uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	// The secret whose SHA-256 digest is BuildOptions.client_key_digest.
 	Key           []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	IsControl     bool   `protobuf:"varint,3,opt,name=is_control,json=isControl,proto3" json:"is_control,omitempty"`
@@ -117,7 +118,7 @@ func (*ClientHello) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_client_agent_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *ClientHello) GetBuild() uint64 {
+func (x *ClientHello) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}

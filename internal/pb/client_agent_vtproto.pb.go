@@ -5,6 +5,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -558,7 +559,7 @@ func (m *ClientHello) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint64(b&0x7F) << shift
+				m.Build |= ids.Build(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

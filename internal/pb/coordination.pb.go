@@ -9,6 +9,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -26,9 +27,9 @@ const (
 // NodeFrame goes from a node to a build's coordinator. Fields 3 to 9 use the control link, the others the bulk link.
 type NodeFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Build uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	// The highest term that the node has seen. A node answers a frame of a lower term with no kind.
-	Term uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Term ids.Term `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// Accompanies ended, and describes killed processes that have not exited.
 	Survivors []string `protobuf:"bytes,40,rep,name=survivors,proto3" json:"survivors,omitempty"`
 	// Types that are valid to be assigned to Kind:
@@ -81,14 +82,14 @@ func (*NodeFrame) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *NodeFrame) GetBuild() uint64 {
+func (x *NodeFrame) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}
 	return 0
 }
 
-func (x *NodeFrame) GetTerm() uint64 {
+func (x *NodeFrame) GetTerm() ids.Term {
 	if x != nil {
 		return x.Term
 	}
@@ -314,8 +315,8 @@ func (*NodeFrame_ClientAnswer) isNodeFrame_Kind() {}
 // ControllerFrame goes from a build's coordinator to a node. Fields 3 and 4 use the control link, the others the bulk link.
 type ControllerFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Build uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Build ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Term  ids.Term               `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*ControllerFrame_Directive
@@ -367,14 +368,14 @@ func (*ControllerFrame) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *ControllerFrame) GetBuild() uint64 {
+func (x *ControllerFrame) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}
 	return 0
 }
 
-func (x *ControllerFrame) GetTerm() uint64 {
+func (x *ControllerFrame) GetTerm() ids.Term {
 	if x != nil {
 		return x.Term
 	}

@@ -9,6 +9,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -36,8 +37,8 @@ type DebugState struct {
 	// While stopped: for each shard, the sequence of the last log line that was published.
 	PublishedLineCounts map[uint32]uint64 `protobuf:"bytes,6,rep,name=published_line_counts,json=publishedLineCounts,proto3" json:"published_line_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Orders the states of a build. version rises within a term.
-	Term          uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
-	Version       uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
+	Term          ids.Term `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
+	Version       uint64   `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -114,7 +115,7 @@ func (x *DebugState) GetPublishedLineCounts() map[uint32]uint64 {
 	return nil
 }
 
-func (x *DebugState) GetTerm() uint64 {
+func (x *DebugState) GetTerm() ids.Term {
 	if x != nil {
 		return x.Term
 	}
@@ -131,9 +132,9 @@ func (x *DebugState) GetVersion() uint64 {
 // DebugStateCopy is what a majority of the controllers keep in memory while Raft cannot commit.
 type DebugStateCopy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Build uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	// Of the coordinator that makes the request.
-	Term          uint64      `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Term          ids.Term    `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	State         *DebugState `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -169,14 +170,14 @@ func (*DebugStateCopy) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_debug_state_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *DebugStateCopy) GetBuild() uint64 {
+func (x *DebugStateCopy) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}
 	return 0
 }
 
-func (x *DebugStateCopy) GetTerm() uint64 {
+func (x *DebugStateCopy) GetTerm() ids.Term {
 	if x != nil {
 		return x.Term
 	}
@@ -275,7 +276,7 @@ type EpochState struct {
 	// The user who holds the build stopped without a session, if any.
 	HeldBy string `protobuf:"bytes,2,opt,name=held_by,json=heldBy,proto3" json:"held_by,omitempty"`
 	// The last epoch after which all nodes were told to run.
-	ResumedEpoch uint64       `protobuf:"varint,3,opt,name=resumed_epoch,json=resumedEpoch,proto3" json:"resumed_epoch,omitempty"`
+	ResumedEpoch ids.Epoch    `protobuf:"varint,3,opt,name=resumed_epoch,json=resumedEpoch,proto3" json:"resumed_epoch,omitempty"`
 	ConsumedHits []*HitCursor `protobuf:"bytes,4,rep,name=consumed_hits,json=consumedHits,proto3" json:"consumed_hits,omitempty"`
 	// Present while a stop is published.
 	Stop *StopRecord `protobuf:"bytes,5,opt,name=stop,proto3" json:"stop,omitempty"`
@@ -330,7 +331,7 @@ func (x *EpochState) GetHeldBy() string {
 	return ""
 }
 
-func (x *EpochState) GetResumedEpoch() uint64 {
+func (x *EpochState) GetResumedEpoch() ids.Epoch {
 	if x != nil {
 		return x.ResumedEpoch
 	}
@@ -429,7 +430,7 @@ func (x *HitCursor) GetHitId() uint64 {
 // StopRecord lets a successor prove that it sees the published revision, and publish it again.
 type StopRecord struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch    ids.Epoch              `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Revision uint32                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Covers the threads, stacks and hits, and each confirmed node's incarnation and run count.
 	Digest []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
@@ -475,7 +476,7 @@ func (*StopRecord) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_debug_state_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *StopRecord) GetEpoch() uint64 {
+func (x *StopRecord) GetEpoch() ids.Epoch {
 	if x != nil {
 		return x.Epoch
 	}

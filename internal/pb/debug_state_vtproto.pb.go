@@ -5,6 +5,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -1484,7 +1485,7 @@ func (m *DebugState) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Term |= uint64(b&0x7F) << shift
+				m.Term |= ids.Term(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1573,7 +1574,7 @@ func (m *DebugStateCopy) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint64(b&0x7F) << shift
+				m.Build |= ids.Build(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1592,7 +1593,7 @@ func (m *DebugStateCopy) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Term |= uint64(b&0x7F) << shift
+				m.Term |= ids.Term(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1939,7 +1940,7 @@ func (m *EpochState) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ResumedEpoch |= uint64(b&0x7F) << shift
+				m.ResumedEpoch |= ids.Epoch(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2238,7 +2239,7 @@ func (m *StopRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Epoch |= uint64(b&0x7F) << shift
+				m.Epoch |= ids.Epoch(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -9,6 +9,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -25,8 +26,8 @@ const (
 
 type GetNodeDumpRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Build uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Build ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Epoch ids.Epoch              `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Node  string                 `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
 	// As in DumpRequest.
 	Thread        uint32 `protobuf:"varint,4,opt,name=thread,proto3" json:"thread,omitempty"`
@@ -64,14 +65,14 @@ func (*GetNodeDumpRequest) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_dump_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *GetNodeDumpRequest) GetBuild() uint64 {
+func (x *GetNodeDumpRequest) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}
 	return 0
 }
 
-func (x *GetNodeDumpRequest) GetEpoch() uint64 {
+func (x *GetNodeDumpRequest) GetEpoch() ids.Epoch {
 	if x != nil {
 		return x.Epoch
 	}

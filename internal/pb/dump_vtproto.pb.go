@@ -5,6 +5,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -1362,7 +1363,7 @@ func (m *GetNodeDumpRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint64(b&0x7F) << shift
+				m.Build |= ids.Build(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1381,7 +1382,7 @@ func (m *GetNodeDumpRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Epoch |= uint64(b&0x7F) << shift
+				m.Epoch |= ids.Epoch(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

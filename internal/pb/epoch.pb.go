@@ -9,6 +9,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -279,7 +280,7 @@ type Directive struct {
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Mode     Mode   `protobuf:"varint,2,opt,name=mode,proto3,enum=allstop.v1.Mode" json:"mode,omitempty"`
 	// MODE_STOP: the epoch to stop in. Otherwise the last epoch that ended.
-	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch ids.Epoch `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The build clock. A node that is to run advances its own to at least this value, and one without threads also sets it back.
 	ClockNs int64 `protobuf:"varint,4,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
 	// This node's hits with an id up to this value are consumed.
@@ -340,7 +341,7 @@ func (x *Directive) GetMode() Mode {
 	return Mode_MODE_UNSPECIFIED
 }
 
-func (x *Directive) GetEpoch() uint64 {
+func (x *Directive) GetEpoch() ids.Epoch {
 	if x != nil {
 		return x.Epoch
 	}
@@ -455,8 +456,8 @@ type GateStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Of the last directive other than a probe, in any term; MODE_UNSPECIFIED if there was none.
-	Mode  Mode   `protobuf:"varint,2,opt,name=mode,proto3,enum=allstop.v1.Mode" json:"mode,omitempty"`
-	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Mode  Mode      `protobuf:"varint,2,opt,name=mode,proto3,enum=allstop.v1.Mode" json:"mode,omitempty"`
+	Epoch ids.Epoch `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The number of times that the gate has opened, for all threads or for one.
 	RunCount      uint64 `protobuf:"varint,4,opt,name=run_count,json=runCount,proto3" json:"run_count,omitempty"`
 	ClockNs       int64  `protobuf:"varint,5,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
@@ -510,7 +511,7 @@ func (x *GateStatus) GetMode() Mode {
 	return Mode_MODE_UNSPECIFIED
 }
 
-func (x *GateStatus) GetEpoch() uint64 {
+func (x *GateStatus) GetEpoch() ids.Epoch {
 	if x != nil {
 		return x.Epoch
 	}
@@ -550,8 +551,8 @@ func (x *GateStatus) GetHasStep() bool {
 type StopRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of the last directive that the node applied.
-	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Epoch    uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Sequence uint64    `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Epoch    ids.Epoch `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The build clock at the first unconsumed hit.
 	ClockNs int64 `protobuf:"varint,3,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
 	// The shard whose message or result had just woken the thread that hit, if any. It may be waking other
@@ -598,7 +599,7 @@ func (x *StopRequest) GetSequence() uint64 {
 	return 0
 }
 
-func (x *StopRequest) GetEpoch() uint64 {
+func (x *StopRequest) GetEpoch() ids.Epoch {
 	if x != nil {
 		return x.Epoch
 	}
@@ -1157,7 +1158,7 @@ func (x *ShardReport) GetLineCount() uint64 {
 type Report struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Epoch    uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch    ids.Epoch              `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	RunCount uint64                 `protobuf:"varint,3,opt,name=run_count,json=runCount,proto3" json:"run_count,omitempty"`
 	ClockNs  int64                  `protobuf:"varint,4,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
 	// All unconsumed hits.
@@ -1212,7 +1213,7 @@ func (x *Report) GetSequence() uint64 {
 	return 0
 }
 
-func (x *Report) GetEpoch() uint64 {
+func (x *Report) GetEpoch() ids.Epoch {
 	if x != nil {
 		return x.Epoch
 	}

@@ -5,6 +5,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -3523,7 +3524,7 @@ func (m *Directive) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Epoch |= uint64(b&0x7F) << shift
+				m.Epoch |= ids.Epoch(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3889,7 +3890,7 @@ func (m *GateStatus) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Epoch |= uint64(b&0x7F) << shift
+				m.Epoch |= ids.Epoch(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4056,7 +4057,7 @@ func (m *StopRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Epoch |= uint64(b&0x7F) << shift
+				m.Epoch |= ids.Epoch(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5571,7 +5572,7 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Epoch |= uint64(b&0x7F) << shift
+				m.Epoch |= ids.Epoch(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -12,6 +12,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -160,7 +161,7 @@ func (*EventLogFrame_Drop) isEventLogFrame_Kind() {}
 // EventLogAddress names the copy of one log on one incarnation of a backup.
 type EventLogAddress struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
-	Build             uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build             ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	Shard             uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	Generation        uint32                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	BackupIncarnation uint64                 `protobuf:"fixed64,4,opt,name=backup_incarnation,json=backupIncarnation,proto3" json:"backup_incarnation,omitempty"`
@@ -198,7 +199,7 @@ func (*EventLogAddress) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_event_log_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *EventLogAddress) GetBuild() uint64 {
+func (x *EventLogAddress) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}

@@ -9,6 +9,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -462,12 +463,12 @@ type PoolView struct {
 	Nodes        []*NodeStatus `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	RemovedNodes []string      `protobuf:"bytes,4,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
 	// The highest allocated build id. A build up to it that is neither unended nor retained has expired.
-	LastBuild uint64 `protobuf:"varint,5,opt,name=last_build,json=lastBuild,proto3" json:"last_build,omitempty"`
+	LastBuild ids.Build `protobuf:"varint,5,opt,name=last_build,json=lastBuild,proto3" json:"last_build,omitempty"`
 	// Reserved, queued or running. Sorted, like the following lists.
-	UnendedBuilds []uint64 `protobuf:"varint,6,rep,packed,name=unended_builds,json=unendedBuilds,proto3" json:"unended_builds,omitempty"`
+	UnendedBuilds []ids.Build `protobuf:"varint,6,rep,packed,name=unended_builds,json=unendedBuilds,proto3" json:"unended_builds,omitempty"`
 	// Ended, within the retention time.
-	RetainedBuilds []uint64 `protobuf:"varint,7,rep,packed,name=retained_builds,json=retainedBuilds,proto3" json:"retained_builds,omitempty"`
-	ExpiredBuilds  []uint64 `protobuf:"varint,8,rep,packed,name=expired_builds,json=expiredBuilds,proto3" json:"expired_builds,omitempty"`
+	RetainedBuilds []ids.Build `protobuf:"varint,7,rep,packed,name=retained_builds,json=retainedBuilds,proto3" json:"retained_builds,omitempty"`
+	ExpiredBuilds  []ids.Build `protobuf:"varint,8,rep,packed,name=expired_builds,json=expiredBuilds,proto3" json:"expired_builds,omitempty"`
 	// Only ever appended to; a delta lists the new ones.
 	Revocations         []*Revocation `protobuf:"bytes,9,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	ControllerAddresses []string      `protobuf:"bytes,10,rep,name=controller_addresses,json=controllerAddresses,proto3" json:"controller_addresses,omitempty"`
@@ -533,28 +534,28 @@ func (x *PoolView) GetRemovedNodes() []string {
 	return nil
 }
 
-func (x *PoolView) GetLastBuild() uint64 {
+func (x *PoolView) GetLastBuild() ids.Build {
 	if x != nil {
 		return x.LastBuild
 	}
 	return 0
 }
 
-func (x *PoolView) GetUnendedBuilds() []uint64 {
+func (x *PoolView) GetUnendedBuilds() []ids.Build {
 	if x != nil {
 		return x.UnendedBuilds
 	}
 	return nil
 }
 
-func (x *PoolView) GetRetainedBuilds() []uint64 {
+func (x *PoolView) GetRetainedBuilds() []ids.Build {
 	if x != nil {
 		return x.RetainedBuilds
 	}
 	return nil
 }
 
-func (x *PoolView) GetExpiredBuilds() []uint64 {
+func (x *PoolView) GetExpiredBuilds() []ids.Build {
 	if x != nil {
 		return x.ExpiredBuilds
 	}

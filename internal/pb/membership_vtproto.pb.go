@@ -5,6 +5,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -217,17 +218,17 @@ func (m *PoolView) CloneVT() *PoolView {
 		r.RemovedNodes = tmpContainer
 	}
 	if rhs := m.UnendedBuilds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]ids.Build, len(rhs))
 		copy(tmpContainer, rhs)
 		r.UnendedBuilds = tmpContainer
 	}
 	if rhs := m.RetainedBuilds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]ids.Build, len(rhs))
 		copy(tmpContainer, rhs)
 		r.RetainedBuilds = tmpContainer
 	}
 	if rhs := m.ExpiredBuilds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]ids.Build, len(rhs))
 		copy(tmpContainer, rhs)
 		r.ExpiredBuilds = tmpContainer
 	}
@@ -2435,7 +2436,7 @@ func (m *PoolView) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LastBuild |= uint64(b&0x7F) << shift
+				m.LastBuild |= ids.Build(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2457,7 +2458,7 @@ func (m *PoolView) UnmarshalVT(dAtA []byte) error {
 						break
 					}
 				}
-				m.UnendedBuilds = append(m.UnendedBuilds, v)
+				m.UnendedBuilds = append(m.UnendedBuilds, ids.Build(v))
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -2493,7 +2494,7 @@ func (m *PoolView) UnmarshalVT(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.UnendedBuilds) == 0 {
-					m.UnendedBuilds = make([]uint64, 0, elementCount)
+					m.UnendedBuilds = make([]ids.Build, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -2511,7 +2512,7 @@ func (m *PoolView) UnmarshalVT(dAtA []byte) error {
 							break
 						}
 					}
-					m.UnendedBuilds = append(m.UnendedBuilds, v)
+					m.UnendedBuilds = append(m.UnendedBuilds, ids.Build(v))
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnendedBuilds", wireType)
@@ -2533,7 +2534,7 @@ func (m *PoolView) UnmarshalVT(dAtA []byte) error {
 						break
 					}
 				}
-				m.RetainedBuilds = append(m.RetainedBuilds, v)
+				m.RetainedBuilds = append(m.RetainedBuilds, ids.Build(v))
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -2569,7 +2570,7 @@ func (m *PoolView) UnmarshalVT(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.RetainedBuilds) == 0 {
-					m.RetainedBuilds = make([]uint64, 0, elementCount)
+					m.RetainedBuilds = make([]ids.Build, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -2587,7 +2588,7 @@ func (m *PoolView) UnmarshalVT(dAtA []byte) error {
 							break
 						}
 					}
-					m.RetainedBuilds = append(m.RetainedBuilds, v)
+					m.RetainedBuilds = append(m.RetainedBuilds, ids.Build(v))
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RetainedBuilds", wireType)
@@ -2609,7 +2610,7 @@ func (m *PoolView) UnmarshalVT(dAtA []byte) error {
 						break
 					}
 				}
-				m.ExpiredBuilds = append(m.ExpiredBuilds, v)
+				m.ExpiredBuilds = append(m.ExpiredBuilds, ids.Build(v))
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -2645,7 +2646,7 @@ func (m *PoolView) UnmarshalVT(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.ExpiredBuilds) == 0 {
-					m.ExpiredBuilds = make([]uint64, 0, elementCount)
+					m.ExpiredBuilds = make([]ids.Build, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -2663,7 +2664,7 @@ func (m *PoolView) UnmarshalVT(dAtA []byte) error {
 							break
 						}
 					}
-					m.ExpiredBuilds = append(m.ExpiredBuilds, v)
+					m.ExpiredBuilds = append(m.ExpiredBuilds, ids.Build(v))
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredBuilds", wireType)

@@ -9,6 +9,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -187,7 +188,7 @@ func (x *CommandTarget) GetNode() string {
 
 type InspectCommandsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build         ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	Targets       []*CommandTarget       `protobuf:"bytes,2,rep,name=targets,proto3" json:"targets,omitempty"`
 	Detail        NativeDetail           `protobuf:"varint,3,opt,name=detail,proto3,enum=allstop.v1.NativeDetail" json:"detail,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -224,7 +225,7 @@ func (*InspectCommandsRequest) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_native_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *InspectCommandsRequest) GetBuild() uint64 {
+func (x *InspectCommandsRequest) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}
@@ -606,7 +607,7 @@ func (x *NativeFrame) GetAddress() uint64 {
 
 type SessionStart struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Build  uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build  ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	Target *CommandTarget         `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
 	Kind   SessionKind            `protobuf:"varint,3,opt,name=kind,proto3,enum=allstop.v1.SessionKind" json:"kind,omitempty"`
 	Argv   []string               `protobuf:"bytes,4,rep,name=argv,proto3" json:"argv,omitempty"`
@@ -652,7 +653,7 @@ func (*SessionStart) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_native_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *SessionStart) GetBuild() uint64 {
+func (x *SessionStart) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}

@@ -5,6 +5,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -1778,7 +1779,7 @@ func (m *InspectCommandsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint64(b&0x7F) << shift
+				m.Build |= ids.Build(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2877,7 +2878,7 @@ func (m *SessionStart) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint64(b&0x7F) << shift
+				m.Build |= ids.Build(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

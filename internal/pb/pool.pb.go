@@ -9,6 +9,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -777,7 +778,7 @@ func (x *LogConfiguration) GetFollowsCrash() bool {
 // BuildRecord is immutable once the state machine has returned it: an update replaces the record.
 type BuildRecord struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
-	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Id         ids.Build              `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Owner      string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
 	SharedWith []string               `protobuf:"bytes,3,rep,name=shared_with,json=sharedWith,proto3" json:"shared_with,omitempty"`
 	// The main file.
@@ -788,12 +789,12 @@ type BuildRecord struct {
 	SubmitTimeUnixMs int64         `protobuf:"varint,7,opt,name=submit_time_unix_ms,json=submitTimeUnixMs,proto3" json:"submit_time_unix_ms,omitempty"`
 	Coordinator      string        `protobuf:"bytes,8,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
 	// Rises with every assignment of a coordinator; 1 for the first.
-	Term uint64 `protobuf:"varint,9,opt,name=term,proto3" json:"term,omitempty"`
+	Term ids.Term `protobuf:"varint,9,opt,name=term,proto3" json:"term,omitempty"`
 	// Indexed by id. Dropped when the build ends.
 	Shards []*Shard `protobuf:"bytes,10,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Thread ids and epochs up to these limits may have been used.
-	ThreadIdLimit uint32 `protobuf:"varint,11,opt,name=thread_id_limit,json=threadIdLimit,proto3" json:"thread_id_limit,omitempty"`
-	EpochLimit    uint64 `protobuf:"varint,12,opt,name=epoch_limit,json=epochLimit,proto3" json:"epoch_limit,omitempty"`
+	ThreadIdLimit uint32    `protobuf:"varint,11,opt,name=thread_id_limit,json=threadIdLimit,proto3" json:"thread_id_limit,omitempty"`
+	EpochLimit    ids.Epoch `protobuf:"varint,12,opt,name=epoch_limit,json=epochLimit,proto3" json:"epoch_limit,omitempty"`
 	// Synced artifacts, each an encoded LogSegment, in order.
 	LogSegments []*ArtifactRef `protobuf:"bytes,13,rep,name=log_segments,json=logSegments,proto3" json:"log_segments,omitempty"`
 	// The lines that follow those of log_segments.
@@ -842,7 +843,7 @@ func (*BuildRecord) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *BuildRecord) GetId() uint64 {
+func (x *BuildRecord) GetId() ids.Build {
 	if x != nil {
 		return x.Id
 	}
@@ -898,7 +899,7 @@ func (x *BuildRecord) GetCoordinator() string {
 	return ""
 }
 
-func (x *BuildRecord) GetTerm() uint64 {
+func (x *BuildRecord) GetTerm() ids.Term {
 	if x != nil {
 		return x.Term
 	}
@@ -919,7 +920,7 @@ func (x *BuildRecord) GetThreadIdLimit() uint32 {
 	return 0
 }
 
-func (x *BuildRecord) GetEpochLimit() uint64 {
+func (x *BuildRecord) GetEpochLimit() ids.Epoch {
 	if x != nil {
 		return x.EpochLimit
 	}
@@ -1251,13 +1252,13 @@ func (x *StoredOutcome) GetError() string {
 // and the build has not ended. Absent fields change nothing.
 type BuildUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Build uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Build ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Term  ids.Term               `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// Each replaces the shard with its id, or appends it.
 	Shards []*Shard `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Only raise the limits.
-	ThreadIdLimit uint32 `protobuf:"varint,4,opt,name=thread_id_limit,json=threadIdLimit,proto3" json:"thread_id_limit,omitempty"`
-	EpochLimit    uint64 `protobuf:"varint,5,opt,name=epoch_limit,json=epochLimit,proto3" json:"epoch_limit,omitempty"`
+	ThreadIdLimit uint32    `protobuf:"varint,4,opt,name=thread_id_limit,json=threadIdLimit,proto3" json:"thread_id_limit,omitempty"`
+	EpochLimit    ids.Epoch `protobuf:"varint,5,opt,name=epoch_limit,json=epochLimit,proto3" json:"epoch_limit,omitempty"`
 	// Truncates log_segments to log_segment_index, then appends log_segment, which replaces the record's log_tail.
 	LogSegment      *ArtifactRef `protobuf:"bytes,6,opt,name=log_segment,json=logSegment,proto3" json:"log_segment,omitempty"`
 	LogSegmentIndex uint32       `protobuf:"varint,7,opt,name=log_segment_index,json=logSegmentIndex,proto3" json:"log_segment_index,omitempty"`
@@ -1304,14 +1305,14 @@ func (*BuildUpdate) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *BuildUpdate) GetBuild() uint64 {
+func (x *BuildUpdate) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}
 	return 0
 }
 
-func (x *BuildUpdate) GetTerm() uint64 {
+func (x *BuildUpdate) GetTerm() ids.Term {
 	if x != nil {
 		return x.Term
 	}
@@ -1332,7 +1333,7 @@ func (x *BuildUpdate) GetThreadIdLimit() uint32 {
 	return 0
 }
 
-func (x *BuildUpdate) GetEpochLimit() uint64 {
+func (x *BuildUpdate) GetEpochLimit() ids.Epoch {
 	if x != nil {
 		return x.EpochLimit
 	}

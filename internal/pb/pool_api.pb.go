@@ -9,6 +9,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -79,7 +80,7 @@ func (x *NodeSessionList) GetHealthStates() map[string]NodeHealth {
 
 type CoordinatedBuildsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Builds        []uint64               `protobuf:"varint,1,rep,packed,name=builds,proto3" json:"builds,omitempty"`
+	Builds        []ids.Build            `protobuf:"varint,1,rep,packed,name=builds,proto3" json:"builds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -114,7 +115,7 @@ func (*CoordinatedBuildsRequest) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *CoordinatedBuildsRequest) GetBuilds() []uint64 {
+func (x *CoordinatedBuildsRequest) GetBuilds() []ids.Build {
 	if x != nil {
 		return x.Builds
 	}
@@ -459,7 +460,7 @@ func (x *ControllerReport) GetNodeProblem() string {
 
 type ShareBuildRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build         ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	AddedUsers    []string               `protobuf:"bytes,2,rep,name=added_users,json=addedUsers,proto3" json:"added_users,omitempty"`
 	RemovedUsers  []string               `protobuf:"bytes,3,rep,name=removed_users,json=removedUsers,proto3" json:"removed_users,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -496,7 +497,7 @@ func (*ShareBuildRequest) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *ShareBuildRequest) GetBuild() uint64 {
+func (x *ShareBuildRequest) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}
@@ -568,8 +569,8 @@ type AuditRecord struct {
 	// For example pause, resume, step, restart or kill.
 	Action string `protobuf:"bytes,3,opt,name=action,proto3" json:"action,omitempty"`
 	// 0 for an action on the pool.
-	Build         uint64 `protobuf:"varint,4,opt,name=build,proto3" json:"build,omitempty"`
-	Detail        string `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
+	Build         ids.Build `protobuf:"varint,4,opt,name=build,proto3" json:"build,omitempty"`
+	Detail        string    `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,7 +626,7 @@ func (x *AuditRecord) GetAction() string {
 	return ""
 }
 
-func (x *AuditRecord) GetBuild() uint64 {
+func (x *AuditRecord) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}
@@ -739,7 +740,7 @@ func (x *DrainNodeRequest) GetDraining() bool {
 type DrainNodeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The unended builds that have a shard or a backup on the node.
-	Builds []uint64 `protobuf:"varint,1,rep,packed,name=builds,proto3" json:"builds,omitempty"`
+	Builds []ids.Build `protobuf:"varint,1,rep,packed,name=builds,proto3" json:"builds,omitempty"`
 	// No build uses the node, and it is dead or other nodes have copies of all its artifacts.
 	Drained       bool `protobuf:"varint,2,opt,name=drained,proto3" json:"drained,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -776,7 +777,7 @@ func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *DrainNodeResponse) GetBuilds() []uint64 {
+func (x *DrainNodeResponse) GetBuilds() []ids.Build {
 	if x != nil {
 		return x.Builds
 	}

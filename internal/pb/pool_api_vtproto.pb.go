@@ -5,6 +5,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -53,7 +54,7 @@ func (m *CoordinatedBuildsRequest) CloneVT() *CoordinatedBuildsRequest {
 	}
 	r := new(CoordinatedBuildsRequest)
 	if rhs := m.Builds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]ids.Build, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Builds = tmpContainer
 	}
@@ -313,7 +314,7 @@ func (m *DrainNodeResponse) CloneVT() *DrainNodeResponse {
 	r := new(DrainNodeResponse)
 	r.Drained = m.Drained
 	if rhs := m.Builds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]ids.Build, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Builds = tmpContainer
 	}
@@ -2312,7 +2313,7 @@ func (m *CoordinatedBuildsRequest) UnmarshalVT(dAtA []byte) error {
 						break
 					}
 				}
-				m.Builds = append(m.Builds, v)
+				m.Builds = append(m.Builds, ids.Build(v))
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -2348,7 +2349,7 @@ func (m *CoordinatedBuildsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Builds) == 0 {
-					m.Builds = make([]uint64, 0, elementCount)
+					m.Builds = make([]ids.Build, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -2366,7 +2367,7 @@ func (m *CoordinatedBuildsRequest) UnmarshalVT(dAtA []byte) error {
 							break
 						}
 					}
-					m.Builds = append(m.Builds, v)
+					m.Builds = append(m.Builds, ids.Build(v))
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Builds", wireType)
@@ -3143,7 +3144,7 @@ func (m *ShareBuildRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint64(b&0x7F) << shift
+				m.Build |= ids.Build(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3443,7 +3444,7 @@ func (m *AuditRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint64(b&0x7F) << shift
+				m.Build |= ids.Build(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3736,7 +3737,7 @@ func (m *DrainNodeResponse) UnmarshalVT(dAtA []byte) error {
 						break
 					}
 				}
-				m.Builds = append(m.Builds, v)
+				m.Builds = append(m.Builds, ids.Build(v))
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -3772,7 +3773,7 @@ func (m *DrainNodeResponse) UnmarshalVT(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Builds) == 0 {
-					m.Builds = make([]uint64, 0, elementCount)
+					m.Builds = make([]ids.Build, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -3790,7 +3791,7 @@ func (m *DrainNodeResponse) UnmarshalVT(dAtA []byte) error {
 							break
 						}
 					}
-					m.Builds = append(m.Builds, v)
+					m.Builds = append(m.Builds, ids.Build(v))
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Builds", wireType)

@@ -9,6 +9,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -309,8 +310,8 @@ type BuildReservation struct {
 	Owner    string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
 	UploadId string                 `protobuf:"bytes,2,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
 	// The state machine sets the following fields.
-	Build         uint64 `protobuf:"varint,3,opt,name=build,proto3" json:"build,omitempty"`
-	TimeUnixMs    int64  `protobuf:"varint,4,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	Build         ids.Build `protobuf:"varint,3,opt,name=build,proto3" json:"build,omitempty"`
+	TimeUnixMs    int64     `protobuf:"varint,4,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,7 +360,7 @@ func (x *BuildReservation) GetUploadId() string {
 	return ""
 }
 
-func (x *BuildReservation) GetBuild() uint64 {
+func (x *BuildReservation) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}
@@ -446,8 +447,8 @@ func (x *BuildSubmission) GetMaxRunningBuilds() uint32 {
 // CoordinatorAssignment starts the build's next term, unless its term differs from previous_term.
 type CoordinatorAssignment struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
-	Build        uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	PreviousTerm uint64                 `protobuf:"varint,2,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
+	Build        ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	PreviousTerm ids.Term               `protobuf:"varint,2,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
 	// As in BuildSubmission.
 	Controllers   []string `protobuf:"bytes,3,rep,name=controllers,proto3" json:"controllers,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -484,14 +485,14 @@ func (*CoordinatorAssignment) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *CoordinatorAssignment) GetBuild() uint64 {
+func (x *CoordinatorAssignment) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}
 	return 0
 }
 
-func (x *CoordinatorAssignment) GetPreviousTerm() uint64 {
+func (x *CoordinatorAssignment) GetPreviousTerm() ids.Term {
 	if x != nil {
 		return x.PreviousTerm
 	}
@@ -508,7 +509,7 @@ func (x *CoordinatorAssignment) GetControllers() []string {
 // QueuedBuildCancellation changes nothing if the build has left the queue.
 type QueuedBuildCancellation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build         ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	User          string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -544,7 +545,7 @@ func (*QueuedBuildCancellation) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *QueuedBuildCancellation) GetBuild() uint64 {
+func (x *QueuedBuildCancellation) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}
@@ -615,7 +616,7 @@ type PoolSnapshot struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion    uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	ViewIndex        uint64                 `protobuf:"varint,2,opt,name=view_index,json=viewIndex,proto3" json:"view_index,omitempty"`
-	LastBuild        uint64                 `protobuf:"varint,3,opt,name=last_build,json=lastBuild,proto3" json:"last_build,omitempty"`
+	LastBuild        ids.Build              `protobuf:"varint,3,opt,name=last_build,json=lastBuild,proto3" json:"last_build,omitempty"`
 	MaxRunningBuilds uint32                 `protobuf:"varint,4,opt,name=max_running_builds,json=maxRunningBuilds,proto3" json:"max_running_builds,omitempty"`
 	Nodes            []*NodeRecord          `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Reservations     []*BuildReservation    `protobuf:"bytes,6,rep,name=reservations,proto3" json:"reservations,omitempty"`
@@ -670,7 +671,7 @@ func (x *PoolSnapshot) GetViewIndex() uint64 {
 	return 0
 }
 
-func (x *PoolSnapshot) GetLastBuild() uint64 {
+func (x *PoolSnapshot) GetLastBuild() ids.Build {
 	if x != nil {
 		return x.LastBuild
 	}

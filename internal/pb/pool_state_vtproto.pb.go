@@ -5,6 +5,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -2680,7 +2681,7 @@ func (m *BuildReservation) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint64(b&0x7F) << shift
+				m.Build |= ids.Build(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2939,7 +2940,7 @@ func (m *CoordinatorAssignment) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint64(b&0x7F) << shift
+				m.Build |= ids.Build(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2958,7 +2959,7 @@ func (m *CoordinatorAssignment) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.PreviousTerm |= uint64(b&0x7F) << shift
+				m.PreviousTerm |= ids.Term(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3060,7 +3061,7 @@ func (m *QueuedBuildCancellation) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint64(b&0x7F) << shift
+				m.Build |= ids.Build(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3289,7 +3290,7 @@ func (m *PoolSnapshot) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LastBuild |= uint64(b&0x7F) << shift
+				m.LastBuild |= ids.Build(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -5,6 +5,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -4358,7 +4359,7 @@ func (m *BuildRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Id |= uint64(b&0x7F) << shift
+				m.Id |= ids.Build(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4596,7 +4597,7 @@ func (m *BuildRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Term |= uint64(b&0x7F) << shift
+				m.Term |= ids.Term(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4668,7 +4669,7 @@ func (m *BuildRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.EpochLimit |= uint64(b&0x7F) << shift
+				m.EpochLimit |= ids.Epoch(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5671,7 +5672,7 @@ func (m *BuildUpdate) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint64(b&0x7F) << shift
+				m.Build |= ids.Build(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5690,7 +5691,7 @@ func (m *BuildUpdate) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Term |= uint64(b&0x7F) << shift
+				m.Term |= ids.Term(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5762,7 +5763,7 @@ func (m *BuildUpdate) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.EpochLimit |= uint64(b&0x7F) << shift
+				m.EpochLimit |= ids.Epoch(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

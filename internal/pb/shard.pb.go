@@ -9,6 +9,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -189,7 +190,7 @@ func (SpillRecord_Log) EnumDescriptor() ([]byte, []int) {
 
 type RegenerateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build         ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	Artifact      *ArtifactRef           `protobuf:"bytes,2,opt,name=artifact,proto3" json:"artifact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -225,7 +226,7 @@ func (*RegenerateRequest) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *RegenerateRequest) GetBuild() uint64 {
+func (x *RegenerateRequest) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}
@@ -242,7 +243,7 @@ func (x *RegenerateRequest) GetArtifact() *ArtifactRef {
 // EnvelopeBatch carries consecutive envelopes of one link, and acknowledges the opposite link.
 type EnvelopeBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build         ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	FromShard     uint32                 `protobuf:"varint,2,opt,name=from_shard,json=fromShard,proto3" json:"from_shard,omitempty"`
 	ToShard       uint32                 `protobuf:"varint,3,opt,name=to_shard,json=toShard,proto3" json:"to_shard,omitempty"`
 	FirstSequence uint64                 `protobuf:"varint,4,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
@@ -290,7 +291,7 @@ func (*EnvelopeBatch) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *EnvelopeBatch) GetBuild() uint64 {
+func (x *EnvelopeBatch) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}

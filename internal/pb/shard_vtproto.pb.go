@@ -5,6 +5,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
@@ -5056,7 +5057,7 @@ func (m *RegenerateRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint64(b&0x7F) << shift
+				m.Build |= ids.Build(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5162,7 +5163,7 @@ func (m *EnvelopeBatch) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint64(b&0x7F) << shift
+				m.Build |= ids.Build(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

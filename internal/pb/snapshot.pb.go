@@ -9,6 +9,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -26,8 +27,8 @@ const (
 // Snapshot is one immutable revision of an epoch. Message values are fetched separately.
 type Snapshot struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	Build    uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Epoch    uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Build    ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Epoch    ids.Epoch              `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Revision uint32                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	Complete bool                   `protobuf:"varint,4,opt,name=complete,proto3" json:"complete,omitempty"`
 	// Sorted by id.
@@ -88,14 +89,14 @@ func (*Snapshot) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_snapshot_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Snapshot) GetBuild() uint64 {
+func (x *Snapshot) GetBuild() ids.Build {
 	if x != nil {
 		return x.Build
 	}
 	return 0
 }
 
-func (x *Snapshot) GetEpoch() uint64 {
+func (x *Snapshot) GetEpoch() ids.Epoch {
 	if x != nil {
 		return x.Epoch
 	}

@@ -30,6 +30,7 @@ import (
 	"allstop/internal/client"
 	"allstop/internal/clientagent"
 	"allstop/internal/command"
+	"allstop/internal/ids"
 	"allstop/internal/interpreter"
 	"allstop/internal/ninja"
 	"allstop/internal/ninjabuild"
@@ -87,7 +88,7 @@ type session struct {
 	downloader         *client.Downloader
 	// While commands run, only abortBuild uses status.
 	status *pb.BuildStatus
-	id     uint64
+	id     ids.Build
 	// background ends, and its goroutines are awaited, in endBuild.
 	background       context.Context
 	cancelBackground context.CancelFunc

@@ -8,12 +8,13 @@ import (
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"allstop/internal/ids"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 )
 
 // FindBuild returns the record of a submitted build, or ErrNotFound with the reason.
-func (s *State) FindBuild(build uint64) (*pb.BuildRecord, error) {
+func (s *State) FindBuild(build ids.Build) (*pb.BuildRecord, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.findBuild(build)
@@ -33,7 +34,7 @@ func (s *State) ListUnendedBuilds() []*pb.BuildRecord {
 	return listValues(s.unended)
 }
 
-func (s *State) findBuild(build uint64) (*pb.BuildRecord, error) {
+func (s *State) findBuild(build ids.Build) (*pb.BuildRecord, error) {
 	switch {
 	case s.builds[build] != nil:
 		return s.builds[build], nil
@@ -117,7 +118,7 @@ func (s *State) chooseCoordinator(controllers []string) string {
 }
 
 // copyUnendedBuild returns a copy of the build's record if it has not ended and has that term.
-func (s *State) copyUnendedBuild(build, term uint64) (*pb.BuildRecord, error) {
+func (s *State) copyUnendedBuild(build ids.Build, term ids.Term) (*pb.BuildRecord, error) {
 	record := s.unended[build]
 	if record == nil {
 		return nil, fmt.Errorf("%w %d: build b-%d has ended", ErrStaleTerm, term, build)

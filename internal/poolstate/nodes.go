@@ -4,22 +4,23 @@ import (
 	"fmt"
 	"slices"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
 // ListBuildsOnNode returns the unended builds that have a shard or a backup on the node, by id.
-func (s *State) ListBuildsOnNode(node string) []uint64 {
+func (s *State) ListBuildsOnNode(node string) []ids.Build {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.listBuildsOnNode(node)
 }
 
-func (s *State) listBuildsOnNode(node string) []uint64 {
+func (s *State) listBuildsOnNode(node string) []ids.Build {
 	isNode := func(peer *pb.Peer) bool { return peer.GetName() == node }
 	usesNode := func(log *pb.LogConfiguration) bool {
 		return isNode(log.GetOwner()) || slices.ContainsFunc(log.GetBackups(), isNode)
 	}
-	var builds []uint64
+	var builds []ids.Build
 	for _, record := range listValues(s.unended) {
 		if slices.ContainsFunc(record.Shards, func(shard *pb.Shard) bool { return usesNode(shard.Current) || usesNode(shard.Active) }) {
 			builds = append(builds, record.Id)

@@ -4,12 +4,13 @@ import (
 	"fmt"
 	"slices"
 
+	"allstop/internal/ids"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 )
 
 // FindReservation returns the id that is reserved for the owner's upload.
-func (s *State) FindReservation(owner, uploadID string) (build uint64, found bool) {
+func (s *State) FindReservation(owner, uploadID string) (build ids.Build, found bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	build, found = s.uploads[uploadKey{owner, uploadID}]
@@ -17,7 +18,7 @@ func (s *State) FindReservation(owner, uploadID string) (build uint64, found boo
 }
 
 // IsOwnedOrShared reports whether user owns the build or its reservation, or the build is shared with user.
-func (s *State) IsOwnedOrShared(build uint64, user string) bool {
+func (s *State) IsOwnedOrShared(build ids.Build, user string) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	reservation := s.reservations[build]
@@ -25,7 +26,7 @@ func (s *State) IsOwnedOrShared(build uint64, user string) bool {
 }
 
 // IsExpired reports whether the build's id was allocated and its retention time has passed.
-func (s *State) IsExpired(build uint64) bool {
+func (s *State) IsExpired(build ids.Build) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.isExpired(build)
@@ -38,7 +39,7 @@ func (s *State) HasExpiringBuilds(expiry *pb.BuildExpiry) bool {
 	return len(s.listExpiring(expiry)) > 0
 }
 
-func (s *State) isExpired(build uint64) bool {
+func (s *State) isExpired(build ids.Build) bool {
 	return build > 0 && build <= s.lastBuild && s.reservations[build] == nil
 }
 
@@ -47,7 +48,7 @@ func (s *State) storeReservation(reservation *pb.BuildReservation) {
 	s.uploads[uploadKey{reservation.Owner, reservation.UploadId}] = reservation.Build
 }
 
-func (s *State) reserveBuild(key uploadKey, timeUnixMs int64) (uint64, error) {
+func (s *State) reserveBuild(key uploadKey, timeUnixMs int64) (ids.Build, error) {
 	if build, found := s.uploads[key]; found {
 		return build, nil
 	}

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 
+	"allstop/internal/ids"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 	"allstop/internal/wakeup"
@@ -36,7 +37,7 @@ type Result struct {
 	// Record is the new record, for a command on a submitted build.
 	Record *pb.BuildRecord
 	// Build is the id, for a reservation.
-	Build uint64
+	Build ids.Build
 }
 
 // State is safe for concurrent use.
@@ -46,14 +47,14 @@ type State struct {
 	mu sync.RWMutex
 	// viewIndex is the index of the last command that changed the result of GetView.
 	viewIndex        uint64
-	lastBuild        uint64
+	lastBuild        ids.Build
 	maxRunningBuilds uint32
 	nodes            map[string]*pb.NodeRecord
 	// reservations has an entry for every build that has not expired, submitted or not.
-	reservations map[uint64]*pb.BuildReservation
+	reservations map[ids.Build]*pb.BuildReservation
 	// uploads indexes reservations, and unended is the subset of builds without an end.
-	uploads         map[uploadKey]uint64
-	builds, unended map[uint64]*pb.BuildRecord
+	uploads         map[uploadKey]ids.Build
+	builds, unended map[ids.Build]*pb.BuildRecord
 	revocations     []*pb.Revocation
 	auditRecords    []*pb.AuditRecord
 }
@@ -180,7 +181,7 @@ func (s *State) ListRevocations() []*pb.Revocation {
 }
 
 // ListAuditRecords returns the retained records of build, or all of them if build is 0, oldest first.
-func (s *State) ListAuditRecords(build uint64) []*pb.AuditRecord {
+func (s *State) ListAuditRecords(build ids.Build) []*pb.AuditRecord {
 	s.mu.RLock()
 	records := slices.Clone(s.auditRecords)
 	s.mu.RUnlock()
@@ -229,11 +230,11 @@ func (s *State) loadSnapshot(snapshot *pb.PoolSnapshot) {
 	for _, record := range snapshot.Nodes {
 		s.nodes[record.Peer.Name] = record
 	}
-	s.reservations, s.uploads = map[uint64]*pb.BuildReservation{}, map[uploadKey]uint64{}
+	s.reservations, s.uploads = map[ids.Build]*pb.BuildReservation{}, map[uploadKey]ids.Build{}
 	for _, reservation := range snapshot.Reservations {
 		s.storeReservation(reservation)
 	}
-	s.builds, s.unended = map[uint64]*pb.BuildRecord{}, map[uint64]*pb.BuildRecord{}
+	s.builds, s.unended = map[ids.Build]*pb.BuildRecord{}, map[ids.Build]*pb.BuildRecord{}
 	for _, record := range snapshot.Builds {
 		s.storeBuild(record)
 	}

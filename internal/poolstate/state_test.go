@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"allstop/internal/ids"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 )
@@ -61,16 +62,16 @@ func buildUpdate(update *pb.BuildUpdate) *pb.PoolCommand {
 	return &pb.PoolCommand{Kind: &pb.PoolCommand_UpdateBuild{UpdateBuild: update}}
 }
 
-func buildEnd(build uint64) *pb.PoolCommand {
+func buildEnd(build ids.Build) *pb.PoolCommand {
 	return buildUpdate(&pb.BuildUpdate{Build: build, Term: 1, End: &pb.BuildEnd{State: pb.BuildState_BUILD_STATE_SUCCEEDED}})
 }
 
-func buildAssignment(build, previousTerm uint64) *pb.PoolCommand {
+func buildAssignment(build ids.Build, previousTerm ids.Term) *pb.PoolCommand {
 	assignment := &pb.CoordinatorAssignment{Build: build, PreviousTerm: previousTerm, Controllers: []string{"c"}}
 	return &pb.PoolCommand{Kind: &pb.PoolCommand_AssignCoordinator{AssignCoordinator: assignment}}
 }
 
-func buildCancellation(build uint64) *pb.PoolCommand {
+func buildCancellation(build ids.Build) *pb.PoolCommand {
 	return &pb.PoolCommand{Kind: &pb.PoolCommand_CancelQueuedBuild{CancelQueuedBuild: &pb.QueuedBuildCancellation{Build: build, User: "ada"}}}
 }
 
@@ -142,7 +143,7 @@ func TestUpdateMergesFields(t *testing.T) {
 
 func TestBuildsPastLimitQueueInOrder(t *testing.T) {
 	state := newTestState(t)
-	listQueued := func() (builds []uint64) {
+	listQueued := func() (builds []ids.Build) {
 		for _, record := range state.ListBuilds() {
 			if record.Queued {
 				builds = append(builds, record.Id)
@@ -153,12 +154,12 @@ func TestBuildsPastLimitQueueInOrder(t *testing.T) {
 	for index := range 5 {
 		state.applyCommand(buildSubmission("ada", fmt.Sprint(index), 2))
 	}
-	require.Equal(t, []uint64{3, 4, 5}, listQueued())
+	require.Equal(t, []ids.Build{3, 4, 5}, listQueued())
 	require.Equal(t, pb.BuildState_BUILD_STATE_CANCELLED, state.applyCommand(buildCancellation(3)).Record.End.State)
 	require.Nil(t, state.applyCommand(buildCancellation(1)).Record.End)
-	require.Equal(t, []uint64{4, 5}, listQueued())
+	require.Equal(t, []ids.Build{4, 5}, listQueued())
 	state.applyCommand(buildEnd(2))
-	require.Equal(t, []uint64{5}, listQueued())
+	require.Equal(t, []ids.Build{5}, listQueued())
 
 	for index := range limits.QueuedBuildCount - 1 {
 		require.NoError(t, state.applyCommand(buildSubmission("bob", fmt.Sprint(index), 2)).Err)
@@ -191,10 +192,10 @@ func TestExpirySparesRunningAndRecentBuilds(t *testing.T) {
 	state.applyCommand(expiry)
 	require.False(t, state.HasExpiringBuilds(expiry.GetExpireBuilds()))
 	view := state.GetView()
-	require.Equal(t, []uint64{1, 5}, view.UnendedBuilds)
-	require.Equal(t, []uint64{3}, view.RetainedBuilds)
+	require.Equal(t, []ids.Build{1, 5}, view.UnendedBuilds)
+	require.Equal(t, []ids.Build{3}, view.RetainedBuilds)
 	for build, expected := range []bool{false, false, true, false, true, false, false} {
-		require.Equal(t, expected, state.IsExpired(uint64(build)), build)
+		require.Equal(t, expected, state.IsExpired(ids.Build(build)), build)
 	}
 	_, err := state.FindBuild(2)
 	require.ErrorContains(t, err, "retention time has passed")
@@ -209,7 +210,7 @@ func TestNodeKeepsDrainingFlagAndIsRemovedOnlyWhenUnused(t *testing.T) {
 
 	state.applyCommand(buildSubmission("ada", "upload", 10))
 	state.applyCommand(buildUpdate(&pb.BuildUpdate{Build: 1, Term: 1, Shards: []*pb.Shard{{Active: &pb.LogConfiguration{Backups: []*pb.Peer{{Name: "node-0"}}}}}}))
-	require.Equal(t, []uint64{1}, state.ListBuildsOnNode("node-0"))
+	require.Equal(t, []ids.Build{1}, state.ListBuildsOnNode("node-0"))
 	require.ErrorIs(t, state.applyCommand(buildRemoval("node-0")).Err, ErrConflict)
 	state.applyCommand(buildEnd(1))
 	require.NoError(t, state.applyCommand(buildRemoval("node-0")).Err)
@@ -229,7 +230,7 @@ func drawCommand(t *rapid.T) *pb.PoolCommand {
 	name := func() string { return fmt.Sprint(number()) }
 	update := func() *pb.BuildUpdate {
 		return &pb.BuildUpdate{
-			Build: number(), Term: 1, Shards: []*pb.Shard{{Id: uint32(number()) / 2, Current: &pb.LogConfiguration{Owner: &pb.Peer{Name: name()}}}},
+			Build: ids.Build(number()), Term: 1, Shards: []*pb.Shard{{Id: uint32(number()) / 2, Current: &pb.LogConfiguration{Owner: &pb.Peer{Name: name()}}}},
 			LogSegment: &pb.ArtifactRef{Size: int64(number())}, LogSegmentIndex: uint32(number()) / 2, SavedLineCounts: map[uint32]uint64{uint32(number()): number()},
 		}
 	}
@@ -238,9 +239,9 @@ func drawCommand(t *rapid.T) *pb.PoolCommand {
 		func() *pb.PoolCommand { return buildSubmission(name(), name(), 2) },
 		func() *pb.PoolCommand { return buildUpdate(update()) },
 		func() *pb.PoolCommand { return buildUpdate(update()) },
-		func() *pb.PoolCommand { return buildEnd(number()) },
-		func() *pb.PoolCommand { return buildAssignment(number(), number()) },
-		func() *pb.PoolCommand { return buildCancellation(number()) },
+		func() *pb.PoolCommand { return buildEnd(ids.Build(number())) },
+		func() *pb.PoolCommand { return buildAssignment(ids.Build(number()), ids.Term(number())) },
+		func() *pb.PoolCommand { return buildCancellation(ids.Build(number())) },
 		func() *pb.PoolCommand { return buildExpiry(10*int64(number()), 10*int64(number())) },
 		func() *pb.PoolCommand { return buildRegistration(name(), number()) },
 		func() *pb.PoolCommand { return buildRemoval(name()) },
@@ -248,7 +249,7 @@ func drawCommand(t *rapid.T) *pb.PoolCommand {
 			return &pb.PoolCommand{Kind: &pb.PoolCommand_Revoke{Revoke: &pb.Revocation{Name: name()}}}
 		},
 		func() *pb.PoolCommand {
-			request := &pb.ShareBuildRequest{Build: number(), AddedUsers: []string{name()}, RemovedUsers: []string{name()}}
+			request := &pb.ShareBuildRequest{Build: ids.Build(number()), AddedUsers: []string{name()}, RemovedUsers: []string{name()}}
 			return &pb.PoolCommand{Kind: &pb.PoolCommand_ShareBuild{ShareBuild: request}}
 		},
 	}).Draw(t, "kind")()

@@ -83,14 +83,14 @@ func (c *Collector) AddDebugEvent(event *pb.DebugEvent) {
 		stop := kind.Stopped
 		openTimeNs := stop.Timing.GetOpenUnixNs()
 		c.appendBatch(&pb.SpanBatch{Spans: []*pb.Span{
-			{Id: 2 * stop.Epoch, Kind: pb.SpanKind_SPAN_KIND_EPOCH, Name: fmt.Sprint("epoch ", stop.Epoch), StartUnixUs: openTimeNs / 1000, Detail: describeCause(stop)},
+			{Id: uint64(2 * stop.Epoch), Kind: pb.SpanKind_SPAN_KIND_EPOCH, Name: fmt.Sprint("epoch ", stop.Epoch), StartUnixUs: openTimeNs / 1000, Detail: describeCause(stop)},
 			{
-				Id: 2*stop.Epoch + 1, Kind: pb.SpanKind_SPAN_KIND_STOPPING, Name: "stopping", StartUnixUs: openTimeNs / 1000,
+				Id: uint64(2*stop.Epoch + 1), Kind: pb.SpanKind_SPAN_KIND_STOPPING, Name: "stopping", StartUnixUs: openTimeNs / 1000,
 				EndUnixUs: (openTimeNs + stop.Timing.GetPublishNs()) / 1000, Detail: "last report from " + stop.Timing.GetSlowestNode(),
 			},
 		}})
 	case *pb.DebugEvent_Running:
-		c.appendBatch(&pb.SpanBatch{Spans: []*pb.Span{{Id: 2 * kind.Running, EndUnixUs: time.Now().UnixMicro()}}})
+		c.appendBatch(&pb.SpanBatch{Spans: []*pb.Span{{Id: uint64(2 * kind.Running), EndUnixUs: time.Now().UnixMicro()}}})
 	}
 }
 

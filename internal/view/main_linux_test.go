@@ -17,6 +17,7 @@ import (
 
 	"allstop/internal/command"
 	"allstop/internal/filetree"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -81,12 +82,12 @@ func (f *fixture) beginBuild(owner string) {
 	f.Store = f.NewStore(f.newConfig(owner))
 }
 
-func (f *fixture) ReadArtifact(_ context.Context, _ uint64, ref *pb.ArtifactRef) ([]byte, error) {
+func (f *fixture) ReadArtifact(_ context.Context, _ ids.Build, ref *pb.ArtifactRef) ([]byte, error) {
 	return []byte(f.getContent(ref)), nil
 }
 
-func (f *fixture) PrefetchArtifact(context.Context, uint64, *pb.ArtifactRef) error { return nil }
-func (f *fixture) CheckPinned(context.Context, uint64, ...*pb.ArtifactRef) error   { return nil }
+func (f *fixture) PrefetchArtifact(context.Context, ids.Build, *pb.ArtifactRef) error { return nil }
+func (f *fixture) CheckPinned(context.Context, ids.Build, ...*pb.ArtifactRef) error   { return nil }
 
 func (f *fixture) putContent(content string, isExecutable bool) *pb.ArtifactRef {
 	digest := sha256.Sum256([]byte(content))
@@ -99,7 +100,7 @@ func (f *fixture) getContent(ref *pb.ArtifactRef) string {
 	return content.(string)
 }
 
-func (f *fixture) CopyToFile(ctx context.Context, _ uint64, ref *pb.ArtifactRef, path string) error {
+func (f *fixture) CopyToFile(ctx context.Context, _ ids.Build, ref *pb.ArtifactRef, path string) error {
 	if f.beforeCopy != nil {
 		if err := f.beforeCopy(ctx, f.getContent(ref)); err != nil {
 			return err

@@ -20,21 +20,22 @@ import (
 
 	"allstop/internal/facts"
 	"allstop/internal/filetree"
+	"allstop/internal/ids"
 	"allstop/internal/intercept"
 	"allstop/internal/pb"
 )
 
 // Artifacts is the part of artifact.Service that views use.
 type Artifacts interface {
-	CopyToFile(ctx context.Context, build uint64, ref *pb.ArtifactRef, path string) error
-	ReadArtifact(ctx context.Context, build uint64, ref *pb.ArtifactRef) ([]byte, error)
-	PrefetchArtifact(ctx context.Context, build uint64, ref *pb.ArtifactRef) error
-	CheckPinned(ctx context.Context, build uint64, refs ...*pb.ArtifactRef) error
+	CopyToFile(ctx context.Context, build ids.Build, ref *pb.ArtifactRef, path string) error
+	ReadArtifact(ctx context.Context, build ids.Build, ref *pb.ArtifactRef) ([]byte, error)
+	PrefetchArtifact(ctx context.Context, build ids.Build, ref *pb.ArtifactRef) error
+	CheckPinned(ctx context.Context, build ids.Build, refs ...*pb.ArtifactRef) error
 }
 
 // Config describes the build of a Store.
 type Config struct {
-	Build uint64
+	Build ids.Build
 	// GetOwner returns the name of the build's user. It is first called for the first command.
 	GetOwner func() string
 	// ReadManifest returns the content of an artifact which may need regeneration.
@@ -47,7 +48,7 @@ type Config struct {
 // Store holds the trees and facts of one build on one node. It is safe for concurrent use.
 type Store struct {
 	*Service
-	build uint64
+	build ids.Build
 	// config is nil after Close, because the session of a failed command may last for hours, and must not keep the
 	// memory of its build.
 	config atomic.Pointer[Config]

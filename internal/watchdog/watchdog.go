@@ -17,6 +17,7 @@ import (
 
 	"allstop/internal/client"
 	"allstop/internal/debugger"
+	"allstop/internal/ids"
 	"allstop/internal/localcluster"
 	"allstop/internal/pb"
 )
@@ -30,7 +31,7 @@ type tasks struct {
 	Config *client.Config
 	// Submission, Build and Detach are the fields of a client.Cleanup. Submission is encoded.
 	Submission []byte
-	Build      uint64
+	Build      ids.Build
 	Detach     *pb.DetachRequest
 
 	ClusterDirectory     string

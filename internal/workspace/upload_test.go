@@ -13,6 +13,7 @@ import (
 
 	"allstop/internal/artifact"
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 	"allstop/internal/transport/transporttest"
@@ -21,17 +22,18 @@ import (
 // testPool is a fixed pool in which an upload id is the build id and users may read every build.
 type testPool struct{ nodes []*pb.NodeStatus }
 
-func (p *testPool) ListNodes() []*pb.NodeStatus               { return p.nodes }
-func (*testPool) ListControllerAddresses() []string           { return nil }
-func (*testPool) CheckHealth() error                          { return nil }
-func (*testPool) HasBuildEnded(uint64) bool                   { return false }
-func (*testPool) IsPinExpired(uint64) bool                    { return false }
-func (*testPool) SynchronizeState(context.Context) error      { return nil }
-func (*testPool) IsBuildOwner(identity.Identity, uint64) bool { return true }
+func (p *testPool) ListNodes() []*pb.NodeStatus                  { return p.nodes }
+func (*testPool) ListControllerAddresses() []string              { return nil }
+func (*testPool) CheckHealth() error                             { return nil }
+func (*testPool) HasBuildEnded(ids.Build) bool                   { return false }
+func (*testPool) IsPinExpired(ids.Build) bool                    { return false }
+func (*testPool) SynchronizeState(context.Context) error         { return nil }
+func (*testPool) IsBuildOwner(identity.Identity, ids.Build) bool { return true }
 
-func (*testPool) CanReadBuild(identity.Identity, uint64) bool { return true }
-func (*testPool) ReserveBuild(_ context.Context, _ identity.Identity, uploadID string) (uint64, error) {
-	return strconv.ParseUint(uploadID, 10, 64)
+func (*testPool) CanReadBuild(identity.Identity, ids.Build) bool { return true }
+func (*testPool) ReserveBuild(_ context.Context, _ identity.Identity, uploadID string) (ids.Build, error) {
+	build, err := strconv.ParseUint(uploadID, 10, 64)
+	return ids.Build(build), err
 }
 
 // startPool starts a gateway and eight nodes.
@@ -128,7 +130,7 @@ func BenchmarkUpload(b *testing.B) {
 						return err
 					})
 				}
-				measureStep("check", func() error { return remote.CheckWorkspace(b.Context(), uint64(2*iteration+2), manifest) })
+				measureStep("check", func() error { return remote.CheckWorkspace(b.Context(), ids.Build(2*iteration+2), manifest) })
 			}
 			for name, duration := range durations {
 				b.ReportMetric(duration.Seconds()*1000/float64(b.N), name+"-ms")

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/ids"
 	"allstop/test/dapclient"
 	"allstop/test/harness"
 )
@@ -46,7 +47,7 @@ type traffic struct {
 	breakpoint     dap.SourceBreakpoint
 	log            logHistory
 	// reportedEpoch is the newest epoch with a stopped event, and resumedEpoch the newest that has ended.
-	reportedEpoch, resumedEpoch uint64
+	reportedEpoch, resumedEpoch ids.Epoch
 	totals                      map[string]int
 }
 

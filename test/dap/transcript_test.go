@@ -17,6 +17,7 @@ import (
 	"github.com/santhosh-tekuri/jsonschema/v6"
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/ids"
 	"allstop/test/harness"
 )
 
@@ -31,7 +32,7 @@ type message struct {
 	Body       struct {
 		Category, Output, Reason               string
 		ThreadID                               int
-		Epoch                                  uint64
+		Epoch                                  ids.Epoch
 		AllThreadsStopped, AllThreadsContinued *bool
 	}
 	content []byte
@@ -96,7 +97,7 @@ func checkSchema(t *testing.T, message message) {
 func checkTranscript(t *testing.T, messages []message) {
 	isAnswered := map[int]bool{}
 	var isStopped, isTerminated bool
-	var epoch uint64
+	var epoch ids.Epoch
 	for index, message := range messages {
 		checkSchema(t, message)
 		require.Equal(t, index+1, message.Seq)

@@ -8,16 +8,18 @@ import (
 	"time"
 
 	"github.com/google/go-dap"
+
+	"allstop/internal/ids"
 )
 
 // Stopped is a stopped event.
 type Stopped struct {
 	dap.StoppedEventBody
-	Epoch    uint64 `json:"epoch"`
-	Revision int    `json:"revision"`
-	Complete bool   `json:"complete"`
-	HitCount int    `json:"hitCount"`
-	Timing   Timing `json:"timing"`
+	Epoch    ids.Epoch `json:"epoch"`
+	Revision int       `json:"revision"`
+	Complete bool      `json:"complete"`
+	HitCount int       `json:"hitCount"`
+	Timing   Timing    `json:"timing"`
 	// Time is when the client had read the event.
 	Time time.Time `json:"-"`
 }
@@ -33,7 +35,7 @@ type Timing struct {
 // Snapshot is the body of allstop/snapshot and the output of inspect --json.
 type Snapshot struct {
 	Build    string           `json:"build"`
-	Epoch    uint64           `json:"epoch"`
+	Epoch    ids.Epoch        `json:"epoch"`
 	Revision int              `json:"revision"`
 	Complete bool             `json:"complete"`
 	Threads  []Thread         `json:"threads"`

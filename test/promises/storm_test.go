@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/ids"
 	"allstop/test/harness"
 )
 
@@ -66,7 +67,7 @@ def main():
         for thread in threads:
             send_message(thread, deadline)
 `, threadCount, roundCount, wait, leadTimeMs), dap.SourceBreakpoint{Line: 6})
-	var epoch uint64
+	var epoch ids.Epoch
 	totals := map[int]int{}
 	for total := 0; total < threadCount*roundCount; {
 		stopped, _ := d.requireStop("breakpoint", 6)

@@ -21,6 +21,7 @@ import (
 	"allstop/internal/clientagent"
 	"allstop/internal/command"
 	"allstop/internal/facts"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/userfiles"
 	"allstop/test/harness"
@@ -62,7 +63,7 @@ type project struct {
 
 	// The rest belongs to the current build.
 	server                   *userfiles.Server
-	build                    uint64
+	build                    ids.Build
 	requests, results        chan starlark.Value
 	queryCount, uploadedSize atomic.Int64
 }
@@ -115,7 +116,7 @@ func (p *project) startBuild() {
 		User: p.pool.GetIdentity().Name, Roots: []string{p.getPath(p.buildName), p.getPath("src")}, StatePath: p.getPath("state"), SharedStatePath: p.getPath("shared"),
 		Upload: func(ctx context.Context, sources []artifact.Source) ([]*pb.ArtifactRef, error) {
 			p.uploadedSize.Add(sources[0].Artifact.Size)
-			return p.pool.UploadInputs(ctx, build.Load(), sources)
+			return p.pool.UploadInputs(ctx, ids.Build(build.Load()), sources)
 		},
 	})
 	runner, err := command.NewInPlaceRunner(command.FreezerSignal)
@@ -147,7 +148,7 @@ func (p *project) startBuild() {
 	prepared.Options.ClientKeyDigest = agent.GetKeyDigest()
 	status, err := p.pool.SubmitBuild(ctx, prepared)
 	require.NoError(p, err)
-	build.Store(status.Build)
+	build.Store(uint64(status.Build))
 	agent.JoinBuild(status.Build)
 	p.server, p.build, p.requests, p.results = server, status.Build, requests, results
 	p.queryCount.Store(0)

@@ -50,7 +50,7 @@ type Shared struct {
 
 // Config holds the dependencies of an Executor.
 type Config struct {
-	Build     uint64
+	Build     ids.Build
 	Node      *pb.NodeRecord
 	Artifacts *artifact.Service
 	Commands  *command.Group

@@ -50,7 +50,7 @@ func FindLostArtifact(err error) *pb.ArtifactRef {
 }
 
 // ArtifactOperation has the signature of methods such as artifact.Service.FetchArtifact.
-type ArtifactOperation func(ctx context.Context, build uint64, ref *pb.ArtifactRef) error
+type ArtifactOperation func(ctx context.Context, build ids.Build, ref *pb.ArtifactRef) error
 
 // UseArtifacts calls use for each of refs. If an artifact is lost, it has it regenerated and calls use again.
 func (e *Executor) UseArtifacts(ctx context.Context, use ArtifactOperation, refs ...*pb.ArtifactRef) error {

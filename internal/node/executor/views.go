@@ -9,6 +9,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"allstop/internal/command"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/view"
 	"allstop/internal/workspace"
@@ -31,7 +32,7 @@ func (e *Executor) newViewStore() *view.Store {
 		GetOwner:    func() string { return e.submission.Load().owner },
 		ListUploads: func() ([]*pb.WorkspaceFile, error) { return e.submission.Load().index.ListFiles() },
 		ReadManifest: func(ctx context.Context, ref *pb.ArtifactRef) (content []byte, err error) {
-			err = e.useArtifact(ctx, ref, func(ctx context.Context, build uint64, ref *pb.ArtifactRef) (err error) {
+			err = e.useArtifact(ctx, ref, func(ctx context.Context, build ids.Build, ref *pb.ArtifactRef) (err error) {
 				content, err = e.Artifacts.ReadArtifact(ctx, build, ref)
 				return err
 			})

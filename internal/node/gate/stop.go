@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"allstop/internal/epoch"
+	"allstop/internal/ids"
 	"allstop/internal/metrics"
 	"allstop/internal/pb"
 )
@@ -52,7 +53,7 @@ func (g *Gate) sendStepBlocked(request *pb.StepBlocked) {
 
 // ApplyDirective moves the gate to the state in directive, which arrived at receiveTime. hostsStep states whether
 // the thread of the directive's step is on this node.
-func (g *Gate) ApplyDirective(term uint64, directive *pb.Directive, hostsStep bool, receiveTime time.Time) {
+func (g *Gate) ApplyDirective(term ids.Term, directive *pb.Directive, hostsStep bool, receiveTime time.Time) {
 	effects := g.config.Participant.ApplyDirective(term, directive, hostsStep, g.config.Clock.ReadNs())
 	if !effects.Applied {
 		return

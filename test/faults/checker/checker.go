@@ -16,6 +16,7 @@ import (
 	"strings"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/test/dapclient"
 	"allstop/test/faults/record"
 	"allstop/test/faults/workload"
@@ -40,7 +41,7 @@ type build struct {
 }
 
 type revisionKey struct {
-	epoch    uint64
+	epoch    ids.Epoch
 	revision int
 }
 
@@ -143,13 +144,13 @@ func (b *build) getSnapshot(inspection *record.Inspection) *dapclient.Snapshot {
 }
 
 // hasRequest reports whether one of actions, successful or not, was requested in epoch.
-func (b *build) hasRequest(epoch uint64, actions ...string) bool {
+func (b *build) hasRequest(epoch ids.Epoch, actions ...string) bool {
 	return slices.ContainsFunc(b.requests, func(entry record.Entry) bool {
 		return entry.Request.Epoch == epoch && slices.Contains(actions, entry.Request.Action)
 	})
 }
 
-func (b *build) isReleased(epoch uint64) bool {
+func (b *build) isReleased(epoch ids.Epoch) bool {
 	return b.hasRequest(epoch, record.ActionResume, record.ActionStep)
 }
 

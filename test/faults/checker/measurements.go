@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/test/faults/record"
 )
 
@@ -49,7 +50,7 @@ func (c *checker) measureBuild(b *build) {
 			}
 		}
 	}
-	var epoch uint64
+	var epoch ids.Epoch
 	for _, entry := range b.snapshots {
 		if entry.Snapshot.Epoch == epoch {
 			continue

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/ids"
 	"allstop/test/dapclient"
 	"allstop/test/faults/record"
 	"allstop/test/faults/workload"
@@ -26,7 +27,7 @@ func createNinjaScenario() *ninjaScenario {
 		"ticker-0-0.ticks": fmt.Sprintln("start", getTime(0.5).UnixMicro(), getTime(12).UnixMicro()),
 	}}}
 	for index, state := range []string{"stopped", "unconfirmed", "unreachable"} {
-		s.snapshots[index] = dapclient.Snapshot{Epoch: min(uint64(index)+1, 2), Revision: max(index, 1), Complete: index == 0, Threads: []dapclient.Thread{
+		s.snapshots[index] = dapclient.Snapshot{Epoch: min(ids.Epoch(index)+1, 2), Revision: max(index, 1), Complete: index == 0, Threads: []dapclient.Thread{
 			{ID: 2, Name: "ticker-0-0", Node: workload.ClientNode, State: state, Activity: "command"},
 		}}
 	}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/test/dapclient"
 	"allstop/test/faults/record"
 	"allstop/test/faults/workload"
@@ -15,7 +16,7 @@ const listingBound = 5 * time.Second
 
 // checkReachability checks P3.
 func (c *checker) checkReachability(b *build) {
-	reportTimes := map[uint64]time.Time{}
+	reportTimes := map[ids.Epoch]time.Time{}
 	for _, entry := range b.snapshots {
 		epoch := entry.Snapshot.Epoch
 		if reportTimes[epoch].IsZero() {
@@ -34,7 +35,7 @@ func (c *checker) checkReachability(b *build) {
 
 // findStopRequestTime returns a time before which epoch cannot have opened, or the zero time. A step gives none,
 // since the other nodes stay stopped during it.
-func (b *build) findStopRequestTime(epoch uint64) time.Time {
+func (b *build) findStopRequestTime(epoch ids.Epoch) time.Time {
 	if b.hasRequest(epoch-1, record.ActionStep) {
 		return time.Time{}
 	}

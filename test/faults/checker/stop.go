@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/test/dapclient"
 	"allstop/test/faults/record"
 	"allstop/test/faults/workload"
@@ -15,7 +16,7 @@ import (
 // interval is a time throughout which one thread was reported as stopped on one node.
 type interval struct {
 	thread     dapclient.Thread
-	epoch      uint64
+	epoch      ids.Epoch
 	start, end time.Time
 }
 
@@ -27,7 +28,7 @@ func (c *checker) checkStops(b *build) {
 			c.checkRule(request.Epoch == 0 || b.isReleased(request.Epoch), RuleStaysStopped, entry, "epoch %d: %s", request.Epoch, request.Error)
 		}
 	}
-	seenEpochs := map[uint64]bool{}
+	seenEpochs := map[ids.Epoch]bool{}
 	for _, entry := range b.events {
 		event := entry.Stopped
 		c.checkRule(!seenEpochs[event.Epoch], RuleOneStoppedEvent, entry, "epoch %d was announced again", event.Epoch)

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/test/dapclient"
 	"allstop/test/faults/workload"
 )
@@ -75,14 +76,14 @@ type Request struct {
 	Action string
 	IsDAP  bool
 	// Epoch is the last epoch that the caller had seen.
-	Epoch  uint64
+	Epoch  ids.Epoch
 	Thread int    `json:",omitempty"`
 	Error  string `json:",omitempty"`
 }
 
 // Inspection is what was read between two snapshots of the same epoch and revision.
 type Inspection struct {
-	Epoch    uint64
+	Epoch    ids.Epoch
 	Revision int
 	// States holds, by thread id, the variable `state` as JSON, and Commands the Command scope.
 	States, Commands map[int]string

@@ -18,6 +18,7 @@ import (
 
 	"github.com/google/go-dap"
 
+	"allstop/internal/ids"
 	"allstop/test/dapclient"
 )
 
@@ -67,7 +68,7 @@ type session struct {
 	directory string
 	build     string
 	// reportedEpoch is the newest epoch with a stopped event, and resumedEpoch the newest that has ended.
-	reportedEpoch, resumedEpoch uint64
+	reportedEpoch, resumedEpoch ids.Epoch
 	lastHold                    time.Time
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"allstop/internal/client"
 	"allstop/internal/debugger"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/wakeup"
 )
@@ -21,7 +22,7 @@ import (
 // build is one run of the workload: its ground truth, and what its debug session has seen.
 type build struct {
 	pool     *pool
-	id       uint64
+	id       ids.Build
 	workload workload
 
 	threads    map[string]*threadTruth

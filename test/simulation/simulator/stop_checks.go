@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"allstop/internal/debugger"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/test/simulation/kernel"
 )
@@ -29,7 +30,7 @@ type reportedStop struct {
 	// inspection is the first result of an inspection of revision, and lines the log as it was read in linesEpoch.
 	inspection []byte
 	lines      []string
-	linesEpoch uint64
+	linesEpoch ids.Epoch
 }
 
 type stoppedThread struct {

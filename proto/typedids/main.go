@@ -1,0 +1,105 @@
+// Command typedids is a protoc plugin that runs the Go plugin named by its argument, and changes the generated fields
+// that hold builds, terms and epochs from uint64 to the types of package ids. Descriptors and encodings do not change.
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"go/format"
+	"log"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/pluginpb"
+)
+
+// idTypes maps the Go name of a uint64 field to its type. A key of the form Message.Field takes precedence.
+var idTypes = map[string]string{
+	"Build": "ids.Build", "Builds": "ids.Build", "LastBuild": "ids.Build", "BuildRecord.Id": "ids.Build",
+	"UnendedBuilds": "ids.Build", "RetainedBuilds": "ids.Build", "ExpiredBuilds": "ids.Build",
+	"Term": "ids.Term", "PreviousTerm": "ids.Term",
+	"Epoch": "ids.Epoch", "EpochLimit": "ids.Epoch", "ResumedEpoch": "ids.Epoch", "DebugEvent.Running": "ids.Epoch",
+}
+
+// messagePattern matches the message that a struct type, a oneof wrapper or a method belongs to.
+var messagePattern = regexp.MustCompile(`(?m)^(?:type |func \(\w \*)([[:alnum:]]+)`)
+
+// rewriteRules match the generated code that depends on a field's type. Each pattern captures the field's name, and
+// each template has a %s for its type. Code that no rule covers fails to compile.
+var rewriteRules = []struct {
+	pattern  *regexp.Regexp
+	template string
+}{
+	{regexp.MustCompile(`(?m)^(\t(?P<field>\w+) +(?:\[\])?)uint64`), "${1}%s"},
+	{regexp.MustCompile(`(Get(?P<field>\w+)\(\) (?:\[\])?)uint64`), "${1}%s"},
+	{regexp.MustCompile(`(m\.(?P<field>\w+) (?:\|= |= make\(\[\]))uint64`), "${1}%s"},
+	{regexp.MustCompile(`(rhs := m\.(?P<field>\w+); rhs != nil \{\s+tmpContainer := make\(\[\])uint64`), "${1}%s"},
+	{regexp.MustCompile(`(append\(m\.(?P<field>\w+), )v\)`), "${1}%s(v))"},
+	{regexp.MustCompile(`(break[\s}]+m\.\w+ = &\w+\{(?P<field>\w+): )v\}`), "${1}%s(v)}"},
+}
+
+func rewriteDeclaration(declaration string) string {
+	message := messagePattern.FindStringSubmatch(declaration)
+	if message == nil {
+		return declaration
+	}
+	for _, rule := range rewriteRules {
+		declaration = rule.pattern.ReplaceAllStringFunc(declaration, func(match string) string {
+			field := rule.pattern.ReplaceAllString(match, "${field}")
+			if idType := cmp.Or(idTypes[message[1]+"."+field], idTypes[field]); idType != "" {
+				return rule.pattern.ReplaceAllString(match, fmt.Sprintf(rule.template, idType))
+			}
+			return match
+		})
+	}
+	return declaration
+}
+
+func rewriteFile(file *pluginpb.CodeGeneratorResponse_File) error {
+	var rewritten strings.Builder
+	for declaration := range strings.SplitAfterSeq(file.GetContent(), "\n}\n") {
+		rewritten.WriteString(rewriteDeclaration(declaration))
+	}
+	// The terms in consensus.proto are Raft's, and keep the type that its library uses.
+	if rewritten.String() == file.GetContent() || strings.Contains(file.GetName(), "/consensus") {
+		return nil
+	}
+	source, err := format.Source([]byte(strings.Replace(rewritten.String(), "import (\n", "import (\nids \"allstop/internal/ids\"\n", 1)))
+	file.Content = new(string(source))
+	return err
+}
+
+func runPlugin(name string) error {
+	plugin := exec.Command(name)
+	plugin.Stdin, plugin.Stderr = os.Stdin, os.Stderr
+	encoded, err := plugin.Output()
+	if err != nil {
+		return err
+	}
+	response := &pluginpb.CodeGeneratorResponse{}
+	if err := proto.Unmarshal(encoded, response); err != nil {
+		return err
+	}
+	for _, file := range response.File {
+		if err := rewriteFile(file); err != nil {
+			return fmt.Errorf("rewrite %s: %w", file.GetName(), err)
+		}
+	}
+	if encoded, err = proto.Marshal(response); err != nil {
+		return err
+	}
+	_, err = os.Stdout.Write(encoded)
+	return err
+}
+
+func main() {
+	if len(os.Args) != 2 {
+		log.Fatal("usage: typedids PLUGIN")
+	}
+	if err := runPlugin(os.Args[1]); err != nil {
+		log.Fatalf("%s: %v", os.Args[1], err)
+	}
+}
