@@ -25,6 +25,7 @@ var dependencyCases = []struct{ script, relevantChange, irrelevantChange, expect
 	{"cat link/h", "ln -sfn a link", "ln -s a second", `/link" changed`},
 	{"cd a; cat ../b/h", "echo 3 >b/h", "touch a/h", `/b/h" changed`},
 	{`ln -s "$PWD/b" /tmp/own; cat /tmp/own/h`, "echo 3 >b/h", "touch a/h", `/b/h" changed`},
+	{"mkdir -p own/d; test -e own/d/x || rm -r own; mkdir own; ln -s ../b own/d; cat own/d/h; rm -r own", "echo 3 >b/h", "touch a/h", `/b/h" changed`},
 	{"exec 3<b; cat /dev/fd/3/h", "echo 3 >b/h", "touch a/h", `/b/h" changed`},
 	{"find b -size +1", "seq 1000 >b/h", "touch a/h", `/b/h" changed`},
 	{"./outer", "echo true >>inner", "touch inner", `/inner" changed`},

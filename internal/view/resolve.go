@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"allstop/internal/filestamp"
 	"allstop/internal/filetree"
@@ -72,6 +73,9 @@ type entry struct {
 	isWritten  bool
 	// isRelinked is set if the command may have put something else at path, so that only the kernel knows what is there.
 	isRelinked bool
+	// mayBeRemoved is set if a call may have removed or renamed the path or an ancestor. Until then, what the command has
+	// created there stays, and isKnownNonLink spares it the question to the kernel.
+	mayBeRemoved, isKnownNonLink bool
 	// isResolved is set once a lookup has ended at the entry.
 	isResolved bool
 	contentUse contentUse
@@ -95,6 +99,7 @@ func (s *Session) usePath(tid int, name string, effect intercept.Effect) (*entry
 	}
 	e.contentUse = e.contentUse.addEffect(effect)
 	e.isWritten = e.isWritten || effect&intercept.Writes != 0
+	e.mayBeRemoved = e.mayBeRemoved || effect&intercept.Relinks != 0
 	if !e.isRelinked && (effect&intercept.Relinks != 0 || effect&intercept.Creates != 0 && !e.exists()) {
 		e.isRelinked = true
 		clear(s.directories)
@@ -252,7 +257,11 @@ func readLink(tid int, e *entry) string {
 	if !e.isRelinked && e.zone != zonePrivate {
 		return e.link
 	}
-	target, _ := os.Readlink(getSandboxPath(tid, e.path))
+	if e.isKnownNonLink && !e.mayBeRemoved {
+		return ""
+	}
+	target, err := os.Readlink(getSandboxPath(tid, e.path))
+	e.isKnownNonLink = e.zone != zonePrivate && errors.Is(err, syscall.EINVAL)
 	return target
 }
 
@@ -288,7 +297,7 @@ func (s *Session) useChild(parent *entry, name, remainingPath, nextName string) 
 		}
 	}
 	s.tracer.enterChild(e)
-	e.isRelinked = e.isRelinked || parent.isRelinked
+	e.isRelinked, e.mayBeRemoved = e.isRelinked || parent.isRelinked, e.mayBeRemoved || parent.mayBeRemoved
 	return e, nil
 }
 
