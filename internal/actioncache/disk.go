@@ -17,7 +17,7 @@ const (
 	// formatVersion names the directory of all files, and is part of every key. It must change with the meaning of
 	// a key or of a dependency's state.
 	formatVersion = "v3"
-	// blockSize is what a file takes beside its content, at most.
+	// blockSize is what a file takes in addition to its content, at most.
 	blockSize = 4 << 10
 )
 

@@ -128,7 +128,7 @@ type chunkKey struct {
 	size   int
 }
 
-// chunkCache holds the chunks that a node has lately compressed or received. A popular artifact is therefore
+// chunkCache holds the chunks that a node has recently compressed or received. A popular artifact is therefore
 // compressed once, and its readers forward those bytes. The zero value is empty.
 type chunkCache struct {
 	mutex  sync.Mutex

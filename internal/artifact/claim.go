@@ -146,12 +146,12 @@ func (s *Service) runClaims(ctx context.Context, claims []*claim) {
 	}
 }
 
-// requestRanges asks the intermediary, if there is one and it works, and otherwise the holder.
+// requestRanges asks the proxy, if there is one and it works, and otherwise the holder.
 func (s *Service) requestRanges(ctx context.Context, request *pb.ReadRangesRequest) (*pb.ReadRangesResponse, error) {
-	if intermediary := s.selectIntermediary(locationHint{request.Holder, replicaGroup(request.ReplicaGroup)}); intermediary != nil {
+	if proxy := s.selectProxy(locationHint{request.Holder, replicaGroup(request.ReplicaGroup)}); proxy != nil {
 		callContext, cancel := context.WithTimeout(ctx, likelyHolderTimeout)
 		defer cancel()
-		response, err := callStore(callContext, s.remote, intermediary.GetName(), pb.ArtifactStoreServiceClient.ReadRanges, request)
+		response, err := callStore(callContext, s.remote, proxy.GetName(), pb.ArtifactStoreServiceClient.ReadRanges, request)
 		if err == nil {
 			return response, checkRanges(request, response)
 		}
@@ -162,10 +162,10 @@ func (s *Service) requestRanges(ctx context.Context, request *pb.ReadRangesReque
 	return s.remote.readFromHolder(ctx, request)
 }
 
-// selectIntermediary returns the node to ask instead of the holder, or nil. For an input that is this node's parent
+// selectProxy returns the node to ask instead of the holder, or nil. For an input that is this node's parent
 // in the tree of its group, which keeps a copy. For an output it is a dedicated router, which all nodes talk to anyway.
 // The pairs of nodes that must connect then depend neither on the artifacts nor on their holders.
-func (s *Service) selectIntermediary(hint locationHint) *member {
+func (s *Service) selectProxy(hint locationHint) *member {
 	view := s.remote.getView()
 	isUsable := func(m *member) bool { return s.remote.isResponsive(m) && !s.remote.isSelf(m) }
 	if hint.group.isInputGroup() {

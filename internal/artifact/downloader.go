@@ -160,7 +160,7 @@ func (d *Download) addWindowUsage(size int64) {
 	d.downloader.windowUsage += size
 }
 
-// updateQueue calls update with the mutex held, and then sends the requests for which the window has room.
+// updateQueue calls update with the mutex held, and then sends the requests that fit into the window.
 func (d *Downloader) updateQueue(update func()) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

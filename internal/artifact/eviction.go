@@ -13,7 +13,7 @@ const (
 	// freeSpaceFactor times the size of the unsynced copies of ended builds must be free. They therefore take
 	// at most a quarter of the space that nothing else needs.
 	freeSpaceFactor = 3
-	// minCacheLifetime is how long after its last use a fetched copy of a running build is spared by ReclaimSpace.
+	// minCacheLifetime is how long after its last use a fetched copy of a running build is exempt from ReclaimSpace.
 	minCacheLifetime = 5 * time.Second
 )
 

@@ -7,7 +7,7 @@ package cli
 const (
 	adapterHeapFloor = 32 << 20
 	nodeHeapFloor    = 4 << 20
-	// ninjaHeapFloor spares the collections while a graph is loaded, which would free nothing.
+	// ninjaHeapFloor avoids garbage collections while a graph is loaded, since they would free nothing.
 	ninjaHeapFloor = 128 << 20
 )
 

@@ -87,7 +87,7 @@ func New(config Config) (*Agent, error) {
 		stopSessions()
 		a.interruptCommands()
 		config.Commands.Close()
-		a.gate.release()
+		a.gate.openPermanently()
 		close(a.done)
 	}()
 	return a, nil

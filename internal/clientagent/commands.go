@@ -39,8 +39,8 @@ type localCommand struct {
 // hasFailed is false for a nil command.
 func (c *localCommand) hasFailed() bool { return c != nil && c.final != nil && c.exitCode != 0 }
 
-// record returns the command with its output so far.
-func (c localCommand) record() *pb.RecordedCommand {
+// getRecord returns the command with its output so far.
+func (c localCommand) getRecord() *pb.RecordedCommand {
 	if c.final != nil {
 		return c.final
 	}
@@ -112,7 +112,7 @@ func awaitCommand(ctx context.Context, process *command.Command, expired <-chan 
 	}
 	process.HoldProcesses()
 	select {
-	case <-process.Held():
+	case <-process.GetHeldChannel():
 		if err := process.SaveProcesses(ctx); err != nil {
 			slog.Debug("cannot save the processes of a command that has timed out", "error", err)
 		}
@@ -188,7 +188,7 @@ func (t *callTable) recordCommands(thread ids.Thread) map[uint32]*pb.RecordedCom
 	t.mutex.Unlock()
 	recorded := make(map[uint32]*pb.RecordedCommand, len(commands))
 	for id, local := range commands {
-		recorded[uint32(id)] = local.record()
+		recorded[uint32(id)] = local.getRecord()
 	}
 	return recorded
 }

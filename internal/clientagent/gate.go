@@ -88,8 +88,8 @@ func (g *gate) openLocked() {
 	}
 }
 
-// release opens the gate permanently. The commands must be dead.
-func (g *gate) release() {
+// openPermanently opens the gate permanently. The commands must be dead.
+func (g *gate) openPermanently() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.isReleased = true

@@ -104,7 +104,7 @@ func TestInPlaceCommandIsInspected(t *testing.T) {
 
 		group.ThawCommands()
 		command.HoldProcesses()
-		<-command.Held()
+		<-command.GetHeldChannel()
 		require.NoError(t, command.SaveProcesses(t.Context()))
 		command.KillProcesses()
 		<-command.Done()

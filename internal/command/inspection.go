@@ -102,8 +102,8 @@ func (c *Command) HoldProcesses() {
 	}
 }
 
-// Held returns the channel of HoldProcesses.
-func (c *Command) Held() <-chan struct{} {
+// GetHeldChannel returns the channel of HoldProcesses.
+func (c *Command) GetHeldChannel() <-chan struct{} {
 	return c.held
 }
 

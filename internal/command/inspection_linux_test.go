@@ -196,7 +196,7 @@ func TestHeldCommand(t *testing.T) {
 		pid := freezeAtStack(t, command, `clock_gettime:\d+ main:`).Processes[1].HostPid
 		group.ThawCommands()
 		command.HoldProcesses()
-		waitForClose(t, command.Held(), "the hold")
+		waitForClose(t, command.GetHeldChannel(), "the hold")
 		counter := printInGDB(t, command, "counter")
 		waitForClose(t, group.FreezeCommands(), "the freeze")
 		group.ThawCommands()

@@ -35,7 +35,7 @@ func TestDescendantsDieWithFirstProcess(t *testing.T) {
 func TestKillEndsOnlyItsTree(t *testing.T) {
 	runForFreezers(t, func(t *testing.T, runner *Runner) {
 		group := runner.NewGroup("build")
-		_, bystanderPIDs := startTree(t, group)
+		_, unrelatedPIDs := startTree(t, group)
 		for _, isFrozen := range []bool{true, false} {
 			command, pids := startTree(t, group)
 			if isFrozen {
@@ -47,7 +47,7 @@ func TestKillEndsOnlyItsTree(t *testing.T) {
 			requireExited(t, pids)
 			group.ThawCommands()
 		}
-		for _, pid := range bystanderPIDs {
+		for _, pid := range unrelatedPIDs {
 			require.False(t, hasExited(pid))
 		}
 	})

@@ -73,7 +73,7 @@ type Config struct {
 	User string
 	// Isolation is IsolationRequired (also if empty) or IsolationOptional.
 	Isolation string
-	// HiddenPaths are existing files and directories that commands cannot see, beside Directory and CredentialsFile.
+	// HiddenPaths are existing files and directories that commands cannot see, in addition to Directory and CredentialsFile.
 	HiddenPaths []string
 	// CredentialsFile stays hidden if it is replaced, unless commands run as root. It may be empty.
 	CredentialsFile string

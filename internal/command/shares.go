@@ -25,7 +25,7 @@ func (s *slotShare) addActiveSlots(count int, now time.Time) {
 	s.activeCount, s.updateTime = s.activeCount+count, now
 }
 
-// compareShares orders the share that deserves the next slot first. Both must have been updated at the same time.
+// compareShares orders the share that must get the next slot first. Both must have been updated at the same time.
 func compareShares(left, right *slotShare) int {
 	return cmp.Or(cmp.Compare(left.activeCount, right.activeCount), cmp.Compare(left.recentUsage, right.recentUsage))
 }

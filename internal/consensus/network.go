@@ -161,7 +161,7 @@ func (w *network) broadcastStatus(tickCount uint64, status *pb.RaftStatus) {
 	}
 }
 
-// keepStream dials peer again and again until ctx ends.
+// keepStream dials peer repeatedly until ctx ends.
 func (n *Node) keepStream(ctx context.Context, peer *peer) {
 	target, attemptCount := transport.Target{Role: identity.RoleController, Name: peer.name}, 0
 	redialer := transport.Redialer{MinDelay: minimumRedialDelay, MaxDelay: maximumRedialDelay, ReportOutage: func(err error) {

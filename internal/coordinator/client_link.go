@@ -73,9 +73,9 @@ func (l *clientLink) sendFrame(frame *pb.ControllerFrame) {
 	}
 }
 
-// askClient sends request, which it takes ownership of, until the client has answered or withdraw is called.
+// requestFromClient sends request, which it takes ownership of, until the client has answered or withdraw is called.
 // handleAnswer runs outside the event loop, at most once, and must not block.
-func (c *Coordinator) askClient(request *pb.ClientRequest, handleAnswer func(*pb.ClientAnswer)) (withdraw func()) {
+func (c *Coordinator) requestFromClient(request *pb.ClientRequest, handleAnswer func(*pb.ClientAnswer)) (withdraw func()) {
 	l := c.client
 	if l == nil {
 		handleAnswer(&pb.ClientAnswer{Error: "the build has no client agent; only a Ninja build has one"})
@@ -108,7 +108,7 @@ func (c *Coordinator) handleClientRequest(node string, request *pb.ClientRequest
 	}
 	switch kind := request.Kind.(type) {
 	case *pb.ClientRequest_Call, *pb.ClientRequest_Cancellation:
-		c.askClient(request, sendAnswer)
+		c.requestFromClient(request, sendAnswer)
 	case *pb.ClientRequest_Query:
 		go func() {
 			// The node repeats the query to a successor.
@@ -127,10 +127,10 @@ func (c *Coordinator) queryClient(ctx context.Context, query []byte) ([]byte, er
 	return answer.GetPayload(), err
 }
 
-// awaitClientAnswer is askClient for a goroutine that waits.
+// awaitClientAnswer is requestFromClient for a goroutine that waits.
 func (c *Coordinator) awaitClientAnswer(ctx context.Context, request *pb.ClientRequest) (*pb.ClientAnswer, error) {
 	answers := make(chan *pb.ClientAnswer, 1)
-	defer c.askClient(request, func(answer *pb.ClientAnswer) { answers <- answer })()
+	defer c.requestFromClient(request, func(answer *pb.ClientAnswer) { answers <- answer })()
 	select {
 	case answer := <-answers:
 		if answer.Error != "" {

@@ -113,7 +113,7 @@ func (l *clientLink) describeCutNode() *pb.CutNode {
 	return node
 }
 
-// endClient has the client kill its commands. It returns the client if its confirmation is worth a wait.
+// endClient has the client kill its commands. It returns the client if the caller should wait for its confirmation.
 func (c *Coordinator) endClient() (pending []*member) {
 	if c.client == nil {
 		return nil

@@ -21,7 +21,7 @@ import (
 const (
 	// cutTimeout bounds the wait for the parts of live nodes.
 	cutTimeout = 6 * time.Second
-	// failureSummarySize leaves room for the names of a thread and of its node.
+	// failureSummarySize leaves space for the names of a thread and of its node.
 	failureSummarySize = 1 << 10
 )
 

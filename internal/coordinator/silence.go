@@ -23,7 +23,7 @@ const (
 type silenceTracker struct {
 	// startTimes holds, for each silent node, when the planner first saw that. It is zero for an earlier failure.
 	startTimes map[string]time.Time
-	// correlatedStartTime is when the present mass silence was detected; zero if there is none.
+	// correlatedStartTime is when the current correlated silence was detected; zero if there is none.
 	correlatedStartTime time.Time
 }
 

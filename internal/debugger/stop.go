@@ -112,7 +112,7 @@ type Stop struct {
 	messages cache[uint32, []*pb.PendingMessage]
 	native   nativeStacks
 
-	// dump is nil unless it stands in for the nodes.
+	// dump is nil unless queries read a dump instead of the nodes.
 	dump        *dump.Dump
 	timelines   timelines
 	preparation *preparation

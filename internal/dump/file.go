@@ -32,7 +32,7 @@ func formatEntryName(ref *pb.ArtifactRef) string { return fmt.Sprintf("artifacts
 func (d *Dump) WriteFile(ctx context.Context, path string, otherArtifacts ...*pb.ArtifactRef) error {
 	return durablefile.ReplaceFileWith(path, 0o600, func(file io.Writer) error {
 		w := &fileWriter{dump: d, archive: zip.NewWriter(file), isWritten: map[string]bool{}}
-		// Concatenation merges messages, which spares a copy of the content.
+		// Concatenation merges messages, which avoids a copy of the content.
 		encoded, err := d.Content.MarshalVT()
 		version, _ := (&pb.Dump{FormatVersion: fileVersion}).MarshalVT()
 		if encoded = append(encoded, version...); len(encoded) > maxContentSize {

@@ -46,7 +46,7 @@ type Participant struct {
 	firstHitClockNs int64
 }
 
-// NodeEffects is what a node must do after a directive, beside moving its gate to GetGate.
+// NodeEffects is what a node must do after a directive, in addition to moving its gate to GetGate.
 type NodeEffects struct {
 	// Applied is false for a stale directive, which has no effect.
 	Applied bool

@@ -37,7 +37,7 @@ type sentChunk struct {
 	sendTime time.Duration
 }
 
-// takeChunk returns the next range to send, if one starts below dueOffset and the window has room.
+// takeChunk returns the next range to send, if one starts below dueOffset and the window is not full.
 // The range extends as far as endOffset allows.
 func (w *window) takeChunk(now time.Duration, dueOffset, endOffset uint64) (start, end uint64, found bool) {
 	frameLimit, sizeLimit := windowFrameCount, uint64(chunkSize)

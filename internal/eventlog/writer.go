@@ -36,7 +36,7 @@ type Writer struct {
 	timer     *time.Timer
 	timerTime time.Duration // At or before the machine's deadline.
 	isClosed  bool
-	// releaseLinks gives up the direct links to the backups.
+	// releaseLinks releases the direct links to the backups.
 	releaseLinks []func()
 }
 

@@ -15,7 +15,7 @@ const (
 	// Entries become due without a flush after lazyDelay, or once they amount to lazySize.
 	lazyDelay = 50 * time.Millisecond
 	lazySize  = 32 << 10
-	// maxSecondaryLag bounds what a hedge must send beside the flushed entries.
+	// maxSecondaryLag bounds what a hedge must send in addition to the flushed entries.
 	maxSecondaryLag = 32 << 10
 	// A hedge follows two smoothed round trips without an acknowledgement, within these bounds.
 	minHedgeDelay    = 2 * time.Millisecond

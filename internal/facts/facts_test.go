@@ -35,7 +35,7 @@ type fakePool struct {
 
 func newFakePool() *fakePool { return &fakePool{relay: NewRelay()} }
 
-func (p *fakePool) askClient(_ context.Context, encoded []byte) ([]byte, error) {
+func (p *fakePool) requestFromClient(_ context.Context, encoded []byte) ([]byte, error) {
 	const groupSize = 20
 	p.clientQueryCount.Add(1)
 	query, answer := &pb.FileQuery{}, &pb.FileAnswer{InvalidationCount: p.version.Load()}
@@ -57,7 +57,7 @@ func (p *fakePool) askClient(_ context.Context, encoded []byte) ([]byte, error) 
 func (p *fakePool) newTable() *Table {
 	return NewTable(func(ctx context.Context, query []byte) ([]byte, error) {
 		time.Sleep(roundTrip)
-		response, err := p.relay.AnswerQuery(ctx, query, p.askClient)
+		response, err := p.relay.AnswerQuery(ctx, query, p.requestFromClient)
 		p.queryCount.Add(1)
 		p.responseSize.Add(int64(len(response)))
 		return response, err

@@ -18,7 +18,7 @@ import (
 const (
 	// popularQueryCount is the number of queries for one answer from which it is logged, and later queries are paced.
 	popularQueryCount = 3
-	// pacedBytesPerSecond leaves most of a controller's link to stops. Each response costs responseOverhead beside its size.
+	// pacedBytesPerSecond leaves most of a controller's link to stops. Each response costs responseOverhead in addition to its size.
 	pacedBytesPerSecond = 40 << 20
 	responseOverhead    = 16 << 10
 	burstSize           = 2 << 20
@@ -63,13 +63,13 @@ func newAnswerCache(invalidationCount uint32) *answerCache {
 }
 
 // AnswerQuery returns the response to a query of a Table. It blocks for the client, and while it paces the response.
-func (r *Relay) AnswerQuery(ctx context.Context, encodedQuery []byte, askClient QueryFunc) ([]byte, error) {
+func (r *Relay) AnswerQuery(ctx context.Context, encodedQuery []byte, requestFromClient QueryFunc) ([]byte, error) {
 	query := &pb.FileQuery{}
 	if err := query.UnmarshalVT(encodedQuery); err != nil {
 		return nil, err
 	}
 	if query.IsPrivate {
-		answer, err := askClient(ctx, encodedQuery)
+		answer, err := requestFromClient(ctx, encodedQuery)
 		if err != nil {
 			return nil, err
 		}
@@ -78,7 +78,7 @@ func (r *Relay) AnswerQuery(ctx context.Context, encodedQuery []byte, askClient 
 	for {
 		cache, answer, isNew := r.findAnswer(query)
 		if isNew {
-			encoded, err := askClient(ctx, encodedQuery)
+			encoded, err := requestFromClient(ctx, encodedQuery)
 			if err := r.finishAnswer(cache, getQueryKey(query), answer, encoded, err); err != nil {
 				return nil, err
 			}

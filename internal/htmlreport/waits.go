@@ -15,7 +15,7 @@ const (
 	cycleVertexLimit = 12
 	vertexTextWidth  = 34
 
-	// The geometry, in pixels. margin leaves room for edges that point backwards.
+	// The geometry, in pixels. margin leaves space for edges that point backwards.
 	vertexWidth  = 250
 	vertexHeight = 46
 	columnGap    = 56

@@ -21,7 +21,7 @@ type Config struct {
 	ReleaseThread func(callerTID, innerTID int) error
 }
 
-// Effect is a set of things that a system call may do with its path, beside examining it.
+// Effect is a set of things that a system call may do with its path, in addition to examining it.
 type Effect uint8
 
 const (
@@ -39,7 +39,7 @@ const (
 	Relinks
 	// Creates is Relinks for a call that fails if the path exists.
 	Creates
-	// Appends is set beside Reads and Writes if the caller can only add data at the end of the file.
+	// Appends is set in addition to Reads and Writes if the caller can only add data at the end of the file.
 	Appends
 )
 

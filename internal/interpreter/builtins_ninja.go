@@ -3,6 +3,7 @@ package interpreter
 import (
 	"go.starlark.net/starlark"
 
+	"allstop/internal/interpreter/value"
 	"allstop/internal/limits"
 	"allstop/internal/ninja"
 	"allstop/internal/pb"
@@ -48,17 +49,9 @@ func parseDyndeps(c call) (starlark.Value, error) {
 	records := make([]starlark.Value, len(dyndeps))
 	for index, dyndep := range dyndeps {
 		records[index] = newRecord(starlark.StringDict{
-			"implicit_outputs": newStringList(dyndep.ImplicitOutputs), "implicit_inputs": newStringList(dyndep.ImplicitInputs),
+			"implicit_outputs": value.NewStringList(dyndep.ImplicitOutputs), "implicit_inputs": value.NewStringList(dyndep.ImplicitInputs),
 			"restat": starlark.Bool(dyndep.Restat),
 		})
 	}
 	return starlark.NewList(records), c.meter.ChargeBytes(size)
-}
-
-func newStringList(texts []string) *starlark.List {
-	elements := make([]starlark.Value, len(texts))
-	for index, text := range texts {
-		elements[index] = starlark.String(text)
-	}
-	return starlark.NewList(elements)
 }

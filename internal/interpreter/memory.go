@@ -52,7 +52,7 @@ func (c *HeapScan) MeasureThread(t *Thread) (heldSize, allocatedSize int) {
 // for an allocation, instead of failing. The host then measures its threads and chooses one for FailExecution.
 func (t *Thread) DelegateHeapLimit(notifyPressure func()) { t.meter.NotifyPressure = notifyPressure }
 
-// GetRequestedSize returns the size of the allocation that waits for room in the heap, or 0. Any goroutine may call it.
+// GetRequestedSize returns the size of the allocation that waits for free heap memory, or 0. Any goroutine may call it.
 func (t *Thread) GetRequestedSize() int { return t.meter.GetRequestedSize() }
 
 // GetAnnouncedSize returns the size of the large value for whose creation the thread has yielded, or 0.

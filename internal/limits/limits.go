@@ -20,7 +20,7 @@ const (
 	TraceSize = 64 << 20
 	// DiagnosticSize bounds the text of one warning or failure in a trace.
 	DiagnosticSize = 64 << 10
-	// TraceDiagnosticSize bounds all such texts of a build, so that they leave room for its other spans.
+	// TraceDiagnosticSize bounds all such texts of a build, so that they leave space for its other spans.
 	TraceDiagnosticSize = 16 << 20
 	// CommandOutputSize bounds each of a command's stdout and stderr, which are copied into event logs.
 	CommandOutputSize = 4 << 20
@@ -36,7 +36,7 @@ const (
 	// MessageWindow is the number of bytes that one thread may have sent to another without their
 	// being received. Each message counts as its encoded size plus MessageOverhead.
 	MessageWindow = 4 << 20
-	// MessageOverhead approximates the memory that a pending message takes beside its value.
+	// MessageOverhead approximates the memory that a pending message takes in addition to its value.
 	MessageOverhead = 64
 	// DefaultNodeCount is the number of nodes that a build spreads over unless it asks otherwise.
 	DefaultNodeCount = 300

@@ -69,7 +69,7 @@ func (q *directiveQueue) sendBroadcast(frame transport.Message, links []messageS
 		case isUrgent:
 			q.urgent = append(q.urgent, packet)
 		case index == 0 && q.headBudget.Allow():
-			q.sendAhead(packet)
+			q.sendOverBudget(packet)
 		default:
 			q.deferrable = append(q.deferrable, packet)
 		}
@@ -91,9 +91,9 @@ func (q *directiveQueue) drainQueue() {
 
 func (q *directiveQueue) sendAllowedPackets() {
 	for dropSentPackets(&q.urgent) && q.urgentBudget.Allow() {
-		q.sendAhead(q.urgent[0])
+		q.sendOverBudget(q.urgent[0])
 		if q.urgentSentCount++; q.urgentSentCount%deferrableShare == 0 && dropSentPackets(&q.deferrable) {
-			q.sendAhead(q.deferrable[0])
+			q.sendOverBudget(q.deferrable[0])
 		}
 	}
 	for dropSentPackets(&q.deferrable) && q.totalBudget.Allow() {
@@ -109,8 +109,8 @@ func dropSentPackets(queue *[]*pendingPacket) bool {
 	return len(*queue) > 0
 }
 
-// sendAhead charges totalBudget without waiting for it, down to a debt of one burst.
-func (q *directiveQueue) sendAhead(packet *pendingPacket) {
+// sendOverBudget charges totalBudget without waiting for it, down to a debt of one burst.
+func (q *directiveQueue) sendOverBudget(packet *pendingPacket) {
 	if q.totalBudget.Tokens() > -float64(q.totalBudget.Burst()) {
 		q.totalBudget.Reserve()
 	}

@@ -19,7 +19,7 @@ const (
 	shortcutTimeout = 10 * time.Second
 )
 
-// shortcut is a direct link that spares two nodes the hops through routers. It needs room at both nodes.
+// shortcut is a direct link between two nodes, which avoids the hops through routers. Both nodes must have capacity for it.
 type shortcut struct {
 	ctx context.Context
 	// channel is nil until the link is up.
@@ -49,7 +49,7 @@ func (m *Mesh) EnableShortcuts(ctx context.Context, address string) {
 	})
 }
 
-// reserveShortcut returns the shortcut to the node name, or nil if there is none and no room for one.
+// reserveShortcut returns the shortcut to the node name, or nil if there is none and no capacity for one.
 func (m *Mesh) reserveShortcut(ctx context.Context, name string) (s *shortcut, isNew bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -106,11 +106,11 @@ type Job struct {
 	// StartTime is Plan.ReadFileClock just before RunJob.
 	StartTime time.Time
 	// ReleaseDependents declares that the command has succeeded, although its outputs are not on disk yet, so that the engine
-	// may start the jobs that need them. If the job fails after all, the plan ends at once.
+	// may start the jobs that need them. If the job then fails, the plan ends at once.
 	// It also frees the job's slot, and does only that if HoldsDependents is set.
 	// It does not block, and may be called once, during RunJob.
 	ReleaseDependents func()
-	// SwitchToLocal gives up the job's slot, and waits as a job of LocalQueue does. It updates StartTime.
+	// SwitchToLocal releases the job's slot, and waits as a job of LocalQueue does. It updates StartTime.
 	SwitchToLocal func(ctx context.Context) error
 	// WaitForPrerequisites returns once every edge that this one needs is on disk and logged, or else the error of ctx.
 	WaitForPrerequisites func(ctx context.Context) error

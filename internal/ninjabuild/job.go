@@ -302,9 +302,9 @@ func (r *scheduler) computeLogTime(t *task, isUnchanged bool) (timeNs int64) {
 	return timeNs
 }
 
-// settlePlan follows the end of a plan. It logs the jobs that have succeeded while the plan was aborted, and removes what
+// finalizePlan follows the end of a plan. It logs the jobs that have succeeded while the plan was aborted, and removes what
 // interrupted commands have written, as Ninja does.
-func (r *scheduler) settlePlan() error {
+func (r *scheduler) finalizePlan() error {
 	if r.IsDryRun {
 		return nil
 	}

@@ -53,7 +53,7 @@ func (j *jobserver) acquireToken() bool {
 
 func (j *jobserver) releaseToken() {
 	if last := len(j.tokens) - 1; last >= 0 {
-		_, _ = j.fifo.Write(j.tokens[last:]) // The FIFO has had room for the token, and this process keeps it open.
+		_, _ = j.fifo.Write(j.tokens[last:]) // The FIFO has held the token before, and this process keeps it open.
 		j.tokens = j.tokens[:last]
 	}
 }

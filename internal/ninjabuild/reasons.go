@@ -68,8 +68,8 @@ func (s *scan) examineVersions() {
 	})
 }
 
-// findFurtherReason returns why edge, which Ninja would not run, is out of date, or "". newestInput may be nil.
-func (s *scan) findFurtherReason(edge *ninja.Edge, newestInput *ninja.Node) string {
+// findAdditionalReason returns why edge, which Ninja would not run, is out of date, or "". newestInput may be nil.
+func (s *scan) findAdditionalReason(edge *ninja.Edge, newestInput *ninja.Node) string {
 	run := s.edges[edge.Index].history.run
 	if run == nil {
 		return ""
@@ -96,7 +96,7 @@ func (s *scan) findFurtherReason(edge *ninja.Edge, newestInput *ninja.Node) stri
 			return reason
 		}
 	}
-	return s.findAlteredOutput(edge, run)
+	return s.findModifiedOutput(edge, run)
 }
 
 func (s *scan) findVersionReason(index uint32, edge *ninja.Edge, run *pb.NinjaRun) string {

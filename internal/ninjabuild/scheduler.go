@@ -58,7 +58,7 @@ type scheduler struct {
 	versions          versionCache
 	// jobContext ends when the plan is aborted.
 	jobContext context.Context
-	// events has room for the three that each job can send, so sending does not block.
+	// events has capacity for the three events that each job can send, so sending does not block.
 	events chan event
 	// activeCount is the number of calls of RunJob whose return has not been handled.
 	activeCount int
@@ -107,7 +107,7 @@ func (b *build) runPlan(ctx context.Context, s *scan, isRegeneration bool) error
 		outcome = ErrInterrupted
 	}
 	endErr := b.executor.EndPlan(context.WithoutCancel(ctx), outcome)
-	if err := r.settlePlan(); err != nil {
+	if err := r.finalizePlan(); err != nil {
 		b.printer.printWarning(err.Error())
 	}
 	b.printer.endPlan()

@@ -102,7 +102,7 @@ func removeEscapes(text string) string {
 	return getEscapePattern().ReplaceAllLiteralString(text, "")
 }
 
-// elideMiddle shortens line to width characters. Color sequences take no room, and all of them stay.
+// elideMiddle shortens line to width characters. Color sequences have no width, and none is removed.
 func elideMiddle(line string, width int) string {
 	const ellipsis = "..."
 	if len(line) <= width {

@@ -39,7 +39,7 @@ func (m *sharedMemory) setBuildCount(count int) {
 // getBufferSize returns the argument of shard.SetBufferSize.
 func (m *sharedMemory) getBufferSize() int { return int(m.bufferSize.Load()) }
 
-// runLoad calls load, which allocates size bytes, once the other loads leave room for it.
+// runLoad calls load, which allocates size bytes, once the other loads leave enough memory for it.
 func (m *sharedMemory) runLoad(ctx context.Context, size int, load func() error) error {
 	weight := int64(min(size, getMemoryBudget()))
 	if err := m.loads.Acquire(ctx, weight); err != nil {

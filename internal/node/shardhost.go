@@ -54,7 +54,7 @@ type shardHost struct {
 	blockedCount int
 	// congestionWaiters wait until isCongested is false, and lineWaiters until the coordinator has saved log lines.
 	congestionWaiters, lineWaiters scheduler.WaitList
-	// imageRefusalTime is when the heap last had no room for a compaction of the log.
+	// imageRefusalTime is when the heap last had too little free memory for a compaction of the log.
 	imageRefusalTime time.Time
 }
 

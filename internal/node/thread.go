@@ -31,7 +31,7 @@ type thread struct {
 	// cancelOperation ends the operation of a thread whose task is scheduler.InOperation.
 	cancelOperation context.CancelFunc
 	activity        pb.Activity
-	// condition is what a parked thread waits for, beside the gate.
+	// condition is what a parked thread waits for, in addition to the gate.
 	condition condition
 	// isBlocked is set while only another thread can wake this one, and needsBuild while it cannot
 	// proceed unless the whole build runs.

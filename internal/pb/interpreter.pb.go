@@ -418,7 +418,7 @@ type Target struct {
 	Parent uint32 `protobuf:"varint,2,opt,name=parent,proto3" json:"parent,omitempty"`
 	// One more than an index into TargetMap.rules; 0 for a target without a command in this build.
 	Rule uint32 `protobuf:"varint,3,opt,name=rule,proto3" json:"rule,omitempty"`
-	// The outputs beside the one that names the target.
+	// The outputs in addition to the one that names the target.
 	OtherOutputs  []string `protobuf:"bytes,4,rep,name=other_outputs,json=otherOutputs,proto3" json:"other_outputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -64,8 +64,8 @@ func (c *capacity) measurePool(ctx context.Context, pool *client.Client) error {
 	return nil
 }
 
-// followPool returns when ctx ends.
-func (c *capacity) followPool(ctx context.Context, pool *client.Client) {
+// monitorPool returns when ctx ends.
+func (c *capacity) monitorPool(ctx context.Context, pool *client.Client) {
 	for wakeup.SleepFor(ctx, poolRefreshInterval) {
 		_ = c.measurePool(ctx, pool) // The last size remains.
 	}

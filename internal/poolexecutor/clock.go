@@ -15,7 +15,7 @@ const gateCheckInterval = 50 * time.Millisecond
 // buildClock is the time since the start of a build, less its stops. It is safe for concurrent use.
 type buildClock struct {
 	mutex sync.Mutex
-	// waitTime is zero unless followGate is waiting for the gate.
+	// waitTime is zero unless monitorGate is waiting for the gate.
 	origin, waitTime time.Time
 }
 
@@ -30,8 +30,8 @@ func (c *buildClock) readTime() time.Duration {
 	return time.Since(c.origin)
 }
 
-// followGate returns when ctx ends.
-func (c *buildClock) followGate(ctx context.Context, agent *clientagent.Agent) {
+// monitorGate returns when ctx ends.
+func (c *buildClock) monitorGate(ctx context.Context, agent *clientagent.Agent) {
 	for err := error(nil); err == nil && wakeup.SleepFor(ctx, gateCheckInterval); {
 		c.mutex.Lock()
 		c.waitTime = time.Now()

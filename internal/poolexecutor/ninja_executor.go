@@ -132,7 +132,7 @@ func (b *ninjaBuild) BeginPlan(ctx context.Context, plan *ninjabuild.Plan) error
 	b.goroutines.Go(func() { b.repeatStragglers(b.background) })
 	if b.options.DownloadsTargetsOnly {
 		b.omission = newOmission(plan)
-		b.goroutines.Go(func() { b.omission.followPlan(b.background) })
+		b.goroutines.Go(func() { b.omission.monitorPlan(b.background) })
 	}
 	return nil
 }

@@ -49,8 +49,8 @@ func (o *omission) changeBusyCount(change int) {
 	}
 }
 
-// followPlan returns when ctx ends, at the latest.
-func (o *omission) followPlan(ctx context.Context) {
+// monitorPlan returns when ctx ends, at the latest.
+func (o *omission) monitorPlan(ctx context.Context) {
 	select {
 	case <-o.drained:
 		o.changeBusyCount(0)

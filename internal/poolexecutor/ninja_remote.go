@@ -10,6 +10,7 @@ import (
 	"go.starlark.net/starlark"
 
 	"allstop/internal/filetree"
+	"allstop/internal/interpreter/value"
 	"allstop/internal/ninjabuild"
 	"allstop/internal/pb"
 	"allstop/internal/userfiles"
@@ -23,7 +24,7 @@ func (r *jobRun) runRemotely(ctx context.Context, isLookupOnly bool) (result *ni
 	}}
 	run.fileConfig.IsLookupOnly = isLookupOnly
 	if r.command.Text != r.job.Command {
-		run.fields["argv"] = newStringList([]string{"/bin/sh", "-c", r.command.Text})
+		run.fields["argv"] = value.NewStringList([]string{"/bin/sh", "-c", r.command.Text})
 	}
 	if r.build.options.IgnoresCache {
 		run.forceReason = "--no-cache is set"
@@ -111,16 +112,16 @@ func (r *jobRun) installOutputs(ctx context.Context, run *nodeRun, result *ninja
 			return cmp.Or(err, r.job.WaitForPrerequisites(ctx))
 		}
 	}
-	return run.installAcceptedChanges(ctx, isOutput, func(ctx context.Context) error { return r.waitForTurn(ctx, run) })
+	return run.installAcceptedChanges(ctx, isOutput, func(ctx context.Context) error { return r.waitForInstalledInputs(ctx, run) })
 }
 
-// waitForTurn returns nil once all that the accepted run was built on is on the disk.
-func (r *jobRun) waitForTurn(ctx context.Context, run *nodeRun) error {
+// waitForInstalledInputs returns nil once the prerequisites of the accepted run are on the disk.
+func (r *jobRun) waitForInstalledInputs(ctx context.Context, run *nodeRun) error {
 	if err := r.job.WaitForPrerequisites(ctx); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(r.listPrerequisites(), func(other *jobRun) bool { return other.outputTime.Load() > run.beginTime }) {
-		return run.beginAgain("an edge that it needs has run again")
+		return run.restartRuns("an edge that it needs has run again")
 	}
 	return nil
 }

@@ -53,7 +53,7 @@ type nodeRun struct {
 
 // repeatAttempt calls attempt until it succeeds. It returns the reason instead if the command must run on the client.
 func (r *nodeRun) repeatAttempt(ctx context.Context, attempt func() error) (localReason string, err error) {
-	defer r.settleChanges(false)
+	defer r.finalizeChanges(false)
 	for runCount := 1; ; runCount++ {
 		err := attempt()
 		_, isRepetition := errors.AsType[*repetitionError](err)
@@ -68,9 +68,9 @@ func (r *nodeRun) repeatAttempt(ctx context.Context, attempt func() error) (loca
 	}
 }
 
-// beginAgain discards all earlier runs, and returns the error that repeats the command.
-func (r *nodeRun) beginAgain(reason string) error {
-	r.settleChanges(false)
+// restartRuns discards all earlier runs, and returns the error that repeats the command.
+func (r *nodeRun) restartRuns(reason string) error {
+	r.finalizeChanges(false)
 	r.fileJob = nil
 	return &repetitionError{reason}
 }
@@ -95,7 +95,7 @@ func (r *nodeRun) runAndVerify(ctx context.Context, waitForInputs func(context.C
 	case verification.ChangedPath != "":
 		return nil, nil, &repetitionError{verification.ChangedPath + " differs on this machine"}
 	case verification.LostPath != "":
-		repetition := r.beginAgain(verification.LostPath + " was lost")
+		repetition := r.restartRuns(verification.LostPath + " was lost")
 		if err := waitForInputs(ctx); err != nil {
 			return nil, nil, err
 		}
@@ -138,7 +138,7 @@ func (r *nodeRun) acceptChanges(verification *userfiles.Verification, isReleased
 	if r.accepted != nil && r.writes.replaceCopies(r.accepted, verification) {
 		return false, nil
 	}
-	r.settleChanges(false)
+	r.finalizeChanges(false)
 	// The time of the verification only follows the inputs that the command has used.
 	if verification.Time.Before(r.runTime) {
 		verification.Time = r.runTime
@@ -152,16 +152,16 @@ func (r *nodeRun) acceptChanges(verification *userfiles.Verification, isReleased
 	return true, err
 }
 
-// settleChanges does nothing unless a run is accepted.
-func (r *nodeRun) settleChanges(isInstalled bool) {
+// finalizeChanges does nothing unless a run is accepted.
+func (r *nodeRun) finalizeChanges(isInstalled bool) {
 	if r.accepted != nil {
-		r.writes.settleRun(r.accepted, isInstalled)
+		r.writes.finalizeRun(r.accepted, isInstalled)
 	}
 	r.accepted = nil
 }
 
-// installAcceptedChanges downloads them, and installs them once waitForTurn has returned nil. isOutput is as for installChanges.
-func (r *nodeRun) installAcceptedChanges(ctx context.Context, isOutput map[string]bool, waitForTurn func(context.Context) error) error {
+// installAcceptedChanges downloads them, and installs them once waitForInstalledInputs has returned nil. isOutput is as for installChanges.
+func (r *nodeRun) installAcceptedChanges(ctx context.Context, isOutput map[string]bool, waitForInstalledInputs func(context.Context) error) error {
 	staged, err := r.stageChanges(ctx, r.accepted.verification.Changes)
 	defer staged.removeFiles()
 	switch {
@@ -173,19 +173,19 @@ func (r *nodeRun) installAcceptedChanges(ctx context.Context, isOutput map[strin
 	case err != nil:
 		return newFallbackError("its outputs cannot be downloaded: %v", err)
 	}
-	if err := waitForTurn(ctx); err != nil {
+	if err := waitForInstalledInputs(ctx); err != nil {
 		return err
 	}
 	if isValid, err := r.accepted.waitForPredecessors(ctx); err != nil {
 		return err
 	} else if !isValid {
-		return r.beginAgain("a command that wrote the same file has run again")
+		return r.restartRuns("a command that wrote the same file has run again")
 	}
 	if gateErr := r.RunEffect(ctx, func() { err = r.installChanges(staged, isOutput, r.runTime) }); gateErr != nil {
 		return gateErr
 	} else if err != nil {
 		return newFallbackError("%v", err)
 	}
-	r.settleChanges(true)
+	r.finalizeChanges(true)
 	return nil
 }

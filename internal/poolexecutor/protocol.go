@@ -85,14 +85,6 @@ func newIntegerList(numbers []int) *starlark.List {
 	return starlark.NewList(elements)
 }
 
-func newStringList(texts []string) *starlark.List {
-	elements := make([]starlark.Value, len(texts))
-	for index, text := range texts {
-		elements[index] = starlark.String(text)
-	}
-	return starlark.NewList(elements)
-}
-
 // maxShownListSize bounds a variable such as inputs, which only debuggers read.
 const maxShownListSize = 1 << 20
 
@@ -100,10 +92,10 @@ const maxShownListSize = 1 << 20
 func newShownList(texts []string) (list *starlark.List, size int) {
 	for index, text := range texts {
 		if size += len(text); size > maxShownListSize {
-			return newStringList(append(texts[:index:index], fmt.Sprintf("... and %d more", len(texts)-index))), size
+			return value.NewStringList(append(texts[:index:index], fmt.Sprintf("... and %d more", len(texts)-index))), size
 		}
 	}
-	return newStringList(texts), size
+	return value.NewStringList(texts), size
 }
 
 // message is the payload of a call.
@@ -159,7 +151,7 @@ func convertInteger(v starlark.Value) int {
 	return -1
 }
 
-// maxNameSize leaves room for labels within the limit of a thread's description.
+// maxNameSize leaves space for labels within the limit of a thread's description.
 const maxNameSize = 4096
 
 // formatName returns a path as the name of a thread or target.

@@ -246,8 +246,8 @@ func (s *session) submitBuild(ctx context.Context, submission *client.PreparedBu
 	}
 	s.background, s.cancelBackground = context.WithCancel(context.WithoutCancel(ctx))
 	s.downloader = s.downloadPool.NewDownloader(s.background, s.id)
-	s.goroutines.Go(func() { s.capacity.followPool(s.background, s.pool) })
-	s.goroutines.Go(func() { s.clock.followGate(s.background, s.agent) })
+	s.goroutines.Go(func() { s.capacity.monitorPool(s.background, s.pool) })
+	s.goroutines.Go(func() { s.clock.monitorGate(s.background, s.agent) })
 	return nil
 }
 

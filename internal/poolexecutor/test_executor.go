@@ -19,6 +19,7 @@ import (
 
 	"allstop/internal/client"
 	"allstop/internal/command"
+	"allstop/internal/interpreter/value"
 	"allstop/internal/pb"
 	"allstop/internal/remotecommand"
 	"allstop/internal/testsuite"
@@ -33,7 +34,7 @@ const (
 )
 
 var (
-	// accountVariables reach the tests on nodes, beside those that reach compilers.
+	// accountVariables reach the tests on nodes, in addition to those that reach compilers.
 	accountVariables = []string{"HOME", "USER", "LOGNAME", "SHELL"}
 	// nodeVariables have a default on a node.
 	nodeVariables = []string{"PATH", "HOME", "TMPDIR"}
@@ -46,9 +47,9 @@ type TestExecutor struct {
 	// nodeEnvironment is the part of the client's that reaches nodes. The caller has added Config.Variables to the latter.
 	nodeEnvironment []string
 	// environmentProblem, if set, keeps all tests on the client.
-	environmentProblem string
-	localSlots         *semaphore.Weighted
-	localSlotCount     int
+	environmentProblem      string
+	localSlots              *semaphore.Weighted
+	localSlotCount          int
 	testCount, failureCount atomic.Int64
 }
 
@@ -183,7 +184,7 @@ func (e *TestExecutor) RunTest(ctx context.Context, test *testsuite.Test, decide
 func (r *testRun) listTestVariables() (starlark.Tuple, int) {
 	env, size := newShownList(r.test.Env)
 	return starlark.Tuple{
-		starlark.MakeInt(r.test.Index), starlark.String(r.test.Name), newStringList(r.test.Argv), starlark.String(r.test.Directory), env, r.getTimeout(),
+		starlark.MakeInt(r.test.Index), starlark.String(r.test.Name), value.NewStringList(r.test.Argv), starlark.String(r.test.Directory), env, r.getTimeout(),
 	}, size + len(strings.Join(r.test.Argv, " "))
 }
 

@@ -131,8 +131,8 @@ func (a *acceptance) waitForPredecessors(ctx context.Context) (bool, error) {
 	return !slices.ContainsFunc(a.predecessors, func(predecessor *acceptance) bool { return !predecessor.isInstalled }), nil
 }
 
-// settleRun ends the time in which the changes of a count as present without being on the disk.
-func (t *writeTable) settleRun(a *acceptance, isInstalled bool) {
+// finalizeRun ends the period in which the changes of the acceptance a count as present, although they are not installed.
+func (t *writeTable) finalizeRun(a *acceptance, isInstalled bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, change := range a.verification.Changes {

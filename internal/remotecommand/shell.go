@@ -130,7 +130,7 @@ func (w scriptWalker) checkCall(call *syntax.CallExpr) (err error) {
 	words := make([]word, 0, len(call.Args))
 	for _, argument := range call.Args {
 		if words, err = w.appendWords(words, argument); err != nil {
-			// The reason stands, but the summary should name the program.
+			// The reason is still valid, but the summary should name the program.
 			_ = w.checkProgram(words[:min(len(words), 2)])
 			return err
 		}

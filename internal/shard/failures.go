@@ -12,7 +12,7 @@ const (
 	// detailedFailureSize is the size of the first failures, which a shard keeps whole for a later coordinator.
 	// A thread that joins a failed one always gets the whole failure, from the log of results.
 	detailedFailureSize = 2 << 20
-	// abbreviationWidth leaves room for the threads through which a failure has passed.
+	// abbreviationWidth leaves space for the threads through which a failure has passed.
 	abbreviationWidth = 1000
 )
 

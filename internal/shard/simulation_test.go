@@ -58,9 +58,9 @@ func TestSimulation(t *testing.T) {
 	if *scheduleCount < largeMessagePeriod {
 		return
 	}
-	for _, situation := range []string{"cuts", "pending messages", "lost records", "batches to fenced owners", "redo steps", "moves", "blocked sends", "chunk reads"} {
-		if coverage[situation] == 0 {
-			t.Errorf("no schedule had %s", situation)
+	for _, scenario := range []string{"cuts", "pending messages", "lost records", "batches to fenced owners", "redo steps", "moves", "blocked sends", "chunk reads"} {
+		if coverage[scenario] == 0 {
+			t.Errorf("no schedule had %s", scenario)
 		}
 	}
 }

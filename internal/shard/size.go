@@ -2,7 +2,7 @@ package shard
 
 import "allstop/internal/pb"
 
-// Approximate sizes in memory, beside the encoded content.
+// Approximate sizes in memory, in addition to the encoded content.
 const (
 	messageOverhead  = 256
 	mapEntryOverhead = 64

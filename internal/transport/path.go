@@ -27,8 +27,8 @@ const (
 	// the target is dead, since all of them would otherwise load the controllers.
 	tunnelRetryDelay = time.Second
 	deadRetryDelay   = time.Minute
-	// refutationLifetime is how long an answer outweighs the health state "dead".
-	refutationLifetime = 10 * time.Second
+	// livenessOverrideDuration is how long an answer from a node overrides its health state "dead".
+	livenessOverrideDuration = 10 * time.Second
 )
 
 // nodeState is what the Directory says about a node.
@@ -65,7 +65,7 @@ func (s *pathSelector) getPath() (path Target, isResponsive bool) {
 func (s *pathSelector) isDead() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.isDeclaredDead && time.Since(s.answerTime) > refutationLifetime
+	return s.isDeclaredDead && time.Since(s.answerTime) > livenessOverrideDuration
 }
 
 func (s *pathSelector) isReplaced() bool {

@@ -15,7 +15,7 @@ type Redialer struct {
 	ReportOutage func(err error)
 }
 
-// KeepConnected calls connect, which dials and then serves the connection, again and again until ctx ends.
+// KeepConnected calls connect, which dials and then serves the connection, repeatedly until ctx ends.
 // wasHealthy returns the delay to MinDelay.
 func (r Redialer) KeepConnected(ctx context.Context, connect func() (wasHealthy bool, err error)) {
 	for delay := r.MinDelay; ; delay = min(2*delay, r.MaxDelay) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net"
 	"strconv"
@@ -133,13 +134,13 @@ func TestDialIsRefused(t *testing.T) {
 		return err
 	}
 	for expected, err := range map[string]error{
-		`user "ada" may not use the service "control"`:          dial(pool.NewDialer(identity.RoleUser, "ada"), target, transport.LaneControl),
-		`node "node-1" may not use the service "raft"`:          dial(node, target, transport.LaneRaft),
-		`of node "revoked" has been revoked`:                    dial(pool.NewDialer(identity.RoleNode, "revoked"), target, transport.LaneControl),
-		`authority of another pool`:                             dial(transporttest.NewPool(t).NewDialer(identity.RoleNode, "node-1"), target, transport.LaneControl),
-		`expected role node`:                                    dial(node, transport.Target{Address: target.Address, Role: identity.RoleNode}, transport.LaneControl),
-		`expected name "other"`:                                 dial(node, transport.Target{Address: target.Address, Role: target.Role, Name: "other"}, transport.LaneControl),
-		`client has protocol version "1", server has version 3`: node.DialVersion(t.Context(), target, 1),
+		`user "ada" may not use the service "control"`: dial(pool.NewDialer(identity.RoleUser, "ada"), target, transport.LaneControl),
+		`node "node-1" may not use the service "raft"`: dial(node, target, transport.LaneRaft),
+		`of node "revoked" has been revoked`:           dial(pool.NewDialer(identity.RoleNode, "revoked"), target, transport.LaneControl),
+		`authority of another pool`:                    dial(transporttest.NewPool(t).NewDialer(identity.RoleNode, "node-1"), target, transport.LaneControl),
+		`expected role node`:                           dial(node, transport.Target{Address: target.Address, Role: identity.RoleNode}, transport.LaneControl),
+		`expected name "other"`:                        dial(node, transport.Target{Address: target.Address, Role: target.Role, Name: "other"}, transport.LaneControl),
+		fmt.Sprintf(`client has protocol version "1", server has version %d`, transport.ProtocolVersion): node.DialVersion(t.Context(), target, 1),
 	} {
 		require.ErrorIs(t, err, transport.ErrRefused, expected)
 		require.ErrorContains(t, err, expected)

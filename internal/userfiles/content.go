@@ -13,7 +13,7 @@ import (
 )
 
 // Each artifact costs a node a connection and a round trip. Small content therefore travels inside the answer, and a group
-// of siblings as one artifact, their pack. Nodes pass an artifact on to each other, which spares the coordinator.
+// of siblings as one artifact, their pack. Nodes pass an artifact on to each other, which reduces the load of the coordinator.
 const (
 	maxInlineSize = 64 << 10
 	maxPackSize   = 2 << 20

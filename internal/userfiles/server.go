@@ -199,7 +199,7 @@ func (s *Server) DropPendingOutput(name string) {
 }
 
 func (s *Server) endPendingLocked(node *pathNode) {
-	// Only a fact that a cache has is worth an observation before its next use.
+	// Only a fact that is in a cache needs an observation before its next use.
 	if node.isPending = false; node.isCached {
 		s.observeLocked(node, node.parent.getAccess(), readClock())
 	}

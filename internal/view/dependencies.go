@@ -124,9 +124,9 @@ func (s *Session) listEntries() []*entry {
 	return s.entries
 }
 
-// isDeadEnd reports whether e has done no more than make the lookup of a path below it fail.
-func (e *entry) isDeadEnd() bool {
+// isOnlyFailedAncestor reports whether e has done no more than make the lookup of a path below it fail.
+func (e *entry) isOnlyFailedAncestor() bool {
 	return !e.isResolved && !e.hasContent && !e.isDirectory && e.link == "" && e.fact.GetKind() != pb.FileKind_FILE_KIND_WITHHELD
 }
 
-func (e *entry) isOnlyNonDirectory() bool { return e.exists() && e.isDeadEnd() }
+func (e *entry) isOnlyNonDirectory() bool { return e.exists() && e.isOnlyFailedAncestor() }

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// blockSize is what a file takes beside its content, at most.
+	// blockSize is what a file takes in addition to its content, at most.
 	blockSize = 4 << 10
 	// maxCachedFileCount bounds the memory of a fileCache to about 100 MB.
 	maxCachedFileCount = 200_000

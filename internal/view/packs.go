@@ -9,7 +9,7 @@ import (
 // maxPackCacheSize bounds the memory of a packCache.
 const maxPackCacheSize = 8 << 20
 
-// packCache spares each file of a pack the hashing of all others. The zero value is ready for concurrent use.
+// packCache avoids hashing a whole pack again for each of its files. The zero value is ready for concurrent use.
 type packCache struct {
 	mutex    sync.Mutex
 	contents map[string][]byte

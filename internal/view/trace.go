@@ -108,7 +108,7 @@ func (c *traceEncoder) encodeEntry(e *entry) uint32 {
 	default:
 		state := c.appendState(nil, e.fact)
 		switch {
-		case e.isDeadEnd():
+		case e.isOnlyFailedAncestor():
 			state = []byte(nonDirectoryState)
 		case e == c.tracer.libraryCache && !e.isReadAsData:
 			state = []byte(libraryCacheState)

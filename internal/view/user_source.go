@@ -57,7 +57,7 @@ func (u *UserFiles) FetchInputs(ctx context.Context) {
 			refs = append(refs, input.Artifact)
 		}
 	}
-	// A command that needs a file fetches it again, and gets the error. One check of all pins spares each file its own.
+	// A command that needs a file fetches it again, and gets the error. One check of all pins replaces a check for each file.
 	_ = u.store.artifacts.CheckPinned(ctx, u.store.build, refs...)
 	_ = fetchFiles(ctx, u, inputs)
 }
@@ -170,7 +170,7 @@ func (s *Session) ListUses() *pb.FileReport {
 // addUses leaves the ids of report sorted, in which order they compress best.
 func (s *Session) addUses(report *pb.FileReport) {
 	for _, e := range s.entries {
-		if e.parent.isDirectory && e.isDeadEnd() {
+		if e.parent.isDirectory && e.isOnlyFailedAncestor() {
 			addUse(report, e.parent.fact, e.getName()+"/", nil)
 		} else if e.parent.isDirectory {
 			addUse(report, e.parent.fact, e.getName(), e.fact)

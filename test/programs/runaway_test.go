@@ -63,7 +63,7 @@ func requireCompleteStops(t *testing.T, cluster *harness.Cluster, build string) 
 func TestRunawayThreadDelaysNoStop(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	sharedCluster := startSingleSlotCluster(t)
-	bystander := submitRunaway(sharedCluster, "while True: sleep_ms(10)")
+	unrelatedBuild := submitRunaway(sharedCluster, "while True: sleep_ms(10)")
 	for name, statements := range map[string]string{
 		"endless loop":       "while True: pass",
 		"endless builtin":    "max(range(1 << 60))",
@@ -74,7 +74,7 @@ func TestRunawayThreadDelaysNoStop(t *testing.T) {
 			cluster := sharedCluster.WithTest(t)
 			runaway := submitRunaway(cluster, statements)
 			e2e.RequireResult(t, "500", cluster.RunProgram(neighborProgram))
-			requireCompleteStops(t, cluster, bystander)
+			requireCompleteStops(t, cluster, unrelatedBuild)
 			requireCompleteStops(t, cluster, runaway)
 			killed := cluster.RunAllstop("kill", runaway, "--json").RequireSuccess(t)
 			require.Equal(t, "cancelled", harness.DecodeJSON[dapclient.Build](t, killed).State)
@@ -85,7 +85,7 @@ func TestRunawayThreadDelaysNoStop(t *testing.T) {
 func TestRunawayThreadFailsAlone(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	sharedCluster := startSingleSlotCluster(t)
-	bystander := submitRunaway(sharedCluster, "while True: sleep_ms(10)")
+	unrelatedBuild := submitRunaway(sharedCluster, "while True: sleep_ms(10)")
 	for name, test := range map[string]struct{ statements, expected string }{
 		"one huge allocation":        {"[0] * (1 << 30)", "exceeds the limit of 268435456"},
 		"endless allocation":         {"blocks = []\n    while True: blocks.append('a' * (1 << 20))", "its process holds more than"},
@@ -96,7 +96,7 @@ func TestRunawayThreadFailsAlone(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			cluster := sharedCluster.WithTest(t)
 			runaway := cluster.SubmitProgram(fmt.Sprintf(runawayProgram, test.statements))
-			requireCompleteStops(t, cluster, bystander)
+			requireCompleteStops(t, cluster, unrelatedBuild)
 			e2e.RequireFailure(t, cluster.WaitForBuild(runaway), test.expected, "at run_away", runawayNode)
 			require.True(t, cluster.GetMember(runawayNode).Running)
 		})

@@ -56,7 +56,7 @@ func readMetric(name string) int {
 // isLargeAllocation reports whether size could take the heap far past its limit between two garbage collections.
 func isLargeAllocation(size int) bool { return size >= longOperationSize && size >= GetHeapLimit()/16 }
 
-// claimHeap adds size to claimedSize if the heap has room for it. Otherwise it asks for room.
+// claimHeap adds size to claimedSize if the heap has that much free memory. Otherwise it requests the memory.
 func (m *Meter) claimHeap(size int) bool {
 	if getHeapSize()+int(claimedSize.Add(int64(size))) <= GetHeapCapacity() {
 		m.requestedSize.Store(0)
@@ -69,7 +69,7 @@ func (m *Meter) claimHeap(size int) bool {
 	return false
 }
 
-// awaitHeap returns once the heap has room for size bytes. It polls meanwhile, so the thread can be stopped or failed.
+// awaitHeap returns once the heap has size free bytes. It polls meanwhile, so the thread can be stopped or failed.
 func (m *Meter) awaitHeap(size int) error {
 	defer m.requestedSize.Store(0)
 	for !m.claimHeap(size) {
@@ -85,7 +85,7 @@ func (m *Meter) awaitHeap(size int) error {
 	return nil
 }
 
-// checkHeap stands in for NotifyPressure. It fails if the heap, with size more bytes, is so far over
+// checkHeap is used if NotifyPressure is not set. It fails if the heap, with size more bytes, is so far over
 // its limit that no other thread has been failed for it.
 func (m *Meter) checkHeap(size int) error {
 	// The live size may still include threads that have ended.
@@ -100,5 +100,5 @@ func (m *Meter) checkHeap(size int) error {
 	return nil
 }
 
-// GetRequestedSize returns the size of the allocation that waits for room in the heap, or 0. Any goroutine may call it.
+// GetRequestedSize returns the size of the allocation that waits for free heap memory, or 0. Any goroutine may call it.
 func (m *Meter) GetRequestedSize() int { return int(m.requestedSize.Load()) }

@@ -31,7 +31,7 @@ func (j *Job) getTimeoutAction(process *command.Command) (expire func(), held <-
 	if j.subject == nil {
 		return process.KillProcesses, nil
 	}
-	return j.subject.Command.HoldProcesses, j.subject.Command.Held()
+	return j.subject.Command.HoldProcesses, j.subject.Command.GetHeldChannel()
 }
 
 // describeFailure returns "" if the command has succeeded, or result is nil.

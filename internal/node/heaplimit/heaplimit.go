@@ -34,7 +34,7 @@ type Build interface {
 	// SuspendThreads keeps the threads at their next safe point, where they allocate nothing, until resume is called.
 	SuspendThreads() (resume func())
 	HasUnsuspendedThreads() bool
-	// GetRequestedSize returns the largest allocation that waits for room in the heap.
+	// GetRequestedSize returns the largest allocation that waits for free heap memory.
 	GetRequestedSize() int
 	// MeasureMemory traverses values of up to about sizeLimit bytes, in the threads that are suspended.
 	MeasureMemory(sizeLimit int) *BuildCharge
@@ -58,7 +58,7 @@ func NewEnforcer(listBuilds func() []Build) *Enforcer {
 	return &Enforcer{listBuilds: listBuilds, pressure: wakeup.NewSignal()}
 }
 
-// RequestMemory is called by a thread that waits for size bytes of room in the heap.
+// RequestMemory is called by a thread that waits for size bytes of free heap memory.
 func (e *Enforcer) RequestMemory(size int) {
 	if int64(size) > e.requestedSize.Load() {
 		e.requestedSize.Store(int64(size))

@@ -33,8 +33,8 @@ var agentFaults = []faultKind{
 
 var agentKill = faultKind{"client: kill", (*fault).killAgents}
 
-// agentTruth is what the client agent of a build has really done.
-type agentTruth struct {
+// agentObservations is what the client agent of a build has really done.
+type agentObservations struct {
 	process *kernel.Process
 	// callCounts counts the runs of the handler by payload, and restartCounts the debugger's restarts by thread.
 	callCounts, restartCounts map[string]int
@@ -48,7 +48,7 @@ func (b *build) submitWithAgent(ctx context.Context, prepared *client.PreparedBu
 	if b.workload.localCount == 0 {
 		return b.pool.client.SubmitBuild(ctx, prepared)
 	}
-	b.agent = &agentTruth{process: b.pool.agentHost.process, callCounts: map[string]int{}, restartCounts: map[string]int{}, activeThreads: map[string]bool{}}
+	b.agent = &agentObservations{process: b.pool.agentHost.process, callCounts: map[string]int{}, restartCounts: map[string]int{}, activeThreads: map[string]bool{}}
 	digests, statuses := make(chan []byte), make(chan *pb.BuildStatus, 1)
 	b.agent.process.StartGoroutine(func() { b.runAgent(digests, statuses) })
 	prepared.Options.ClientKeyDigest = <-digests

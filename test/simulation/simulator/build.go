@@ -28,7 +28,7 @@ type build struct {
 	threads    map[string]*threadTruth
 	callCounts map[string]int
 	// agent is nil unless the workload has local threads.
-	agent *agentTruth
+	agent *agentObservations
 
 	session                   *debugger.Session
 	isStarted, hasBreakpoints bool

@@ -10,7 +10,7 @@ import (
 	"allstop/internal/pb"
 )
 
-// An edge is out of date if someone has altered one of its watched outputs. Running it again destroys that change,
+// An edge is out of date if someone has modified one of its watched outputs. Running it again destroys that change,
 // which Ninja would keep, so only files that the edge has created in the build directory are watched.
 
 const wasAltered = " was altered"
@@ -56,9 +56,9 @@ func (d *directory) appendWatchedFiles(outputs []*pb.NinjaOutput, name string, s
 	return outputs
 }
 
-// acceptAlterations brings the outputs of run up to date with those changes that isAccepted approves, and returns the first other
-// altered output, or "". getStatus returns the present status of an output.
-func (s *scan) acceptAlterations(edge *ninja.Edge, run *pb.NinjaRun, getStatus func(*ninja.Node) fileStatus, isAccepted func(name string, status fileStatus) bool) (altered string) {
+// acceptOutputChanges brings the outputs of run up to date with those changes that isAccepted approves, and returns the first other
+// modified output, or "". getStatus returns the present status of an output.
+func (s *scan) acceptOutputChanges(edge *ninja.Edge, run *pb.NinjaRun, getStatus func(*ninja.Node) fileStatus, isAccepted func(name string, status fileStatus) bool) (modified string) {
 	isChanged := false
 	for index, output := range run.Outputs {
 		node := edge.Outputs[0]
@@ -72,18 +72,18 @@ func (s *scan) acceptAlterations(edge *ninja.Edge, run *pb.NinjaRun, getStatus f
 		}
 		if hash := s.files.hashContent(node.Path, status); hash != 0 && hash == output.ContentHash || isAccepted(node.Path, status) {
 			run.Outputs[index], isChanged = newWatchedFile(output.Path, status, hash), true
-		} else if altered == "" {
-			altered = node.Path
+		} else if modified == "" {
+			modified = node.Path
 		}
 	}
 	if isChanged {
 		s.acceptedRuns = append(s.acceptedRuns, run)
 	}
-	return altered
+	return modified
 }
 
-// findAlteredOutput returns a reason, or "".
-func (s *scan) findAlteredOutput(edge *ninja.Edge, run *pb.NinjaRun) string {
+// findModifiedOutput returns a reason, or "".
+func (s *scan) findModifiedOutput(edge *ninja.Edge, run *pb.NinjaRun) string {
 	getStatus := func(node *ninja.Node) fileStatus {
 		state, _ := s.examineNode(node) // A file that cannot be examined counts as removed.
 		return state.status
@@ -92,8 +92,8 @@ func (s *scan) findAlteredOutput(edge *ninja.Edge, run *pb.NinjaRun) string {
 	precedesNinja := func(_ string, status fileStatus) bool {
 		return !s.hasBegun && s.state.file.status.time < status.changeTime && status.changeTime <= s.logs.buildFile.status.time
 	}
-	if altered := s.acceptAlterations(edge, run, getStatus, precedesNinja); altered != "" {
-		return "output " + altered + wasAltered
+	if modified := s.acceptOutputChanges(edge, run, getStatus, precedesNinja); modified != "" {
+		return "output " + modified + wasAltered
 	}
 	return ""
 }
@@ -138,7 +138,7 @@ func (s *scan) acceptChangesByJobs() error {
 			run = s.state.findRun(edge, s.logs.build)
 		}
 		if run != nil {
-			s.acceptAlterations(edge, run, getStatus, func(name string, status fileStatus) bool { return a.isChangedByJob(edge, name, status) })
+			s.acceptOutputChanges(edge, run, getStatus, func(name string, status fileStatus) bool { return a.isChangedByJob(edge, name, status) })
 		}
 	}
 	return s.saveAcceptedOutputs()
