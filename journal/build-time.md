@@ -69,3 +69,8 @@ The lower bound of `bench makespan` is not reachable without knowing durations. 
 | Longest remaining time first, which needs the durations | 1.00; 1.00; 1.00 | 1.00; 1.00; 1.00 |
 
 So about 0.15 of the measured 1.18 to 1.31 belongs to the small graph, and an order from the joins would gain at most 0.05. It was not built.
+
+## Fair shares as they work today
+
+A free slot goes to the user who has the fewest running commands on that node and, among those, has used it least in the last minute or so. One user's builds share in the same way.
+A user who has had under a quarter of what the running users have had does not wait: the command takes one extra slot if memory is free, and runs at a higher priority. A stopped build's slots count as free.

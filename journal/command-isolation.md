@@ -95,3 +95,21 @@ A test that thaws and freezes at once then made no progress at all, so a freeze 
   mount point at any path without writing to the host.
 - **Entering a command.** Its namespaces belong to the launcher thread, not to its processes. A job that keeps the thread after a failure can fork a
   shell from it. GDB needs a process handed over from the tracer: send it `SIGSTOP`, then detach it.
+
+## What a command sees today
+
+| Path | The command sees |
+|---|---|
+| `/proc` | Its own processes and their supervisor, which it can neither trace nor kill |
+| `/tmp`, `/var/tmp`, `/run/lock` | One private directory on the disk of the node's data directory |
+| `/dev/shm`, `/dev/pts` | Private file systems |
+| The node's data directory, each `--hide PATH`, `/sys/fs/cgroup`, `/run/user`, `/dev/mqueue` | An empty directory, or a file that cannot be opened |
+| The node's credentials | Nothing readable. Under an agent that is not root, the command cannot add entries to the directory of that file. |
+| A local cluster's directory | Only `cluster.json` |
+
+A file or directory that already exists directly in the host's `/tmp`, `/var/tmp`, `/run/lock` or `/dev/shm` is visible if
+the command's `argv` or `env` names it, or a path below it. So `--param tools=/tmp/tools` works on a local cluster.
+No command can create such an entry on the host.
+
+Without namespaces, commands run below `/tmp/allstop-commands-UID`, at a path that derives from the pool, the build, the thread and the
+command. A lost output is therefore regenerated with the same digest, but two builds may differ in recorded paths.

@@ -49,3 +49,15 @@ Only root may examine `/proc/PID/map_files`, so another agent estimates from the
 - Some space is still not counted: a deleted file that only a socket, an `io_uring` or one thread's private descriptor table holds, and a directory that an unprivileged agent may not read. The node then reports a full disk, and its threads move if they can.
 - A command that fills the disk and deletes its files again between two checks, 10 ms apart, can fail a neighbor unnoticed.
 - Artifacts have no quota. A build that syncs them without end fills the pool's disks until they expire.
+
+## The rules as they are today
+
+| Resource | A command is killed when |
+|---|---|
+| Processes and threads | It has more than 4,096 for each of its CPU slots, or more than its slots' share of two thirds of what the node can have. The node's capacity is the least of `kernel.pid_max`, `kernel.threads-max`, and the `pids.max` and `RLIMIT_NPROC` of the agent. |
+| Disk space and inodes | The node's disk is nearly full, the commands of its build take more than a quarter of that disk or more than 32 GiB, and it is the largest of them. Deleted files that are still open or mapped count. An agent that is not root takes the end of a mapping for the size of its file. |
+
+The supervisor samples the number of threads. From Linux 6.14 on, and from 5.14 for an agent that is not root, the kernel also refuses a command's forks just above its limit.
+Under a separate account, all commands together cannot take the agent's part on any kernel.
+
+The files of a command that is killed for its disk use are removed at once. A command of any build that has failed meanwhile runs again, and so does a write of an artifact.

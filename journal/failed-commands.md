@@ -77,3 +77,19 @@ The signal freezer's p50 over the nine cases of `BenchmarkFreeze` and three alte
 A read-only remote stub would start at once for a process of any size, and would use the engineer's own GDB. It would also need a register description for each architecture, and would send
 every library to the client. A core file is read-only by construction, and serves crashed, timed-out and frozen processes alike. It needs `gdb` on the node, and time:
 5.9 s for a process of 1 GiB with 201 threads, at a load average of 146. The writer skips untouched pages and mappings marked `MADV_DONTDUMP`.
+
+## Core files as they work today
+
+A crash leaves a core file in the command's directory, whatever the node's `kernel.core_pattern` is. The newest eight of a command are shown.
+
+The kernel writes it if the pattern is in `/tmp` or `/var/tmp`, or is a plain name, such as Debian's `core`, that the working directory does not have.
+Otherwise, as with Ubuntu's `apport` or Fedora's `systemd-coredump`, the agent follows the command with `ptrace` and writes the file in place of the host's handler. Then these things differ:
+
+- When the command traces a process itself, as GDB, `strace` and LeakSanitizer do, the agent lets go of that process first. Its crashes then have no stack, nor do those of a process that has been stopped by a signal.
+- A signal that a process ignores can interrupt a call such as `epoll_wait` with `EINTR`, as under `strace`.
+- The command cannot create a seccomp listener.
+- On a host without namespaces, the agent does not follow commands.
+
+The debugger says why a stack is missing. To avoid all four differences, run `sysctl kernel.core_pattern=/tmp/core.%p` on the node.
+
+Core files never become part of a directory output or a tree. The later steps of a command that survives a crash can see those that the kernel writes, unless it begins with `ulimit -c 0`.

@@ -72,7 +72,7 @@ not reveal are found by their failed lookup of an omitted path; the client then 
 
 ## Results
 
-[Existing Ninja builds](../docs/performance.md) has the table. Of target 14 on one host, only the unchanged build is met.
+[Performance](../docs/performance.md) has the figures of today's design. Of target 14 on one host, only the unchanged build is met.
 
 | Miss | Cause |
 |---|---|

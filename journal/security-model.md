@@ -98,3 +98,17 @@ Any node could declare itself a dedicated router. All nodes then prefer it, and 
 messages of every build, and the means to forge them. The permission is now a URI in the certificate, which controllers check when a node announces itself.
 A fifth role was rejected, because every check of the role `node` would have needed it. A list of names in Raft would have needed a command and a stored field.
 Older certificates lack the URI, and stay valid for all that they could do at 575ed13.
+
+## When each record is written
+
+| Action | Its record is on the disks of a majority of the controllers |
+|---|---|
+| Attaching | Before the session shows anything |
+| `allstop pause`, `allstop resume`, restarting a thread, detaching | Before the request succeeds. The action itself does not wait. |
+| Pausing, resuming, stepping or setting breakpoints in a debug session | One Raft write after the action begins, because a stop must not wait for a disk. If the coordinator crashes during that write, only the session's earlier records remain. |
+| Any other | Before the action takes effect |
+
+A crash can also leave the record of an action that did not happen, and a request that the client repeats is recorded again.
+
+The record of `shell`, `gdb` or `export` names the thread, the node and up to 256 bytes of arguments, but not what is typed.
+When `--max-stop-duration` resumes a build, the record names the controller as the user.
