@@ -1,85 +1,135 @@
 # Journal
 
 One entry for each design decision: the problem, the options with their numbers, and what failed.
-Figures here date from their entry; [Performance](../docs/performance.md) has the current ones.
+Figures here date from their entry; [Performance](../docs/performance.md) has the current ones. Read [Architecture](../docs/architecture.md) first.
+
+## Start here
 
 | Entry | Subject |
 |---|---|
-| [shards](shards.md) | Why threads are addressed and recovered in groups; end detection; placement |
+| [execution-model](execution-model.md) | How a Starlark thread stops and is inspected, without a fork of the interpreter |
+| [shards](shards.md) | Why threads are addressed and recovered in groups |
+| [epoch-protocol](epoch-protocol.md) | The all-stop protocol, and what makes a stop complete |
+| [event-log-replication](event-log-replication.md) | The replicated log behind recovery and replay, and its cost |
+| [message-path](message-path.md) | Why messages go through routers, after direct links collapsed on 600 machines |
+| [control-isolation](control-isolation.md) | The queues in which stops waited behind data |
+| [ninja-engine](ninja-engine.md) | Why the client is Ninja, after a design that planned on the pool gave wrong results |
+| [user-files](user-files.md) | How a command on a node sees the user's own files, and why its result can be trusted |
+| [shared-cache](shared-cache.md) | One cache for all users and directories, and the ways in which a directory leaks into an output |
+| [simulation](simulation.md) | The real daemons under a seeded scheduler, and what that found |
+
+## Still open
+
+[Performance](../docs/performance.md) has the figure for each missed target.
+
+| What | Entry |
+|---|---|
+| An edge costs the daemons more CPU time than its target. No one part is worth a redesign. | [recording-cost](recording-cost.md#an-empty-edge-missed), [user-files](user-files.md#cpu-time-of-an-edge) |
+| A build from a warm cache is about as fast as with `ccache`, and the target is twice as fast. That needs lookups without threads. | [shared-cache](shared-cache.md#the-cost-of-a-hit) |
+| A small rebuild runs on the client without asking the cache, even after a switch of branches. | [ninja-pool](ninja-pool.md#where-an-edge-ends-first) |
+| A crash of a command on the client leaves no stack. | [ninja-pool](ninja-pool.md#evidence-on-the-client) |
+| Without a cgroup, a local process that `sudo` has started cannot be frozen, so the stop stays partial. | [in-place-commands](in-place-commands.md#left-open) |
+| A process that its own command traces can get `EINTR` from the recording. ARM64 is untested. | [transparent-recording](transparent-recording.md#left-open) |
+| Stops are partial while the threads of a failed node replay, which takes longer with a long history. | [slow-nodes](slow-nodes.md#not-built) |
+| The first step back in a long history waits for a whole rerun. | [reverse-execution](reverse-execution.md#the-first-step) |
+| A few Starlark operations on huge values have no safe point. | [runaway-threads](runaway-threads.md#what-remains) |
+| Synced artifacts have no quota. | [command-limits](command-limits.md#what-remains) |
+
+## Threads and nodes
+
+| Entry | Subject |
+|---|---|
 | [node-structure](node-structure.md) | The gate, scheduler, executor and shard hosts as separate parts; explicit effects |
-| [execution-model](execution-model.md) | Safe points, frames and evaluation without a fork of Starlark |
 | [interpreter-isolation](interpreter-isolation.md) | The interpreter in the node, against one process for each build |
 | [runaway-threads](runaway-threads.md) | How a runaway thread fails alone |
 | [flat-memory](flat-memory.md) | Histories on disk, charging each build for its memory, and turns with large values |
-| [epoch-protocol](epoch-protocol.md) | The all-stop protocol |
+| [build-limits](build-limits.md) | Refusing a build at its limits |
+| [build-time](build-time.md) | The order of commands, which threads move, and fair shares |
+| [placement-cost](placement-cost.md) | Quadratic work in the coordinator |
+| [wakeups](wakeups.md) | The cost of a mostly idle node |
+| [local-scheduling](local-scheduling.md) | Why the members of a local cluster share one session |
+
+## Stops
+
+| Entry | Subject |
+|---|---|
 | [freeze-confirmation](freeze-confirmation.md) | Confirming that commands are frozen |
 | [stop-latency](stop-latency.md) | The roofline of a stop, and the figures of the first complete version, 9aba816 |
 | [stop-tail](stop-tail.md) | The slowest node of a stop, and split storms |
 | [coalescing](coalescing.md) | One rule for concurrent hits, and a marker in place of a wait |
 | [stops-under-loss](stops-under-loss.md) | Pings and TCP's timeout under packet loss |
-| [coordinator-loop](coordinator-loop.md) | One event loop for a coordinator |
-| [snapshot-path](snapshot-path.md) | From the last report to `stopped` |
-| [controller-memory](controller-memory.md) | Collecting between stops, against a heap floor |
-| [placement-cost](placement-cost.md) | Quadratic work in the coordinator |
-| [session-load](session-load.md) | Why 40 sessions slow another build on one host |
-| [fan-out](fan-out.md) | Flat against tree fan-out |
-| [wakeups](wakeups.md) | The cost of a mostly idle node |
-| [local-scheduling](local-scheduling.md) | Why the members of a local cluster share one session |
-| [packets](packets.md) | The cost of a message on a busy node |
-| [pool-traffic](pool-traffic.md) | The traffic of `bench pool`, overload under CPU quotas, and profiles of daemons |
-| [overload](overload.md) | The collapse on 600 machines |
-| [grid](grid.md) | Aggregating scattered messages, and the Pool at its full rate |
-| [message-path](message-path.md) | Routers against an overlay, and the cost of a packet |
-| [control-isolation](control-isolation.md) | The four queues in which stops waited behind data |
 | [directive-pacing](directive-pacing.md) | The packets of a stop, and a budget of its own |
 | [slow-nodes](slow-nodes.md) | Why nodes are late, leaving them, and replay during a stop |
 | [debug-state-copies](debug-state-copies.md) | Resumes and breakpoints during a Raft election |
+| [coordinator-loop](coordinator-loop.md) | One event loop for a coordinator |
+| [snapshot-path](snapshot-path.md) | From the last report to `stopped` |
+| [controller-memory](controller-memory.md) | Collecting between stops, against a heap floor |
+| [session-load](session-load.md) | Why 40 sessions slow another build on one host |
+| [ends-and-listings](ends-and-listings.md) | `wait` before the commands were dead, and the threads of a silent node that a stop omitted |
+
+## Network and failures
+
+| Entry | Subject |
+|---|---|
 | [link-transport](link-transport.md) | Framed TLS against gRPC streams |
-| [event-log-replication](event-log-replication.md) | The replicated log and its cost |
+| [peer-layer](peer-layer.md) | One way to reach a node, and what the simulation found in it |
+| [pool-traffic](pool-traffic.md) | The traffic of `bench pool`, overload under CPU quotas, and profiles of daemons |
+| [overload](overload.md) | The collapse on 600 machines |
 | [controller-replication](controller-replication.md) | Raft, and controllers with empty or old disks |
-| [failure-detection](failure-detection.md) | Heartbeats and verdicts |
+| [failure-detection](failure-detection.md) | Heartbeats, and when a node counts as dead |
 | [client-failover](client-failover.md) | How a client leaves a silent coordinator |
 | [log-failover](log-failover.md) | The log of a build across a failover |
-| [build-limits](build-limits.md) | Refusing a build at its limits |
-| [artifact-store](artifact-store.md) | Replication, repair and transfer speed |
 | [impaired-nodes](impaired-nodes.md) | Nodes that are short of disk or memory, or reach no other node |
+| [client-exits](client-exits.md) | Cleanup after a dead client, slow links, and what editors send |
+
+## Artifacts
+
+| Entry | Subject |
+|---|---|
+| [artifact-store](artifact-store.md) | Replication, repair and transfer speed |
 | [recomputable-artifacts](recomputable-artifacts.md) | One unsynced copy, compression, trees and routers for the files of a Ninja build; eviction and sparse files |
-| [peer-layer](peer-layer.md) | One way to reach a node, and what the simulation found in it |
-| [artifact-routes](artifact-routes.md) | Tunnels, proofs of absence, and the load on a holder |
 | [workspace-selection](workspace-selection.md) | Asking Git for the files, matching its patterns, and writing every output |
-| [build-time](build-time.md) | The order of commands, and which threads move |
-| [debug-adapter](debug-adapter.md) | The DAP adapter |
-| [post-mortem](post-mortem.md) | The cut of a failed build, dumps, and the cost of keeping ended threads |
-| [reverse-execution](reverse-execution.md) | Steps back by one rerun and an undo log |
-| [real-clients](real-clients.md) | What real editors revealed |
-| [html-report](html-report.md) | What the HTML report contains, and its filter |
-| [debugging-trial](debugging-trial.md) | A newcomer debugs a broken build |
+
+## Commands, Ninja builds and tests
+
+| Entry | Subject |
+|---|---|
+| [ninja-pool](ninja-pool.md) | Which commands are understood; edges and tests as threads that the client drives; acceptance, installation and failures |
+| [client-agent](client-agent.md) | The client as a member of its build: calls that run once, its part in stops, and its death |
+| [in-place-commands](in-place-commands.md) | Freezing the client's own commands, with daemons, terminals, debuggers and sanitizers |
 | [command-isolation](command-isolation.md) | Namespaces, the memory limit, and freezing without signals |
 | [command-limits](command-limits.md) | Fork loops and full disks: sampling, kernel limits, and a kill only when the disk is short |
-| [native-stacks](native-stacks.md) | Reading frozen processes, the choice of an unwinder, and listings |
-| [failed-commands](failed-commands.md) | Timeouts that freeze, core files, and the copy-on-write shell |
-| [command-views](command-views.md) | Trees at their real paths, and recording what a command uses: seccomp against FUSE |
-| [ninja](ninja.md) | Running Ninja manifests: what is out of date, scheduling, and outputs |
-| [cold-builds](cold-builds.md) | Cold Ninja builds: idle nodes, priorities, prefetching, and the cost of interception |
-| [in-place-commands](in-place-commands.md) | Freezing the client's own commands, with daemons, terminals, debuggers and sanitizers |
 | [transparent-recording](transparent-recording.md) | No `EINTR` from interception; 32-bit programs, long paths, and hosts that have a listener |
 | [recording-cost](recording-cost.md) | A memo of lookups inside GCC, and where the CPU time of an edge goes |
-| [preloaded-library](preloaded-library.md) | Recording lookups inside the compiler: its gain, and why it was removed |
-| [ninja-rebuilds](ninja-rebuilds.md) | Stale outputs of Ninja builds, and the time of one edit and of a cached checkout |
-| [ninja-fidelity](ninja-fidelity.md) | Concurrent writes, permissions and ignored files in Ninja builds |
-| [ninja-pool](ninja-pool.md) | Which commands are understood; edges and tests as threads that the client drives; acceptance, installation and failures |
-| [ninja-engine](ninja-engine.md) | The client as Ninja: its logs, the further reasons to run an edge, and the time of an unchanged build |
-| [client-agent](client-agent.md) | The client as a member of its build: calls that run once, its part in stops, and its death |
-| [user-files](user-files.md) | Commands on the user's own file system: facts, their verification, layers and the first wave |
-| [shared-cache](shared-cache.md) | One cache for all users and directories, and the ways in which a directory leaks into an output |
-| [action-cache](action-cache.md) | Keys, dependencies and storage of cached results |
+
+## Debuggers
+
+| Entry | Subject |
+|---|---|
+| [debug-adapter](debug-adapter.md) | The DAP adapter |
+| [real-clients](real-clients.md) | What real editors revealed |
+| [post-mortem](post-mortem.md) | The cut of a failed build, dumps, and the cost of keeping ended threads |
+| [reverse-execution](reverse-execution.md) | Steps back by one rerun and an undo log |
+| [native-stacks](native-stacks.md) | Reading frozen processes, the choice of an unwinder, and listings |
+| [failed-commands](failed-commands.md) | Timeouts that freeze, core files, and the copy-on-write shell |
+| [html-report](html-report.md) | What the HTML report contains, and its filter |
+| [debugging-trial](debugging-trial.md) | A newcomer debugs a broken build |
+
+## Operation
+
+| Entry | Subject |
+|---|---|
 | [security-model](security-model.md) | Identity, authorization and limits |
 | [deployment](deployment.md) | Following the deployment page |
 | [trace](trace.md) | The timeline of a build |
 | [build-output](build-output.md) | Warnings, progress and the critical path from the trace |
 | [logged-spans](logged-spans.md) | Warnings and spans exactly once, through the event log |
+
+## Verification
+
+| Entry | Subject |
+|---|---|
 | [model-checking](model-checking.md) | Simulations and Promela models |
-| [simulation](simulation.md) | The real daemons under a seeded scheduler, and what that found |
 | [fault-suite](fault-suite.md) | The independent fault suite, its mutants and its runs |
 | [network-faults](network-faults.md) | Partitions, packet loss and delay on real packets, and what they found |
 | [black-box-audit](black-box-audit.md) | The independent check of the interface |
@@ -87,6 +137,22 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [outside-assumptions](outside-assumptions.md) | The code against the documents that it relies on |
 | [design-review](design-review.md) | The review of structure and vocabulary |
 | [test-reliability](test-reliability.md) | Intermittent test failures and their causes |
-| [ends-and-listings](ends-and-listings.md) | `wait` before the commands were dead, and the threads of a silent node that a stop omitted |
 | [suite-time](suite-time.md) | The time of `go test ./...` on two cores |
-| [client-exits](client-exits.md) | Cleanup after a dead client, slow links, and what editors send |
+
+## Superseded
+
+These describe designs that have been replaced. Their measurements explain why.
+
+| Entry | Subject | Superseded by |
+|---|---|---|
+| [ninja](ninja.md) | Running Ninja manifests: what is out of date, scheduling, and outputs | [ninja-engine](ninja-engine.md) and [ninja-pool](ninja-pool.md) |
+| [ninja-rebuilds](ninja-rebuilds.md) | Stale outputs of Ninja builds, and the time of one edit and of a cached checkout | [ninja-engine](ninja-engine.md) |
+| [ninja-fidelity](ninja-fidelity.md) | Concurrent writes, permissions and ignored files in Ninja builds | [ninja-pool](ninja-pool.md) and [user-files](user-files.md) |
+| [cold-builds](cold-builds.md) | Cold Ninja builds: idle nodes, priorities, prefetching, and the cost of interception | [ninja-pool](ninja-pool.md) and [recording-cost](recording-cost.md) |
+| [command-views](command-views.md) | Trees at their real paths, and recording what a command uses: seccomp against FUSE | [user-files](user-files.md); the choice of seccomp stands |
+| [preloaded-library](preloaded-library.md) | Recording lookups inside the compiler: its gain, and why it was removed | [recording-cost](recording-cost.md) |
+| [action-cache](action-cache.md) | Keys, dependencies and storage of cached results | [shared-cache](shared-cache.md), for Ninja edges; the rest stands |
+| [artifact-routes](artifact-routes.md) | Tunnels, proofs of absence, and the load on a holder | [peer-layer](peer-layer.md), for the choice of a path; the rest stands |
+| [packets](packets.md) | The cost of a message on a busy node | [message-path](message-path.md) |
+| [grid](grid.md) | Aggregating scattered messages, and the Pool at its full rate | [message-path](message-path.md) |
+| [fan-out](fan-out.md) | Flat against tree fan-out | The flat broadcast of [directive-pacing](directive-pacing.md) |
