@@ -134,6 +134,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [network-faults](network-faults.md) | Partitions, packet loss and delay on real packets, and what they found |
 | [black-box-audit](black-box-audit.md) | The independent check of the interface |
 | [second-audit](second-audit.md) | The independent check of Ninja builds, the cache, native inspection and replay |
+| [third-audit](third-audit.md) | The independent check of local edges, the shared cache, tests and upgrades |
 | [outside-assumptions](outside-assumptions.md) | The code against the documents that it relies on |
 | [design-review](design-review.md) | The review of structure and vocabulary |
 | [test-reliability](test-reliability.md) | Intermittent test failures and their causes |

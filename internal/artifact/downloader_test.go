@@ -112,6 +112,19 @@ func TestWaitingDownloadsAreRequestedByPriorityAndInBatches(t *testing.T) {
 	})
 }
 
+func TestOutputIsRefusedToAnotherUser(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2)
+	alice, bob := c.newGatewayCaller("alice"), c.newGatewayCaller("bob")
+	const buildOfBob = 100
+	for _, size := range []int{10, 2 * rangeSize} {
+		ref := c.nodes[0].putContent(generateText(1, size))
+		require.NoError(t, c.downloadOutput(alice, testBuild, ref))
+		require.Error(t, c.downloadOutput(bob, testBuild, ref))
+		require.Error(t, c.downloadOutput(bob, buildOfBob, ref))
+	}
+}
+
 func TestOutputIsLostOnlyIfItsHolderIsDeadOrHasNoIntactCopy(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2)

@@ -40,6 +40,21 @@ func TestArtifactsPassBetweenTwoNodesWithoutDirectRoute(t *testing.T) {
 	}
 }
 
+// Each controller in turn is the only one that can carry the artifacts.
+func TestArtifactsPassThroughTheOnlyControllerThatReachesBothNodes(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	for _, controller := range []string{"controller-0", "controller-1", "controller-2"} {
+		t.Run(controller, func(t *testing.T) {
+			t.Parallel()
+			pool := harness.StartNetworkPool(t, nil, [][]string{{"--label", "side=a"}, {"--label", "side=b"}, nil})
+			cutBothWays(pool.Network, "node-0", "node-1")
+			cutBothWays(pool.Network, "node-1", "controller-* !"+controller)
+			client := &ring{t: t, pool: pool, name: controller}
+			require.Contains(t, client.runClient("run", harness.WriteProgram(t, exchangeProgram), "--json"), "2560000")
+		})
+	}
+}
+
 func TestIsolatedNodeIsListedAsImpairedUntilItIsHealed(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	t.Parallel()

@@ -97,6 +97,7 @@ def produce():
 def main(): return join_thread(spawn_thread(produce, labels = {"name": "n2"}))
 `), "null")
 	// The output takes under a quarter of the free space, so only the shortage evicts it.
+	require.Zero(t, full.readMetric("allstop_artifact_reclaimed_bytes_total"))
 	full.fillDisk()
 	harness.WaitUntil(t, "the output is deleted", func() bool { return full.readMetric("allstop_artifact_reclaimed_bytes_total") >= 1500000 })
 	full.waitForMetric(diskImpairmentSeries, 0)

@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,7 +13,7 @@ import (
 	"allstop/test/harness"
 )
 
-// TestRebuildsFollowUndeclaredReads compares the output of an edge without declared inputs with what its
+// TestRebuildsFollowUndeclaredReads compares the output of a remote edge without declared inputs with what its
 // script prints on the host, after each edit, in incremental builds and then in clean builds from the cache.
 func TestRebuildsFollowUndeclaredReads(t *testing.T) {
 	t.Parallel()
@@ -40,14 +39,13 @@ func TestRebuildsFollowUndeclaredReads(t *testing.T) {
 				command.Dir = project
 				return harness.RunCommand(t, command).RequireSuccess(t)
 			}
-			manifest := "rule run\n  command = (cd ../src; " + strings.ReplaceAll(scenario.script, "$", "$$") + ") > o\nbuild o: run\n"
-			runScript("mkdir out")
-			require.NoError(t, os.WriteFile(filepath.Join(buildDirectory, "build.ninja"), []byte(manifest), 0o644))
+			runScript(`mkdir out; printf 'rule run\n  command = ../tool > o\nbuild o: run\n' > out/build.ninja`)
+			require.NoError(t, os.WriteFile(filepath.Join(project, "tool"), []byte("#!/bin/sh\ncd ../src; "+scenario.script), 0o755))
 			for _, preparation := range []string{"true", "rm -r out/o out/.allstop"} {
 				runScript("rm -rf src; mkdir src; echo A > src/a")
 				for _, edit := range scenario.edits {
 					runScript(preparation + " && cd src && " + edit)
-					cluster.WithTest(t).RunAllstop("ninja", "-C", buildDirectory).RequireSuccess(t)
+					cluster.WithTest(t).RunAllstop("ninja", "-C", buildDirectory, "--remote", "tool").RequireSuccess(t)
 					require.Equal(t, runScript("cd src; "+scenario.script), readFile(t, filepath.Join(buildDirectory, "o")), "after %s; %s", preparation, edit)
 				}
 			}
