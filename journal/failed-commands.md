@@ -93,3 +93,16 @@ Otherwise, as with Ubuntu's `apport` or Fedora's `systemd-coredump`, the agent f
 The debugger says why a stack is missing. To avoid all four differences, run `sysctl kernel.core_pattern=/tmp/core.%p` on the node.
 
 Core files never become part of a directory output or a tree. The later steps of a command that survives a crash can see those that the kernel writes, unless it begins with `ulimit -c 0`.
+
+## Sessions and exports as they work today
+
+A shell goes on after a resume, and may then see some of the command's later changes. It ends with your connection, or when its controller fails.
+
+At a limit on kept commands, the build with the most loses its oldest. The source of a native frame comes from the command's directory, or else from the submitted workspace.
+
+| In DIR | Content |
+|---|---|
+| `inputs/` | The inputs as they were before the command. For a Ninja edge, the files that it has looked up, below their absolute paths. |
+| `outputs/` | The declared outputs that exist so far. For a Ninja edge, all that it has written. |
+| `stdout`, `stderr` | Its output so far |
+| `rerun.sh` | Runs the command with its environment and your installed programs in `run/`, a fresh copy of `inputs/`. Arguments go in front of the command, as in `rerun.sh gdb --args`. |

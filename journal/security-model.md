@@ -112,3 +112,14 @@ A crash can also leave the record of an action that did not happen, and a reques
 
 The record of `shell`, `gdb` or `export` names the thread, the node and up to 256 bytes of arguments, but not what is typed.
 When `--max-stop-duration` resumes a build, the record names the controller as the user.
+
+## Smaller rules as they are today
+
+When sharing is withdrawn, that user's open streams end at their next message. A member that is cut off from the controllers learns of a revocation when it reconnects. The agent never falls back to root.
+
+Under a separate account, an output file must belong to that account, which rules out hard links to the agent's files. The process that computes native stacks parses files that
+commands wrote, so it too has their account, and opens files only in their view.
+
+Only the process that submitted a Ninja build can join it as its client: it proves that with a random key, of which the pool stores a digest.
+
+A node accepts an artifact's handle from a client only if the same build pins it at its holder. Otherwise the answer is the same as for an artifact that does not exist.
