@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/term"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/client"
 	"allstop/internal/clientagent"
@@ -86,7 +87,7 @@ func (i sessionInput) Write(content []byte) (int, error) {
 
 func (i sessionInput) sendResizes(descriptor int, size *pb.TerminalSize) {
 	for wakeup.SleepFor(i.ctx, resizePollInterval) {
-		if current := readTerminalSize(descriptor); !current.EqualVT(size) {
+		if current := readTerminalSize(descriptor); !proto.Equal(current, size) {
 			size = current
 			i.sendMessage(&pb.SessionInput{TerminalSize: size})
 		}

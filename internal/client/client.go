@@ -13,6 +13,7 @@ import (
 	"maps"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/artifact"
 	"allstop/internal/identity"
@@ -147,7 +148,7 @@ func (c *Client) WatchBuild(ctx context.Context, request *pb.WatchBuildRequest, 
 	request = &pb.WatchBuildRequest{Build: request.Build, Logs: request.Logs, Follow: request.Follow, Spans: request.Spans, ReceivedLineCounts: lineCounts}
 	var lastStatus *pb.BuildStatus
 	err := c.CallBuild(ctx, request.Build, func(ctx context.Context, connection grpc.ClientConnInterface) error {
-		stream, err := pb.NewBuildServiceClient(connection).WatchBuild(ctx, request.CloneVT())
+		stream, err := pb.NewBuildServiceClient(connection).WatchBuild(ctx, proto.CloneOf(request))
 		if err != nil {
 			return err
 		}

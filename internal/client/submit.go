@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/interpreter"
 	"allstop/internal/pb"
@@ -82,7 +83,7 @@ func compileSubmission(ctx context.Context, submission Submission) (*PreparedBui
 		return nil, err
 	}
 	program.TopLevelNumbers = loaded.GetTopLevelNumbers()
-	options := submission.Options.CloneVT()
+	options := proto.CloneOf(submission.Options)
 	if options == nil {
 		options = &pb.BuildOptions{}
 	}

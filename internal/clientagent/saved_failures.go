@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"allstop/internal/client"
 	"allstop/internal/command"
 	"allstop/internal/commanddebug"
@@ -137,7 +139,7 @@ func (f *savedFailure) listDebuggerArguments(start *pb.SessionStart) ([]string, 
 
 // runSession serves session as the agent would have, beside a command that has the directory and environment of the failed one.
 func (f *savedFailure) runSession(ctx context.Context, session client.Session) (exitCode int, err error) {
-	start := session.Start.CloneVT()
+	start := proto.CloneOf(session.Start)
 	if session.Start = start; start.Kind == pb.SessionKind_SESSION_KIND_GDB {
 		if start.Argv, err = f.listDebuggerArguments(start); err != nil {
 			return 0, &client.ProgramError{Err: err}

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"allstop/internal/command/inspector"
 	"allstop/internal/native"
 	"allstop/internal/pb"
@@ -175,7 +177,7 @@ func (c *Command) SaveProcesses(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		report = report.CloneVT()
+		report = proto.CloneOf(report)
 		for _, process := range report.Processes {
 			process.HostPid = 0
 		}

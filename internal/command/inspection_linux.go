@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/command/inspector"
 	"allstop/internal/command/kernel"
@@ -139,7 +140,7 @@ func (p *linuxPlatform) describeProcesses(ctx context.Context, c *Command, state
 	}
 	report := &pb.NativeCommand{Notice: capture.notice}
 	for _, process := range capture.processes {
-		report.Processes = append(report.Processes, process.Summary.CloneVT())
+		report.Processes = append(report.Processes, proto.CloneOf(process.Summary))
 	}
 	if mappingsName == "" || len(capture.processes) == 0 {
 		return report, nil

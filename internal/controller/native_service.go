@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/ids"
 	"allstop/internal/pb"
@@ -151,7 +152,7 @@ func (g *nativeGateway) InspectCommands(request *pb.InspectCommandsRequest, stre
 // locateCommand returns a connection to the node that has the command of start, and sets the target's node.
 func (c *controller) locateCommand(ctx context.Context, start *pb.SessionStart) (connection grpc.ClientConnInterface, err error) {
 	failure := status.Errorf(codes.NotFound, "thread %d of build b-%d is not in a command, and no node keeps a failed command of it", start.Target.Thread, start.Build)
-	request := &pb.InspectCommandsRequest{Build: start.Build, Targets: []*pb.CommandTarget{start.Target.CloneVT()}}
+	request := &pb.InspectCommandsRequest{Build: start.Build, Targets: []*pb.CommandTarget{proto.CloneOf(start.Target)}}
 	err = c.inspectCommands(ctx, request, func(answer nodeInspection) error {
 		for _, command := range answer.commands {
 			if command.Error == "" {

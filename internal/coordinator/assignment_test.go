@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/pb"
 )
@@ -33,7 +34,7 @@ func TestEveryNodeDecodesAllOwnersAndOnlyItsOwnBackups(t *testing.T) {
 			if owner := expected.Current.Owner; owner.Name != node {
 				expected = &pb.Shard{Id: uint32(id), Current: &pb.LogConfiguration{Owner: owner}, Active: &pb.LogConfiguration{Generation: 1}}
 			}
-			require.True(t, expected.EqualVT(table[id]), "%s has %v, expected %v", node, table[id], expected)
+			require.True(t, proto.Equal(expected, table[id]), "%s has %v, expected %v", node, table[id], expected)
 		}
 	}
 }

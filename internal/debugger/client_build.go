@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"allstop/internal/client"
 	"allstop/internal/ninjabuild"
 	"allstop/internal/pb"
@@ -43,10 +45,10 @@ func (s *Session) submitClientBuild(ctx context.Context, submission client.Submi
 	submitted, finished := make(chan struct{}), make(chan struct{})
 	config := poolexecutor.Config{
 		OpenPool: func(context.Context) (*client.Client, error) { return pool, nil },
-		Options:  cmp.Or(submission.Options.CloneVT(), &pb.BuildOptions{}), Notices: &announcementWriter{announce},
+		Options:  cmp.Or(proto.CloneOf(submission.Options), &pb.BuildOptions{}), Notices: &announcementWriter{announce},
 		OnSubmit: func(status *pb.BuildStatus, program *pb.Program) error {
 			s.pool.SetCleanup(client.Cleanup{Build: status.Build})
-			s.status, s.program, s.workspace = status, program.CloneVT(), program.TargetMap.Directory
+			s.status, s.program, s.workspace = status, proto.CloneOf(program), program.TargetMap.Directory
 			if err := loadTargets(ctx, s.pool, status.Build, s.program); err != nil {
 				return err
 			}

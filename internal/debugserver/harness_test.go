@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/debugserver"
 	"allstop/internal/epoch"
@@ -93,13 +94,13 @@ func (h *harness) startNextTerm() {
 		h.cancel()
 		synctest.Wait()
 	}
-	h.record = h.record.CloneVT()
+	h.record = proto.CloneOf(h.record)
 	h.record.Term++
 	h.lines, h.savedLineCount = nil, 0
 	var ctx context.Context
 	ctx, h.cancel = context.WithCancel(h.t.Context())
 	h.loop = eventloop.New()
-	h.config.Record, h.config.Loop, h.config.Threads = h.record.CloneVT(), h.loop, snapshot.NewThreadTable()
+	h.config.Record, h.config.Loop, h.config.Threads = proto.CloneOf(h.record), h.loop, snapshot.NewThreadTable()
 	for index := range h.nodes {
 		h.config.Threads.PlaceThread(newThreadInfo(index), ids.Shard(index))
 	}

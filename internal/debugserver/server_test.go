@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/epoch"
 	"allstop/internal/limits"
@@ -317,7 +318,7 @@ func TestStopSurvivesFailover(t *testing.T) {
 		require.Equal(t, []string{"stopped 1.1"}, h.attachSession("ada", "a").readEvents())
 		after, err := h.server.GetSnapshot(t.Context())
 		require.NoError(t, err)
-		require.True(t, before.EqualVT(after), "before: %v\nafter: %v", before, after)
+		require.True(t, proto.Equal(before, after), "before: %v\nafter: %v", before, after)
 
 		h.resumeBuild()
 		h.startNextTerm()

@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/interpreter"
 	"allstop/internal/pb"
@@ -55,7 +56,7 @@ func TestNoDamagedByteChangesWhatIsRead(t *testing.T) {
 		artifact, err := opened.ReadArtifact(t.Context(), content.Program.Workspace)
 		opened.Close()
 		require.NoError(t, err, "byte %d", index)
-		require.True(t, content.EqualVT(opened.Content) && bytes.Equal(artifact, manifest), "byte %d", index)
+		require.True(t, proto.Equal(content, opened.Content) && bytes.Equal(artifact, manifest), "byte %d", index)
 	}
 	require.Greater(t, refusalCount, len(intact)/3)
 }
@@ -133,7 +134,7 @@ func TestRepetitiveDumpOpens(t *testing.T) {
 	opened, err := OpenFile(path)
 	require.NoError(t, err)
 	defer opened.Close()
-	require.True(t, content.EqualVT(opened.Content))
+	require.True(t, proto.Equal(content, opened.Content))
 }
 
 func TestFailedWriteKeepsTheOldFile(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/epoch"
 	"allstop/internal/ids"
@@ -207,12 +208,12 @@ func TestSilentNodeDoesNotHangStop(t *testing.T) {
 	f.confirmNodes(0)
 	f.advanceTime(epoch.StopTimeout)
 	first := f.requireStop(1, 1, "s?")
-	original := first.CloneVT()
+	original := proto.CloneOf(first)
 
 	f.nodes[1].Health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
 	f.applyTopology()
 	f.requireStop(1, 2, "su")
-	require.True(t, first.EqualVT(original), "a revision is immutable")
+	require.True(t, proto.Equal(first, original), "a revision is immutable")
 
 	f.resumeBuild()
 	f.pauseBuild()

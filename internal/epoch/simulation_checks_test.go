@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"allstop/internal/epoch"
 	"allstop/internal/ids"
 	"allstop/internal/pb"
@@ -94,9 +96,9 @@ func (s *simulation) checkEvent(c *simulatedCoordinator, event *pb.DebugEvent) {
 // checkSummary: a summary differs from its snapshot only in the omitted fields.
 func (s *simulation) checkSummary(summary, full *pb.Snapshot) {
 	s.coverage["summary"]++
-	expected := full.CloneVT()
+	expected := proto.CloneOf(full)
 	expected.IsSummary, expected.Threads, expected.Nodes, expected.Stacks = true, nil, nil, nil
-	if !summary.EqualVT(expected) {
+	if !proto.Equal(summary, expected) {
 		s.failTest("the summary is %v, expected %v", summary, expected)
 	}
 }
@@ -113,7 +115,7 @@ func (s *simulation) checkNumbering(c *simulatedCoordinator, shown *pb.Snapshot)
 	case firstTerm != 0:
 		s.coverage["kept epoch"]++
 		if earlier := s.history.revisions[[2]uint64{uint64(shown.Epoch), uint64(shown.Revision)}]; !slices.EqualFunc(earlier.GetThreads(), shown.Threads, (*pb.SnapshotThread).EqualVT) ||
-			!slices.EqualFunc(earlier.Stacks, shown.Stacks, (*pb.Stack).EqualVT) {
+			!slices.EqualFunc(earlier.Stacks, shown.Stacks, func(left, right *pb.Stack) bool { return proto.Equal(left, right) }) {
 			s.failTest("term %d published epoch %d of term %d with other content", c.term, shown.Epoch, firstTerm)
 		}
 	case shown.Epoch <= last.GetEpoch() || c.term == 1 && shown.Epoch != last.GetEpoch()+1 || shown.Epoch > s.savedEpochLimit:

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/epoch"
 	"allstop/internal/ids"
@@ -22,7 +23,7 @@ func TestSuccessorKeepsRevisionOnlyIfNothingRan(t *testing.T) {
 		report := f.newReport(1)
 		report.RunCount = runCount
 		f.sendReport(1, report)
-		require.Equal(t, expectedEpoch == 1, before.EqualVT(f.requireStop(expectedEpoch, 1, "ss")))
+		require.Equal(t, expectedEpoch == 1, proto.Equal(before, f.requireStop(expectedEpoch, 1, "ss")))
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/pb"
 	"allstop/internal/transport"
@@ -27,7 +28,7 @@ func newWriterFixture() *writerFixture {
 		f.backups[peer.Name] = newBackupMachine(0, newBlockStore(""))
 	}
 	f.writerMachine = newWriterMachine(testID, 1, peers, nil, func(to *pb.Peer, frame *pb.EventLogFrame) {
-		f.sent[to.Name] = append(f.sent[to.Name], frame.GetWrite().CloneVT())
+		f.sent[to.Name] = append(f.sent[to.Name], proto.CloneOf(frame.GetWrite()))
 	})
 	return f
 }

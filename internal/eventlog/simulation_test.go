@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 )
@@ -144,7 +146,7 @@ func (s *simulation) newSender(from int) sendFunc {
 		if s.isCut[from][index] || s.random.Float64() < s.lossRate {
 			return
 		}
-		frame = frame.CloneVT()
+		frame = proto.CloneOf(frame)
 		for isSent := true; isSent; isSent = s.random.Float64() < s.duplicationRate {
 			s.scheduleEvent(s.now+s.drawDuration(s.maxDelay), func() { s.deliverFrame(sender, index, frame) })
 		}

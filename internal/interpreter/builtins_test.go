@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/limits"
 	"allstop/internal/pb"
@@ -45,7 +46,7 @@ func TestBuiltinsMakeRequests(t *testing.T) {
 		f.onCall = func(*pb.Request) *pb.Outcome { return outcome }
 		require.Equal(t, test.result, f.runToResult())
 		require.Len(t, f.requests, 1)
-		require.True(t, expectedRequest.EqualVT(f.requests[0]), "%s requested %v", test.expression, f.requests[0])
+		require.True(t, proto.Equal(expectedRequest, f.requests[0]), "%s requested %v", test.expression, f.requests[0])
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/pb"
 )
@@ -179,5 +180,5 @@ def main():
 		debugged.thread.SetStep(pb.StepKind_STEP_KIND_IN)
 	}
 	debugged.runToResult()
-	require.True(t, slices.EqualFunc(plain.requests, debugged.requests, (*pb.Request).EqualVT))
+	require.True(t, slices.EqualFunc(plain.requests, debugged.requests, func(left, right *pb.Request) bool { return proto.Equal(left, right) }))
 }

@@ -7,7 +7,6 @@ package pb
 import (
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
-	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
 )
@@ -19,42 +18,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-func (m *PingRequest) CloneVT() *PingRequest {
-	if m == nil {
-		return (*PingRequest)(nil)
-	}
-	r := new(PingRequest)
-	r.CallsBack = m.CallsBack
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *PingRequest) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (this *PingRequest) EqualVT(that *PingRequest) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.CallsBack != that.CallsBack {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *PingRequest) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*PingRequest)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
 func (m *PingRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil

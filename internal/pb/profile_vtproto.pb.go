@@ -7,7 +7,6 @@ package pb
 import (
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
-	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
 )
@@ -19,130 +18,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-func (m *MemberProfileRequest) CloneVT() *MemberProfileRequest {
-	if m == nil {
-		return (*MemberProfileRequest)(nil)
-	}
-	r := new(MemberProfileRequest)
-	r.Member = m.Member
-	r.Role = m.Role
-	r.Profile = m.Profile.CloneVT()
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *MemberProfileRequest) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *ProfileRequest) CloneVT() *ProfileRequest {
-	if m == nil {
-		return (*ProfileRequest)(nil)
-	}
-	r := new(ProfileRequest)
-	r.Kind = m.Kind
-	r.Seconds = m.Seconds
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *ProfileRequest) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *ProfileChunk) CloneVT() *ProfileChunk {
-	if m == nil {
-		return (*ProfileChunk)(nil)
-	}
-	r := new(ProfileChunk)
-	if rhs := m.Content; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Content = tmpBytes
-	}
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *ProfileChunk) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (this *MemberProfileRequest) EqualVT(that *MemberProfileRequest) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Member != that.Member {
-		return false
-	}
-	if this.Role != that.Role {
-		return false
-	}
-	if !this.Profile.EqualVT(that.Profile) {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *MemberProfileRequest) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*MemberProfileRequest)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *ProfileRequest) EqualVT(that *ProfileRequest) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Kind != that.Kind {
-		return false
-	}
-	if this.Seconds != that.Seconds {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *ProfileRequest) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*ProfileRequest)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *ProfileChunk) EqualVT(that *ProfileChunk) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if string(this.Content) != string(that.Content) {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *ProfileChunk) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*ProfileChunk)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
 func (m *MemberProfileRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil

@@ -25,6 +25,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/artifact"
 	"allstop/internal/client"
@@ -197,7 +198,7 @@ func (s *session) prepareSubmission(description buildDescription) (*client.Prepa
 		Directory: formatName(s.directory), EntryFunction: description.entryFunction, Table: workspace.addContent("targets", encodedTable),
 	}
 	submission := client.NewPreparedBuild(program, s.directory, workspace)
-	submission.Options = cmp.Or(s.config.Options.CloneVT(), submission.Options)
+	submission.Options = cmp.Or(proto.CloneOf(s.config.Options), submission.Options)
 	return submission, nil
 }
 

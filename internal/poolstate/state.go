@@ -13,6 +13,8 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"allstop/internal/ids"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
@@ -141,7 +143,7 @@ func (s *State) addAuditRecords(records ...*pb.AuditRecord) {
 
 func (s *State) withdrawAuditRecord(withdrawn *pb.AuditRecord) {
 	for index, record := range slices.Backward(s.auditRecords) {
-		if record.EqualVT(withdrawn) {
+		if proto.Equal(record, withdrawn) {
 			s.auditRecords = slices.Delete(s.auditRecords, index, index+1)
 			return
 		}

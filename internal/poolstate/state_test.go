@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
 	"allstop/internal/ids"
@@ -131,7 +132,7 @@ func TestUpdateMergesFields(t *testing.T) {
 		LogSegment: &pb.ArtifactRef{Size: 2}, SavedLineCounts: map[uint32]uint64{1: 7},
 	})).Record
 	require.Len(t, record.Shards, 2)
-	require.True(t, changedShard.EqualVT(record.Shards[1]))
+	require.True(t, proto.Equal(changedShard, record.Shards[1]))
 	require.EqualValues(t, 100, record.ThreadIdLimit)
 	require.EqualValues(t, 200, record.EpochLimit)
 	require.Len(t, record.LogSegments, 1)
@@ -264,16 +265,16 @@ func TestCommandsKeepInvariants(t *testing.T) {
 			restored.index = state.index
 
 			result := state.applyCommand(command)
-			require.True(t, result.Err == nil || before.EqualVT(state.decodeSnapshot()), "a refused command changed the state")
+			require.True(t, result.Err == nil || proto.Equal(before, state.decodeSnapshot()), "a refused command changed the state")
 			require.True(t, view.EqualVT(state.GetView()) || state.GetViewIndex() > view.Index, "the view changed without its index")
 			for index, record := range records {
-				require.True(t, record.EqualVT(before.Builds[index]), "a returned record was mutated")
+				require.True(t, proto.Equal(record, before.Builds[index]), "a returned record was mutated")
 			}
 			restored.applyCommand(command)
-			require.True(t, state.decodeSnapshot().EqualVT(restored.decodeSnapshot()), "a restored state behaves differently")
+			require.True(t, proto.Equal(state.decodeSnapshot(), restored.decodeSnapshot()), "a restored state behaves differently")
 			restored.index--
 			restored.applyCommand(command)
-			require.True(t, state.decodeSnapshot().EqualVT(restored.decodeSnapshot()), "a repeated command had a second effect")
+			require.True(t, proto.Equal(state.decodeSnapshot(), restored.decodeSnapshot()), "a repeated command had a second effect")
 		}})
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/interpreter"
 	"allstop/internal/pb"
@@ -128,7 +129,7 @@ func (o *original) WriteSegment(content []byte) (*pb.ArtifactRef, error) {
 
 // newTimeline returns the past of the thread up to now, with its history in a segment.
 func (o *original) newTimeline(t testing.TB) *Timeline {
-	recording := o.recording.CloneVT()
+	recording := proto.CloneOf(o.recording)
 	stored, err := tieredlog.SpillTails([]*pb.TieredLog{recording.History}, o)
 	require.NoError(t, err)
 	recording.Point, recording.History = o.thread.GetExecutionPoint(), stored[0]

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/ids"
 	"allstop/internal/pb"
@@ -112,7 +113,7 @@ func TestSourceAnnouncesMove(t *testing.T) {
 		owner.commitRecords(len(owner.log.records))
 		require.Len(t, owner.events, 1)
 		require.Len(t, owner.events[0].Moved, 1)
-		require.True(t, owner.events[0].Moved[0].EqualVT(&pb.MovedThread{Info: info, ToShard: 1}))
+		require.True(t, proto.Equal(owner.events[0].Moved[0], &pb.MovedThread{Info: info, ToShard: 1}))
 	}
 }
 
@@ -165,7 +166,7 @@ func TestLineageIsReadableAfterItsSpillUntilItsArtifactIsSynced(t *testing.T) {
 
 	request := &pb.Request{}
 	require.NoError(t, tieredlog.ReadReferencedEntry(shard.FindLineage(ref.Digest), w, request))
-	require.True(t, write.EqualVT(request))
+	require.True(t, proto.Equal(write, request))
 
 	artifacts, err := ListArtifactsSinceCheckpoint(shard.state.threads[ids.MainThread], w)
 	require.NoError(t, err)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"allstop/internal/ids"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
@@ -24,12 +26,12 @@ func (i *instance) checkRestoredState() {
 	live := i.shard.state
 	// A link without envelopes is equivalent to none, and is created without a record.
 	lastID := uint32(len(i.simulation.owners) - 1)
-	expected := live.buildImage().CloneVT()
+	expected := proto.CloneOf(live.buildImage())
 	for uint32(len(expected.Links)) <= lastID {
 		expected.Links = append(expected.Links, &pb.LinkImage{})
 	}
 	restored.getLink(ids.Shard(lastID))
-	assertf(restored.buildImage().EqualVT(expected) && restored.unsavedLogSize == live.unsavedLogSize &&
+	assertf(proto.Equal(restored.buildImage(), expected) && restored.unsavedLogSize == live.unsavedLogSize &&
 		restored.spillableSize == live.spillableSize && restored.outboxSize == live.outboxSize,
 		"the image and records of shard %d differ from its live state", i.id)
 }

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
@@ -82,7 +84,7 @@ func (i *instance) applyEffects(effects Effects) {
 		i.wakeThread(uint32(id))
 	}
 	for _, events := range effects.Events {
-		i.events = append(i.events, events.CloneVT())
+		i.events = append(i.events, proto.CloneOf(events))
 	}
 	for _, batch := range slices.Concat(effects.Batches, effects.LazyBatches) {
 		i.sendBatch(batch)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
 	"allstop/internal/ids"
@@ -84,7 +85,7 @@ func TestMergeIgnoresOrderOfThreadsInReport(t *testing.T) {
 	first, second := newThread(1, 0, 2, 20), newThread(2, 0, 1, 10)
 	forward := mergeReports([]Shard{newStoppedShard(&pb.ShardReport{Threads: []*pb.ThreadReport{first, second}})}, nil)
 	backward := mergeReports([]Shard{newStoppedShard(&pb.ShardReport{Threads: []*pb.ThreadReport{second, first}})}, nil)
-	require.True(t, forward.Snapshot.EqualVT(backward.Snapshot))
+	require.True(t, proto.Equal(forward.Snapshot, backward.Snapshot))
 }
 
 func TestShardThatFallsSilentKeepsItsThreadsAndCounters(t *testing.T) {
@@ -190,7 +191,7 @@ func TestSummaryRequiresCompleteConsistentStopWithHit(t *testing.T) {
 		return NewRevision([]Shard{newStoppedShard(report), other}, []*pb.Hit{hit}).NewSummary()
 	}
 	summary := summarize(func(*pb.ShardReport, *Shard, *pb.Hit) {})
-	require.True(t, summary.EqualVT(&pb.Snapshot{IsSummary: true, Complete: true, FocusThread: 2, Hits: []*pb.Hit{{Thread: 2}}}), "summary: %v", summary)
+	require.True(t, proto.Equal(summary, &pb.Snapshot{IsSummary: true, Complete: true, FocusThread: 2, Hits: []*pb.Hit{{Thread: 2}}}), "summary: %v", summary)
 	for name, change := range map[string]func(*pb.ShardReport, *Shard, *pb.Hit){
 		"slow thread": func(report *pb.ShardReport, _ *Shard, _ *pb.Hit) {
 			report.Threads[0].State = pb.ThreadState_THREAD_STATE_UNCONFIRMED

@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
 	"allstop/internal/limits"
@@ -37,10 +38,10 @@ func (p *pipeline) logBatch(batch *pb.SpanBatch) *pb.ShardEvents {
 	}
 	batch.FirstSequence = p.spanCount
 	p.logged.Spans, p.spanCount = append(p.logged.Spans, batch), GetSequenceLimit(batch)
-	return &pb.ShardEvents{Spans: []*pb.SpanBatch{batch.CloneVT()}}
+	return &pb.ShardEvents{Spans: []*pb.SpanBatch{proto.CloneOf(batch)}}
 }
 
-func (p *pipeline) resendState() { p.collector.AddShardSpans(p.logged.CloneVT()) }
+func (p *pipeline) resendState() { p.collector.AddShardSpans(proto.CloneOf(p.logged)) }
 
 func (p *pipeline) saveSegment() {
 	_, tail := p.collector.GetContent()

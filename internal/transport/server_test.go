@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/identity"
 	"allstop/internal/pb"
@@ -206,7 +207,7 @@ func TestGRPCAuthorizesAndRevokesCallers(t *testing.T) {
 	user := pool.NewDialer(identity.RoleUser, "ada")
 	response, err := call(user)
 	require.NoError(t, err)
-	require.True(t, response.EqualVT(&pb.LogLine{ThreadName: "ada", Text: request.Text}))
+	require.True(t, proto.Equal(response, &pb.LogLine{ThreadName: "ada", Text: request.Text}))
 
 	_, err = call(pool.NewDialer(identity.RoleNode, "node-1"))
 	require.Equal(t, codes.PermissionDenied, status.Code(err))

@@ -1,5 +1,6 @@
 // Command typedids is a protoc plugin that runs the Go plugin named by its argument, and changes the generated fields
 // that hold builds, terms and epochs from uint64 to the types of package ids. Descriptors and encodings do not change.
+// A second argument is inserted into the names of the generated files, so that one plugin can run twice.
 package main
 
 import (
@@ -72,7 +73,7 @@ func rewriteFile(file *pluginpb.CodeGeneratorResponse_File) error {
 	return err
 }
 
-func runPlugin(name string) error {
+func runPlugin(name string, fileSuffixes []string) error {
 	plugin := exec.Command(name)
 	plugin.Stdin, plugin.Stderr = os.Stdin, os.Stderr
 	encoded, err := plugin.Output()
@@ -84,6 +85,9 @@ func runPlugin(name string) error {
 		return err
 	}
 	for _, file := range response.File {
+		for _, suffix := range fileSuffixes {
+			file.Name = new(strings.Replace(file.GetName(), ".pb.go", "_"+suffix+".pb.go", 1))
+		}
 		if err := rewriteFile(file); err != nil {
 			return fmt.Errorf("rewrite %s: %w", file.GetName(), err)
 		}
@@ -96,10 +100,10 @@ func runPlugin(name string) error {
 }
 
 func main() {
-	if len(os.Args) != 2 {
-		log.Fatal("usage: typedids PLUGIN")
+	if len(os.Args) < 2 {
+		log.Fatal("usage: typedids PLUGIN [FILE_SUFFIX]")
 	}
-	if err := runPlugin(os.Args[1]); err != nil {
+	if err := runPlugin(os.Args[1], os.Args[2:]); err != nil {
 		log.Fatalf("%s: %v", os.Args[1], err)
 	}
 }
