@@ -38,7 +38,7 @@ func TestOnlyTheOldestUnsyncedCopiesOfEndedBuildsAreEvicted(t *testing.T) {
 
 	// Build 1 still runs, and build 10 has used the output of build 2.
 	require.NoError(t, n.FetchArtifact(c.ctx, 10, refs[1]))
-	for build := uint64(2); build <= 10; build++ {
+	for build := ids.Build(2); build <= 10; build++ {
 		c.ended.Store(build, true)
 	}
 	evict.evictCopies()

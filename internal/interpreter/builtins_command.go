@@ -240,16 +240,17 @@ func (c *command) convertResult(result *pb.CommandResult) (starlark.Value, error
 		"cached":        starlark.Bool(result.GetCached()),
 		"reason":        starlark.String(result.GetRunReason()),
 	}
-	if len(c.request.View.GetHints()) > 0 {
+	switch {
+	case len(c.request.View.GetHints()) > 0:
 		fields["report"], fields["duration_ms"] = starlark.Bytes(result.GetReport()), starlark.MakeUint(uint(result.GetDurationMs()))
-	} else if c.request.View != nil {
+	case c.request.View != nil:
 		fields["changes"], fields["accesses"] = convertViewResult(result)
 		tools := make(starlark.Tuple, len(result.GetTools()))
 		for index, path := range result.GetTools() {
 			tools[index] = starlark.String(path)
 		}
 		fields["tools"], fields["updates"] = tools, convertUpdates(result.GetUpdates())
-	} else {
+	default:
 		fields["outputs"] = outputs
 	}
 	return newRecord(fields), nil
