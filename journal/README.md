@@ -13,6 +13,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [event-log-replication](event-log-replication.md) | The replicated log behind recovery and replay, and its cost |
 | [message-path](message-path.md) | Why messages go through routers, after direct links collapsed on 600 machines |
 | [control-isolation](control-isolation.md) | The queues in which stops waited behind data |
+| [ninja-parity](ninja-parity.md) | The independent comparison with Ninja: scenarios, random graphs, faults and real projects |
 | [ninja-engine](ninja-engine.md) | Why the client is Ninja, after a design that planned on the pool gave wrong results |
 | [user-files](user-files.md) | How a command on a node sees the user's own files, and why its result can be trusted |
 | [shared-cache](shared-cache.md) | One cache for all users and directories, and the ways in which a directory leaks into an output |
@@ -146,8 +147,10 @@ These describe designs that have been replaced. Their measurements explain why.
 
 | Entry | Subject | Superseded by |
 |---|---|---|
-| [ninja](ninja.md) | Running Ninja manifests: what is out of date, scheduling, and outputs | [ninja-engine](ninja-engine.md) and [ninja-pool](ninja-pool.md) |
-| [ninja-rebuilds](ninja-rebuilds.md) | Stale outputs of Ninja builds, and the time of one edit and of a cached checkout | [ninja-engine](ninja-engine.md) |
+| [ninja](ninja.md) | Running Ninja manifests: what is out of date, scheduling, and outputs | [ninja-parity](ninja-parity.md) | The independent comparison with Ninja: scenarios, random graphs, faults and real projects |
+| [ninja-engine](ninja-engine.md) and [ninja-pool](ninja-pool.md) |
+| [ninja-rebuilds](ninja-rebuilds.md) | Stale outputs of Ninja builds, and the time of one edit and of a cached checkout | [ninja-parity](ninja-parity.md) | The independent comparison with Ninja: scenarios, random graphs, faults and real projects |
+| [ninja-engine](ninja-engine.md) |
 | [ninja-fidelity](ninja-fidelity.md) | Concurrent writes, permissions and ignored files in Ninja builds | [ninja-pool](ninja-pool.md) and [user-files](user-files.md) |
 | [cold-builds](cold-builds.md) | Cold Ninja builds: idle nodes, priorities, prefetching, and the cost of interception | [ninja-pool](ninja-pool.md) and [recording-cost](recording-cost.md) |
 | [command-views](command-views.md) | Trees at their real paths, and recording what a command uses: seccomp against FUSE | [user-files](user-files.md); the choice of seccomp stands |

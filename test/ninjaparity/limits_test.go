@@ -32,6 +32,7 @@ func TestManyEdgesWithLongNames(t *testing.T) {
 	for _, mode := range []mode{withoutPool, withPool} {
 		t.Run(string(mode), func(t *testing.T) {
 			p := newProject(t, mode)
+			p.buildTimeout = 4 * harness.Timeout // Starting the commands alone takes minutes on two cores.
 			var statements strings.Builder
 			statements.WriteString("rule create\n  command = : > $out\n")
 			for index := range edgeCount {

@@ -4,6 +4,7 @@ package ninjaparity_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -48,10 +49,12 @@ type project struct {
 	environment []string
 	// wrapper is a command line that precedes that of the tool.
 	wrapper []string
+	// buildTimeout turns a build that hangs into a failure.
+	buildTimeout time.Duration
 }
 
 func newProject(t *testing.T, mode mode) *project {
-	p := &project{t: t, mode: mode, directory: filepath.Join(harness.CreateSearchableDirectory(t), "my projèct"), gate: newGate(t)}
+	p := &project{t: t, mode: mode, directory: filepath.Join(harness.CreateSearchableDirectory(t), "my projèct"), gate: newGate(t), buildTimeout: harness.Timeout}
 	if mode == withPool || mode == withRemoteScripts {
 		p.cluster = harness.BorrowCluster(t)
 	}
@@ -164,7 +167,9 @@ func (p *project) newBuildCommand(toolMode mode, arguments ...string) *exec.Cmd 
 		commandLine = append(commandLine, "--remote", filepath.Base(evaluateProgram), "--label", "os=linux", "--workspace", p.directory)
 	}
 	commandLine = slices.Concat(p.wrapper, commandLine, []string{"-C", p.getPath("out")}, arguments)
-	command := exec.CommandContext(harness.NewContext(p.t), commandLine[0], commandLine[1:]...)
+	ctx, cancel := context.WithTimeout(context.Background(), p.buildTimeout)
+	p.t.Cleanup(cancel)
+	command := exec.CommandContext(ctx, commandLine[0], commandLine[1:]...)
 	command.Env, command.WaitDelay = slices.Concat(p.newAllstopCommand().Env, p.environment), time.Second
 	waitForClockTick()
 	return command
