@@ -31,7 +31,7 @@ queues on one goroutine. After 16 understood commands of a rule in a row, the ne
 `main` keeps the handles of the threads in flight, and replaces its history every 32 batches. It joins nothing: the client hears from the coordinator when a thread has ended.
 
 The table of targets rode in Raft and reached every node, which limited a build to about 100,000 edges. A node now knows only an index. A breakpoint carries ranges of indexes, and the table is sorted by rule so that
-a rule is one range. Debuggers download the table and expand the stacks. Their copy has the old form, so old dumps need no migration.
+a rule is one range. Debuggers download the table and expand the stacks. Their copy has the old form, so old dumps need no migration. The wrong guess was that nothing else had changed: replay compared the whole recorded chain, and refused their variables.
 
 | One run each | Client | Controllers | Nodes' agents |
 |---|---|---|---|
@@ -57,6 +57,10 @@ since the engine must not hear of it while a debugger can still restart the thre
 
 A test is different: its evidence is on the node, and a second run would hide a flaky crash. Its failure stands unless it has used the network or needs a fixture. The first version repeated every failure once any fixture had run, which hid such crashes.
 GLib's suite found that tracing changes what `waitid` returns after a `poll` of a pidfd: 17 of its 336 tests failed only on nodes.
+After that fix, 329 ran on nodes, and the four failures were those of `meson test`. libgit2's `offline`, which makes little but file system calls, took 125 s under `ctest` and had not ended on a node after six minutes,
+at a load above 100 and with the lower priority of commands; it was killed, and the cause was not separated.
+
+A client that loses its pool at first always finished the build alone. That resumed a stopped build, and repeated the local commands that it had killed. It now does so only if nothing was stopped, debugged or running on it.
 
 ## Acceptance and installation
 

@@ -55,6 +55,8 @@ type Agent struct {
 	cancel context.CancelCauseFunc
 	// done closes after ctx, once all commands are dead.
 	done chan struct{}
+	// wasIdle is set before done closes.
+	wasIdle bool
 	// streams counts the goroutines of JoinBuild.
 	streams  sync.WaitGroup
 	gate     *gate
@@ -85,6 +87,7 @@ func New(config Config) (*Agent, error) {
 		})
 		a.debugger.ExpireSubjects(retention)
 		stopSessions()
+		a.wasIdle = !a.gate.isHeld() && len(a.calls.listCommands()) == 0
 		a.interruptCommands()
 		config.Commands.Close()
 		a.gate.openPermanently()
@@ -113,6 +116,10 @@ func (a *Agent) Err() error {
 	}
 	return nil
 }
+
+// WasIdle reports, once Done has closed, whether the agent's end has killed no command, and has met neither a stop nor a debugger.
+// Only then may its work go on without the build.
+func (a *Agent) WasIdle() bool { return a.wasIdle }
 
 // Close kills the agent's commands and leaves the build, which the caller should have ended.
 func (a *Agent) Close() {

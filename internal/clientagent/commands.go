@@ -134,9 +134,7 @@ func (a *Agent) interruptCommands() {
 	if signal == 0 {
 		return
 	}
-	a.calls.mutex.Lock()
-	processes := slices.Collect(maps.Keys(a.calls.commandThreads))
-	a.calls.mutex.Unlock()
+	processes := a.calls.listCommands()
 	a.config.Commands.ThawCommands()
 	for _, process := range processes {
 		process.SignalProcesses(signal)
@@ -149,6 +147,13 @@ func (a *Agent) interruptCommands() {
 			return
 		}
 	}
+}
+
+// listCommands returns those that have not ended.
+func (t *callTable) listCommands() []*command.Command {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Collect(maps.Keys(t.commandThreads))
 }
 
 func (t *callTable) addCommand(call *Call, local *localCommand) {

@@ -23,6 +23,8 @@ type gate struct {
 	effectCount int
 	idle        chan struct{}
 	isReleased  bool
+	// isDebugged is set while a debugger is attached.
+	isDebugged bool
 	// cancelStop ends the context of the last stop.
 	cancelStop context.CancelFunc
 }
@@ -57,6 +59,9 @@ func (g *gate) applyDirective(ctx context.Context, term ids.Term, directive *pb.
 	if !effects.Applied || g.isReleased {
 		return nil, nil
 	}
+	if directive.Breakpoints != nil {
+		g.isDebugged = directive.Breakpoints.Attached
+	}
 	g.cancelStop()
 	if g.participant.GetGate() == epoch.GateOpen {
 		g.openLocked()
@@ -86,6 +91,13 @@ func (g *gate) openLocked() {
 		g.opened = nil
 		g.commands.ThawCommands()
 	}
+}
+
+// isHeld reports whether the gate is closed, or a debugger may have closed it.
+func (g *gate) isHeld() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.opened != nil || g.isDebugged
 }
 
 // openPermanently opens the gate permanently. The commands must be dead.

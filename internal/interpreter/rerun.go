@@ -3,6 +3,7 @@ package interpreter
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"go.starlark.net/syntax"
 
@@ -126,6 +127,16 @@ func (r *Rerun) SaveState() RerunState {
 func (r *Rerun) RestoreState(state RerunState) {
 	r.thread.meter.UndoLog.SeekMark(state.mark)
 	r.thread.unwoundFrames = state.frames
+}
+
+// HasFrames reports whether the thread has the recorded stack. That of a target may also list the targets that need it, as it
+// does in the recordings of release 0962a31.
+func (r *Rerun) HasFrames(recorded []uint32) bool {
+	frames := r.AppendFrames(nil)
+	if r.thread.target >= 0 {
+		return len(recorded) > 0 && frames[0] == recorded[0]
+	}
+	return slices.Equal(frames, recorded)
 }
 
 // AppendFrames is Thread.AppendFrames.

@@ -101,7 +101,9 @@ func (b *ninjaBuild) RunJob(ctx context.Context, job *ninjabuild.Job) (*ninjabui
 	r.command, r.startTime = b.classifyJob(job), b.clock.readTime()
 	result, err := r.runWithThread(ctx)
 	if _, isLost := errors.AsType[*poolLossError](err); isLost && b.config.Options.GetDebugSession() == "" && ctx.Err() == nil {
-		b.lossNotice.Do(func() { b.printNotice(ctx, "allstop: %v. The remaining edges run on this machine.", err) })
+		b.lossNotice.Do(func() {
+			b.printNotice(ctx, "allstop: %s. The remaining edges run on this machine.", strings.Join(strings.Fields(err.Error()), " "))
+		})
 		r.localReason, r.isLocalByChoice = "the pool is lost", true
 		result, err = r.runInLocalSlot(ctx, func() (*ninjabuild.Result, error) { return b.local.RunJob(ctx, job) })
 	}

@@ -298,15 +298,16 @@ func (s *session) abortBuild(ctx context.Context) {
 	})
 }
 
-// getAgentError returns what the end of the agent means for a task.
+// getAgentError returns what the end of the agent means for a task. Its channel Done must have closed.
 func (s *session) getAgentError() error {
-	if err := s.agent.Err(); err != nil {
+	err := s.agent.Err()
+	if err != nil && s.agent.WasIdle() {
 		return &poolLossError{err}
 	}
-	return ErrBuildEnded
+	return cmp.Or(err, ErrBuildEnded)
 }
 
-// poolLossError means that the client has been cut off from its build.
+// poolLossError means that the client has been cut off from its build, and may finish the work alone.
 type poolLossError struct{ error }
 
 func (e *poolLossError) Unwrap() error { return e.error }

@@ -145,8 +145,8 @@ func (t *task) runCommand(ctx context.Context, call *threadCall, process command
 	commandCtx, killCommand := context.WithCancel(context.WithoutCancel(ctx))
 	defer killCommand()
 	defer context.AfterFunc(call.ctx, func() {
-		// After an interrupt, the agent gives the command time to exit.
-		if ctx.Err() == nil {
+		// At its own end, the agent decides how the command ends.
+		if ctx.Err() == nil && t.agent.Err() == nil {
 			killCommand()
 		}
 	})()
@@ -163,6 +163,9 @@ func (t *task) runCommand(ctx context.Context, call *threadCall, process command
 	switch {
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
+	case call.ctx.Err() != nil && t.agent.Err() != nil:
+		// The command has started, so it must not run again without the pool.
+		return nil, t.agent.Err()
 	case call.ctx.Err() != nil:
 		return nil, nil
 	case err != nil:

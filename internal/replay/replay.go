@@ -112,7 +112,7 @@ func (t *Timeline) AnswerQuery(ctx context.Context, position Position, query *pb
 	if _, err := t.restorePosition(ctx, position); err != nil {
 		return nil, err
 	}
-	if expected := t.recording.Point.Frames; position == t.end && len(expected) > 0 && !slices.Equal(t.window.rerun.AppendFrames(nil), expected) {
+	if expected := t.recording.Point.Frames; position == t.end && len(expected) > 0 && !t.window.rerun.HasFrames(expected) {
 		return nil, errors.New("replay does not reproduce this stack; step back to see its earlier statements")
 	}
 	return t.window.rerun.AnswerQuery(query), nil

@@ -5,6 +5,7 @@ package ninjapool_test
 import (
 	"crypto/sha256"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"allstop/test/dapclient"
 	"allstop/test/harness"
 )
 
@@ -52,6 +54,34 @@ func TestBuildOutlivesItsPool(t *testing.T) {
 	result := p.runNinja()
 	result.RequireSuccess(t)
 	require.Contains(t, result.Stderr, "the pool is unavailable")
+}
+
+func TestClientThatLosesItsPoolRepeatsAndResumesNothing(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	t.Parallel()
+	cluster := harness.StartCluster(t, 3, "--controllers", "1")
+	const manifest = "build a: run\n  script = %s\nbuild b: run a\n  script = touch b\n"
+	files := map[string]string{"a.tool": `[ "$IS_CLIENT" ] || sleep 600; touch a`}
+	projects, builds := map[string]*project{}, map[string]*runningBuild{}
+	for name, script := range map[string]string{"stopped": "../a.tool", "debugged": "../a.tool", "local command": "echo >>starts; sleep 600"} {
+		projects[name] = newProject(t, cluster, fmt.Sprintf(manifest, script), files)
+		builds[name] = projects[name].startNinja()
+		build := builds[name].waitForLine(`(b-\d+): started`)[0]
+		builds[name].waitForLine("ninja explain")
+		switch name {
+		case "stopped":
+			cluster.RunAllstop("pause", build).RequireSuccess(t)
+		case "debugged":
+			require.NoError(t, cluster.StartAdapter().BeginSession(harness.NewContext(t), "attach", dapclient.Object{"build": build, "config": cluster.ConfigPath}, nil))
+		}
+	}
+	harness.WaitUntil(t, "the local command runs", func() bool { _, err := os.Stat(projects["local command"].getPath("out/starts")); return err == nil })
+	cluster.StopMembers()
+	for name, running := range builds {
+		running.requireExit(3)
+		require.NoFileExists(t, projects[name].getPath("out/a"), name)
+	}
+	require.Equal(t, "\n", projects["local command"].readFile("out/starts"))
 }
 
 func TestStragglerIsRepeated(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -92,4 +93,12 @@ func TestReleasedBuildDirectoryKeepsWorking(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestReleasedNinjaDumpOpens(t *testing.T) {
+	t.Parallel()
+	command := harness.NewCommand(harness.NewContext(t), "debug", "--core", "testdata/0962a31-ninja.dump")
+	command.Stdin = strings.NewReader("backtrace\ninfo locals\nup\ninfo locals\n")
+	harness.RequireInOrder(t, harness.RunCommand(t, command).Stdout,
+		"#0  a at build.ninja:3", "#1  all at build.ninja:4", `command = "echo partial; exit 7"`, "exit_code = 7", `outputs = ["all"]`)
 }
