@@ -150,8 +150,8 @@ func (f *savedFailure) runSession(ctx context.Context, session client.Session) (
 	if err != nil {
 		return 0, err
 	}
+	defer runner.Close()
 	group := runner.NewGroup("a failed command")
-	defer group.Close()
 	process := command.Process{Argv: []string{"/bin/sh", "-c", ":"}, WorkPath: string(f.WorkPath)}
 	for _, entry := range f.AddedEnv {
 		process.Env = append(process.Env, string(entry))

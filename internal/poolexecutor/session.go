@@ -83,6 +83,7 @@ type session struct {
 	clock      *buildClock
 
 	pool, downloadPool *client.Client
+	runner             *command.Runner
 	agent              *clientagent.Agent
 	files              *userfiles.Server
 	writes             *writeTable
@@ -142,6 +143,7 @@ func (s *session) startBuild(ctx context.Context, description buildDescription) 
 		return fmt.Errorf("%w: %w", ninjabuild.ErrUnavailable, err)
 	}
 	if s.pool, err = s.config.OpenPool(ctx); err != nil {
+		runner.Close()
 		return err
 	}
 	var submission *client.PreparedBuild
@@ -161,9 +163,10 @@ func (s *session) startBuild(ctx context.Context, description buildDescription) 
 	if err == nil {
 		err = s.submitBuild(ctx, submission, runner)
 	}
-	if err == nil {
+	if s.runner = runner; err == nil {
 		return nil
 	}
+	runner.Close()
 	if status.Code(err) == codes.Unavailable && s.config.Options.GetDebugSession() == "" {
 		err = fmt.Errorf("%w: %w", ninjabuild.ErrUnavailable, err)
 	}
@@ -278,6 +281,7 @@ func (s *session) endBuild(ctx context.Context, outcome *buildOutcome) error {
 		}
 	}
 	s.abortBuild(ctx)
+	s.runner.Close()
 	return cleanup.Wait()
 }
 

@@ -173,16 +173,19 @@ build broken: run
 build slow: run
   script = sleep 2; touch slow
 `), 0o644))
-	log := cluster.RunAllstop("ninja", "-C", directory, "app").Stderr
-	require.Regexp(t, `critical path: \S+ in 2 commands.*\n.* unit on node-\d\n.* app on node-\d\nb-1: succeeded .* 2 commands\n`, log)
-	require.Equal(t, 1, strings.Count(log, "a.c:1:2: warning"), log)
+	runNinja := func(arguments ...string) harness.Result {
+		return cluster.RunAllstop(append([]string{"ninja", "-C", directory, "--remote", "*"}, arguments...)...)
+	}
+	result := runNinja("app")
+	require.Regexp(t, `critical path: \S+ in 2 commands.*\n.* unit on node-\d\n.* app on node-\d\nb-1: succeeded .* 2 edges on the pool`, result.Stderr)
+	require.Equal(t, 1, strings.Count(result.Stdout+result.Stderr, "a.c:1:2: warning"), result)
 
 	require.NoError(t, os.Remove(filepath.Join(directory, "unit")))
-	cluster.RunAllstop("ninja", "-C", directory, "--detach", "unit").RequireSuccess(t)
+	runNinja("--detach", "unit").RequireSuccess(t)
 	requireInOrder(t, "\n"+cluster.RunAllstop("wait", "b-2").Stderr, "\na.c:1:2: warning\n", "1 command, 1 cache hit\n")
 
-	log = cluster.RunAllstop("ninja", "-C", directory, "-k", "0", "broken", "slow").Stderr
-	require.Equal(t, 1, strings.Count(log, "FAILED"), log)
+	result = runNinja("-k", "0", "broken", "slow")
+	require.Equal(t, 1, strings.Count(result.Stdout+result.Stderr, "FAILED"), result)
 }
 
 func TestEachWarningAppearsOnceWhileTraceSegmentsAreSaved(t *testing.T) {

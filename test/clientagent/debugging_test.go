@@ -135,7 +135,8 @@ func TestFailureStopAndCutShowTheCommands(t *testing.T) {
 	require.Equal(t, "(client)", e2e.FindThread(t, cut, "sleeper").Node)
 	requireSleeper(t, b.runDebugger(getInspectionInput(sleeper), "--attach", b.id))
 	require.Contains(t, b.runDebugger("thread "+failer+"\ninfo command\n", "--attach", b.id), `started\nno such luck\n`)
-	require.Contains(t, b.RunAllstop("shell", b.id, failer).Stderr, "until the build ends")
+	require.Equal(t, b.directory+"\n", b.runOnBuild("shell", failer, "--", "pwd"))
+	require.Contains(t, b.RunAllstop("shell", b.id, sleeper).Stderr, "only on that machine")
 }
 
 func TestStepOverALocalCommand(t *testing.T) {

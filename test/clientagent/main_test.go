@@ -123,7 +123,7 @@ func startBuild(t testing.TB, cluster *harness.Cluster, source string, scripts m
 		require.NoError(t, os.WriteFile(b.getPath(name+".sh"), []byte(script), 0o644))
 	}
 	b.process.Dir, b.process.Stderr = b.directory, os.Stderr
-	b.process.Env = append(os.Environ(), programVariable+"="+program, client.ConfigVariable+"="+cluster.ConfigPath)
+	b.process.Env = append(harness.NewCommand(t.Context()).Env, programVariable+"="+program, client.ConfigVariable+"="+cluster.ConfigPath)
 	stdout, err := b.process.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, b.process.Start())
