@@ -18,39 +18,59 @@ import (
 )
 
 // orderProgram's result is right only if main, which numbers requests in their order of arrival,
-// stays consistent with the replies that it has sent. With the parameter release, no thread ends before that file exists.
+// stays consistent with the replies that it has sent. Its traffic lasts until the file of the parameter release exists,
+// and then for another 150 requests of each thread.
 const orderProgram = e2e.WaitForFileFunction + `
 def request_tickets(parent, index):
     tickets = []
-    for _ in range(150):
+    remaining_count = 150
+    while remaining_count:
         send_message(parent, (get_current_thread(), index))
-        tickets.append(receive_message())
+        ticket, is_released = receive_message()
+        tickets.append(ticket)
+        if is_released:
+            remaining_count -= 1
         sleep_ms(10)
-    if get_param("release"):
-        receive_message()
     return tickets
+def report_release(parent):
+    wait_for_file(get_param("release"))
+    send_message(parent, None)
 def main():
     threads = [spawn_thread(request_tickets, get_current_thread(), index) for index in range(12)]
+    spawn_thread(report_release, get_current_thread())
     issued = [[] for _ in threads]
-    for ticket in range(150 * 12):
-        thread, index = receive_message()
+    ticket, remaining_count, is_released = 0, 150 * 12, False
+    while remaining_count:
+        request = receive_message()
+        if not request:
+            is_released = True
+            continue
+        thread, index = request
         issued[index].append(ticket)
-        send_message(thread, ticket)
+        send_message(thread, (ticket, is_released))
         print("ticket", ticket)
-    if get_param("release"):
-        wait_for_file(get_param("release"))
-        for thread in threads:
-            send_message(thread, None)
-    return issued == [join_thread(thread) for thread in threads]
+        ticket += 1
+        if is_released:
+            remaining_count -= 1
+    if issued != [join_thread(thread) for thread in threads]:
+        fail("the threads have received other tickets than main has issued")
+    return ticket
 `
 
-func requireTicketsOnce(t *testing.T, cluster *harness.Cluster, build string) {
-	t.Helper()
-	e2e.RequireResult(t, "true", cluster.WaitForBuild(build))
-	lines := strings.Split(strings.TrimSpace(cluster.RunAllstop("logs", build).RequireSuccess(t)), "\n")
-	require.Len(t, lines, 150*12)
-	for ticket, line := range lines {
-		require.True(t, strings.HasSuffix(line, "ticket "+strconv.Itoa(ticket)), "line %d is %q", ticket, line)
+// submitOrderProgram returns the build, and a function that ends its traffic and checks that each ticket was issued and printed once.
+func submitOrderProgram(t *testing.T, cluster *harness.Cluster) (build string, requireTicketsOnce func()) {
+	releasePath := filepath.Join(t.TempDir(), "release")
+	build = cluster.SubmitProgram(orderProgram, "release="+releasePath)
+	return build, func() {
+		t.Helper()
+		e2e.CreateFile(t, releasePath)
+		ended := cluster.WaitForBuild(build)
+		lines := strings.Split(strings.TrimSpace(cluster.RunAllstop("logs", build).RequireSuccess(t)), "\n")
+		e2e.RequireResult(t, strconv.Itoa(len(lines)), ended)
+		require.Greater(t, len(lines), 150*12)
+		for ticket, line := range lines {
+			require.True(t, strings.HasSuffix(line, "ticket "+strconv.Itoa(ticket)), "line %d is %q", ticket, line)
+		}
 	}
 }
 
@@ -73,17 +93,17 @@ func waitForState(t *testing.T, cluster *harness.Cluster, build, name string, st
 func TestMainRecoversAfterACrashWhileRunning(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, 5)
-	build := cluster.SubmitProgram(orderProgram)
+	build, requireTicketsOnce := submitOrderProgram(t, cluster)
 	member := cluster.GetMember(pauseAndFindMain(t, cluster, build))
 	cluster.RunAllstop("resume", build).RequireSuccess(t)
 	require.NoError(t, syscall.Kill(member.PID, syscall.SIGKILL))
-	requireTicketsOnce(t, cluster, build)
+	requireTicketsOnce()
 }
 
 func TestNodeDiesDuringAPause(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, 3)
-	build := cluster.SubmitProgram(orderProgram)
+	build, requireTicketsOnce := submitOrderProgram(t, cluster)
 	node := pauseAndFindMain(t, cluster, build)
 	before := cluster.InspectBuild(build)
 	cluster.KillMember(node)
@@ -99,35 +119,32 @@ func TestNodeDiesDuringAPause(t *testing.T) {
 		}
 	}
 	cluster.RunAllstop("resume", build).RequireSuccess(t)
-	requireTicketsOnce(t, cluster, build)
+	requireTicketsOnce()
 }
 
 func TestSilentNodeIsNeverShownAsStoppedAndIsFenced(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, 5)
-	// The threads on the node of main need no commits for their messages, so they could otherwise end long before the others.
-	releasePath := filepath.Join(t.TempDir(), "release")
-	build := cluster.SubmitProgram(orderProgram, "release="+releasePath)
+	build, requireTicketsOnce := submitOrderProgram(t, cluster)
 	member := cluster.GetMember(pauseAndFindMain(t, cluster, build))
 	cluster.RunAllstop("resume", build).RequireSuccess(t)
 	require.NoError(t, syscall.Kill(member.PID, syscall.SIGSTOP))
 	cluster.RunAllstop("pause", build).RequireSuccess(t)
 	snapshot := cluster.InspectBuild(build)
-	require.Len(t, snapshot.Threads, 13)
+	require.Len(t, snapshot.Threads, 14)
 	for _, thread := range snapshot.Threads {
 		require.False(t, thread.Node == member.Name && thread.State == "stopped", "%+v", thread)
 	}
 	waitForState(t, cluster, build, "main", "lost")
 	cluster.RunAllstop("resume", build).RequireSuccess(t)
 	require.NoError(t, syscall.Kill(member.PID, syscall.SIGCONT))
-	e2e.CreateFile(t, releasePath)
-	requireTicketsOnce(t, cluster, build)
+	requireTicketsOnce()
 }
 
 func TestStopSurvivesTheCoordinator(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, 4, "--controllers", "3")
-	build := cluster.SubmitProgram(orderProgram)
+	build, requireTicketsOnce := submitOrderProgram(t, cluster)
 	pauseAndFindMain(t, cluster, build)
 	before, log := cluster.InspectBuild(build), cluster.RunAllstop("logs", build).RequireSuccess(t)
 	listing := harness.DecodeJSON[struct {
@@ -139,7 +156,7 @@ func TestStopSurvivesTheCoordinator(t *testing.T) {
 	require.Equal(t, before.Messages, after.Messages)
 	require.Equal(t, log, cluster.RunAllstop("logs", build).RequireSuccess(t))
 	cluster.RunAllstop("resume", build).RequireSuccess(t)
-	requireTicketsOnce(t, cluster, build)
+	requireTicketsOnce()
 }
 
 func TestWholeClusterRestart(t *testing.T) {
