@@ -3,6 +3,7 @@ package command
 import (
 	"context"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"allstop/internal/command/kernel"
 )
@@ -88,6 +90,8 @@ func TestInPlaceCommandHasStateOfPlainChild(t *testing.T) {
 	const prelude = `umask 027; ulimit -Sn 300; ulimit -Ss 4096; ulimit -St 999; export A='b c'; echo token >jobs; exec 3<jobs 4>/dev/null 9<jobs </dev/null; `
 	const script = `umask; ulimit -a; nice; pwd; env; cat <&3; ls /proc/self/fd; readlink /proc/self/fd/0 /proc/self/ns/mnt; cat /proc/self/oom_score_adj
 		grep -E '^(SigBlk|SigIgn|NoNewPrivs|Seccomp|Cap|Uid|Cpus_allowed)' /proc/self/status`
+	// Whether a descriptor that this process has inherited survives os/exec depends on the numbers of its other descriptors.
+	require.NoError(t, unix.CloseRange(3, math.MaxInt32, unix.CLOSE_RANGE_CLOEXEC))
 	runInPlaceForFreezers(t, func(t *testing.T, group *Group) {
 		client := newClient(t, prelude+`exec nice -n 3 "$@"`, group.runner.GetFreezer(), "", script)
 		plain := newClient(t, prelude+`exec nice -n 3 /bin/sh -c "$4"`, "", "", script)

@@ -19,6 +19,13 @@ func (m *testMember) stallDisk() (release func()) {
 	return release
 }
 
+// disableSync makes the duration of the member's transactions independent of the other users of the host's disk.
+func (m *testMember) disableSync() {
+	release := m.stallDisk()
+	defer release()
+	m.node.storage.database.NoSync = true
+}
+
 func TestStalledDisksOfAllMembersDelayOnlyCommands(t *testing.T) {
 	t.Parallel()
 	for _, memberCount := range []int{1, 3} {
@@ -81,6 +88,9 @@ func TestLeaderWithFullWriteQueueIsReplaced(t *testing.T) {
 	t.Parallel()
 	group := startTestGroup(t, 3)
 	leader, followers := group.splitByRole()
+	for _, follower := range followers {
+		follower.disableSync()
+	}
 	release := leader.stallDisk()
 	commands := generateCommands("command", maxQueuedWriteCount+1)
 	followers[0].proposeCommands(commands...)

@@ -137,7 +137,8 @@ func holdInStateD(t *testing.T, pid int) bool {
 	}
 	require.NoError(t, os.WriteFile(cgroup+"/freezer.state", []byte("FROZEN"), 0))
 	harness.WaitUntil(t, "the process is frozen", func() bool { return e2e.ReadFile(cgroup+"/freezer.state") == "FROZEN\n" })
-	return strings.Contains(e2e.ReadFile(fmt.Sprintf("/proc/%d/stat", pid)), ") D ")
+	// A process that is already exiting does not join the cgroup, but can be in state D for a moment.
+	return e2e.ReadFile(cgroup+"/cgroup.procs") != "" && strings.Contains(e2e.ReadFile(fmt.Sprintf("/proc/%d/stat", pid)), ") D ")
 }
 
 func TestCommandInUninterruptibleSleep(t *testing.T) {
