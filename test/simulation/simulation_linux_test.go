@@ -1,16 +1,20 @@
 package main
 
 import (
+	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"allstop/test/harness"
 )
 
 func TestSimulation(t *testing.T) {
-	harness.SkipUnlessLong(t) // It compiles the product and the standard library again.
+	directories, err := exec.Command("go", "env", "GOROOT", "GOMODCACHE").Output()
+	require.NoError(t, err)
+	if root, moduleCache, _ := strings.Cut(strings.TrimSpace(string(directories)), "\n"); strings.HasPrefix(root, moduleCache) {
+		t.Skip("go build -overlay cannot patch a toolchain in GOMODCACHE; install the Go version of go.mod")
+	}
 	binaryPath, err := buildSimulator(t.Context(), t.TempDir())
 	require.NoError(t, err)
 	options := runOptions{binaryPath: binaryPath, scheduleCount: 40}
