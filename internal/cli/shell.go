@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/codes"
@@ -113,8 +114,9 @@ func listSources(ctx context.Context, stop *debugger.Stop, thread *debugger.Thre
 	sources, size := map[string][]byte{}, 0
 	frames, _ := stop.ListNativeFrames(ctx, thread) // GDB works without sources.
 	for _, frame := range frames {
-		if frame.Source != nil && sources[frame.File] == nil && fs.ValidPath(frame.File) && size+len(frame.Source) <= limits.NativeSourceSize {
-			sources[frame.File], size = frame.Source, size+len(frame.Source)
+		// GDB also looks for an absolute path below the directory of the sources.
+		if name := strings.TrimPrefix(frame.File, "/"); frame.Source != nil && sources[name] == nil && fs.ValidPath(name) && size+len(frame.Source) <= limits.NativeSourceSize {
+			sources[name], size = frame.Source, size+len(frame.Source)
 		}
 	}
 	return sources

@@ -43,7 +43,8 @@ func (p *linuxPlatform) prepareSession(ctx context.Context, c *Command, state *s
 	if err != nil {
 		return nil, err
 	}
-	return slices.Concat([]string{"gdb", "--quiet", process.Image.GetExecutable(), filepath.Join(viewPath, process.CorePath)}, session.Argv), nil
+	sourceFlag := "--directory=" + supervisor.Directory(viewPath).GetWorkPath()
+	return slices.Concat([]string{"gdb", "--quiet", sourceFlag, process.Image.GetExecutable(), filepath.Join(viewPath, process.CorePath)}, session.Argv), nil
 }
 
 func writeSources(directory supervisor.Directory, sources map[string][]byte) error {

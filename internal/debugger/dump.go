@@ -160,8 +160,11 @@ func (s *Stop) selectDumpCommands(targets []*pb.CommandTarget) []*pb.NativeComma
 		isTarget[target.Thread] = true
 	}
 	commands := slices.DeleteFunc(slices.Clone(s.dump.Content.Commands), func(command *pb.NativeCommand) bool { return !isTarget[command.Thread] })
-	slices.SortFunc(commands, func(a, b *pb.NativeCommand) int { return cmp.Compare(a.Thread, b.Thread) })
-	return commands
+	// An edge may have failed on a node and then on the client, which keeps no crashed process.
+	slices.SortFunc(commands, func(a, b *pb.NativeCommand) int {
+		return cmp.Or(cmp.Compare(a.Thread, b.Thread), cmp.Compare(len(b.Processes), len(a.Processes)))
+	})
+	return slices.CompactFunc(commands, func(a, b *pb.NativeCommand) bool { return a.Thread == b.Thread })
 }
 
 // fetchRecordings asks the stopped nodes for the recording of thread, or for all recordings if that is 0.

@@ -17,6 +17,7 @@ import (
 	"allstop/test/harness/e2e"
 )
 
+// The edge crashes on a node, which keeps the evidence, and then again on the client.
 func TestFailedNinjaEdge(t *testing.T) {
 	t.Parallel()
 	requirePrograms(t, "cc", "gdb", "unshare")
@@ -29,24 +30,24 @@ func TestFailedNinjaEdge(t *testing.T) {
 rule compile
   command = cc -g $in -o $out
 rule check
-  command = echo partial >$out; rm removed; ln -s unused.txt link; ./test
+  command = echo partial >$out; rm removed; ln -s unused.txt link; cat link; ./test
 build test: compile test.c
 build result: check test
 `} {
 		require.NoError(t, os.WriteFile(filepath.Join(source, name), []byte(content), 0o644))
 	}
 	cluster := harness.StartCluster(t, 3, "--controllers", "1")
-	build := harness.DecodeJSON[dapclient.Build](t, cluster.RunAllstop("ninja", "-C", source, "--json").Stdout)
+	build := cluster.WaitForBuild(harness.DecodeJSON[dapclient.Build](t, cluster.RunAllstop("ninja", "-C", source, "--json", "--remote", "test").Stdout).Build)
 	e2e.RequireFailure(t, build, "exited with code 139")
 	thread := regexp.MustCompile(`thread (\d+) \(result\)`).FindStringSubmatch(build.Error)[1]
 
 	for range 2 {
-		require.Equal(t, source+"\nunused\npartial\nlink\nresult\ntest\ntest.c\nunused.txt\n", cluster.RunAllstop("shell", build.Build, thread, "--",
-			"sh", "-ec", "pwd; cat link result; ls | grep -v ninja; rm test test.c; echo changed >result").RequireSuccess(t))
+		require.Equal(t, source+"\nunused\npartial\nlink\nresult\ntest\nunused.txt\n", cluster.RunAllstop("shell", build.Build, thread, "--",
+			"sh", "-ec", "pwd; cat link result; ls | grep -v ninja; rm test; echo changed >result").RequireSuccess(t))
 	}
 	require.Contains(t, cluster.RunAllstop("gdb", build.Build, thread, "--", "-batch").RequireSuccess(t), "2\t    return *(volatile int *)0;")
-	command := cluster.NewCommand("debug", filepath.Join(source, "build.ninja"))
-	command.Stdin = strings.NewReader("run\nframe 0\n")
+	command := cluster.NewCommand("debug", "--attach", build.Build)
+	command.Stdin = strings.NewReader("frame 0\n")
 	require.Contains(t, harness.RunCommand(t, command).Stdout, "#0  main at "+source+"/test.c:2\n2\t    return *(volatile int *)0;")
 
 	directory := filepath.Join(source, "export")
@@ -56,7 +57,7 @@ build result: check test
 	result := harness.RunCommand(t, exec.Command(filepath.Join(directory, "rerun.sh")))
 	require.Equal(t, "partial\n", e2e.ReadFile(filepath.Join(directory, "run", "work", source, "result")), result.Stderr)
 	require.Contains(t, []int{139, -1}, result.ExitCode, "a shell may execute its last command directly")
-	require.FileExists(t, filepath.Join(source, "removed"))
+	require.Equal(t, "partial\n", e2e.ReadFile(filepath.Join(source, "result")), "the shells must not change the user's files")
 }
 
 func TestCoreFileIsNoOutput(t *testing.T) {
