@@ -13,7 +13,6 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [event-log-replication](event-log-replication.md) | The replicated log behind recovery and replay, and its cost |
 | [message-path](message-path.md) | Why messages go through routers, after direct links collapsed on 600 machines |
 | [control-isolation](control-isolation.md) | The queues in which stops waited behind data |
-| [ninja-parity](ninja-parity.md) | The independent comparison with Ninja: scenarios, random graphs, faults and real projects |
 | [ninja-engine](ninja-engine.md) | Why the client is Ninja, after a design that planned on the pool gave wrong results |
 | [user-files](user-files.md) | How a command on a node sees the user's own files, and why its result can be trusted |
 | [shared-cache](shared-cache.md) | One cache for all users and directories, and the ways in which a directory leaks into an output |
@@ -96,6 +95,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | Entry | Subject |
 |---|---|
 | [ninja-pool](ninja-pool.md) | Which commands are understood; edges and tests as threads that the client drives; acceptance, installation and failures |
+| [test-runner](test-runner.md) | `allstop test`: the outcomes of CTest and Meson, and the order of tests |
 | [client-agent](client-agent.md) | The client as a member of its build: calls that run once, its part in stops, and its death |
 | [in-place-commands](in-place-commands.md) | Freezing the client's own commands, with daemons, terminals, debuggers and sanitizers |
 | [command-isolation](command-isolation.md) | Namespaces, the memory limit, and freezing without signals |
@@ -132,6 +132,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 |---|---|
 | [model-checking](model-checking.md) | Simulations and Promela models |
 | [fault-suite](fault-suite.md) | The independent fault suite, its mutants and its runs |
+| [ninja-parity](ninja-parity.md) | The independent comparison with Ninja: scenarios, random graphs, faults and real projects |
 | [network-faults](network-faults.md) | Partitions, packet loss and delay on real packets, and what they found |
 | [black-box-audit](black-box-audit.md) | The independent check of the interface |
 | [second-audit](second-audit.md) | The independent check of Ninja builds, the cache, native inspection and replay |
@@ -147,10 +148,8 @@ These describe designs that have been replaced. Their measurements explain why.
 
 | Entry | Subject | Superseded by |
 |---|---|---|
-| [ninja](ninja.md) | Running Ninja manifests: what is out of date, scheduling, and outputs | [ninja-parity](ninja-parity.md) | The independent comparison with Ninja: scenarios, random graphs, faults and real projects |
-| [ninja-engine](ninja-engine.md) and [ninja-pool](ninja-pool.md) |
-| [ninja-rebuilds](ninja-rebuilds.md) | Stale outputs of Ninja builds, and the time of one edit and of a cached checkout | [ninja-parity](ninja-parity.md) | The independent comparison with Ninja: scenarios, random graphs, faults and real projects |
-| [ninja-engine](ninja-engine.md) |
+| [ninja](ninja.md) | Running Ninja manifests: what is out of date, scheduling, and outputs | [ninja-engine](ninja-engine.md) and [ninja-pool](ninja-pool.md) |
+| [ninja-rebuilds](ninja-rebuilds.md) | Stale outputs of Ninja builds, and the time of one edit and of a cached checkout | [ninja-engine](ninja-engine.md) |
 | [ninja-fidelity](ninja-fidelity.md) | Concurrent writes, permissions and ignored files in Ninja builds | [ninja-pool](ninja-pool.md) and [user-files](user-files.md) |
 | [cold-builds](cold-builds.md) | Cold Ninja builds: idle nodes, priorities, prefetching, and the cost of interception | [ninja-pool](ninja-pool.md) and [recording-cost](recording-cost.md) |
 | [command-views](command-views.md) | Trees at their real paths, and recording what a command uses: seccomp against FUSE | [user-files](user-files.md); the choice of seccomp stands |
