@@ -131,6 +131,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | Entry | Subject |
 |---|---|
 | [model-checking](model-checking.md) | Simulations and Promela models |
+| [typed-ids](typed-ids.md) | Types for builds, terms, epochs and nodes in generated code, and less of that code |
 | [fault-suite](fault-suite.md) | The independent fault suite, its mutants and its runs |
 | [ninja-parity](ninja-parity.md) | The independent comparison with Ninja: scenarios, random graphs, faults and real projects |
 | [network-faults](network-faults.md) | Partitions, packet loss and delay on real packets, and what they found |

@@ -42,7 +42,7 @@ type Config struct {
 	Directory string
 	// Capacity bounds the bytes in Directory.
 	Capacity  int64
-	NodeName  string
+	NodeName  ids.Node
 	Artifacts *artifact.Service
 	Peers     *transport.Peers
 	// Mesh may be nil if the pool has no other node.
@@ -190,7 +190,7 @@ func (c *Cache) sendEntry(ctx context.Context, key Key, selector uint64, entry *
 func isDead(node *pb.NodeStatus) bool { return node.Health == pb.NodeHealth_NODE_HEALTH_DEAD }
 
 // findOwner returns the name of the node that holds the record of key.
-func (c *Cache) findOwner(key Key) string {
+func (c *Cache) findOwner(key Key) ids.Node {
 	owner, bestScore := c.config.NodeName, uint64(0)
 	for _, node := range c.config.ListNodes() {
 		name := node.Record.Peer.Name
@@ -203,7 +203,7 @@ func (c *Cache) findOwner(key Key) string {
 
 // callNode passes request to callLocally if name is this node, and otherwise to callRemotely. The callee hashes verifiedSize bytes.
 func callNode[Request, Response any](
-	ctx context.Context, c *Cache, name string, verifiedSize int64, request Request, callLocally func(Request) (*Response, error),
+	ctx context.Context, c *Cache, name ids.Node, verifiedSize int64, request Request, callLocally func(Request) (*Response, error),
 	callRemotely func(pb.ActionCacheServiceClient, context.Context, Request, ...grpc.CallOption) (*Response, error),
 ) (*Response, error) {
 	if name == c.config.NodeName {

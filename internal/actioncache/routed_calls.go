@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"allstop/internal/ids"
 	"allstop/internal/mesh"
 	"allstop/internal/pb"
 )
@@ -50,7 +51,7 @@ func newRoutedCalls(m *mesh.Mesh, c *Cache) *routedCalls {
 	return r
 }
 
-func (r *routedCalls) serveCall(c *Cache, caller string, call *pb.CacheCall) {
+func (r *routedCalls) serveCall(c *Cache, caller ids.Node, call *pb.CacheCall) {
 	var result message
 	var err error
 	switch request := call.Request.(type) {
@@ -74,7 +75,7 @@ func (r *routedCalls) serveCall(c *Cache, caller string, call *pb.CacheCall) {
 }
 
 // callNode waits for the response of the node name for up to timeout. isAnswered is false if the caller must ask directly.
-func (r *routedCalls) callNode(ctx context.Context, name string, call *pb.CacheCall, timeout time.Duration, result message) (isAnswered bool, err error) {
+func (r *routedCalls) callNode(ctx context.Context, name ids.Node, call *pb.CacheCall, timeout time.Duration, result message) (isAnswered bool, err error) {
 	if call.Id = rand.Uint64(); call.SizeVT() > maxRoutedSize {
 		return false, nil
 	}

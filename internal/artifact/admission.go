@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 )
@@ -68,7 +69,7 @@ func (s *readServer) waitForTransferPermit(stream *transport.Stream) error {
 
 // readClass names the reads that share permits.
 type readClass struct {
-	source  string
+	source  ids.Node
 	isSmall bool
 }
 

@@ -110,7 +110,7 @@ func checkCount(count, limit int) error {
 	return nil
 }
 
-func (id contentID) newRef(node string) *pb.ArtifactRef {
+func (id contentID) newRef(node ids.Node) *pb.ArtifactRef {
 	return &pb.ArtifactRef{Digest: id.digest[:], Size: id.size, Node: node}
 }
 

@@ -40,7 +40,7 @@ type testCluster struct {
 
 	mutex     sync.Mutex
 	statuses  []*pb.NodeStatus
-	addresses map[[2]string]string // {from, to} -> the address that from dials
+	addresses map[[2]ids.Node]string // {from, to} -> the address that from dials
 	expired   map[ids.Build]bool
 	ended     sync.Map // build -> true
 	// tunnelAddress is that of a controller that only carries tunnels.
@@ -73,7 +73,7 @@ type testNode struct {
 // testView is the Pool of one member.
 type testView struct {
 	cluster *testCluster
-	name    string
+	name    ids.Node
 }
 
 func (v testView) ListNodes() []*pb.NodeStatus {
@@ -84,7 +84,7 @@ func (v testView) ListNodes() []*pb.NodeStatus {
 	}
 	statuses := slices.Clone(v.cluster.statuses)
 	for index, status := range statuses {
-		if address, found := v.cluster.addresses[[2]string{v.name, status.GetRecord().GetPeer().GetName()}]; found {
+		if address, found := v.cluster.addresses[[2]ids.Node{v.name, status.GetRecord().GetPeer().GetName()}]; found {
 			statuses[index] = status.CloneVT()
 			statuses[index].Record.Peer.Address = address
 		}
@@ -112,7 +112,7 @@ func (c *testCluster) startTunnelServer() {
 	c.tunnelAddress = controller.Target.Address
 	controller.Server.HandleTunnels(func(name, token string) bool {
 		c.tunnelCount.Add(1)
-		found, _ := c.members.Load(name)
+		found, _ := c.members.Load(ids.Node(name))
 		n := found.(*testNode)
 		if n.hasNoSession.Load() {
 			return false
@@ -134,7 +134,7 @@ func startCountedCluster(t testing.TB, nodeCount int) *testCluster {
 func newCluster(t testing.TB, nodeCount int, countsTraffic bool) *testCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 4*testTimeout)
 	t.Cleanup(cancel)
-	c := &testCluster{t: t, ctx: ctx, pool: transporttest.NewPool(t), addresses: map[[2]string]string{}, expired: map[ids.Build]bool{}}
+	c := &testCluster{t: t, ctx: ctx, pool: transporttest.NewPool(t), addresses: map[[2]ids.Node]string{}, expired: map[ids.Build]bool{}}
 	c.countsTraffic = countsTraffic
 	c.startTunnelServer()
 	for index := range nodeCount {
@@ -233,13 +233,13 @@ func (n *testNode) restartNode(directory string) *testNode {
 
 // limitLink makes each connection from the named member to target go silent after target has
 // sent byteLimit bytes on it.
-func (c *testCluster) limitLink(from string, target *testNode, byteLimit int64) {
+func (c *testCluster) limitLink(from ids.Node, target *testNode, byteLimit int64) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(c.t, err)
 	context.AfterFunc(c.ctx, func() { listener.Close() })
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.addresses[[2]string{from, target.name}] = listener.Addr().String()
+	c.addresses[[2]ids.Node{from, target.name}] = listener.Addr().String()
 	address := c.statuses[target.index].GetRecord().GetPeer().GetAddress()
 	go func() {
 		for {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"allstop/internal/ids"
 )
 
 const (
@@ -25,11 +27,11 @@ type readerTable struct {
 }
 
 type readerTree struct {
-	readers []string // in level order, without the root
+	readers []ids.Node // in level order, without the root
 }
 
 // assignReader returns the node that reader must ask instead, or "" if this node serves it.
-func (t *readerTable) assignReader(id contentID, reader string) string {
+func (t *readerTable) assignReader(id contentID, reader ids.Node) ids.Node {
 	if reader == "" {
 		return ""
 	}

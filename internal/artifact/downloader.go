@@ -35,21 +35,21 @@ type Downloader struct {
 	// queue holds the downloads with ranges that have not been requested.
 	queue downloadQueue
 	// smallDownloads holds the small ones among them by holder, oldest first, and some that have left the queue.
-	smallDownloads map[string][]*Download
+	smallDownloads map[ids.Node][]*Download
 	startedCount   uint64
 	windowUsage    int64
 }
 
 // NewDownloader returns a downloader that works until ctx ends.
 func NewDownloader(ctx context.Context, callGateway GatewayCaller, build ids.Build) *Downloader {
-	return &Downloader{ctx: ctx, callGateway: callGateway, build: build, smallDownloads: map[string][]*Download{}}
+	return &Downloader{ctx: ctx, callGateway: callGateway, build: build, smallDownloads: map[ids.Node][]*Download{}}
 }
 
 // Download is the transfer of one artifact.
 type Download struct {
 	downloader *Downloader
 	id         contentID
-	holder     string
+	holder     ids.Node
 	// ranges receives each range when it is requested, and never blocks.
 	ranges chan *requestedRange
 	done   chan struct{}

@@ -83,7 +83,7 @@ func TestWaitingDownloadsAreRequestedByPriorityAndInBatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		connection := blockedConnection{requests: make(chan *pb.ReadRangesRequest, 100), permits: make(chan struct{})}
 		downloader := NewDownloader(t.Context(), newFixedCaller(connection), testBuild)
-		startDownload := func(ctx context.Context, holder string, size int, priority int64) *Download {
+		startDownload := func(ctx context.Context, holder ids.Node, size int, priority int64) *Download {
 			return downloader.StartDownload(ctx, computeID(make([]byte, size)).newRef(holder), filepath.Join(t.TempDir(), "output"), priority)
 		}
 		var downloads []*Download
@@ -97,7 +97,7 @@ func TestWaitingDownloadsAreRequestedByPriorityAndInBatches(t *testing.T) {
 		raised.SetPriority(3)
 		cancel()
 		require.ErrorIs(t, cancelled.Wait(), context.Canceled)
-		for _, holder := range []string{"raised", "high", "low"} {
+		for _, holder := range []ids.Node{"raised", "high", "low"} {
 			synctest.Wait()
 			require.Empty(t, connection.requests)
 			connection.permits <- struct{}{}

@@ -162,14 +162,14 @@ func TestReadersOfOneArtifactFormTree(t *testing.T) {
 
 func TestEachReaderIsRedirectedOnceToAnEarlierOne(t *testing.T) {
 	var table readerTable
-	id, childCounts, isKnown := contentID{size: redirectSize}, map[string]int{}, map[string]bool{}
+	id, childCounts, isKnown := contentID{size: redirectSize}, map[ids.Node]int{}, map[ids.Node]bool{}
 	for index := range 300 {
 		reader := strconv.Itoa(index)
-		parent := table.assignReader(id, reader)
-		require.Equal(t, parent, table.assignReader(id, reader))
+		parent := table.assignReader(id, ids.Node(reader))
+		require.Equal(t, parent, table.assignReader(id, ids.Node(reader)))
 		require.True(t, parent == "" || isKnown[parent], "parent %q of reader %s is not an earlier reader", parent, reader)
 		childCounts[parent]++
-		isKnown[reader] = true
+		isKnown[ids.Node(reader)] = true
 		require.LessOrEqual(t, childCounts[parent], fanOut)
 	}
 }
@@ -187,7 +187,7 @@ func TestReaderWaitsForSlowParentAndThenTurnsToRoot(t *testing.T) {
 	stalled.temporary.Store(temporary)
 	parent.fetches.active.Store(id, stalled)
 	source := reader.remote.getView().membersByName[root.name]
-	for _, name := range []string{parent.name, "second", "third"} {
+	for _, name := range []ids.Node{parent.name, "second", "third"} {
 		request := &pb.ReadArtifactRequest{Digest: ref.GetDigest(), Size: id.size, Reader: name}
 		_, err := reader.remote.callRead(c.ctx, source, request, testTimeout, func(*pb.ArtifactChunk, uint32) error { return nil })
 		require.NoError(t, err)

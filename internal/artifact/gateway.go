@@ -111,7 +111,7 @@ func (g *gateway) Reuse(ctx context.Context, request *pb.UploadRequest) (*pb.Reu
 }
 
 // newUploadedRef keeps the replica group that the user names, so that the output of an earlier build stays where it is.
-func newUploadedRef(requested *pb.ArtifactRef, holder string) *pb.ArtifactRef {
+func newUploadedRef(requested *pb.ArtifactRef, holder ids.Node) *pb.ArtifactRef {
 	return &pb.ArtifactRef{Digest: requested.Digest, Size: requested.Size, ReplicaGroup: requested.ReplicaGroup, Node: holder}
 }
 
@@ -193,7 +193,7 @@ func (g *gateway) UploadStream(stream uploadReceiver) error {
 
 // forwardUpload passes the chunks of stream to node. The gateway keeps none, so if that node fails, failureCode
 // makes the client repeat the upload, to another one. Time spent waiting for the user is not a stall.
-func (g *gateway) forwardUpload(stream uploadReceiver, node string, header *pb.WriteArtifactRequest, failureCode codes.Code) error {
+func (g *gateway) forwardUpload(stream uploadReceiver, node ids.Node, header *pb.WriteArtifactRequest, failureCode codes.Code) error {
 	ctx, cancel := context.WithCancel(stream.Context())
 	defer cancel()
 	timeout := uploadStallTimeout + estimateTransferTime(sumSizes(header.Artifacts)) + time.Duration(len(header.Artifacts))*timePerFile

@@ -59,7 +59,7 @@ func (g *gateway) PlaceInputs(ctx context.Context, request *pb.PlaceInputsReques
 	response := &pb.PlaceInputsResponse{Handles: make([]*pb.ArtifactRef, len(refs))}
 	isReused := make([]bool, len(refs))
 	for _, usesHandles := range []bool{true, false} {
-		indexesByNode := map[string][]int{}
+		indexesByNode := map[ids.Node][]int{}
 		for index, ref := range refs {
 			hint := getHint(ref)
 			if isReused[index] || usesHandles && !isUsable(view.membersByName[hint.node]) {
@@ -90,7 +90,7 @@ func (g *gateway) PlaceInputs(ctx context.Context, request *pb.PlaceInputsReques
 }
 
 // reuseInputs pins those of the artifacts with indexes that node has and user may read, and returns their indexes.
-func (g *gateway) reuseInputs(ctx context.Context, user identity.Identity, request *pb.PlaceInputsRequest, node string, indexes []int) []int {
+func (g *gateway) reuseInputs(ctx context.Context, user identity.Identity, request *pb.PlaceInputsRequest, node ids.Node, indexes []int) []int {
 	ctx, cancel := context.WithTimeout(ctx, inputReuseTimeout)
 	defer cancel()
 	query := &pb.LocateRequest{BuildLimit: reuseBuildLimit}

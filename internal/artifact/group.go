@@ -5,6 +5,7 @@ import (
 	"math"
 	"sync/atomic"
 
+	"allstop/internal/ids"
 	"allstop/internal/membership"
 	"allstop/internal/pb"
 )
@@ -66,7 +67,7 @@ func (s *groupSequence) assignGroup(size int64) replicaGroup {
 
 // locationHint specifies where to look for an artifact first. A wrong one costs a search of all nodes.
 type locationHint struct {
-	node  string
+	node  ids.Node
 	group replicaGroup
 }
 

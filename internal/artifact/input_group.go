@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"allstop/internal/ids"
 	"allstop/internal/membership"
 )
 
@@ -45,7 +46,7 @@ func selectByDigest(holders []*member, name digest) *member {
 
 // listAncestors returns the parent of the node name in the tree of group, the parent of that, and so on. A parent has a
 // higher score than its child in any view, so requests form no cycle.
-func (v *poolView) listAncestors(group replicaGroup, name string) (ancestors []*member) {
+func (v *poolView) listAncestors(group replicaGroup, name ids.Node) (ancestors []*member) {
 	ranking := v.rankMembers(group, func(m *member) bool { return m.GetName() == name || m.acceptsReplicas() && !m.isImpaired() })
 	for rank := slices.Index(ranking, v.membersByName[name]); rank >= inputFanOut; {
 		rank = rank/inputFanOut - 1

@@ -51,7 +51,7 @@ func (c *testCluster) uploadInputs(callGateway GatewayCaller, build ids.Build, c
 	return refs, int(counter.Load())
 }
 
-func (c *testCluster) findNode(name string) *testNode {
+func (c *testCluster) findNode(name ids.Node) *testNode {
 	return c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.name == name })]
 }
 
@@ -113,7 +113,7 @@ func TestForgedHandleGrantsNoAccess(t *testing.T) {
 			return sendUpload(stream, header, func(handle chunkHandler) error { return encodeSources([]Source{guess}, handle) })
 		})
 		require.Equal(t, codes.InvalidArgument, status.Code(err))
-		for _, holder := range []string{"", c.nodes[0].name, c.nodes[1].name} {
+		for _, holder := range []ids.Node{"", c.nodes[0].name, c.nodes[1].name} {
 			for _, group := range []replicaGroup{groupByDigest, newInputGroup("bob")} {
 				forged := locationHint{holder, group}.newRef(contentID{digest(private.Digest), private.Size})
 				for _, n := range c.nodes {

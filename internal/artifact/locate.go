@@ -194,7 +194,7 @@ func (r *Remote) locateOnNode(ctx context.Context, target *member, request *pb.L
 }
 
 // confirmHolder returns the node name if it has a copy of id, and ErrLost if it has none or is dead.
-func (r *Remote) confirmHolder(ctx context.Context, id contentID, name string) (*member, error) {
+func (r *Remote) confirmHolder(ctx context.Context, id contentID, name ids.Node) (*member, error) {
 	holder := r.getView().membersByName[name]
 	if holder == nil || r.isSelf(holder) {
 		return nil, newLostError(id.digest)

@@ -3,6 +3,7 @@ package artifact
 import (
 	"slices"
 
+	"allstop/internal/ids"
 	"allstop/internal/membership"
 	"allstop/internal/pb"
 )
@@ -38,7 +39,7 @@ func (m *member) acceptsReplicas() bool { return !m.isDead() && !m.isDraining }
 type poolView struct {
 	nodes         []*pb.NodeStatus
 	members       []*member
-	membersByName map[string]*member
+	membersByName map[ids.Node]*member
 	// hasZones is true if the nodes that accept replicas have at least two zone labels.
 	hasZones bool
 	// fingerprint changes whenever placement or the validity of a confirmed replica may.
@@ -48,7 +49,7 @@ type poolView struct {
 }
 
 func newPoolView(nodes []*pb.NodeStatus) *poolView {
-	view := &poolView{nodes: slices.Clone(nodes), membersByName: make(map[string]*member, len(nodes))}
+	view := &poolView{nodes: slices.Clone(nodes), membersByName: make(map[ids.Node]*member, len(nodes))}
 	zones := map[string]bool{}
 	for _, node := range nodes {
 		record := node.GetRecord()

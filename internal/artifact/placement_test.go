@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/ids"
 	"allstop/internal/membership"
 	"allstop/internal/pb"
 )
@@ -15,7 +16,7 @@ import (
 func newTwoZoneView(nodeCount int) *poolView {
 	var nodes []*pb.NodeStatus
 	for index := range nodeCount {
-		record := &pb.NodeRecord{Peer: &pb.Peer{Name: fmt.Sprint("node-", index)}, Labels: map[string]string{"zone": fmt.Sprint(index % 2)}}
+		record := &pb.NodeRecord{Peer: &pb.Peer{Name: ids.Node(fmt.Sprint("node-", index))}, Labels: map[string]string{"zone": fmt.Sprint(index % 2)}}
 		nodes = append(nodes, &pb.NodeStatus{Record: record})
 	}
 	return newPoolView(nodes)
@@ -70,7 +71,7 @@ func TestPlacementByDigestUsesFewSetsOfNodes(t *testing.T) {
 // References and pin records hold replica groups, so a new release must compute the same placements.
 func TestPlacementOfStoredArtifactsIsConstant(t *testing.T) {
 	view := newTwoZoneView(30)
-	listNames := func(name digest, group replicaGroup) (names []string) {
+	listNames := func(name digest, group replicaGroup) (names []ids.Node) {
 		for _, m := range view.selectReplicas(name, group, (*member).acceptsReplicas) {
 			names = append(names, m.GetName())
 		}
@@ -78,6 +79,6 @@ func TestPlacementOfStoredArtifactsIsConstant(t *testing.T) {
 	}
 	group := newReplicaGroup(view.membersByName["node-7"].nameHash, 3)
 	assert.Equal(t, replicaGroup(0xf050219a87d30003), group)
-	assert.Equal(t, []string{"node-7", "node-2", "node-9"}, listNames(digest{}, group))
-	assert.Equal(t, []string{"node-17", "node-14", "node-23"}, listNames(computeID([]byte("content")).digest, groupByDigest))
+	assert.Equal(t, []ids.Node{"node-7", "node-2", "node-9"}, listNames(digest{}, group))
+	assert.Equal(t, []ids.Node{"node-17", "node-14", "node-23"}, listNames(computeID([]byte("content")).digest, groupByDigest))
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 	"allstop/internal/wakeup"
@@ -47,11 +48,11 @@ func checkRanges(request *pb.ReadRangesRequest, response *pb.ReadRangesResponse)
 	return nil
 }
 
-func newDeadHolderError(holder string) error {
+func newDeadHolderError(holder ids.Node) error {
 	return fmt.Errorf("%w: its holder %q is dead", ErrLost, holder)
 }
 
-func newSilentHolderError(holder string, timeout time.Duration) error {
+func newSilentHolderError(holder ids.Node, timeout time.Duration) error {
 	return fmt.Errorf("%w: no answer from %s for %v", ErrUnreachable, holder, timeout)
 }
 

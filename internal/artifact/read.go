@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 	"allstop/internal/wakeup"
@@ -28,7 +29,7 @@ type readOptions struct {
 	isRecomputable bool
 	// verifyFirst and reader are as in pb.ReadArtifactRequest.
 	verifyFirst bool
-	reader      string
+	reader      ids.Node
 	// setQueueDepth, if set, receives each change of the queue_depth at which the read waits.
 	setQueueDepth func(depth uint32)
 }
@@ -127,7 +128,7 @@ func (c *contentRead) tryHolder(ctx context.Context, holder *member, round int) 
 }
 
 // streamContent completes request with the content that is still missing, and sends it.
-func (c *contentRead) streamContent(ctx context.Context, source *member, request *pb.ReadArtifactRequest) (redirect string, hasEnded bool) {
+func (c *contentRead) streamContent(ctx context.Context, source *member, request *pb.ReadArtifactRequest) (redirect ids.Node, hasEnded bool) {
 	request.Digest, request.Size, request.Offset = c.id.digest[:], c.id.size, c.offset
 	defer c.publishQueueDepth(0)
 	c.publishQueueDepth(1)
@@ -163,7 +164,7 @@ func (c *contentRead) publishQueueDepth(depth uint32) {
 // source is silent for stallTimeout. Without an error or a redirect, the content is complete.
 func (r *Remote) callRead(ctx context.Context, source *member, request *pb.ReadArtifactRequest, stallTimeout time.Duration,
 	handle func(chunk *pb.ArtifactChunk, queueDepth uint32) error,
-) (redirect string, err error) {
+) (redirect ids.Node, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	watchdog := time.AfterFunc(stallTimeout, func() { cancel(context.DeadlineExceeded) })

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/mesh"
 	"allstop/internal/pb"
 )
@@ -37,7 +38,7 @@ func newReferrals(m *mesh.Mesh, server *readServer) *referrals {
 		case err != nil:
 		case referral.IsAnswer:
 			if answer, isAwaited := r.answers.LoadAndDelete(id); isAwaited {
-				answer.(chan string) <- referral.Parent
+				answer.(chan ids.Node) <- referral.Parent
 			}
 		default:
 			if referral.IsAnswer = true; server.service.store.findCopy(id) != nil {
@@ -50,8 +51,8 @@ func newReferrals(m *mesh.Mesh, server *readServer) *referrals {
 }
 
 // findParent returns the node to read id from, or "" for holder itself.
-func (r *referrals) findParent(ctx context.Context, id contentID, holder string) string {
-	answer := make(chan string, 1)
+func (r *referrals) findParent(ctx context.Context, id contentID, holder ids.Node) ids.Node {
+	answer := make(chan ids.Node, 1)
 	r.answers.Store(id, answer)
 	defer r.answers.CompareAndDelete(id, answer)
 	r.mesh.SendMessage(holder, mesh.ProtocolReferrals, &pb.ArtifactReferral{Artifact: &pb.ArtifactRef{Digest: id.digest[:], Size: id.size}})
@@ -65,7 +66,7 @@ func (r *referrals) findParent(ctx context.Context, id contentID, holder string)
 }
 
 // requestReferral returns "" unless holder, to which this node has no connection, names a parent.
-func (c *contentRead) requestReferral(ctx context.Context, holder *member) string {
+func (c *contentRead) requestReferral(ctx context.Context, holder *member) ids.Node {
 	r := c.remote
 	// A node reads so many small workspace files that it needs a connection to their holders anyway.
 	isSmallSource := c.id.size < redirectSize && c.hint.node == ""

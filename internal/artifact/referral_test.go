@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/mesh/meshtest"
 	"allstop/internal/transport/transporttest"
 )
@@ -27,10 +28,10 @@ func TestReadersLearnTheirParentsThroughARouter(t *testing.T) {
 	for index := range 7 {
 		readers = append(readers, joinPool(fmt.Sprint("reader-", index)))
 	}
-	var parents []string
+	var parents []ids.Node
 	for _, reader := range readers {
 		parents = append(parents, reader.findParent(t.Context(), id, "holder"))
 		require.Empty(t, reader.findParent(t.Context(), contentID{size: id.size}, "holder"), "an absent artifact has no tree")
 	}
-	require.Equal(t, []string{"", "", "", "reader-0", "reader-0", "reader-0", "reader-1"}, parents)
+	require.Equal(t, []ids.Node{"", "", "", "reader-0", "reader-0", "reader-0", "reader-1"}, parents)
 }

@@ -133,7 +133,7 @@ func (r *Remote) isResponsive(m *member) bool {
 }
 
 // callStore runs a unary method of the store of the node name, given as a method expression.
-func callStore[Request, Response any](ctx context.Context, r *Remote, name string,
+func callStore[Request, Response any](ctx context.Context, r *Remote, name ids.Node,
 	method func(pb.ArtifactStoreServiceClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
 ) (Response, error) {
 	return transport.CallNode(ctx, r.peers, name, func(ctx context.Context, connection grpc.ClientConnInterface) (Response, error) {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"allstop/internal/ids"
 	"allstop/internal/membership"
 	"allstop/internal/pb"
 )
@@ -32,9 +33,11 @@ type expiringSet struct {
 	deadlines sync.Map // string -> time.Time
 }
 
-func (s *expiringSet) addKey(name string) { s.deadlines.Store(name, time.Now().Add(exclusionDuration)) }
+func (s *expiringSet) addKey(name ids.Node) {
+	s.deadlines.Store(name, time.Now().Add(exclusionDuration))
+}
 
-func (s *expiringSet) containsKey(name string) bool {
+func (s *expiringSet) containsKey(name ids.Node) bool {
 	deadline, found := s.deadlines.Load(name)
 	return found && time.Now().Before(deadline.(time.Time))
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 )
@@ -48,7 +49,7 @@ func (s *readServer) serveCall(stream *transport.Stream) error {
 	return stream.SendMessage(end, nil)
 }
 
-func (s *readServer) serveRead(request *pb.ReadArtifactRequest, stream *transport.Stream) (redirect string, err error) {
+func (s *readServer) serveRead(request *pb.ReadArtifactRequest, stream *transport.Stream) (redirect ids.Node, err error) {
 	id, err := parseRef(&pb.ArtifactRef{Digest: request.GetDigest(), Size: request.GetSize()})
 	if err != nil {
 		return "", err

@@ -44,7 +44,7 @@ type ServiceConfig struct {
 // pinned for that build. The methods are safe for concurrent use. Those with a context wait while
 // too few nodes are alive, and return ErrLost if no node has the artifact.
 type Service struct {
-	name      string
+	name      ids.Node
 	store     *store
 	remote    *Remote
 	referrals *referrals
@@ -218,7 +218,7 @@ func (s *Service) RetainArtifact(ctx context.Context, build ids.Build, ref *pb.A
 
 // hasCopyFromProducer reports whether the local copy of id came from the present incarnation of the
 // node producer, which is responsive, stays in the pool and is in another failure domain.
-func (s *Service) hasCopyFromProducer(id contentID, producer string) bool {
+func (s *Service) hasCopyFromProducer(id contentID, producer ids.Node) bool {
 	stored, view := s.store.findCopy(id), s.remote.getView()
 	self, current := view.membersByName[s.name], view.membersByName[producer]
 	return stored != nil && stored.source != nil && stored.source.GetName() == producer && view.isCurrent(stored.source) &&

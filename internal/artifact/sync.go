@@ -230,7 +230,7 @@ func (o persistOutcome) updateAttempts() error {
 		if failure.GetLost() {
 			return newLostError(a.task.name)
 		}
-		a.state, a.task.refusal = attemptRefused, a.target.GetName()+": "+failure.GetMessage()
+		a.state, a.task.refusal = attemptRefused, string(a.target.GetName())+": "+failure.GetMessage()
 	}
 	return nil
 }

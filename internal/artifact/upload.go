@@ -151,7 +151,7 @@ type inputUploader struct {
 
 	mutex       sync.Mutex
 	hints       map[digest]locationHint
-	failedNodes []string
+	failedNodes []ids.Node
 }
 
 func (u *inputUploader) newHandle(ref *pb.ArtifactRef) *pb.ArtifactRef {
@@ -165,7 +165,7 @@ func (u *inputUploader) uploadSources(ctx context.Context, sources []Source) err
 	if err != nil {
 		return err
 	}
-	sourcesByNode := map[string][]Source{}
+	sourcesByNode := map[ids.Node][]Source{}
 	for _, source := range missing {
 		source.Artifact = u.newHandle(source.Artifact)
 		sourcesByNode[source.Artifact.Node] = append(sourcesByNode[source.Artifact.Node], source)

@@ -5,8 +5,9 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 	"time"
+
+	"allstop/internal/ids"
 )
 
 const (
@@ -66,12 +67,12 @@ func (w *waitState) checkDeadline(r *Remote, operation string, silent []*member)
 
 func formatMembers(members []*member) string {
 	const maxNameCount = 5
-	var names []string
+	var names []ids.Node
 	for _, m := range members[:min(len(members), maxNameCount)] {
 		names = append(names, m.GetName())
 	}
 	if len(members) > maxNameCount {
-		return fmt.Sprintf("%s and %d more nodes", strings.Join(names, ", "), len(members)-maxNameCount)
+		return fmt.Sprintf("%s and %d more nodes", ids.JoinNodes(names), len(members)-maxNameCount)
 	}
-	return strings.Join(names, ", ")
+	return ids.JoinNodes(names)
 }

@@ -131,11 +131,11 @@ func newBuildTable(builds []*pb.BuildStatus, now time.Time) [][]string {
 
 // logListing is one line of `logs --json`.
 type logListing struct {
-	Thread     uint32 `json:"thread"`
-	ThreadName string `json:"thread_name"`
-	Node       string `json:"node"`
-	TimeMs     int64  `json:"time_ms"`
-	Text       string `json:"text"`
+	Thread     uint32   `json:"thread"`
+	ThreadName string   `json:"thread_name"`
+	Node       ids.Node `json:"node"`
+	TimeMs     int64    `json:"time_ms"`
+	Text       string   `json:"text"`
 }
 
 func (app *application) newLogsCommand() *cobra.Command {

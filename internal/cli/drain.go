@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"allstop/internal/client"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -22,22 +23,22 @@ func (app *application) newDrainCommand() *cobra.Command {
 Ctrl-C ends the waiting, not the draining. For administrators.`,
 		Args: cobra.ExactArgs(1),
 		RunE: app.wrapPoolRun(func(ctx context.Context, pool *client.Client, arguments []string) error {
-			request := &pb.DrainNodeRequest{Node: arguments[0], Draining: !undo}
+			request := &pb.DrainNodeRequest{Node: ids.Node(arguments[0]), Draining: !undo}
 			for printedState := ""; ; {
 				response, err := client.CallMethod(ctx, pool, pb.NewAdministrationServiceClient, pb.AdministrationServiceClient.DrainNode, request)
 				if err != nil {
 					return err
 				}
 				if undo {
-					return writeText(app.Stdout, request.Node+": in service")
+					return writeText(app.Stdout, string(request.Node)+": in service")
 				}
 				state := describeDraining(response)
 				if response.Drained || detach {
-					return writeText(app.Stdout, request.Node+": "+state)
+					return writeText(app.Stdout, string(request.Node)+": "+state)
 				}
 				if state != printedState {
 					printedState = state
-					_ = writeText(app.Stderr, request.Node+": "+state)
+					_ = writeText(app.Stderr, string(request.Node)+": "+state)
 				}
 				time.Sleep(drainPollInterval)
 			}

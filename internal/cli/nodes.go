@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"allstop/internal/client"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -67,7 +68,7 @@ func (app *application) newRemoveNodeCommand() *cobra.Command {
 it joins again when its agent starts. For administrators.`,
 		Args: cobra.ExactArgs(1),
 		RunE: app.wrapPoolRun(func(ctx context.Context, pool *client.Client, arguments []string) error {
-			_, err := client.CallMethod(ctx, pool, pb.NewAdministrationServiceClient, pb.AdministrationServiceClient.RemoveNode, &pb.RemoveNodeRequest{Node: arguments[0]})
+			_, err := client.CallMethod(ctx, pool, pb.NewAdministrationServiceClient, pb.AdministrationServiceClient.RemoveNode, &pb.RemoveNodeRequest{Node: ids.Node(arguments[0])})
 			if err != nil {
 				return err
 			}
@@ -81,7 +82,7 @@ func newNodeListing(node *pb.NodeStatus) nodeListing {
 	labels := map[string]string{}
 	maps.Copy(labels, record.GetLabels())
 	return nodeListing{
-		Name: record.GetPeer().GetName(), State: strings.ToLower(strings.TrimPrefix(node.Health.String(), "NODE_HEALTH_")),
+		Name: string(record.GetPeer().GetName()), State: strings.ToLower(strings.TrimPrefix(node.Health.String(), "NODE_HEALTH_")),
 		Draining: record.GetDraining(), Router: record.GetRouter(),
 		Address: record.GetPeer().GetAddress(), Labels: labels, Slots: record.GetSlots(), Speed: record.GetSpeed(),
 		SlotDemand: load.GetSlotDemand(), ThreadCount: load.GetThreadCount(), BuildCount: load.GetBuildCount(),

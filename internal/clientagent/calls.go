@@ -22,7 +22,7 @@ type Call struct {
 	Thread     ids.Thread
 	ThreadName string
 	// Node is where the thread was when it made the call.
-	Node string
+	Node ids.Node
 	// IsCommand is set for run_on_client.
 	IsCommand bool
 	// Payload comes from the pool, and must not be trusted to name a program.

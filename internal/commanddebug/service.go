@@ -60,7 +60,7 @@ func (s *Subject) getKey() threadKey { return threadKey{s.Build, s.Thread} }
 
 // Config holds the dependencies of a Service.
 type Config struct {
-	NodeName string
+	NodeName ids.Node
 	// TemporaryDirectory holds exports while they are sent. Commands must not see it.
 	TemporaryDirectory string
 	// IsDiskFull reports whether the node is short of space, so that no failed command may take any.

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/membership"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
@@ -41,7 +42,7 @@ func (s *administrationService) DrainNode(ctx context.Context, request *pb.Drain
 			action = "undrain"
 		}
 		command := &pb.PoolCommand{Kind: &pb.PoolCommand_DrainNode{DrainNode: request}}
-		if _, err := c.applyAuditedCommand(ctx, newAuditRecord(user, action, 0, request.Node), command); err != nil {
+		if _, err := c.applyAuditedCommand(ctx, newAuditRecord(user, action, 0, string(request.Node)), command); err != nil {
 			return nil, err
 		}
 	}
@@ -50,7 +51,7 @@ func (s *administrationService) DrainNode(ctx context.Context, request *pb.Drain
 	return &pb.DrainNodeResponse{Builds: builds, Drained: request.Draining && len(builds) == 0 && hasNoArtifacts}, nil
 }
 
-func (s *administrationService) findNode(name string) *pb.NodeStatus {
+func (s *administrationService) findNode(name ids.Node) *pb.NodeStatus {
 	nodes := s.controller.ListNodes()
 	if index := slices.IndexFunc(nodes, func(node *pb.NodeStatus) bool { return node.Record.Peer.Name == name }); index >= 0 {
 		return nodes[index]
@@ -67,7 +68,7 @@ func (s *administrationService) RemoveNode(ctx context.Context, request *pb.Remo
 	if c.registry.HasSession(request.Node) {
 		return nil, status.Errorf(codes.FailedPrecondition, "node %q is connected and would register again; drain it, then stop its agent", request.Node)
 	}
-	auditRecord := newAuditRecord(user, "remove node", 0, request.Node)
+	auditRecord := newAuditRecord(user, "remove node", 0, string(request.Node))
 	_, err = c.applyAuditedCommand(ctx, auditRecord, &pb.PoolCommand{Kind: &pb.PoolCommand_RemoveNode{RemoveNode: request}})
 	return &pb.Empty{}, err
 }

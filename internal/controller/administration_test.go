@@ -118,7 +118,7 @@ func BenchmarkRegistration(b *testing.B) {
 		pool := startPool(b, 3, Config{})
 		var nodes []*testNode
 		for index := range nodeCount {
-			nodes = append(nodes, pool.newNode(fmt.Sprint("node-", index)))
+			nodes = append(nodes, pool.newNode(ids.Node(fmt.Sprint("node-", index))))
 		}
 		b.StartTimer()
 		for _, node := range nodes {

@@ -177,7 +177,7 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 			c.requestMaintenance()
 		},
 	})
-	c.router = mesh.NewRouter(server, dialer, name, cmp.Or(config.PacketBudget, mesh.DefaultPacketBudget*runtime.NumCPU()))
+	c.router = mesh.NewRouter(server, dialer, ids.Node(name), cmp.Or(config.PacketBudget, mesh.DefaultPacketBudget*runtime.NumCPU()))
 	c.peers = transport.NewPeers(dialer, c)
 	c.artifacts = artifact.NewRemote(c.peers, c)
 

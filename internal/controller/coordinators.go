@@ -137,13 +137,13 @@ func (s *coordinatorSet) isTermOver(record *pb.BuildRecord) bool {
 	return term.hasTerm(record.Term) && term.isOver.Load()
 }
 
-func (s *coordinatorSet) handleFrame(node string, frame *pb.NodeFrame) {
+func (s *coordinatorSet) handleFrame(node ids.Node, frame *pb.NodeFrame) {
 	if term := (*s.terms.Load())[frame.GetBuild()]; term != nil && !term.isOver.Load() {
 		term.coordinator.HandleFrame(node, frame)
 	}
 }
 
-func (s *coordinatorSet) handleSessionStart(node string) {
+func (s *coordinatorSet) handleSessionStart(node ids.Node) {
 	for _, term := range *s.terms.Load() {
 		if !term.isOver.Load() {
 			term.coordinator.HandleSessionStart(node)

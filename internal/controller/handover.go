@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -44,7 +45,7 @@ func listSuccessors(record *pb.BuildRecord, nodes []*pb.NodeStatus, getPeerSessi
 		return nil
 	}
 	for name, sessions := range getPeerSessions() {
-		reached := slices.DeleteFunc(slices.Clone(sessions.Nodes), func(node string) bool { return !isNeeded[node] })
+		reached := slices.DeleteFunc(slices.Clone(sessions.Nodes), func(node ids.Node) bool { return !isNeeded[node] })
 		if len(sessions.Nodes) > 2*aliveCount || mayBeBlocked && 2*(len(isNeeded)-len(reached)) <= deadCount && len(sessions.Nodes) > aliveCount {
 			successors = append(successors, name)
 		}
@@ -55,8 +56,8 @@ func listSuccessors(record *pb.BuildRecord, nodes []*pb.NodeStatus, getPeerSessi
 func isDead(node *pb.NodeStatus) bool { return node.Health == pb.NodeHealth_NODE_HEALTH_DEAD }
 
 // findIrreplaceableNodes returns the names of the dead nodes with a label that only dead nodes have.
-func findIrreplaceableNodes(nodes []*pb.NodeStatus) map[string]bool {
-	names := map[string]bool{}
+func findIrreplaceableNodes(nodes []*pb.NodeStatus) map[ids.Node]bool {
+	names := map[ids.Node]bool{}
 	for _, node := range nodes {
 		if !isDead(node) {
 			continue

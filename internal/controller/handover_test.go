@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -30,14 +31,18 @@ func TestHandoverNeedsAPeerThatReachesManyMoreNodes(t *testing.T) {
 	} {
 		var nodes []*pb.NodeStatus
 		for name := range strings.SplitSeq("abcdefgh", "") {
-			node := &pb.NodeStatus{Record: &pb.NodeRecord{Peer: &pb.Peer{Name: name}}, Health: pb.NodeHealth_NODE_HEALTH_ALIVE}
+			node := &pb.NodeStatus{Record: &pb.NodeRecord{Peer: &pb.Peer{Name: ids.Node(name)}}, Health: pb.NodeHealth_NODE_HEALTH_ALIVE}
 			if nodes = append(nodes, node); strings.Contains(test.deadNodes, name) {
 				node.Health = pb.NodeHealth_NODE_HEALTH_DEAD
 			}
 		}
 		nodes[5].Record.Labels = map[string]string{"os": "macos"}
+		sessions := &pb.NodeSessionList{}
+		for _, name := range test.peerNodes {
+			sessions.Nodes = append(sessions.Nodes, ids.Node(name))
+		}
 		successors := listSuccessors(record, nodes, func() map[string]*pb.NodeSessionList {
-			return map[string]*pb.NodeSessionList{"peer": {Nodes: strings.Split(test.peerNodes, "")}}
+			return map[string]*pb.NodeSessionList{"peer": sessions}
 		})
 		require.Equal(t, test.isExpected, len(successors) > 0, "%+v", test)
 	}

@@ -65,10 +65,11 @@ type testPool struct {
 }
 
 type testController struct {
-	pool            *testPool
-	name, directory string
-	proxy           *proxytest.Proxy
-	stop            func()
+	pool      *testPool
+	name      string
+	directory string
+	proxy     *proxytest.Proxy
+	stop      func()
 }
 
 // startPool returns a new pool whose controllers are ready and have seen each other.
@@ -176,7 +177,7 @@ type testNode struct {
 func (p *testPool) startNodes(count int) []*testNode {
 	nodes := make([]*testNode, count)
 	for index := range nodes {
-		nodes[index] = p.newNode(fmt.Sprint("node-", index))
+		nodes[index] = p.newNode(ids.Node(fmt.Sprint("node-", index)))
 	}
 	for _, node := range nodes {
 		node.stop = runInBackground(p.t, node.MaintainSessions)
@@ -187,8 +188,8 @@ func (p *testPool) startNodes(count int) []*testNode {
 	return nodes
 }
 
-func (p *testPool) newNode(name string) *testNode {
-	credentials := p.authority.IssueCredentials(identity.RoleNode, name)
+func (p *testPool) newNode(name ids.Node) *testNode {
+	credentials := p.authority.IssueCredentials(identity.RoleNode, string(name))
 	dialer := transport.NewDialer(credentials)
 	node := &testNode{credentials: credentials, dialer: dialer}
 	p.t.Cleanup(dialer.Close)

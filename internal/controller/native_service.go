@@ -47,7 +47,7 @@ func (c *controller) inspectCommands(ctx context.Context, request *pb.InspectCom
 	if _, isKnown := pb.NativeDetail_name[int32(request.Detail)]; !isKnown {
 		return status.Errorf(codes.InvalidArgument, "detail %d is unknown", request.Detail)
 	}
-	targetsByNode := map[string][]*pb.CommandTarget{}
+	targetsByNode := map[ids.Node][]*pb.CommandTarget{}
 	isListed := map[uint32]bool{}
 	for _, target := range request.Targets {
 		if isListed[target.Thread] || target.Node == "" && len(request.Targets) > 1 {
@@ -86,7 +86,7 @@ func (c *controller) inspectCommands(ctx context.Context, request *pb.InspectCom
 }
 
 // inspectNode reports a failure of the node in an answer for each target.
-func (c *controller) inspectNode(ctx context.Context, name string, request *pb.InspectCommandsRequest) nodeInspection {
+func (c *controller) inspectNode(ctx context.Context, name ids.Node, request *pb.InspectCommandsRequest) nodeInspection {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
@@ -114,11 +114,11 @@ func (c *controller) inspectNode(ctx context.Context, name string, request *pb.I
 	return answer
 }
 
-func (c *controller) isNodeAlive(name string) bool {
+func (c *controller) isNodeAlive(name ids.Node) bool {
 	return slices.ContainsFunc(c.ListNodes(), func(node *pb.NodeStatus) bool { return node.Record.Peer.Name == name && isAlive(node) })
 }
 
-func describeNodeFailure(name string, err error) string {
+func describeNodeFailure(name ids.Node, err error) string {
 	if status.Code(err) == codes.Unimplemented {
 		return fmt.Sprintf("node %s runs a version of Allstop that cannot inspect commands", name)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -19,13 +20,13 @@ func (c *controller) describeNodes(ctx context.Context) []*pb.NodeStatus {
 }
 
 func mergeHealthStates(nodes []*pb.NodeStatus, peerSessions map[string]*pb.NodeSessionList) []*pb.NodeStatus {
-	hasSession, healthStates := map[string]bool{}, map[string]pb.NodeHealth{}
+	hasSession, healthStates := map[ids.Node]bool{}, map[ids.Node]pb.NodeHealth{}
 	for _, sessions := range peerSessions {
 		for _, name := range sessions.Nodes {
 			hasSession[name] = true
 		}
 		for name, health := range sessions.HealthStates {
-			healthStates[name] = max(healthStates[name], health)
+			healthStates[ids.Node(name)] = max(healthStates[ids.Node(name)], health)
 		}
 	}
 	nodes = slices.Clone(nodes)

@@ -85,7 +85,7 @@ func (s *controllerService) ListNodeSessions(ctx context.Context, _ *pb.Empty) (
 			list.Nodes = append(list.Nodes, node.Record.Peer.Name)
 		}
 		if !isAlive(node) {
-			list.HealthStates[node.Record.Peer.Name] = node.Health
+			list.HealthStates[string(node.Record.Peer.Name)] = node.Health
 		}
 	}
 	return list, nil

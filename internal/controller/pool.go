@@ -96,11 +96,11 @@ func (c *controller) ListNodes() []*pb.NodeStatus {
 	return c.registry.ListNodes()
 }
 
-func (c *controller) SendFrame(frame *pb.ControllerFrame, nodes ...string) {
+func (c *controller) SendFrame(frame *pb.ControllerFrame, nodes ...ids.Node) {
 	c.registry.SendFrame(frame, nodes...)
 }
 
-func (c *controller) PingNode(node string, lane transport.Lane) { c.registry.PingNode(node, lane) }
+func (c *controller) PingNode(node ids.Node, lane transport.Lane) { c.registry.PingNode(node, lane) }
 
 func (c *controller) UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.BuildRecord, error) {
 	result, err := c.applyCommand(ctx, &pb.PoolCommand{Kind: &pb.PoolCommand_UpdateBuild{UpdateBuild: update}})

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/profile"
 	"allstop/internal/transport"
@@ -65,7 +66,7 @@ func (g *profileGateway) findMember(name string, role identity.Role) (transport.
 		targets = append(targets, transport.Target{Address: member.Address, Role: identity.RoleController, Name: name})
 	}
 	for _, node := range g.controller.ListNodes() {
-		if peer := node.Record.Peer; peer.Name == name {
+		if peer := node.Record.Peer; peer.Name == ids.Node(name) {
 			targets = append(targets, transport.Target{Address: peer.Address, Role: identity.RoleNode, Name: name})
 		}
 	}

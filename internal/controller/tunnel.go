@@ -1,12 +1,15 @@
 package controller
 
-import "allstop/internal/pb"
+import (
+	"allstop/internal/ids"
+	"allstop/internal/pb"
+)
 
 // offerTunnel asks node to dial this controller with token. It returns false if the node has no session.
 func (c *controller) offerTunnel(node, token string) bool {
 	offer := &pb.TunnelOffer{ControllerAddress: c.config.AdvertiseAddress, Token: token}
-	c.registry.SendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_TunnelOffer{TunnelOffer: offer}}, node)
-	return c.registry.HasSession(node)
+	c.registry.SendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_TunnelOffer{TunnelOffer: offer}}, ids.Node(node))
+	return c.registry.HasSession(ids.Node(node))
 }
 
 // ListControllerAddresses implements transport.Directory.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -11,12 +12,12 @@ type assignmentEncoder struct {
 	// summaries is an encoded pb.Assignment in which shards[i] is from offsets[i] to offsets[i+1].
 	summaries      []byte
 	offsets        []int
-	indexesByOwner map[string][]int
+	indexesByOwner map[ids.Node][]int
 	buffer         []byte
 }
 
 func newAssignmentEncoder(shards []*pb.Shard) *assignmentEncoder {
-	e := &assignmentEncoder{shards: shards, offsets: []int{0}, indexesByOwner: map[string][]int{}}
+	e := &assignmentEncoder{shards: shards, offsets: []int{0}, indexesByOwner: map[ids.Node][]int{}}
 	for index, record := range shards {
 		owner := record.Current.GetOwner()
 		e.summaries = appendShardField(e.summaries, &pb.Shard{
@@ -34,7 +35,7 @@ func appendShardField(buffer []byte, record *pb.Shard) []byte {
 }
 
 // newFrame returns the assignment for node. It is only for encoding, which must precede the next call.
-func (e *assignmentEncoder) newFrame(node string, program *pb.Program) *pb.ControllerFrame {
+func (e *assignmentEncoder) newFrame(node ids.Node, program *pb.Program) *pb.ControllerFrame {
 	e.buffer = e.buffer[:0]
 	offset, isUrgent := 0, false
 	for _, index := range e.indexesByOwner[node] {

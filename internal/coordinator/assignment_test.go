@@ -6,12 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
 func TestEveryNodeDecodesAllOwnersAndOnlyItsOwnBackups(t *testing.T) {
-	pool, tables, programCounts := newEncodingPool(50), map[string][]*pb.Shard{}, map[string]int{}
-	pool.handleFrame = func(node string, encoded []byte) {
+	pool, tables, programCounts := newEncodingPool(50), map[ids.Node][]*pb.Shard{}, map[ids.Node]int{}
+	pool.handleFrame = func(node ids.Node, encoded []byte) {
 		frame := &pb.ControllerFrame{}
 		require.NoError(t, frame.UnmarshalVT(encoded))
 		tables[node] = append(tables[node], frame.GetAssignment().GetShards()...)

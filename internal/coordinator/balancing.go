@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
 )
@@ -16,7 +17,7 @@ const reservationTimeout = 200 * time.Millisecond
 //
 // A node sends a status when a command of this build starts or ends. Its heartbeats add what other builds take and free.
 type slotTable struct {
-	nodes  map[string]*nodeSlots
+	nodes  map[ids.Node]*nodeSlots
 	shards []shardSlots
 }
 
@@ -40,7 +41,7 @@ type shardSlots struct {
 
 // move is an order for the node that has the thread.
 type move struct {
-	node  string
+	node  ids.Node
 	order *pb.MoveOrder
 }
 
@@ -52,7 +53,7 @@ type shortage struct {
 
 func (t *slotTable) setShards(shards []*pb.Shard) {
 	previous := t.nodes
-	t.nodes, t.shards = make(map[string]*nodeSlots, len(shards)), t.shards[:0]
+	t.nodes, t.shards = make(map[ids.Node]*nodeSlots, len(shards)), t.shards[:0]
 	for _, record := range shards {
 		if owner := record.Current.GetOwner(); owner != nil {
 			t.nodes[owner.Name] = cmp.Or(t.nodes[owner.Name], previous[owner.Name], &nodeSlots{})
@@ -73,7 +74,7 @@ func (t *slotTable) applyHeartbeats(nodes nodeIndex) {
 	}
 }
 
-func (t *slotTable) applyStatus(name string, status *pb.SlotStatus) {
+func (t *slotTable) applyStatus(name ids.Node, status *pb.SlotStatus) {
 	if node := t.nodes[name]; node != nil {
 		*node = nodeSlots{
 			status: node.status, version: status.FreeSlots.GetVersion(), freeCount: status.FreeSlots.GetCount(),
@@ -159,7 +160,7 @@ func (t *slotTable) listShortages() (shortages []shortage) {
 }
 
 // reserveShard returns a shard with selector on the node called name, if that has a free slot.
-func (t *slotTable) reserveShard(name string, selector map[string]string, now time.Time) []uint32 {
+func (t *slotTable) reserveShard(name ids.Node, selector map[string]string, now time.Time) []uint32 {
 	node, selectorKey := t.nodes[name], shard.FormatLabels(selector)
 	index := slices.IndexFunc(t.shards, func(entry shardSlots) bool { return entry.node == node && entry.selectorKey == selectorKey })
 	if index < 0 || node.countAvailableSlots(now) == 0 {

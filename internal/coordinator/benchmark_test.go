@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/ids"
 	"allstop/internal/membership"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
@@ -18,12 +19,12 @@ type encodingPool struct {
 	nodes  []*pb.NodeStatus
 	buffer []byte
 	// handleFrame, unless nil, sees each encoded frame.
-	handleFrame func(node string, encoded []byte)
+	handleFrame func(node ids.Node, encoded []byte)
 }
 
 func (p *encodingPool) ListNodes() []*pb.NodeStatus { return p.nodes }
 
-func (p *encodingPool) SendFrame(frame *pb.ControllerFrame, nodes ...string) {
+func (p *encodingPool) SendFrame(frame *pb.ControllerFrame, nodes ...ids.Node) {
 	p.buffer, _ = transport.AppendMessage(p.buffer[:0], frame)
 	if p.handleFrame != nil {
 		for _, node := range nodes {
@@ -133,4 +134,4 @@ func BenchmarkPassiveEvents(b *testing.B) {
 	})
 }
 
-func (*encodingPool) PingNode(string, transport.Lane) {}
+func (*encodingPool) PingNode(ids.Node, transport.Lane) {}

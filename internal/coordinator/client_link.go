@@ -100,7 +100,7 @@ func (l *clientLink) takeRequest(id uint64) (request relayedRequest, isPending b
 }
 
 // handleClientRequest relays a request of node. The reader goroutines of all links call it concurrently.
-func (c *Coordinator) handleClientRequest(node string, request *pb.ClientRequest) {
+func (c *Coordinator) handleClientRequest(node ids.Node, request *pb.ClientRequest) {
 	id := request.Id
 	sendAnswer := func(answer *pb.ClientAnswer) {
 		answer.Id = id

@@ -125,7 +125,7 @@ func (c *Coordinator) endClient() (pending []*member) {
 	return []*member{&c.client.member}
 }
 
-func (c *Coordinator) iterateMembersAndClient(yield func(name string, m *member) bool) {
+func (c *Coordinator) iterateMembersAndClient(yield func(name ids.Node, m *member) bool) {
 	for name, m := range c.members {
 		if !yield(name, m) {
 			return

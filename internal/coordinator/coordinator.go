@@ -37,9 +37,9 @@ type Pool interface {
 	// ListNodes returns the registered nodes, sorted by name, with this controller's health states.
 	ListNodes() []*pb.NodeStatus
 	// SendFrame encodes frame once, before it returns, and never blocks. It skips the nodes without a session.
-	SendFrame(frame *pb.ControllerFrame, nodes ...string)
+	SendFrame(frame *pb.ControllerFrame, nodes ...ids.Node)
 	// PingNode exchanges an empty frame with node on its link of that lane. It never blocks.
-	PingNode(node string, lane transport.Lane)
+	PingNode(node ids.Node, lane transport.Lane)
 	// UpdateBuild retries until update is applied, it is refused with ErrDeposed, or ctx ends.
 	UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.BuildRecord, error)
 }
@@ -83,7 +83,7 @@ type Coordinator struct {
 	debug *debugserver.Server
 	// shards is replaced, never modified.
 	shards  []*pb.Shard
-	members map[string]*member
+	members map[ids.Node]*member
 	// leaseRequests, readyGenerations and recoveryErrors are the inputs of the next placement round.
 	leaseRequests    []leaseRequest
 	readyGenerations map[ids.Shard]uint32
@@ -112,7 +112,7 @@ func New(config Config) *Coordinator {
 		record: config.Record, pool: config.Pool, store: messageStore{config.Artifacts, config.Record.Id}, recordStopExpiry: config.RecordStopExpiry, loop: eventloop.New(),
 		debugCopies:     config.DebugCopies,
 		placementSignal: wakeup.NewSignal(), logSignal: wakeup.NewSignal(), traceSignal: wakeup.NewSignal(), logFlushSignal: wakeup.NewSignal(),
-		members:          map[string]*member{},
+		members:          map[ids.Node]*member{},
 		awaitedShards:    map[ids.Shard]bool{},
 		readyGenerations: map[ids.Shard]uint32{},
 		recoveryErrors:   map[ids.Shard]recoveryError{},
@@ -173,7 +173,7 @@ func (c *Coordinator) GetDebugServer() *debugserver.Server { return c.debug }
 // HandleNodeChange notes that the health, incarnation or registration of some node has changed.
 func (c *Coordinator) HandleNodeChange() { c.placementSignal.NotifyReceiver() }
 
-func (c *Coordinator) sendFrame(frame *pb.ControllerFrame, nodes ...string) {
+func (c *Coordinator) sendFrame(frame *pb.ControllerFrame, nodes ...ids.Node) {
 	frame.Build, frame.Term = c.record.Id, c.record.Term
 	if slices.Contains(nodes, ids.ClientNode) {
 		c.client.sendFrame(frame)

@@ -44,7 +44,7 @@ func (c *Coordinator) writeFailureCut(requestTime time.Time) *pb.ArtifactRef {
 func (c *Coordinator) describeCut(nodes nodeIndex) *pb.FailureCut {
 	cut := &pb.FailureCut{FormatVersion: snapshot.FailureCutVersion, Program: c.record.Program, FailedThreads: c.rankFailedThreads()}
 	cut.FailureSummaries = c.summarizeFailures(cut.FailedThreads)
-	indexes := map[string]uint32{}
+	indexes := map[ids.Node]uint32{}
 	for _, record := range c.shards {
 		owner := record.Current.GetOwner()
 		if _, isListed := indexes[owner.GetName()]; !isListed {

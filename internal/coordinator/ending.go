@@ -213,10 +213,10 @@ func (c *Coordinator) describeSurvivors() string {
 	var lines []string
 	for name, m := range c.iterateMembersAndClient {
 		if !m.ended {
-			lines = append(lines, name+" has not confirmed that the build's commands are dead")
+			lines = append(lines, string(name)+" has not confirmed that the build's commands are dead")
 		}
 		for _, survivor := range m.survivors {
-			lines = append(lines, "on "+name+", "+survivor)
+			lines = append(lines, "on "+string(name)+", "+survivor)
 		}
 	}
 	slices.Sort(lines)

@@ -15,7 +15,7 @@ import (
 )
 
 // HandleFrame passes a frame from node to the event loop. The reader goroutines of all links call it concurrently.
-func (c *Coordinator) HandleFrame(node string, frame *pb.NodeFrame) {
+func (c *Coordinator) HandleFrame(node ids.Node, frame *pb.NodeFrame) {
 	if frame.Term > c.record.Term {
 		c.stop()
 	}
@@ -41,7 +41,7 @@ func (c *Coordinator) HandleFrame(node string, frame *pb.NodeFrame) {
 	}
 }
 
-func (c *Coordinator) applyFrame(node string, frame *pb.NodeFrame) {
+func (c *Coordinator) applyFrame(node ids.Node, frame *pb.NodeFrame) {
 	switch m := c.members[node]; {
 	case m != nil && frame.GetEvents() != nil:
 		c.applyEvents(node, m, frame.GetEvents())
@@ -123,7 +123,7 @@ func (c *Coordinator) expireStop(epoch ids.Epoch) {
 }
 
 // admitLeaseRequest queues request for the next placement round, or refuses it at the limit of live threads.
-func (c *Coordinator) admitLeaseRequest(node string, request *pb.LeaseRequest) {
+func (c *Coordinator) admitLeaseRequest(node ids.Node, request *pb.LeaseRequest) {
 	if liveCount, _ := c.threads.CountThreads(); liveCount >= limits.LiveThreadCount {
 		refusal := fmt.Sprintf("the build has %d threads that have not ended; the limit is %d", liveCount, limits.LiveThreadCount)
 		c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_Lease{Lease: &pb.Lease{Id: request.Id, Refusal: refusal}}}, node)
@@ -136,7 +136,7 @@ func (c *Coordinator) admitLeaseRequest(node string, request *pb.LeaseRequest) {
 // releaseReport passes the node's held report on once the log lines and logpoint outputs that precede it have arrived,
 // so that they reach clients before the stop does. A report can overtake them, because they wait for the event log
 // and use the bulk link.
-func (c *Coordinator) releaseReport(node string, m *member) {
+func (c *Coordinator) releaseReport(node ids.Node, m *member) {
 	report := m.heldReport
 	if report == nil || report.LogpointSequence > m.eventSequence || slices.ContainsFunc(report.Shards, func(shard *pb.ShardReport) bool {
 		return shard.LineCount > c.log.receivedCounts[shard.Shard] && int(shard.Shard) < len(c.shards) && c.shards[shard.Shard].Current.GetOwner().GetName() == node
@@ -147,7 +147,7 @@ func (c *Coordinator) releaseReport(node string, m *member) {
 	c.debug.HandleReport(node, report, time.Now())
 }
 
-func (c *Coordinator) applyEvents(node string, m *member, events *pb.BuildEvents) {
+func (c *Coordinator) applyEvents(node ids.Node, m *member, events *pb.BuildEvents) {
 	if events.Sequence <= m.eventSequence {
 		return
 	}
@@ -169,7 +169,7 @@ func (c *Coordinator) applyEvents(node string, m *member, events *pb.BuildEvents
 }
 
 // isCurrent reports whether events come from the present generation of their shard.
-func (c *Coordinator) isCurrent(node string, events *pb.ShardEvents) bool {
+func (c *Coordinator) isCurrent(node ids.Node, events *pb.ShardEvents) bool {
 	if int(events.Shard) >= len(c.shards) {
 		return false
 	}
@@ -177,7 +177,7 @@ func (c *Coordinator) isCurrent(node string, events *pb.ShardEvents) bool {
 	return current.GetGeneration() == events.Generation && current.GetOwner().GetName() == node
 }
 
-func (c *Coordinator) applyShardEvents(node string, events *pb.ShardEvents) {
+func (c *Coordinator) applyShardEvents(node ids.Node, events *pb.ShardEvents) {
 	switch shard := ids.Shard(events.Shard); {
 	case !c.isCurrent(node, events):
 		// The shard's next generation starts by sending its whole state.

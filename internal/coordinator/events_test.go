@@ -46,8 +46,8 @@ func TestRestartedThreadKeepsABuildWithAnUncollectedFailureAlive(t *testing.T) {
 // emptyPool has no nodes and drops all frames.
 type emptyPool struct{ Pool }
 
-func (emptyPool) ListNodes() []*pb.NodeStatus              { return nil }
-func (emptyPool) SendFrame(*pb.ControllerFrame, ...string) {}
+func (emptyPool) ListNodes() []*pb.NodeStatus                { return nil }
+func (emptyPool) SendFrame(*pb.ControllerFrame, ...ids.Node) {}
 
 // recordingPool keeps the frames that are sent.
 type recordingPool struct {
@@ -55,7 +55,7 @@ type recordingPool struct {
 	frames []*pb.ControllerFrame
 }
 
-func (p *recordingPool) SendFrame(frame *pb.ControllerFrame, _ ...string) {
+func (p *recordingPool) SendFrame(frame *pb.ControllerFrame, _ ...ids.Node) {
 	p.frames = append(p.frames, frame)
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -85,7 +86,7 @@ func TestShardsStayIfManyNodesLag(t *testing.T) {
 }
 
 func TestBuildsThatLeaveANodeTogetherChooseDifferentOwners(t *testing.T) {
-	owners := map[string]bool{}
+	owners := map[ids.Node]bool{}
 	for range 40 {
 		pool := newTestPool(41, 1)
 		for index, node := range pool.nodes {

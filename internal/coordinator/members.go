@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"allstop/internal/eventloop"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/snapshot"
 )
@@ -24,11 +25,11 @@ type member struct {
 }
 
 // HandleSessionStart brings node up to date. It is called before any frame of a new node session.
-func (c *Coordinator) HandleSessionStart(node string) {
+func (c *Coordinator) HandleSessionStart(node ids.Node) {
 	c.loop.PostEvent(eventloop.Control, func() { c.resendState(node) })
 }
 
-func (c *Coordinator) resendState(node string) {
+func (c *Coordinator) resendState(node ids.Node) {
 	switch m := c.members[node]; {
 	case c.end != nil:
 	case m != nil:
@@ -43,7 +44,7 @@ func (c *Coordinator) resendState(node string) {
 }
 
 // revokeShards stops a node that was fenced while it was out of contact from running its old shards.
-func (c *Coordinator) revokeShards(node string) {
+func (c *Coordinator) revokeShards(node ids.Node) {
 	c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_Assignment{Assignment: &pb.Assignment{RevokeShards: true}}}, node)
 }
 
@@ -58,9 +59,9 @@ func (c *Coordinator) revokeShardsOfOtherNodes() {
 // publishShards adopts a shard table that Raft holds, and notifies the nodes and the debug server.
 func (c *Coordinator) publishShards(shards []*pb.Shard) {
 	var changed []*pb.Shard
-	owners, formerOwners := map[string]bool{}, map[string]bool{}
+	owners, formerOwners := map[ids.Node]bool{}, map[ids.Node]bool{}
 	// Other nodes only route envelopes to a shard, so its backups and its activation concern its owners alone.
-	hasNewRoute, changedOwners := false, map[string]bool{}
+	hasNewRoute, changedOwners := false, map[ids.Node]bool{}
 	for index, record := range shards {
 		if index >= len(c.shards) || c.shards[index] != record {
 			changed, changedOwners[record.Current.GetOwner().GetName()] = append(changed, record), true

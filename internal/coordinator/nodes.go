@@ -7,6 +7,7 @@ import (
 	"sync"
 	"unique"
 
+	"allstop/internal/ids"
 	"allstop/internal/membership"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
@@ -17,7 +18,7 @@ const backupCount = 2
 // nodeIndex is the pool at one moment.
 type nodeIndex struct {
 	all    []*pb.NodeStatus
-	byName map[string]*pb.NodeStatus
+	byName map[ids.Node]*pb.NodeStatus
 	// usable lists the nodes that may be given new shards and backups.
 	usable []*pb.NodeStatus
 	// unimpairedCount is the number of usable nodes without an impairment. Impaired nodes are used only if these are too few.
@@ -37,7 +38,7 @@ type backupKey struct {
 
 func newNodeIndex(nodes []*pb.NodeStatus) nodeIndex {
 	nodes = ignoreCommonLag(nodes)
-	index := nodeIndex{all: nodes, byName: make(map[string]*pb.NodeStatus, len(nodes))}
+	index := nodeIndex{all: nodes, byName: make(map[ids.Node]*pb.NodeStatus, len(nodes))}
 	for _, node := range nodes {
 		index.byName[node.Record.Peer.Name] = node
 		if isUsable(node) {

@@ -24,7 +24,7 @@ const (
 
 type leaseRequest struct {
 	*pb.LeaseRequest
-	node string
+	node ids.Node
 }
 
 // placer runs the placement rounds, which are the only writers of the shard table.

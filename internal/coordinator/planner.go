@@ -34,7 +34,7 @@ type plan struct {
 	// changed lists the new and replaced entries of shards.
 	changed []*pb.Shard
 	// shardCounts holds the number of shards on each node that has any.
-	shardCounts map[string]int
+	shardCounts map[ids.Node]int
 	// rotations holds the shards of each selector that cannot grow further in this round.
 	rotations map[string][]uint32
 	// recoveryErrors holds, by shard, the last failure of an owner to recover it.
@@ -54,7 +54,7 @@ func newPlanner(maxNodeCount int) *planner {
 }
 
 func (p *planner) newPlan(shards []*pb.Shard, nodes []*pb.NodeStatus) *plan {
-	result := &plan{planner: p, nodes: newNodeIndex(nodes), shards: slices.Clone(shards), shardCounts: make(map[string]int, len(shards)), rotations: map[string][]uint32{}}
+	result := &plan{planner: p, nodes: newNodeIndex(nodes), shards: slices.Clone(shards), shardCounts: make(map[ids.Node]int, len(shards)), rotations: map[string][]uint32{}}
 	for _, record := range shards {
 		if owner := record.Current.GetOwner(); owner != nil && result.nodes.findStatus(owner) != nil {
 			result.shardCounts[owner.Name]++
@@ -165,12 +165,12 @@ func (p *plan) handleUnreadableLog(record *pb.Shard, readyGeneration uint32, now
 		delete(p.unrecoverableTimes, ids.Shard(record.Id))
 		p.reassignShard(record, previousOwner)
 	case hasFailed:
-		p.waitForReturn(ids.Shard(record.Id), active.Owner.Name, hasMoved && previousOwner != nil, failure.text, now)
+		p.waitForReturn(ids.Shard(record.Id), string(active.Owner.Name), hasMoved && previousOwner != nil, failure.text, now)
 	case isOwnerDead:
 		backup := active.Backups[deadIndex]
 		reason := fmt.Sprintf("cannot recover the threads of %s: its backup %s has failed too, so their event log cannot be proved complete",
 			active.Owner.Name, backup.Name)
-		p.waitForReturn(ids.Shard(record.Id), active.Owner.Name+" or its backup "+backup.Name, previousOwner != nil || p.nodes.findStatus(backup) != nil, reason, now)
+		p.waitForReturn(ids.Shard(record.Id), string(active.Owner.Name)+" or its backup "+string(backup.Name), previousOwner != nil || p.nodes.findStatus(backup) != nil, reason, now)
 	default:
 		// The new owner may have sealed the log before the backup failed.
 		return false

@@ -32,7 +32,7 @@ type testPool struct {
 func newTestPool(nodeCount, maxNodeCount int) *testPool {
 	pool := &testPool{planner: newPlanner(maxNodeCount), ready: map[ids.Shard]uint32{}, now: time.Unix(1, 0)}
 	for index := range nodeCount {
-		record := &pb.NodeRecord{Peer: &pb.Peer{Name: fmt.Sprintf("node-%d", index), Incarnation: 1}, Slots: 1}
+		record := &pb.NodeRecord{Peer: &pb.Peer{Name: ids.Node(fmt.Sprintf("node-%d", index)), Incarnation: 1}, Slots: 1}
 		pool.nodes = append(pool.nodes, &pb.NodeStatus{Record: record, Health: healthAlive})
 	}
 	return pool
@@ -81,7 +81,7 @@ func TestPlacementGrowsToTheNodeLimitAndThenSpreadsEvenly(t *testing.T) {
 	require.Equal(t, []uint32{0, 1}, placements)
 
 	placements, _ = pool.placeThreads(nil, 100)
-	owners := map[string]bool{}
+	owners := map[ids.Node]bool{}
 	for _, record := range pool.shards {
 		owners[record.Current.Owner.Name] = true
 		require.InDelta(t, 20, countByShard(placements)[record.Id], 1)
@@ -139,7 +139,7 @@ func TestPlacementFollowsLabels(t *testing.T) {
 
 	pool.nodes[1].Health = healthAlive
 	pool.repairShards(false)
-	require.Equal(t, "node-1", pool.shards[0].Active.Owner.Name)
+	require.Equal(t, ids.Node("node-1"), pool.shards[0].Active.Owner.Name)
 }
 
 func TestShardsAndBackupsAvoidNodesThatWereRecentlySilent(t *testing.T) {
@@ -168,7 +168,7 @@ func TestRecentSilenceOfMostNodesIsIgnored(t *testing.T) {
 	}
 	pool.nodes[0].Load = &pb.NodeLoad{BuildCount: 1}
 	pool.placeThreads(nil, 1)
-	require.NotEqual(t, "node-0", pool.shards[0].Current.Owner.Name)
+	require.NotEqual(t, ids.Node("node-0"), pool.shards[0].Current.Owner.Name)
 }
 
 func TestBackupsPreferOtherZones(t *testing.T) {
@@ -346,7 +346,7 @@ func (p *testPool) checkTransition(t *rapid.T, old, record *pb.Shard) {
 	require.Equal(t, old.GetCurrent().GetGeneration()+1, current.Generation)
 	require.Equal(t, healthAlive, p.findNode(current.Owner).GetHealth())
 	require.NotEmpty(t, current.Backups)
-	names := map[string]bool{current.Owner.Name: true}
+	names := map[ids.Node]bool{current.Owner.Name: true}
 	for _, backup := range current.Backups {
 		require.True(t, isUsable(p.findNode(backup)))
 		require.False(t, names[backup.Name], "%s holds two copies", backup.Name)

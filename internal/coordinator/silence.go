@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/membership"
 	"allstop/internal/pb"
 )
@@ -22,7 +23,7 @@ const (
 // silenceTracker tells nodes that have just fallen silent from those that failed earlier.
 type silenceTracker struct {
 	// startTimes holds, for each silent node, when the planner first saw that. It is zero for an earlier failure.
-	startTimes map[string]time.Time
+	startTimes map[ids.Node]time.Time
 	// correlatedStartTime is when the current correlated silence was detected; zero if there is none.
 	correlatedStartTime time.Time
 }
@@ -35,7 +36,7 @@ func (p *plan) isCorrelatedSilence(now time.Time) bool {
 		t.correlatedStartTime = time.Time{}
 	}
 	detectionTime := cmp.Or(t.correlatedStartTime, now)
-	startTimes, recentCount := map[string]time.Time{}, 0
+	startTimes, recentCount := map[ids.Node]time.Time{}, 0
 	for name, node := range p.nodes.byName {
 		if node.Health == pb.NodeHealth_NODE_HEALTH_ALIVE {
 			continue

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
 )
@@ -90,7 +91,7 @@ func (p *plan) repeatBySlots(shards []uint32) (rotation []uint32) {
 // that should take such threads, of which there is at least one.
 func (p *plan) growShards(selector map[string]string, count int) (added, rotation []uint32) {
 	var usable, others []uint32
-	covered, candidates := map[string]bool{}, p.rankNodes(selector)
+	covered, candidates := map[ids.Node]bool{}, p.rankNodes(selector)
 	acceptsImpaired := len(candidates) > 0 && candidates[0].Impairment != nil
 	for _, record := range p.shards {
 		if !maps.Equal(record.Selector, selector) {

@@ -209,7 +209,7 @@ func (a *adapter) writeStopped(allThreadsStopped bool) {
 		Epoch: snapshot.Epoch, Revision: snapshot.Revision, Complete: snapshot.Complete, HitCount: a.hitCount,
 		Timing: timingBody{
 			timing.GetFirstHitUnixNs(), timing.GetOpenUnixNs(), timing.GetBroadcastNs(), timing.GetMedianReportNs(), timing.GetLastReportNs(),
-			timing.GetPublishNs(), timing.GetSlowestNode(), timing.GetSlowestParkNs(), timing.GetSlowestFreezeNs(), timing.GetSlowestTotalNs(),
+			timing.GetPublishNs(), string(timing.GetSlowestNode()), timing.GetSlowestParkNs(), timing.GetSlowestFreezeNs(), timing.GetSlowestTotalNs(),
 		},
 	}
 	if a.editor.hasNarrowLabels {

@@ -205,7 +205,7 @@ func (a *adapter) describeFrames(thread *debugger.Thread, nativeFrames []debugge
 	}
 	if thread.IsStopped() && thread.Parent != 0 && a.editor.isInteractive {
 		if !thread.HasSpawnSite() {
-			return append(frames, godap.StackFrame{Name: "on " + thread.Node, PresentationHint: "label"})
+			return append(frames, godap.StackFrame{Name: "on " + string(thread.Node), PresentationHint: "label"})
 		}
 		spawnSite := a.describeFrame(thread.SpawnSite)
 		// The node comes first, because editors cut off a name that is wider than their side bar.

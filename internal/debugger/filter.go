@@ -36,7 +36,7 @@ type Attribute struct{ Key, Text string }
 
 // ListAttributes returns all that any filter, here or in an HTML report, knows of the thread.
 func (t *Thread) ListAttributes() []Attribute {
-	attributes := []Attribute{{"id", strconv.Itoa(int(t.ID))}, {"name", t.Name}, {"node", t.Node}, {"state", FormatState(t.State)}}
+	attributes := []Attribute{{"id", strconv.Itoa(int(t.ID))}, {"name", t.Name}, {"node", string(t.Node)}, {"state", FormatState(t.State)}}
 	if t.IsStopped() {
 		attributes = append(attributes, Attribute{"activity", FormatActivity(t.Activity)})
 	}

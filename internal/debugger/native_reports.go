@@ -94,7 +94,7 @@ func (s *Stop) writeProcesses(text *strings.Builder, commands []*pb.NativeComman
 	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "THREAD\tNODE\tPID\tHOST PID\tELAPSED\tCPU\tMEMORY\tCOMMAND")
 	for _, command := range commands {
-		prefix := s.FormatThread(command.Thread) + "\t" + safetext.EscapeLine(command.Node)
+		prefix := s.FormatThread(command.Thread) + "\t" + safetext.EscapeLine(string(command.Node))
 		children := map[uint32][]*pb.NativeProcess{}
 		for _, process := range command.Processes {
 			children[process.ParentPid] = append(children[process.ParentPid], process)
@@ -141,7 +141,7 @@ func newProcessTree(commands []*pb.NativeCommand) treeNode {
 
 // writeJoinedStack shows one thread's stack from its innermost native frame to its entry function.
 func (s *Stop) writeJoinedStack(ctx context.Context, text *strings.Builder, command *pb.NativeCommand) {
-	fmt.Fprintf(text, "Thread %s on %s: %s\n", s.FormatThread(command.Thread), safetext.EscapeLine(command.Node), cmp.Or(describeCommandState(command), "frozen"))
+	fmt.Fprintf(text, "Thread %s on %s: %s\n", s.FormatThread(command.Thread), safetext.EscapeLine(string(command.Node)), cmp.Or(describeCommandState(command), "frozen"))
 	frames := s.joinStacks(ctx, command)
 	thread, _ := s.GetThread(command.Thread)
 	for _, frame := range thread.Frames {

@@ -112,7 +112,7 @@ func (s *Stop) writeSummary(text *strings.Builder) {
 		threadCounts[group.FormatStatus()] += len(group.Threads)
 	}
 	for _, thread := range threads {
-		nodes[thread.Node] = true
+		nodes[string(thread.Node)] = true
 	}
 	fmt.Fprintf(text, "%s on %s: %s; %s\n", FormatCount(len(threads), "thread"), FormatCount(len(nodes), "node"),
 		joinSample(statuses, len(statuses), func(status string) string { return FormatNumber(threadCounts[status]) + " " + status }),
@@ -188,7 +188,7 @@ func writeThreads(text *strings.Builder, threads []*Thread) {
 		if thread.Hit {
 			position += " [hit]"
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%s\n", thread.ID, safetext.EscapeLine(thread.Name), safetext.EscapeLine(thread.Node), thread.PendingCount, position)
+		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%s\n", thread.ID, safetext.EscapeLine(thread.Name), safetext.EscapeLine(string(thread.Node)), thread.PendingCount, position)
 	}
 	_ = table.Flush() // A strings.Builder cannot fail.
 }
@@ -280,7 +280,7 @@ func (s *Stop) writeTiming(text *strings.Builder) {
 	writePhase("last node reported", timing.GetLastReportNs())
 	writePhase("snapshot published", timing.GetPublishNs())
 	if timing.GetSlowestNode() != "" {
-		fmt.Fprintf(text, "Since the slowest node, %s, received the stop:\n", safetext.EscapeLine(timing.SlowestNode))
+		fmt.Fprintf(text, "Since the slowest node, %s, received the stop:\n", safetext.EscapeLine(string(timing.SlowestNode)))
 		writePhase("threads parked", timing.SlowestParkNs)
 		writePhase("commands frozen", timing.SlowestFreezeNs)
 		writePhase("report sent", timing.SlowestTotalNs)

@@ -130,7 +130,7 @@ func (s *Stop) newThreadTree(name string, thread *Thread) treeNode {
 	if thread.IsStopped() {
 		fields = append(fields, newLeaf("attempt", thread.Attempt), newLeaf("pending messages", thread.PendingCount), newFrameList(thread.Frames))
 	}
-	summary := describePosition(thread) + " on " + thread.Node
+	summary := describePosition(thread) + " on " + string(thread.Node)
 	if thread.HasSpawnSite() {
 		summary += ", spawned in " + thread.SpawnSite.String()
 	}

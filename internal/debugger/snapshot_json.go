@@ -20,16 +20,16 @@ type snapshotDocument struct {
 
 // threadDocument omits what is unknown about a thread that is not stopped.
 type threadDocument struct {
-	ID           uint32  `json:"id"`
-	Name         string  `json:"name"`
-	Node         string  `json:"node"`
-	State        string  `json:"state"`
-	Activity     string  `json:"activity,omitempty"`
-	WaitsForSlot bool    `json:"waits_for_slot,omitempty"`
-	Hit          *bool   `json:"hit,omitempty"`
-	Attempt      *uint32 `json:"attempt,omitempty"`
-	PendingCount *uint32 `json:"pending_count,omitempty"`
-	Frames       []Frame `json:"frames"`
+	ID           uint32   `json:"id"`
+	Name         string   `json:"name"`
+	Node         ids.Node `json:"node"`
+	State        string   `json:"state"`
+	Activity     string   `json:"activity,omitempty"`
+	WaitsForSlot bool     `json:"waits_for_slot,omitempty"`
+	Hit          *bool    `json:"hit,omitempty"`
+	Attempt      *uint32  `json:"attempt,omitempty"`
+	PendingCount *uint32  `json:"pending_count,omitempty"`
+	Frames       []Frame  `json:"frames"`
 }
 
 // MarshalSnapshot returns the JSON of `inspect --json` and allstop/snapshot, without a final

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"allstop/internal/dump"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/safetext"
 )
@@ -28,7 +29,7 @@ func (f Frame) String() string {
 type Thread struct {
 	ID     uint32
 	Name   string
-	Node   string
+	Node   ids.Node
 	Labels map[string]string
 	State  pb.ThreadState
 	// Parent is 0 for main. SpawnSite is zero for main and for a target, which the user's files do not spawn.
@@ -59,7 +60,7 @@ func (t *Thread) IsStopped() bool {
 
 // DescribeState explains the thread's state in one line.
 func (t *Thread) DescribeState() string {
-	node := "node " + t.Node
+	node := "node " + string(t.Node)
 	if t.Node == "" {
 		node = "its node"
 	}

@@ -130,7 +130,7 @@ func (s *Stop) DescribeUnstoppedThreads() string {
 		var nodeNames []string
 		for index := range group.nodes {
 			node := getElement(s.snapshot.Nodes, index)
-			name := node.GetName()
+			name := string(node.GetName())
 			// A lost thread on a node that has confirmed the stop was assigned to it for recovery.
 			if group.state == pb.ThreadState_THREAD_STATE_LOST && node.GetState() == pb.ThreadState_THREAD_STATE_STOPPED {
 				name = "recovering on " + name

@@ -11,6 +11,7 @@ import (
 
 	"allstop/internal/eventloop"
 	"allstop/internal/hitcondition"
+	"allstop/internal/ids"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 )
@@ -145,7 +146,7 @@ func (s *Server) mergeBreakpoints() *pb.BreakpointSet {
 	return merged
 }
 
-func (s *Server) answerHitCount(node string, request *pb.HitCountRequest) {
+func (s *Server) answerHitCount(node ids.Node, request *pb.HitCountRequest) {
 	incarnation, history := s.GetIncarnation(node), s.hitCountAnswers[node]
 	if history == nil || history.incarnation != incarnation {
 		history = &answerHistory{incarnation: incarnation}

@@ -67,7 +67,7 @@ func runTest(t *testing.T, options *pb.BuildOptions, test func(t *testing.T, h *
 	synctest.Test(t, func(t *testing.T) {
 		h := &harness{t: t, expiredEpochs: make(chan ids.Epoch, 10), frames: make(chan func(), 10_000), record: &pb.BuildRecord{Id: 12, Owner: "ada", Options: options}}
 		for index := range uint32(2) {
-			peer := &pb.Peer{Name: fmt.Sprintf("node-%d", index), Incarnation: 1}
+			peer := &pb.Peer{Name: ids.Node(fmt.Sprintf("node-%d", index)), Incarnation: 1}
 			configuration := &pb.LogConfiguration{Generation: 1, Owner: peer}
 			h.record.Shards = append(h.record.Shards, &pb.Shard{Id: index, Current: configuration, Active: configuration})
 			h.statuses = append(h.statuses, &pb.NodeStatus{Record: &pb.NodeRecord{Peer: peer}, Health: pb.NodeHealth_NODE_HEALTH_ALIVE})
@@ -142,7 +142,7 @@ func (h *harness) ExecuteEffects() time.Time {
 	return h.server.GetDeadline()
 }
 
-func (h *harness) sendFrame(name string, frame *pb.ControllerFrame) {
+func (h *harness) sendFrame(name ids.Node, frame *pb.ControllerFrame) {
 	index := slices.IndexFunc(h.statuses, func(status *pb.NodeStatus) bool { return status.Record.Peer.Name == name })
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -209,9 +209,9 @@ func (h *harness) sendToServer(index int, frame *pb.NodeFrame) {
 	h.frames <- func() {
 		loop.PostEvent(eventloop.Control, func() {
 			if node := fmt.Sprintf("node-%d", index); frame.GetReport() != nil {
-				server.HandleReport(node, snapshot.PrepareReport(frame.GetReport()), time.Now())
+				server.HandleReport(ids.Node(node), snapshot.PrepareReport(frame.GetReport()), time.Now())
 			} else {
-				server.HandleFrame(node, frame, time.Now())
+				server.HandleFrame(ids.Node(node), frame, time.Now())
 			}
 		})
 	}
@@ -221,7 +221,7 @@ func (h *harness) applyTopology() {
 	h.loop.RunEvent(func() { h.server.SetTopology(h.record.Shards, h.statuses, time.Now()) })
 }
 
-func (h *harness) startNodeSession(node string) {
+func (h *harness) startNodeSession(node ids.Node) {
 	h.loop.RunEvent(func() { h.server.HandleSessionStart(node, time.Now()) })
 	synctest.Wait()
 }

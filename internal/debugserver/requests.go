@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/snapshot"
 )
@@ -25,7 +26,7 @@ const (
 
 // nodeRequest is a request to a node. It is immutable once it is answered.
 type nodeRequest struct {
-	node    string
+	node    ids.Node
 	request *pb.NodeRequest
 	// key and shown, the snapshot to which the request refers, are set only for an inspection.
 	key   requestKey
@@ -47,7 +48,8 @@ func (r *nodeRequest) getError() error {
 
 // requestKey identifies an inspection: the encoded request includes the node's run count.
 type requestKey struct {
-	node, encoded string
+	node    ids.Node
+	encoded string
 }
 
 // requestTable holds the unanswered requests and the inspections of the published epoch. Equal
@@ -122,7 +124,7 @@ func (s *Server) sendRequest(request *nodeRequest) {
 }
 
 // HandleSessionStart repeats the node's directive and its unanswered requests, since any frame may have been lost.
-func (s *Server) HandleSessionStart(node string, now time.Time) {
+func (s *Server) HandleSessionStart(node ids.Node, now time.Time) {
 	s.Coordinator.HandleSessionStart(node, now)
 	for _, id := range slices.Sorted(maps.Keys(s.requests.pending)) {
 		if request := s.requests.pending[id]; request.node == node {
@@ -131,7 +133,7 @@ func (s *Server) HandleSessionStart(node string, now time.Time) {
 	}
 }
 
-func (t *requestTable) handleResponse(node string, response *pb.NodeResponse) {
+func (t *requestTable) handleResponse(node ids.Node, response *pb.NodeResponse) {
 	if request := t.pending[response.Id]; request != nil && request.node == node {
 		request.response, request.memorySize = response, estimateResponseMemory(response)
 		t.removePending(request)
@@ -165,7 +167,7 @@ func estimateResponseMemory(response *pb.NodeResponse) int {
 // waitForAnswer fails with errRevisionEnded if the node falls silent, since a new revision then replaces that of the inspection.
 func (s *Server) waitForAnswer(ctx context.Context, inspection *nodeRequest) (response *pb.NodeResponse, err error) {
 	isOver := func() bool { return inspection.isAnswered() || inspection.shown != s.requests.shown }
-	err = s.runWhen(ctx, "node "+inspection.node+", which is overloaded or cannot replicate its event log", isOver, func() error {
+	err = s.runWhen(ctx, "node "+string(inspection.node)+", which is overloaded or cannot replicate its event log", isOver, func() error {
 		if response = inspection.response; response == nil {
 			return errRevisionEnded
 		}

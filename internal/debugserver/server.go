@@ -21,6 +21,7 @@ import (
 
 	"allstop/internal/epoch"
 	"allstop/internal/eventloop"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/snapshot"
 	"allstop/internal/wakeup"
@@ -47,7 +48,7 @@ type Effects struct {
 
 // OutgoingFrame is a frame to send, without its build and term.
 type OutgoingFrame struct {
-	Node  string
+	Node  ids.Node
 	Frame *pb.ControllerFrame
 }
 
@@ -71,7 +72,7 @@ type Server struct {
 	sessions         map[string]*session
 	breakpoints      map[uint32]*activeBreakpoint
 	lastBreakpointID uint32
-	hitCountAnswers  map[string]*answerHistory
+	hitCountAnswers  map[ids.Node]*answerHistory
 
 	output   heldOutput
 	requests requestTable
@@ -87,7 +88,7 @@ func New(config Config) *Server {
 	record := config.Record
 	s := &Server{
 		config: config, loop: config.Loop, threads: config.Threads, options: record.Options, log: slog.With("build", record.Id, "term", record.Term),
-		hitCountAnswers: map[string]*answerHistory{}, inspectionCounts: map[string]int{},
+		hitCountAnswers: map[ids.Node]*answerHistory{}, inspectionCounts: map[string]int{},
 		requests: newRequestTable(), saver: saver{wake: wakeup.NewSignal(), copySignal: wakeup.NewSignal(), epochLimit: record.EpochLimit},
 		output: heldOutput{isHolding: record.Term > 1, publishedLineCounts: map[uint32]uint64{}},
 	}
@@ -200,7 +201,7 @@ func clearIfPassed(deadline *time.Time, now time.Time) bool {
 }
 
 // HandleFrame takes ownership of a frame of this term, other than a report.
-func (s *Server) HandleFrame(node string, frame *pb.NodeFrame, now time.Time) {
+func (s *Server) HandleFrame(node ids.Node, frame *pb.NodeFrame, now time.Time) {
 	switch kind := frame.Kind.(type) {
 	case *pb.NodeFrame_StopRequest:
 		s.HandleStopRequest(node, kind.StopRequest, now)
@@ -215,7 +216,7 @@ func (s *Server) HandleFrame(node string, frame *pb.NodeFrame, now time.Time) {
 	}
 }
 
-func (s *Server) sendFrame(node string, frame *pb.ControllerFrame) {
+func (s *Server) sendFrame(node ids.Node, frame *pb.ControllerFrame) {
 	s.effects.Frames = append(s.effects.Frames, OutgoingFrame{node, frame})
 }
 

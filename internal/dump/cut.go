@@ -139,7 +139,7 @@ func addUnreachableThread(merged *pb.Snapshot, id uint32, summary *pb.ThreadReco
 	if isListed || names == nil {
 		return
 	}
-	nodeCount, recording := len(merged.Nodes), &pb.ThreadRecording{Info: cmp.Or(summary.Info, &pb.ThreadInfo{Id: id, Name: names[1]}), Node: names[2]}
+	nodeCount, recording := len(merged.Nodes), &pb.ThreadRecording{Info: cmp.Or(summary.Info, &pb.ThreadInfo{Id: id, Name: names[1]}), Node: ids.Node(names[2])}
 	thread := snapshot.PlaceRecordedThread(merged, recording, nil)
 	thread.State, thread.Activity = pb.ThreadState_THREAD_STATE_UNREACHABLE, pb.Activity_ACTIVITY_UNSPECIFIED
 	if merged.Complete = false; len(merged.Nodes) > nodeCount {

@@ -3,9 +3,9 @@ package epoch
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -53,7 +53,7 @@ func (c *Coordinator) AnnounceMissingBreakpoints() {
 
 // DescribeMissingBreakpoints returns the notice about the announced nodes that have still not confirmed; "" if there are none.
 func (c *Coordinator) DescribeMissingBreakpoints() string {
-	var names []string
+	var names []ids.Node
 	for _, m := range c.selectMembers(func(m *member) bool { return m.isAnnouncedSlow }) {
 		names = append(names, m.name)
 	}
@@ -71,10 +71,10 @@ func (c *Coordinator) confirmBreakpoints(m *member) {
 	}
 }
 
-func formatNodeNames(names []string) string {
+func formatNodeNames(names []ids.Node) string {
 	const maxNameCount = 10
 	if len(names) > maxNameCount {
-		return fmt.Sprintf("%s and %d other nodes", strings.Join(names[:maxNameCount], ", "), len(names)-maxNameCount)
+		return fmt.Sprintf("%s and %d other nodes", ids.JoinNodes(names[:maxNameCount]), len(names)-maxNameCount)
 	}
-	return strings.Join(names, ", ")
+	return ids.JoinNodes(names)
 }

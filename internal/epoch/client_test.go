@@ -38,7 +38,7 @@ func TestThreadOnClientNeedsBothConfirmations(t *testing.T) {
 	f.confirmClient()
 	shown := f.requireStop(1, 1, "sss")
 	require.True(t, shown.Complete)
-	require.Equal(t, ids.ClientNode, shown.Nodes[shown.Threads[1].Node].Name)
+	require.Equal(t, ids.Node(ids.ClientNode), shown.Nodes[shown.Threads[1].Node].Name)
 
 	f.nodes[1].Health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
 	f.applyTopology()

@@ -81,7 +81,7 @@ type Config struct {
 
 // Broadcast is one directive for several nodes.
 type Broadcast struct {
-	Nodes     []string
+	Nodes     []ids.Node
 	Directive *pb.Directive
 }
 
@@ -89,9 +89,9 @@ type Broadcast struct {
 type Effects struct {
 	Directives []Broadcast
 	// Pings names the nodes whose report is outstanding, with which to exchange an empty frame.
-	Pings []string
+	Pings []ids.Node
 	// LateNodes names the nodes that have missed the deadline of a stop that nearly all others have met.
-	LateNodes []string
+	LateNodes []ids.Node
 	// Events go to every debug session.
 	Events []*pb.DebugEvent
 	// ExpiredEpoch, unless 0, has reached MaxStopDuration. The caller records that, and then calls ExpireStop.
@@ -106,7 +106,7 @@ type Coordinator struct {
 	effects Effects
 
 	members       []*member // sorted by name
-	membersByName map[string]*member
+	membersByName map[ids.Node]*member
 	shards        []shardEntry
 	// unlistedShards holds the shards of earlier terms that have not sent their state in this one.
 	unlistedShards  map[ids.Shard]bool

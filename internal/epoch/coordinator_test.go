@@ -22,18 +22,18 @@ type fixture struct {
 	config     epoch.Config
 	shards     []*pb.Shard
 	nodes      []*pb.NodeStatus
-	directives map[string]*pb.Directive
+	directives map[ids.Node]*pb.Directive
 	// silentShards do not send their state to a successor until sendShardState.
 	silentShards map[uint32]bool
 	// directedNodes and events are the effects of the last call of collectEffects.
-	directedNodes []string
+	directedNodes []ids.Node
 	events        []*pb.DebugEvent
 }
 
-func getNodeName(index int) string { return fmt.Sprintf("node-%d", index) }
+func getNodeName(index int) ids.Node { return ids.Node(fmt.Sprintf("node-%d", index)) }
 
 func newFixture(t testing.TB, nodeCount int) *fixture {
-	f := &fixture{t: t, now: time.Unix(1000, 0), directives: map[string]*pb.Directive{}, silentShards: map[uint32]bool{}}
+	f := &fixture{t: t, now: time.Unix(1000, 0), directives: map[ids.Node]*pb.Directive{}, silentShards: map[uint32]bool{}}
 	f.config = epoch.Config{
 		Term: 1, State: &pb.EpochState{Started: true}, MaxStopDuration: time.Hour,
 		Breakpoints: &pb.BreakpointSet{Attached: true, Breakpoints: []*pb.Breakpoint{{Id: 1}}},
@@ -193,7 +193,7 @@ func TestStormOpensOneEpoch(t *testing.T) {
 	}
 	require.Len(t, f.events, 1)
 	require.Len(t, f.events[0].GetStopped().Hits, 150)
-	require.Equal(t, "node-149", f.events[0].GetStopped().Timing.SlowestNode)
+	require.Equal(t, ids.Node("node-149"), f.events[0].GetStopped().Timing.SlowestNode)
 
 	require.ErrorContains(t, f.CheckEpoch(2), "epoch 2 is not open")
 	f.resumeBuild()
@@ -383,9 +383,9 @@ func TestStepInvolvesOnlyItsNode(t *testing.T) {
 	require.ErrorContains(t, f.StepThread(3, pb.StepKind_STEP_KIND_IN, f.now), "thread 3 is not stopped")
 
 	step := f.stepThread(1)
-	require.Equal(t, []string{"node-0"}, f.directedNodes)
+	require.Equal(t, []ids.Node{"node-0"}, f.directedNodes)
 	f.requestStop(0)
-	require.Equal(t, []string{"node-0"}, f.directedNodes)
+	require.Equal(t, []ids.Node{"node-0"}, f.directedNodes)
 	require.False(t, f.getDirective(0).Coalesce)
 	f.sendReport(0, f.newReport(0, &pb.Hit{Id: 1, Thread: 1, Reason: pb.HitReason_HIT_REASON_STEP, StepId: step.Id}))
 	shown := f.requireStop(2, 1, "ss?")

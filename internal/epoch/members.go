@@ -12,7 +12,7 @@ import (
 
 // nodeIncarnation identifies a node agent from its start to its exit.
 type nodeIncarnation struct {
-	name        string
+	name        ids.Node
 	incarnation uint64
 }
 
@@ -98,7 +98,7 @@ func (c *Coordinator) SetTopology(shards []*pb.Shard, nodes []*pb.NodeStatus, no
 }
 
 // HandleSessionStart repeats the node's directive, since any frame may have been lost.
-func (c *Coordinator) HandleSessionStart(node string, now time.Time) {
+func (c *Coordinator) HandleSessionStart(node ids.Node, now time.Time) {
 	if m := c.membersByName[node]; m != nil {
 		m.invalidateBreakpoints()
 		c.directMembers([]*member{m}, now)
@@ -106,7 +106,7 @@ func (c *Coordinator) HandleSessionStart(node string, now time.Time) {
 }
 
 // GetIncarnation returns 0 unless node is a member that is in contact.
-func (c *Coordinator) GetIncarnation(node string) uint64 {
+func (c *Coordinator) GetIncarnation(node ids.Node) uint64 {
 	if m := c.membersByName[node]; m != nil && m.isAlive() {
 		return m.incarnation
 	}
@@ -114,7 +114,7 @@ func (c *Coordinator) GetIncarnation(node string) uint64 {
 }
 
 // FindOwner returns the node that hosts the shard, if it is in contact.
-func (c *Coordinator) FindOwner(shard ids.Shard) (node string, found bool) {
+func (c *Coordinator) FindOwner(shard ids.Shard) (node ids.Node, found bool) {
 	if m := c.findOwner(shard); m != nil && m.isAlive() {
 		return m.name, true
 	}
@@ -155,12 +155,12 @@ func (c *Coordinator) updateOwnership(shards []*pb.Shard) {
 
 // updateMembers returns the members that have joined or come back into contact.
 func (c *Coordinator) updateMembers(nodes []*pb.NodeStatus) (contacted []*member) {
-	statuses := make(map[string]*pb.NodeStatus, len(nodes))
+	statuses := make(map[ids.Node]*pb.NodeStatus, len(nodes))
 	for _, status := range nodes {
 		statuses[status.Record.GetPeer().GetName()] = status
 	}
 	previousMembers := c.membersByName
-	c.members, c.membersByName = nil, make(map[string]*member, len(previousMembers))
+	c.members, c.membersByName = nil, make(map[ids.Node]*member, len(previousMembers))
 	for owner := range c.iterateCandidates {
 		status := statuses[owner.name]
 		if status == nil || getNodeIncarnation(status.Record.Peer) != owner || c.membersByName[owner.name] != nil {

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/epoch"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -18,7 +19,7 @@ func TestStopWaitsForShardThatIsBeingRecovered(t *testing.T) {
 	require.Equal(t, epoch.PhaseStopping, f.GetPhase(), "the report lacks shard 1")
 
 	f.sendShardState(1)
-	require.Equal(t, []string{getNodeName(0)}, f.directedNodes)
+	require.Equal(t, []ids.Node{getNodeName(0)}, f.directedNodes)
 	for _, state := range []pb.ThreadState{pb.ThreadState_THREAD_STATE_LOST, stateStopped} {
 		require.Equal(t, epoch.PhaseStopping, f.GetPhase())
 		report, recovered := f.newReport(0), f.newReport(1).Shards[0]
@@ -30,7 +31,7 @@ func TestStopWaitsForShardThatIsBeingRecovered(t *testing.T) {
 }
 
 func TestMissedDeadlineCountsOnlyAgainstFewNodes(t *testing.T) {
-	for confirmedCount, expectedNodes := range map[int][]string{14: {getNodeName(14), getNodeName(15)}, 13: nil} {
+	for confirmedCount, expectedNodes := range map[int][]ids.Node{14: {getNodeName(14), getNodeName(15)}, 13: nil} {
 		f := newFixture(t, 16)
 		f.pauseBuild()
 		for node := range confirmedCount {

@@ -89,7 +89,7 @@ func (c *Coordinator) listKnownThreads(id ids.Shard, shard *snapshot.Shard) {
 	}
 }
 
-func (r *revision) listUnlistedNodes() (names []string) {
+func (r *revision) listUnlistedNodes() (names []ids.Node) {
 	for _, shard := range r.Shards {
 		if shard.IsUnlisted && shard.State != stateStopped {
 			names = append(names, r.nodes[shard.Node].name)

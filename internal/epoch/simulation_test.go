@@ -65,9 +65,9 @@ type simulatedCoordinator struct {
 	*epoch.Coordinator
 	term        ids.Term
 	breakpoints *pb.BreakpointSet
-	links       map[string]*simulatedLink
+	links       map[ids.Node]*simulatedLink
 	// peers holds the incarnation last heard of each node.
-	peers       map[string]*pb.Peer
+	peers       map[ids.Node]*pb.Peer
 	shards      []*pb.Shard
 	stopped     bool
 	saving      bool
@@ -106,7 +106,7 @@ func newSimulation(t *testing.T, seed uint64, coverage map[string]int) *simulati
 	s.savedBreakpoints, s.hitChance = s.newBreakpoints(), []float64{0.005, 0.05, 0.5}[s.random.IntN(3)]
 	nodeCount := 2 + s.random.IntN(3)
 	for index := range nodeCount + 1 {
-		s.nodes = append(s.nodes, s.newNode(fmt.Sprintf("node-%d", index)))
+		s.nodes = append(s.nodes, s.newNode(ids.Node(fmt.Sprintf("node-%d", index))))
 	}
 	for id := range uint32(nodeCount) {
 		configuration := &pb.LogConfiguration{Generation: 1, Owner: s.nodes[id].peer}
@@ -122,7 +122,7 @@ func newSimulation(t *testing.T, seed uint64, coverage map[string]int) *simulati
 	return s
 }
 
-func (s *simulation) newNode(name string) *simulatedNode {
+func (s *simulation) newNode(name ids.Node) *simulatedNode {
 	return &simulatedNode{peer: &pb.Peer{Name: name, Incarnation: s.random.Uint64()}, participant: epoch.NewParticipant(uint64(s.now.UnixNano()))}
 }
 
@@ -291,7 +291,7 @@ func (s *simulation) saveState(c *simulatedCoordinator) {
 func (s *simulation) startCoordinator() {
 	c := &simulatedCoordinator{
 		term: ids.Term(len(s.coordinators) + 1), breakpoints: s.savedBreakpoints,
-		links: map[string]*simulatedLink{}, peers: map[string]*pb.Peer{},
+		links: map[ids.Node]*simulatedLink{}, peers: map[ids.Node]*pb.Peer{},
 	}
 	for _, node := range s.nodes {
 		name := node.peer.Name
@@ -319,7 +319,7 @@ func (s *simulation) startCoordinator() {
 	}
 }
 
-func (s *simulation) getHealth(c *simulatedCoordinator, node string) pb.NodeHealth {
+func (s *simulation) getHealth(c *simulatedCoordinator, node ids.Node) pb.NodeHealth {
 	switch since := c.links[node].silentSince; {
 	case since.IsZero() || s.now.Sub(since) < unreachableTimeout:
 		return pb.NodeHealth_NODE_HEALTH_ALIVE
@@ -373,13 +373,13 @@ func (s *simulation) updateNodeHealth() {
 	}
 }
 
-func (s *simulation) breakLink(c *simulatedCoordinator, node string) {
+func (s *simulation) breakLink(c *simulatedCoordinator, node ids.Node) {
 	link := c.links[node]
 	*link = simulatedLink{generation: link.generation + 1, silentSince: cmp.Or(link.silentSince, s.now)}
 }
 
 // restoreLink starts a new node session, if the node is up.
-func (s *simulation) restoreLink(c *simulatedCoordinator, name string) {
+func (s *simulation) restoreLink(c *simulatedCoordinator, name ids.Node) {
 	node := s.nodes[slices.IndexFunc(s.nodes, func(node *simulatedNode) bool { return node.peer.Name == name })]
 	if node.crashed || c.stopped {
 		return
@@ -394,7 +394,7 @@ func (s *simulation) drawOutage() time.Duration {
 	return time.Duration(s.random.Int64N(int64([]time.Duration{50 * time.Millisecond, time.Second, 5 * time.Second}[s.random.IntN(3)])))
 }
 
-func (s *simulation) partitionLink(c *simulatedCoordinator, node string) {
+func (s *simulation) partitionLink(c *simulatedCoordinator, node ids.Node) {
 	s.logEvent("term %d loses its link to %s", c.term, node)
 	s.breakLink(c, node)
 	s.scheduleEvent(s.drawOutage(), func() { s.restoreLink(c, node) })

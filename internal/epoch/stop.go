@@ -51,7 +51,7 @@ type stop struct {
 }
 
 // HandleStopRequest opens an epoch for the first request of a running node. It ignores the others, whose hits will be in the reports.
-func (c *Coordinator) HandleStopRequest(node string, request *pb.StopRequest, now time.Time) {
+func (c *Coordinator) HandleStopRequest(node ids.Node, request *pb.StopRequest, now time.Time) {
 	m := c.membersByName[node]
 	// A node repeats its request after every directive to run, and gets one when it comes back into contact.
 	if m == nil || !m.isAlive() || !m.mayRun() || request.Sequence < m.modeSequence {
@@ -127,7 +127,7 @@ func (c *Coordinator) pingAwaitedMembers(now time.Time) {
 
 // HandleReport keeps the node's report, unless it answers an earlier stop or adds nothing to the one already kept.
 // A node whose report has unconfirmed threads sends another once they have stopped.
-func (c *Coordinator) HandleReport(node string, report *snapshot.Report, now time.Time) {
+func (c *Coordinator) HandleReport(node ids.Node, report *snapshot.Report, now time.Time) {
 	m := c.membersByName[node]
 	if m == nil || !m.isAlive() || m.mode != pb.Mode_MODE_STOP || report.Sequence < m.modeSequence {
 		return
@@ -151,7 +151,7 @@ func (c *Coordinator) lacksRecoveredShard(m *member) bool {
 }
 
 // listLateNodes returns the nodes that are in contact and have not reported. If many have not, the cause is elsewhere, and it returns none.
-func (c *Coordinator) listLateNodes() (names []string) {
+func (c *Coordinator) listLateNodes() (names []ids.Node) {
 	for _, m := range c.members {
 		if m.awaited && m.report == nil {
 			names = append(names, m.name)
@@ -163,7 +163,7 @@ func (c *Coordinator) listLateNodes() (names []string) {
 	return names
 }
 
-func (s *stop) recordReport(node string, report *snapshot.Report, now time.Time) {
+func (s *stop) recordReport(node ids.Node, report *snapshot.Report, now time.Time) {
 	s.reportDurations = append(s.reportDurations, now.Sub(s.openTime))
 	timing := s.timing
 	timing.MedianReportNs = int64(s.reportDurations[len(s.reportDurations)/2])

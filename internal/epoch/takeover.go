@@ -33,7 +33,7 @@ func (t *takeover) addStatus(m *member, status *pb.GateStatus, now time.Time) {
 }
 
 // HandleGateStatus takes the answer to a probe, or the acknowledgement of breakpoints.
-func (c *Coordinator) HandleGateStatus(node string, status *pb.GateStatus, now time.Time) {
+func (c *Coordinator) HandleGateStatus(node ids.Node, status *pb.GateStatus, now time.Time) {
 	m := c.membersByName[node]
 	if m == nil {
 		return

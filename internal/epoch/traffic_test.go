@@ -7,20 +7,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/epoch"
+	"allstop/internal/ids"
 )
 
 func TestOnlyOutstandingNodesArePingedAndAtMostFourTimes(t *testing.T) {
 	f := newFixture(t, 3)
 	f.pauseBuild()
 	f.confirmNodes(0, 2)
-	var pings []string
+	var pings []ids.Node
 	for end := f.now.Add(epoch.StopTimeout); !f.now.After(end); f.now = f.now.Add(time.Millisecond) {
 		f.HandleTimeout(f.now)
 		effects := f.TakeEffects()
 		require.Empty(t, effects.Directives)
 		pings = append(pings, effects.Pings...)
 	}
-	require.Equal(t, []string{"node-1", "node-1", "node-1", "node-1"}, pings)
+	require.Equal(t, []ids.Node{"node-1", "node-1", "node-1", "node-1"}, pings)
 	f.requireStop(1, 1, "s?s")
 }
 
@@ -33,5 +34,5 @@ func TestAllNodesShareTheDirectiveToStop(t *testing.T) {
 	f.PauseBuild("ada", f.now)
 	broadcasts := f.TakeEffects().Directives
 	require.Len(t, broadcasts, 1)
-	require.Equal(t, []string{"node-0", "node-1"}, broadcasts[0].Nodes)
+	require.Equal(t, []ids.Node{"node-0", "node-1"}, broadcasts[0].Nodes)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 )
@@ -17,12 +18,12 @@ import (
 type writerFixture struct {
 	*writerMachine
 	now     time.Duration
-	backups map[string]*backupMachine
-	sent    map[string][]*pb.EventLogWrite
+	backups map[ids.Node]*backupMachine
+	sent    map[ids.Node][]*pb.EventLogWrite
 }
 
 func newWriterFixture() *writerFixture {
-	f := &writerFixture{backups: map[string]*backupMachine{}, sent: map[string][]*pb.EventLogWrite{}}
+	f := &writerFixture{backups: map[ids.Node]*backupMachine{}, sent: map[ids.Node][]*pb.EventLogWrite{}}
 	peers := []*pb.Peer{{Name: "a"}, {Name: "b"}}
 	for _, peer := range peers {
 		f.backups[peer.Name] = newBackupMachine(0, newBlockStore(""))
@@ -40,7 +41,7 @@ func (f *writerFixture) appendAndFlush(size int) (deadline time.Duration) {
 }
 
 // deliverFrames runs the exchange with one backup until it ends.
-func (f *writerFixture) deliverFrames(name string) (frameCount int) {
+func (f *writerFixture) deliverFrames(name ids.Node) (frameCount int) {
 	for ; len(f.sent[name]) > 0; frameCount++ {
 		write := f.sent[name][0]
 		f.sent[name] = f.sent[name][1:]

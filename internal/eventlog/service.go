@@ -75,7 +75,7 @@ type Service struct {
 }
 
 type sealResponse struct {
-	from     string
+	from     ids.Node
 	response *pb.EventLogSealResponse
 }
 
@@ -121,7 +121,7 @@ func (s *Service) sendFrame(to *pb.Peer, frame *pb.EventLogFrame) {
 	}
 }
 
-func (s *Service) handleFrame(from string, frame *pb.EventLogFrame, sendReply func(*pb.EventLogFrame)) {
+func (s *Service) handleFrame(from ids.Node, frame *pb.EventLogFrame, sendReply func(*pb.EventLogFrame)) {
 	if s.ctx.Err() != nil {
 		return
 	}

@@ -14,6 +14,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 )
@@ -97,7 +98,7 @@ func newSimulation(seed uint64) *simulation {
 }
 
 func (s *simulation) restartNode(index int) {
-	peer := &pb.Peer{Name: string(rune('0' + index)), Incarnation: s.random.Uint64()}
+	peer := &pb.Peer{Name: ids.Node(rune('0' + index)), Incarnation: s.random.Uint64()}
 	s.nodes[index] = &simulatedNode{peer: peer, timerTime: never, backup: newBackupMachine(peer.Incarnation, newBlockStore(""))}
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 )
@@ -129,7 +130,7 @@ func (w *Writer) handleTimer() {
 	w.advanceTimeLocked(w.service.getTime())
 }
 
-func (w *Writer) handleAcknowledgement(from string, acknowledgement *pb.EventLogWriteAcknowledgement) {
+func (w *Writer) handleAcknowledgement(from ids.Node, acknowledgement *pb.EventLogWriteAcknowledgement) {
 	w.mutex.Lock()
 	now, wasReady, previousIndex := w.service.getTime(), w.machine.isReady(), w.machine.commitIndex
 	w.machine.handleAcknowledgement(now, from, acknowledgement)

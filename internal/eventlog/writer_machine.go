@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 )
@@ -123,7 +124,7 @@ func (m *writerMachine) isReady() bool {
 }
 
 // handleAcknowledgement needs only the backup's name, because no other incarnation answers a write to this one.
-func (m *writerMachine) handleAcknowledgement(now time.Duration, from string, state *pb.EventLogWriteAcknowledgement) {
+func (m *writerMachine) handleAcknowledgement(now time.Duration, from ids.Node, state *pb.EventLogWriteAcknowledgement) {
 	index := slices.IndexFunc(m.replicas, func(r *replica) bool { return r.peer.Name == from })
 	if index < 0 || state.EndOffset > m.getEndOffset() {
 		return

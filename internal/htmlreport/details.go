@@ -140,7 +140,7 @@ func selectSample(group *debugger.StackGroup, commands map[uint32]*pb.NativeComm
 }
 
 func summarizeThread(stop *debugger.Stop, thread *debugger.Thread, group *debugger.StackGroup) string {
-	summary := group.FormatStatus() + " on " + thread.Node
+	summary := group.FormatStatus() + " on " + string(thread.Node)
 	if len(thread.WaitsFor) > 0 {
 		summary += ", waits for " + stop.FormatThread(thread.WaitsFor[0])
 	}

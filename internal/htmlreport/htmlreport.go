@@ -113,7 +113,7 @@ func RenderPage(ctx context.Context, stop *debugger.Stop, earlierFailures []Fail
 	nodes := map[string]bool{}
 	for _, thread := range threads {
 		data.MessageCount += int(thread.PendingCount)
-		nodes[thread.Node] = true
+		nodes[string(thread.Node)] = true
 	}
 	data.NodeCount = len(nodes)
 	var document bytes.Buffer

@@ -37,7 +37,7 @@ func newTestStop(threadCount uint32, text string) *debugger.Stop {
 	}
 	for index := range 300 {
 		snapshot.Nodes = append(snapshot.Nodes, &pb.SnapshotNode{
-			Name: fmt.Sprint(text, index), Labels: map[string]string{text: text}, State: pb.ThreadState_THREAD_STATE_STOPPED,
+			Name: ids.Node(fmt.Sprint(text, index)), Labels: map[string]string{text: text}, State: pb.ThreadState_THREAD_STATE_STOPPED,
 		})
 	}
 	for id := uint32(1); id <= threadCount; id++ {

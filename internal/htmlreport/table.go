@@ -35,7 +35,7 @@ func newThreadTable(groups []*debugger.StackGroup) threadTable {
 			}
 			slices.Sort(attributes)
 			table.Rows = append(table.Rows, []any{
-				thread.ID, safetext.EscapeLine(thread.Name), safetext.EscapeLine(thread.Node), groupIndex, thread.PendingCount, thread.Hit, stack, slices.Compact(attributes),
+				thread.ID, safetext.EscapeLine(thread.Name), safetext.EscapeLine(string(thread.Node)), groupIndex, thread.PendingCount, thread.Hit, stack, slices.Compact(attributes),
 			})
 		}
 	}

@@ -67,21 +67,21 @@ type nodeTile struct {
 func newNodeMap(snapshot *pb.Snapshot, threads []*debugger.Thread) nodeMap {
 	threadsByNode := map[string][]*debugger.Thread{}
 	for _, thread := range threads {
-		threadsByNode[thread.Node] = append(threadsByNode[thread.Node], thread)
+		threadsByNode[string(thread.Node)] = append(threadsByNode[string(thread.Node)], thread)
 	}
 	// Ordering by length first puts node-9 before node-10.
 	sorted := slices.SortedFunc(slices.Values(snapshot.Nodes), func(a, b *pb.SnapshotNode) int {
-		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), strings.Compare(a.Name, b.Name))
+		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), strings.Compare(string(a.Name), string(b.Name)))
 	})
 	var nodes nodeMap
 	for _, node := range sorted {
 		if node.Name == "" {
 			continue
 		}
-		threads := threadsByNode[node.Name]
+		threads := threadsByNode[string(node.Name)]
 		tile := nodeTile{
-			Name: node.Name, State: debugger.FormatState(node.State), Labels: client.FormatLabels(node.Labels),
-			ThreadCount: len(threads), Statuses: countStatuses(threads), Selection: selection{Node: safetext.EscapeLine(node.Name)},
+			Name: string(node.Name), State: debugger.FormatState(node.State), Labels: client.FormatLabels(node.Labels),
+			ThreadCount: len(threads), Statuses: countStatuses(threads), Selection: selection{Node: safetext.EscapeLine(string(node.Name))},
 			HasHit: slices.ContainsFunc(threads, func(thread *debugger.Thread) bool { return thread.Hit }),
 		}
 		nodes.Tiles = append(nodes.Tiles, tile)

@@ -1,13 +1,27 @@
 // Package ids gives identifiers types of their own, so that the compiler tells them apart.
-// Protocol messages have fields of the types Build, Term and Epoch, which proto/typedids generates.
+// Protocol messages have fields of the types Build, Term, Epoch and Node, which proto/typedids generates.
 // They carry threads and shards as uint32; code converts those where it reads or writes a message.
 package ids
+
+import "strings"
 
 // Thread identifies a thread within its build. No thread has the id 0.
 type Thread uint32
 
 // Shard identifies a shard within its build. It is the index of the shard in the build's shard table.
 type Shard uint32
+
+// Node is the name of a node, as its certificate states it. The routers of controllers have one too.
+type Node string
+
+// JoinNodes returns the names of nodes, separated by commas.
+func JoinNodes(nodes []Node) string {
+	names := make([]string, len(nodes))
+	for index, node := range nodes {
+		names[index] = string(node)
+	}
+	return strings.Join(names, ", ")
+}
 
 // ClientNode stands for the client agent of a build wherever a node name does. It is not a valid name of a node.
 const ClientNode = "(client)"

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 )
@@ -102,7 +103,7 @@ func (r fakeRegistry) ListNodes(ctx context.Context, _ *pb.Empty) (*pb.NodeList,
 		name := fmt.Sprintf("node-%d", index)
 		if incarnation, _, err := readRegistration(filepath.Join(r.directory, name)); err == nil {
 			list.Nodes = append(list.Nodes, &pb.NodeStatus{
-				Record: &pb.NodeRecord{Peer: &pb.Peer{Name: name, Incarnation: incarnation}},
+				Record: &pb.NodeRecord{Peer: &pb.Peer{Name: ids.Node(name), Incarnation: incarnation}},
 				Health: pb.NodeHealth_NODE_HEALTH_ALIVE,
 				Load:   &pb.NodeLoad{},
 			})

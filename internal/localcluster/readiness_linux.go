@@ -29,7 +29,7 @@ func (s *startup) fetchViews(ctx context.Context, controllers []*member) ([]pool
 		}
 		view := poolView{controller: controller, nodes: map[string]*pb.NodeStatus{}}
 		for _, node := range list.GetNodes() {
-			view.nodes[node.GetRecord().GetPeer().GetName()] = node
+			view.nodes[string(node.GetRecord().GetPeer().GetName())] = node
 		}
 		views = append(views, view)
 	}

@@ -3,11 +3,12 @@ package membership
 import (
 	"log/slog"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
 // updateImpairment records the impairment of a node's heartbeat, which is nil for none.
-func (r *Registry) updateImpairment(name string, impairment *pb.Impairment) {
+func (r *Registry) updateImpairment(name ids.Node, impairment *pb.Impairment) {
 	r.mu.Lock()
 	entry := r.nodes[name]
 	hasChanged := entry != nil && !entry.impairment.EqualVT(impairment)

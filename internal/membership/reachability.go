@@ -5,12 +5,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 	"allstop/internal/wakeup"
@@ -27,7 +27,7 @@ const (
 
 // MonitorReachability checks, until ctx ends, that some other node and the node self can dial each other.
 // It calls report with the reason if none can, and with "" if one can. A check is one call while it succeeds.
-func MonitorReachability(ctx context.Context, peers *transport.Peers, directory transport.Directory, self string, report func(reason string)) {
+func MonitorReachability(ctx context.Context, peers *transport.Peers, directory transport.Directory, self ids.Node, report func(reason string)) {
 	var failureTime time.Time // zero after a success
 	for delay := reachabilityInterval; wakeup.SleepFor(ctx, delay); {
 		startTime, targets := time.Now(), selectProbeTargets(directory, self)
@@ -56,7 +56,7 @@ func MonitorReachability(ctx context.Context, peers *transport.Peers, directory 
 }
 
 // selectProbeTargets returns the live nodes that rank first for self.
-func selectProbeTargets(directory transport.Directory, self string) (targets []*pb.Peer) {
+func selectProbeTargets(directory transport.Directory, self ids.Node) (targets []*pb.Peer) {
 	selfHash := HashName(self)
 	computeScore := func(peer *pb.Peer) uint64 { return NewCandidate(HashName(peer.GetName())).ComputeScore(selfHash) }
 	for _, node := range directory.ListNodes() {
@@ -74,7 +74,7 @@ func pingTargets(ctx context.Context, peers *transport.Peers, targets []*pb.Peer
 	ctx, cancel := context.WithTimeout(ctx, reachabilityTimeout)
 	defer cancel()
 	results := make(chan error, len(targets))
-	var names []string
+	var names []ids.Node
 	for _, target := range targets {
 		names = append(names, target.GetName())
 		go func() { results <- peers.PingDirectly(ctx, target.GetName(), true) }()
@@ -84,9 +84,9 @@ func pingTargets(ctx context.Context, peers *transport.Peers, targets []*pb.Peer
 		case code == codes.OK:
 			return ""
 		case code == codes.Aborted:
-			reason = fmt.Sprintf("other nodes cannot dial it (%s were asked)", strings.Join(names, ", "))
+			reason = fmt.Sprintf("other nodes cannot dial it (%s were asked)", ids.JoinNodes(names))
 		case reason == "":
-			reason = fmt.Sprintf("it reaches no other node (%s were tried)", strings.Join(names, ", "))
+			reason = fmt.Sprintf("it reaches no other node (%s were tried)", ids.JoinNodes(names))
 		}
 	}
 	return reason

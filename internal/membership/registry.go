@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/metrics"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
@@ -28,9 +29,9 @@ var healthChangeCount = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
 // RegistryConfig connects a Registry to its controller. No handler runs under a lock of the registry.
 type RegistryConfig struct {
 	// HandleSessionStart runs after all frames of the node's previous session and before any of the new one.
-	HandleSessionStart func(node string)
+	HandleSessionStart func(node ids.Node)
 	// HandleFrame runs in the reader goroutine of the frame's link, and may keep the frame.
-	HandleFrame func(node string, frame *pb.NodeFrame)
+	HandleFrame func(node ids.Node, frame *pb.NodeFrame)
 	// HandleNodeChange runs after the health or the record of some node has changed, unless SetReady
 	// changed it. It must not block.
 	HandleNodeChange func()
@@ -48,7 +49,7 @@ type Registry struct {
 
 	mu sync.RWMutex
 	// nodes holds the nodes that are registered or have a session, by name.
-	nodes map[string]*nodeEntry
+	nodes map[ids.Node]*nodeEntry
 	// pool is the replicated part of the view. Its nodes have no health.
 	pool  *pb.PoolView
 	ready bool
@@ -82,7 +83,7 @@ type nodeEntry struct {
 
 // NewRegistry returns a registry that accepts node sessions once server serves.
 func NewRegistry(server *transport.Server, config RegistryConfig) *Registry {
-	r := &Registry{config: config, viewChanged: wakeup.NewSignal(), nodes: map[string]*nodeEntry{}, pool: &pb.PoolView{}}
+	r := &Registry{config: config, viewChanged: wakeup.NewSignal(), nodes: map[ids.Node]*nodeEntry{}, pool: &pb.PoolView{}}
 	r.pacer = newPacer()
 	roles := []identity.Role{identity.RoleNode}
 	server.HandleLinks(transport.LaneControl, roles, r.serveControlLink)
@@ -136,7 +137,7 @@ func (r *Registry) SetReady(ready bool) {
 }
 
 // updateReadiness returns the nodes whose health states it has reset.
-func (r *Registry) updateReadiness(ready bool) (resetNodes []string) {
+func (r *Registry) updateReadiness(ready bool) (resetNodes []ids.Node) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.ready == ready {
@@ -194,7 +195,7 @@ func (r *Registry) ListUnregistered() []*pb.NodeRecord {
 }
 
 // HasSession reports whether the node is connected to this controller.
-func (r *Registry) HasSession(node string) bool {
+func (r *Registry) HasSession(node ids.Node) bool {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return r.nodes[node] != nil && r.nodes[node].session != nil
@@ -202,7 +203,7 @@ func (r *Registry) HasSession(node string) bool {
 
 // SendFrame encodes frame once, and queues it on each node's link for its kind. It never blocks or calls a handler,
 // and skips a node that has no session.
-func (r *Registry) SendFrame(frame *pb.ControllerFrame, nodes ...string) {
+func (r *Registry) SendFrame(frame *pb.ControllerFrame, nodes ...ids.Node) {
 	r.pacer.noteFrame(frame.Build, time.Now())
 	isControl := frame.GetDirective() != nil || frame.GetMissedStop()
 	var message transport.Message = &pb.ControllerSessionFrame{Kind: &pb.ControllerSessionFrame_Build{Build: frame}}
@@ -233,13 +234,13 @@ func (r *Registry) SendFrame(frame *pb.ControllerFrame, nodes ...string) {
 
 // PingNode sends an empty frame on the node's link of that lane, which the node answers with one. The two packets
 // reveal the loss of an earlier one in either direction to TCP, which then retransmits it without its timeout.
-func (r *Registry) PingNode(node string, lane transport.Lane) {
+func (r *Registry) PingNode(node ids.Node, lane transport.Lane) {
 	if link := r.findLink(node, lane); link != nil {
 		link.SendMessage(&pb.ControllerSessionFrame{})
 	}
 }
 
-func (r *Registry) findLink(node string, lane transport.Lane) *transport.Link {
+func (r *Registry) findLink(node ids.Node, lane transport.Lane) *transport.Link {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	switch entry := r.nodes[node]; {
@@ -253,7 +254,7 @@ func (r *Registry) findLink(node string, lane transport.Lane) *transport.Link {
 }
 
 // getEntryLocked creates a missing entry, which has the full timeout ahead of it.
-func (r *Registry) getEntryLocked(name string) *nodeEntry {
+func (r *Registry) getEntryLocked(name ids.Node) *nodeEntry {
 	if r.nodes[name] == nil {
 		r.nodes[name] = &nodeEntry{health: pb.NodeHealth_NODE_HEALTH_ALIVE}
 	}
@@ -283,7 +284,7 @@ func (r *Registry) buildStatusesLocked() []*pb.NodeStatus {
 
 // updateHealth adds elapsed to the silence of every node and derives its health.
 func (r *Registry) updateHealth(elapsed time.Duration) {
-	changes := map[string]pb.NodeHealth{}
+	changes := map[ids.Node]pb.NodeHealth{}
 	r.mu.Lock()
 	for name, entry := range r.nodes {
 		if entry.registered == nil && entry.session == nil {
@@ -322,7 +323,7 @@ func (r *Registry) updateHealth(elapsed time.Duration) {
 	}
 }
 
-func reportHealthChange(node string, health pb.NodeHealth) {
+func reportHealthChange(node ids.Node, health pb.NodeHealth) {
 	healthChangeCount.WithLabelValues(FormatHealth(health)).Inc()
 	slog.Info("node health changed", "node", node, "health", FormatHealth(health))
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/limits"
 	"allstop/internal/metrics"
 	"allstop/internal/pb"
@@ -58,7 +59,7 @@ func (s *nodeSession) close() {
 // serveControlLink starts a session, which replaces the node's previous one, and ends it when the link fails.
 func (r *Registry) serveControlLink(link *transport.Link) {
 	defer link.Close()
-	name := link.GetPeer().Name
+	name := ids.Node(link.GetPeer().Name)
 	frame, err := receiveFirstFrame[pb.NodeSessionFrame](link)
 	if err != nil {
 		return
@@ -87,7 +88,7 @@ func (r *Registry) serveControlLink(link *transport.Link) {
 
 func checkRecord(holder identity.Identity, record *pb.NodeRecord) error {
 	peer := record.GetPeer()
-	if peer.GetName() != holder.Name {
+	if peer.GetName() != ids.Node(holder.Name) {
 		return fmt.Errorf("node name %q differs from %q, the name in its credentials", peer.GetName(), holder.Name)
 	}
 	if record.GetRouter() && !holder.MayRoute {
@@ -132,7 +133,7 @@ func (r *Registry) addSession(session *nodeSession, record *pb.NodeRecord) *node
 // serveBulkLink completes the session that the link's hello names.
 func (r *Registry) serveBulkLink(link *transport.Link) {
 	defer link.Close()
-	name := link.GetPeer().Name
+	name := ids.Node(link.GetPeer().Name)
 	frame, err := receiveFirstFrame[pb.NodeSessionFrame](link)
 	if err != nil {
 		return
@@ -152,7 +153,7 @@ func (r *Registry) serveBulkLink(link *transport.Link) {
 }
 
 // attachBulkLink returns nil unless the node's current session has this id and waits for its bulk link.
-func (r *Registry) attachBulkLink(name string, id uint64, link *transport.Link) *nodeSession {
+func (r *Registry) attachBulkLink(name ids.Node, id uint64, link *transport.Link) *nodeSession {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	entry := r.nodes[name]
@@ -168,7 +169,7 @@ func (r *Registry) attachBulkLink(name string, id uint64, link *transport.Link) 
 	return session
 }
 
-func (r *Registry) handleSessionFrame(name string, session *nodeSession, frame *pb.NodeSessionFrame) {
+func (r *Registry) handleSessionFrame(name ids.Node, session *nodeSession, frame *pb.NodeSessionFrame) {
 	switch kind := frame.Kind.(type) {
 	case *pb.NodeSessionFrame_Build:
 		if session.waitUntilStarted() {

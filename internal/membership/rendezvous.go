@@ -12,7 +12,7 @@ import (
 const ZoneLabel = "zone"
 
 // HashName returns the nameHash of the node name.
-func HashName(name string) uint64 {
+func HashName[Name ~string](name Name) uint64 {
 	sum := sha256.Sum256([]byte(name))
 	return binary.LittleEndian.Uint64(sum[:])
 }

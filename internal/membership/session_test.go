@@ -64,8 +64,8 @@ type testController struct {
 func startController(t *testing.T, pool *transporttest.Pool, name string) *testController {
 	c := &testController{member: pool.NewMember(identity.RoleController, name), proxy: proxytest.New(t), frames: make(chan *pb.NodeFrame)}
 	c.Registry = NewRegistry(c.member.Server, RegistryConfig{
-		HandleSessionStart: func(string) { c.sessionCount.Add(1) },
-		HandleFrame:        func(_ string, frame *pb.NodeFrame) { c.frames <- frame },
+		HandleSessionStart: func(ids.Node) { c.sessionCount.Add(1) },
+		HandleFrame:        func(_ ids.Node, frame *pb.NodeFrame) { c.frames <- frame },
 		HandleNodeChange:   func() {},
 	})
 	c.SetPool(buildPool(1))
@@ -76,7 +76,7 @@ func startController(t *testing.T, pool *transporttest.Pool, name string) *testC
 	return c
 }
 
-func buildRecord(name string, incarnation uint64) *pb.NodeRecord {
+func buildRecord(name ids.Node, incarnation uint64) *pb.NodeRecord {
 	return &pb.NodeRecord{Peer: &pb.Peer{Name: name, Address: "127.0.0.1:1", Incarnation: incarnation}}
 }
 
@@ -257,10 +257,10 @@ func TestTwoAddressesOfOneControllerShareOneSession(t *testing.T) {
 	for index := ids.Build(2); index < 20; index++ {
 		view := buildPool(uint64(index))
 		view.ControllerAddresses = []string{controller.member.Server.GetAddress()}
-		view.Nodes = append(view.Nodes, &pb.NodeStatus{Record: buildRecord(fmt.Sprint("node-", index), 1)})
+		view.Nodes = append(view.Nodes, &pb.NodeStatus{Record: buildRecord(ids.Node(fmt.Sprint("node-", index)), 1)})
 		controller.SetPool(view)
 		waitUntil(t, func() bool { return agent.HasBuildEnded(index - 1) })
-		require.Equal(t, fmt.Sprint("node-", index), getNodeName(agent.ListNodes()[1]))
+		require.Equal(t, ids.Node(fmt.Sprint("node-", index)), getNodeName(agent.ListNodes()[1]))
 	}
 	require.EqualValues(t, 1, controller.sessionCount.Load())
 }

@@ -78,12 +78,12 @@ func applyDelta(previous, delta *pb.PoolView) *pb.PoolView {
 	}
 }
 
-func getNodeName(node *pb.NodeStatus) string {
+func getNodeName(node *pb.NodeStatus) ids.Node {
 	return node.GetRecord().GetPeer().GetName()
 }
 
-func findNode(sortedNodes []*pb.NodeStatus, name string) (index int, found bool) {
-	return slices.BinarySearchFunc(sortedNodes, name, func(node *pb.NodeStatus, name string) int {
+func findNode(sortedNodes []*pb.NodeStatus, name ids.Node) (index int, found bool) {
+	return slices.BinarySearchFunc(sortedNodes, name, func(node *pb.NodeStatus, name ids.Node) int {
 		return cmp.Compare(getNodeName(node), name)
 	})
 }

@@ -25,7 +25,7 @@ func drawLaterView(t *rapid.T, previous *pb.PoolView) *pb.PoolView {
 	}
 	for index := range 5 {
 		if health := pb.NodeHealth(rapid.IntRange(0, 2).Draw(t, "health")); health != 0 {
-			view.Nodes = append(view.Nodes, &pb.NodeStatus{Record: &pb.NodeRecord{Peer: &pb.Peer{Name: fmt.Sprint(index)}}, Health: health})
+			view.Nodes = append(view.Nodes, &pb.NodeStatus{Record: &pb.NodeRecord{Peer: &pb.Peer{Name: ids.Node(fmt.Sprint(index))}}, Health: health})
 		}
 	}
 	view.Revocations = previous.CloneVT().Revocations

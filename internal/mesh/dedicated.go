@@ -5,6 +5,7 @@ import (
 	"runtime"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 )
@@ -14,7 +15,7 @@ import (
 func ListDedicatedRouters(nodes []*pb.NodeStatus) (targets []transport.Target) {
 	for _, node := range nodes {
 		if peer := node.Record.Peer; node.Record.Router {
-			targets = append(targets, transport.Target{Address: peer.Address, Role: identity.RoleNode, Name: peer.Name})
+			targets = append(targets, transport.Target{Address: peer.Address, Role: identity.RoleNode, Name: string(peer.Name)})
 		}
 	}
 	return targets
@@ -25,7 +26,7 @@ func (m *Mesh) SetDedicatedRouters(ctx context.Context, targets []transport.Targ
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.dedicatedRouters.SetPeers(ctx, targets, func(ctx context.Context, target transport.Target) {
-		if target.Name != m.name {
+		if ids.Node(target.Name) != m.name {
 			router := &dialledChannel{dialer: m.dialer, target: target, lane: transport.LaneRouter}
 			m.addRouter(router)
 			m.keepRouter(ctx, router)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/mesh"
 	"allstop/internal/pb"
 	"allstop/internal/proxytest"
@@ -72,7 +73,7 @@ func TestFramesBypassASilentDirectLinkAndReturnToIt(t *testing.T) {
 func TestDirectLinkToARevokedNodeCloses(t *testing.T) {
 	p, _, _ := startDirectPair(t)
 	writer, backup := p.nodes[0], p.nodes[1]
-	writer.Credentials.SetRevocationCheck(func(peer identity.Identity) bool { return peer.Name == backup.Peer.Name })
+	writer.Credentials.SetRevocationCheck(func(peer identity.Identity) bool { return ids.Node(peer.Name) == backup.Peer.Name })
 	writer.Server.CloseRevoked()
 	writer.Dialer.CloseRevoked()
 	require.Never(t, writer.newEchoCheck(backup, "revoked"), 200*time.Millisecond, 10*time.Millisecond)

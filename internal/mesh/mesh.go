@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/membership"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
@@ -26,12 +27,12 @@ import (
 // Mesh is a node's end of its links. It is safe for concurrent use.
 type Mesh struct {
 	dialer   *transport.Dialer
-	name     string
+	name     ids.Node
 	handlers [protocolCount]func(from Sender, payload []byte)
 	// tickOrigin is shared by all channels, so that their ticks wake an idle node only once.
 	tickOrigin time.Time
 	// requestShortcut is nil unless shortcuts are enabled.
-	requestShortcut func(to string)
+	requestShortcut func(to ids.Node)
 	// setTrunks is nil unless this node is a dedicated router.
 	setTrunks func([]transport.Target)
 
@@ -40,8 +41,8 @@ type Mesh struct {
 	routers          []*dialledChannel
 	dedicatedRouters transport.PeerWorkers[transport.Target]
 	// directLinks and shortcuts are keyed by node name.
-	directLinks map[string]*directLink
-	shortcuts   map[string]*shortcut
+	directLinks map[ids.Node]*directLink
+	shortcuts   map[ids.Node]*shortcut
 }
 
 type directLink struct {
@@ -51,8 +52,8 @@ type directLink struct {
 }
 
 // New returns the mesh of the node name, and registers it with server, which must not be serving yet.
-func New(server *transport.Server, dialer *transport.Dialer, name string) *Mesh {
-	m := &Mesh{dialer: dialer, name: name, tickOrigin: time.Now(), directLinks: map[string]*directLink{}, shortcuts: map[string]*shortcut{}}
+func New(server *transport.Server, dialer *transport.Dialer, name ids.Node) *Mesh {
+	m := &Mesh{dialer: dialer, name: name, tickOrigin: time.Now(), directLinks: map[ids.Node]*directLink{}, shortcuts: map[ids.Node]*shortcut{}}
 	server.HandleLinks(transport.LaneShortcut, []identity.Role{identity.RoleNode}, m.serveShortcut)
 	server.HandleLinks(transport.LanePeer, []identity.Role{identity.RoleNode}, func(link *transport.Link) {
 		m.serveChannel(&channel{link: link})
@@ -71,9 +72,9 @@ func (m *Mesh) serveChannel(c *channel) { c.serveFrames(m.tickOrigin, m.newHandl
 func (m *Mesh) newHandler(c *channel) frameHandler {
 	peer := c.link.GetPeer()
 	return func(header frameHeader, payload []byte) {
-		from := Sender{Name: peer.Name, channel: c}
+		from := Sender{Name: ids.Node(peer.Name), channel: c}
 		if c.leadsToRouter {
-			from.Name = string(header.origin)
+			from.Name = ids.Node(header.origin)
 		}
 		if handle := m.handlers[header.protocol]; handle != nil {
 			handle(from, payload)
@@ -83,7 +84,7 @@ func (m *Mesh) newHandler(c *channel) frameHandler {
 
 // Sender is the node that a frame came from.
 type Sender struct {
-	Name    string
+	Name    ids.Node
 	channel *channel
 }
 
@@ -94,7 +95,7 @@ func (s Sender) SendReply(protocol Protocol, message transport.Message) {
 
 // SendMessage encodes message and queues it for the node with the name to, whatever its incarnation.
 // It never blocks and never calls a handler.
-func (m *Mesh) SendMessage(to string, protocol Protocol, message transport.Message) {
+func (m *Mesh) SendMessage(to ids.Node, protocol Protocol, message transport.Message) {
 	m.sendFrame(to, frameHeader{protocol: protocol, urgency: urgencyPrompt}, message)
 	if protocol == ProtocolEnvelopes && m.requestShortcut != nil {
 		m.requestShortcut(to)
@@ -102,16 +103,16 @@ func (m *Mesh) SendMessage(to string, protocol Protocol, message transport.Messa
 }
 
 // SendLazily is SendMessage for a frame that may wait for other frames, for up to 200 ms on each of its links.
-func (m *Mesh) SendLazily(to string, protocol Protocol, message transport.Message) {
+func (m *Mesh) SendLazily(to ids.Node, protocol Protocol, message transport.Message) {
 	m.sendFrame(to, frameHeader{protocol: protocol, urgency: urgencyLazy}, message)
 }
 
 // SendImmediately is SendMessage for a frame that a stop waits for. Its packets count against the routers' budgets, but do not wait for them.
-func (m *Mesh) SendImmediately(to string, protocol Protocol, message transport.Message) {
+func (m *Mesh) SendImmediately(to ids.Node, protocol Protocol, message transport.Message) {
 	m.sendFrame(to, frameHeader{protocol: protocol, urgency: urgencyImmediate}, message)
 }
 
-func (m *Mesh) sendFrame(to string, header frameHeader, message transport.Message) {
+func (m *Mesh) sendFrame(to ids.Node, header frameHeader, message transport.Message) {
 	if c := m.chooseChannel(to); c != nil {
 		header.destination = []byte(to)
 		c.sendMessage(header, message)
@@ -121,7 +122,7 @@ func (m *Mesh) sendFrame(to string, header frameHeader, message transport.Messag
 }
 
 // chooseChannel returns a direct link to the node if one works, and otherwise the best router's, or nil.
-func (m *Mesh) chooseChannel(to string) *channel {
+func (m *Mesh) chooseChannel(to ids.Node) *channel {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	if direct := m.directLinks[to]; direct != nil {
@@ -197,7 +198,7 @@ func (m *Mesh) RetainDirectLink(peer *pb.Peer) (release func()) {
 		ctx, cancel := context.WithCancel(context.Background())
 		direct = &directLink{cancel: cancel}
 		direct.dialer, direct.lane = m.dialer, transport.LanePeer
-		direct.target = transport.Target{Address: peer.Address, Role: identity.RoleNode, Name: peer.Name}
+		direct.target = transport.Target{Address: peer.Address, Role: identity.RoleNode, Name: string(peer.Name)}
 		m.directLinks[peer.Name] = direct
 		go direct.keepChannel(ctx, m.serveChannel)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/mesh"
 	"allstop/internal/mesh/meshtest"
 	"allstop/internal/proxytest"
@@ -28,7 +29,7 @@ type testNode struct {
 
 	mutex sync.Mutex
 	// payloads is keyed by the sender's name.
-	payloads map[string][]string
+	payloads map[ids.Node][]string
 }
 
 func (n *testNode) sendPayload(to *testNode, payload string) {
@@ -46,19 +47,19 @@ type testPool struct {
 	t       *testing.T
 	routers []meshtest.Router
 	nodes   []*testNode
-	paths   map[[2]string]*proxytest.Proxy
+	paths   map[[2]ids.Node]*proxytest.Proxy
 }
 
 func startPool(t *testing.T, nodeCount, packetBudget int, setups ...func(*testNode)) *testPool {
-	p, members := &testPool{t: t, paths: map[[2]string]*proxytest.Proxy{}}, transporttest.NewPool(t)
+	p, members := &testPool{t: t, paths: map[[2]ids.Node]*proxytest.Proxy{}}, transporttest.NewPool(t)
 	for index := range routerCount {
-		p.routers = append(p.routers, meshtest.StartRouter(members, fmt.Sprint("router-", index), packetBudget))
+		p.routers = append(p.routers, meshtest.StartRouter(members, ids.Node(fmt.Sprint("router-", index)), packetBudget))
 	}
 	for _, router := range p.routers {
 		router.SetPeers(t.Context(), p.addPaths(router.Peer.Name))
 	}
 	for index := range nodeCount {
-		node := &testNode{Member: members.NewMember(identity.RoleNode, fmt.Sprint("node-", index)), payloads: map[string][]string{}}
+		node := &testNode{Member: members.NewMember(identity.RoleNode, fmt.Sprint("node-", index)), payloads: map[ids.Node][]string{}}
 		node.mesh = mesh.New(node.Server, node.Dialer, node.Peer.Name)
 		node.mesh.HandleFrames(mesh.ProtocolEnvelopes, func(from mesh.Sender, payload []byte) {
 			node.mutex.Lock()
@@ -83,12 +84,12 @@ func startPool(t *testing.T, nodeCount, packetBudget int, setups ...func(*testNo
 	return p
 }
 
-func (p *testPool) addPaths(from string) (targets []transport.Target) {
+func (p *testPool) addPaths(from ids.Node) (targets []transport.Target) {
 	for _, router := range p.routers {
-		if target := router.Target; target.Name != from {
+		if target := router.Target; ids.Node(target.Name) != from {
 			proxy := proxytest.New(p.t)
 			proxy.SetTarget(target.Address)
-			p.paths[[2]string{from, target.Name}], target.Address = proxy, proxy.GetAddress()
+			p.paths[[2]ids.Node{from, ids.Node(target.Name)}], target.Address = proxy, proxy.GetAddress()
 			targets = append(targets, target)
 		}
 	}
@@ -135,17 +136,17 @@ func TestFramesOfAnySizeArriveOnceAndInOrder(t *testing.T) {
 
 func TestAllPairsStayConnectedAcrossAPartition(t *testing.T) {
 	t.Parallel()
-	isRouter := func(name string) bool { return strings.HasPrefix(name, "router") }
-	for name, isCut := range map[string]func(from, to string) bool{
-		"a router is silent":       func(from, to string) bool { return from == "router-0" || to == "router-0" },
-		"a router reaches no node": func(from, to string) bool { return !isRouter(from) && to == "router-1" },
-		"two routers lose each other": func(from, to string) bool {
+	isRouter := func(name ids.Node) bool { return strings.HasPrefix(string(name), "router") }
+	for name, isCut := range map[string]func(from, to ids.Node) bool{
+		"a router is silent":       func(from, to ids.Node) bool { return from == "router-0" || to == "router-0" },
+		"a router reaches no node": func(from, to ids.Node) bool { return !isRouter(from) && to == "router-1" },
+		"two routers lose each other": func(from, to ids.Node) bool {
 			return isRouter(from) && from != "router-2" && to != "router-2"
 		},
-		"each node reaches one router": func(from, to string) bool {
+		"each node reaches one router": func(from, to ids.Node) bool {
 			return !isRouter(from) && (from[len(from)-1]-'0')%routerCount != to[len(to)-1]-'0'
 		},
-		"a router reaches only half of the nodes": func(from, to string) bool {
+		"a router reaches only half of the nodes": func(from, to ids.Node) bool {
 			return from == "router-0" || to == "router-0" && (isRouter(from) || from < "node-3")
 		},
 	} {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/membership"
 	"allstop/internal/transport"
 	"allstop/internal/wakeup"
@@ -44,7 +45,7 @@ type routingTable struct {
 	// trunks lead to the other routers. Each router sends only over the trunks that it has dialled.
 	trunks []*dialledChannel
 	// nodes holds the nodes that have a link to this router, by name.
-	nodes map[string]nodeRoute
+	nodes map[ids.Node]nodeRoute
 }
 
 type nodeRoute struct {
@@ -53,12 +54,12 @@ type nodeRoute struct {
 }
 
 // NewRouter returns the router of the controller name, and registers it with server, which must not be serving yet.
-func NewRouter(server *transport.Server, dialer *transport.Dialer, name string, packetBudget int) *Router {
+func NewRouter(server *transport.Server, dialer *transport.Dialer, name ids.Node, packetBudget int) *Router {
 	r := &Router{
 		dialer: dialer, packetBudget: rate.NewLimiter(rate.Limit(packetBudget), min(packetBurstSize, packetBudget)),
-		self: &dialledChannel{target: transport.Target{Name: name}},
+		self: &dialledChannel{target: transport.Target{Name: string(name)}},
 	}
-	r.table.Store(&routingTable{nodes: map[string]nodeRoute{}})
+	r.table.Store(&routingTable{nodes: map[ids.Node]nodeRoute{}})
 	server.HandleLinks(transport.LaneRouter, []identity.Role{identity.RoleNode}, r.serveNode)
 	server.HandleLinks(transport.LaneTrunk, []identity.Role{identity.RoleNode, identity.RoleController}, r.serveTrunk)
 	return r
@@ -69,7 +70,7 @@ func (r *Router) SetPeers(ctx context.Context, peers []transport.Target) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	previous := r.table.Load()
-	next := &routingTable{nodes: map[string]nodeRoute{}}
+	next := &routingTable{nodes: map[ids.Node]nodeRoute{}}
 	for _, peer := range peers {
 		trunk := &dialledChannel{dialer: r.dialer, target: peer, lane: transport.LaneTrunk}
 		if index := slices.IndexFunc(previous.trunks, func(trunk *dialledChannel) bool { return trunk.target == peer }); index >= 0 {
@@ -89,7 +90,7 @@ func (r *Router) SetPeers(ctx context.Context, peers []transport.Target) {
 	})
 }
 
-func (r *Router) computeRanking(table *routingTable, node string) []*dialledChannel {
+func (r *Router) computeRanking(table *routingTable, node ids.Node) []*dialledChannel {
 	ranking := append(slices.Clone(table.trunks), r.self)
 	rankRouters(ranking, membership.HashName(node))
 	return ranking
@@ -114,7 +115,7 @@ func (r *Router) serveTrunk(link *transport.Link) {
 }
 
 func (r *Router) serveNode(link *transport.Link) {
-	name := link.GetPeer().Name
+	name := ids.Node(link.GetPeer().Name)
 	c := &channel{link: link, packetBudget: r.packetBudget, immediateFrame: wakeup.NewSignal(), isIsolated: r.isIsolated}
 	r.updateNodes(func(table *routingTable) {
 		if previous := table.nodes[name].channel; previous != nil {
@@ -148,9 +149,9 @@ func (r *Router) updateNodes(update func(*routingTable)) {
 // link to it. nextRank only rises, so no frame loops, even while routers disagree on the ranking.
 func (r *Router) routeFrame(header frameHeader, payload []byte) {
 	table := r.table.Load()
-	route, isLinked := table.nodes[string(header.destination)]
+	route, isLinked := table.nodes[ids.Node(header.destination)]
 	if !isLinked {
-		route.ranking = r.computeRanking(table, string(header.destination))
+		route.ranking = r.computeRanking(table, ids.Node(header.destination))
 	}
 	// A frame that comes over a trunk was sent to this router because of its rank.
 	if header.nextRank == 0 || !route.channel.isWorking() {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/transport"
 	"allstop/internal/wakeup"
 )
@@ -30,7 +31,7 @@ type shortcut struct {
 // EnableShortcuts lets the node have shortcuts until ctx ends. address is where other nodes dial it.
 // The server must not be serving yet.
 func (m *Mesh) EnableShortcuts(ctx context.Context, address string) {
-	m.requestShortcut = func(to string) {
+	m.requestShortcut = func(to ids.Node) {
 		m.mutex.RLock()
 		isSettled := m.shortcuts[to] != nil || len(m.shortcuts) == maxShortcutCount
 		m.mutex.RUnlock()
@@ -44,13 +45,13 @@ func (m *Mesh) EnableShortcuts(ctx context.Context, address string) {
 	m.HandleFrames(protocolShortcut, func(from Sender, peerAddress []byte) {
 		// If both nodes have sent a request, the one with the lower name dials.
 		if s, isNew := m.reserveShortcut(ctx, from.Name); s != nil && (isNew || m.name < from.Name) && !s.isDialled.Swap(true) {
-			go m.dialShortcut(s, transport.Target{Address: string(peerAddress), Role: identity.RoleNode, Name: from.Name})
+			go m.dialShortcut(s, transport.Target{Address: string(peerAddress), Role: identity.RoleNode, Name: string(from.Name)})
 		}
 	})
 }
 
 // reserveShortcut returns the shortcut to the node name, or nil if there is none and no capacity for one.
-func (m *Mesh) reserveShortcut(ctx context.Context, name string) (s *shortcut, isNew bool) {
+func (m *Mesh) reserveShortcut(ctx context.Context, name ids.Node) (s *shortcut, isNew bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if s = m.shortcuts[name]; s != nil || len(m.shortcuts) == maxShortcutCount {
@@ -82,7 +83,7 @@ func (m *Mesh) dialShortcut(s *shortcut, target transport.Target) {
 func (m *Mesh) serveShortcut(link *transport.Link) {
 	defer link.Close()
 	m.mutex.RLock()
-	s, c := m.shortcuts[link.GetPeer().Name], &channel{link: link}
+	s, c := m.shortcuts[ids.Node(link.GetPeer().Name)], &channel{link: link}
 	m.mutex.RUnlock()
 	if s == nil || !s.channel.CompareAndSwap(nil, c) {
 		return

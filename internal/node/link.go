@@ -15,7 +15,7 @@ import (
 // node's whole state, and the node sends it again (beginResync).
 type coordinatorLink struct {
 	build    ids.Build
-	nodeName string
+	nodeName ids.Node
 	// session and term are those of the coordinator's last frame.
 	session *membership.Session
 	term    ids.Term
@@ -37,7 +37,7 @@ type pendingRequest struct {
 	handleResponse func(*pb.ControllerFrame)
 }
 
-func newCoordinatorLink(build ids.Build, nodeName string, firstSequence uint64) *coordinatorLink {
+func newCoordinatorLink(build ids.Build, nodeName ids.Node, firstSequence uint64) *coordinatorLink {
 	return &coordinatorLink{build: build, nodeName: nodeName, eventSequence: firstSequence, lastRequestID: firstSequence, requests: map[uint64]pendingRequest{}}
 }
 

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"allstop/internal/ids"
 	"allstop/internal/node/executor"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
@@ -13,8 +14,8 @@ import (
 const minSavedTransferSize = 8 << 20
 
 // findInputHolder returns the node that has produced much more of inputs than the node called self, or "".
-func findInputHolder(inputs []*pb.ArtifactRef, self string) (holder string) {
-	sizes := map[string]int64{}
+func findInputHolder(inputs []*pb.ArtifactRef, self ids.Node) (holder ids.Node) {
+	sizes := map[ids.Node]int64{}
 	for _, input := range inputs {
 		sizes[input.Node] += input.Size
 	}

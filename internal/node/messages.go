@@ -35,7 +35,7 @@ func (t *threadRun) waitToSend(request *pb.SendRequest) error {
 	})
 }
 
-func (s *shardSet) routeBatch(batch *pb.EnvelopeBatch, send func(string, mesh.Protocol, transport.Message)) {
+func (s *shardSet) routeBatch(batch *pb.EnvelopeBatch, send func(ids.Node, mesh.Protocol, transport.Message)) {
 	batch.Build, batch.ClockNs = s.build, s.clock.ReadNs()
 	switch owner := s.getOwner(ids.Shard(batch.ToShard)); {
 	case owner == nil:

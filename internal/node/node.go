@@ -134,7 +134,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	if err := transport.CheckDialAddress(config.AdvertiseAddress); err != nil {
 		return fmt.Errorf("%w; set --advertise", err)
 	}
-	peer := &pb.Peer{Name: self.Name, Address: config.AdvertiseAddress, Incarnation: rand.Uint64()}
+	peer := &pb.Peer{Name: ids.Node(self.Name), Address: config.AdvertiseAddress, Incarnation: rand.Uint64()}
 	n.record = &pb.NodeRecord{Peer: peer, Labels: config.Labels, Slots: uint32(config.Slots), MemoryMib: executor.ComputeMemoryMiB(health.GetMemorySize()), Speed: measureSpeed()}
 	n.mesh = mesh.New(n.server, n.dialer, peer.Name)
 	n.mesh.EnableShortcuts(ctx, peer.Address)
@@ -177,7 +177,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	}
 	n.shared.Cache, err = actioncache.Open(actioncache.Config{
 		Directory: filepath.Join(config.DataDirectory, "cache"),
-		Capacity:  min(int64(config.CacheSizeMiB)<<20, cacheLimit), NodeName: self.Name, Artifacts: n.artifacts, Peers: peers, Mesh: n.mesh, ListNodes: n.agent.ListNodes,
+		Capacity:  min(int64(config.CacheSizeMiB)<<20, cacheLimit), NodeName: peer.Name, Artifacts: n.artifacts, Peers: peers, Mesh: n.mesh, ListNodes: n.agent.ListNodes,
 	})
 	if err != nil {
 		return err
@@ -194,7 +194,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	n.artifacts.SetDiskCheck(n.health.CheckDisk)
 	n.artifacts.SetSpaceCheck(n.health.HasSpace)
 	n.shared.Debugger = commanddebug.NewService(commanddebug.Config{
-		NodeName: self.Name, TemporaryDirectory: filepath.Join(config.DataDirectory, "commands"), IsDiskFull: n.health.CheckDisk,
+		NodeName: peer.Name, TemporaryDirectory: filepath.Join(config.DataDirectory, "commands"), IsDiskFull: n.health.CheckDisk,
 	})
 	pb.RegisterNativeServiceServer(n.server.GetRegistrar(), n.shared.Debugger)
 	pb.RegisterRegenerationServiceServer(n.server.GetRegistrar(), n)
@@ -206,7 +206,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	group.Go(func() error { n.artifacts.RunMaintenance(ctx); return nil })
 	group.Go(func() error { n.health.MonitorResources(ctx, n.reclaimSpace); return nil })
 	group.Go(func() error {
-		membership.MonitorReachability(ctx, peers, n.agent, self.Name, n.health.ReportIsolation)
+		membership.MonitorReachability(ctx, peers, n.agent, peer.Name, n.health.ReportIsolation)
 		return nil
 	})
 	group.Go(func() error { n.shared.Debugger.ExpireSubjects(ctx); return nil })

@@ -125,7 +125,7 @@ func (b *build) HasUnreleasedEnvelopes() bool {
 }
 
 func (b *build) BroadcastMarker(marker uint64) {
-	batch, isSent := &pb.EnvelopeBatch{Build: b.id, Marker: marker}, map[string]bool{b.shards.self.Name: true}
+	batch, isSent := &pb.EnvelopeBatch{Build: b.id, Marker: marker}, map[ids.Node]bool{b.shards.self.Name: true}
 	for id := range b.shards.table {
 		if owner := b.shards.getOwner(id); owner != nil && !isSent[owner.Name] {
 			isSent[owner.Name] = true

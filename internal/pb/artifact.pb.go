@@ -303,7 +303,7 @@ type ReadArtifactRequest struct {
 	// The node hashes its copy before it sends a byte. Otherwise only the reader verifies.
 	VerifyFirst bool `protobuf:"varint,5,opt,name=verify_first,json=verifyFirst,proto3" json:"verify_first,omitempty"`
 	// If set, the name of a node that accepts a redirect and serves later readers in turn.
-	Reader string `protobuf:"bytes,6,opt,name=reader,proto3" json:"reader,omitempty"`
+	Reader ids.Node `protobuf:"bytes,6,opt,name=reader,proto3" json:"reader,omitempty"`
 	// The reader was redirected here, so the node may serve from a fetch in progress.
 	IsRedirected  bool `protobuf:"varint,7,opt,name=is_redirected,json=isRedirected,proto3" json:"is_redirected,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -368,7 +368,7 @@ func (x *ReadArtifactRequest) GetVerifyFirst() bool {
 	return false
 }
 
-func (x *ReadArtifactRequest) GetReader() string {
+func (x *ReadArtifactRequest) GetReader() ids.Node {
 	if x != nil {
 		return x.Reader
 	}
@@ -391,8 +391,8 @@ type ReadArtifactResponse struct {
 	ContentSize uint32 `protobuf:"varint,1,opt,name=content_size,json=contentSize,proto3" json:"content_size,omitempty"`
 	IsEnd       bool   `protobuf:"varint,2,opt,name=is_end,json=isEnd,proto3" json:"is_end,omitempty"`
 	// The node to read from instead.
-	Redirect string `protobuf:"bytes,3,opt,name=redirect,proto3" json:"redirect,omitempty"`
-	Error    string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	Redirect ids.Node `protobuf:"bytes,3,opt,name=redirect,proto3" json:"redirect,omitempty"`
+	Error    string   `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
 	// The error is that the node has no copy.
 	IsAbsent bool `protobuf:"varint,5,opt,name=is_absent,json=isAbsent,proto3" json:"is_absent,omitempty"`
 	// In a keepalive: 1 if the read waits for a transfer permit, and otherwise one more than the fetch that it follows.
@@ -452,7 +452,7 @@ func (x *ReadArtifactResponse) GetIsEnd() bool {
 	return false
 }
 
-func (x *ReadArtifactResponse) GetRedirect() string {
+func (x *ReadArtifactResponse) GetRedirect() ids.Node {
 	if x != nil {
 		return x.Redirect
 	}
@@ -670,12 +670,12 @@ func (x *PinRequest) GetArtifacts() []*ArtifactRef {
 type ReadRangesRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Build  ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Holder string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	Holder ids.Node               `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
 	Ranges []*ArtifactRange       `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// If it is an input group, a node that passes the request on keeps the artifacts.
 	ReplicaGroup uint64 `protobuf:"fixed64,4,opt,name=replica_group,json=replicaGroup,proto3" json:"replica_group,omitempty"`
 	// As in ReadArtifactRequest. A reader that would be redirected gets no chunks.
-	Reader        string     `protobuf:"bytes,5,opt,name=reader,proto3" json:"reader,omitempty"`
+	Reader        ids.Node   `protobuf:"bytes,5,opt,name=reader,proto3" json:"reader,omitempty"`
 	Codec         ChunkCodec `protobuf:"varint,6,opt,name=codec,proto3,enum=allstop.v1.ChunkCodec" json:"codec,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -718,7 +718,7 @@ func (x *ReadRangesRequest) GetBuild() ids.Build {
 	return 0
 }
 
-func (x *ReadRangesRequest) GetHolder() string {
+func (x *ReadRangesRequest) GetHolder() ids.Node {
 	if x != nil {
 		return x.Holder
 	}
@@ -739,7 +739,7 @@ func (x *ReadRangesRequest) GetReplicaGroup() uint64 {
 	return 0
 }
 
-func (x *ReadRangesRequest) GetReader() string {
+func (x *ReadRangesRequest) GetReader() ids.Node {
 	if x != nil {
 		return x.Reader
 	}
@@ -926,7 +926,7 @@ type PlaceInputsRequest struct {
 	// A node that one names is asked first.
 	Artifacts []*ArtifactRef `protobuf:"bytes,2,rep,name=artifacts,proto3" json:"artifacts,omitempty"`
 	// Nodes to which an upload has failed.
-	AvoidedNodes  []string `protobuf:"bytes,3,rep,name=avoided_nodes,json=avoidedNodes,proto3" json:"avoided_nodes,omitempty"`
+	AvoidedNodes  []ids.Node `protobuf:"bytes,3,rep,name=avoided_nodes,json=avoidedNodes,proto3" json:"avoided_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -975,7 +975,7 @@ func (x *PlaceInputsRequest) GetArtifacts() []*ArtifactRef {
 	return nil
 }
 
-func (x *PlaceInputsRequest) GetAvoidedNodes() []string {
+func (x *PlaceInputsRequest) GetAvoidedNodes() []ids.Node {
 	if x != nil {
 		return x.AvoidedNodes
 	}
@@ -1484,7 +1484,7 @@ type ArtifactReferral struct {
 	Artifact *ArtifactRef           `protobuf:"bytes,1,opt,name=artifact,proto3" json:"artifact,omitempty"`
 	IsAnswer bool                   `protobuf:"varint,2,opt,name=is_answer,json=isAnswer,proto3" json:"is_answer,omitempty"`
 	// Empty for the holder itself.
-	Parent        string `protobuf:"bytes,3,opt,name=parent,proto3" json:"parent,omitempty"`
+	Parent        ids.Node `protobuf:"bytes,3,opt,name=parent,proto3" json:"parent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1533,7 +1533,7 @@ func (x *ArtifactReferral) GetIsAnswer() bool {
 	return false
 }
 
-func (x *ArtifactReferral) GetParent() string {
+func (x *ArtifactReferral) GetParent() ids.Node {
 	if x != nil {
 		return x.Parent
 	}

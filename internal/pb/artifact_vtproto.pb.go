@@ -2378,7 +2378,7 @@ func (m *ReadArtifactRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Reader = string(dAtA[iNdEx:postIndex])
+			m.Reader = ids.Node(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 7:
 			if wireType != 0 {
@@ -2520,7 +2520,7 @@ func (m *ReadArtifactResponse) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Redirect = string(dAtA[iNdEx:postIndex])
+			m.Redirect = ids.Node(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
@@ -3111,7 +3111,7 @@ func (m *ReadRangesRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Holder = string(dAtA[iNdEx:postIndex])
+			m.Holder = ids.Node(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
@@ -3187,7 +3187,7 @@ func (m *ReadRangesRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Reader = string(dAtA[iNdEx:postIndex])
+			m.Reader = ids.Node(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
@@ -3674,7 +3674,7 @@ func (m *PlaceInputsRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.AvoidedNodes = append(m.AvoidedNodes, string(dAtA[iNdEx:postIndex]))
+			m.AvoidedNodes = append(m.AvoidedNodes, ids.Node(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -4930,7 +4930,7 @@ func (m *ArtifactReferral) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Parent = string(dAtA[iNdEx:postIndex])
+			m.Parent = ids.Node(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

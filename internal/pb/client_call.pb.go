@@ -9,6 +9,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -155,9 +156,9 @@ type ClientCall struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Thread uint32                 `protobuf:"varint,1,opt,name=thread,proto3" json:"thread,omitempty"`
 	// ThreadImage.client_call_count.
-	Sequence   uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	ThreadName string `protobuf:"bytes,3,opt,name=thread_name,json=threadName,proto3" json:"thread_name,omitempty"`
-	Node       string `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
+	Sequence   uint64   `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	ThreadName string   `protobuf:"bytes,3,opt,name=thread_name,json=threadName,proto3" json:"thread_name,omitempty"`
+	Node       ids.Node `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
 	// Set for run_on_client.
 	IsCommand     bool   `protobuf:"varint,5,opt,name=is_command,json=isCommand,proto3" json:"is_command,omitempty"`
 	Payload       []byte `protobuf:"bytes,6,opt,name=payload,proto3" json:"payload,omitempty"`
@@ -216,7 +217,7 @@ func (x *ClientCall) GetThreadName() string {
 	return ""
 }
 
-func (x *ClientCall) GetNode() string {
+func (x *ClientCall) GetNode() ids.Node {
 	if x != nil {
 		return x.Node
 	}

@@ -787,7 +787,7 @@ type LeaseRequest struct {
 	Selector map[string]string      `protobuf:"bytes,2,rep,name=selector,proto3" json:"selector,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Count    uint32                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
 	// Instead of count: asks for no thread id, but for a shard on this node to move to. The answer has none unless the node has a free CPU slot.
-	Node          string `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
+	Node          ids.Node `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -843,7 +843,7 @@ func (x *LeaseRequest) GetCount() uint32 {
 	return 0
 }
 
-func (x *LeaseRequest) GetNode() string {
+func (x *LeaseRequest) GetNode() ids.Node {
 	if x != nil {
 		return x.Node
 	}

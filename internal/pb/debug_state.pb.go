@@ -369,7 +369,7 @@ func (x *EpochState) GetClockUnixNs() int64 {
 // HitCursor names the hits of one run of a node with an id up to hit_id.
 type HitCursor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Node          ids.Node               `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	HitId         uint64                 `protobuf:"varint,3,opt,name=hit_id,json=hitId,proto3" json:"hit_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -406,7 +406,7 @@ func (*HitCursor) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_debug_state_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *HitCursor) GetNode() string {
+func (x *HitCursor) GetNode() ids.Node {
 	if x != nil {
 		return x.Node
 	}

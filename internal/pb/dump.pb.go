@@ -28,7 +28,7 @@ type GetNodeDumpRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Build ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	Epoch ids.Epoch              `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Node  string                 `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	Node  ids.Node               `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
 	// As in DumpRequest.
 	Thread        uint32 `protobuf:"varint,4,opt,name=thread,proto3" json:"thread,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -79,7 +79,7 @@ func (x *GetNodeDumpRequest) GetEpoch() ids.Epoch {
 	return 0
 }
 
-func (x *GetNodeDumpRequest) GetNode() string {
+func (x *GetNodeDumpRequest) GetNode() ids.Node {
 	if x != nil {
 		return x.Node
 	}

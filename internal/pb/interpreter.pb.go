@@ -9,6 +9,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -839,7 +840,7 @@ type ArtifactRef struct {
 	// The thread whose shard holds the lineage record. Absent for a workspace file.
 	Producer *ThreadRef `protobuf:"bytes,4,opt,name=producer,proto3" json:"producer,omitempty"`
 	// The node that stored the first copy: a hint for readers.
-	Node string `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`
+	Node ids.Node `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`
 	// Selects the nodes that hold the replicas. If 0, the digest does.
 	ReplicaGroup uint64       `protobuf:"fixed64,6,opt,name=replica_group,json=replicaGroup,proto3" json:"replica_group,omitempty"`
 	Kind         ArtifactKind `protobuf:"varint,7,opt,name=kind,proto3,enum=allstop.v1.ArtifactKind" json:"kind,omitempty"`
@@ -907,7 +908,7 @@ func (x *ArtifactRef) GetProducer() *ThreadRef {
 	return nil
 }
 
-func (x *ArtifactRef) GetNode() string {
+func (x *ArtifactRef) GetNode() ids.Node {
 	if x != nil {
 		return x.Node
 	}
@@ -2230,7 +2231,7 @@ type CommandResult struct {
 	// The declared outputs that exist. With a view, every file that the command wrote in it, by its absolute path,
 	// and the encoded AccessList with an empty path.
 	Outputs        []*CommandFile `protobuf:"bytes,5,rep,name=outputs,proto3" json:"outputs,omitempty"`
-	Node           string         `protobuf:"bytes,6,opt,name=node,proto3" json:"node,omitempty"`
+	Node           ids.Node       `protobuf:"bytes,6,opt,name=node,proto3" json:"node,omitempty"`
 	OutOfMemory    bool           `protobuf:"varint,7,opt,name=out_of_memory,json=outOfMemory,proto3" json:"out_of_memory,omitempty"`
 	MemoryLimitMib uint32         `protobuf:"varint,8,opt,name=memory_limit_mib,json=memoryLimitMib,proto3" json:"memory_limit_mib,omitempty"`
 	// The directories and links that the command made in its view, and what it removed there. Parents come first.
@@ -2314,7 +2315,7 @@ func (x *CommandResult) GetOutputs() []*CommandFile {
 	return nil
 }
 
-func (x *CommandResult) GetNode() string {
+func (x *CommandResult) GetNode() ids.Node {
 	if x != nil {
 		return x.Node
 	}
@@ -2452,7 +2453,7 @@ type Outcome struct {
 	Content       []byte            `protobuf:"bytes,7,opt,name=content,proto3" json:"content,omitempty"`
 	Lost          bool              `protobuf:"varint,8,opt,name=lost,proto3" json:"lost,omitempty"`
 	Command       *CommandResult    `protobuf:"bytes,9,opt,name=command,proto3" json:"command,omitempty"`
-	NodeName      string            `protobuf:"bytes,10,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	NodeName      ids.Node          `protobuf:"bytes,10,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
 	NodeLabels    map[string]string `protobuf:"bytes,11,rep,name=node_labels,json=nodeLabels,proto3" json:"node_labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	ClientAnswer  []byte            `protobuf:"bytes,30,opt,name=client_answer,json=clientAnswer,proto3" json:"client_answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2552,7 +2553,7 @@ func (x *Outcome) GetCommand() *CommandResult {
 	return nil
 }
 
-func (x *Outcome) GetNodeName() string {
+func (x *Outcome) GetNodeName() ids.Node {
 	if x != nil {
 		return x.NodeName
 	}

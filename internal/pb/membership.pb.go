@@ -461,7 +461,7 @@ type PoolView struct {
 	Delta bool   `protobuf:"varint,2,opt,name=delta,proto3" json:"delta,omitempty"`
 	// Sorted by name, without loads.
 	Nodes        []*NodeStatus `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	RemovedNodes []string      `protobuf:"bytes,4,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	RemovedNodes []ids.Node    `protobuf:"bytes,4,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
 	// The highest allocated build id. A build up to it that is neither unended nor retained has expired.
 	LastBuild ids.Build `protobuf:"varint,5,opt,name=last_build,json=lastBuild,proto3" json:"last_build,omitempty"`
 	// Reserved, queued or running. Sorted, like the following lists.
@@ -527,7 +527,7 @@ func (x *PoolView) GetNodes() []*NodeStatus {
 	return nil
 }
 
-func (x *PoolView) GetRemovedNodes() []string {
+func (x *PoolView) GetRemovedNodes() []ids.Node {
 	if x != nil {
 		return x.RemovedNodes
 	}

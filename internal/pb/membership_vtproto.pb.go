@@ -1761,7 +1761,7 @@ func (m *PoolView) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.RemovedNodes = append(m.RemovedNodes, string(dAtA[iNdEx:postIndex]))
+			m.RemovedNodes = append(m.RemovedNodes, ids.Node(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {

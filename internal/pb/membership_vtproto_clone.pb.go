@@ -52,7 +52,7 @@ func (m *PoolView) CloneVT() *PoolView {
 		r.Nodes = tmpContainer
 	}
 	if rhs := m.RemovedNodes; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
+		tmpContainer := make([]ids.Node, len(rhs))
 		copy(tmpContainer, rhs)
 		r.RemovedNodes = tmpContainer
 	}

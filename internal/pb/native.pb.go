@@ -137,7 +137,7 @@ type CommandTarget struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Thread uint32                 `protobuf:"varint,1,opt,name=thread,proto3" json:"thread,omitempty"`
 	// If it is empty, the controller asks all nodes.
-	Node          string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	Node          ids.Node `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,7 +179,7 @@ func (x *CommandTarget) GetThread() uint32 {
 	return 0
 }
 
-func (x *CommandTarget) GetNode() string {
+func (x *CommandTarget) GetNode() ids.Node {
 	if x != nil {
 		return x.Node
 	}
@@ -250,7 +250,7 @@ func (x *InspectCommandsRequest) GetDetail() NativeDetail {
 type NativeCommand struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Thread uint32                 `protobuf:"varint,1,opt,name=thread,proto3" json:"thread,omitempty"`
-	Node   string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	Node   ids.Node               `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	// If set, the remaining fields are empty.
 	Error string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// Such as "timed out" or "failed with exit code 1". It is empty for a command that has not ended.
@@ -302,7 +302,7 @@ func (x *NativeCommand) GetThread() uint32 {
 	return 0
 }
 
-func (x *NativeCommand) GetNode() string {
+func (x *NativeCommand) GetNode() ids.Node {
 	if x != nil {
 		return x.Node
 	}

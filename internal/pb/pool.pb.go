@@ -200,7 +200,7 @@ func (BuildState) EnumDescriptor() ([]byte, []int) {
 // Peer is one run of a node agent.
 type Peer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Name    ids.Node               `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// Random; changes at every start of the agent.
 	Incarnation   uint64 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -238,7 +238,7 @@ func (*Peer) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Peer) GetName() string {
+func (x *Peer) GetName() ids.Node {
 	if x != nil {
 		return x.Name
 	}
@@ -1401,12 +1401,12 @@ type LogLine struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Counts from 1 in the shard.
-	Sequence   uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Thread     uint32 `protobuf:"varint,3,opt,name=thread,proto3" json:"thread,omitempty"`
-	ThreadName string `protobuf:"bytes,4,opt,name=thread_name,json=threadName,proto3" json:"thread_name,omitempty"`
-	Node       string `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`
-	ClockNs    int64  `protobuf:"varint,6,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
-	Text       []byte `protobuf:"bytes,7,opt,name=text,proto3" json:"text,omitempty"`
+	Sequence   uint64   `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Thread     uint32   `protobuf:"varint,3,opt,name=thread,proto3" json:"thread,omitempty"`
+	ThreadName string   `protobuf:"bytes,4,opt,name=thread_name,json=threadName,proto3" json:"thread_name,omitempty"`
+	Node       ids.Node `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`
+	ClockNs    int64    `protobuf:"varint,6,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
+	Text       []byte   `protobuf:"bytes,7,opt,name=text,proto3" json:"text,omitempty"`
 	// Data for the client that submitted the build.
 	Attachment    *Value `protobuf:"bytes,20,opt,name=attachment,proto3" json:"attachment,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1471,7 +1471,7 @@ func (x *LogLine) GetThreadName() string {
 	return ""
 }
 
-func (x *LogLine) GetNode() string {
+func (x *LogLine) GetNode() ids.Node {
 	if x != nil {
 		return x.Node
 	}

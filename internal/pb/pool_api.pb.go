@@ -27,7 +27,7 @@ const (
 type NodeSessionList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The names of the nodes that have a session with the controller.
-	Nodes []string `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes []ids.Node `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// The health of the nodes that the controller does not consider alive, by name.
 	HealthStates  map[string]NodeHealth `protobuf:"bytes,2,rep,name=health_states,json=healthStates,proto3" json:"health_states,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=allstop.v1.NodeHealth"`
 	unknownFields protoimpl.UnknownFields
@@ -64,7 +64,7 @@ func (*NodeSessionList) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *NodeSessionList) GetNodes() []string {
+func (x *NodeSessionList) GetNodes() []ids.Node {
 	if x != nil {
 		return x.Nodes
 	}
@@ -686,7 +686,7 @@ func (x *AuditRecordList) GetRecords() []*AuditRecord {
 
 type DrainNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Node  ids.Node               `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// False returns the node to service.
 	Draining      bool `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -723,7 +723,7 @@ func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *DrainNodeRequest) GetNode() string {
+func (x *DrainNodeRequest) GetNode() ids.Node {
 	if x != nil {
 		return x.Node
 	}
@@ -793,7 +793,7 @@ func (x *DrainNodeResponse) GetDrained() bool {
 
 type RemoveNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Node          ids.Node               `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -828,7 +828,7 @@ func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *RemoveNodeRequest) GetNode() string {
+func (x *RemoveNodeRequest) GetNode() ids.Node {
 	if x != nil {
 		return x.Node
 	}

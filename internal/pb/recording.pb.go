@@ -9,6 +9,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -95,7 +96,7 @@ type ThreadRecording struct {
 	SentCounts []uint64 `protobuf:"varint,5,rep,packed,name=sent_counts,json=sentCounts,proto3" json:"sent_counts,omitempty"`
 	// The steps of earlier attempts that the thread has yet to repeat, whose messages sent_counts includes.
 	Redo    *LogEntryRef `protobuf:"bytes,6,opt,name=redo,proto3" json:"redo,omitempty"`
-	Node    string       `protobuf:"bytes,7,opt,name=node,proto3" json:"node,omitempty"`
+	Node    ids.Node     `protobuf:"bytes,7,opt,name=node,proto3" json:"node,omitempty"`
 	Attempt uint32       `protobuf:"varint,8,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// For a thread that has failed or was cancelled.
 	Error string `protobuf:"bytes,9,opt,name=error,proto3" json:"error,omitempty"`
@@ -188,7 +189,7 @@ func (x *ThreadRecording) GetRedo() *LogEntryRef {
 	return nil
 }
 
-func (x *ThreadRecording) GetNode() string {
+func (x *ThreadRecording) GetNode() ids.Node {
 	if x != nil {
 		return x.Node
 	}
@@ -305,7 +306,7 @@ func (x *ExecutionPoint) GetFrames() []uint32 {
 type RecordedCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Argv          []string               `protobuf:"bytes,1,rep,name=argv,proto3" json:"argv,omitempty"`
-	Node          string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	Node          ids.Node               `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	Stdout        []byte                 `protobuf:"bytes,3,opt,name=stdout,proto3" json:"stdout,omitempty"`
 	Stderr        []byte                 `protobuf:"bytes,4,opt,name=stderr,proto3" json:"stderr,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -349,7 +350,7 @@ func (x *RecordedCommand) GetArgv() []string {
 	return nil
 }
 
-func (x *RecordedCommand) GetNode() string {
+func (x *RecordedCommand) GetNode() ids.Node {
 	if x != nil {
 		return x.Node
 	}

@@ -336,7 +336,7 @@ func (x *SnapshotThread) GetWaitsForSlot() bool {
 
 type SnapshotNode struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Name          ids.Node               `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Labels        map[string]string      `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	State         ThreadState            `protobuf:"varint,3,opt,name=state,proto3,enum=allstop.v1.ThreadState" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -373,7 +373,7 @@ func (*SnapshotNode) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_snapshot_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *SnapshotNode) GetName() string {
+func (x *SnapshotNode) GetName() ids.Node {
 	if x != nil {
 		return x.Name
 	}
@@ -450,10 +450,10 @@ type StopTiming struct {
 	LastReportNs   int64 `protobuf:"varint,5,opt,name=last_report_ns,json=lastReportNs,proto3" json:"last_report_ns,omitempty"`
 	PublishNs      int64 `protobuf:"varint,6,opt,name=publish_ns,json=publishNs,proto3" json:"publish_ns,omitempty"`
 	// The last node to report, with the durations from its Report.
-	SlowestNode     string `protobuf:"bytes,7,opt,name=slowest_node,json=slowestNode,proto3" json:"slowest_node,omitempty"`
-	SlowestParkNs   int64  `protobuf:"varint,8,opt,name=slowest_park_ns,json=slowestParkNs,proto3" json:"slowest_park_ns,omitempty"`
-	SlowestFreezeNs int64  `protobuf:"varint,9,opt,name=slowest_freeze_ns,json=slowestFreezeNs,proto3" json:"slowest_freeze_ns,omitempty"`
-	SlowestTotalNs  int64  `protobuf:"varint,10,opt,name=slowest_total_ns,json=slowestTotalNs,proto3" json:"slowest_total_ns,omitempty"`
+	SlowestNode     ids.Node `protobuf:"bytes,7,opt,name=slowest_node,json=slowestNode,proto3" json:"slowest_node,omitempty"`
+	SlowestParkNs   int64    `protobuf:"varint,8,opt,name=slowest_park_ns,json=slowestParkNs,proto3" json:"slowest_park_ns,omitempty"`
+	SlowestFreezeNs int64    `protobuf:"varint,9,opt,name=slowest_freeze_ns,json=slowestFreezeNs,proto3" json:"slowest_freeze_ns,omitempty"`
+	SlowestTotalNs  int64    `protobuf:"varint,10,opt,name=slowest_total_ns,json=slowestTotalNs,proto3" json:"slowest_total_ns,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -530,7 +530,7 @@ func (x *StopTiming) GetPublishNs() int64 {
 	return 0
 }
 
-func (x *StopTiming) GetSlowestNode() string {
+func (x *StopTiming) GetSlowestNode() ids.Node {
 	if x != nil {
 		return x.SlowestNode
 	}

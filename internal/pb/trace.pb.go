@@ -9,6 +9,7 @@
 package pb
 
 import (
+	ids "allstop/internal/ids"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -232,7 +233,7 @@ func (x *Span) GetAttempt() uint32 {
 type SpanBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node that made the records. Empty for the coordinator, whose records have no shard.
-	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Node ids.Node `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// The number of earlier records of the shard.
 	FirstSequence uint64  `protobuf:"varint,2,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
 	Spans         []*Span `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
@@ -272,7 +273,7 @@ func (*SpanBatch) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_trace_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *SpanBatch) GetNode() string {
+func (x *SpanBatch) GetNode() ids.Node {
 	if x != nil {
 		return x.Node
 	}

@@ -44,7 +44,7 @@ type jobRun struct {
 	localReason     string
 	isLocalByChoice bool
 	// node is where the last run was. startTime and endTime are the build's clock at RunJob, and after that run.
-	node               string
+	node               ids.Node
 	startTime, endTime time.Duration
 
 	// outputTime is the clock of writeTable at which the outputs last changed after the dependents had been released.

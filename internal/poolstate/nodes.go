@@ -9,13 +9,13 @@ import (
 )
 
 // ListBuildsOnNode returns the unended builds that have a shard or a backup on the node, by id.
-func (s *State) ListBuildsOnNode(node string) []ids.Build {
+func (s *State) ListBuildsOnNode(node ids.Node) []ids.Build {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.listBuildsOnNode(node)
 }
 
-func (s *State) listBuildsOnNode(node string) []ids.Build {
+func (s *State) listBuildsOnNode(node ids.Node) []ids.Build {
 	isNode := func(peer *pb.Peer) bool { return peer.GetName() == node }
 	usesNode := func(log *pb.LogConfiguration) bool {
 		return isNode(log.GetOwner()) || slices.ContainsFunc(log.GetBackups(), isNode)
@@ -45,7 +45,7 @@ func (s *State) drainNode(request *pb.DrainNodeRequest) error {
 	return nil
 }
 
-func (s *State) removeNode(node string) error {
+func (s *State) removeNode(node ids.Node) error {
 	if s.nodes[node] == nil {
 		return fmt.Errorf("node %q %w", node, ErrNotFound)
 	}

@@ -51,7 +51,7 @@ type State struct {
 	viewIndex        uint64
 	lastBuild        ids.Build
 	maxRunningBuilds uint32
-	nodes            map[string]*pb.NodeRecord
+	nodes            map[ids.Node]*pb.NodeRecord
 	// reservations has an entry for every build that has not expired, submitted or not.
 	reservations map[ids.Build]*pb.BuildReservation
 	// uploads indexes reservations, and unended is the subset of builds without an end.
@@ -228,7 +228,7 @@ func (s *State) loadSnapshot(snapshot *pb.PoolSnapshot) {
 	defer s.mu.Unlock()
 	s.viewIndex, s.lastBuild, s.maxRunningBuilds = snapshot.ViewIndex, snapshot.LastBuild, snapshot.MaxRunningBuilds
 	s.revocations, s.auditRecords = snapshot.Revocations, snapshot.AuditRecords
-	s.nodes = map[string]*pb.NodeRecord{}
+	s.nodes = map[ids.Node]*pb.NodeRecord{}
 	for _, record := range snapshot.Nodes {
 		s.nodes[record.Peer.Name] = record
 	}

@@ -80,11 +80,11 @@ func buildExpiry(endedBefore, reservedBefore int64) *pb.PoolCommand {
 	return &pb.PoolCommand{Kind: &pb.PoolCommand_ExpireBuilds{ExpireBuilds: &pb.BuildExpiry{EndedBeforeUnixMs: endedBefore, ReservedBeforeUnixMs: reservedBefore}}}
 }
 
-func buildRegistration(name string, incarnation uint64) *pb.PoolCommand {
+func buildRegistration(name ids.Node, incarnation uint64) *pb.PoolCommand {
 	return &pb.PoolCommand{Kind: &pb.PoolCommand_RegisterNode{RegisterNode: &pb.NodeRecord{Peer: &pb.Peer{Name: name, Incarnation: incarnation}}}}
 }
 
-func buildRemoval(name string) *pb.PoolCommand {
+func buildRemoval(name ids.Node) *pb.PoolCommand {
 	return &pb.PoolCommand{Kind: &pb.PoolCommand_RemoveNode{RemoveNode: &pb.RemoveNodeRequest{Node: name}}}
 }
 
@@ -231,7 +231,7 @@ func drawCommand(t *rapid.T) *pb.PoolCommand {
 	name := func() string { return fmt.Sprint(number()) }
 	update := func() *pb.BuildUpdate {
 		return &pb.BuildUpdate{
-			Build: ids.Build(number()), Term: 1, Shards: []*pb.Shard{{Id: uint32(number()) / 2, Current: &pb.LogConfiguration{Owner: &pb.Peer{Name: name()}}}},
+			Build: ids.Build(number()), Term: 1, Shards: []*pb.Shard{{Id: uint32(number()) / 2, Current: &pb.LogConfiguration{Owner: &pb.Peer{Name: ids.Node(name())}}}},
 			LogSegment: &pb.ArtifactRef{Size: int64(number())}, LogSegmentIndex: uint32(number()) / 2, SavedLineCounts: map[uint32]uint64{uint32(number()): number()},
 		}
 	}
@@ -244,8 +244,8 @@ func drawCommand(t *rapid.T) *pb.PoolCommand {
 		func() *pb.PoolCommand { return buildAssignment(ids.Build(number()), ids.Term(number())) },
 		func() *pb.PoolCommand { return buildCancellation(ids.Build(number())) },
 		func() *pb.PoolCommand { return buildExpiry(10*int64(number()), 10*int64(number())) },
-		func() *pb.PoolCommand { return buildRegistration(name(), number()) },
-		func() *pb.PoolCommand { return buildRemoval(name()) },
+		func() *pb.PoolCommand { return buildRegistration(ids.Node(name()), number()) },
+		func() *pb.PoolCommand { return buildRemoval(ids.Node(name())) },
 		func() *pb.PoolCommand {
 			return &pb.PoolCommand{Kind: &pb.PoolCommand_Revoke{Revoke: &pb.Revocation{Name: name()}}}
 		},

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/safetext"
 )
 
@@ -48,13 +49,13 @@ type Summary struct {
 
 // TestSummary is one test of a Summary. Node and Thread are those of Run.
 type TestSummary struct {
-	Name       string `json:"name"`
-	Status     Status `json:"status"`
-	Reason     string `json:"reason,omitempty"`
-	DurationMs int64  `json:"duration_ms"`
-	RunCount   int    `json:"run_count"`
-	Node       string `json:"node,omitempty"`
-	Thread     uint32 `json:"thread,omitempty"`
+	Name       string   `json:"name"`
+	Status     Status   `json:"status"`
+	Reason     string   `json:"reason,omitempty"`
+	DurationMs int64    `json:"duration_ms"`
+	RunCount   int      `json:"run_count"`
+	Node       ids.Node `json:"node,omitempty"`
+	Thread     uint32   `json:"thread,omitempty"`
 }
 
 // SummarizeResults counts results by their status.

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"allstop/internal/ids"
 )
 
 // Suite is the selected tests of one build directory.
@@ -66,7 +68,7 @@ type Run struct {
 	Output   []byte
 	Duration time.Duration
 	// Node is where the command ran, and empty for this machine. Thread is 0 without a pool.
-	Node   string
+	Node   ids.Node
 	Thread uint32
 }
 

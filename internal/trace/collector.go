@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 )
@@ -86,7 +87,7 @@ func (c *Collector) AddDebugEvent(event *pb.DebugEvent) {
 			{Id: uint64(2 * stop.Epoch), Kind: pb.SpanKind_SPAN_KIND_EPOCH, Name: fmt.Sprint("epoch ", stop.Epoch), StartUnixUs: openTimeNs / 1000, Detail: describeCause(stop)},
 			{
 				Id: uint64(2*stop.Epoch + 1), Kind: pb.SpanKind_SPAN_KIND_STOPPING, Name: "stopping", StartUnixUs: openTimeNs / 1000,
-				EndUnixUs: (openTimeNs + stop.Timing.GetPublishNs()) / 1000, Detail: "last report from " + stop.Timing.GetSlowestNode(),
+				EndUnixUs: (openTimeNs + stop.Timing.GetPublishNs()) / 1000, Detail: "last report from " + string(stop.Timing.GetSlowestNode()),
 			},
 		}})
 	case *pb.DebugEvent_Running:
@@ -95,11 +96,11 @@ func (c *Collector) AddDebugEvent(event *pb.DebugEvent) {
 }
 
 // AddNodeLoss records that node has been declared dead.
-func (c *Collector) AddNodeLoss(node string) {
+func (c *Collector) AddNodeLoss(node ids.Node) {
 	// The time is an id that neither an epoch nor another coordinator uses.
 	now := time.Now()
 	c.appendBatch(&pb.SpanBatch{Spans: []*pb.Span{
-		{Id: uint64(now.UnixNano()), Kind: pb.SpanKind_SPAN_KIND_NODE_LOSS, Name: node, StartUnixUs: now.UnixMicro(), EndUnixUs: now.UnixMicro()},
+		{Id: uint64(now.UnixNano()), Kind: pb.SpanKind_SPAN_KIND_NODE_LOSS, Name: string(node), StartUnixUs: now.UnixMicro(), EndUnixUs: now.UnixMicro()},
 	}})
 }
 

@@ -1,6 +1,9 @@
 package trace
 
-import "allstop/internal/pb"
+import (
+	"allstop/internal/ids"
+	"allstop/internal/pb"
+)
 
 // omittedDetail replaces the text of a diagnostic beyond limits.TraceDiagnosticSize.
 const omittedDetail = "[omitted, because the build has too many warnings and failures]"
@@ -8,7 +11,7 @@ const omittedDetail = "[omitted, because the build has too many warnings and fai
 // Diagnostic is a span of kind WARNING, FAILURE or RETRY. Its name is that of its thread, and its detail is its text.
 type Diagnostic struct {
 	*pb.Span
-	Node string
+	Node ids.Node
 }
 
 func isDiagnostic(span *pb.Span) bool {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -17,12 +18,12 @@ var hiddenKinds = []pb.SpanKind{pb.SpanKind_SPAN_KIND_UNSPECIFIED, pb.SpanKind_S
 // mergedSpan is a span into which its later records are merged.
 type mergedSpan struct {
 	*pb.Span
-	node string
+	node ids.Node
 }
 
 // spanKey identifies the span of a record.
 type spanKey struct {
-	node string
+	node ids.Node
 	id   uint64
 }
 
@@ -85,7 +86,7 @@ func (s mergedSpan) endIfOpen(endUnixUs int64) {
 
 // track is one row of the timeline.
 type track struct {
-	node   string
+	node   ids.Node
 	thread uint32
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -42,7 +43,8 @@ type threadHistory struct {
 
 // Command describes one command. Its durations leave out the time during which the build was stopped.
 type Command struct {
-	ThreadName, Node string
+	ThreadName string
+	Node       ids.Node
 	// CommandLine is empty if the command has not started.
 	CommandLine string
 	// WaitDuration is the time from the call to the start.
@@ -121,7 +123,7 @@ func (m *Monitor) startSpan(key spanKey, span mergedSpan) {
 		}
 		m.epochs = append(m.epochs, span.Span)
 	case pb.SpanKind_SPAN_KIND_NODE_LOSS:
-		maps.DeleteFunc(m.openCommands, func(key spanKey, _ mergedSpan) bool { return key.node == span.Name })
+		maps.DeleteFunc(m.openCommands, func(key spanKey, _ mergedSpan) bool { return key.node == ids.Node(span.Name) })
 	case pb.SpanKind_SPAN_KIND_TRUNCATION:
 		m.isTruncated = true
 		// The ends of these spans may never arrive.

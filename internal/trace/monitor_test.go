@@ -7,17 +7,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/ids"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 )
 
-func newBatch(node string, spans ...*pb.Span) []*pb.SpanBatch {
+func newBatch(node ids.Node, spans ...*pb.Span) []*pb.SpanBatch {
 	return []*pb.SpanBatch{{Node: node, Spans: spans}}
 }
 
 func TestActivityLeavesOutStopsAndCommandsOfDeadNodes(t *testing.T) {
 	monitor := NewMonitor()
-	startCommand := func(node string, timeUnixUs int64) {
+	startCommand := func(node ids.Node, timeUnixUs int64) {
 		monitor.AddBatches(newBatch(node, &pb.Span{Id: 1, Kind: pb.SpanKind_SPAN_KIND_THREAD, Thread: 2, Name: "a.c", StartUnixUs: timeUnixUs},
 			&pb.Span{Id: 2, Kind: pb.SpanKind_SPAN_KIND_COMMAND, Thread: 2, Name: "cc", StartUnixUs: timeUnixUs}))
 	}

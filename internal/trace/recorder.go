@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 )
@@ -21,7 +22,7 @@ const maxNameSize = 200
 
 // Recorder holds the records of one shard on one node until they are taken into its event log.
 type Recorder struct {
-	node string
+	node ids.Node
 	// lastID starts at a random number, so that the recorders of a node do not share ids.
 	lastID uint64
 	// records is keyed by thread.
@@ -32,7 +33,7 @@ type Recorder struct {
 }
 
 // NewRecorder returns a recorder that calls scheduleFlush for each new record.
-func NewRecorder(node string, scheduleFlush func()) *Recorder {
+func NewRecorder(node ids.Node, scheduleFlush func()) *Recorder {
 	return &Recorder{node: node, lastID: rand.Uint64N(1 << 62), records: map[uint32][]*pb.Span{}, scheduleFlush: scheduleFlush}
 }
 

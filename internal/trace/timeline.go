@@ -46,7 +46,7 @@ func WriteTimeline(output io.Writer, title string, batches []*pb.SpanBatch, endT
 	spans := mergeSpans(batches, endTime.UnixMicro())
 	processIDs := map[string]int{}
 	for _, span := range spans {
-		processIDs[span.node] = 0
+		processIDs[string(span.node)] = 0
 	}
 	for index, node := range slices.Sorted(maps.Keys(processIDs)) {
 		id := firstProcessID + index
@@ -55,7 +55,7 @@ func WriteTimeline(output io.Writer, title string, batches []*pb.SpanBatch, endT
 	}
 	namedTracks := map[track]bool{}
 	for _, span := range spans {
-		event := span.newEvent(processIDs[span.node], spans[0].StartUnixUs)
+		event := span.newEvent(processIDs[string(span.node)], spans[0].StartUnixUs)
 		if name := span.getTrackName(); name != "" && !namedTracks[span.getTrack()] {
 			namedTracks[span.getTrack()] = true
 			writeEvent(chromeEvent{Phase: "M", Name: "thread_name", ProcessID: event.ProcessID, ThreadID: event.ThreadID, Arguments: map[string]string{"name": name}})

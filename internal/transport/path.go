@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 )
 
 const (
@@ -69,7 +70,7 @@ func (s *pathSelector) isDead() bool {
 }
 
 func (s *pathSelector) isReplaced() bool {
-	current, _ := s.peers.getSelector(s.direct.Name)
+	current, _ := s.peers.getSelector(ids.Node(s.direct.Name))
 	return current != s
 }
 

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/wakeup"
 )
@@ -44,25 +45,25 @@ type Peers struct {
 	directory Directory
 
 	mutex     sync.Mutex
-	selectors map[string]*pathSelector
+	selectors map[ids.Node]*pathSelector
 }
 
 // NewPeers returns Peers whose connections end when dialer is closed.
 func NewPeers(dialer *Dialer, directory Directory) *Peers {
-	return &Peers{dialer: dialer, streams: NewStreamPool(dialer), directory: directory, selectors: map[string]*pathSelector{}}
+	return &Peers{dialer: dialer, streams: NewStreamPool(dialer), directory: directory, selectors: map[ids.Node]*pathSelector{}}
 }
 
 // getSelector returns the selector for the present state of the node name.
-func (p *Peers) getSelector(name string) (*pathSelector, error) {
+func (p *Peers) getSelector(name ids.Node) (*pathSelector, error) {
 	nodes := p.directory.ListNodes()
-	index, found := slices.BinarySearchFunc(nodes, name, func(node *pb.NodeStatus, name string) int {
+	index, found := slices.BinarySearchFunc(nodes, name, func(node *pb.NodeStatus, name ids.Node) int {
 		return cmp.Compare(node.GetRecord().GetPeer().GetName(), name)
 	})
 	if !found {
 		return nil, status.Errorf(codes.Unavailable, "the pool view has no node %q", name)
 	}
 	record := nodes[index].Record.Peer
-	state := nodeState{Target{Address: record.Address, Role: identity.RoleNode, Name: name}, record.Incarnation, nodes[index].Health == pb.NodeHealth_NODE_HEALTH_DEAD}
+	state := nodeState{Target{Address: record.Address, Role: identity.RoleNode, Name: string(name)}, record.Incarnation, nodes[index].Health == pb.NodeHealth_NODE_HEALTH_DEAD}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if known := p.selectors[name]; known == nil || known.nodeState != state {
@@ -81,7 +82,7 @@ type PathStatus struct {
 }
 
 // GetStatus sends nothing.
-func (p *Peers) GetStatus(name string) PathStatus {
+func (p *Peers) GetStatus(name ids.Node) PathStatus {
 	selector, err := p.getSelector(name)
 	if err != nil {
 		return PathStatus{IsDead: true}
@@ -95,7 +96,7 @@ type NodeCall[Response any] = func(ctx context.Context, connection grpc.ClientCo
 
 // CallNode runs call on the node name. If its path fails or is silent while another one answers, it cancels the call
 // and repeats it there. A node that is only slow causes no second call. The error is ErrNodeDead or that of call.
-func CallNode[Response any](ctx context.Context, p *Peers, name string, call NodeCall[Response]) (response Response, err error) {
+func CallNode[Response any](ctx context.Context, p *Peers, name ids.Node, call NodeCall[Response]) (response Response, err error) {
 	for {
 		selector, err := p.getSelector(name)
 		if err != nil {
@@ -139,7 +140,7 @@ func callTarget[Response any](ctx context.Context, dialer *Dialer, target Target
 
 // CallStream is StreamPool.CallPeer for the node name. It makes one attempt, and a failure lets the next call find
 // another path. The caller detects silence, and then cancels ctx with a cause of its own.
-func (p *Peers) CallStream(ctx context.Context, name string, request Message, receive func(*Stream) error) error {
+func (p *Peers) CallStream(ctx context.Context, name ids.Node, request Message, receive func(*Stream) error) error {
 	selector, err := p.getSelector(name)
 	if err != nil {
 		return err
@@ -164,7 +165,7 @@ func (p *Peers) CallStream(ctx context.Context, name string, request Message, re
 }
 
 // PingDirectly pings the node name without a tunnel. With callsBack, the error has the code ABORTED if that node cannot dial this one.
-func (p *Peers) PingDirectly(ctx context.Context, name string, callsBack bool) error {
+func (p *Peers) PingDirectly(ctx context.Context, name ids.Node, callsBack bool) error {
 	selector, err := p.getSelector(name)
 	if err != nil {
 		return err
@@ -187,7 +188,7 @@ func (p *Peers) Ping(ctx context.Context, request *pb.PingRequest) (*pb.Empty, e
 	}
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
-	if err := p.PingDirectly(ctx, caller.Name, false); err != nil {
+	if err := p.PingDirectly(ctx, ids.Node(caller.Name), false); err != nil {
 		return nil, status.Errorf(codes.Aborted, "dial %s: %v", caller.Name, err)
 	}
 	return &pb.Empty{}, nil

@@ -1,5 +1,5 @@
 // Command typedids is a protoc plugin that runs the Go plugin named by its argument, and changes the generated fields
-// that hold builds, terms and epochs from uint64 to the types of package ids. Descriptors and encodings do not change.
+// that hold builds, terms, epochs and node names to the types of package ids. Descriptors and encodings do not change.
 // A second argument is inserted into the names of the generated files, so that one plugin can run twice.
 package main
 
@@ -17,12 +17,15 @@ import (
 	"google.golang.org/protobuf/types/pluginpb"
 )
 
-// idTypes maps the Go name of a uint64 field to its type. A key of the form Message.Field takes precedence.
+// idTypes maps the Go name of a uint64 or string field to its type. A key of the form Message.Field takes precedence.
 var idTypes = map[string]string{
 	"Build": "ids.Build", "Builds": "ids.Build", "LastBuild": "ids.Build", "BuildRecord.Id": "ids.Build",
 	"UnendedBuilds": "ids.Build", "RetainedBuilds": "ids.Build", "ExpiredBuilds": "ids.Build",
 	"Term": "ids.Term", "PreviousTerm": "ids.Term",
 	"Epoch": "ids.Epoch", "EpochLimit": "ids.Epoch", "ResumedEpoch": "ids.Epoch", "DebugEvent.Running": "ids.Epoch",
+	"Node": "ids.Node", "NodeName": "ids.Node", "AvoidedNodes": "ids.Node", "RemovedNodes": "ids.Node", "SlowestNode": "ids.Node",
+	"Peer.Name": "ids.Node", "SnapshotNode.Name": "ids.Node", "NodeSessionList.Nodes": "ids.Node",
+	"Holder": "ids.Node", "Reader": "ids.Node", "Redirect": "ids.Node", "ArtifactReferral.Parent": "ids.Node",
 }
 
 // messagePattern matches the message that a struct type, a oneof wrapper or a method belongs to.
@@ -34,11 +37,12 @@ var rewriteRules = []struct {
 	pattern  *regexp.Regexp
 	template string
 }{
-	{regexp.MustCompile(`(?m)^(\t(?P<field>\w+) +(?:\[\])?)uint64`), "${1}%s"},
-	{regexp.MustCompile(`(Get(?P<field>\w+)\(\) (?:\[\])?)uint64`), "${1}%s"},
-	{regexp.MustCompile(`(m\.(?P<field>\w+) (?:\|= |= make\(\[\]))uint64`), "${1}%s"},
-	{regexp.MustCompile(`(rhs := m\.(?P<field>\w+); rhs != nil \{\s+tmpContainer := make\(\[\])uint64`), "${1}%s"},
+	{regexp.MustCompile(`(?m)^(\t(?P<field>\w+) +(?:\[\])?)(?:uint64|string)`), "${1}%s"},
+	{regexp.MustCompile(`(Get(?P<field>\w+)\(\) (?:\[\])?)(?:uint64|string)`), "${1}%s"},
+	{regexp.MustCompile(`(m\.(?P<field>\w+) (?:\|?= |= make\(\[\]))(?:uint64|string)`), "${1}%s"},
+	{regexp.MustCompile(`(rhs := m\.(?P<field>\w+); rhs != nil \{\s+tmpContainer := make\(\[\])(?:uint64|string)`), "${1}%s"},
 	{regexp.MustCompile(`(append\(m\.(?P<field>\w+), )v\)`), "${1}%s(v))"},
+	{regexp.MustCompile(`(append\(m\.(?P<field>\w+), )string`), "${1}%s"},
 	{regexp.MustCompile(`(break[\s}]+m\.\w+ = &\w+\{(?P<field>\w+): )v\}`), "${1}%s(v)}"},
 }
 

@@ -55,12 +55,12 @@ func TestTransfersOutliveControllerAndReportDeadHolderInTime(t *testing.T) {
 	ref := uploadInput()
 	requireDownload(ref)
 
-	pool.GetDaemon(ref.Node).SendSignal(syscall.SIGSTOP)
+	pool.GetDaemon(string(ref.Node)).SendSignal(syscall.SIGSTOP)
 	faultTime := time.Now()
 	require.ErrorIs(t, downloader.StartDownload(ctx, ref, filepath.Join(t.TempDir(), "output"), 0).Wait(), artifact.ErrLost)
 	t.Logf("the loss was reported after %v", time.Since(faultTime))
 	require.Less(t, time.Since(faultTime), lossTimeout)
-	pool.GetDaemon(ref.Node).KillProcess()
+	pool.GetDaemon(string(ref.Node)).KillProcess()
 
 	ref = uploadInput()
 	pool.Controllers[0].SendSignal(syscall.SIGSTOP)

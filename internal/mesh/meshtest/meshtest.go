@@ -3,6 +3,7 @@ package meshtest
 
 import (
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/mesh"
 	"allstop/internal/transport/transporttest"
 )
@@ -14,8 +15,8 @@ type Router struct {
 }
 
 // StartRouter returns a router without trunks.
-func StartRouter(pool *transporttest.Pool, name string, packetBudget int) Router {
-	member := pool.NewMember(identity.RoleController, name)
+func StartRouter(pool *transporttest.Pool, name ids.Node, packetBudget int) Router {
+	member := pool.NewMember(identity.RoleController, string(name))
 	router := mesh.NewRouter(member.Server, member.Dialer, name, packetBudget)
 	member.StartServer()
 	return Router{Router: router, Member: member}

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 )
@@ -93,7 +94,7 @@ func (p *Pool) NewMemberAt(role identity.Role, name, address string) *Member {
 		Credentials: credentials,
 		Server:      server,
 		Dialer:      transport.NewDialer(credentials),
-		Peer:        &pb.Peer{Name: name, Address: server.GetAddress(), Incarnation: rand.Uint64()},
+		Peer:        &pb.Peer{Name: ids.Node(name), Address: server.GetAddress(), Incarnation: rand.Uint64()},
 		Target:      transport.Target{Address: server.GetAddress(), Role: role, Name: name},
 		t:           p.t,
 	}

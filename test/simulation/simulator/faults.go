@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"allstop/internal/client"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/test/simulation/kernel"
 )
@@ -258,7 +259,7 @@ func (f *fault) corruptArtifacts() {
 func (f *fault) drainNode() {
 	setDraining := func(isDraining bool) {
 		retryUntilSuccess("the drain of "+f.target.Name, func(ctx context.Context) error {
-			request := &pb.DrainNodeRequest{Node: f.target.Name, Draining: isDraining}
+			request := &pb.DrainNodeRequest{Node: ids.Node(f.target.Name), Draining: isDraining}
 			_, err := client.CallMethod(ctx, f.pool.client, pb.NewAdministrationServiceClient, pb.AdministrationServiceClient.DrainNode, request)
 			return err
 		})

@@ -80,7 +80,7 @@ func (b *build) checkRevision(revision *debugger.Stop) {
 }
 
 func (b *build) findStoppedRun(thread *debugger.Thread) *threadRun {
-	node := b.pool.findMember(thread.Node)
+	node := b.pool.findMember(string(thread.Node))
 	if thread.Activity == pb.Activity_ACTIVITY_QUEUED || node == b.pool.agentHost || node.killTime.After(b.resumeTime) {
 		return nil
 	}
@@ -126,7 +126,7 @@ func (b *build) checkKnownThreadsListed(listedNames map[string]bool) {
 
 // checkConfirmation requires that the node of a stopped thread has been able to answer. A step reuses earlier answers.
 func (b *build) checkConfirmation(thread *debugger.Thread, snapshot *pb.Snapshot) {
-	node := b.pool.findMember(thread.Node)
+	node := b.pool.findMember(string(thread.Node))
 	openTime := time.Unix(0, snapshot.Timing.GetOpenUnixNs())
 	if b.pool.controlRecoveryTime.After(b.resumeTime) {
 		openTime = b.resumeTime // The coordinator's clock may be wrong.
@@ -144,7 +144,7 @@ func (b *build) checkFailureDetection(node *member) {
 	}
 	counts["check: detection of a silent node"]++
 	for _, thread := range b.stop.stoppedThreads {
-		if thread.Node == node.Name {
+		if thread.Node == ids.Node(node.Name) {
 			reportViolation("P3 late failure detection", "%s is shown as stopped, but %s has been silent for %v", thread.Name, node.Name, time.Since(lastContactTime))
 		}
 	}
