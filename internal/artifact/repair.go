@@ -30,7 +30,7 @@ const (
 
 // expiringSet holds the names of nodes for exclusionDuration. The zero value is empty.
 type expiringSet struct {
-	deadlines sync.Map // string -> time.Time
+	deadlines sync.Map // ids.Node -> time.Time
 }
 
 func (s *expiringSet) addKey(name ids.Node) {
