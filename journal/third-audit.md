@@ -1,7 +1,7 @@
 # The third audit
 
 After 0962a31, `allstop ninja` was rewritten, and the pool gained tests and a cache that users share. A model that had read the documents and the tests, but not the implementation,
-checked them from outside. The clusters had 3 controllers and 3 to 5 nodes on one 32-core host, at load averages of 60 to 200.
+checked them from outside. The clusters had 3 controllers and 3 to 5 nodes on one 32-core host, at load averages of 60 to 330.
 
 ## Promises and oracles
 
@@ -10,7 +10,7 @@ checked them from outside. The clusters had 3 controllers and 3 to 5 nodes on on
 | A stopped thread does nothing, on a node or on the client | 96 edges, half of them local. Each command counts in its process name, which the checker reads from `/proc`. It also hashes the build directory. Ten stops, before or during which a node, the coordinator or the client is killed or suspended. | Holds |
 | Two inspections are identical, a dump equals its stop, and silent threads are listed within 5 s | The same stops | Holds |
 | A local command runs once, and stays frozen | A plain command, a console edge and a `setsid` descendant; SIGKILL, and Ctrl-Z for 0.5 and 35 s; as root and as `nobody` | Fault 3 |
-| The same under network faults | `test/faults --ninja --network all`, with new seeds: 24 faults | Holds |
+| The same under network faults | `test/faults --ninja --network all`, with three new seeds: 36 faults | One missed deadline; see below |
 | No edit is lost | 33 edges, with edits during 11 builds that suffer a fault each. The next build must equal a clean one of `ninja`, and the third have no work. | Holds |
 | The cache gives no wrong result | 66 commands. One user builds, and another builds in a checkout with a path of another length. Both are compared with `ninja`. | Fault 1 |
 | Damaged and full disks cost only time | A changed digit in every copy of a header and an object on the nodes; a full build directory | Fault 2 |
@@ -33,6 +33,9 @@ checked them from outside. The clusters had 3 controllers and 3 to 5 nodes on on
 
 `test/promises` has tests for the first four, each of which failed on the code that had the fault.
 
+With the seed 1702, at a load above 250, one Ninja build did not end within the suite's two minutes of added latency on all links. It did not hang: beside eight stops,
+its chains went from step 3 to step 16 of 22, and its result was right. The run was not repeated, so the shares of the load and of an edge's round trips are unknown.
+
 ## Changed tests
 
 | Change since 0962a31 | Judgement |
@@ -44,7 +47,9 @@ checked them from outside. The clusters had 3 controllers and 3 to 5 nodes on on
 | `TestRandomEditsLeaveNoStaleOutput` no longer keeps times | Right for declared inputs, which now go by Ninja's rule. It hid fault 4. |
 | `TestThreadsLeaveALaggingNodeWhileItIsAlive` polls for the reason in `nodes` | Slightly weaker. No document promises that the listing precedes the move. |
 | The simulation ends packet loss with its fault | A defect of the model: retransmissions were lost after the fault had ended. |
-| The simulation accepts a cancelled or slow build if its client agent is dead, or may be cut off for good | Documented behaviour, and tied to the schedule of faults. Half of the builds have no agent, and keep the full check. |
+| The simulation accepts a cancelled or slow build with a client agent once a controller blocks dials for long | Weaker, for half of the builds. The pool does not move a coordinator that its client cannot reach. The exemption also covers controllers that do not coordinate the build. |
+| The tests of `test/recovery` keep their traffic going until the fault, also `TestSilentNodeIsNeverShownAsStoppedAndIsFenced` | Stricter: no thread can end before the fault, and each ticket is still checked. |
+| The test of LeakSanitizer leaks 100 blocks instead of one | As strict: a freeze that disturbs the sanitizer still removes the report, and all 20 runs must have one. |
 
 The two tests that the second audit left weaker are strict again. The other deleted tests of `test/ninja` cover removed behaviour, or have successors in `test/ninjaparity` and `test/ninjapool`.
 
