@@ -42,7 +42,7 @@ Kills do come at a random line of output, and only the state after the next buil
 ## What the tests found
 
 On the binary of 0962a31, with a wrapper that hid its unknown flags and its status lines on stderr, 20 of 20 seeds and 87 of 140 other cases failed on a pool.
-Five of my first inputs passed there although the report said they fail. The `rmdir` case, for example, had other files in its directory. I changed each until it failed as reported.
+Four of my first inputs passed there although the report said they fail. The `rmdir` case, for example, had other files in its directory. I changed each until it failed as reported.
 
 | On the new implementation | Found by |
 |---|---|
@@ -70,7 +70,7 @@ It is a flag, and not a third build on each cluster, so that the existing seeds 
 ## Real projects
 
 Each project was configured afresh and built in the same path by `ninja -j8`, and then on four nodes with two slots, with no flag and no `.allstopremote`. [The manual](../docs/ninja.md#tested-projects) has the results.
-The share of the pool is one minus the CPU time of the local commands over that of the whole build under `ninja`. The host's load average was 60 to 180, so the elapsed times mean nothing.
+The share of the pool is one minus the CPU time of the local commands over that of the whole build under `ninja`. The host's load average was 60 to 180, so the elapsed times mean nothing. For this toolchain, Crashpad needed one `constexpr` removed, and protobuf C++14.
 
 My first measurement gave 100% for a project that builds almost only locally. It took the client's `cutime`, which lacks the commands of a helper process that outlives the client. A subreaper gets those too.
 
