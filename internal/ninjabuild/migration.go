@@ -203,7 +203,7 @@ func (m *migration) migrateEdge(edge *ninja.Edge, record *pb.NinjaRecordV1, hasS
 			continue
 		}
 		status := m.files.statLink(name)
-		versions = append(versions, pathVersion{name, m.files.computeFingerprint(name, status)})
+		versions = append(versions, pathVersion{path: name, fingerprint: m.files.computeFingerprint(name, status)})
 		if spelling := cmp.Or(m.spellings[name], name); status.kind == kindRegular && !slices.Contains(edge.Outputs, m.graph.FindNode(spelling)) {
 			discovered = append(discovered, spelling)
 		}

@@ -103,7 +103,7 @@ func (s *scan) findVersionReason(index uint32, edge *ninja.Edge, run *pb.NinjaRu
 	version, state := s.state.versions[index], &s.versions[index]
 	if !state.isUsed {
 		// The manifest alone says who depends on a generated file. Meson, for example, avoids relinking that way.
-		state.isUsed, state.isChanged = true, s.files.computeFingerprint(version.path, state.status) != version.fingerprint && !s.isGenerated(version.path)
+		state.isUsed, state.isChanged = true, !s.files.matchesVersion(version, state.status) && !s.isGenerated(version.path)
 		if state.isChanged && version.fingerprint == 0 && s.files.statFile(version.path).kind == kindDirectory {
 			state.contents = s.listSources(version.path)
 		}
@@ -141,15 +141,14 @@ func (s *scan) acceptRecurringChange(t *task) {
 		return
 	}
 	versions := listVersions(run, s.state.versions)
-	readVersion := func(name string) pathVersion {
-		return pathVersion{name, s.files.computeFingerprint(name, s.files.statLink(name))}
-	}
-	if index := slices.IndexFunc(versions, func(version pathVersion) bool { return version.path == name }); index < 0 || versions[index] == readVersion(name) {
+	index := slices.IndexFunc(versions, func(version pathVersion) bool { return version.path == name })
+	if index < 0 || s.files.matchesVersion(versions[index], s.files.statLink(name)) {
 		return
 	}
+	var cache versionCache
 	for index, version := range versions {
 		if version.fingerprint != 0 {
-			versions[index] = readVersion(version.path)
+			versions[index] = cache.computeVersion(s.files, version.path, s.files.statLink(version.path))
 		}
 	}
 	s.state.setVersions(run, versions)

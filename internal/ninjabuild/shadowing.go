@@ -47,7 +47,7 @@ func (c *versionCache) listSearchedDirectories(files *directory, run *jobRun) (v
 		if !isKnown && (subdirectory == "." || addLocation(directory, path.Dir(subdirectory))) {
 			name := path.Join(directory, subdirectory)
 			if isPresent = c.statLink(files, name+searchedSuffix, run).exists(); isPresent {
-				versions = append(versions, pathVersion{name + searchedSuffix, uint64(kindDirectory)})
+				versions = append(versions, pathVersion{path: name + searchedSuffix, fingerprint: uint64(kindDirectory)})
 			} else if !c.statLink(files, name, run).exists() {
 				versions = append(versions, pathVersion{path: name})
 			}

@@ -35,6 +35,8 @@ const (
 type pathVersion struct {
 	path        string
 	fingerprint uint64
+	changeTime  int64
+	contentHash uint64
 }
 
 // state is the content of .allstop/state. Losing it, or its end, leaves only Ninja's own rule for the edges concerned.
@@ -118,7 +120,7 @@ func (s *state) addDecodedRun(run *pb.NinjaRun) bool {
 		return false
 	}
 	for _, version := range run.NewVersions {
-		s.versions = append(s.versions, pathVersion{convertToString(version.Path), version.Fingerprint})
+		s.versions = append(s.versions, pathVersion{convertToString(version.Path), version.Fingerprint, version.ChangeTimeNs, version.ContentHash})
 	}
 	run.NewVersions, s.runs[convertToString(run.Name)] = nil, run
 	s.recordCount++
@@ -155,7 +157,9 @@ func (s *state) setVersions(run *pb.NinjaRun, versions []pathVersion) {
 		if !isKnown {
 			index = uint32(len(s.versions))
 			s.versionIndexes[version], s.versions = index, append(s.versions, version)
-			run.NewVersions = append(run.NewVersions, &pb.NinjaPathVersion{Path: []byte(version.path), Fingerprint: version.fingerprint})
+			run.NewVersions = append(run.NewVersions, &pb.NinjaPathVersion{
+				Path: []byte(version.path), Fingerprint: version.fingerprint, ChangeTimeNs: version.changeTime, ContentHash: version.contentHash,
+			})
 		}
 		indexes[position] = index
 	}

@@ -11,8 +11,16 @@ import (
 // changedFingerprint matches no file. It stands for a version that a command has used, and that is gone.
 const changedFingerprint = 1
 
-// versionCache shares the results of lstat among jobs that overlap in time. It is safe for concurrent use.
-type versionCache struct{ entries sync.Map }
+// maxHashedBuildFileSize avoids reading objects and libraries again. Nearly all larger files of
+// a build directory are outputs of edges, whose changes findVersionReason ignores.
+const maxHashedBuildFileSize = 64 << 10
+
+// versionCache shares the results of lstat among jobs that overlap in time, and those of hashContent among all. It is safe for concurrent use.
+type versionCache struct {
+	entries sync.Map
+	// contentHashes maps a fileStatus to a func() uint64.
+	contentHashes sync.Map
+}
 
 type cachedStatus struct {
 	fileStatus
@@ -69,9 +77,31 @@ func (c *versionCache) readVersion(files *directory, name string, run *jobRun) p
 	status := c.statLink(files, name, run)
 	isPlainDirectory := status.kind == kindDirectory && !strings.HasSuffix(name, "/")
 	if !status.exists() || !isPlainDirectory && min(status.time, status.changeTime) > run.getInputTime() {
-		return pathVersion{name, changedFingerprint}
+		return pathVersion{path: name, fingerprint: changedFingerprint}
 	}
-	return pathVersion{name, files.computeFingerprint(name, status)}
+	if files.containsPath(name) && status.size > maxHashedBuildFileSize {
+		return pathVersion{path: name, fingerprint: files.computeFingerprint(name, status)}
+	}
+	return c.computeVersion(files, name, status)
+}
+
+// computeVersion returns a version that also reveals an edit that keeps the size and modification time of a file.
+func (c *versionCache) computeVersion(files *directory, name string, status fileStatus) pathVersion {
+	version := pathVersion{path: name, fingerprint: files.computeFingerprint(name, status)}
+	if status.kind == kindRegular {
+		getHash, _ := c.contentHashes.LoadOrStore(status, sync.OnceValue(func() uint64 { return files.hashContent(name, status) }))
+		version.changeTime, version.contentHash = status.changeTime, getHash.(func() uint64)()
+	}
+	return version
+}
+
+// matchesVersion reads the file only if its ctime alone has changed, as after a new hard link or in a new container.
+func (d *directory) matchesVersion(version pathVersion, status fileStatus) bool {
+	if d.computeFingerprint(version.path, status) != version.fingerprint {
+		return false
+	}
+	return version.changeTime == 0 || version.changeTime == status.changeTime ||
+		version.contentHash != 0 && version.contentHash == d.hashContent(version.path, status)
 }
 
 // listObservedPaths returns jobRun.inheritedPaths. It leaves out the discovered inputs, which the next depfile replaces.
