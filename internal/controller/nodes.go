@@ -11,6 +11,7 @@ import (
 // describeNodes returns the registered nodes for a user. A node that is silent towards this controller
 // is alive if another controller has a session with it: the fault is then in the path between the two.
 // If none has, their health states apply while this controller has none, as after it has started or regained its quorum.
+// A node that all of them have declared dead is dead, even if this controller's own timeout has not expired yet.
 func (c *controller) describeNodes(ctx context.Context) []*pb.NodeStatus {
 	nodes := c.ListNodes()
 	if countNodes(nodes, isConnected) == len(nodes) {
@@ -20,13 +21,16 @@ func (c *controller) describeNodes(ctx context.Context) []*pb.NodeStatus {
 }
 
 func mergeHealthStates(nodes []*pb.NodeStatus, peerSessions map[string]*pb.NodeSessionList) []*pb.NodeStatus {
-	hasSession, healthStates := map[ids.Node]bool{}, map[ids.Node]pb.NodeHealth{}
+	hasSession, healthStates, deadCounts := map[ids.Node]bool{}, map[ids.Node]pb.NodeHealth{}, map[ids.Node]int{}
 	for _, sessions := range peerSessions {
 		for _, name := range sessions.Nodes {
 			hasSession[name] = true
 		}
 		for name, health := range sessions.HealthStates {
 			healthStates[ids.Node(name)] = max(healthStates[ids.Node(name)], health)
+			if health == pb.NodeHealth_NODE_HEALTH_DEAD {
+				deadCounts[ids.Node(name)]++
+			}
 		}
 	}
 	nodes = slices.Clone(nodes)
@@ -34,7 +38,7 @@ func mergeHealthStates(nodes []*pb.NodeStatus, peerSessions map[string]*pb.NodeS
 		name := node.Record.Peer.Name
 		if health, hasHealth := healthStates[name]; !isAlive(node) && hasSession[name] {
 			nodes[index] = &pb.NodeStatus{Record: node.Record, Health: pb.NodeHealth_NODE_HEALTH_ALIVE}
-		} else if isAlive(node) && !isConnected(node) && !hasSession[name] && hasHealth {
+		} else if hasHealth && !isConnected(node) && !hasSession[name] && (isAlive(node) || deadCounts[name] == len(peerSessions)) {
 			nodes[index] = &pb.NodeStatus{Record: node.Record, Health: health}
 		}
 	}
