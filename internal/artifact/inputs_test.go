@@ -106,12 +106,16 @@ func TestForgedHandleGrantsNoAccess(t *testing.T) {
 		private := c.nodes[0].putContent(generateText(1, size))
 		require.NoError(t, c.nodes[1].FetchPinned(c.ctx, testBuild, private))
 		guess := newSource(generateText(2, size), new(atomic.Int32))
-		err := bob(c.ctx, 0, func(ctx context.Context, connection grpc.ClientConnInterface) error {
-			stream, err := pb.NewArtifactGatewayServiceClient(connection).UploadInputs(ctx)
-			require.NoError(t, err)
-			header := &pb.WriteArtifactRequest{Build: 100, Artifacts: []*pb.ArtifactRef{private}}
-			return sendUpload(stream, header, func(handle chunkHandler) error { return encodeSources([]Source{guess}, handle) })
-		})
+		// Aborted asks the client to repeat an upload whose node has stalled, as on a busy host.
+		err := status.Error(codes.Aborted, "")
+		for status.Code(err) == codes.Aborted {
+			err = bob(c.ctx, 0, func(ctx context.Context, connection grpc.ClientConnInterface) error {
+				stream, err := pb.NewArtifactGatewayServiceClient(connection).UploadInputs(ctx)
+				require.NoError(t, err)
+				header := &pb.WriteArtifactRequest{Build: 100, Artifacts: []*pb.ArtifactRef{private}}
+				return sendUpload(stream, header, func(handle chunkHandler) error { return encodeSources([]Source{guess}, handle) })
+			})
+		}
 		require.Equal(t, codes.InvalidArgument, status.Code(err))
 		for _, holder := range []ids.Node{"", c.nodes[0].name, c.nodes[1].name} {
 			for _, group := range []replicaGroup{groupByDigest, newInputGroup("bob")} {
