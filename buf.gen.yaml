@@ -8,7 +8,7 @@ plugins:
     opt: module=allstop
   - local: [go, run, ./proto/typedids, protoc-gen-go-vtproto]
     out: .
-    opt: [module=allstop, features=marshal+unmarshal+size+pool, pool=allstop/internal/pb.CacheEntry, pool=allstop/internal/pb.Dependency]
+    opt: [module=allstop, features=marshal+unmarshal+size+pool, pool=allstop/internal/base/pb.CacheEntry, pool=allstop/internal/base/pb.Dependency]
   # CloneVT and EqualVT exist only for the messages of hot paths and their fields. Other code calls proto.CloneOf and proto.Equal.
   - local: [go, run, ./proto/typedids, protoc-gen-go-vtproto, clone]
     out: .

@@ -4,7 +4,7 @@
 const js = require("@eslint/js");
 const globals = require("globals");
 
-const REPORT_SCRIPTS = ["internal/htmlreport/*.js"];
+const REPORT_SCRIPTS = ["internal/debug/htmlreport/*.js"];
 
 module.exports = [
   js.configs.recommended,

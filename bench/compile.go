@@ -15,7 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"allstop/internal/wakeup"
+	"allstop/internal/base/wakeup"
 	"allstop/test/dapclient"
 )
 

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"allstop/internal/identity"
+	"allstop/internal/net/identity"
 )
 
 const (

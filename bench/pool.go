@@ -13,7 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"allstop/internal/wakeup"
+	"allstop/internal/base/wakeup"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"strconv"
 	"time"
 
-	"allstop/internal/wakeup"
+	"allstop/internal/base/wakeup"
 )
 
 // poolHealthInterval separates the listings of the nodes. A briefer health change shows only in the controllers' metrics.

@@ -12,8 +12,8 @@ import (
 
 	"github.com/google/go-dap"
 
-	"allstop/internal/ids"
-	"allstop/internal/wakeup"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/wakeup"
 	"allstop/test/dapclient"
 )
 

@@ -9,8 +9,8 @@ import (
 	"strconv"
 	"strings"
 
-	"allstop/internal/identity"
-	"allstop/internal/localcluster"
+	"allstop/internal/client/localcluster"
+	"allstop/internal/net/identity"
 )
 
 // quotaPeriodUs is short, so that a throttled node resembles a slow machine more than a paused one.

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"allstop/internal/identity"
-	"allstop/internal/localcluster"
+	"allstop/internal/client/localcluster"
+	"allstop/internal/net/identity"
 )
 
 func TestQuotaAppliesToNodesOnly(t *testing.T) {

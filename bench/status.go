@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"allstop/internal/localcluster"
+	"allstop/internal/client/localcluster"
 )
 
 // nodeStatus is an element of the output of `allstop nodes`.

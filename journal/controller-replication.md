@@ -19,7 +19,7 @@ proposal forwarding. The price is our own storage (bbolt) and streams.
 
 ## Starting with a disk that may be old
 
-`internal/consensus/recovery.go` states the protocol: at every start a member asks enough other voters
+`internal/control/consensus/recovery.go` states the protocol: at every start a member asks enough other voters
 (witnesses) for their terms, has them jump to a much higher term (the fence), takes their highest log
 position (the watermark), and votes only for a log that reaches it. I removed each part in turn and
 ran the tests with empty and old disks:
@@ -57,7 +57,7 @@ timeout. Three alternating runs of five, as median / maximum in ms:
 | Three members ready | 916 / 1220, 1032 / 1126, 1273 / 1424 | 64 / 70, 120 / 247, 65 / 173 |
 | Longest write while a follower restarts | 995 / 1291, 886 / 1249, 939 / 1233 | 42 / 89, 78 / 96, 33 / 100 |
 
-One member is ready in 6 ms (maximum 28). `go test ./internal/consensus -run '^$' -bench .` repeats these.
+One member is ready in 6 ms (maximum 28). `go test ./internal/control/consensus -run '^$' -bench .` repeats these.
 
 ## Forwarded proposals
 

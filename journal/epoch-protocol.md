@@ -1,8 +1,8 @@
 # The epoch protocol
 
 One hit must stop 4,000 threads on 300 nodes and yield one consistent snapshot within 300 ms, while nodes and the
-coordinator itself may fail. `internal/epoch` holds both state machines, `internal/snapshot` the merge, and
-`internal/debugserver` the sessions, timers and saved state around them.
+coordinator itself may fail. `internal/stop/epoch` holds both state machines, `internal/stop/snapshot` the merge, and
+`internal/control/debugserver` the sessions, timers and saved state around them.
 
 ## The protocol
 
@@ -45,7 +45,7 @@ same state could differ in digest. The simulation's nodes use slices and could n
 
 ## From the last report to `stopped`
 
-`go test ./internal/epoch -run '^$' -bench Stop`: counters on every link, 5 messages in flight from each shard, 20 stacks, 200 hits.
+`go test ./internal/stop/epoch -run '^$' -bench Stop`: counters on every link, 5 messages in flight from each shard, 20 stacks, 200 hits.
 Medians in ms, lowest and highest of three alternating runs, on one 32-core AMD EPYC shared with other work (load average about 80).
 Encoding is on the same path, so the sum counts.
 

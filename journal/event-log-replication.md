@@ -11,7 +11,7 @@ Figures come from one 32-core AMD EPYC virtual machine, with three nodes in one 
 byte counts are reliable and times are noisy. Variants ran alternately, three times each. Nothing here was
 measured on a real network. Each variant is the one-line change that its section names.
 
-    go test ./internal/eventlog -run '^$' -bench . -cpu 8 -benchtime 0.3s -benchmem
+    go test ./internal/store/eventlog -run '^$' -bench . -cpu 8 -benchtime 0.3s -benchmem
 
 ## One backup or both for each flush
 

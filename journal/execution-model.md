@@ -6,7 +6,7 @@ A thread must stop within microseconds, trap at any statement, show its variable
 failed), evaluate a debugger's expressions without changing, and replay identically. `go.starlark.net`
 has no debugger hooks, and a fork would have to be maintained for ever.
 
-Figures: `go test -run xxx -bench . ./internal/interpreter`, Go 1.26.8, a 32-core AMD EPYC virtual
+Figures: `go test -run xxx -bench . ./internal/language/interpreter`, Go 1.26.8, a 32-core AMD EPYC virtual
 machine with a load average of 50 to 180 from other work. Runs of one binary differ twofold, so the
 tables give the best and worst of 12 runs. They need repeating on an idle machine.
 

@@ -56,7 +56,7 @@ command's own call of `ptrace`, before which the agent detaches. GDB, `strace -f
 The agent attaches to the supervisor's launcher thread, so the first process is traced from its birth. The same tracer serves freezes, and no handover leaves a gap.
 At a fatal signal it stops the other threads, writes the core file as for a timeout, and then delivers the signal.
 
-All tests of `internal/command` ran under a pretended pipe. One failed: a process that had stopped itself showed the state `t` instead of `T`. Such a process is now detached.
+All tests of `internal/exec/command` ran under a pretended pipe. One failed: a process that had stopped itself showed the state `t` instead of `T`. Such a process is now detached.
 No real handler was tested, because the pattern is global. The core size limit is 1 there, the one value at which the kernel does not start the pipe; 0 had let it.
 
 `BenchmarkRun` gave 7.5, 6.2 and 6.0 ms before, 6.6, 5.5 and 9.1 ms without tracing, and 6.1, 8.7 and 4.9 ms with it. At a load average of 120 that shows only that the cost is below the noise.

@@ -10,7 +10,7 @@ The floor is one context switch for each thread, plus a few system calls: well u
 
 ## Method
 
-`BenchmarkFreeze` in `internal/command`, with `GOMAXPROCS=2 taskset -c N`, so that the agent and all commands share
+`BenchmarkFreeze` in `internal/exec/command`, with `GOMAXPROCS=2 taskset -c N`, so that the agent and all commands share
 one core. It freezes 2 commands (a shell and its busy child each) beside 4 of another group, 300 times. Times are in
 milliseconds from `Freeze` to the closed channel. The machine was a 32-core virtual one with Linux 7.3 (EEVDF,
 `HZ=250`), shared with other work; variants ran at the same time on different cores. With 300 rounds, p99 is rough:

@@ -25,7 +25,7 @@ What had to differ from a node:
 
 ## The cost of a start
 
-`BenchmarkRun` in `internal/command` times the whole life of `/bin/true`, in ms, in three alternating runs:
+`BenchmarkRun` in `internal/exec/command` times the whole life of `/bin/true`, in ms, in three alternating runs:
 
 | Version | `os/exec` | In place, cgroup | In place, `ptrace` |
 |---|---|---|---|

@@ -11,8 +11,8 @@ process and 200-byte frames. Other jobs ran beside the benchmarks (load average 
 50 to 120 for the key exchanges), so absolute times are high and noisy. The variants ran alternately, three
 times each, and every cell gives all three runs or their range. Nothing here was measured on a real network.
 
-    go test ./internal/transport -run '^$' -bench 'RoundTrip|Burst|Broadcast' -benchtime 0.5s
-    go test ./internal/transport -run '^$' -bench IdleLink -benchtime 500x
+    go test ./internal/net/transport -run '^$' -bench 'RoundTrip|Burst|Broadcast' -benchtime 0.5s
+    go test ./internal/net/transport -run '^$' -bench IdleLink -benchtime 500x
 
 ## Framed TLS, direct writes or gRPC streams
 

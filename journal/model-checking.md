@@ -47,7 +47,7 @@ that has printed. The second is one condition, and the threads that move in the 
 
 ## The shard simulation
 
-`go test ./internal/shard` runs 2,000 schedules of 2 to 4 real shards in about 6 s. 50,000 schedules passed in 133 s, with 124,524 checked cuts, 150,418
+`go test ./internal/threads/shard` runs 2,000 schedules of 2 to 4 real shards in about 6 s. 50,000 schedules passed in 133 s, with 124,524 checked cuts, 150,418
 records lost in crashes, 118,199 batches to fenced owners and 18,783 moves. Each model thread is a function of its history, as a Starlark thread is,
 so recovery, moves and restarts need no bookkeeping in the test. Messages carry the thread's own counters, so the check does not trust the shard's sequences.
 
@@ -76,7 +76,7 @@ so recovery, moves and restarts need no bookkeeping in the test. Messages carry 
 | Return no credit for dropped messages | 1000 |
 | Do not wake a sender on credit | 2000 |
 
-`TestQuiescenceIsExact` in `internal/coordinator` fails at seed 0 without the envelope counters, and at seed 1 with one total in place of a counter for each receiver.
+`TestQuiescenceIsExact` in `internal/control/coordinator` fails at seed 0 without the envelope counters, and at seed 1 with one total in place of a counter for each receiver.
 
 ## The size of the models
 

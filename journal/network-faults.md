@@ -3,7 +3,7 @@
 ## Problem
 
 A trial of the release found eight faults under partial network failures, and the fault suite had found none of them. It could only
-kill and pause processes, and its one run with partitions needed 13 machines. The tests' TCP proxy (`internal/proxytest`) discards
+kill and pause processes, and its one run with partitions needed 13 machines. The tests' TCP proxy (`internal/net/proxytest`) discards
 bytes of a connection, which no network does. It cannot lose a packet, and it tells who dialled only by searching `/proc`.
 
 ## Options

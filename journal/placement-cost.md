@@ -1,6 +1,6 @@
 # The coordinator's cost of a large build
 
-4,000 threads took 4.7 s to start on 300 fresh machines, and a build on 1,000 nodes never reached its stops. `go test ./internal/coordinator -run '^$' -bench .`
+4,000 threads took 4.7 s to start on 300 fresh machines, and a build on 1,000 nodes never reached its stops. `go test ./internal/control/coordinator -run '^$' -bench .`
 times the coordinator's share, with encoding but without Raft or a network. Three alternating runs, in ms:
 
 | | Nodes | Before | With 1 | With 1, 2 and 3 |

@@ -37,7 +37,7 @@ All nodes, gateways and the client ran in one process with `GOMAXPROCS=8` and a 
 Times that the link does not bound are noise, so rely on bytes, pairs and CPU time. Nothing here ran on real machines.
 
 ```sh
-go test ./internal/artifact -run none -benchtime 1x -bench 'DownloadOutputs|ReadInputs|LinkOf' -corpus 'DIRECTORY/*'
+go test ./internal/store/artifact -run none -benchtime 1x -bench 'DownloadOutputs|ReadInputs|LinkOf' -corpus 'DIRECTORY/*'
 ```
 
 **Downloads:** 4,000 outputs of 1,956 MB, cut from C++ objects, on 60 nodes, with each gateway limited to 55 MB/s.

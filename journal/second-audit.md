@@ -44,7 +44,7 @@ that returns to an earlier state, so that the cache has an entry to misapply.
 ## Fixes of cuts, replay and the memory limit
 
 **A dump that differs from its stop.** A point inside a statement is a step count, and a rerun must count exactly as the original did. The audit's case had one cause.
-A search for every way in which the two can differ found two more, each with a test in `internal/replay` that fails without its fix.
+A search for every way in which the two can differ found two more, each with a test in `internal/debug/replay` that fails without its fix.
 
 | Cause | Live, and replayed | Fix |
 |---|---|---|

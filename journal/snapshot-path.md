@@ -27,7 +27,7 @@ because it needs thread events before `stopped`.
 
 ## Result
 
-`go test ./internal/epoch -run '^$' -bench Stop`, from the last report's bytes to the client's decoded event, without a network. Medians in ms:
+`go test ./internal/stop/epoch -run '^$' -bench Stop`, from the last report's bytes to the client's decoded event, without a network. Medians in ms:
 
 | | Old | New | New: further time to the threads |
 |---|---|---|---|

@@ -65,5 +65,5 @@ The example always succeeded, in 71 to 76 s. Two runs went at a time, and the ho
 | | 3cc118c | 1,057 s | The same test, and a congested pool |
 | | 1e478e7 and 5448b59 | 796 and 998 s | The same test |
 | Long tests of `test/` and `bench`, on eight cores | e7920b2 | About 6 minutes | `TestBuildsSucceedBesideNodeWithFullDisk`, `TestEndedBuildLeavesNoProcess` |
-| `-race -parallel=32` | 77b7cc7 | 317 s | Three tests of `internal/consensus` |
+| `-race -parallel=32` | 77b7cc7 | 317 s | Three tests of `internal/control/consensus` |
 | `-race` | 1e478e7, bd535a6 and e7920b2 | 196, 205 and 170 s | None |

@@ -119,7 +119,7 @@ Reading did not suffice for the congested pools: only their counters showed that
 | `TestLogsAcrossFailovers` uses the routers' budgets | Weaker. Its event logs use direct links. It also still allowed an exit code that `logs` no longer has. | Links between its nodes are delayed, and every call must succeed. |
 | A congested pool loses a router instead of a node | Weaker. It recovered no shard, and did not check for congestion. | It waits for congestion, and a second test kills a node. |
 | `TestLinkFailureBetweenTwoNodesIsBypassed` lost its assertion on a metric | Weaker. It would pass if the fault met no traffic. | It waits for `allstop_mesh_bypassed_frames_total` to rise. |
-| The unit tests of the old mesh were deleted with it | Weaker. One-way loss on a direct link, revocation, a blocked handler and the bound on a queue had no successor. | `internal/mesh` tests them. |
+| The unit tests of the old mesh were deleted with it | Weaker. One-way loss on a direct link, revocation, a blocked handler and the bound on a queue had no successor. | `internal/net/mesh` tests them. |
 | `TestTrafficUnderFaults` uses the routers' budgets | As strict: 5,043 delayed packets in one run | |
 | The tests of tree fan-out fail controllers that are routers | As strict. Only the assertions on the removed relays are gone. | |
 | `TestKilledAdapterCleansUp` | The promise has changed. `TestVanishedSessionHasFiveMinutesToReturn` keeps the old one for a client whose machine vanishes. | |

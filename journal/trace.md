@@ -42,7 +42,7 @@ many times the usual ones. Median (range) in ms; CPU is the sum over the seven d
 
 Messages and stops differ by less than the noise; the messages run no trace code, and were 7% faster with it. Threads that do nothing
 may cost 8% more, or 10 µs each, which is about the size of that noise. Recording and encoding a span takes 0.6 to 0.7 µs
-(`go test ./internal/trace -bench .`), so the rest would be the frames and the saving; it was not profiled. The trace of the 20,000 threads is
+(`go test ./internal/threads/trace -bench .`), so the rest would be the frames and the saving; it was not profiled. The trace of the 20,000 threads is
 4.3 MB of JSON and took 0.7 s to print.
 
 ## Checking the format

@@ -1,5 +1,5 @@
 /*
- * The epoch protocol of internal/epoch, for two nodes and the coordinators of two terms, with a
+ * The epoch protocol of internal/stop/epoch, for two nodes and the coordinators of two terms, with a
  * debug session attached. This file has the environment and the properties.
  *
  * Control links are FIFO until they reset. Timeouts and health changes come at any moment. At the

@@ -1,6 +1,6 @@
 /*
  * One shard's event log across generations: sealing, recovery and backup replacement.
- * It follows internal/node/shardlog.go, internal/coordinator/planner.go and internal/eventlog.
+ * It follows internal/node/shardlog.go, internal/control/coordinator/planner.go and internal/store/eventlog.
  *
  * The planner may start a generation on any node at any time, which covers every right or wrong
  * failure detection. Any step may be delayed for ever, which covers crashes, pauses and partitions. A

@@ -7,8 +7,8 @@ import (
 	"os"
 
 	"allstop/internal/cli"
-	"allstop/internal/command"
-	"allstop/internal/localcluster"
+	"allstop/internal/client/localcluster"
+	"allstop/internal/exec/command"
 )
 
 func main() {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"allstop/internal/base/pb"
 	"allstop/internal/client"
-	"allstop/internal/pb"
 )
 
 func (app *application) newArtifactCommand() *cobra.Command {

@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/base/safetext"
 	"allstop/internal/client"
-	"allstop/internal/ids"
-	"allstop/internal/pb"
-	"allstop/internal/safetext"
 )
 
 // recentBuildCount is the number of ended builds that the table of `ps` shows without --all.

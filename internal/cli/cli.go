@@ -14,9 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"allstop/internal/base/ids"
 	"allstop/internal/client"
-	"allstop/internal/ids"
-	"allstop/internal/trace"
+	"allstop/internal/threads/trace"
 )
 
 // Streams are the standard streams of one invocation.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/base/pb"
 	"allstop/internal/client"
-	"allstop/internal/pb"
 )
 
 func TestUsageErrorsExitWithTwo(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"allstop/internal/client"
-	"allstop/internal/localcluster"
+	"allstop/internal/client/localcluster"
 )
 
 func (app *application) newClusterCommand() *cobra.Command {

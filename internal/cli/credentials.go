@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"allstop/internal/base/pb"
 	"allstop/internal/client"
-	"allstop/internal/identity"
-	"allstop/internal/pb"
+	"allstop/internal/net/identity"
 )
 
 const defaultValidity = 365 * 24 * time.Hour

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"allstop/internal/controller"
-	"allstop/internal/limits"
-	"allstop/internal/mesh"
+	"allstop/internal/base/limits"
+	"allstop/internal/control/controller"
+	"allstop/internal/net/mesh"
 	"allstop/internal/node"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"allstop/internal/dap"
+	"allstop/internal/debug/dap"
 )
 
 func (app *application) newDAPCommand() *cobra.Command {

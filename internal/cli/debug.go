@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"allstop/internal/client"
-	"allstop/internal/debugger"
-	"allstop/internal/terminal"
+	"allstop/internal/debug/debugger"
+	"allstop/internal/debug/terminal"
 )
 
 func (app *application) newDebugCommand() *cobra.Command {

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"allstop/internal/pb"
-	"allstop/internal/safetext"
-	"allstop/internal/trace"
+	"allstop/internal/base/pb"
+	"allstop/internal/base/safetext"
+	"allstop/internal/threads/trace"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
 	"allstop/internal/client"
-	"allstop/internal/ids"
-	"allstop/internal/pb"
 )
 
 const drainPollInterval = 250 * time.Millisecond

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"allstop/internal/base/ids"
 	"allstop/internal/client"
-	"allstop/internal/debugger"
-	"allstop/internal/ids"
+	"allstop/internal/debug/debugger"
 )
 
 func (app *application) newDumpCommand() *cobra.Command {

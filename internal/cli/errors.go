@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"allstop/internal/base/safetext"
 	"allstop/internal/client"
-	"allstop/internal/safetext"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 	"strings"
 	"sync"
 
+	"allstop/internal/base/pb"
 	"allstop/internal/client"
-	"allstop/internal/debugger"
-	"allstop/internal/htmlreport"
-	"allstop/internal/pb"
+	"allstop/internal/debug/debugger"
+	"allstop/internal/debug/htmlreport"
 )
 
 // failurePageLimit bounds the stops and the memory that a build with many handled failures pays for a report.

@@ -10,7 +10,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"allstop/internal/safetext"
+	"allstop/internal/base/safetext"
 )
 
 // writeJSON writes value as one line.

@@ -10,11 +10,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
 	"allstop/internal/client"
-	"allstop/internal/debugger"
-	"allstop/internal/htmlreport"
-	"allstop/internal/ids"
-	"allstop/internal/pb"
+	"allstop/internal/debug/debugger"
+	"allstop/internal/debug/htmlreport"
 )
 
 func (app *application) newInspectCommand() *cobra.Command {

@@ -13,10 +13,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"allstop/internal/base/pb"
+	"allstop/internal/build/ninjabuild"
 	"allstop/internal/client"
-	"allstop/internal/debugger"
-	"allstop/internal/ninjabuild"
-	"allstop/internal/pb"
+	"allstop/internal/debug/debugger"
 )
 
 type ninjaFlags struct {

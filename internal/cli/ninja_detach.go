@@ -9,10 +9,10 @@ import (
 	"os/exec"
 	"slices"
 
+	"allstop/internal/base/pb"
+	"allstop/internal/build/ninjabuild"
 	"allstop/internal/client"
-	"allstop/internal/ninjabuild"
-	"allstop/internal/pb"
-	"allstop/internal/watchdog"
+	"allstop/internal/debug/watchdog"
 )
 
 // backgroundCopyFlag marks the process that carries on after --detach.

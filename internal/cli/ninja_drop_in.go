@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"allstop/internal/ninja"
-	"allstop/internal/ninjabuild"
+	"allstop/internal/build/ninjabuild"
+	"allstop/internal/language/ninja"
 )
 
 // endFlagsAfterTool inserts "--" after -t TOOL, because the remaining arguments belong to the tool.

@@ -7,13 +7,13 @@ import (
 	"strings"
 	"time"
 
+	"allstop/internal/base/pb"
+	"allstop/internal/base/safetext"
+	"allstop/internal/build/ninjabuild"
+	"allstop/internal/build/poolexecutor"
+	"allstop/internal/build/remotecommand"
 	"allstop/internal/client"
-	"allstop/internal/debugger"
-	"allstop/internal/ninjabuild"
-	"allstop/internal/pb"
-	"allstop/internal/poolexecutor"
-	"allstop/internal/remotecommand"
-	"allstop/internal/safetext"
+	"allstop/internal/debug/debugger"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
 	"allstop/internal/client"
-	"allstop/internal/ids"
-	"allstop/internal/pb"
 )
 
 // nodeListing is one element of `nodes --json`.

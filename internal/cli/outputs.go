@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"allstop/internal/base/pb"
 	"allstop/internal/client"
-	"allstop/internal/debugger"
-	"allstop/internal/pb"
+	"allstop/internal/debug/debugger"
 )
 
 func addOutputDirectoryFlag(command *cobra.Command, directory *string) {

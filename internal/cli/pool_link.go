@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/build/poolexecutor"
 	"allstop/internal/client"
-	"allstop/internal/ids"
-	"allstop/internal/pb"
-	"allstop/internal/poolexecutor"
-	"allstop/internal/trace"
+	"allstop/internal/threads/trace"
 )
 
 // poolLink connects an executor to the pool once that has work, and follows its build.

@@ -6,11 +6,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"allstop/internal/base/durablefile"
+	"allstop/internal/base/pb"
 	"allstop/internal/client"
-	"allstop/internal/durablefile"
-	"allstop/internal/identity"
-	"allstop/internal/pb"
-	"allstop/internal/profile"
+	"allstop/internal/net/identity"
+	"allstop/internal/net/profile"
 )
 
 func (app *application) newProfileCommand() *cobra.Command {

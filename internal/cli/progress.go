@@ -11,11 +11,11 @@ import (
 
 	"golang.org/x/term"
 
+	"allstop/internal/base/pb"
+	"allstop/internal/base/safetext"
 	"allstop/internal/client"
-	"allstop/internal/debugger"
-	"allstop/internal/pb"
-	"allstop/internal/safetext"
-	"allstop/internal/trace"
+	"allstop/internal/debug/debugger"
+	"allstop/internal/threads/trace"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
 
-	"allstop/internal/debugger"
+	"allstop/internal/debug/debugger"
 )
 
 var update = flag.Bool("update", false, "rewrite docs/cli.md")

@@ -8,13 +8,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/build/ninjabuild"
 	"allstop/internal/client"
-	"allstop/internal/debugger"
-	"allstop/internal/ids"
-	"allstop/internal/interpreter"
-	"allstop/internal/ninjabuild"
-	"allstop/internal/pb"
-	"allstop/internal/trace"
+	"allstop/internal/debug/debugger"
+	"allstop/internal/language/interpreter"
+	"allstop/internal/threads/trace"
 )
 
 type runFlags struct {

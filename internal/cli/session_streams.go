@@ -11,10 +11,10 @@ import (
 	"golang.org/x/term"
 	"google.golang.org/protobuf/proto"
 
+	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
 	"allstop/internal/client"
-	"allstop/internal/clientagent"
-	"allstop/internal/pb"
-	"allstop/internal/wakeup"
+	"allstop/internal/client/clientagent"
 )
 
 // resizePollInterval is how often the terminal's size is read. Windows has no signal for a change.

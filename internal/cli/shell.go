@@ -14,13 +14,13 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"allstop/internal/archive"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/limits"
+	"allstop/internal/base/pb"
 	"allstop/internal/client"
-	"allstop/internal/clientagent"
-	"allstop/internal/debugger"
-	"allstop/internal/ids"
-	"allstop/internal/limits"
-	"allstop/internal/pb"
+	"allstop/internal/client/clientagent"
+	"allstop/internal/debug/debugger"
+	"allstop/internal/store/archive"
 )
 
 const sessionTargetHelp = `THREAD is an id, a name, or a part of only one name. The thread must be in a command of a stopped

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"allstop/internal/watchdog"
+	"allstop/internal/debug/watchdog"
 )
 
 // listTerminationSignals returns the signals after which a command cleans up and exits. It leaves out

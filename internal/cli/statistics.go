@@ -8,9 +8,9 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"allstop/internal/debugger"
-	"allstop/internal/safetext"
-	"allstop/internal/trace"
+	"allstop/internal/base/safetext"
+	"allstop/internal/debug/debugger"
+	"allstop/internal/threads/trace"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/status"
 
+	"allstop/internal/base/ids"
 	"allstop/internal/client"
-	"allstop/internal/debugger"
-	"allstop/internal/ids"
+	"allstop/internal/debug/debugger"
 )
 
 func (app *application) newPauseCommand() *cobra.Command {

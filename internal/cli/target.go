@@ -7,11 +7,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"allstop/internal/base/limits"
+	"allstop/internal/base/pb"
 	"allstop/internal/client"
-	"allstop/internal/debugger"
-	"allstop/internal/limits"
-	"allstop/internal/pb"
-	"allstop/internal/watchdog"
+	"allstop/internal/debug/debugger"
+	"allstop/internal/debug/watchdog"
 )
 
 const (

@@ -13,11 +13,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"allstop/internal/base/pb"
+	"allstop/internal/build/ninjabuild"
+	"allstop/internal/build/poolexecutor"
+	"allstop/internal/build/testsuite"
 	"allstop/internal/client"
-	"allstop/internal/ninjabuild"
-	"allstop/internal/pb"
-	"allstop/internal/poolexecutor"
-	"allstop/internal/testsuite"
 )
 
 type testFlags struct {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"allstop/internal/base/ids"
 	"allstop/internal/client"
-	"allstop/internal/ids"
-	"allstop/internal/trace"
+	"allstop/internal/threads/trace"
 )
 
 func (app *application) newTraceCommand() *cobra.Command {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"allstop/internal/safetext"
-	"allstop/internal/workspace"
+	"allstop/internal/base/safetext"
+	"allstop/internal/store/workspace"
 )
 
 // workspaceListing is the output of `allstop workspace --json`.

@@ -12,9 +12,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"allstop/internal/pb"
-	"allstop/internal/transport"
-	"allstop/internal/wakeup"
+	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
+	"allstop/internal/net/transport"
 )
 
 // progressSize is the number of bytes between two reports of a controller that count as progress.

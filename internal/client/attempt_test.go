@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"allstop/internal/pb"
-	"allstop/internal/wakeup"
+	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
 )
 
 // reportStream implements WatchController.

@@ -1,8 +1,8 @@
 package client
 
 import (
-	"allstop/internal/ids"
-	"allstop/internal/pb"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
 )
 
 // Cleanup is what must happen in the pool if this process dies now. At most one field is set.

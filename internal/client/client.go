@@ -15,11 +15,11 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
-	"allstop/internal/artifact"
-	"allstop/internal/identity"
-	"allstop/internal/ids"
-	"allstop/internal/pb"
-	"allstop/internal/transport"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/net/identity"
+	"allstop/internal/net/transport"
+	"allstop/internal/store/artifact"
 )
 
 // Client holds the connections to the controllers of one pool.

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"allstop/internal/identity"
+	"allstop/internal/net/identity"
 )
 
 // ConfigVersion is the format version of a client configuration.

@@ -8,10 +8,10 @@ import (
 	"strconv"
 	"strings"
 
-	"allstop/internal/ids"
-	"allstop/internal/interpreter"
-	"allstop/internal/pb"
-	"allstop/internal/safetext"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/base/safetext"
+	"allstop/internal/language/interpreter"
 )
 
 const buildIDPrefix = "b-"

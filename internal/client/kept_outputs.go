@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"allstop/internal/interpreter"
-	"allstop/internal/pb"
+	"allstop/internal/base/pb"
+	"allstop/internal/language/interpreter"
 )
 
 // keptResultCount is the number of builds whose outputs stay in the user's cache directory.

@@ -13,9 +13,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"allstop/internal/archive"
-	"allstop/internal/interpreter"
-	"allstop/internal/pb"
+	"allstop/internal/base/pb"
+	"allstop/internal/language/interpreter"
+	"allstop/internal/store/archive"
 )
 
 // concurrentDownloadCount hides the round trips of many small outputs.

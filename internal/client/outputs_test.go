@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"allstop/internal/pb"
+	"allstop/internal/base/pb"
 )
 
 func writeDigest(_ context.Context, ref *pb.ArtifactRef, path string) error {

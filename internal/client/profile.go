@@ -5,7 +5,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	"allstop/internal/pb"
+	"allstop/internal/base/pb"
 )
 
 // ProfileMember returns a profile of a node or controller. After a failover the recording starts again.

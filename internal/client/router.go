@@ -16,10 +16,10 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
-	"allstop/internal/ids"
-	"allstop/internal/pb"
-	"allstop/internal/transport"
-	"allstop/internal/wakeup"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
+	"allstop/internal/net/transport"
 )
 
 // noBuild is the build id of requests that any controller serves. No build has it, so GetBuild for

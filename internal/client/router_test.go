@@ -14,8 +14,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"allstop/internal/pb"
-	"allstop/internal/transport"
+	"allstop/internal/base/pb"
+	"allstop/internal/net/transport"
 )
 
 const testBuild = 7

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"allstop/internal/pb"
+	"allstop/internal/base/pb"
 )
 
 // Session is a shell, GDB or an export on the node of a command.

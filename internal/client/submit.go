@@ -10,9 +10,9 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
-	"allstop/internal/interpreter"
-	"allstop/internal/pb"
-	"allstop/internal/workspace"
+	"allstop/internal/base/pb"
+	"allstop/internal/language/interpreter"
+	"allstop/internal/store/workspace"
 )
 
 // Submission describes a build on the user's machine.

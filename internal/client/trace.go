@@ -5,8 +5,8 @@ import (
 
 	"google.golang.org/grpc"
 
-	"allstop/internal/ids"
-	"allstop/internal/pb"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
 )
 
 // GetTrace returns the records of the trace of build, in the order of their collection.

@@ -3,9 +3,9 @@ package client
 import (
 	"context"
 
-	"allstop/internal/artifact"
-	"allstop/internal/ids"
-	"allstop/internal/pb"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/store/artifact"
 )
 
 // Downloader downloads the outputs of one build.

@@ -8,11 +8,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"allstop/internal/identity"
-	"allstop/internal/ids"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/net/identity"
+	"allstop/internal/net/transport"
 	"allstop/internal/node/executor"
-	"allstop/internal/pb"
-	"allstop/internal/transport"
 )
 
 const (

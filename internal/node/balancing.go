@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"allstop/internal/command"
-	"allstop/internal/ids"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/command"
 	"allstop/internal/node/executor"
-	"allstop/internal/pb"
 )
 
 const (

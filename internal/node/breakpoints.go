@@ -1,7 +1,7 @@
 package node
 
 import (
-	"allstop/internal/pb"
+	"allstop/internal/base/pb"
 )
 
 // CountHit asks the coordinator, which counts the passes of a breakpoint on all nodes.

@@ -9,18 +9,18 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"allstop/internal/command"
-	"allstop/internal/epoch"
-	"allstop/internal/ids"
-	"allstop/internal/interpreter"
-	"allstop/internal/membership"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
+	"allstop/internal/exec/command"
+	"allstop/internal/language/interpreter"
+	"allstop/internal/net/membership"
 	"allstop/internal/node/buildclock"
 	"allstop/internal/node/executor"
 	"allstop/internal/node/gate"
 	"allstop/internal/node/scheduler"
-	"allstop/internal/pb"
-	"allstop/internal/wakeup"
-	"allstop/internal/workspace"
+	"allstop/internal/stop/epoch"
+	"allstop/internal/store/workspace"
 )
 
 // buildLock guards all parts of one build on the node, except its executor.

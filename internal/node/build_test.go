@@ -7,13 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"allstop/internal/ids"
-	"allstop/internal/membership"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/net/membership"
+	"allstop/internal/net/transport"
 	"allstop/internal/node/buildclock"
 	"allstop/internal/node/scheduler"
-	"allstop/internal/pb"
-	"allstop/internal/shard"
-	"allstop/internal/transport"
+	"allstop/internal/threads/shard"
 )
 
 // A successor that got a shard's passive state before its results would end the build without them.

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 
-	"allstop/internal/artifact"
-	"allstop/internal/limits"
+	"allstop/internal/base/limits"
+	"allstop/internal/base/pb"
 	"allstop/internal/node/buildclock"
-	"allstop/internal/pb"
-	"allstop/internal/shard"
+	"allstop/internal/store/artifact"
+	"allstop/internal/threads/shard"
 )
 
 // maxUnsavedLogSize is the size of log lines, not yet saved by the coordinator, at which print waits.

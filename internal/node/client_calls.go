@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"allstop/internal/pb"
+	"allstop/internal/base/pb"
 )
 
 // This file sends the calls of threads, and the queries of the node, to the build's client agent.

@@ -6,12 +6,12 @@ import (
 	"math"
 	"slices"
 
-	"allstop/internal/ids"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
 	"allstop/internal/node/executor"
 	"allstop/internal/node/gate"
-	"allstop/internal/pb"
-	"allstop/internal/shard"
-	"allstop/internal/trace"
+	"allstop/internal/threads/shard"
+	"allstop/internal/threads/trace"
 )
 
 func (t *threadRun) runCommand(request *pb.CommandRequest) (result *pb.CommandResult, err error) {

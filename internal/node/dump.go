@@ -9,12 +9,12 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
-	"allstop/internal/epoch"
-	"allstop/internal/ids"
-	"allstop/internal/interpreter"
-	"allstop/internal/limits"
-	"allstop/internal/pb"
-	"allstop/internal/shard"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/limits"
+	"allstop/internal/base/pb"
+	"allstop/internal/language/interpreter"
+	"allstop/internal/stop/epoch"
+	"allstop/internal/threads/shard"
 )
 
 // This file hands out the recordings of threads: to a debugger during a stop, and as this node's part of the cut of a failed build.

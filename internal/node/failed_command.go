@@ -3,7 +3,7 @@ package node
 import (
 	"context"
 
-	"allstop/internal/pb"
+	"allstop/internal/base/pb"
 )
 
 // A thread keeps a command that has failed while it examines and reports the result. It releases the command before it

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"log/slog"
 
-	"allstop/internal/interpreter"
+	"allstop/internal/base/pb"
+	"allstop/internal/language/interpreter"
 	"allstop/internal/node/heaplimit"
 	"allstop/internal/node/scheduler"
-	"allstop/internal/pb"
 )
 
 // This file implements heaplimit.Build.

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"slices"
 
-	"allstop/internal/ids"
-	"allstop/internal/interpreter"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/language/interpreter"
 	"allstop/internal/node/gate"
-	"allstop/internal/pb"
-	"allstop/internal/snapshot"
+	"allstop/internal/stop/snapshot"
 )
 
 // answerRequest serves a debugger's request from the stopped state, once recovery would restore that state.

@@ -1,9 +1,9 @@
 package node
 
 import (
-	"allstop/internal/ids"
-	"allstop/internal/pb"
-	"allstop/internal/shard"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/threads/shard"
 )
 
 // updateWaitSet applies request, whether the call is then performed, replayed or redone.

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"errors"
 
+	"allstop/internal/base/pb"
 	"allstop/internal/node/scheduler"
-	"allstop/internal/pb"
-	"allstop/internal/shard"
+	"allstop/internal/threads/shard"
 )
 
 // A node asks for few placements first, so that a small build stays on few nodes, and for more

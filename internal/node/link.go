@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"log/slog"
 
-	"allstop/internal/ids"
-	"allstop/internal/membership"
-	"allstop/internal/pb"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/net/membership"
 )
 
 // coordinatorLink sends the frames of one build to its coordinator. The build's lock guards it.

@@ -4,10 +4,10 @@ import (
 	"maps"
 	"slices"
 
-	"allstop/internal/ids"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
 	"allstop/internal/node/executor"
-	"allstop/internal/pb"
-	"allstop/internal/shard"
+	"allstop/internal/threads/shard"
 )
 
 // minSavedTransferSize is the transfer that takes several times as long as the move of a thread.

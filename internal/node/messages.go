@@ -3,12 +3,12 @@ package node
 import (
 	"log/slog"
 
-	"allstop/internal/ids"
-	"allstop/internal/mesh"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/net/mesh"
+	"allstop/internal/net/transport"
 	"allstop/internal/node/buildclock"
-	"allstop/internal/pb"
-	"allstop/internal/shard"
-	"allstop/internal/transport"
+	"allstop/internal/threads/shard"
 )
 
 // This file is a node's part of a message, in order. Between waitToSend and routeBatch, and between

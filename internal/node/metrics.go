@@ -3,7 +3,7 @@ package node
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"allstop/internal/metrics"
+	"allstop/internal/base/metrics"
 )
 
 var (

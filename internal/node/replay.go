@@ -7,12 +7,12 @@ import (
 	"math"
 	"strings"
 
-	"allstop/internal/artifact"
-	"allstop/internal/ids"
-	"allstop/internal/interpreter"
-	"allstop/internal/pb"
-	"allstop/internal/shard"
-	"allstop/internal/tieredlog"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/language/interpreter"
+	"allstop/internal/store/artifact"
+	"allstop/internal/threads/shard"
+	"allstop/internal/threads/tieredlog"
 )
 
 // replay is the position of an interpreter in its thread's history.

@@ -3,9 +3,9 @@ package node
 import (
 	"slices"
 
-	"allstop/internal/ids"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
 	"allstop/internal/node/scheduler"
-	"allstop/internal/pb"
 )
 
 // CanReport is false while the text of a hit or logpoint awaits a commit. It is also false while a command without a

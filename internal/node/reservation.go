@@ -6,9 +6,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"allstop/internal/interpreter/guard"
-	"allstop/internal/pb"
-	"allstop/internal/shard"
+	"allstop/internal/base/pb"
+	"allstop/internal/language/interpreter/guard"
+	"allstop/internal/threads/shard"
 )
 
 // minReservationSize is the size below which a value costs about as much as its thread, and needs no reservation.

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"errors"
 
+	"allstop/internal/base/pb"
 	"allstop/internal/node/executor"
-	"allstop/internal/pb"
-	"allstop/internal/shard"
+	"allstop/internal/threads/shard"
 )
 
 // maxRewindCount bounds how often a thread goes back to one command for its lost outputs.

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 
-	"allstop/internal/ids"
-	"allstop/internal/interpreter"
-	"allstop/internal/pb"
-	"allstop/internal/shard"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/language/interpreter"
+	"allstop/internal/threads/shard"
 )
 
 // threadRun is one run of the interpreter, from the thread's entry. A retry, a restart and continue_as each begin another.

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"time"
 
-	"allstop/internal/ids"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/net/transport"
 	"allstop/internal/node/scheduler"
-	"allstop/internal/pb"
-	"allstop/internal/shard"
-	"allstop/internal/trace"
-	"allstop/internal/transport"
+	"allstop/internal/threads/shard"
+	"allstop/internal/threads/trace"
 )
 
 // logWriter is one generation of a shard's event log, as eventlog.Writer implements it.

@@ -6,11 +6,11 @@ import (
 	"log/slog"
 	"time"
 
-	"allstop/internal/eventlog"
-	"allstop/internal/ids"
-	"allstop/internal/interpreter/guard"
-	"allstop/internal/pb"
-	"allstop/internal/shard"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/language/interpreter/guard"
+	"allstop/internal/store/eventlog"
+	"allstop/internal/threads/shard"
 )
 
 // This file is the event log of a shard host: its recovery, its generations and its commits.

@@ -5,14 +5,14 @@ import (
 	"log/slog"
 	"slices"
 
-	"allstop/internal/eventlog"
-	"allstop/internal/ids"
-	"allstop/internal/mesh"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/net/mesh"
 	"allstop/internal/node/buildclock"
-	"allstop/internal/pb"
-	"allstop/internal/shard"
-	"allstop/internal/tieredlog"
-	"allstop/internal/trace"
+	"allstop/internal/store/eventlog"
+	"allstop/internal/threads/shard"
+	"allstop/internal/threads/tieredlog"
+	"allstop/internal/threads/trace"
 )
 
 // shardServices is all that the shards of a build need from the rest of the node.

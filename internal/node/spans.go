@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"time"
 
-	"allstop/internal/ids"
-	"allstop/internal/interpreter"
-	"allstop/internal/limits"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/limits"
+	"allstop/internal/base/pb"
+	"allstop/internal/language/interpreter"
 	"allstop/internal/node/executor"
-	"allstop/internal/pb"
-	"allstop/internal/shard"
-	"allstop/internal/trace"
+	"allstop/internal/threads/shard"
+	"allstop/internal/threads/trace"
 )
 
 // spanFlushDelay batches the spans that no record or event takes along, such as the start of a long command.

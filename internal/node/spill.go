@@ -7,10 +7,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"allstop/internal/artifact"
-	"allstop/internal/ids"
-	"allstop/internal/pb"
-	"allstop/internal/tieredlog"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/store/artifact"
+	"allstop/internal/threads/tieredlog"
 )
 
 // This file moves the histories, results and lineage records of shards to the artifact store, and reads them back.

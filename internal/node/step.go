@@ -1,8 +1,8 @@
 package node
 
 import (
-	"allstop/internal/ids"
-	"allstop/internal/pb"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
 )
 
 // entryStepID stands for the step that stops main at its first statement.

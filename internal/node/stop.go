@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"allstop/internal/ids"
-	"allstop/internal/interpreter"
-	"allstop/internal/mesh"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/language/interpreter"
+	"allstop/internal/net/mesh"
 	"allstop/internal/node/gate"
-	"allstop/internal/pb"
 )
 
 // This file connects the threads and shards of a build to its gate. With report.go, it implements gate.Host.

@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"sync"
 
-	"allstop/internal/ids"
-	"allstop/internal/interpreter"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/language/interpreter"
 	"allstop/internal/node/executor"
 	"allstop/internal/node/scheduler"
-	"allstop/internal/pb"
-	"allstop/internal/shard"
-	"allstop/internal/trace"
+	"allstop/internal/threads/shard"
+	"allstop/internal/threads/trace"
 )
 
 // maxCrashCount is the number of node failures without progress after which a thread is taken to be their cause.

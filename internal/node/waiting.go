@@ -6,9 +6,9 @@ import (
 	"errors"
 	"time"
 
-	"allstop/internal/ids"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
 	"allstop/internal/node/scheduler"
-	"allstop/internal/pb"
 )
 
 // This file is how a thread waits: for a condition, for the gate, for its congested shard, and for the scheduler's

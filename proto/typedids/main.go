@@ -72,7 +72,7 @@ func rewriteFile(file *pluginpb.CodeGeneratorResponse_File) error {
 	if rewritten.String() == file.GetContent() || strings.Contains(file.GetName(), "/consensus") {
 		return nil
 	}
-	source, err := format.Source([]byte(strings.Replace(rewritten.String(), "import (\n", "import (\nids \"allstop/internal/ids\"\n", 1)))
+	source, err := format.Source([]byte(strings.Replace(rewritten.String(), "import (\n", "import (\nids \"allstop/internal/base/ids\"\n", 1)))
 	file.Content = new(string(source))
 	return err
 }

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -21,19 +20,9 @@ const (
 	internalPrefix    = "allstop/internal/"
 )
 
-// allowedLayers maps each layer to the other layers that it may import. Nodes, controllers and clients
-// therefore share only schemas and services, and a front end cannot bypass the debugger to reach a node.
-var allowedLayers = map[string][]string{
-	"base":       {},
-	"logic":      {"base"},
-	"services":   {"base", "logic"},
-	"node":       {"base", "logic", "services"},
-	"controller": {"base", "logic", "services"},
-	"client":     {"base", "logic", "services"},
-	"front end":  {"base", "logic", "client"},
-	"main":       {"base", "logic", "services", "node", "controller", "client", "front end"},
-	"tests":      {"base", "services"},
-}
+// layers orders the directories under internal/. A package imports only its own directory and those of earlier layers.
+// Nodes, controllers and clients share a layer, and so have only the schemas and services in common.
+var layers = [][]string{{"base"}, {"language", "stop", "threads"}, {"net"}, {"store"}, {"exec"}, {"node", "control", "client"}, {"build"}, {"debug"}, {"cli"}}
 
 // loadPackages returns the packages under internal/, keyed by their relative paths.
 func loadPackages(t *testing.T) map[string]*build.Package {
@@ -61,31 +50,44 @@ func readPage(t *testing.T) string {
 	return string(page)
 }
 
-// readLayers maps each package in the table of docs/architecture.md to its layer.
-func readLayers(t *testing.T) map[string]string {
-	layers := map[string]string{}
-	for _, row := range regexp.MustCompile("(?m)^\\| ([a-z ]+) \\| (`[^|]+`) \\|").FindAllStringSubmatch(readPage(t), -1) {
-		require.Contains(t, allowedLayers, row[1])
-		for name := range strings.SplitSeq(row[2], ", ") {
-			layers[strings.Trim(name, "`")] = row[1]
-		}
-	}
-	return layers
+func getDirectory(packagePath string) string {
+	directory, _, _ := strings.Cut(packagePath, "/")
+	return directory
 }
 
-func TestImportsFollowTheDocumentedLayers(t *testing.T) {
-	packages, layers := loadPackages(t), readLayers(t)
-	for name := range layers {
-		require.Contains(t, packages, name, "docs/architecture.md lists a package that does not exist")
+func findLayer(directory string) int {
+	return slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, directory) })
+}
+
+// listImportedDirectories returns the other directories under internal/ that the package at path imports.
+func listImportedDirectories(path string, loaded *build.Package) (directories []string) {
+	for _, importPath := range loaded.Imports {
+		if imported, isInternal := strings.CutPrefix(importPath, internalPrefix); isInternal && getDirectory(imported) != getDirectory(path) {
+			directories = append(directories, getDirectory(imported))
+		}
 	}
-	for name, loaded := range packages {
-		layer := layers[name]
-		require.NotEmpty(t, layer, "docs/architecture.md does not list package %s", name)
-		for _, path := range loaded.Imports {
-			if imported, isInternal := strings.CutPrefix(path, internalPrefix); isInternal {
-				assert.True(t, layers[imported] == layer || slices.Contains(allowedLayers[layer], layers[imported]),
-					"%s (layer %q) imports %s (layer %q), expected its own layer or one of %q", name, layer, imported, layers[imported], allowedLayers[layer])
-			}
+	return directories
+}
+
+func TestImportsFollowTheDirectories(t *testing.T) {
+	page := readPage(t)
+	for path, loaded := range loadPackages(t) {
+		directory := getDirectory(path)
+		require.GreaterOrEqual(t, findLayer(directory), 0, "%s is in no layer", directory)
+		require.True(t, strings.Contains(page, "| `"+directory+"` |"), "docs/architecture.md does not list %s", directory)
+		for _, imported := range listImportedDirectories(path, loaded) {
+			assert.Less(t, findLayer(imported), findLayer(directory), "%s imports from %s", path, imported)
+			// Only the command that starts the daemons may link them.
+			assert.True(t, directory == "cli" || imported != "node" && imported != "control", "%s imports from %s", path, imported)
+		}
+	}
+}
+
+func TestFrontEndsReachThePoolOnlyThroughTheDebugger(t *testing.T) {
+	packages := loadPackages(t)
+	for _, path := range []string{"debug/dap", "debug/terminal", "debug/htmlreport"} {
+		for _, service := range []string{"net", "store", "exec"} {
+			assert.NotContains(t, listImportedDirectories(path, packages[path]), service, path)
 		}
 	}
 }

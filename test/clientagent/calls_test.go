@@ -13,8 +13,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"allstop/internal/base/pb"
 	"allstop/internal/client"
-	"allstop/internal/pb"
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
 )

@@ -19,8 +19,8 @@ import (
 	"go.starlark.net/starlark"
 
 	"allstop/internal/client"
-	"allstop/internal/clientagent"
-	"allstop/internal/command"
+	"allstop/internal/client/clientagent"
+	"allstop/internal/exec/command"
 	"allstop/test/dapclient"
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"

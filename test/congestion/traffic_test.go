@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"allstop/internal/ids"
+	"allstop/internal/base/ids"
 	"allstop/test/dapclient"
 	"allstop/test/harness"
 )

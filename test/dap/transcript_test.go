@@ -17,7 +17,7 @@ import (
 	"github.com/santhosh-tekuri/jsonschema/v6"
 	"github.com/stretchr/testify/require"
 
-	"allstop/internal/ids"
+	"allstop/internal/base/ids"
 	"allstop/test/harness"
 )
 

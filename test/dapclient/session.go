@@ -9,7 +9,7 @@ import (
 
 	"github.com/google/go-dap"
 
-	"allstop/internal/ids"
+	"allstop/internal/base/ids"
 )
 
 // Stopped is a stopped event.

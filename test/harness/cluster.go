@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"allstop/internal/removal"
+	"allstop/internal/base/removal"
 	"allstop/test/dapclient"
 )
 

@@ -34,7 +34,7 @@ import (
 	"testing"
 	"time"
 
-	"allstop/internal/removal"
+	"allstop/internal/base/removal"
 	"allstop/test/harness/parallel"
 
 	"github.com/stretchr/testify/require"

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"allstop/internal/pb"
+	"allstop/internal/base/pb"
 	"allstop/test/dapclient"
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"

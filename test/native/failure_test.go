@@ -16,9 +16,9 @@ import (
 	"github.com/creack/pty"
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/base/pb"
 	"allstop/internal/client"
-	"allstop/internal/debugger"
-	"allstop/internal/pb"
+	"allstop/internal/debug/debugger"
 	"allstop/test/dapclient"
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"

@@ -18,7 +18,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"allstop/internal/proxytest"
+	"allstop/internal/net/proxytest"
 	"allstop/test/dapclient"
 	"allstop/test/harness"
 )

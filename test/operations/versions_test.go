@@ -61,7 +61,7 @@ func (p *pool) runRelease(binary string, arguments ...string) harness.Result {
 func TestAnotherProtocolVersionIsRefused(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	const expectedText = "install the same allstop release on both"
-	binary := buildOtherRelease(t, "internal/transport/handshake.go")
+	binary := buildOtherRelease(t, "internal/net/transport/handshake.go")
 	p := startPool(t, poolOptions{nodeCount: 2})
 
 	result := p.runRelease(binary, "ps")
@@ -78,7 +78,7 @@ func TestAnotherProtocolVersionIsRefused(t *testing.T) {
 
 func TestAnotherStoredFormatIsRefusedAndLeftIntact(t *testing.T) {
 	harness.SkipUnlessLong(t)
-	binary := buildOtherRelease(t, "internal/consensus/storage.go", "internal/artifact/disk.go", "internal/client/config.go")
+	binary := buildOtherRelease(t, "internal/control/consensus/storage.go", "internal/store/artifact/disk.go", "internal/client/config.go")
 	p := startPool(t, poolOptions{nodeCount: 2})
 	build := p.submitProgram("def main(): print('saved')")
 	p.requireResult(build, "null")
@@ -94,7 +94,7 @@ func TestAnotherStoredFormatIsRefusedAndLeftIntact(t *testing.T) {
 func TestAnotherFormatOfCertificatesIsRefused(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	const expectedText = `certificate has format version "1", expected 99`
-	binary := buildOtherRelease(t, "internal/identity/identity.go")
+	binary := buildOtherRelease(t, "internal/net/identity/identity.go")
 	p := startPool(t, poolOptions{nodeCount: 1})
 	issue := exec.Command(binary, "credentials", "issue", "user", "ada", "--authority", p.getPath("authority"), "--output", p.getPath("ada.credentials"))
 	for _, result := range []harness.Result{p.runRelease(binary, "ps"), harness.RunCommand(t, issue)} {
@@ -109,7 +109,7 @@ func TestAnotherFormatOfCertificatesIsRefused(t *testing.T) {
 
 func TestAnotherFormatOfPoolSnapshotsAndWorkspacesIsRefused(t *testing.T) {
 	harness.SkipUnlessLong(t)
-	binary := buildOtherRelease(t, "internal/poolstate/state.go", "internal/workspace/index.go")
+	binary := buildOtherRelease(t, "internal/control/poolstate/state.go", "internal/store/workspace/index.go")
 	p := startPool(t, poolOptions{nodeCount: 2})
 	const program = "def main(): return glob_sources('*')"
 	build := p.submitProgram(program)
@@ -126,8 +126,8 @@ func TestAnotherFormatOfPoolSnapshotsAndWorkspacesIsRefused(t *testing.T) {
 
 func TestAnotherFormatOfBuildStateIsRefused(t *testing.T) {
 	harness.SkipUnlessLong(t)
-	binary := buildOtherRelease(t, "internal/coordinator/logs.go", "internal/trace/collector.go", "internal/coordinator/outcome.go",
-		"internal/debugserver/saver.go", "internal/shard/state.go", "internal/interpreter/value/encode.go", "internal/localcluster/cluster_linux.go")
+	binary := buildOtherRelease(t, "internal/control/coordinator/logs.go", "internal/threads/trace/collector.go", "internal/control/coordinator/outcome.go",
+		"internal/control/debugserver/saver.go", "internal/threads/shard/state.go", "internal/language/interpreter/value/encode.go", "internal/client/localcluster/cluster_linux.go")
 
 	t.Run("log, trace, outcome and debug state", func(t *testing.T) {
 		p := startPool(t, poolOptions{nodeCount: 2})

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"allstop/internal/ids"
+	"allstop/internal/base/ids"
 	"allstop/test/harness"
 )
 

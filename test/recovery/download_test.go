@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"allstop/internal/artifact"
+	"allstop/internal/base/pb"
 	"allstop/internal/client"
-	"allstop/internal/pb"
+	"allstop/internal/store/artifact"
 	"allstop/test/harness"
 )
 

@@ -13,9 +13,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"allstop/internal/base/pb"
 	"allstop/internal/client"
-	"allstop/internal/debugger"
-	"allstop/internal/pb"
+	"allstop/internal/debug/debugger"
 	"allstop/test/dapclient"
 	"allstop/test/harness"
 )

@@ -25,9 +25,9 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
-	"allstop/internal/identity"
-	"allstop/internal/pb"
-	"allstop/internal/transport"
+	"allstop/internal/base/pb"
+	"allstop/internal/net/identity"
+	"allstop/internal/net/transport"
 	"allstop/test/harness"
 )
 

@@ -16,13 +16,13 @@ var mutants = listMutants()
 
 // listMutants returns the defects that the product once had, and those that test the fault suite.
 func listMutants() map[string][]patch {
-	const epoch, agent = "allstop/internal/epoch", "allstop/internal/clientagent"
+	const epoch, agent = "allstop/internal/stop/epoch", "allstop/internal/client/clientagent"
 	mutants := map[string][]patch{
 		"stop-before-main-is-placed":   {replaceText(epoch, "c.phase == PhaseStopping && len(c.shards) > 0", "c.phase == PhaseStopping")},
 		"stop-before-shard-state":      {replaceText(epoch, "len(c.unlistedShards) > 0 && ", "false && ")},
 		"refresh-beside-added-shard":   {replaceText(epoch, " && !r.usesAddedShard(m.report)", "")},
 		"clock-runs-during-stop":       {replaceText("allstop/internal/node/gate", "g.config.Clock.StopClock()", "")},
-		"revision-before-save":         {replaceText("allstop/internal/debugserver", "stopped.Revision > 1", "false")},
+		"revision-before-save":         {replaceText("allstop/internal/control/debugserver", "stopped.Revision > 1", "false")},
 		"client-reports-before-freeze": {replaceText(agent, "case <-ordered.frozen:", "case <-time.After(0):")},
 		"client-reports-during-effect": {replaceText(agent, "ordered.idle != nil", "false")},
 		"client-repeats-call": {
@@ -32,10 +32,10 @@ func listMutants() map[string][]patch {
 		"stop-ignores-client":      {replaceText(epoch, "r.SetClient(uint32(index), r.nodes[index].state,", "r.SetClient(uint32(index), stateStopped,")},
 		"recovery-begins-new-call": {replaceText("allstop/internal/node", "; !isRepeated {", "; !isRepeated || true {")},
 		"main-listed-in-first-term": {
-			replaceMatches("allstop/internal/coordinator", `c.threads.PlaceThread\(shard.NewMainInfo.*`, "if c.record.Term == 1 { ${0} }"),
+			replaceMatches("allstop/internal/control/coordinator", `c.threads.PlaceThread\(shard.NewMainInfo.*`, "if c.record.Term == 1 { ${0} }"),
 		},
 		"complete-from-thread-table": {
-			replaceText("allstop/internal/snapshot", "return shard.State != stateStopped ||", "return shard.State != stateStopped && (shard.Report != nil || len(shard.KnownThreads) > 0) ||"),
+			replaceText("allstop/internal/stop/snapshot", "return shard.State != stateStopped ||", "return shard.State != stateStopped && (shard.Report != nil || len(shard.KnownThreads) > 0) ||"),
 		},
 	}
 	for _, defect := range defects.All {

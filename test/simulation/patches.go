@@ -84,7 +84,7 @@ var basePatches = []patch{
 	prependStatement("runtime", "gcComputeStartingStackSize(", "startingStackSize = 16 << 10; return"),
 
 	// The product's throttles are package variables, which a paused process would hold for all others.
-	addFile("allstop/internal/transport", `package transport; import "runtime"
+	addFile("allstop/internal/net/transport", `package transport; import "runtime"
 		type throttleKey struct { shared *throttle; processID int }
 		var processThrottles = map[throttleKey]*throttle{}
 		func getProcessThrottle(shared *throttle) *throttle {
@@ -92,12 +92,12 @@ var basePatches = []patch{
 			if processThrottles[key] == nil { processThrottles[key] = &throttle{semaphore: make(chan struct{}, 1)} }
 			return processThrottles[key]
 		}`),
-	prependStatement("allstop/internal/transport", "(t *throttle) waitForAdmission(", "t = getProcessThrottle(t)"),
+	prependStatement("allstop/internal/net/transport", "(t *throttle) waitForAdmission(", "t = getProcessThrottle(t)"),
 
 	// Native processes, and what a client keeps for shells beside them.
-	addFile("allstop/internal/command", commandSource),
-	prependStatement("allstop/internal/command", "newPlatform(", "return simulatedPlatform{directory: config.Directory}, nil"),
-	prependStatement("allstop/internal/command", "newInPlacePlatform(", "return simulatedPlatform{}, nil"),
-	prependStatement("allstop/internal/clientagent", "serveSessions(", "return func() {}, nil"),
-	prependStatement("allstop/internal/clientagent", "(a *Agent) saveFailures(", "return"),
+	addFile("allstop/internal/exec/command", commandSource),
+	prependStatement("allstop/internal/exec/command", "newPlatform(", "return simulatedPlatform{directory: config.Directory}, nil"),
+	prependStatement("allstop/internal/exec/command", "newInPlacePlatform(", "return simulatedPlatform{}, nil"),
+	prependStatement("allstop/internal/client/clientagent", "serveSessions(", "return func() {}, nil"),
+	prependStatement("allstop/internal/client/clientagent", "(a *Agent) saveFailures(", "return"),
 }

@@ -13,9 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"allstop/internal/facts"
-	"allstop/internal/pb"
-	"allstop/internal/userfiles"
+	"allstop/internal/base/pb"
+	"allstop/internal/client/userfiles"
+	"allstop/internal/exec/facts"
 	"allstop/test/harness"
 )
 

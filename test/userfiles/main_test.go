@@ -16,14 +16,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.starlark.net/starlark"
 
-	"allstop/internal/artifact"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
 	"allstop/internal/client"
-	"allstop/internal/clientagent"
-	"allstop/internal/command"
-	"allstop/internal/facts"
-	"allstop/internal/ids"
-	"allstop/internal/pb"
-	"allstop/internal/userfiles"
+	"allstop/internal/client/clientagent"
+	"allstop/internal/client/userfiles"
+	"allstop/internal/exec/command"
+	"allstop/internal/exec/facts"
+	"allstop/internal/store/artifact"
 	"allstop/test/harness"
 )
 

@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"allstop/internal/userfiles"
+	"allstop/internal/client/userfiles"
 	"allstop/test/harness"
 )
 

@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/base/pb"
 	"allstop/internal/client"
-	"allstop/internal/pb"
-	"allstop/internal/userfiles"
+	"allstop/internal/client/userfiles"
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
 )

@@ -8,7 +8,7 @@ import (
 
 	"github.com/google/btree"
 
-	"allstop/internal/wakeup"
+	"allstop/internal/base/wakeup"
 )
 
 // maxClockSkew bounds how far a peer's reading may advance the clock. A peer that is further ahead

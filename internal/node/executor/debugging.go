@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"log/slog"
 
-	"allstop/internal/command"
-	"allstop/internal/commanddebug"
-	"allstop/internal/pb"
-	"allstop/internal/view"
-	"allstop/internal/wakeup"
+	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
+	"allstop/internal/exec/command"
+	"allstop/internal/exec/commanddebug"
+	"allstop/internal/exec/view"
 )
 
 // The command of a job that has failed outlives RunJob, so that a stop at the failure finds its files, and after a timeout

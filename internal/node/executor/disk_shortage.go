@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"allstop/internal/command"
-	"allstop/internal/pb"
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/command"
 )
 
 // executeWithDiskSpace is executeInSlot, but repeats a command that has failed while another one filled the disk.

@@ -11,15 +11,15 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
-	"allstop/internal/actioncache"
-	"allstop/internal/artifact"
-	"allstop/internal/command"
-	"allstop/internal/commanddebug"
-	"allstop/internal/ids"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/actioncache"
+	"allstop/internal/exec/command"
+	"allstop/internal/exec/commanddebug"
+	"allstop/internal/exec/view"
+	"allstop/internal/net/transport"
 	"allstop/internal/node/health"
-	"allstop/internal/pb"
-	"allstop/internal/transport"
-	"allstop/internal/view"
+	"allstop/internal/store/artifact"
 )
 
 // maxTransferCount bounds the concurrent transfers of one builtin.

@@ -6,9 +6,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"allstop/internal/command"
-	"allstop/internal/pb"
-	"allstop/internal/view"
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/command"
+	"allstop/internal/exec/view"
 )
 
 // exporter writes the files of `allstop export` for one command that is frozen or has ended.

@@ -10,10 +10,10 @@ import (
 	"path/filepath"
 	"strings"
 
-	"allstop/internal/archive"
-	"allstop/internal/command"
-	"allstop/internal/filetree"
-	"allstop/internal/pb"
+	"allstop/internal/base/filetree"
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/command"
+	"allstop/internal/store/archive"
 )
 
 // populateDirectory creates the working directory of job, with its inputs and the parents of its outputs.

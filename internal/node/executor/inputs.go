@@ -1,8 +1,8 @@
 package executor
 
 import (
-	"allstop/internal/facts"
-	"allstop/internal/pb"
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/facts"
 )
 
 // ListInputArtifacts returns the artifacts that the command of request is known to read, as far as request itself names them.

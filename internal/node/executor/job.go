@@ -10,13 +10,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"allstop/internal/actioncache"
-	"allstop/internal/artifact"
-	"allstop/internal/command"
-	"allstop/internal/commanddebug"
-	"allstop/internal/filetree"
-	"allstop/internal/metrics"
-	"allstop/internal/pb"
+	"allstop/internal/base/filetree"
+	"allstop/internal/base/metrics"
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/actioncache"
+	"allstop/internal/exec/command"
+	"allstop/internal/exec/commanddebug"
+	"allstop/internal/store/artifact"
 )
 
 var queuedCommandCount = metrics.Factory.NewGauge(prometheus.GaugeOpts{

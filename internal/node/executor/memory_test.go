@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"allstop/internal/pb"
+	"allstop/internal/base/pb"
 )
 
 func TestDefaultLimitsLeaveMemoryForTheAgent(t *testing.T) {

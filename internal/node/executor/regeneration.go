@@ -12,11 +12,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"allstop/internal/artifact"
-	"allstop/internal/ids"
-	"allstop/internal/pb"
-	"allstop/internal/tieredlog"
-	"allstop/internal/transport"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/net/transport"
+	"allstop/internal/store/artifact"
+	"allstop/internal/threads/tieredlog"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"text/template"
 
-	"allstop/internal/command"
-	"allstop/internal/pb"
-	"allstop/internal/safetext"
+	"allstop/internal/base/pb"
+	"allstop/internal/base/safetext"
+	"allstop/internal/exec/command"
 )
 
 // rerunScript runs a command in a fresh copy of its inputs. Of two values of a variable, env keeps the last.

@@ -1,8 +1,8 @@
 package executor
 
 import (
-	"allstop/internal/interpreter"
-	"allstop/internal/pb"
+	"allstop/internal/base/pb"
+	"allstop/internal/language/interpreter"
 )
 
 // RecordJob returns the command of job with its output so far. It returns nil if job is nil.

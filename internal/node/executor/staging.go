@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"allstop/internal/ids"
-	"allstop/internal/pb"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
 )
 
 // stagingTimeout bounds how long a job takes part in the staging order, so that inputs that are

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"allstop/internal/command"
-	"allstop/internal/pb"
-	"allstop/internal/view"
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/command"
+	"allstop/internal/exec/view"
 )
 
 func TestJobsRankByPriorityAndThenBySpawnOrder(t *testing.T) {

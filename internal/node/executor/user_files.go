@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"time"
 
-	"allstop/internal/actioncache"
-	"allstop/internal/artifact"
-	"allstop/internal/command"
-	"allstop/internal/facts"
-	"allstop/internal/limits"
-	"allstop/internal/pb"
-	"allstop/internal/view"
+	"allstop/internal/base/limits"
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/actioncache"
+	"allstop/internal/exec/command"
+	"allstop/internal/exec/facts"
+	"allstop/internal/exec/view"
+	"allstop/internal/store/artifact"
 )
 
 // userRun is the state of a call of run_on_user_files.

@@ -8,11 +8,11 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
-	"allstop/internal/command"
-	"allstop/internal/ids"
-	"allstop/internal/pb"
-	"allstop/internal/view"
-	"allstop/internal/workspace"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/command"
+	"allstop/internal/exec/view"
+	"allstop/internal/store/workspace"
 )
 
 // submission is what an executor knows about its build's origin.

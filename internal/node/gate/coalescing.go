@@ -3,8 +3,8 @@ package gate
 import (
 	"time"
 
-	"allstop/internal/ids"
-	"allstop/internal/pb"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
 )
 
 // This file puts concurrent hits into one epoch, by one rule: every thread whose wakeup was under way at the

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"allstop/internal/ids"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
 	"allstop/internal/node/scheduler"
-	"allstop/internal/pb"
 )
 
 func (f *fixture) HostsShard(id ids.Shard) bool  { return id == 0 }

@@ -7,12 +7,12 @@ import (
 	"context"
 	"time"
 
-	"allstop/internal/epoch"
-	"allstop/internal/ids"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
 	"allstop/internal/node/buildclock"
 	"allstop/internal/node/scheduler"
-	"allstop/internal/pb"
-	"allstop/internal/wakeup"
+	"allstop/internal/stop/epoch"
 )
 
 // Phase is the state that a gate is in now. It can lag behind epoch.Gate, the state that the protocol requires:

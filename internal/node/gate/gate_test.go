@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"allstop/internal/epoch"
+	"allstop/internal/base/pb"
 	"allstop/internal/node/buildclock"
 	"allstop/internal/node/scheduler"
-	"allstop/internal/pb"
+	"allstop/internal/stop/epoch"
 )
 
 // fixture is the host, the freezer and the coordinator of an open gate.

@@ -6,10 +6,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"allstop/internal/epoch"
-	"allstop/internal/ids"
-	"allstop/internal/metrics"
-	"allstop/internal/pb"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/metrics"
+	"allstop/internal/base/pb"
+	"allstop/internal/stop/epoch"
 )
 
 // This file is a node's part of a stop, in order: a thread hits, the node requests an epoch, the

@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"allstop/internal/command"
-	"allstop/internal/limits"
-	"allstop/internal/pb"
-	"allstop/internal/wakeup"
+	"allstop/internal/base/limits"
+	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
+	"allstop/internal/exec/command"
 )
 
 // Commands can write watchedFreeSize between two regular checks. Below it, the disk is checked every diskWatchInterval,

@@ -14,10 +14,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"allstop/internal/command"
-	"allstop/internal/metrics"
-	"allstop/internal/pb"
-	"allstop/internal/wakeup"
+	"allstop/internal/base/metrics"
+	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
+	"allstop/internal/exec/command"
 )
 
 const resourceCheckInterval = 500 * time.Millisecond

@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"allstop/internal/interpreter/guard"
-	"allstop/internal/wakeup"
+	"allstop/internal/base/wakeup"
+	"allstop/internal/language/interpreter/guard"
 )
 
 // suspensionTimeout bounds the wait for threads to reach a safe point. The values of the others are not measured.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"allstop/internal/interpreter/guard"
+	"allstop/internal/language/interpreter/guard"
 )
 
 // fakeBuild holds heldSize bytes in one thread, while the heap is beyond its capacity.

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"allstop/internal/wakeup"
+	"allstop/internal/base/wakeup"
 )
 
 // permitTimeout is how long a thread keeps a permit that others wait for. It is ten time

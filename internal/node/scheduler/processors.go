@@ -4,7 +4,7 @@ import (
 	"os"
 	"runtime"
 
-	"allstop/internal/interpreter/guard"
+	"allstop/internal/language/interpreter/guard"
 )
 
 // spareProcessorCount exceeds the goroutines that a saturated node keeps busy beside Starlark: the readers

@@ -5,7 +5,7 @@ package scheduler
 import (
 	"sync"
 
-	"allstop/internal/wakeup"
+	"allstop/internal/base/wakeup"
 )
 
 // maxStartingCount bounds the goroutines that wait for their first time slice. Without it, the stacks

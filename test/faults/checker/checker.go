@@ -16,7 +16,7 @@ import (
 	"strings"
 	"time"
 
-	"allstop/internal/ids"
+	"allstop/internal/base/ids"
 	"allstop/test/dapclient"
 	"allstop/test/faults/record"
 	"allstop/test/faults/workload"

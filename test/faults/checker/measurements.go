@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"allstop/internal/ids"
+	"allstop/internal/base/ids"
 	"allstop/test/faults/record"
 )
 

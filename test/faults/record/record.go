@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"allstop/internal/ids"
+	"allstop/internal/base/ids"
 	"allstop/test/dapclient"
 	"allstop/test/faults/workload"
 )

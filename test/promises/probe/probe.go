@@ -18,7 +18,7 @@ import (
 
 	"github.com/google/go-dap"
 
-	"allstop/internal/ids"
+	"allstop/internal/base/ids"
 	"allstop/test/dapclient"
 )
 

@@ -5,10 +5,10 @@ import (
 	"io/fs"
 	"time"
 
-	"allstop/internal/command/inspector"
-	"allstop/internal/command/supervisor"
-	"allstop/internal/pb"
-	"allstop/internal/wakeup"
+	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
+	"allstop/internal/exec/command/inspector"
+	"allstop/internal/exec/command/supervisor"
 	"allstop/test/simulation/kernel"
 )
 

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"allstop/internal/wakeup"
+	"allstop/internal/base/wakeup"
 )
 
 const (

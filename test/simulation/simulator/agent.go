@@ -9,12 +9,12 @@ import (
 
 	"go.starlark.net/starlark"
 
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
 	"allstop/internal/client"
-	"allstop/internal/clientagent"
-	"allstop/internal/command"
-	"allstop/internal/ids"
-	"allstop/internal/pb"
-	"allstop/internal/wakeup"
+	"allstop/internal/client/clientagent"
+	"allstop/internal/exec/command"
 	"allstop/test/simulation/kernel"
 )
 

@@ -12,11 +12,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
 	"allstop/internal/client"
-	"allstop/internal/debugger"
-	"allstop/internal/ids"
-	"allstop/internal/pb"
-	"allstop/internal/wakeup"
+	"allstop/internal/debug/debugger"
 )
 
 // build is one run of the workload: its ground truth, and what its debug session has seen.

@@ -10,8 +10,8 @@ import (
 
 	"allstop/test/simulation/kernel"
 
-	"allstop/internal/debugger"
-	"allstop/internal/pb"
+	"allstop/internal/base/pb"
+	"allstop/internal/debug/debugger"
 )
 
 // This file has the user's requests that control a build. Each does nothing once the build has ended.

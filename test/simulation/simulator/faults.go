@@ -11,9 +11,9 @@ import (
 	"strings"
 	"time"
 
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
 	"allstop/internal/client"
-	"allstop/internal/ids"
-	"allstop/internal/pb"
 	"allstop/test/simulation/kernel"
 )
 

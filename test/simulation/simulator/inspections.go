@@ -8,8 +8,8 @@ import (
 	"slices"
 	"strings"
 
-	"allstop/internal/debugger"
-	"allstop/internal/pb"
+	"allstop/internal/base/pb"
+	"allstop/internal/debug/debugger"
 )
 
 // This file has the user's requests that only read, each with the check of its answer.

@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"strings"
 
+	"allstop/internal/base/pb"
 	"allstop/internal/client"
-	"allstop/internal/pb"
 )
 
 // checkOutcome compares the result and the log of an ended build with those of a clean run.

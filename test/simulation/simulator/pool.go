@@ -10,12 +10,12 @@ import (
 	"strconv"
 	"time"
 
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
 	"allstop/internal/client"
-	"allstop/internal/controller"
-	"allstop/internal/identity"
-	"allstop/internal/ids"
+	"allstop/internal/control/controller"
+	"allstop/internal/net/identity"
 	"allstop/internal/node"
-	"allstop/internal/pb"
 	"allstop/test/simulation/kernel"
 )
 

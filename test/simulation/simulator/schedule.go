@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"allstop/internal/pb"
+	"allstop/internal/base/pb"
 	"allstop/test/simulation/kernel"
 	"allstop/test/simulation/report"
 )

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"time"
 
-	"allstop/internal/debugger"
-	"allstop/internal/ids"
-	"allstop/internal/pb"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/debug/debugger"
 	"allstop/test/simulation/kernel"
 )
 

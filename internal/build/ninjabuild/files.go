@@ -1,0 +1,295 @@
+package ninjabuild
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"github.com/cespare/xxhash/v2"
+
+	"allstop/internal/language/ninja"
+)
+
+type fileKind uint8
+
+const (
+	kindMissing fileKind = iota
+	kindRegular
+	kindDirectory
+	kindLink
+	kindOther
+)
+
+// A write this soon after another may leave the times of a file as they are. The second is for file systems that store whole seconds.
+const (
+	timeResolution       = 10 * time.Millisecond
+	coarseTimeResolution = 2 * time.Second
+)
+
+// fileStatus is the result of stat. Times are in nanoseconds, and time is 0 only for a missing file.
+type fileStatus struct {
+	time, changeTime, size int64
+	inode                  uint64
+	// errno is set if the path cannot be examined, in which case it counts as missing.
+	errno       uint16
+	permissions uint16
+	kind        fileKind
+}
+
+func (s fileStatus) exists() bool { return s.kind != kindMissing }
+
+// computeSignature returns a hash that any change of the file alters.
+func (s fileStatus) computeSignature() uint64 {
+	return mixHash(uint64(s.kind)|uint64(s.errno)<<8, uint64(s.time), uint64(s.changeTime), uint64(s.size), s.inode)
+}
+
+func mixHash(hash uint64, fields ...uint64) uint64 {
+	for _, field := range fields {
+		hash = (hash ^ hash>>32 ^ field) * 0x9e3779b97f4a7c15
+	}
+	return hash
+}
+
+// directory is the build directory, from which relative paths start. The process may have another working directory.
+type directory struct {
+	// path is absolute, and has no symbolic links.
+	path string
+	file *os.File
+	// descriptor is that of file.
+	descriptor int
+	// isReadOnly suppresses all writes to logs, and isStateReadOnly those to .allstop.
+	isReadOnly, isStateReadOnly bool
+}
+
+func openDirectory(name string) (*directory, error) {
+	if runtime.GOOS != "linux" {
+		return nil, fmt.Errorf("a build directory on %s is not supported; expected Linux", runtime.GOOS)
+	}
+	// filepath.Abs would apply ".." to the logical working directory.
+	resolved, err := filepath.EvalSymlinks(name)
+	if err == nil && !path.IsAbs(resolved) {
+		var current string
+		current, err = syscall.Getwd()
+		resolved = path.Join(current, resolved)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("chdir to '%s' - %w", name, unwrapPathError(err))
+	}
+	file, err := os.Open(resolved)
+	if err != nil {
+		return nil, err
+	}
+	return &directory{path: resolved, file: file, descriptor: int(file.Fd())}, nil
+}
+
+func unwrapPathError(err error) error {
+	if pathError, found := errors.AsType[*fs.PathError](err); found {
+		return pathError.Err
+	}
+	return err
+}
+
+func (d *directory) Close() { _ = d.file.Close() }
+
+func (d *directory) resolvePath(name string) string {
+	if path.IsAbs(name) {
+		return name
+	}
+	return d.path + "/" + name
+}
+
+// containsPath reports whether the clean path name is below the build directory.
+func (d *directory) containsPath(name string) bool {
+	return filepath.IsLocal(name) && name != "." || strings.HasPrefix(name, d.path+"/")
+}
+
+// statFile follows symbolic links, as Ninja does.
+func (d *directory) statFile(name string) fileStatus { return statAt(d.descriptor, name, true) }
+
+func (d *directory) statLink(name string) fileStatus { return statAt(d.descriptor, name, false) }
+
+// statNodes is statFile for each of nodes, in parallel.
+func (d *directory) statNodes(nodes []*ninja.Node) []fileStatus {
+	statuses := make([]fileStatus, len(nodes))
+	forEachChunk(len(nodes), func(start, end int) {
+		for index := start; index < end; index++ {
+			statuses[index] = d.statFile(nodes[index].Path)
+		}
+	})
+	return statuses
+}
+
+func (d *directory) createParent(name string) error {
+	if parent := path.Dir(name); parent != "." && !d.statFile(parent).exists() {
+		return os.MkdirAll(d.resolvePath(parent), 0o777)
+	}
+	return nil
+}
+
+// removeFile accepts a missing file.
+func (d *directory) removeFile(name string) error {
+	if err := os.Remove(d.resolvePath(name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// readText returns the content of a file, and notes its version in sources, which may be nil.
+func (d *directory) readText(name string, sources *observations) (string, error) {
+	if sources != nil {
+		sources.addContent(name, d.statFile(name))
+	}
+	content, err := os.ReadFile(d.resolvePath(name))
+	if err != nil {
+		return "", fmt.Errorf("loading '%s': %w", name, unwrapPathError(err))
+	}
+	return convertToString(content), nil
+}
+
+// convertToString does not copy content, which must never change again.
+func convertToString(content []byte) string {
+	return unsafe.String(unsafe.SliceData(content), len(content))
+}
+
+var readBuffers = sync.Pool{New: func() any { return new([64 << 10]byte) }}
+
+// hashContent returns 0 for a file that is unreadable, or so large that reading it would delay a build.
+func (d *directory) hashContent(name string, status fileStatus) uint64 {
+	const maxSize = 64 << 20
+	hasher := xxhash.New()
+	if status.kind != kindRegular || status.size > maxSize || status.size > 0 && d.copyContent(hasher, name) != nil {
+		return 0
+	}
+	return hasher.Sum64()
+}
+
+func (d *directory) copyContent(destination io.Writer, name string) error {
+	// The flag prevents blocking if a FIFO has replaced the file, and saves package os four calls of fcntl.
+	file, err := os.OpenFile(d.resolvePath(name), os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	buffer := readBuffers.Get().(*[64 << 10]byte)
+	defer readBuffers.Put(buffer)
+	_, err = io.CopyBuffer(destination, struct{ io.Reader }{file}, buffer[:])
+	return err
+}
+
+// walkFiles calls visit for root and all below it, except for the files of Allstop and Ninja. It skips what it cannot read.
+func (d *directory) walkFiles(root string, visit func(name string, entry fs.DirEntry)) {
+	_ = fs.WalkDir(os.DirFS(d.resolvePath(root)), ".", func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+		case entry.Name() == stateDirectory && entry.IsDir():
+			return fs.SkipDir
+		case !strings.HasPrefix(entry.Name(), ".ninja_"):
+			visit(path.Join(root, name), entry)
+		}
+		return nil
+	})
+}
+
+// forEachChunk calls process for consecutive ranges of indexes below count, on all processors.
+func forEachChunk(count int, process func(start, end int)) {
+	const chunkSize = 256
+	var next atomic.Int64
+	work := func() {
+		for end := int(next.Add(chunkSize)); end-chunkSize < count; end = int(next.Add(chunkSize)) {
+			process(end-chunkSize, min(end, count))
+		}
+	}
+	var workers sync.WaitGroup
+	for range min(runtime.GOMAXPROCS(0), count/chunkSize) - 1 {
+		workers.Go(work)
+	}
+	work()
+	workers.Wait()
+}
+
+// logFile is a file that grows by records, and that a nested Ninja may extend or replace. It is never synced, as in Ninja.
+type logFile struct {
+	files *directory
+	name  string
+	// isReadOnly turns writes into no-ops.
+	isReadOnly bool
+	// status is the version that this process has last read or written, of which the first validSize bytes are whole records.
+	status    fileStatus
+	validSize int
+	writer    *os.File
+}
+
+// readContent returns nothing for a missing file. The caller must set validSize.
+func (f *logFile) readContent() ([]byte, error) {
+	f.Close()
+	f.status = f.files.statFile(f.name)
+	content, err := os.ReadFile(f.files.resolvePath(f.name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return content, err
+}
+
+// isOutdated reports whether another process has changed the file.
+func (f *logFile) isOutdated() bool {
+	status := f.files.statFile(f.name)
+	return !f.isReadOnly && (status.inode != f.status.inode || status.size != f.status.size || status.time != f.status.time)
+}
+
+// appendRecords first removes a damaged end, and begins an empty file with header.
+func (f *logFile) appendRecords(header, records []byte) (err error) {
+	if f.isReadOnly || len(records) == 0 {
+		return nil
+	}
+	if f.writer == nil {
+		if err = f.files.createParent(f.name); err == nil {
+			f.writer, err = os.OpenFile(f.files.resolvePath(f.name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666)
+		}
+		if err == nil && int64(f.validSize) < f.status.size {
+			err = f.writer.Truncate(int64(f.validSize))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if f.validSize == 0 {
+		records = append(bytes.Clone(header), records...)
+	}
+	_, err = f.writer.Write(records)
+	f.status, f.validSize = f.files.statFile(f.name), f.validSize+len(records)
+	return err
+}
+
+// replaceContent is atomic.
+func (f *logFile) replaceContent(content []byte) error {
+	if f.isReadOnly {
+		return nil
+	}
+	f.Close()
+	target := f.files.resolvePath(f.name)
+	if err := os.WriteFile(target+".recompact", content, 0o666); err != nil {
+		return err
+	}
+	err := os.Rename(target+".recompact", target)
+	f.status, f.validSize = f.files.statFile(f.name), len(content)
+	return err
+}
+
+func (f *logFile) Close() {
+	if f.writer != nil {
+		_ = f.writer.Close()
+		f.writer = nil
+	}
+}

@@ -1,0 +1,154 @@
+package ninjabuild
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"sync"
+	"syscall"
+	"time"
+
+	"allstop/internal/base/processgroup"
+)
+
+// SignalError is the cause of a context that a signal has ended. Local commands get the same signal, as under Ninja.
+type SignalError struct{ Signal syscall.Signal }
+
+func (e *SignalError) Error() string { return e.Signal.String() }
+
+// GetInterruptSignal returns the signal for the commands of a plan whose context has ended.
+func GetInterruptSignal(ctx context.Context) syscall.Signal {
+	if cause, found := errors.AsType[*SignalError](context.Cause(ctx)); found {
+		return cause.Signal
+	}
+	return syscall.SIGTERM
+}
+
+// startTurn is a position in a sequence of starts. A nil one waits for nothing.
+type startTurn struct {
+	// previousEnded is nil for the first.
+	previousEnded, ended chan struct{}
+}
+
+func (t *startTurn) newSuccessor() *startTurn {
+	successor := &startTurn{ended: make(chan struct{})}
+	if t != nil {
+		successor.previousEnded = t.ended
+	}
+	return successor
+}
+
+// waitForTurn returns a function that ends the turn, and may be called repeatedly.
+func (t *startTurn) waitForTurn() (endTurn func()) {
+	if t == nil {
+		return func() {}
+	}
+	if t.previousEnded != nil {
+		<-t.previousEnded
+	}
+	return sync.OnceFunc(func() { close(t.ended) })
+}
+
+// LocalExecutor runs every job as a plain child process, as Ninja does.
+type LocalExecutor struct {
+	// The streams of console jobs. Each may be nil.
+	Stdin          io.Reader
+	Stdout, Stderr io.Writer
+
+	plan *Plan
+	// null is the input of other jobs.
+	null *os.File
+}
+
+// BeginPlan implements Executor.
+func (e *LocalExecutor) BeginPlan(_ context.Context, plan *Plan) (err error) {
+	e.plan = plan
+	e.null, err = os.Open(os.DevNull)
+	return err
+}
+
+// ChooseQueue implements Executor.
+func (e *LocalExecutor) ChooseQueue(*Job) Queue { return LocalQueue }
+
+// GetRemoteCapacity implements Executor.
+func (e *LocalExecutor) GetRemoteCapacity() int { return 1 }
+
+// RunEffect implements Executor.
+func (e *LocalExecutor) RunEffect(_ context.Context, effect func()) error {
+	effect()
+	return nil
+}
+
+// EndPlan implements Executor.
+func (e *LocalExecutor) EndPlan(context.Context, error) error { return e.null.Close() }
+
+// RunJob implements Executor.
+func (e *LocalExecutor) RunJob(ctx context.Context, job *Job) (*Result, error) {
+	run, result := e.runInBackground, &Result{}
+	if job.UsesConsole {
+		run = e.runOnConsole
+	}
+	endTurn := job.turn.waitForTurn()
+	defer endTurn()
+	state, err := run(ctx, []string{"/bin/sh", "-c", job.Command}, endTurn, result)
+	switch {
+	case ctx.Err() != nil:
+		// A command may answer the signal with the exit code 0.
+		return nil, ErrInterrupted
+	case state == nil:
+		return nil, &InputError{error: fmt.Errorf("the command of %s: %w", job.Edge.GetName(), err), IsDuringPlan: true}
+	}
+	result.ExitCode = GetExitCode(state.Sys().(syscall.WaitStatus))
+	return result, nil
+}
+
+// runInBackground returns once the shell has exited and no process holds its output open.
+func (e *LocalExecutor) runInBackground(ctx context.Context, argv []string, onStart func(), result *Result) (*os.ProcessState, error) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	process, err := os.StartProcess(argv[0], argv, &os.ProcAttr{
+		Dir: e.plan.Directory, Env: e.plan.Environment, Files: []*os.File{e.null, writer, writer}, Sys: processgroup.NewAttributes(),
+	})
+	onStart()
+	if _ = writer.Close(); err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() {
+		_ = processgroup.SendSignal(process.Pid, GetInterruptSignal(ctx)) // The processes may have ended.
+		_ = reader.SetReadDeadline(time.Now())
+	})()
+	if result.Output, err = io.ReadAll(reader); err != nil {
+		// After an interrupt only the shell is awaited. It may still write while it cleans up.
+		_ = reader.SetReadDeadline(time.Time{})
+		go func() { _, _ = io.Copy(io.Discard, reader) }()
+	}
+	return process.Wait()
+}
+
+func (e *LocalExecutor) runOnConsole(ctx context.Context, argv []string, onStart func(), _ *Result) (*os.ProcessState, error) {
+	command := exec.CommandContext(ctx, argv[0], argv[1:]...)
+	command.Dir, command.Env, command.Stdin, command.Stdout, command.Stderr = e.plan.Directory, e.plan.Environment, e.Stdin, e.Stdout, e.Stderr
+	command.Cancel = func() error {
+		// The command is in the process group of this process, so the terminal has sent it a SIGINT too.
+		if signal := GetInterruptSignal(ctx); signal != syscall.SIGINT {
+			return command.Process.Signal(signal)
+		}
+		return nil
+	}
+	err := command.Start()
+	if onStart(); err == nil {
+		err = command.Wait()
+	}
+	return command.ProcessState, err
+}
+
+// dryRunExecutor pretends that every job succeeds.
+type dryRunExecutor struct{ LocalExecutor }
+
+func (*dryRunExecutor) RunJob(context.Context, *Job) (*Result, error) { return &Result{}, nil }

@@ -1,0 +1,211 @@
+package ninjabuild
+
+import (
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/language/ninja"
+)
+
+// The ends of reasons that begin with a path.
+const (
+	// changedDuringRun is for an input that is newer than the start of the command, but not than its outputs.
+	changedDuringRun = " changed while the command ran"
+	hasChanged       = " changed"
+	wasAdded         = " was added"
+)
+
+// versionState is what a scan knows about one of state.versions.
+type versionState struct {
+	status fileStatus
+	// isUsed is set once the scan depends on status, and isChanged is then valid.
+	isUsed, isChanged bool
+	// contents lists the files below a path that was missing and is now a directory: their relative paths, by their names.
+	contents map[string][]string
+	// isListed is set once the sources in a searched directory are in searchedFiles. newestChangeTime is the latest of theirs.
+	isListed         bool
+	newestChangeTime int64
+}
+
+type reasonState struct {
+	// versions is parallel to a prefix of state.versions.
+	versions []versionState
+	// searchedFiles is keyed by the last element of the path.
+	searchedFiles map[string][]searchedFile
+	// acceptedRuns have outputs with a new status, and have yet to be saved.
+	acceptedRuns []*pb.NinjaRun
+}
+
+// computeFingerprint returns pb.NinjaPathVersion.fingerprint.
+func (d *directory) computeFingerprint(name string, status fileStatus) uint64 {
+	if status.kind == kindDirectory && strings.HasSuffix(name, "/") {
+		entries, _ := os.ReadDir(d.resolvePath(name)) // An unreadable directory counts as empty.
+		fingerprint := uint64(kindDirectory)
+		for _, entry := range entries {
+			fingerprint = mixHash(fingerprint, xxhash.Sum64String(entry.Name()))
+		}
+		return fingerprint
+	}
+	if status.kind == kindMissing || status.kind == kindDirectory {
+		return uint64(status.kind)
+	}
+	return mixHash(uint64(status.kind), uint64(status.permissions), uint64(status.size), uint64(status.time))
+}
+
+func (s *scan) examineVersions() {
+	s.versions, s.searchedFiles = make([]versionState, len(s.state.versions)), map[string][]searchedFile{}
+	forEachChunk(len(s.versions), func(start, end int) {
+		for index := start; index < end; index++ {
+			s.versions[index].status = s.files.statLink(s.state.versions[index].path)
+		}
+	})
+}
+
+// findAdditionalReason returns why edge, which Ninja would not run, is out of date, or "". newestInput may be nil.
+func (s *scan) findAdditionalReason(edge *ninja.Edge, newestInput *ninja.Node) string {
+	run := s.edges[edge.Index].history.run
+	if run == nil {
+		return ""
+	}
+	if run.EnvironmentHash != s.environmentHash {
+		return "--env changed for " + edge.GetName()
+	}
+	if newestInput != nil && newestInput.Producer == nil && run.InputTimeNs != 0 {
+		if status := s.getNode(newestInput).status; status.kind == kindRegular && status.time > run.InputTimeNs {
+			return newestInput.Path + changedDuringRun
+		}
+	}
+	mayBeShadowed := false
+	for index := range listVersionIndexes(run) {
+		if name := s.state.versions[index].path; strings.HasSuffix(name, searchedSuffix) {
+			s.versions[index].isUsed = true
+			mayBeShadowed = s.hasSourcesSince(name, &s.versions[index], getSearchTime(run)) || mayBeShadowed
+		} else if reason := s.findVersionReason(index, edge, run); reason != "" {
+			return reason
+		}
+	}
+	if mayBeShadowed {
+		if reason := s.findShadowingHeader(edge, run); reason != "" {
+			return reason
+		}
+	}
+	return s.findModifiedOutput(edge, run)
+}
+
+func (s *scan) findVersionReason(index uint32, edge *ninja.Edge, run *pb.NinjaRun) string {
+	version, state := s.state.versions[index], &s.versions[index]
+	if !state.isUsed {
+		// The manifest alone says who depends on a generated file. Meson, for example, avoids relinking that way.
+		state.isUsed, state.isChanged = true, !s.files.matchesVersion(version, state.status) && !s.isGenerated(version.path)
+		if state.isChanged && version.fingerprint == 0 && s.files.statFile(version.path).kind == kindDirectory {
+			state.contents = s.listSources(version.path)
+		}
+	}
+	switch {
+	case !state.isChanged:
+		return ""
+	case version.fingerprint != 0:
+		return version.path + hasChanged
+	case state.contents == nil:
+		return version.path + wasAdded
+	}
+	// Builds create many directories of search paths. One matters only if it has a file that the command has found elsewhere.
+	usedPaths := ninja.ListPaths(s.edges[edge.Index].discovered)
+	for _, used := range listVersions(run, s.state.versions) {
+		if used.fingerprint != 0 {
+			usedPaths = append(usedPaths, used.path)
+		}
+	}
+	for _, usedPath := range usedPaths {
+		for _, relativePath := range state.contents[path.Base(usedPath)] {
+			if strings.HasSuffix("/"+usedPath, "/"+relativePath) {
+				return path.Join(version.path, relativePath) + wasAdded
+			}
+		}
+	}
+	return ""
+}
+
+// acceptRecurringChange ends a cycle: t has run because of a path that it uses, and the plan has changed that path again.
+func (s *scan) acceptRecurringChange(t *task) {
+	name, isCandidate := strings.CutSuffix(t.run.job.Reason, hasChanged)
+	run := s.state.findRun(t.Edge, s.logs.build)
+	if !isCandidate || run == nil || !t.isFinished {
+		return
+	}
+	versions := listVersions(run, s.state.versions)
+	index := slices.IndexFunc(versions, func(version pathVersion) bool { return version.path == name })
+	if index < 0 || s.files.matchesVersion(versions[index], s.files.statLink(name)) {
+		return
+	}
+	var cache versionCache
+	for index, version := range versions {
+		if version.fingerprint != 0 {
+			versions[index] = cache.computeVersion(s.files, version.path, s.files.statLink(version.path))
+		}
+	}
+	s.state.setVersions(run, versions)
+	s.acceptedRuns = append(s.acceptedRuns, run)
+}
+
+// listSources returns versionState.contents.
+func (s *scan) listSources(directory string) map[string][]string {
+	contents := map[string][]string{}
+	s.files.walkFiles(directory, func(name string, entry fs.DirEntry) {
+		if entry.IsDir() {
+			s.sources.addContent(name, s.files.statFile(name))
+		} else if relativePath, err := filepath.Rel(directory, name); err == nil && !s.isGenerated(name) {
+			contents[entry.Name()] = append(contents[entry.Name()], relativePath)
+		}
+	})
+	return contents
+}
+
+// isGenerated reports whether an edge has name as an output, in its absolute or relative spelling.
+func (b *build) isGenerated(name string) bool {
+	absolutePath := ninja.ResolvePath(b.files.path, name)
+	relativePath, _ := filepath.Rel(b.files.path, absolutePath)
+	for _, node := range [...]*ninja.Node{b.graph.FindNode(relativePath), b.graph.FindNode(absolutePath)} {
+		if node != nil && node.Producer != nil && !node.Producer.IsPhony() {
+			return true
+		}
+	}
+	return false
+}
+
+// recordRun adds a successful job, whose line in .ninja_log is entry, to the state.
+func (r *scheduler) recordRun(t *task, entry ninja.LogEntry) error {
+	run := r.newRun(t.Edge, entry, t.run.statuses[0], t.run.outputs, t.run.versions)
+	run.IsObserved = t.run.result.IsRemote || len(t.run.inheritedPaths) > 0
+	if !strings.HasSuffix(t.run.job.Reason, changedDuringRun) {
+		run.InputTimeNs = t.run.getInputTime()
+	}
+	return r.state.appendRuns(run)
+}
+
+// newRun must be followed by state.encodeRun. firstOutput is the status of that output.
+func (b *build) newRun(edge *ninja.Edge, entry ninja.LogEntry, firstOutput fileStatus, outputs []*pb.NinjaOutput, versions []pathVersion) *pb.NinjaRun {
+	run := &pb.NinjaRun{
+		Name: []byte(edge.GetName()), StartMs: entry.StartMs, EndMs: entry.EndMs, LogTimeNs: entry.TimeNs, CommandHash: entry.CommandHash,
+		OutputTimeNs: firstOutput.time, EnvironmentHash: b.environmentHash,
+	}
+	for _, output := range outputs {
+		name := convertToString(output.Path)
+		if name == edge.GetName() {
+			output.Path = nil
+		} else if node := b.graph.FindNode(name); (node == nil || node.Producer != edge) && b.isGenerated(name) {
+			// The output of another edge lies in a directory of this one.
+			continue
+		}
+		run.Outputs = append(run.Outputs, output)
+	}
+	b.state.setVersions(run, versions)
+	return run
+}

@@ -1,0 +1,123 @@
+package ninjabuild
+
+import (
+	"strings"
+	"sync"
+	"time"
+
+	"allstop/internal/language/ninja"
+)
+
+// changedFingerprint matches no file. It stands for a version that a command has used, and that is gone.
+const changedFingerprint = 1
+
+// maxHashedBuildFileSize avoids reading objects and libraries again. Nearly all larger files of
+// a build directory are outputs of edges, whose changes findVersionReason ignores.
+const maxHashedBuildFileSize = 64 << 10
+
+// versionCache shares the results of lstat among jobs that overlap in time, and those of hashContent among all. It is safe for concurrent use.
+type versionCache struct {
+	entries sync.Map
+	// contentHashes maps a fileStatus to a func() uint64.
+	contentHashes sync.Map
+}
+
+type cachedStatus struct {
+	fileStatus
+	readTime time.Time
+}
+
+// statLink returns a status from after the start of run.
+func (c *versionCache) statLink(files *directory, name string, run *jobRun) fileStatus {
+	if entry, found := c.entries.Load(name); found && entry.(*cachedStatus).readTime.After(run.startTime) {
+		return entry.(*cachedStatus).fileStatus
+	}
+	entry := &cachedStatus{readTime: time.Now(), fileStatus: files.statLink(name)}
+	c.entries.Store(name, entry)
+	return entry.fileStatus
+}
+
+// listVersions returns what a successful command has used or missed, as far as that is known.
+func (c *versionCache) listVersions(files *directory, run *jobRun) (versions []pathVersion) {
+	if !run.result.IsRemote {
+		for _, name := range run.inheritedPaths {
+			if c.statLink(files, name, run).exists() {
+				versions = append(versions, c.readVersion(files, name, run))
+			} else {
+				versions = append(versions, pathVersion{path: name})
+			}
+		}
+		return append(versions, c.listSearchedDirectories(files, run)...)
+	}
+	isOwn := map[string]bool{}
+	for _, name := range append([]string{run.job.Depfile, run.job.ResponseFile}, run.job.Outputs...) {
+		isOwn[ninja.ResolvePath(files.path, name)] = true
+	}
+	for _, name := range run.result.MissedPaths {
+		if !isOwn[name] {
+			versions = append(versions, pathVersion{path: name})
+		}
+	}
+	for _, name := range run.result.UsedPaths {
+		if !isOwn[name] {
+			versions = append(versions, c.readVersion(files, name, run))
+		}
+	}
+	for _, name := range run.result.ListedPaths {
+		// The names in the build directory depend on the order of edges.
+		if name = strings.TrimSuffix(name, "/") + "/"; !strings.HasPrefix(name, files.path+"/") {
+			versions = append(versions, c.readVersion(files, name, run))
+		}
+	}
+	return versions
+}
+
+// readVersion returns the version of a path that run has used.
+func (c *versionCache) readVersion(files *directory, name string, run *jobRun) pathVersion {
+	status := c.statLink(files, name, run)
+	isPlainDirectory := status.kind == kindDirectory && !strings.HasSuffix(name, "/")
+	if !status.exists() || !isPlainDirectory && min(status.time, status.changeTime) > run.getInputTime() {
+		return pathVersion{path: name, fingerprint: changedFingerprint}
+	}
+	if files.containsPath(name) && status.size > maxHashedBuildFileSize {
+		return pathVersion{path: name, fingerprint: files.computeFingerprint(name, status)}
+	}
+	return c.computeVersion(files, name, status)
+}
+
+// computeVersion returns a version that also reveals an edit that keeps the size and modification time of a file.
+func (c *versionCache) computeVersion(files *directory, name string, status fileStatus) pathVersion {
+	version := pathVersion{path: name, fingerprint: files.computeFingerprint(name, status)}
+	if status.kind == kindRegular {
+		getHash, _ := c.contentHashes.LoadOrStore(status, sync.OnceValue(func() uint64 { return files.hashContent(name, status) }))
+		version.changeTime, version.contentHash = status.changeTime, getHash.(func() uint64)()
+	}
+	return version
+}
+
+// matchesVersion reads the file only if its ctime alone has changed, as after a new hard link or in a new container.
+func (d *directory) matchesVersion(version pathVersion, status fileStatus) bool {
+	if d.computeFingerprint(version.path, status) != version.fingerprint {
+		return false
+	}
+	return version.changeTime == 0 || version.changeTime == status.changeTime ||
+		version.contentHash != 0 && version.contentHash == d.hashContent(version.path, status)
+}
+
+// listObservedPaths returns jobRun.inheritedPaths. It leaves out the discovered inputs, which the next depfile replaces.
+func (s *scan) listObservedPaths(edge *ninja.Edge) (paths []string) {
+	state := &s.edges[edge.Index]
+	if state.history.run == nil || !state.history.run.IsObserved || state.history.run.CommandHash != state.history.commandHash {
+		return nil
+	}
+	isDiscovered := map[string]bool{}
+	for _, input := range state.discovered {
+		isDiscovered[ninja.ResolvePath(s.files.path, input.Path)] = true
+	}
+	for _, version := range listVersions(state.history.run, s.state.versions) {
+		if !isDiscovered[version.path] && !strings.HasSuffix(version.path, searchedSuffix) {
+			paths = append(paths, version.path)
+		}
+	}
+	return paths
+}

@@ -1,0 +1,278 @@
+package poolexecutor
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"go.starlark.net/starlark"
+	"golang.org/x/sync/semaphore"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/build/remotecommand"
+	"allstop/internal/build/testsuite"
+	"allstop/internal/client"
+	"allstop/internal/client/userfiles"
+	"allstop/internal/exec/command"
+	"allstop/internal/language/interpreter/value"
+)
+
+const (
+	// testListName is the file that debuggers show for the tests whose definition is unknown.
+	testListName = "tests"
+	// The exit codes of a shell, which a node also gives a command that it cannot start.
+	exitNotExecutable, exitNotFound = 126, 127
+)
+
+var (
+	// accountVariables reach the tests on nodes, in addition to those that reach compilers.
+	accountVariables = []string{"HOME", "USER", "LOGNAME", "SHELL"}
+	// nodeVariables have a default on a node.
+	nodeVariables = []string{"PATH", "HOME", "TMPDIR"}
+)
+
+// TestExecutor implements testsuite.Executor for one suite.
+type TestExecutor struct {
+	config Config
+	*session
+	// nodeEnvironment is the part of the client's that reaches nodes. The caller has added Config.Variables to the latter.
+	nodeEnvironment []string
+	// environmentProblem, if set, keeps all tests on the client.
+	environmentProblem      string
+	localSlots              *semaphore.Weighted
+	localSlotCount          int
+	testCount, failureCount atomic.Int64
+}
+
+// NewTestExecutor returns an executor that has not connected to anything.
+func NewTestExecutor(config Config) *TestExecutor {
+	slotCount := runtime.GOMAXPROCS(0)
+	return &TestExecutor{config: config, localSlots: semaphore.NewWeighted(int64(slotCount)), localSlotCount: slotCount}
+}
+
+// BeginSuite submits the build. Its error wraps ninjabuild.ErrUnavailable if the tests should run without the pool.
+func (e *TestExecutor) BeginSuite(ctx context.Context, suite *testsuite.Suite) error {
+	directories := map[string]bool{}
+	for _, test := range suite.Tests {
+		directories[test.Directory], directories[path.Dir(cmp.Or(test.File, "."))] = false, false
+	}
+	if source := suite.SourceDirectory; source != "" {
+		directories[source] = true
+	}
+	roots, err := findRoots(suite.Directory, directories, e.config.Workspaces)
+	if err != nil {
+		return &client.ProgramError{Err: err}
+	}
+	variables, problem := remotecommand.SelectVariables(remotecommand.Config{Environment: os.Environ(), AddedVariables: e.config.Variables})
+	for _, name := range accountVariables {
+		if value, isSet := os.LookupEnv(name); isSet && variables[name] == "" {
+			variables[name] = value
+		}
+	}
+	e.nodeEnvironment, e.environmentProblem = formatVariables(variables), problem
+	s := newSession(e.config, suite.Directory)
+	if err := s.startBuild(ctx, buildDescription{
+		roots: roots, variables: map[string]string{}, entryFunction: "run_test",
+		describeTargets: func(workspace *upload) (*pb.TargetTable, error) { return describeTests(suite, workspace), nil },
+	}); err != nil {
+		return err
+	}
+	e.session = s
+	return nil
+}
+
+// describeTests gives all tests the rule "test".
+func describeTests(suite *testsuite.Suite, workspace *upload) *pb.TargetTable {
+	table, texts := &pb.TargetTable{}, map[string][]byte{}
+	for _, test := range suite.Tests {
+		file, err := filepath.Rel(suite.Directory, test.File)
+		if _, isRead := texts[file]; err == nil && !isRead {
+			texts[file], err = os.ReadFile(test.File)
+		}
+		line := test.Line
+		if err != nil || len(texts[file]) == 0 {
+			file, texts[testListName] = testListName, append(texts[testListName], formatName(test.Name)+"\n"...)
+			line = bytes.Count(texts[file], []byte("\n"))
+		}
+		table.Targets = append(table.Targets, &pb.Target{EndLine: uint32(line), Rule: 1})
+		table.Functions = append(table.Functions, &pb.Function{Name: formatName(test.Name), File: formatName(file), Line: uint32(line)})
+	}
+	for _, file := range slices.Sorted(maps.Keys(texts)) {
+		if len(texts[file]) > 0 {
+			workspace.addTargetFile(table, file, texts[file])
+		}
+	}
+	table.Rules = []*pb.Rule{{Name: "test", File: table.Files[0].Path}}
+	return table
+}
+
+// GetStatus returns the last known status of the build on the pool, or nil if there was none. The suite must have ended.
+func (e *TestExecutor) GetStatus() *pb.BuildStatus {
+	if e.session == nil {
+		return nil
+	}
+	return e.status
+}
+
+// GetCapacity implements testsuite.Executor.
+func (e *TestExecutor) GetCapacity() int { return e.capacity.getJobCount() }
+
+// EndSuite implements testsuite.Executor.
+func (e *TestExecutor) EndSuite(ctx context.Context, outcome error) error {
+	var end *buildOutcome
+	if _, isFailure := errors.AsType[*testsuite.FailureError](outcome); outcome == nil || isFailure {
+		if end = (&buildOutcome{result: map[string]int{"tests": int(e.testCount.Load())}}); isFailure && e.failureCount.Load() == 0 {
+			end.failure = outcome.Error()
+		}
+	}
+	return e.endBuild(ctx, end)
+}
+
+// testRun is the task of a test.
+type testRun struct {
+	*task
+	executor *TestExecutor
+	test     *testsuite.Test
+	// localReason says why the test runs on the client, once that is so.
+	localReason string
+}
+
+// RunTest implements testsuite.Executor. After a debugger has restarted a thread at its failure, it calls decide again.
+func (e *TestExecutor) RunTest(ctx context.Context, test *testsuite.Test, decide func(*testsuite.Run) testsuite.Decision) error {
+	r := &testRun{executor: e, test: test, localReason: e.environmentProblem}
+	r.task = e.newTask(test.Name, r.listTestVariables)
+	defer r.closeTask(ctx)
+	e.testCount.Add(1)
+	switch {
+	case test.IsSetup:
+		r.localReason = "it is a fixture, which may start or end a process"
+	case slices.ContainsFunc(test.UnsetNames, func(name string) bool { return slices.Contains(nodeVariables, name) }):
+		r.localReason = "it removes a variable that a node always sets"
+	case !isText(slices.Concat(test.Argv, test.ApplyEnvironment(e.nodeEnvironment), []string{test.Directory})):
+		r.localReason = "its command is not UTF-8"
+	}
+	for {
+		run, err := r.runOnce(ctx)
+		if err != nil {
+			return err
+		}
+		decision := decide(run)
+		if decision.Repeats {
+			continue
+		} else if decision.Failure == "" {
+			r.finishThread("")
+			return nil
+		}
+		isFinal, err := r.failThread(ctx, newFailureStep(decision.Failure, "", run.ExitCode, run.TimedOut, run.Output))
+		if isFinal || err != nil {
+			e.failureCount.Add(1)
+			return err
+		}
+	}
+}
+
+// listTestVariables returns the arguments of run_test.
+func (r *testRun) listTestVariables() (starlark.Tuple, int) {
+	env, size := newShownList(r.test.Env)
+	return starlark.Tuple{
+		starlark.MakeInt(r.test.Index), starlark.String(r.test.Name), value.NewStringList(r.test.Argv), starlark.String(r.test.Directory), env, r.getTimeout(),
+	}, size + len(strings.Join(r.test.Argv, " "))
+}
+
+func (r *testRun) getTimeout() starlark.Value {
+	if r.test.Timeout == 0 {
+		return starlark.None
+	}
+	return starlark.MakeInt64(max(r.test.Timeout.Milliseconds(), 1))
+}
+
+func (r *testRun) runOnce(ctx context.Context) (run *testsuite.Run, err error) {
+	if r.localReason == "" {
+		attempts := r.newNodeRun()
+		r.localReason, err = attempts.repeatAttempt(ctx, func() (err error) {
+			run, err = r.runAndInstall(ctx, attempts)
+			return err
+		})
+	}
+	if r.localReason != "" {
+		return r.runLocally(ctx)
+	}
+	return run, err
+}
+
+func (r *testRun) newNodeRun() *nodeRun {
+	test := r.test
+	environment, variables := test.ApplyEnvironment(r.executor.nodeEnvironment), starlark.NewDict(0)
+	for _, entry := range environment {
+		name, value, _ := strings.Cut(entry, "=")
+		_ = variables.SetKey(starlark.String(name), starlark.String(value)) // A string is hashable.
+	}
+	// The server would reveal a directory that a variable names, so it gets only those of the test.
+	files := userfiles.JobConfig{
+		Directory: test.Directory, Programs: test.Argv[:1], Arguments: test.Argv[1:], IsTest: true, UsesFileTimes: true,
+		Env: slices.DeleteFunc(environment, func(entry string) bool { return strings.HasPrefix(entry, "HOME=") && !slices.Contains(test.Env, entry) }),
+	}
+	return &nodeRun{
+		task: r.task, fileConfig: files, readFileClock: r.readFileClock, cpuCount: min(max(test.CPUCount, 1), r.capacity.getSize().maxSlotCount),
+		fields: starlark.StringDict{"env": variables, "timeout_ms": r.getTimeout(), "priority": newPriority(test.Duration), "cache": starlark.False},
+	}
+}
+
+// runAndInstall is one attempt on a node.
+func (r *testRun) runAndInstall(ctx context.Context, attempts *nodeRun) (*testsuite.Run, error) {
+	proceed := func(context.Context) error { return nil }
+	call, verification, err := attempts.runAndVerify(ctx, proceed)
+	if err != nil {
+		return nil, err
+	}
+	run := &testsuite.Run{
+		ExitCode: call.getInteger("exit_code"), IsSignaled: verification.IsSignaled, TimedOut: call.getField("timed_out") == starlark.True,
+		Output: []byte(call.getText("stdout")), Duration: call.getDuration(), Node: call.Node, Thread: uint32(call.Thread),
+	}
+	switch {
+	case run.ExitCode == exitNotExecutable || run.ExitCode == exitNotFound:
+		return nil, newFallbackError("%s could not start it, or a program that it runs", call.Node)
+	case run.ExitCode != 0 && verification.UsedNetwork:
+		return nil, newFallbackError("it failed on %s, whose network it used", call.Node)
+	case run.ExitCode != 0 && r.test.NeedsFixture():
+		return nil, newFallbackError("it failed on %s, which lacks the processes of its fixtures", call.Node)
+	}
+	if _, err := attempts.acceptChanges(verification, false); err != nil {
+		return nil, err
+	}
+	if err := attempts.installAcceptedChanges(ctx, nil, proceed); err != nil {
+		return nil, err
+	}
+	r.explainRun(ctx, "it ran on %s", call.Node)
+	return run, nil
+}
+
+func (r *testRun) runLocally(ctx context.Context) (*testsuite.Run, error) {
+	test, slots := r.test, r.executor.localSlots
+	slotCount := int64(min(max(test.CPUCount, 1), r.executor.localSlotCount))
+	if err := slots.Acquire(ctx, slotCount); err != nil {
+		return nil, err
+	}
+	defer slots.Release(slotCount)
+	r.explainRun(ctx, "it runs on this machine, because %s", r.localReason)
+	process := command.Process{Argv: test.Argv, Env: test.ApplyEnvironment(os.Environ()), WorkPath: test.Directory}
+	result, err := r.runOnClient(ctx, process, test.Timeout, func() {})
+	if failure, isStartError := errors.AsType[*startError](err); isStartError {
+		return &testsuite.Run{StartError: failure.cause.Error(), Thread: uint32(r.thread.openCall.Thread)}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return &testsuite.Run{
+		ExitCode: result.Code, IsSignaled: result.Signal != 0, TimedOut: result.TimedOut, Output: result.Output, Duration: result.duration,
+		Thread: uint32(r.thread.openCall.Thread),
+	}, nil
+}

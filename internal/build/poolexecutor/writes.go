@@ -1,0 +1,168 @@
+package poolexecutor
+
+import (
+	"context"
+	"io/fs"
+	"os"
+	"slices"
+	"sync"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
+	"allstop/internal/client/userfiles"
+)
+
+// writeTable orders the remote runs that change the same path, whether or not their edges declare it. It is safe for concurrent use.
+type writeTable struct {
+	files *userfiles.Server
+
+	mutex sync.Mutex
+	// clock counts acceptances. It tells whether one has preceded the hints of a run.
+	clock uint64
+	paths map[string]*pathWrites
+	// pendingSize is that of the files of all acceptances that have not settled.
+	pendingSize int64
+}
+
+// pathWrites has the last acceptance that changes a path, and the last change that was installed there or nil.
+type pathWrites struct {
+	last      *acceptance
+	installed *pb.FileFact
+}
+
+// acceptance is a verified run whose changes count as present until it settles.
+type acceptance struct {
+	time uint64
+	size int64
+	// expedite asks for its installation.
+	expedite func() bool
+	// verification and predecessors belong to the job's goroutine. The latter were pending on the same paths, and must settle first.
+	verification *userfiles.Verification
+	predecessors []*acceptance
+	// settled closes once isInstalled is final.
+	settled     chan struct{}
+	isInstalled bool
+}
+
+func (t *writeTable) readClock() uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.clock
+}
+
+// advanceClock returns a time that is later than any earlier result of readClock.
+func (t *writeTable) advanceClock() uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.clock++
+	return t.clock
+}
+
+func (t *writeTable) getPendingSize() int64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.pendingSize
+}
+
+func listFileChanges(verification *userfiles.Verification) []*pb.FileFact {
+	return slices.DeleteFunc(slices.Clone(verification.Changes), func(change *pb.FileFact) bool { return change.Kind == pb.FileKind_FILE_KIND_DIRECTORY })
+}
+
+// acceptRun takes a run whose hints were made after the clock showed hintTime. A job that others may wait for must not itself wait for
+// another acceptance, which isReleased rules out. The error is a *repetitionError or a *fallbackError.
+func (t *writeTable) acceptRun(verification *userfiles.Verification, hintTime uint64, isReleased bool, expedite func() bool) (*acceptance, error) {
+	a, changes := &acceptance{verification: verification, expedite: expedite, settled: make(chan struct{})}, listFileChanges(verification)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, change := range changes {
+		switch writes := t.paths[change.Path]; {
+		case writes == nil:
+		case writes.last.time > hintTime && change.IsUpdate:
+			return nil, &repetitionError{"another edge has changed " + change.Path + " meanwhile"}
+		case wakeup.IsClosed(writes.last.settled):
+		case isReleased:
+			return nil, newFallbackError("another edge also writes %s", change.Path)
+		default:
+			a.predecessors = append(a.predecessors, writes.last)
+		}
+	}
+	for _, change := range changes {
+		if t.paths[change.Path] == nil {
+			t.paths[change.Path] = &pathWrites{}
+		}
+		t.paths[change.Path].last, a.size = a, a.size+change.Artifact.GetSize()
+	}
+	t.files.AddPendingOutputs(verification)
+	t.clock++
+	a.time, t.pendingSize = t.clock, t.pendingSize+a.size
+	return a, nil
+}
+
+// replaceCopies gives a the artifacts of another run, and reports whether that has the same changes.
+func (t *writeTable) replaceCopies(a *acceptance, verification *userfiles.Verification) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !slices.EqualFunc(a.verification.Changes, verification.Changes, isSameChange) ||
+		slices.ContainsFunc(listFileChanges(verification), func(change *pb.FileFact) bool { return t.paths[change.Path].last != a }) {
+		return false
+	}
+	for index, change := range a.verification.Changes {
+		change.Artifact = verification.Changes[index].Artifact
+	}
+	t.files.AddPendingOutputs(a.verification)
+	return true
+}
+
+func isSameChange(a, b *pb.FileFact) bool {
+	return a.Path == b.Path && a.Kind == b.Kind && a.Permissions == b.Permissions && a.Text == b.Text &&
+		slices.Equal(a.Artifact.GetDigest(), b.Artifact.GetDigest()) && slices.Equal(a.Content, b.Content)
+}
+
+// waitForPredecessors reports whether all of them have been installed.
+func (a *acceptance) waitForPredecessors(ctx context.Context) (bool, error) {
+	for _, predecessor := range a.predecessors {
+		predecessor.expedite()
+		select {
+		case <-predecessor.settled:
+		case <-ctx.Done():
+			return false, ctx.Err()
+		}
+	}
+	return !slices.ContainsFunc(a.predecessors, func(predecessor *acceptance) bool { return !predecessor.isInstalled }), nil
+}
+
+// finalizeRun ends the period in which the changes of the acceptance a count as present, although they are not installed.
+func (t *writeTable) finalizeRun(a *acceptance, isInstalled bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, change := range a.verification.Changes {
+		writes := t.paths[change.Path]
+		if writes != nil && isInstalled {
+			writes.installed = &pb.FileFact{Kind: change.Kind, ModifiedNs: change.ModifiedNs, Text: change.Text}
+		}
+		switch {
+		case writes != nil && writes.last != a && !wakeup.IsClosed(writes.last.settled):
+		case isInstalled:
+			t.files.MarkInstalled(change.Path)
+		default:
+			t.files.DropPendingOutput(change.Path)
+		}
+	}
+	a.verification, a.predecessors, a.isInstalled, t.pendingSize = nil, nil, isInstalled, t.pendingSize-a.size
+	close(a.settled)
+}
+
+// hasInstalled reports whether the file or link with info is as a run of this build has left it.
+func (t *writeTable) hasInstalled(filePath string, info fs.FileInfo) bool {
+	var installed *pb.FileFact
+	t.mutex.Lock()
+	if writes := t.paths[filePath]; writes != nil {
+		installed = writes.installed
+	}
+	t.mutex.Unlock()
+	if installed.GetKind() == pb.FileKind_FILE_KIND_LINK {
+		target, err := os.Readlink(filePath)
+		return err == nil && target == installed.Text
+	}
+	return installed.GetKind() == pb.FileKind_FILE_KIND_REGULAR && info.ModTime().UnixNano() == installed.ModifiedNs
+}

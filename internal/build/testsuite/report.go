@@ -1,0 +1,87 @@
+package testsuite
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/safetext"
+)
+
+// shownLineCount is the number of last lines of a failed test that FormatResult shows. The JUnit file has all.
+const shownLineCount = 100
+
+// FormatResult returns the lines that announce result, the number'th of testCount.
+func FormatResult(result *Result, number, testCount int) string {
+	run, status := result.GetLastRun(), string(result.Status)
+	switch {
+	case result.IsFlaky():
+		status = "flaky"
+	case result.Status == StatusFailed:
+		status = "FAILED"
+	}
+	line := fmt.Sprintf("[%*d/%d] %-7s %7.2fs  %s", len(fmt.Sprint(testCount)), number, testCount, status, run.Duration.Seconds(), result.Test.Name)
+	if result.IsFlaky() {
+		line += fmt.Sprintf(": passed in run %d, after %s", len(result.Runs), result.Failures[0])
+	} else if result.Reason != "" {
+		line += ": " + result.Reason
+	}
+	text := safetext.EscapeLine(line) + "\n"
+	if result.Status != StatusFailed || len(run.Output) == 0 {
+		return text
+	}
+	lines := strings.Split(strings.TrimSuffix(string(run.Output), "\n"), "\n")
+	if omittedCount := len(lines) - shownLineCount; omittedCount > 0 {
+		lines = append([]string{fmt.Sprintf("[%d earlier lines]", omittedCount)}, lines[omittedCount:]...)
+	}
+	return text + "    " + strings.ReplaceAll(safetext.EscapeLines(strings.Join(lines, "\n")), "\n", "\n    ") + "\n"
+}
+
+// Summary is the result of `allstop test --json`. Flaky names tests that count as passed.
+type Summary struct {
+	Passed  int           `json:"passed"`
+	Failed  int           `json:"failed"`
+	Skipped int           `json:"skipped"`
+	Flaky   []string      `json:"flaky"`
+	Tests   []TestSummary `json:"tests"`
+}
+
+// TestSummary is one test of a Summary. Node and Thread are those of Run.
+type TestSummary struct {
+	Name       string   `json:"name"`
+	Status     Status   `json:"status"`
+	Reason     string   `json:"reason,omitempty"`
+	DurationMs int64    `json:"duration_ms"`
+	RunCount   int      `json:"run_count"`
+	Node       ids.Node `json:"node,omitempty"`
+	Thread     uint32   `json:"thread,omitempty"`
+}
+
+// SummarizeResults counts results by their status.
+func SummarizeResults(results []*Result) *Summary {
+	summary := &Summary{Flaky: []string{}, Tests: []TestSummary{}}
+	counts := map[Status]*int{StatusPassed: &summary.Passed, StatusFailed: &summary.Failed, StatusSkipped: &summary.Skipped}
+	for _, result := range results {
+		if *counts[result.Status]++; result.IsFlaky() {
+			summary.Flaky = append(summary.Flaky, result.Test.Name)
+		}
+		run := result.GetLastRun()
+		summary.Tests = append(summary.Tests, TestSummary{result.Test.Name, result.Status, result.Reason, run.Duration.Milliseconds(), len(result.Runs), run.Node, run.Thread})
+	}
+	return summary
+}
+
+// FormatText returns the last lines of a run that took elapsed.
+func (s *Summary) FormatText(elapsed time.Duration) string {
+	text := fmt.Sprintf("\n%d passed, %d failed and %d skipped in %.2fs\n", s.Passed, s.Failed, s.Skipped, elapsed.Seconds())
+	for _, name := range s.Flaky {
+		text += "flaky: " + safetext.EscapeLine(name) + "\n"
+	}
+	for _, test := range s.Tests {
+		if test.Status == StatusFailed {
+			text += safetext.EscapeLine(fmt.Sprintf("FAILED: %s: %s", test.Name, test.Reason)) + "\n"
+		}
+	}
+	return text
+}

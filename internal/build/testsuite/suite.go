@@ -1,0 +1,202 @@
+// Package testsuite runs the tests of a CMake or Meson build directory, and gives the outcomes that ctest and meson test would.
+//
+// It reads the tests, orders them and evaluates their runs. An Executor runs the commands, on this machine or as threads on a pool.
+package testsuite
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"allstop/internal/base/ids"
+)
+
+// Suite is the selected tests of one build directory.
+type Suite struct {
+	// Directory is absolute, and has no symbolic links.
+	Directory string
+	// SourceDirectory is set if the files that define the tests are unknown.
+	SourceDirectory string
+	// Tests is in the order in which they should start, the longest first.
+	Tests []*Test
+}
+
+// Test is one test. Its exported fields are constant.
+type Test struct {
+	// Index is the position in Suite.Tests. Name need not be unique in a Meson project.
+	Index int
+	Name  string
+	// File is absolute, and defines the test at Line. It may be empty.
+	File string
+	Line int
+	// Argv runs in Directory without a shell. Env has the NAME=value entries that the test adds to the user's environment,
+	// and UnsetNames the variables that it removes.
+	Argv, Env, UnsetNames []string
+	Directory             string
+	// Timeout is 0 for none. Duration is that of the last run, or 0.
+	Timeout, Duration time.Duration
+	CPUCount          int
+	// IsSetup is set for the setup or cleanup of a fixture, which may start or end a process that outlives it.
+	IsSetup bool
+
+	// priority orders tests before their durations do.
+	priority float64
+	// A test waits for predecessors, and does not run unless its setups among them have passed.
+	predecessors, setups []*Test
+	locks, requiredFiles []string
+	isSerial, isDisabled bool
+	evaluateRun          func(*Run) Outcome
+}
+
+// NeedsFixture reports whether the test requires one that has IsSetup.
+func (t *Test) NeedsFixture() bool { return len(t.setups) > 0 }
+
+// Run is the end of one run of a test's command.
+type Run struct {
+	// ExitCode is 128 plus the signal's number if IsSignaled.
+	ExitCode             int
+	IsSignaled, TimedOut bool
+	// StartError, unless empty, says why the command has not run.
+	StartError string
+	// Output is stdout and stderr, merged.
+	Output   []byte
+	Duration time.Duration
+	// Node is where the command ran, and empty for this machine. Thread is 0 without a pool.
+	Node   ids.Node
+	Thread uint32
+}
+
+// Decision is what the thread of a test does after a run.
+type Decision struct {
+	Repeats bool
+	// Failure, unless empty, fails the thread, which keeps the command for debuggers.
+	Failure string
+}
+
+// Executor runs the commands of a suite.
+type Executor interface {
+	BeginSuite(ctx context.Context, suite *Suite) error
+	// GetCapacity returns the sum of Test.CPUCount that may be in progress, at least 1.
+	GetCapacity() int
+	// RunTest is called on one goroutine for each test. It runs the command, and again while decide says so, and returns once the
+	// files that the command wrote are on this machine. An error ends the suite.
+	RunTest(ctx context.Context, test *Test, decide func(*Run) Decision) error
+	// RunEffect calls effect, and waits first while the build is stopped. An error means that effect was not called.
+	RunEffect(ctx context.Context, effect func()) error
+	// EndSuite follows a successful BeginSuite once every RunTest has returned. outcome is nil if no test has failed, a
+	// *FailureError if some have, and otherwise the cause of the end. ctx outlives an interrupt.
+	EndSuite(ctx context.Context, outcome error) error
+}
+
+// FailureError is the outcome of a suite in which tests have failed.
+type FailureError struct {
+	Names     []string
+	TestCount int
+}
+
+func (e *FailureError) Error() string {
+	const maxNameCount = 10
+	names := strings.Join(e.Names[:min(len(e.Names), maxNameCount)], ", ")
+	if len(e.Names) > maxNameCount {
+		names += ", ..."
+	}
+	return fmt.Sprintf("%d of %d tests failed: %s", len(e.Names), e.TestCount, names)
+}
+
+// Selection says which tests to load.
+type Selection struct {
+	Directory string
+	// Pattern is a regular expression for the names; empty for all. CTest adds the fixtures that the matches need.
+	Pattern string
+	// Timeout applies to the tests without one of their own; 0 for the tool's default.
+	Timeout time.Duration
+}
+
+// IsMesonDirectory reports whether Meson has configured directory.
+func IsMesonDirectory(directory string) bool {
+	return isPresent(filepath.Join(directory, "meson-info"))
+}
+
+func isPresent(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+// LoadSuite asks ctest or meson for the tests. It fails if there is none.
+func LoadSuite(ctx context.Context, selection Selection) (*Suite, error) {
+	directory, err := filepath.Abs(selection.Directory)
+	if err == nil {
+		selection.Directory, err = filepath.EvalSymlinks(directory)
+	}
+	if err != nil {
+		return nil, err
+	}
+	suite := &Suite{Directory: selection.Directory}
+	switch {
+	case IsMesonDirectory(suite.Directory):
+		suite.SourceDirectory = readMesonSourceDirectory(suite.Directory)
+		suite.Tests, err = loadMesonTests(ctx, selection)
+	case isPresent(filepath.Join(suite.Directory, "CTestTestfile.cmake")):
+		suite.Tests, err = loadCTestTests(ctx, selection)
+	default:
+		err = fmt.Errorf("%s has neither CTestTestfile.cmake nor meson-info, expected a CMake build directory with enable_testing() or one of Meson", suite.Directory)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case len(suite.Tests) == 0 && selection.Pattern != "":
+		return nil, fmt.Errorf("no test of %s matches %q", suite.Directory, selection.Pattern)
+	case len(suite.Tests) == 0:
+		return nil, fmt.Errorf("%s has no tests", suite.Directory)
+	}
+	suite.sortTests()
+	return suite, nil
+}
+
+// readToolOutput returns the stdout of argv, or an error with its stderr.
+func readToolOutput(ctx context.Context, directory string, argv ...string) ([]byte, error) {
+	var stderr strings.Builder
+	command := exec.CommandContext(ctx, argv[0], argv[1:]...)
+	command.Dir, command.Stderr = directory, &stderr
+	output, err := command.Output()
+	if err != nil {
+		return nil, fmt.Errorf("%s cannot list the tests: %w\n%s", argv[0], err, strings.TrimSpace(stderr.String()))
+	}
+	return output, nil
+}
+
+// ApplyEnvironment returns base with the changes of the test.
+func (t *Test) ApplyEnvironment(base []string) (environment []string) {
+	isReplaced := map[string]bool{}
+	for _, entry := range slices.Concat(t.Env, t.UnsetNames) {
+		name, _, _ := strings.Cut(entry, "=")
+		isReplaced[name] = true
+	}
+	for _, entry := range base {
+		if name, _, _ := strings.Cut(entry, "="); !isReplaced[name] {
+			environment = append(environment, entry)
+		}
+	}
+	return append(environment, t.Env...)
+}
+
+// setEnvironment takes the new value of each variable, or nil to remove it.
+func (t *Test) setEnvironment(values map[string]*string) {
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		if values[name] == nil {
+			t.UnsetNames = append(t.UnsetNames, name)
+		} else {
+			t.Env = append(t.Env, name+"="+*values[name])
+		}
+	}
+}
+
+func convertSeconds(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second))
+}

@@ -1,0 +1,221 @@
+package clientagent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"syscall"
+	"time"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/limits"
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/command"
+	"allstop/internal/exec/commanddebug"
+	"allstop/internal/language/interpreter"
+)
+
+// CommandResult is the end of a command that ran on the client.
+type CommandResult struct {
+	command.Exit
+	// Output holds stdout and stderr, merged.
+	Output []byte
+	// TimedOut is set if RunCommandUntil has ended the command.
+	TimedOut bool
+}
+
+// localCommand is the command of a call.
+type localCommand struct {
+	argv    []string
+	process *command.Command
+	// final is nil until the command has ended. It has the output up to limits.RecordedOutputSize.
+	final    *pb.RecordedCommand
+	exitCode int
+}
+
+// hasFailed is false for a nil command.
+func (c *localCommand) hasFailed() bool { return c != nil && c.final != nil && c.exitCode != 0 }
+
+// getRecord returns the command with its output so far.
+func (c localCommand) getRecord() *pb.RecordedCommand {
+	if c.final != nil {
+		return c.final
+	}
+	output, _ := c.process.ReadOutput()
+	return newRecordedCommand(c.argv, output)
+}
+
+func newRecordedCommand(argv []string, output []byte) *pb.RecordedCommand {
+	recorded := &pb.RecordedCommand{Node: ids.ClientNode, Stdout: []byte(interpreter.ShortenText(string(output), limits.RecordedOutputSize))}
+	for _, argument := range argv {
+		recorded.Argv = append(recorded.Argv, toValidText(argument))
+	}
+	return recorded
+}
+
+// RunCommand runs process as the command of call, which must be one of run_on_client, and returns once it has ended and
+// the gate is open. A stop freezes it. The end of ctx kills it. Debuggers can still examine the most recent ones that have failed.
+func (a *Agent) RunCommand(ctx context.Context, call *Call, process command.Process) (CommandResult, error) {
+	return a.RunCommandUntil(ctx, call, process, nil)
+}
+
+// RunCommandUntil is RunCommand with a timeout. Once expired closes, it saves the processes for debuggers and kills them.
+func (a *Agent) RunCommandUntil(ctx context.Context, call *Call, process command.Process, expired <-chan struct{}) (result CommandResult, err error) {
+	if !call.IsCommand {
+		return result, errors.New("a command can run only for a call of run_on_client")
+	}
+	local := &localCommand{argv: process.Argv}
+	if local.process, err = a.config.Commands.NewCommand(); err != nil {
+		return result, err
+	}
+	defer local.process.Close()
+	subject := &commanddebug.Subject{Build: a.build, Thread: uint32(call.Thread), Command: local.process}
+	if err := a.RunEffect(ctx, func() {
+		a.calls.addCommand(call, local)
+		a.debugger.AddSubject(subject)
+	}); err != nil {
+		return result, err
+	}
+	defer context.AfterFunc(ctx, local.process.KillProcesses)()
+	err = local.process.StartProcess(ctx, process)
+	result.TimedOut = awaitCommand(ctx, local.process, expired)
+	result.Exit = local.process.GetExit()
+	result.Output, _ = local.process.ReadOutput()
+	// The gate opens at the latest when the agent has ended.
+	_ = a.RunEffect(context.Background(), func() {
+		a.calls.finishCommand(local, result)
+		if result.Code == 0 || err != nil || ctx.Err() != nil {
+			a.debugger.RemoveSubject(subject)
+			return
+		}
+		if subject.SetFailure(fmt.Sprint("failed with exit code ", result.Code)); result.TimedOut {
+			subject.SetFailure("timed out")
+		}
+		a.failures.Store(subject.Thread, process)
+		a.debugger.RetainSubject(subject)
+	})
+	if ctx.Err() != nil {
+		return result, ctx.Err()
+	}
+	return result, err
+}
+
+// awaitCommand returns once process is done, and reports whether expired has ended it.
+func awaitCommand(ctx context.Context, process *command.Command, expired <-chan struct{}) bool {
+	select {
+	case <-process.Done():
+		return false
+	case <-expired:
+	}
+	process.HoldProcesses()
+	select {
+	case <-process.GetHeldChannel():
+		if err := process.SaveProcesses(ctx); err != nil {
+			slog.Debug("cannot save the processes of a command that has timed out", "error", err)
+		}
+		process.KillProcesses()
+	case <-process.Done():
+	}
+	<-process.Done()
+	return process.GetExit().Code != 0
+}
+
+// interruptTimeout bounds the wait for commands to exit after the signal of SetEndSignal.
+const interruptTimeout = 5 * time.Second
+
+// SetEndSignal makes the agent send signal to its commands when it ends, and give them time to exit before it kills them.
+func (a *Agent) SetEndSignal(signal syscall.Signal) { a.endSignal.Store(int32(signal)) }
+
+func (a *Agent) interruptCommands() {
+	signal := syscall.Signal(a.endSignal.Load())
+	if signal == 0 {
+		return
+	}
+	processes := a.calls.listCommands()
+	a.config.Commands.ThawCommands()
+	for _, process := range processes {
+		process.SignalProcesses(signal)
+	}
+	timeout := time.After(interruptTimeout)
+	for _, process := range processes {
+		select {
+		case <-process.Done():
+		case <-timeout:
+			return
+		}
+	}
+}
+
+// listCommands returns those that have not ended.
+func (t *callTable) listCommands() []*command.Command {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Collect(maps.Keys(t.commandThreads))
+}
+
+func (t *callTable) addCommand(call *Call, local *localCommand) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	call.command, t.commandThreads[local.process] = local, call.Thread
+}
+
+func (t *callTable) finishCommand(local *localCommand, result CommandResult) {
+	final := newRecordedCommand(local.argv, result.Output)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.commandThreads, local.process)
+	local.final, local.exitCode = final, result.Code
+}
+
+// listCommandThreads returns the thread of each of commands, in ascending order.
+func (t *callTable) listCommandThreads(commands map[*command.Command]struct{}) (threads []uint32) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for process := range commands {
+		threads = append(threads, uint32(t.commandThreads[process]))
+	}
+	slices.Sort(threads)
+	return threads
+}
+
+// recordCommands returns the command of the latest call of thread, or of each thread if that is 0.
+func (t *callTable) recordCommands(thread ids.Thread) map[uint32]*pb.RecordedCommand {
+	commands := map[ids.Thread]localCommand{}
+	t.mutex.Lock()
+	for id, entry := range t.threads {
+		if entry.call != nil && entry.call.command != nil && (thread == 0 || thread == id) {
+			commands[id] = *entry.call.command
+		}
+	}
+	t.mutex.Unlock()
+	recorded := make(map[uint32]*pb.RecordedCommand, len(commands))
+	for id, local := range commands {
+		recorded[uint32(id)] = local.getRecord()
+	}
+	return recorded
+}
+
+func (a *Agent) inspectCommands(ctx context.Context, request *pb.InspectCommandsRequest) []*pb.NativeCommand {
+	var threads []uint32
+	for _, target := range request.Targets {
+		threads = append(threads, target.Thread)
+	}
+	return a.debugger.InspectThreads(ctx, a.build, threads, request.Detail)
+}
+
+// answerInspection serves a debugger's request for the scope Command, or for the client's part of a dump.
+func (a *Agent) answerInspection(request *pb.NodeRequest) *pb.NodeResponse {
+	response := &pb.NodeResponse{Id: request.Id}
+	if query := request.GetQuery(); query != nil {
+		response.Query = interpreter.QueryCommand(a.calls.recordCommands(ids.Thread(query.Thread))[query.Thread], query)
+	} else {
+		response.Dump = encodeDump(&pb.NodeDump{ClientCommands: a.calls.recordCommands(ids.Thread(request.GetDump().GetThread()))})
+	}
+	if !a.gate.isClosedSince(request.RunCount) {
+		return &pb.NodeResponse{Id: request.Id, Error: "the client has resumed since that stop"}
+	}
+	return response
+}

@@ -1,0 +1,66 @@
+package clientagent
+
+import (
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"allstop/internal/base/limits"
+	"allstop/internal/base/pb"
+	"allstop/internal/stop/epoch"
+)
+
+// applyDirective answers directive on the stream of s.
+func (a *Agent) applyDirective(s sender, directive *pb.Directive) {
+	receiveTime := time.Now()
+	status, ordered := a.gate.applyDirective(a.ctx, s.term, directive)
+	if status != nil {
+		s.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_GateStatus{GateStatus: status}})
+	}
+	if ordered != nil {
+		go a.confirmStop(s, ordered, receiveTime)
+	}
+}
+
+// confirmStop reports once no effect is in progress and all commands have frozen. If those take long, an earlier report names their threads.
+func (a *Agent) confirmStop(s sender, ordered *stop, receiveTime time.Time) {
+	if ordered.idle != nil {
+		select {
+		case <-ordered.idle:
+		case <-ordered.ctx.Done():
+		}
+	}
+	for timeout := time.After(epoch.ReportTimeout - time.Since(receiveTime)); ; {
+		report := ordered.report.CloneVT()
+		select {
+		case <-ordered.frozen:
+		case <-timeout:
+			report.UnconfirmedThreads = a.calls.listCommandThreads(a.config.Commands.ListUnconfirmed())
+		case <-ordered.ctx.Done():
+		}
+		// The next directive ends ctx before it thaws anything, so a list from after that is never sent.
+		if ordered.ctx.Err() != nil {
+			return
+		}
+		report.TotalNs = int64(time.Since(receiveTime))
+		report.FreezeNs = report.TotalNs
+		if report.Sequence == epoch.CutSequence {
+			dump := &pb.NodeDump{Report: report, ClientCommands: a.calls.recordCommands(0), Commands: a.debugger.InspectForCut(a.ctx, a.build)}
+			s.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Cut{Cut: encodeDump(dump)}})
+			return
+		}
+		s.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Report{Report: report}})
+		if len(report.UnconfirmedThreads) == 0 {
+			return
+		}
+	}
+}
+
+// encodeDump leaves out the native stacks of the last commands, as far as limits.ClientDumpSize requires.
+func encodeDump(dump *pb.NodeDump) *pb.StoredPart {
+	for size := dump.SizeVT(); size > limits.ClientDumpSize && len(dump.Commands) > 0; dump.Commands = dump.Commands[:len(dump.Commands)-1] {
+		size -= dump.Commands[len(dump.Commands)-1].SizeVT()
+	}
+	encoded, _ := dump.MarshalVT() // The generated encoder has no failure path.
+	return &pb.StoredPart{Content: s2.Encode(nil, encoded)}
+}

@@ -1,0 +1,330 @@
+package userfiles
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"allstop/internal/base/filestamp"
+	"allstop/internal/base/limits"
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/facts"
+	"allstop/internal/store/workspace"
+)
+
+const (
+	// maxLinkCount is the number of links after which the kernel fails a lookup.
+	maxLinkCount = 40
+	// credentialHeadSize is how much of a file is searched for a private key.
+	credentialHeadSize  = 4096
+	maxHashAttemptCount = 3
+)
+
+// monotonicTime orders observations. It is never 0.
+type monotonicTime int64
+
+var clockOrigin = time.Now()
+
+func readClock() monotonicTime { return monotonicTime(time.Since(clockOrigin)) + 1 }
+
+// pathNode is what the server knows about one path. Nodes form a tree, and are never removed.
+type pathNode struct {
+	// path is empty for "/".
+	path   string
+	parent *pathNode
+	// children maps a name to its *pathNode.
+	children sync.Map
+	// isExpected is set if the build may create the path or one below it, and isOutput once it has.
+	isExpected, isOutput atomic.Bool
+	// outputCount is at least the number of children with either flag, and at most twice that.
+	outputCount atomic.Int64
+	// hasCachedFilter is set if a cache may have a filter of this directory that has not been invalidated.
+	hasCachedFilter atomic.Bool
+	// access is nil unless the path was a directory at the last observation.
+	access atomic.Pointer[directoryAccess]
+
+	// uploadMutex serializes the uploads of a file, or of the groups in a directory.
+	uploadMutex sync.Mutex
+	// mutex may be taken before that of the server, and never before that of another node.
+	mutex sync.Mutex
+	// fact is nil before the first observation, and stamp is the status from which it was made.
+	fact            *pb.FileFact
+	stamp           filestamp.Stamp
+	isRacy          bool
+	observationTime monotonicTime
+	// isPending is set while fact describes an output that is not on the disk yet.
+	isPending bool
+	// isCached is set if fact has been part of an answer.
+	isCached bool
+	// digest is that of a regular file, and location is nil or the version of fact with its last upload.
+	digest   []byte
+	location *pb.FileFact
+	// names is nil unless the directory has been read, and listing is nil unless a command has listed it.
+	names   *directoryNames
+	listing *pb.FileFact
+}
+
+func isValidName(name string) bool {
+	return name != "" && name != "." && name != ".." && !strings.ContainsAny(name, "/\x00")
+}
+
+func (n *pathNode) getName() string { return n.path[len(n.parent.path)+1:] }
+
+func (n *pathNode) getChild(name string) *pathNode {
+	child, exists := n.children.Load(name)
+	if !exists {
+		created := &pathNode{path: n.path + "/" + name, parent: n}
+		child, _ = n.children.LoadOrStore(created.getName(), created)
+	}
+	return child.(*pathNode)
+}
+
+// setOutputFlag sets flag, which is isExpected or isOutput of n, and reports whether that has changed it.
+func (n *pathNode) setOutputFlag(flag *atomic.Bool) bool {
+	isNew := n.parent != nil && !flag.Swap(true)
+	if isNew {
+		n.parent.outputCount.Add(1)
+	}
+	return isNew
+}
+
+func (n *pathNode) getAccess() *directoryAccess { return n.access.Load() }
+
+func (n *pathNode) getDigest() []byte {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.isPending {
+		return bytes.Clone(n.fact.Artifact.GetDigest())
+	}
+	return bytes.Clone(n.digest)
+}
+
+func (n *pathNode) hasPendingFact() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.isPending
+}
+
+// findNode follows no link, and skips what is no file name.
+func (s *Server) findNode(path string) *pathNode {
+	node := s.top
+	for name := range strings.SplitSeq(path, "/") {
+		if isValidName(name) {
+			node = node.getChild(name)
+		}
+	}
+	return node
+}
+
+// walkPath looks up name from the directory start as the kernel would, and passes each component to visit. It returns
+// nil if the lookup fails before the last one. The facts have been true since notBefore.
+func (s *Server) walkPath(start *pathNode, name string, notBefore monotonicTime, visit func(*pathNode, *pb.FileFact)) (*pathNode, *pb.FileFact) {
+	node, fact := start, s.observeNode(start, notBefore)
+	for linkCount := 0; name != ""; {
+		component, rest, _ := strings.Cut(name, "/")
+		if name = rest; component == "" || component == "." {
+			continue
+		}
+		if fact.Kind != pb.FileKind_FILE_KIND_DIRECTORY || linkCount > maxLinkCount || component != ".." && !isValidName(component) {
+			return nil, nil
+		}
+		if component != ".." {
+			node = node.getChild(component)
+			fact = s.observeNode(node, notBefore)
+			if visit(node, fact); fact.Kind != pb.FileKind_FILE_KIND_LINK {
+				continue
+			}
+			linkCount, name = linkCount+1, fact.Text+"/"+rest
+		}
+		if component != ".." && fact.Text[0] == '/' || node == s.top {
+			node = s.top
+		} else {
+			node = node.parent
+		}
+		fact = s.observeNode(node, notBefore)
+	}
+	return node, fact
+}
+
+// observeNode returns a fact that has been true at some time since notBefore. A path below anything but a directory is absent.
+func (s *Server) observeNode(node *pathNode, notBefore monotonicTime) *pb.FileFact {
+	node.mutex.Lock()
+	if node.observationTime >= notBefore {
+		defer node.mutex.Unlock()
+		return node.fact
+	}
+	node.mutex.Unlock()
+	var access *directoryAccess
+	if node != s.top && s.observeNode(node.parent, notBefore).Kind == pb.FileKind_FILE_KIND_DIRECTORY {
+		access = node.parent.getAccess()
+	}
+	node.mutex.Lock()
+	defer node.mutex.Unlock()
+	return s.observeLocked(node, access, notBefore)
+}
+
+// observeLocked is observeNode in a directory with parentAccess, which is nil if the parent is no directory.
+func (s *Server) observeLocked(node *pathNode, parentAccess *directoryAccess, notBefore monotonicTime) *pb.FileFact {
+	if node.observationTime >= notBefore {
+		return node.fact
+	}
+	node.observationTime = readClock()
+	if !node.isPending {
+		if fact := s.readFact(node, parentAccess); fact != nil {
+			s.replaceFact(node, fact)
+		}
+	}
+	if node.fact.Kind == pb.FileKind_FILE_KIND_DIRECTORY {
+		node.access.Store(s.computeAccess(node, parentAccess))
+	} else {
+		node.access.Store(nil)
+	}
+	return node.fact
+}
+
+func isSameFact(a, b *pb.FileFact) bool {
+	return a != nil && a.Kind == b.Kind && a.Permissions == b.Permissions && a.Size == b.Size && a.ModifiedNs == b.ModifiedNs &&
+		a.Text == b.Text && bytes.Equal(a.Proof, b.Proof)
+}
+
+// replaceFact keeps the id of an equal fact, unless fact brings its content. It needs the lock of node.
+func (s *Server) replaceFact(node *pathNode, fact *pb.FileFact) {
+	if isSameFact(node.fact, fact) && fact.Artifact == nil {
+		return
+	}
+	if node.fact, node.location = s.issueFact(node, fact), nil; node.isCached {
+		node.isCached = false
+		s.invalidatePath(node.path)
+	}
+}
+
+func newWithheldFact(reason string) *pb.FileFact {
+	return &pb.FileFact{Kind: pb.FileKind_FILE_KIND_WITHHELD, Text: "the client does not send it, because " + reason}
+}
+
+func isAbsenceError(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ENAMETOOLONG)
+}
+
+func isRegularOrAbsent(path string) bool {
+	info, err := os.Lstat(path)
+	return isAbsenceError(err) || err == nil && info.Mode().IsRegular() && filestamp.CountLinks(info) == 1
+}
+
+func matchesFile(fact *pb.FileFact, info fs.FileInfo) bool {
+	return info.Mode() == fs.FileMode(fact.Permissions) && info.Size() == fact.Size && info.ModTime().UnixNano() == fact.ModifiedNs
+}
+
+// readFact returns nil if the status of node shows that its fact is still true.
+func (s *Server) readFact(node *pathNode, parentAccess *directoryAccess) *pb.FileFact {
+	if parentAccess == nil && node != s.top {
+		node.stamp = filestamp.Stamp{}
+		return &pb.FileFact{}
+	}
+	for range maxHashAttemptCount {
+		info, err := os.Lstat(node.getSystemPath())
+		if err != nil {
+			if node.stamp = (filestamp.Stamp{}); isAbsenceError(err) {
+				return &pb.FileFact{}
+			}
+			return newWithheldFact(err.Error())
+		}
+		// A later job may have named a withheld path.
+		stamp := filestamp.NewStamp(info)
+		if stamp == node.stamp && !node.isRacy && node.fact.Kind != pb.FileKind_FILE_KIND_WITHHELD {
+			return nil
+		}
+		if node.stamp, node.isRacy = stamp, stamp.IsRacy(); node == s.top {
+			return nil
+		}
+		if fact := s.describeFile(node, parentAccess); fact != nil {
+			return fact
+		}
+	}
+	return newWithheldFact("it keeps changing")
+}
+
+func (n *pathNode) getSystemPath() string {
+	if n.path == "" {
+		return "/"
+	}
+	return n.path
+}
+
+// describeFile returns the fact for node.stamp, or nil if the path no longer has that stamp.
+func (s *Server) describeFile(node *pathNode, parentAccess *directoryAccess) *pb.FileFact {
+	stamp := node.stamp
+	if reason := s.findWithholdingReason(node, parentAccess); reason != "" {
+		return newWithheldFact(reason)
+	}
+	fact := &pb.FileFact{Kind: convertFileType(stamp.GetType()), Permissions: stamp.Mode & 0o777}
+	switch fact.Kind {
+	case pb.FileKind_FILE_KIND_WITHHELD:
+		return newWithheldFact("it is a device, socket or FIFO")
+	case pb.FileKind_FILE_KIND_LINK:
+		var err error
+		if fact.Text, err = os.Readlink(node.path); err != nil {
+			return nil
+		}
+		if fact.Permissions = 0; parentAccess.isRevealed || parentAccess.isPublic {
+			s.policy.revealLinkTarget(node.path)
+		}
+	case pb.FileKind_FILE_KIND_REGULAR:
+		if stamp.Size > limits.ArtifactSize {
+			return newWithheldFact("it is larger than an artifact may be")
+		}
+		fact.Size, fact.ModifiedNs = stamp.Size, stamp.ModifiedNs
+		if remembered := s.state.findFile(node.path, stamp); remembered != nil {
+			fact.Proof, node.digest = remembered.Proof, remembered.Artifact.Digest
+			return fact
+		}
+		return s.hashFile(node, fact)
+	}
+	return fact
+}
+
+func convertFileType(mode fs.FileMode) pb.FileKind {
+	switch mode.Type() {
+	case 0:
+		return pb.FileKind_FILE_KIND_REGULAR
+	case fs.ModeDir:
+		return pb.FileKind_FILE_KIND_DIRECTORY
+	case fs.ModeSymlink:
+		return pb.FileKind_FILE_KIND_LINK
+	}
+	return pb.FileKind_FILE_KIND_WITHHELD
+}
+
+// hashFile completes fact, as describeFile does.
+func (s *Server) hashFile(node *pathNode, fact *pb.FileFact) *pb.FileFact {
+	file, err := filestamp.OpenFile(node.path)
+	if isAbsenceError(err) {
+		return nil
+	} else if err != nil {
+		return newWithheldFact(err.Error())
+	}
+	defer file.Close()
+	head, hasher := make([]byte, min(fact.Size, credentialHeadSize)), facts.NewHasher()
+	if _, err = io.ReadFull(io.TeeReader(file, hasher), head); err == nil && fact.Size > credentialHeadSize {
+		_, err = hasher.AddContent(file)
+	}
+	if info, statErr := file.Stat(); statErr != nil || filestamp.NewStamp(info) != node.stamp {
+		return nil
+	} else if err != nil {
+		return newWithheldFact(err.Error())
+	} else if workspace.IsCredentialContent(head) {
+		return newWithheldFact("it holds a private key")
+	}
+	digest, secret := hasher.FinishContent()
+	if node.digest, fact.Proof = digest, secret.ComputeProof(s.config.User); !node.isRacy {
+		s.state.rememberFile(node.path, node.stamp, fact.Proof, &pb.ArtifactRef{Digest: digest, Size: fact.Size})
+	}
+	return fact
+}

@@ -1,0 +1,166 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"allstop/internal/base/pb"
+)
+
+// ErrUnsafeChange means that a change of the members would leave the group without a quorum.
+var ErrUnsafeChange = errors.New("the change would leave no quorum")
+
+// memberChange replaces or, with ConfChangeRemoveNode, removes one member.
+type memberChange struct {
+	kind   raftpb.ConfChangeType
+	member *pb.RaftMember
+}
+
+// AddMember adds a learner, waits until it is ready, and makes it a voter. For an existing member it
+// changes the address.
+func (n *Node) AddMember(ctx context.Context, name, address string) error {
+	return n.changeMembers(ctx, func(status *Status) (*memberChange, bool, error) {
+		member, found := status.FindMember(name)
+		switch {
+		case !found:
+			return &memberChange{raftpb.ConfChangeAddLearnerNode, &pb.RaftMember{Name: name, Address: address, Learner: true}}, false, nil
+		case member.Address != address:
+			return &memberChange{raftpb.ConfChangeUpdateNode, &pb.RaftMember{Name: name, Address: address, Learner: member.Learner}}, false, nil
+		case member.Learner && member.Ready:
+			return &memberChange{raftpb.ConfChangeAddNode, &pb.RaftMember{Name: name, Address: address}}, false, nil
+		}
+		return nil, !member.Learner, nil
+	})
+}
+
+// RemoveMember removes a member, if there is one of that name.
+func (n *Node) RemoveMember(ctx context.Context, name string) error {
+	return n.changeMembers(ctx, func(status *Status) (*memberChange, bool, error) {
+		if _, found := status.FindMember(name); !found {
+			return nil, true, nil
+		}
+		voterCount, readyCount, failedCount := 0, 0, 0
+		for _, member := range status.Members {
+			if member.Name != name && !member.Learner {
+				voterCount++
+				if member.Ready {
+					readyCount++
+				} else if member.Failed {
+					failedCount++
+				}
+			}
+		}
+		if voterCount-failedCount <= voterCount/2 {
+			return nil, false, fmt.Errorf("%w: without %s, %d of %d voters are ready", ErrUnsafeChange, name, readyCount, voterCount)
+		}
+		if readyCount <= voterCount/2 {
+			return nil, false, nil // Each other voter is ready or failed within failureTicks.
+		}
+		return &memberChange{raftpb.ConfChangeRemoveNode, &pb.RaftMember{Name: name}}, false, nil
+	})
+}
+
+// changeMembers proposes the changes that plan derives from the status, until plan is done or fails.
+// A change applies only to the configuration that it was planned for, so repeating it is safe.
+func (n *Node) changeMembers(ctx context.Context, plan func(*Status) (change *memberChange, done bool, err error)) error {
+	if err := n.SynchronizeState(ctx); err != nil {
+		return err
+	}
+	for {
+		status, changed := n.GetStatus()
+		if len(status.Members) == 0 {
+			return ErrStopped
+		}
+		change, done, err := plan(status)
+		if done || err != nil {
+			return err
+		}
+		if change != nil {
+			if err := n.proposeMemberChange(ctx, status, change); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-changed:
+		case <-time.After(proposalRetryTicks * tickInterval):
+		}
+	}
+}
+
+func (n *Node) proposeMemberChange(ctx context.Context, status *Status, change *memberChange) error {
+	next := &pb.RaftConfigurationChange{PreviousIndex: status.ConfigurationIndex}
+	for _, member := range status.Members {
+		if member.Name != change.member.Name {
+			next.Members = append(next.Members, &pb.RaftMember{Name: member.Name, Address: member.Address, Learner: member.Learner})
+		}
+	}
+	if change.kind != raftpb.ConfChangeRemoveNode {
+		next.Members = append(next.Members, change.member)
+	}
+	slices.SortFunc(next.Members, func(first, second *pb.RaftMember) int { return cmp.Compare(first.Name, second.Name) })
+	data, err := next.MarshalVT()
+	if err != nil {
+		return err
+	}
+	confChange := &raftpb.ConfChange{Type: change.kind.Enum(), NodeId: new(computeMemberID(change.member.Name)), Context: data}
+	// A dropped change is repeated like a lost one.
+	return n.submitAction(ctx, func() { _ = n.raft.ProposeConfChange(confChange) })
+}
+
+func (n *Node) applyConfigurationChange(entry *raftpb.Entry) error {
+	confChange, change := &raftpb.ConfChange{}, &pb.RaftConfigurationChange{}
+	if err := proto.Unmarshal(entry.Data, confChange); err != nil {
+		return err
+	}
+	if err := change.UnmarshalVT(confChange.Context); err != nil {
+		return err
+	}
+	if change.PreviousIndex != n.applied.configuration.Index {
+		return nil
+	}
+	n.applied.confState = n.raft.ApplyConfChange(confChange)
+	n.applied.configuration = &pb.RaftConfiguration{Index: entry.GetIndex(), Members: change.Members}
+	slog.Info("controllers changed", "voters", listVoters(change.Members), "member_count", len(change.Members))
+	return nil
+}
+
+// getNewestConfiguration returns the newest configuration that this member or a peer has applied, or nil.
+func (n *Node) getNewestConfiguration() *pb.RaftConfiguration {
+	if n.network.newestConfiguration.GetIndex() > n.applied.configuration.GetIndex() {
+		return n.network.newestConfiguration
+	}
+	return n.applied.configuration
+}
+
+func (n *Node) describeNonMembership() string {
+	return fmt.Sprintf("%s is not one of the pool's controllers (%s); an administrator must add it",
+		n.config.Name, strings.Join(listVoters(n.getNewestConfiguration().Members), ", "))
+}
+
+func findMember(members []*pb.RaftMember, name string) *pb.RaftMember {
+	if index := slices.IndexFunc(members, func(member *pb.RaftMember) bool { return member.Name == name }); index >= 0 {
+		return members[index]
+	}
+	return nil
+}
+
+func listVoters(members []*pb.RaftMember) []string {
+	var names []string
+	for _, member := range members {
+		if !member.Learner {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,86 @@
+package controller
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/control/coordinator"
+)
+
+// buildService passes requests to the coordinator, and answers from the record for a build that has none.
+type buildService struct {
+	pb.UnsafeBuildServiceServer
+	controller *controller
+}
+
+func (s *buildService) WatchBuild(request *pb.WatchBuildRequest, stream grpc.ServerStreamingServer[pb.BuildProgress]) error {
+	c, ctx := s.controller, stream.Context()
+	access, err := c.routeBuild(ctx, request.Build)
+	if err != nil {
+		return err
+	}
+	send := authorizeStream(c, access, func(progress *pb.BuildProgress) error {
+		if progress.Status != nil {
+			progress = &pb.BuildProgress{Lines: progress.Lines, Spans: progress.Spans, Status: c.addCoordinatorAddress(progress.Status)}
+		}
+		return stream.Send(progress)
+	})
+	if access.record.Queued {
+		if err := send(&pb.BuildProgress{Status: c.describeBuild(access.record)}); err != nil || !request.Follow {
+			return err
+		}
+		if access, err = c.routeAdmittedBuild(ctx, request.Build); err != nil {
+			return err
+		}
+	}
+	if access.record.End != nil {
+		if request.Follow {
+			if err := c.waitForLastCoordinator(ctx, access.record); err != nil {
+				return err
+			}
+		}
+		return coordinator.WatchEndedBuild(ctx, access.record, c.artifacts, request, send)
+	}
+	return access.coordinator.WatchBuild(ctx, request, send)
+}
+
+func (s *buildService) GetTrace(request *pb.BuildRequest, stream grpc.ServerStreamingServer[pb.TraceSegment]) error {
+	c, ctx := s.controller, stream.Context()
+	access, err := c.routeBuild(ctx, request.Build)
+	if err != nil {
+		return err
+	}
+	if access.coordinator == nil {
+		return coordinator.SendSavedTrace(ctx, access.record, c.artifacts, stream.Send)
+	}
+	return access.coordinator.SendTrace(ctx, stream.Send)
+}
+
+func (s *buildService) KillBuild(ctx context.Context, request *pb.BuildRequest) (*pb.BuildStatus, error) {
+	c := s.controller
+	access, err := c.routeBuild(ctx, request.Build)
+	if err != nil {
+		return nil, err
+	}
+	if access.record.End == nil {
+		if err := c.auditAccess(ctx, access, "kill", ""); err != nil {
+			return nil, err
+		}
+	}
+	if access.record.Queued {
+		cancellation := &pb.QueuedBuildCancellation{Build: request.Build, User: access.user.Name}
+		if _, err := c.applyClientCommand(ctx, &pb.PoolCommand{Kind: &pb.PoolCommand_CancelQueuedBuild{CancelQueuedBuild: cancellation}}); err != nil {
+			return nil, err
+		}
+		// The build has either ended or left the queue.
+		if access, err = c.routeBuild(ctx, request.Build); err != nil {
+			return nil, err
+		}
+	}
+	if access.record.End != nil {
+		return c.describeBuild(access.record), c.waitForLastCoordinator(ctx, access.record)
+	}
+	return access.coordinator.KillBuild(ctx, access.user.Name)
+}

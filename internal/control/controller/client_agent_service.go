@@ -1,0 +1,42 @@
+package controller
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"allstop/internal/base/pb"
+)
+
+// clientAgentService admits the process that has submitted a build as its client agent.
+type clientAgentService struct {
+	pb.UnsafeClientAgentServiceServer
+	controller *controller
+}
+
+func (s *clientAgentService) JoinBuild(stream grpc.BidiStreamingServer[pb.ClientFrameBatch, pb.ControllerFrameBatch]) error {
+	if _, err := authenticateUser(stream.Context()); err != nil {
+		return err
+	}
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	hello := first.Hello
+	access, err := s.controller.routeAdmittedBuild(stream.Context(), hello.GetBuild())
+	if err != nil {
+		return err
+	}
+	record, digest := access.record, sha256.Sum256(hello.GetKey())
+	if access.user.Name != record.Owner || subtle.ConstantTimeCompare(digest[:], record.Options.GetClientKeyDigest()) != 1 {
+		return status.Errorf(codes.PermissionDenied, "only the process that submitted build b-%d can be its client agent", record.Id)
+	}
+	if record.End != nil {
+		end := &pb.ControllerFrame{Build: record.Id, Term: record.Term, Kind: &pb.ControllerFrame_End{End: true}}
+		return stream.Send(&pb.ControllerFrameBatch{Frames: []*pb.ControllerFrame{end}})
+	}
+	return access.coordinator.ServeClient(stream, hello.GetIsControl())
+}

@@ -1,0 +1,136 @@
+package controller
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/control/consensus"
+)
+
+const (
+	// maintenanceInterval is the period of the checks that no event triggers.
+	maintenanceInterval = time.Second
+	// maintenanceDelay follows a round with commands, so that a burst of registrations forms few batches.
+	maintenanceDelay = 10 * time.Millisecond
+	// reservationTimeout is how long an upload may take before its build is submitted.
+	reservationTimeout = 12 * time.Hour
+)
+
+func (c *controller) requestMaintenance() { c.maintenanceNeeded.NotifyReceiver() }
+
+// runMaintenance proposes the changes that no client asks for, until ctx ends. Each round derives them
+// from the present state, so one that fails or is refused needs no handling.
+func (c *controller) runMaintenance(ctx context.Context) {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for {
+		isTick := false
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.maintenanceNeeded:
+		case <-ticker.C:
+			isTick = true
+		}
+		status, _ := c.raft.GetStatus()
+		if !status.Ready {
+			continue
+		}
+		commands := c.planFailovers(status)
+		for _, record := range c.registry.ListUnregistered() {
+			commands = append(commands, &pb.PoolCommand{Kind: &pb.PoolCommand_RegisterNode{RegisterNode: record}})
+		}
+		if isTick {
+			commands = slices.Concat(commands, c.planHandovers(ctx), c.planExpiry(status))
+			c.updateOwnAddress(ctx, status)
+			c.reportLostState(ctx)
+		}
+		if len(commands) > 0 {
+			c.applyCommands(ctx, commands)
+			time.Sleep(maintenanceDelay)
+		}
+	}
+}
+
+// applyCommands proposes commands concurrently, so that they share Raft entries.
+func (c *controller) applyCommands(ctx context.Context, commands []*pb.PoolCommand) {
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for _, command := range commands {
+		group.Go(func() {
+			if _, err := c.applyCommand(ctx, command); err != nil {
+				slog.Debug("maintenance command failed", "error", err)
+			}
+		})
+	}
+	group.Wait()
+	c.reconcileState()
+}
+
+// planFailovers gives a new term to the builds whose term on this controller is over and, on the
+// leader, to those of controllers that have failed or were removed.
+func (c *controller) planFailovers(status *consensus.Status) []*pb.PoolCommand {
+	var commands []*pb.PoolCommand
+	for _, record := range c.state.ListUnendedBuilds() {
+		switch member, found := status.FindMember(record.Coordinator); {
+		case c.coordinators.isTermOver(record):
+			commands = append(commands, buildAssignment(record, []string{c.name}))
+		case status.Leader == c.name && (!found || member.Failed):
+			commands = append(commands, buildAssignment(record, c.listCoordinatorCandidates(status)))
+		}
+	}
+	return commands
+}
+
+// buildAssignment returns the command that gives the term after the record's to one of controllers.
+func buildAssignment(record *pb.BuildRecord, controllers []string) *pb.PoolCommand {
+	assignment := &pb.CoordinatorAssignment{Build: record.Id, PreviousTerm: record.Term, Controllers: controllers}
+	return &pb.PoolCommand{Kind: &pb.PoolCommand_AssignCoordinator{AssignCoordinator: assignment}}
+}
+
+// listCoordinatorCandidates returns this controller, then the other voters that are ready.
+func (c *controller) listCoordinatorCandidates(status *consensus.Status) []string {
+	names := []string{c.name}
+	for _, member := range c.listReadyPeers(status) {
+		names = append(names, member.Name)
+	}
+	return names
+}
+
+func (c *controller) planExpiry(status *consensus.Status) []*pb.PoolCommand {
+	expiry := &pb.BuildExpiry{
+		EndedBeforeUnixMs:    time.Now().Add(-c.config.Retention).UnixMilli(),
+		ReservedBeforeUnixMs: time.Now().Add(-reservationTimeout).UnixMilli(),
+	}
+	if status.Leader != c.name || !c.state.HasExpiringBuilds(expiry) {
+		return nil
+	}
+	return []*pb.PoolCommand{{Kind: &pb.PoolCommand_ExpireBuilds{ExpireBuilds: expiry}}}
+}
+
+// updateOwnAddress stores the advertised address, which clients and nodes learn from the Raft group.
+func (c *controller) updateOwnAddress(ctx context.Context, status *consensus.Status) {
+	if member, found := status.FindMember(c.name); !found || member.Address == c.config.AdvertiseAddress {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	if err := c.raft.AddMember(ctx, c.name, c.config.AdvertiseAddress); err != nil {
+		slog.Warn("cannot store the advertised address", "address", c.config.AdvertiseAddress, "error", err)
+	}
+}
+
+// reportLostState logs an error if a node has seen a newer state than the quorum has. That happens only
+// if no disk kept it, as when the sole controller was restored from a backup.
+func (c *controller) reportLostState(ctx context.Context) {
+	nodeIndex := c.registry.GetHighestSubscribedIndex()
+	if nodeIndex > c.state.GetViewIndex() && c.SynchronizeState(ctx) == nil && nodeIndex > c.state.GetViewIndex() {
+		slog.Error("the controllers have lost state that a node has seen; restore it, or restart all nodes to accept the loss",
+			"node_view_index", nodeIndex, "view_index", c.state.GetViewIndex())
+	}
+}

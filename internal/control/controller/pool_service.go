@@ -1,0 +1,181 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"allstop/internal/base/limits"
+	"allstop/internal/base/pb"
+	"allstop/internal/control/poolstate"
+	"allstop/internal/net/identity"
+)
+
+// poolService serves the requests of users that need no coordinator.
+type poolService struct {
+	pb.UnsafePoolServiceServer
+	controller *controller
+	lastCheck  nodeCheckResult
+}
+
+func (s *poolService) SubmitBuild(ctx context.Context, request *pb.SubmitBuildRequest) (*pb.BuildStatus, error) {
+	c := s.controller
+	user, err := c.synchronizeForUser(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.checkSubmission(ctx, user, request); err != nil {
+		return nil, err
+	}
+	request.Program.Owner = user.Name
+	raftStatus, _ := c.raft.GetStatus()
+	auditRecord := newAuditRecord(user, "submit", 0, poolstate.FormatBuildName(request.Program))
+	result, err := c.applyAuditedCommand(ctx, auditRecord, &pb.PoolCommand{Kind: &pb.PoolCommand_SubmitBuild{SubmitBuild: &pb.BuildSubmission{
+		Owner:            user.Name,
+		Request:          request,
+		Controllers:      c.listCoordinatorCandidates(raftStatus),
+		MaxRunningBuilds: uint32(c.config.MaxRunningBuilds),
+	}}})
+	if err != nil {
+		return nil, err
+	}
+	return c.describeBuild(result.Record), nil
+}
+
+func (s *poolService) checkSubmission(ctx context.Context, user identity.Identity, request *pb.SubmitBuildRequest) error {
+	if err := checkUploadID(request.UploadId); err != nil {
+		return err
+	}
+	if len(request.Program.GetModules()) == 0 {
+		return status.Error(codes.InvalidArgument, "the program has no modules")
+	}
+	if size := request.SizeVT(); size > limits.SubmissionSize {
+		return status.Errorf(codes.InvalidArgument, "the program and its parameters have %d bytes, and the limit is %d", size, limits.SubmissionSize)
+	}
+	if request.Program.Workspace == nil {
+		return nil
+	}
+	build, found := s.controller.state.FindReservation(user.Name, request.UploadId)
+	if !found {
+		return status.Errorf(codes.FailedPrecondition, "upload %q of the workspace is unknown or has expired; run the build again", request.UploadId)
+	}
+	return s.controller.artifacts.CheckWorkspace(ctx, build, request.Program.Workspace)
+}
+
+func (s *poolService) GetBuild(ctx context.Context, request *pb.BuildRequest) (*pb.BuildStatus, error) {
+	access, err := s.controller.readBuild(ctx, request.Build)
+	if err != nil {
+		return nil, err
+	}
+	return s.controller.describeBuilds(ctx, access.record)[0], nil
+}
+
+func (s *poolService) ListBuilds(ctx context.Context, _ *pb.Empty) (*pb.BuildList, error) {
+	c := s.controller
+	user, err := c.synchronizeForUser(ctx)
+	if err != nil {
+		return nil, err
+	}
+	statuses := c.describeBuilds(ctx, c.state.ListBuilds()...)
+	for _, buildStatus := range statuses {
+		canRead := c.CanReadBuild(user, buildStatus.Build)
+		if end := buildStatus.End; end != nil {
+			buildStatus.End = &pb.BuildEnd{State: end.State, EndTimeUnixMs: end.EndTimeUnixMs, ThreadCount: end.ThreadCount, DroppedMessageCount: end.DroppedMessageCount}
+			if canRead {
+				buildStatus.End.Error = end.Error
+			}
+		}
+	}
+	return &pb.BuildList{Builds: statuses}, nil
+}
+
+func (s *poolService) ListNodes(ctx context.Context, _ *pb.Empty) (*pb.NodeList, error) {
+	if _, err := s.controller.synchronizeForUser(ctx); err != nil {
+		return nil, err
+	}
+	return &pb.NodeList{Nodes: s.controller.describeNodes(ctx)}, nil
+}
+
+func (s *poolService) ListControllers(ctx context.Context, _ *pb.Empty) (*pb.ControllerList, error) {
+	if _, err := s.controller.synchronizeForUser(ctx); err != nil {
+		return nil, err
+	}
+	return s.controller.listControllers(), nil
+}
+
+func (c *controller) listControllers() *pb.ControllerList {
+	buildCounts := map[string]uint32{}
+	for _, record := range c.state.ListUnendedBuilds() {
+		buildCounts[record.Coordinator]++
+	}
+	list := &pb.ControllerList{}
+	raftStatus, _ := c.raft.GetStatus()
+	for _, member := range raftStatus.Members {
+		list.Controllers = append(list.Controllers, &pb.ControllerStatus{
+			Name:       member.Name,
+			Address:    member.Address,
+			Leader:     member.Name == raftStatus.Leader,
+			Ready:      member.Ready,
+			Learner:    member.Learner,
+			BuildCount: buildCounts[member.Name],
+		})
+	}
+	return list
+}
+
+func (s *poolService) ShareBuild(ctx context.Context, request *pb.ShareBuildRequest) (*pb.ShareBuildResponse, error) {
+	c := s.controller
+	access, err := c.readBuild(ctx, request.Build)
+	if err != nil {
+		return nil, err
+	}
+	users := slices.Concat(request.AddedUsers, request.RemovedUsers)
+	if len(users) == 0 {
+		return &pb.ShareBuildResponse{SharedWith: access.record.SharedWith}, nil
+	}
+	if access.user.Role != identity.RoleAdministrator && access.user.Name != access.record.Owner {
+		return nil, status.Errorf(codes.PermissionDenied, "only its owner %s or an administrator can share build b-%d", access.record.Owner, request.Build)
+	}
+	if len(users) > limits.SharedUserCount {
+		return nil, status.Errorf(codes.InvalidArgument, "the request names %d users, and the limit is %d", len(users), limits.SharedUserCount)
+	}
+	for _, user := range users {
+		if err := checkSubject(identity.RoleUser, user); err != nil {
+			return nil, err
+		}
+	}
+	auditRecord := newAuditRecord(access.user, "share", request.Build, fmt.Sprintf("added %v, removed %v", request.AddedUsers, request.RemovedUsers))
+	result, err := c.applyAuditedCommand(ctx, auditRecord, &pb.PoolCommand{Kind: &pb.PoolCommand_ShareBuild{ShareBuild: request}})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.ShareBuildResponse{SharedWith: result.Record.SharedWith}, nil
+}
+
+func (s *poolService) ListAuditRecords(ctx context.Context, request *pb.BuildRequest) (*pb.AuditRecordList, error) {
+	c := s.controller
+	var err error
+	if request.Build == 0 {
+		_, err = c.synchronizeFor(ctx, identity.RoleAdministrator)
+	} else {
+		_, err = c.readBuild(ctx, request.Build)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := c.waitForAuditWrites(ctx); err != nil {
+		return nil, err
+	}
+	return &pb.AuditRecordList{Records: c.state.ListAuditRecords(request.Build)}, nil
+}
+
+// checkSubject refuses a role or name that no credential can have.
+func checkSubject(role identity.Role, name string) error {
+	if err := identity.ValidateSubject(role, name); err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	return nil
+}

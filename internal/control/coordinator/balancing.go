@@ -1,0 +1,177 @@
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/threads/shard"
+)
+
+// reservationTimeout is when slots count as free again if the threads ordered to them have not arrived.
+const reservationTimeout = 200 * time.Millisecond
+
+// slotTable is a build's view of the CPU slots of its nodes. It decides which waiting threads move where, and has no I/O.
+//
+// A node sends a status when a command of this build starts or ends. Its heartbeats add what other builds take and free.
+type slotTable struct {
+	nodes  map[ids.Node]*nodeSlots
+	shards []shardSlots
+}
+
+// nodeSlots is a node's last statement about its slots, less the moves ordered since.
+type nodeSlots struct {
+	// status is nil if the node takes no threads.
+	status                   *pb.NodeStatus
+	version                  uint64
+	freeCount, reservedCount uint32
+	reservationTime          time.Time
+	movableCounts            map[uint32]uint32
+	maxPriority              uint32
+}
+
+type shardSlots struct {
+	record *pb.Shard
+	// selectorKey is the formatted selector. Threads move only between shards with the same.
+	selectorKey string
+	node        *nodeSlots
+}
+
+// move is an order for the node that has the thread.
+type move struct {
+	node  ids.Node
+	order *pb.MoveOrder
+}
+
+// shortage is the number of threads with one selector that wait, and for which the build's nodes have no free slot.
+type shortage struct {
+	selector map[string]string
+	count    int
+}
+
+func (t *slotTable) setShards(shards []*pb.Shard) {
+	previous := t.nodes
+	t.nodes, t.shards = make(map[ids.Node]*nodeSlots, len(shards)), t.shards[:0]
+	for _, record := range shards {
+		if owner := record.Current.GetOwner(); owner != nil {
+			t.nodes[owner.Name] = cmp.Or(t.nodes[owner.Name], previous[owner.Name], &nodeSlots{})
+			t.shards = append(t.shards, shardSlots{record, shard.FormatLabels(record.Selector), t.nodes[owner.Name]})
+		}
+	}
+}
+
+// applyHeartbeats takes the health and the free slots of each node from nodes.
+func (t *slotTable) applyHeartbeats(nodes nodeIndex) {
+	for _, entry := range t.shards {
+		node, status := entry.node, nodes.findStatus(entry.record.Current.Owner)
+		if node.status = status; !isUsable(status) || status.Impairment != nil {
+			node.status = nil
+		} else if free := status.Load.GetFreeSlots(); free.GetVersion() > node.version {
+			node.version, node.freeCount = free.Version, free.Count
+		}
+	}
+}
+
+func (t *slotTable) applyStatus(name ids.Node, status *pb.SlotStatus) {
+	if node := t.nodes[name]; node != nil {
+		*node = nodeSlots{
+			status: node.status, version: status.FreeSlots.GetVersion(), freeCount: status.FreeSlots.GetCount(),
+			movableCounts: status.MovableCounts, maxPriority: status.MaxPriority,
+		}
+	}
+}
+
+func (n *nodeSlots) countAvailableSlots(now time.Time) uint32 {
+	if n.status == nil || n.freeCount == 0 {
+		return 0
+	}
+	if now.Sub(n.reservationTime) >= reservationTimeout {
+		n.reservedCount = 0
+	}
+	return n.freeCount - min(n.reservedCount, n.freeCount)
+}
+
+func (n *nodeSlots) reserveSlot(now time.Time) {
+	n.reservedCount, n.reservationTime = n.reservedCount+1, now
+}
+
+func (s shardSlots) countMovableThreads() uint32 { return s.node.movableCounts[s.record.Id] }
+
+// planMoves gives each free slot a waiting thread. The most urgent threads go to the least busy nodes, and among those to the fastest.
+func (t *slotTable) planMoves(now time.Time) (moves []move) {
+	var sources, targets []shardSlots
+	for _, entry := range t.shards {
+		if entry.countMovableThreads() > 0 {
+			sources = append(sources, entry)
+		} else if entry.node.countAvailableSlots(now) > 0 {
+			targets = append(targets, entry)
+		}
+	}
+	getIdleShare := func(entry shardSlots) float64 {
+		return float64(entry.node.countAvailableSlots(now)) / float64(entry.node.status.Record.Slots)
+	}
+	for len(sources) > 0 && len(targets) > 0 {
+		slices.SortFunc(targets, func(left, right shardSlots) int {
+			return cmp.Or(cmp.Compare(getIdleShare(right), getIdleShare(left)), cmp.Compare(right.node.status.Record.Speed, left.node.status.Record.Speed))
+		})
+		targets = slices.DeleteFunc(targets, func(target shardSlots) bool {
+			source, found := chooseSource(sources, target.selectorKey)
+			if !found || target.node.countAvailableSlots(now) == 0 {
+				return true
+			}
+			source.node.movableCounts[source.record.Id]--
+			// The priority of the remaining threads is unknown until the next status.
+			source.node.maxPriority = 0
+			target.node.reserveSlot(now)
+			moves = append(moves, move{source.record.Current.Owner.Name, &pb.MoveOrder{FromShard: source.record.Id, ToShard: target.record.Id}})
+			return false
+		})
+	}
+	return moves
+}
+
+// chooseSource returns the shard with selectorKey whose queue has the highest priority, and among those the longest.
+func chooseSource(sources []shardSlots, selectorKey string) (chosen shardSlots, found bool) {
+	var chosenPriority, chosenCount uint32
+	for _, source := range sources {
+		count := source.countMovableThreads()
+		order := cmp.Or(cmp.Compare(source.node.maxPriority, chosenPriority), cmp.Compare(count, chosenCount))
+		if count > 0 && order > 0 && source.selectorKey == selectorKey {
+			chosen, chosenPriority, chosenCount = source, source.node.maxPriority, count
+		}
+	}
+	return chosen, chosenCount > 0
+}
+
+// listShortages must follow planMoves.
+func (t *slotTable) listShortages() (shortages []shortage) {
+	indexes := map[string]int{}
+	for _, entry := range t.shards {
+		if count := entry.countMovableThreads(); count > 0 {
+			if _, isListed := indexes[entry.selectorKey]; !isListed {
+				indexes[entry.selectorKey], shortages = len(shortages), append(shortages, shortage{selector: entry.record.Selector})
+			}
+			shortages[indexes[entry.selectorKey]].count += int(count)
+		}
+	}
+	return shortages
+}
+
+// reserveShard returns a shard with selector on the node called name, if that has a free slot.
+func (t *slotTable) reserveShard(name ids.Node, selector map[string]string, now time.Time) []uint32 {
+	node, selectorKey := t.nodes[name], shard.FormatLabels(selector)
+	index := slices.IndexFunc(t.shards, func(entry shardSlots) bool { return entry.node == node && entry.selectorKey == selectorKey })
+	if index < 0 || node.countAvailableSlots(now) == 0 {
+		return nil
+	}
+	node.reserveSlot(now)
+	return []uint32{t.shards[index].record.Id}
+}
+
+func (c *Coordinator) balanceThreads() {
+	for _, move := range c.slots.planMoves(time.Now()) {
+		c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_Move{Move: move.order}}, move.node)
+	}
+}

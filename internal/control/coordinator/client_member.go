@@ -1,0 +1,137 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
+	"allstop/internal/control/eventloop"
+	"allstop/internal/net/membership"
+	"allstop/internal/stop/snapshot"
+)
+
+// This file makes the client agent a member of the build: of its epochs, of its failure cut and of its end.
+
+const (
+	// clientTickInterval is the unit of the client's silence. Counting ticks leaves out the time for which this process was suspended.
+	clientTickInterval   = 125 * time.Millisecond
+	unreachableTickCount = int64(membership.UnreachableTimeout / clientTickInterval)
+	// disconnectionTimeout is how long a client that has closed its connection may take to open another. It gives up after the same time.
+	disconnectionTimeout = 30 * time.Second
+	// suspensionTimeout is how long any other client may be silent. It cannot be told from one that the user has suspended.
+	suspensionTimeout = time.Hour
+)
+
+func (l *clientLink) isSilent() bool { return l.health != pb.NodeHealth_NODE_HEALTH_ALIVE }
+
+// updateTopology gives the debug server the shards, and the health states of the nodes and of the client.
+func (c *Coordinator) updateTopology() {
+	nodes := c.nodes.all
+	if c.client != nil {
+		nodes = append(slices.Clip(nodes), &pb.NodeStatus{Record: &pb.NodeRecord{Peer: &pb.Peer{Name: ids.ClientNode}}, Health: c.client.health})
+	}
+	c.debug.SetTopology(c.shards, nodes, time.Now())
+}
+
+// monitorClient declares a silent client unreachable, and cancels the build of a dead one.
+func (c *Coordinator) monitorClient(ctx context.Context) {
+	for c.client != nil && wakeup.SleepFor(ctx, clientTickInterval) {
+		tickCount, timeout := c.client.silentTickCount.Add(1), suspensionTimeout
+		if c.client.isDisconnected.Load() {
+			timeout = disconnectionTimeout
+		}
+		if tickCount == unreachableTickCount {
+			c.loop.PostEvent(eventloop.Control, c.updateClientHealth)
+		}
+		if time.Duration(tickCount)*clientTickInterval >= timeout {
+			end := &pb.BuildEnd{State: pb.BuildState_BUILD_STATE_CANCELLED, Error: fmt.Sprintf("the client of the build has been silent for %v", timeout)}
+			c.loop.RunEvent(func() { c.decideEnd(end) })
+			return
+		}
+	}
+}
+
+func (c *Coordinator) noteClientContact() {
+	if c.client.silentTickCount.Swap(0) >= unreachableTickCount {
+		c.loop.PostEvent(eventloop.Control, c.updateClientHealth)
+	}
+}
+
+func (c *Coordinator) updateClientHealth() {
+	c.client.health = pb.NodeHealth_NODE_HEALTH_ALIVE
+	if c.client.silentTickCount.Load() >= unreachableTickCount {
+		c.client.health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
+	}
+	c.updateTopology()
+}
+
+// resendClientState follows the start of a stream, since any frame of the previous one may have been lost.
+func (c *Coordinator) resendClientState(isControl bool) {
+	if !isControl {
+		c.announceEndedThreads(c.threads.ListEndedThreads())
+	} else if c.pendingEnd != nil && c.pendingEnd.State != pb.BuildState_BUILD_STATE_SUCCEEDED && c.client.cut == nil {
+		c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_TakeCut{TakeCut: true}}, ids.ClientNode)
+	}
+	c.debug.HandleSessionStart(ids.ClientNode, time.Now())
+}
+
+func (c *Coordinator) applyClientFrame(frame *pb.NodeFrame) {
+	switch kind := frame.Kind.(type) {
+	case *pb.NodeFrame_Report:
+		c.debug.HandleReport(ids.ClientNode, snapshot.PrepareReport(&pb.Report{
+			Sequence: kind.Report.Sequence, Epoch: kind.Report.Epoch, RunCount: kind.Report.RunCount,
+			UnconfirmedThreads: kind.Report.UnconfirmedThreads, FreezeNs: kind.Report.FreezeNs, TotalNs: kind.Report.TotalNs,
+		}), time.Now())
+	case *pb.NodeFrame_Cut:
+		c.client.cut = &pb.StoredPart{Content: kind.Cut.Content}
+	case *pb.NodeFrame_Ended:
+		c.client.ended, c.client.survivors = true, frame.Survivors
+	case *pb.NodeFrame_GateStatus, *pb.NodeFrame_Response:
+		c.debug.HandleFrame(ids.ClientNode, frame, time.Now())
+	}
+}
+
+// waitForClientCut returns once the client has sent its part of the failure cut or is silent, or after timeout.
+func (c *Coordinator) waitForClientCut(timeout time.Duration) {
+	if c.client != nil && timeout > 0 {
+		// describeCutNode shows a client that has not answered by the timeout.
+		_ = c.loop.WaitUntil(c.done, eventloop.Condition{Timeout: timeout, IsMet: func() bool { return c.client.cut != nil || c.client.isSilent() }})
+	}
+}
+
+func (l *clientLink) describeCutNode() *pb.CutNode {
+	node := &pb.CutNode{Node: &pb.SnapshotNode{Name: ids.ClientNode, State: pb.ThreadState_THREAD_STATE_UNCONFIRMED}}
+	if l.cut.SizeVT() > 0 {
+		node.Node.State, node.Dump = pb.ThreadState_THREAD_STATE_STOPPED, l.cut
+	} else if l.isSilent() {
+		node.Node.State = pb.ThreadState_THREAD_STATE_UNREACHABLE
+	}
+	return node
+}
+
+// endClient has the client kill its commands. It returns the client if the caller should wait for its confirmation.
+func (c *Coordinator) endClient() (pending []*member) {
+	if c.client == nil {
+		return nil
+	}
+	c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_End{End: true}}, ids.ClientNode)
+	if c.client.isSilent() || c.client.isDisconnected.Load() {
+		return nil
+	}
+	return []*member{&c.client.member}
+}
+
+func (c *Coordinator) iterateMembersAndClient(yield func(name ids.Node, m *member) bool) {
+	for name, m := range c.members {
+		if !yield(name, m) {
+			return
+		}
+	}
+	if c.client != nil {
+		yield(ids.ClientNode, &c.client.member)
+	}
+}

@@ -1,0 +1,202 @@
+package coordinator
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/limits"
+	"allstop/internal/base/pb"
+	"allstop/internal/control/eventloop"
+	"allstop/internal/net/transport"
+	"allstop/internal/stop/snapshot"
+)
+
+// HandleFrame passes a frame from node to the event loop. The reader goroutines of all links call it concurrently.
+func (c *Coordinator) HandleFrame(node ids.Node, frame *pb.NodeFrame) {
+	if frame.Term > c.record.Term {
+		c.stop()
+	}
+	if frame.Term != c.record.Term {
+		return
+	}
+	switch kind := frame.Kind.(type) {
+	case *pb.NodeFrame_Report:
+		// The work that is linear in a report's threads runs in parallel, outside the loop.
+		report := snapshot.PrepareReport(kind.Report)
+		c.loop.PostEvent(eventloop.Control, func() {
+			if m := c.members[node]; m != nil {
+				m.heldReport = report
+				c.releaseReport(node, m)
+			}
+		})
+	case *pb.NodeFrame_ClientRequest:
+		c.handleClientRequest(node, kind.ClientRequest)
+	case *pb.NodeFrame_Events, *pb.NodeFrame_LeaseRequest, *pb.NodeFrame_SlotStatus:
+		c.loop.PostEvent(eventloop.Bulk, func() { c.applyFrame(node, frame) })
+	default:
+		c.loop.PostEvent(eventloop.Control, func() { c.applyFrame(node, frame) })
+	}
+}
+
+func (c *Coordinator) applyFrame(node ids.Node, frame *pb.NodeFrame) {
+	switch m := c.members[node]; {
+	case m != nil && frame.GetEvents() != nil:
+		c.applyEvents(node, m, frame.GetEvents())
+	case m != nil && frame.GetLeaseRequest().GetNode() != "":
+		request := frame.GetLeaseRequest()
+		lease := &pb.Lease{Id: request.Id, Shards: c.slots.reserveShard(request.Node, request.Selector, time.Now())}
+		c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_Lease{Lease: lease}}, node)
+	case m != nil && frame.GetLeaseRequest() != nil:
+		c.admitLeaseRequest(node, frame.GetLeaseRequest())
+	case m != nil && frame.GetSlotStatus() != nil:
+		c.slots.applyStatus(node, frame.GetSlotStatus())
+		c.balanceThreads()
+	case m != nil && frame.GetCut() != nil:
+		m.cut = frame.GetCut()
+	case m != nil && frame.GetEnded():
+		m.ended, m.survivors = true, frame.Survivors
+	default:
+		c.debug.HandleFrame(node, frame, time.Now())
+	}
+}
+
+// HandleTimeout implements eventloop.Machine.
+func (c *Coordinator) HandleTimeout() { c.debug.HandleTimeout(time.Now()) }
+
+// ExecuteEffects implements eventloop.Machine.
+func (c *Coordinator) ExecuteEffects() (deadline time.Time) {
+	effects := c.debug.TakeEffects()
+	for _, broadcast := range effects.Directives {
+		c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_Directive{Directive: broadcast.Directive}}, broadcast.Nodes...)
+	}
+	if len(effects.Directives) > 0 {
+		c.debug.HandleDirectivesSent(time.Now())
+	}
+	for _, node := range effects.Pings {
+		lane := transport.LaneControl
+		if m := c.members[node]; m != nil && m.heldReport != nil {
+			lane = transport.LaneBulk // The report has arrived, but the log lines before it have not.
+		}
+		c.pool.PingNode(node, lane)
+	}
+	for _, node := range effects.LateNodes {
+		// A report that waits for log lines has come in time.
+		if m := c.members[node]; m != nil && m.heldReport == nil {
+			c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_MissedStop{MissedStop: true}}, node)
+		}
+	}
+	for _, outgoing := range effects.Frames {
+		c.sendFrame(outgoing.Frame, outgoing.Node)
+	}
+	c.appendLines(effects.Lines)
+	for _, event := range effects.Events {
+		if event.GetStopped() != nil {
+			c.flushLines()
+		}
+		if event.GetRunning() != 0 && c.nodes.unimpairedCount < len(c.nodes.usable) {
+			// Shards leave an impaired node only between epochs, and the next may open before the next round.
+			c.placementSignal.NotifyReceiver()
+		}
+		c.trace.AddDebugEvent(event)
+		c.traceSignal.NotifyReceiver()
+		c.progressVersion++
+	}
+	if effects.CancelReason != "" {
+		c.decideEnd(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_CANCELLED, Error: effects.CancelReason})
+	}
+	if effects.ExpiredEpoch != 0 {
+		go c.expireStop(effects.ExpiredEpoch)
+	}
+	return c.debug.GetDeadline()
+}
+
+// expireStop records the expiry before it resumes the build, so that a crash cannot leave the resume unexplained.
+func (c *Coordinator) expireStop(epoch ids.Epoch) {
+	if err := c.recordStopExpiry(); err != nil {
+		slog.Warn("cannot record the expiry of the stop, so the build stays stopped", "build", c.record.Id, "error", err)
+		return
+	}
+	c.loop.PostEvent(eventloop.Control, func() { c.debug.ExpireStop(epoch, time.Now()) })
+}
+
+// admitLeaseRequest queues request for the next placement round, or refuses it at the limit of live threads.
+func (c *Coordinator) admitLeaseRequest(node ids.Node, request *pb.LeaseRequest) {
+	if liveCount, _ := c.threads.CountThreads(); liveCount >= limits.LiveThreadCount {
+		refusal := fmt.Sprintf("the build has %d threads that have not ended; the limit is %d", liveCount, limits.LiveThreadCount)
+		c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_Lease{Lease: &pb.Lease{Id: request.Id, Refusal: refusal}}}, node)
+		return
+	}
+	c.leaseRequests = append(c.leaseRequests, leaseRequest{node: node, LeaseRequest: request})
+	c.placementSignal.NotifyReceiver()
+}
+
+// releaseReport passes the node's held report on once the log lines and logpoint outputs that precede it have arrived,
+// so that they reach clients before the stop does. A report can overtake them, because they wait for the event log
+// and use the bulk link.
+func (c *Coordinator) releaseReport(node ids.Node, m *member) {
+	report := m.heldReport
+	if report == nil || report.LogpointSequence > m.eventSequence || slices.ContainsFunc(report.Shards, func(shard *pb.ShardReport) bool {
+		return shard.LineCount > c.log.receivedCounts[shard.Shard] && int(shard.Shard) < len(c.shards) && c.shards[shard.Shard].Current.GetOwner().GetName() == node
+	}) {
+		return
+	}
+	m.heldReport = nil
+	c.debug.HandleReport(node, report, time.Now())
+}
+
+func (c *Coordinator) applyEvents(node ids.Node, m *member, events *pb.BuildEvents) {
+	if events.Sequence <= m.eventSequence {
+		return
+	}
+	m.eventSequence = events.Sequence
+	if events.FatalError != "" {
+		c.decideEnd(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: events.FatalError})
+	}
+	if events.LogpointOutput != nil {
+		c.debug.AdmitLogpointOutput(events.LogpointOutput)
+	}
+	for _, shardEvents := range events.Shards {
+		// A build that is ending takes only a whole state, which has all unsaved lines and spans (requestLastState).
+		if c.pendingEnd == nil || shardEvents.Full {
+			c.applyShardEvents(node, shardEvents)
+		}
+	}
+	c.checkTermination(c.debug.IsStopped())
+	c.releaseReport(node, m)
+}
+
+// isCurrent reports whether events come from the present generation of their shard.
+func (c *Coordinator) isCurrent(node ids.Node, events *pb.ShardEvents) bool {
+	if int(events.Shard) >= len(c.shards) {
+		return false
+	}
+	current := c.shards[events.Shard].Current
+	return current.GetGeneration() == events.Generation && current.GetOwner().GetName() == node
+}
+
+func (c *Coordinator) applyShardEvents(node ids.Node, events *pb.ShardEvents) {
+	switch shard := ids.Shard(events.Shard); {
+	case !c.isCurrent(node, events):
+		// The shard's next generation starts by sending its whole state.
+	case events.RecoveryError != "":
+		c.recoveryErrors[shard] = recoveryError{generation: events.Generation, text: events.RecoveryError}
+		c.placementSignal.NotifyReceiver()
+	case events.Ready:
+		c.readyGenerations[shard] = events.Generation
+		c.placementSignal.NotifyReceiver()
+	default:
+		c.threads.ApplyEvents(events)
+		c.announceEndedThreads(events.Ended)
+		c.termination.applyEvents(events)
+		c.appendLines(c.debug.AdmitLines(c.log.receiveLines(events.Lines)))
+		c.addSpans(events)
+		if events.Full {
+			c.acknowledgeLines(shard)
+			c.debug.HandleShardState(shard, time.Now())
+			delete(c.awaitedShards, shard)
+		}
+	}
+}

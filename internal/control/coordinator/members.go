@@ -1,0 +1,123 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/control/eventloop"
+	"allstop/internal/stop/snapshot"
+)
+
+// member is a node that owns a shard of the build.
+type member struct {
+	// eventSequence is that of the last events applied.
+	eventSequence uint64
+	// heldReport waits for the log lines and logpoint outputs that precede it.
+	heldReport *snapshot.Report
+	// ended is set once the node has confirmed that the build's commands are dead.
+	ended bool
+	// survivors describes the processes that the node could not kill.
+	survivors []string
+	// cut is the node's part of the failure cut; nil until it has answered.
+	cut *pb.StoredPart
+}
+
+// HandleSessionStart brings node up to date. It is called before any frame of a new node session.
+func (c *Coordinator) HandleSessionStart(node ids.Node) {
+	c.loop.PostEvent(eventloop.Control, func() { c.resendState(node) })
+}
+
+func (c *Coordinator) resendState(node ids.Node) {
+	switch m := c.members[node]; {
+	case c.end != nil:
+	case m != nil:
+		// The sequences of a restarted node are lower if its wall clock was set back.
+		m.eventSequence, m.heldReport = 0, nil
+		c.sendFrame(newAssignmentEncoder(c.shards).newFrame(node, c.record.Program), node)
+		c.refreshTopology(c.pool.ListNodes())
+		c.debug.HandleSessionStart(node, time.Now())
+	case len(c.shards) > 0:
+		c.revokeShards(node)
+	}
+}
+
+// revokeShards stops a node that was fenced while it was out of contact from running its old shards.
+func (c *Coordinator) revokeShards(node ids.Node) {
+	c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_Assignment{Assignment: &pb.Assignment{RevokeShards: true}}}, node)
+}
+
+func (c *Coordinator) revokeShardsOfOtherNodes() {
+	for _, status := range c.pool.ListNodes() {
+		if name := status.Record.Peer.Name; c.members[name] == nil {
+			c.revokeShards(name)
+		}
+	}
+}
+
+// publishShards adopts a shard table that Raft holds, and notifies the nodes and the debug server.
+func (c *Coordinator) publishShards(shards []*pb.Shard) {
+	var changed []*pb.Shard
+	owners, formerOwners := map[ids.Node]bool{}, map[ids.Node]bool{}
+	// Other nodes only route envelopes to a shard, so its backups and its activation concern its owners alone.
+	hasNewRoute, changedOwners := false, map[ids.Node]bool{}
+	for index, record := range shards {
+		if index >= len(c.shards) || c.shards[index] != record {
+			changed, changedOwners[record.Current.GetOwner().GetName()] = append(changed, record), true
+			hasNewRoute = hasNewRoute || index >= len(c.shards) || !c.shards[index].Current.GetOwner().EqualVT(record.Current.GetOwner())
+			c.termination.updateShard(record)
+		}
+		if index < len(c.shards) {
+			if previous := c.shards[index].Current.GetOwner(); previous != nil && record.Current.GetFollowsCrash() && previous.EqualVT(record.Active.GetOwner()) && !previous.EqualVT(record.Current.Owner) {
+				c.trace.AddNodeLoss(previous.Name)
+			}
+			if previous := c.shards[index].Active.GetOwner(); previous != nil && !previous.EqualVT(record.Active.Owner) {
+				formerOwners[previous.Name] = true
+			}
+		}
+		if owner := record.Current.GetOwner(); owner != nil {
+			owners[owner.Name] = true
+		}
+	}
+	c.shards = shards
+	changes, table := newAssignmentEncoder(changed), newAssignmentEncoder(shards)
+	for name := range formerOwners {
+		if c.members[name] == nil && !owners[name] {
+			// The node has left the build, but keeps the state of its shards until they are active elsewhere.
+			c.sendFrame(changes.newFrame(name, nil), name)
+		}
+	}
+	for name := range c.members {
+		if hasNewRoute || changedOwners[name] || formerOwners[name] {
+			c.sendFrame(changes.newFrame(name, nil), name)
+		}
+		if !owners[name] {
+			delete(c.members, name)
+		}
+	}
+	for name := range owners {
+		if c.members[name] == nil {
+			c.members[name] = &member{}
+			c.sendFrame(table.newFrame(name, c.record.Program), name)
+		}
+	}
+	c.nodes = newNodeIndex(c.pool.ListNodes())
+	c.slots.setShards(shards)
+	c.slots.applyHeartbeats(c.nodes)
+	c.updateTopology()
+	// The lines of a shard that has left a node no longer hold its report.
+	for name, m := range c.members {
+		c.releaseReport(name, m)
+	}
+}
+
+// refreshTopology gives the debug server the health states in nodes, unless it has them.
+func (c *Coordinator) refreshTopology(nodes []*pb.NodeStatus) {
+	if !slices.EqualFunc(c.nodes.all, nodes, func(left, right *pb.NodeStatus) bool {
+		return left.Health == right.Health && left.Record.Peer.EqualVT(right.Record.Peer)
+	}) {
+		c.nodes = newNodeIndex(nodes)
+		c.updateTopology()
+	}
+}

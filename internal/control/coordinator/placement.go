@@ -1,0 +1,144 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"time"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/limits"
+	"allstop/internal/base/pb"
+)
+
+const (
+	// placementInterval paces the rounds that nothing triggers: timeouts, and work that a stop has deferred.
+	placementInterval = 250 * time.Millisecond
+	// threadIDBlockSize is the number of thread ids that one write to Raft reserves.
+	threadIDBlockSize = 1 << 16
+	maxLeaseSize      = 4096
+)
+
+type leaseRequest struct {
+	*pb.LeaseRequest
+	node ids.Node
+}
+
+// placer runs the placement rounds, which are the only writers of the shard table.
+type placer struct {
+	c       *Coordinator
+	planner *planner
+	// The thread ids above lastThreadID and up to threadIDLimit are reserved and unused.
+	lastThreadID, threadIDLimit ids.Thread
+}
+
+func (c *Coordinator) runPlacement(ctx context.Context) {
+	p := &placer{
+		c:             c,
+		planner:       newPlanner(cmp.Or(int(c.record.Options.GetMaxNodes()), limits.DefaultNodeCount)),
+		lastThreadID:  max(ids.Thread(c.record.ThreadIdLimit), ids.MainThread),
+		threadIDLimit: ids.Thread(c.record.ThreadIdLimit),
+	}
+	ticks := time.Tick(placementInterval)
+	for p.runRound(ctx) == nil {
+		if !c.placementSignal.WaitForNotification(ctx, ticks) {
+			return
+		}
+	}
+}
+
+// runRound makes at most one write to Raft, however many shards it changes and leases it grants.
+func (p *placer) runRound(ctx context.Context) error {
+	c := p.c
+	var plan *plan
+	var requests []leaseRequest
+	var readyGenerations map[ids.Shard]uint32
+	var shortages []shortage
+	var isInEpoch bool
+	c.loop.RunEvent(func() {
+		nodes := c.pool.ListNodes()
+		c.refreshTopology(nodes)
+		plan, isInEpoch = p.planner.newPlan(c.shards, nodes), c.debug.IsInEpoch()
+		requests, readyGenerations, plan.recoveryErrors = c.leaseRequests, maps.Clone(c.readyGenerations), maps.Clone(c.recoveryErrors)
+		c.leaseRequests, c.nodes = nil, plan.nodes
+		c.checkTermination(c.debug.IsStopped())
+		c.slots.applyHeartbeats(plan.nodes)
+		c.balanceThreads()
+		if c.record.Options.GetMaxNodes() == 0 && !isInEpoch {
+			shortages = c.slots.listShortages()
+		}
+	})
+
+	plan.repairShards(readyGenerations, isInEpoch, time.Now())
+	if plan.fatalError != "" {
+		slog.Error("a shard is unrecoverable", "build", c.record.Id, "error", plan.fatalError)
+		c.failBuild(plan.fatalError)
+		return nil
+	}
+	if len(plan.shards) == 0 {
+		plan.addShard(nil, plan.chooseNewOwner(nil))
+	}
+	leases := make([]*pb.Lease, len(requests))
+	for index, request := range requests {
+		if p.lastThreadID > math.MaxInt32-2*threadIDBlockSize {
+			c.failBuild(fmt.Sprintf("the build has used %d thread ids; the limit is %d", p.lastThreadID, math.MaxInt32-2*threadIDBlockSize))
+			return nil
+		}
+		leases[index] = p.grantLease(plan, request.LeaseRequest)
+	}
+	if len(plan.shardCounts) >= plan.maxNodeCount && len(plan.changed) == 0 {
+		for _, lack := range shortages {
+			plan.addIdleNodes(lack)
+		}
+	}
+	if err := p.commitPlan(ctx, plan); err != nil {
+		if ctx.Err() == nil {
+			c.failBuild(fmt.Sprintf("update the build's record: %v", err))
+		}
+		return err
+	}
+	c.loop.RunEvent(func() {
+		for index, request := range requests {
+			c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_Lease{Lease: leases[index]}}, request.node)
+		}
+		c.waitingReason = plan.waitingReason
+	})
+	return nil
+}
+
+func (p *placer) grantLease(plan *plan, request *pb.LeaseRequest) *pb.Lease {
+	lease := &pb.Lease{Id: request.Id, FirstThreadId: uint32(p.lastThreadID + 1)}
+	lease.Shards, lease.Error = plan.placeThreads(request.Selector, int(min(max(request.Count, 1), maxLeaseSize)))
+	p.lastThreadID += ids.Thread(max(len(lease.Shards), 1))
+	return lease
+}
+
+func (p *placer) commitPlan(ctx context.Context, plan *plan) error {
+	update := &pb.BuildUpdate{Shards: plan.changed}
+	if p.lastThreadID > p.threadIDLimit {
+		update.ThreadIdLimit = uint32(p.lastThreadID + threadIDBlockSize)
+	}
+	if update.SizeVT() == 0 {
+		return nil
+	}
+	if err := p.c.updateBuild(ctx, update); err != nil {
+		return err
+	}
+	p.threadIDLimit = max(p.threadIDLimit, ids.Thread(update.ThreadIdLimit))
+	for _, record := range plan.changed {
+		if current, active := record.Current, record.Active; current.GetGeneration() != active.GetGeneration() {
+			reassignmentCount.Inc()
+			slog.Info("shard reassigned", "build", p.c.record.Id, "shard", record.Id, "generation", current.Generation,
+				"from", active.Owner.Name, "to", current.Owner.Name)
+		}
+	}
+	if len(plan.changed) > 0 {
+		p.c.loop.RunEvent(func() { p.c.publishShards(plan.shards) })
+		// A shard that was activated in this round may need another backup.
+		p.c.placementSignal.NotifyReceiver()
+	}
+	return nil
+}

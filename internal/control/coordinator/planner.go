@@ -1,0 +1,190 @@
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/threads/shard"
+)
+
+// unrecoverableTimeout is how long a build waits for a node or a backup to return when a shard has lost both.
+const unrecoverableTimeout = 30 * time.Second
+
+// planner decides where shards go. It has no I/O; one goroutine owns it.
+type planner struct {
+	maxNodeCount int
+	// cursors holds, for each selector, the position of the round robin over its shards.
+	cursors map[string]int
+	// unrecoverableTimes holds since when a shard has lacked both its owner and a backup.
+	unrecoverableTimes map[ids.Shard]time.Time
+	// evictionCounts holds how often each shard has left a full disk or a lagging node.
+	evictionCounts map[ids.Shard]int
+	silences       silenceTracker
+}
+
+// plan is one round's change to the shard table.
+type plan struct {
+	*planner
+	nodes  nodeIndex
+	shards []*pb.Shard
+	// changed lists the new and replaced entries of shards.
+	changed []*pb.Shard
+	// shardCounts holds the number of shards on each node that has any.
+	shardCounts map[ids.Node]int
+	// rotations holds the shards of each selector that cannot grow further in this round.
+	rotations map[string][]uint32
+	// recoveryErrors holds, by shard, the last failure of an owner to recover it.
+	recoveryErrors map[ids.Shard]recoveryError
+	// waitingReason explains why some shard cannot run, and fatalError why it never will.
+	waitingReason, fatalError string
+}
+
+// recoveryError explains why the owner of generation could not read the active log.
+type recoveryError struct {
+	generation uint32
+	text       string
+}
+
+func newPlanner(maxNodeCount int) *planner {
+	return &planner{maxNodeCount: maxNodeCount, cursors: map[string]int{}, unrecoverableTimes: map[ids.Shard]time.Time{}, evictionCounts: map[ids.Shard]int{}}
+}
+
+func (p *planner) newPlan(shards []*pb.Shard, nodes []*pb.NodeStatus) *plan {
+	result := &plan{planner: p, nodes: newNodeIndex(nodes), shards: slices.Clone(shards), shardCounts: make(map[ids.Node]int, len(shards)), rotations: map[string][]uint32{}}
+	for _, record := range shards {
+		if owner := record.Current.GetOwner(); owner != nil && result.nodes.findStatus(owner) != nil {
+			result.shardCounts[owner.Name]++
+		}
+	}
+	return result
+}
+
+func (p *plan) setShard(record *pb.Shard) {
+	if int(record.Id) == len(p.shards) {
+		p.shards = append(p.shards, record)
+	}
+	p.shards[record.Id] = record
+	p.changed = append(p.changed, record)
+}
+
+// addShard creates a shard on owner, or on no node if that is nil or cannot have a backup.
+func (p *plan) addShard(selector map[string]string, owner *pb.NodeStatus) uint32 {
+	record := &pb.Shard{Id: uint32(len(p.shards)), Selector: selector}
+	if !p.reassignShard(record, owner) {
+		p.setShard(record)
+	}
+	return record.Id
+}
+
+// reassignShard starts a new generation of the shard's log with owner. It returns false, and notes why, if it cannot.
+func (p *plan) reassignShard(record *pb.Shard, owner *pb.NodeStatus) bool {
+	if owner == nil {
+		p.waitingReason = "waiting for a live node"
+		if len(record.Selector) > 0 {
+			p.waitingReason += " with the labels " + shard.FormatLabels(record.Selector)
+		}
+		return false
+	}
+	var present []*pb.Peer
+	if owner.Record.Peer.EqualVT(record.Current.GetOwner()) {
+		present = record.Current.Backups
+	}
+	backups := p.nodes.chooseBackups(owner, present)
+	if len(backups) == 0 {
+		p.waitingReason = "waiting for a second live node to replicate to"
+		return false
+	}
+	if slices.EqualFunc(backups, present, (*pb.Peer).EqualVT) {
+		return true
+	}
+	current := &pb.LogConfiguration{Generation: record.Current.GetGeneration() + 1, Owner: owner.Record.Peer, Backups: backups}
+	current.FollowsCrash = record.Active != nil && p.nodes.isDead(record.Active.Owner)
+	// The first generation starts from nothing, so it is active at once.
+	p.setShard(&pb.Shard{Id: record.Id, Selector: record.Selector, Current: current, Active: cmp.Or(record.Active, current)})
+	if present == nil {
+		p.shardCounts[current.Owner.Name]++
+	}
+	return true
+}
+
+// repairShards activates the generations that are ready, moves shards off dead, draining and impaired nodes,
+// and replaces failed backups. A stopped build is not drained, since its threads would show as lost.
+func (p *plan) repairShards(readyGenerations map[ids.Shard]uint32, isStopped bool, now time.Time) {
+	if p.isCorrelatedSilence(now) {
+		return
+	}
+	for _, record := range p.shards {
+		current, changedCount := record.Current, len(p.changed)
+		if p.handleUnreadableLog(record, readyGenerations[ids.Shard(record.Id)], now) {
+			continue
+		}
+		delete(p.unrecoverableTimes, ids.Shard(record.Id))
+		if p.nodes.isDead(current.GetOwner()) {
+			p.reassignShard(record, p.chooseNewOwner(record.Selector))
+			continue
+		}
+		owner := p.nodes.findStatus(current.Owner)
+		if owner.Health != pb.NodeHealth_NODE_HEALTH_ALIVE {
+			continue
+		}
+		isActive := current.Generation == record.Active.Generation
+		// The next owner must seal every backup, so a silent one is replaced first.
+		if isActive && !isStopped && !slices.ContainsFunc(current.Backups, p.nodes.isSilent) {
+			owner = p.chooseSuccessor(record, owner)
+		}
+		if !isActive && readyGenerations[ids.Shard(record.Id)] == current.Generation && !slices.ContainsFunc(current.Backups, p.nodes.isDead) {
+			p.setShard(&pb.Shard{Id: record.Id, Selector: record.Selector, Current: current, Active: current})
+		}
+		if len(p.changed) == changedCount {
+			p.reassignShard(record, owner)
+		}
+	}
+}
+
+// handleUnreadableLog returns true if the shard needs its active log, and cannot get it because a
+// backup has failed: any one of them may hold the only copy of a released effect. The active
+// generation's owner needs no log, since it keeps the state, so the shard goes back to it.
+func (p *plan) handleUnreadableLog(record *pb.Shard, readyGeneration uint32, now time.Time) bool {
+	current, active := record.Current, record.Active
+	if active == nil {
+		return false
+	}
+	deadIndex, failure := slices.IndexFunc(active.Backups, p.nodes.isDead), p.recoveryErrors[ids.Shard(record.Id)]
+	isOwnerDead, hasMoved := p.nodes.isDead(current.Owner), !current.Owner.EqualVT(active.Owner)
+	hasFailed := failure.generation == current.Generation && !isOwnerDead
+	needsLog := isOwnerDead || hasMoved && readyGeneration != current.Generation
+	previousOwner := p.nodes.findStatus(active.Owner)
+	switch {
+	case !hasFailed && (deadIndex < 0 || !needsLog):
+		return false
+	case hasMoved && !p.nodes.isSilent(active.Owner):
+		delete(p.unrecoverableTimes, ids.Shard(record.Id))
+		p.reassignShard(record, previousOwner)
+	case hasFailed:
+		p.waitForReturn(ids.Shard(record.Id), string(active.Owner.Name), hasMoved && previousOwner != nil, failure.text, now)
+	case isOwnerDead:
+		backup := active.Backups[deadIndex]
+		reason := fmt.Sprintf("cannot recover the threads of %s: its backup %s has failed too, so their event log cannot be proved complete",
+			active.Owner.Name, backup.Name)
+		p.waitForReturn(ids.Shard(record.Id), string(active.Owner.Name)+" or its backup "+string(backup.Name), previousOwner != nil || p.nodes.findStatus(backup) != nil, reason, now)
+	default:
+		// The new owner may have sealed the log before the backup failed.
+		return false
+	}
+	return true
+}
+
+// waitForReturn fails the build with reason once nodeNames cannot return or have not within unrecoverableTimeout.
+func (p *plan) waitForReturn(shardID ids.Shard, nodeNames string, canReturn bool, reason string, now time.Time) {
+	if p.unrecoverableTimes[shardID].IsZero() {
+		p.unrecoverableTimes[shardID] = now
+	}
+	p.waitingReason = "waiting for " + nodeNames + " to return"
+	if !canReturn || now.Sub(p.unrecoverableTimes[shardID]) >= unrecoverableTimeout {
+		p.fatalError = reason
+	}
+}

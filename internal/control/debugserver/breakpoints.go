@@ -1,0 +1,166 @@
+package debugserver
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"allstop/internal/base/hitcondition"
+	"allstop/internal/base/ids"
+	"allstop/internal/base/limits"
+	"allstop/internal/base/pb"
+	"allstop/internal/control/eventloop"
+)
+
+const (
+	// maxAnswerCount bounds the answers to hit count requests that are kept for each node.
+	maxAnswerCount = 256
+	// breakpointTimeout bounds the wait for nodes to confirm breakpoints. An attach sets them up to three times, and must take under a second.
+	breakpointTimeout = 250 * time.Millisecond
+)
+
+// activeBreakpoint is a breakpoint of a session.
+type activeBreakpoint struct {
+	session *session
+	// hitCondition is zero for a breakpoint without one. Nodes send no hit count request for such a breakpoint.
+	hitCondition hitcondition.Condition
+	passCount    uint64
+}
+
+// answerHistory lets a request that a node repeats after a lost connection count once.
+type answerHistory struct {
+	incarnation uint64
+	answers     []*pb.HitCountResponse
+}
+
+// SetBreakpoints replaces the session's breakpoints. An unchanged one keeps its id and pass count.
+// It returns once they are saved, and each node has either confirmed them or been named in a notice.
+func (s *Server) SetBreakpoints(ctx context.Context, user string, request *pb.SetBreakpointsRequest) (*pb.SetBreakpointsResponse, error) {
+	if err := validateBreakpoints(request); err != nil {
+		return nil, err
+	}
+	response := &pb.SetBreakpointsResponse{}
+	var version uint64
+	if err := s.runAfterTakeover(ctx, func() error {
+		session, err := s.findSession(user, request.Session)
+		if err != nil {
+			return err
+		}
+		session.saved = &pb.DebugSession{
+			Id: request.Session, User: user, StopOnFailure: request.StopOnFailure, StopOnEntry: request.StopOnEntry,
+			Breakpoints: s.assignBreakpointIDs(request.Breakpoints, session.saved.Breakpoints),
+		}
+		for _, breakpoint := range session.saved.Breakpoints {
+			response.Ids = append(response.Ids, breakpoint.Id)
+		}
+		s.applyBreakpoints()
+		version = s.requestSave()
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	// The notice reports a timeout, and the next wait any other error.
+	_ = s.loop.WaitUntil(ctx, eventloop.Condition{IsMet: func() bool { return s.hasEnded() || s.AreBreakpointsApplied() }, Timeout: breakpointTimeout})
+	s.loop.PostEvent(eventloop.Control, s.AnnounceMissingBreakpoints)
+	return response, s.runAfterSave(ctx, version, doNothing)
+}
+
+func validateBreakpoints(request *pb.SetBreakpointsRequest) error {
+	if size := request.SizeVT(); size > limits.BreakpointSetSize {
+		return status.Errorf(codes.InvalidArgument, "the %d breakpoints take %d bytes, above the limit of %d", len(request.Breakpoints), size, limits.BreakpointSetSize)
+	}
+	for index, breakpoint := range request.Breakpoints {
+		if (breakpoint.File == "" || breakpoint.Line == 0) && breakpoint.Function == "" {
+			return status.Errorf(codes.InvalidArgument, "breakpoint %d has neither a file and line nor a function", index)
+		}
+		if breakpoint.HitCondition != "" {
+			if _, err := hitcondition.ParseCondition(breakpoint.HitCondition); err != nil {
+				return status.Error(codes.InvalidArgument, err.Error())
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Server) assignBreakpointIDs(requested, previous []*pb.Breakpoint) []*pb.Breakpoint {
+	type definition struct {
+		file, function, condition, hitCondition, logMessage string
+		line                                                uint32
+	}
+	getDefinition := func(b *pb.Breakpoint) definition {
+		return definition{b.File, b.Function, b.Condition, b.HitCondition, b.LogMessage, b.Line}
+	}
+	previousIDs := map[definition][]uint32{}
+	for _, breakpoint := range previous {
+		key := getDefinition(breakpoint)
+		previousIDs[key] = append(previousIDs[key], breakpoint.Id)
+	}
+	assigned := make([]*pb.Breakpoint, len(requested))
+	for index, breakpoint := range requested {
+		assigned[index] = breakpoint.CloneVT()
+		if key := getDefinition(breakpoint); len(previousIDs[key]) > 0 {
+			assigned[index].Id, previousIDs[key] = previousIDs[key][0], previousIDs[key][1:]
+		} else {
+			s.lastBreakpointID++
+			assigned[index].Id = s.lastBreakpointID
+		}
+	}
+	return assigned
+}
+
+// applyBreakpoints passes a change of the sessions on to the nodes.
+func (s *Server) applyBreakpoints() {
+	s.indexBreakpoints()
+	s.ReplaceBreakpoints(s.mergeBreakpoints(), time.Now())
+}
+
+func (s *Server) indexBreakpoints() {
+	previous := s.breakpoints
+	s.breakpoints = map[uint32]*activeBreakpoint{}
+	for _, session := range s.sessions {
+		for _, breakpoint := range session.saved.Breakpoints {
+			active := previous[breakpoint.Id]
+			if active == nil {
+				// validateBreakpoints has refused every error but that for an empty condition.
+				condition, _ := hitcondition.ParseCondition(breakpoint.HitCondition)
+				active = &activeBreakpoint{session: session, hitCondition: condition}
+			}
+			s.breakpoints[breakpoint.Id] = active
+		}
+	}
+}
+
+func (s *Server) mergeBreakpoints() *pb.BreakpointSet {
+	merged := &pb.BreakpointSet{}
+	for id, session := range s.sessions {
+		merged.Attached = merged.Attached || id != s.options.GetDebugSession() || !s.options.GetNoDebug()
+		merged.StopOnFailure = merged.StopOnFailure || session.saved.StopOnFailure
+		merged.StopOnEntry = merged.StopOnEntry || session.saved.StopOnEntry
+		merged.Breakpoints = append(merged.Breakpoints, session.saved.Breakpoints...)
+	}
+	slices.SortFunc(merged.Breakpoints, func(a, b *pb.Breakpoint) int { return cmp.Compare(a.Id, b.Id) })
+	return merged
+}
+
+func (s *Server) answerHitCount(node ids.Node, request *pb.HitCountRequest) {
+	incarnation, history := s.GetIncarnation(node), s.hitCountAnswers[node]
+	if history == nil || history.incarnation != incarnation {
+		history = &answerHistory{incarnation: incarnation}
+		s.hitCountAnswers[node] = history
+	}
+	index := slices.IndexFunc(history.answers, func(answer *pb.HitCountResponse) bool { return answer.Id == request.Id })
+	if index < 0 {
+		answer := &pb.HitCountResponse{Id: request.Id}
+		if breakpoint := s.breakpoints[request.BreakpointId]; breakpoint != nil {
+			breakpoint.passCount++
+			answer.Satisfied = breakpoint.hitCondition.IsSatisfied(breakpoint.passCount)
+		}
+		history.answers = append(history.answers[max(len(history.answers)-maxAnswerCount+1, 0):], answer)
+		index = len(history.answers) - 1
+	}
+	s.sendFrame(node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_HitCountResponse{HitCountResponse: history.answers[index]}})
+}

@@ -1,0 +1,64 @@
+package debugserver_test
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/internal/base/pb"
+)
+
+func (h *harness) pauseWithBacklog(messageCount uint64) {
+	h.modifyState(func() { h.nodes[0].messageCount, h.nodes[1].messageCount = messageCount, messageCount })
+	h.pauseBuild()
+}
+
+func measureLiveHeap() int {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return int(statistics.HeapAlloc)
+}
+
+func TestListingRetainsNoBacklog(t *testing.T) {
+	runTest(t, nil, func(t *testing.T, h *harness) {
+		const messageCount = 100_000
+		h.pauseWithBacklog(messageCount)
+		heapSize := measureLiveHeap()
+		messages, err := h.listMessages(1)
+		require.NoError(t, err)
+		require.Len(t, messages, 2*messageCount)
+		require.Less(t, measureLiveHeap()-heapSize, 4<<20)
+	})
+}
+
+func TestStalledListingsShareAPageBudgetAndBlockNoOther(t *testing.T) {
+	runTest(t, nil, func(t *testing.T, h *harness) {
+		const messageCount, listingCount = 20_000, 64
+		h.pauseWithBacklog(messageCount)
+		measurePageSize := func() uint32 {
+			messages, err := h.listMessages(1)
+			require.NoError(t, err)
+			require.Len(t, messages, 2*messageCount)
+			return h.nodes[1].pageMemorySize
+		}
+		initialPageSize := measurePageSize()
+		ctx, cancel := context.WithCancel(t.Context())
+		for index := range listingCount {
+			startCall(func() error {
+				return h.server.ListMessages(ctx, fmt.Sprint("user-", index), &pb.ListMessagesRequest{}, func(*pb.MessageList) error {
+					<-ctx.Done()
+					return ctx.Err()
+				})
+			})
+		}
+		require.Less(t, measurePageSize(), initialPageSize/16)
+		cancel()
+		synctest.Wait()
+		require.Equal(t, initialPageSize, measurePageSize())
+	})
+}

@@ -1,0 +1,188 @@
+package debugserver
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"allstop/internal/base/limits"
+	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
+	"allstop/internal/control/eventloop"
+)
+
+const (
+	// reconnectTimeout is the time that a session without a connection has to return.
+	reconnectTimeout   = 5 * time.Minute
+	maxSessionIDLength = 128
+)
+
+// session is a debug session. It has a stream while its client is connected, and otherwise an expiryTime.
+type session struct {
+	// saved is replaced, never mutated.
+	saved      *pb.DebugSession
+	stream     *eventStream
+	expiryTime time.Time
+	// resumeNotice names the other user who has just ended the epoch. It is sent after the event for that end.
+	resumeNotice *pb.DebugEvent
+	// savedVersion is the version of the debug state that first holds the session.
+	savedVersion uint64
+}
+
+// Attach creates a debug session or reconnects to it, and sends its events, the present state first.
+func (s *Server) Attach(ctx context.Context, user string, request *pb.AttachRequest, send func(*pb.DebugEvent) error) error {
+	if length := len(request.Session); length == 0 || length > maxSessionIDLength {
+		return status.Errorf(codes.InvalidArgument, "the session id has %d bytes, expected 1 to %d", length, maxSessionIDLength)
+	}
+	var attached *session
+	if err := s.runAfterTakeover(ctx, func() (err error) {
+		if attached, err = s.findSession(user, request.Session); status.Code(err) == codes.NotFound {
+			attached, err = s.createSession(user, request.Session)
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	stream := &eventStream{carriesLogs: request.Logs, ready: wakeup.NewSignal()}
+	// A successor keeps a build stopped only for a saved session, so a session sees no stop before it is saved.
+	if err := s.runAfterSave(ctx, attached.savedVersion, func() error { return s.openStream(attached, stream) }); err != nil {
+		return err
+	}
+	defer s.loop.PostEvent(eventloop.Control, func() {
+		if attached.stream == stream {
+			attached.stream, attached.expiryTime = nil, time.Now().Add(reconnectTimeout)
+		}
+	})
+	return s.forwardEvents(ctx, stream, send)
+}
+
+// Detach ends a session, if it exists. After the last one the build resumes, unless it is held.
+func (s *Server) Detach(ctx context.Context, user string, request *pb.DetachRequest) error {
+	return s.saveChange(ctx, func() error {
+		session, err := s.findSession(user, request.Session)
+		if status.Code(err) == codes.NotFound {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if request.StayStopped {
+			s.HoldStop(user)
+		}
+		s.log.Info("debug session detached", "user", user, "stay_stopped", request.StayStopped)
+		s.removeSession(session)
+		return nil
+	})
+}
+
+// Start lets main start, if the build waits for this session.
+func (s *Server) Start(ctx context.Context, user string, request *pb.SessionRequest) error {
+	// Only the launching session changes the state, so no other waits for a save.
+	isLauncher, run := request.Session == s.options.GetDebugSession(), s.runAfterTakeover
+	if isLauncher {
+		run = s.saveChange
+	}
+	return run(ctx, func() error {
+		_, err := s.findSession(user, request.Session)
+		if err == nil && isLauncher {
+			s.StartBuild(time.Now())
+		}
+		return err
+	})
+}
+
+func (s *Server) openStream(session *session, stream *eventStream) error {
+	if s.sessions[session.saved.Id] != session {
+		return status.Error(codes.Aborted, "the debug session was detached")
+	}
+	if session.stream != nil {
+		session.stream.endStream(errStreamReplaced)
+	}
+	session.stream, session.expiryTime = stream, time.Time{}
+	s.enqueueEvent(session, s.describeState())
+	if notice := s.DescribeMissingBreakpoints(); notice != "" {
+		s.enqueueEvent(session, newNotice("%s", notice))
+	}
+	return nil
+}
+
+func (s *Server) createSession(user, id string) (*session, error) {
+	if len(s.sessions) >= limits.DebugSessionCount {
+		return nil, status.Errorf(codes.ResourceExhausted, "the build has %d debug sessions, which is the limit", len(s.sessions))
+	}
+	s.log.Info("debug session attached", "user", user)
+	created := s.addSession(&pb.DebugSession{Id: id, User: user})
+	s.applyBreakpoints()
+	created.savedVersion = s.requestSave()
+	return created, nil
+}
+
+func (s *Server) addSession(saved *pb.DebugSession) *session {
+	added := &session{saved: saved, expiryTime: time.Now().Add(reconnectTimeout)}
+	s.sessions[saved.Id] = added
+	return added
+}
+
+// expireSession cancels a launched build that no other session has taken over, instead of letting it run unattended.
+func (s *Server) expireSession(session *session) {
+	s.log.Info("debug session expired", "user", session.saved.User)
+	hasOtherDebugger := slices.ContainsFunc(slices.Collect(maps.Keys(s.sessions)), func(id string) bool { return s.sessions[id].stream != nil })
+	if session.saved.Id == s.options.GetDebugSession() && s.options.GetCancelOnSessionExpiry() && !hasOtherDebugger {
+		s.effects.CancelReason = fmt.Sprintf("the debugger that launched the build has had no connection for %v", reconnectTimeout)
+		return
+	}
+	s.removeSession(session)
+	s.requestSave()
+}
+
+func (s *Server) removeSession(session *session) {
+	if session.stream != nil {
+		session.stream.endStream(nil)
+		session.stream = nil
+	}
+	delete(s.sessions, session.saved.Id)
+	s.applyBreakpoints()
+	if session.saved.Id == s.options.GetDebugSession() {
+		s.StartBuild(time.Now())
+	}
+}
+
+func (s *Server) findSession(user, id string) (*session, error) {
+	session := s.sessions[id]
+	if session == nil {
+		return nil, status.Error(codes.NotFound, "the debug session does not exist or has expired: attach again")
+	}
+	if session.saved.User != user {
+		return nil, status.Errorf(codes.PermissionDenied, "the debug session belongs to %s, not to %s", session.saved.User, user)
+	}
+	return session, nil
+}
+
+// restoreSessions adds the saved sessions as disconnected ones.
+func (s *Server) restoreSessions(state *pb.DebugState) {
+	s.sessions, s.breakpoints, s.lastBreakpointID = map[string]*session{}, nil, state.LastBreakpointId
+	for _, saved := range state.Sessions {
+		s.addSession(saved)
+	}
+	s.indexBreakpoints()
+	for id, breakpoint := range s.breakpoints {
+		breakpoint.passCount = state.PassCounts[id]
+	}
+}
+
+func (s *Server) exportSessions() *pb.DebugState {
+	state := &pb.DebugState{LastBreakpointId: s.lastBreakpointID, PassCounts: map[uint32]uint64{}}
+	for _, id := range slices.Sorted(maps.Keys(s.sessions)) {
+		state.Sessions = append(state.Sessions, s.sessions[id].saved)
+	}
+	for id, breakpoint := range s.breakpoints {
+		if breakpoint.passCount > 0 {
+			state.PassCounts[id] = breakpoint.passCount
+		}
+	}
+	return state
+}

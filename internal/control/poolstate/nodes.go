@@ -1,0 +1,57 @@
+package poolstate
+
+import (
+	"fmt"
+	"slices"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+)
+
+// ListBuildsOnNode returns the unended builds that have a shard or a backup on the node, by id.
+func (s *State) ListBuildsOnNode(node ids.Node) []ids.Build {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.listBuildsOnNode(node)
+}
+
+func (s *State) listBuildsOnNode(node ids.Node) []ids.Build {
+	isNode := func(peer *pb.Peer) bool { return peer.GetName() == node }
+	usesNode := func(log *pb.LogConfiguration) bool {
+		return isNode(log.GetOwner()) || slices.ContainsFunc(log.GetBackups(), isNode)
+	}
+	var builds []ids.Build
+	for _, record := range listValues(s.unended) {
+		if slices.ContainsFunc(record.Shards, func(shard *pb.Shard) bool { return usesNode(shard.Current) || usesNode(shard.Active) }) {
+			builds = append(builds, record.Id)
+		}
+	}
+	return builds
+}
+
+func (s *State) registerNode(record *pb.NodeRecord) {
+	previous := s.nodes[record.Peer.Name]
+	record.Draining = record.Router || previous.GetDraining() && !previous.GetRouter()
+	s.nodes[record.Peer.Name] = record
+}
+
+func (s *State) drainNode(request *pb.DrainNodeRequest) error {
+	record := s.nodes[request.Node].CloneVT()
+	if record == nil {
+		return fmt.Errorf("node %q %w", request.Node, ErrNotFound)
+	}
+	record.Draining = request.Draining || record.Router
+	s.nodes[request.Node] = record
+	return nil
+}
+
+func (s *State) removeNode(node ids.Node) error {
+	if s.nodes[node] == nil {
+		return fmt.Errorf("node %q %w", node, ErrNotFound)
+	}
+	if builds := s.listBuildsOnNode(node); len(builds) > 0 {
+		return fmt.Errorf("%w: builds %v have shards or backups on node %q; drain it first", ErrConflict, builds, node)
+	}
+	delete(s.nodes, node)
+	return nil
+}

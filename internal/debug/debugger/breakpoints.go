@@ -1,0 +1,113 @@
+package debugger
+
+import (
+	"context"
+	"slices"
+
+	"allstop/internal/base/hitcondition"
+	"allstop/internal/base/pb"
+	"allstop/internal/language/interpreter"
+)
+
+// Breakpoints is everything that makes a session stop its build.
+type Breakpoints struct {
+	// List holds results of ResolveBreakpoint, with ids of the caller's choice. The session keeps the elements.
+	List          []*pb.Breakpoint
+	StopOnFailure bool
+	StopOnEntry   bool
+}
+
+// installedBreakpoints is immutable.
+type installedBreakpoints struct {
+	Breakpoints
+	// coordinatorIDs parallels List. It is nil until the coordinator has answered.
+	coordinatorIDs []uint32
+}
+
+// ResolveBreakpoint returns a copy of breakpoint whose line is that of a statement, or the reason
+// why it can never be hit.
+func (s *Session) ResolveBreakpoint(breakpoint *pb.Breakpoint) (*pb.Breakpoint, error) {
+	if breakpoint.HitCondition != "" {
+		if _, err := hitcondition.ParseCondition(breakpoint.HitCondition); err != nil {
+			return nil, err
+		}
+	}
+	resolved := breakpoint.CloneVT()
+	if err := resolveTargetBreakpoint(s.program, resolved); err != nil {
+		return nil, err
+	}
+	line, err := interpreter.ResolveBreakpoint(s.program, resolved)
+	if err != nil {
+		return nil, err
+	}
+	if resolved.TargetRanges == nil {
+		resolved.Line = line
+	}
+	return resolved, nil
+}
+
+// SetBreakpoints replaces all breakpoints of the session, and returns once the reachable nodes honour them.
+func (s *Session) SetBreakpoints(ctx context.Context, breakpoints Breakpoints) error {
+	s.breakpointMutex.Lock()
+	defer s.breakpointMutex.Unlock()
+	breakpoints.List = slices.Clone(breakpoints.List)
+	return s.installBreakpointsLocked(ctx, breakpoints)
+}
+
+// restoreBreakpoints repeats the last SetBreakpoints, for a coordinator that may not know the session.
+func (s *Session) restoreBreakpoints(ctx context.Context) error {
+	s.breakpointMutex.Lock()
+	defer s.breakpointMutex.Unlock()
+	if installed := s.breakpoints.Load(); installed != nil {
+		return s.installBreakpointsLocked(ctx, installed.Breakpoints)
+	}
+	return nil
+}
+
+func (s *Session) installBreakpointsLocked(ctx context.Context, breakpoints Breakpoints) error {
+	if s.IsPostMortem() {
+		installed := &installedBreakpoints{Breakpoints: breakpoints}
+		for _, breakpoint := range breakpoints.List {
+			installed.coordinatorIDs = append(installed.coordinatorIDs, breakpoint.Id)
+		}
+		s.breakpoints.Store(installed)
+		return nil
+	}
+	previous := s.breakpoints.Swap(&installedBreakpoints{Breakpoints: breakpoints})
+	response, err := callMethod(ctx, s.pool, s.GetBuild(), pb.DebugServiceClient.SetBreakpoints, &pb.SetBreakpointsRequest{
+		Build: s.GetBuild(), Session: s.id, Breakpoints: breakpoints.List,
+		StopOnFailure: breakpoints.StopOnFailure, StopOnEntry: breakpoints.StopOnEntry,
+	})
+	if err != nil {
+		s.breakpoints.Store(previous)
+		return err
+	}
+	s.breakpoints.Store(&installedBreakpoints{Breakpoints: breakpoints, coordinatorIDs: response.Ids})
+	return nil
+}
+
+// ListHitBreakpoints returns this session's breakpoints among those that caused hit, which may be nil.
+func (s *Session) ListHitBreakpoints(stop *Stop, hit *pb.Hit) []*pb.Breakpoint {
+	installed := s.breakpoints.Load()
+	if installed == nil || len(hit.GetBreakpointIds()) == 0 {
+		return nil
+	}
+	var matches []*pb.Breakpoint
+	for index, breakpoint := range installed.List {
+		// A hit can overtake the answer that names the ids. Its position identifies the breakpoint then.
+		if index < len(installed.coordinatorIDs) && slices.Contains(hit.BreakpointIds, installed.coordinatorIDs[index]) ||
+			installed.coordinatorIDs == nil && stop.isAtBreakpoint(hit.Thread, breakpoint) {
+			matches = append(matches, breakpoint)
+		}
+	}
+	return matches
+}
+
+func (s *Stop) isAtBreakpoint(threadID uint32, breakpoint *pb.Breakpoint) bool {
+	thread, err := s.GetThread(threadID)
+	if err != nil || breakpoint.LogMessage != "" {
+		return false
+	}
+	frame := getElement(thread.Frames, 0)
+	return frame.Line == breakpoint.Line && (frame.File == breakpoint.File || frame.Function == breakpoint.Function)
+}

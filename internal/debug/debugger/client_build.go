@@ -1,0 +1,127 @@
+package debugger
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/build/ninjabuild"
+	"allstop/internal/build/poolexecutor"
+	"allstop/internal/build/testsuite"
+	"allstop/internal/client"
+)
+
+// announcementWriter passes status lines and the output of commands to the user.
+type announcementWriter struct{ announce func(text string) }
+
+func (w *announcementWriter) Write(content []byte) (int, error) {
+	w.announce(strings.TrimSuffix(string(content), "\n"))
+	return len(content), nil
+}
+
+// IsClientBuild reports whether the launch of file makes this process the client of a build: file is a Ninja manifest, or a build
+// directory whose tests are to run.
+func IsClientBuild(file string) bool {
+	info, err := os.Stat(file)
+	return ninjabuild.IsManifest(file) || err == nil && info.IsDir()
+}
+
+// submitClientBuild is submitProgram if IsClientBuild holds. The returned replacement for handle holds back the end of the build until
+// the client has written its logs and unlocked the build directory.
+func (s *Session) submitClientBuild(ctx context.Context, submission client.Submission, handle func(Event), announce func(text string)) (func(Event), error) {
+	pool, err := s.pool.Clone()
+	if err != nil {
+		return nil, err
+	}
+	pool.AnnounceWaits(announce)
+	submitted, finished := make(chan struct{}), make(chan struct{})
+	config := poolexecutor.Config{
+		OpenPool: func(context.Context) (*client.Client, error) { return pool, nil },
+		Options:  cmp.Or(proto.CloneOf(submission.Options), &pb.BuildOptions{}), Notices: &announcementWriter{announce},
+		OnSubmit: func(status *pb.BuildStatus, program *pb.Program) error {
+			s.pool.SetCleanup(client.Cleanup{Build: status.Build})
+			s.status, s.program, s.workspace = status, proto.CloneOf(program), program.TargetMap.Directory
+			if err := loadTargets(ctx, s.pool, status.Build, s.program); err != nil {
+				return err
+			}
+			close(submitted)
+			return nil
+		},
+	}
+	if config.Options.DebugSession = s.id; submission.Workspace != "" {
+		config.Workspaces = []string{submission.Workspace}
+	}
+	run := runTests
+	if ninjabuild.IsManifest(submission.File) {
+		run = runNinja
+	}
+	// ctx bounds only the launch.
+	buildCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer context.AfterFunc(ctx, cancel)()
+	var clientErr error
+	go func() {
+		defer close(finished)
+		defer pool.Close()
+		defer cancel()
+		clientErr = run(buildCtx, submission, config)
+	}()
+	select {
+	case <-submitted:
+	case <-finished:
+		errNoWork := errors.New("no work to do, so there is no build to debug; remove an output to make its edge run")
+		return nil, cmp.Or[error](ctx.Err(), clientErr, &client.ProgramError{Err: errNoWork})
+	}
+	s.clientFinished = finished
+	return func(event Event) {
+		if event.Kind == EventEnded {
+			if <-finished; clientErr != nil && !errors.Is(clientErr, poolexecutor.ErrBuildEnded) {
+				handle(Event{Kind: EventNotice, Text: "The client has stopped the build: " + clientErr.Error()})
+			}
+		}
+		handle(event)
+	}, nil
+}
+
+// runNinja returns nil if edges have failed, which the build reports itself.
+func runNinja(ctx context.Context, submission client.Submission, config poolexecutor.Config) error {
+	options := ninjabuild.Options{
+		Directory: filepath.Dir(submission.File), File: filepath.Base(submission.File), Targets: submission.Targets, FailureLimit: 1,
+		Stdout: config.Notices, Stderr: config.Notices,
+	}
+	_, err := ninjabuild.RunBuild(ctx, options, poolexecutor.NewNinjaExecutor(options, poolexecutor.NinjaConfig{
+		Config: config, IsLocalOnly: submission.IsPoolTemporary, CapturesConsole: true,
+	}))
+	_, isInputError := errors.AsType[*ninjabuild.InputError](err)
+	if _, isRegeneration := errors.AsType[*ninjabuild.RegenerationError](err); isInputError || isRegeneration {
+		return &client.ProgramError{Err: err}
+	} else if _, isFailure := errors.AsType[*ninjabuild.FailureError](err); isFailure {
+		return nil
+	}
+	return err
+}
+
+// runTests is runNinja for the tests whose names match one of submission.Targets, or for all.
+func runTests(ctx context.Context, submission client.Submission, config poolexecutor.Config) error {
+	suite, err := testsuite.LoadSuite(ctx, testsuite.Selection{Directory: submission.File, Pattern: strings.Join(submission.Targets, "|")})
+	if err != nil {
+		return &client.ProgramError{Err: err}
+	}
+	startTime, resultCount := time.Now(), 0
+	results, err := testsuite.RunSuite(ctx, suite, poolexecutor.NewTestExecutor(config), testsuite.Options{HandleResult: func(result *testsuite.Result) {
+		resultCount++
+		_, _ = io.WriteString(config.Notices, testsuite.FormatResult(result, resultCount, len(suite.Tests)))
+	}})
+	if _, isFailure := errors.AsType[*testsuite.FailureError](err); err != nil && !isFailure {
+		return err
+	}
+	_, err = io.WriteString(config.Notices, testsuite.SummarizeResults(results).FormatText(time.Since(startTime)))
+	return err
+}

@@ -1,0 +1,310 @@
+package debugger
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
+	"allstop/internal/client"
+)
+
+const (
+	// reconnectTimeout equals the time for which a coordinator keeps a vanished session.
+	reconnectTimeout = 5 * time.Minute
+	reconnectDelay   = 250 * time.Millisecond
+	// abandonTimeout bounds the attempt to release a build whose session has failed to open.
+	abandonTimeout = time.Second
+)
+
+// EventKind specifies which fields of an Event are set.
+type EventKind int
+
+// EventStopped and EventRunning alternate, starting with EventStopped. EventRevised and EventRenumbered occur only
+// during a stop, and EventLogs never does. EventEnded or EventDisconnected is the last event.
+const (
+	// EventStopped announces a new epoch, in Stop.
+	EventStopped EventKind = iota + 1
+	// EventListed gives the threads of a stop whose EventStopped had a summary, in Stop. After a failover,
+	// any event that ends, revises or renumbers the stop may come instead.
+	EventListed
+	// EventRevised announces a new revision of the same epoch, in Stop.
+	EventRevised
+	// EventRenumbered gives the same stop under the epoch of the coordinator's successor, with its threads, in Stop.
+	// Nothing has run, and it has no new hit.
+	EventRenumbered
+	// EventRunning announces that the epoch has ended, by a resume or a step of any session. Err is set
+	// if the session has reconnected and found another stop in its place, with no evidence of a resume.
+	EventRunning
+	// EventLogs carries the build's log lines, each once, in Lines.
+	EventLogs
+	// EventLogpoint carries the message of a logpoint, in Text and Thread.
+	EventLogpoint
+	// EventNotice carries a line for the console, in Text.
+	EventNotice
+	// EventEnded carries the build's final Status.
+	EventEnded
+	// EventDisconnected carries the Err for which the session stopped reconnecting.
+	EventDisconnected
+)
+
+// Event is something that a Session reports. Text and Lines are not escaped.
+type Event struct {
+	Kind   EventKind
+	Stop   *Stop
+	Lines  []*pb.LogLine
+	Text   string
+	Thread uint32
+	Status *pb.BuildStatus
+	Err    error
+	// IsReplayed is set in an EventStopped that follows a move through the past. The build has not run.
+	IsReplayed bool
+}
+
+// eventStream turns the coordinator's streams, one for each connection, into a session's events.
+// One goroutine owns it, until the build ends or the session closes.
+type eventStream struct {
+	session *Session
+	handle  func(Event)
+	// attached receives the outcome of the first connection.
+	attached    chan error
+	isAttached  bool
+	hasEnded    bool
+	lastContact time.Time
+	// lineCounts holds the sequence of the last log line of each shard.
+	lineCounts map[uint32]uint64
+	// heldLines were recovered during a stop, after a failover, and wait for the resume.
+	heldLines []*pb.LogLine
+	// endedEpoch is the epoch that repeatResume has ended on this connection, or 0. The stream may still hold revisions of it.
+	endedEpoch ids.Epoch
+}
+
+// openStream returns once the coordinator knows the session.
+func (s *Session) openStream(ctx context.Context, handle func(Event)) error {
+	streamContext := s.startEvents(ctx, handle)
+	stream := &eventStream{session: s, handle: s.events.deliverEvent, attached: make(chan error, 1), lineCounts: map[uint32]uint64{}}
+	s.watchStatus = sync.OnceFunc(func() { go s.reportWaitingReasons(streamContext, stream.handle) })
+	go stream.runStream(streamContext)
+	select {
+	case err := <-stream.attached:
+		if err != nil {
+			s.Close()
+		}
+		return err
+	case <-ctx.Done():
+		s.Close()
+		return ctx.Err()
+	}
+}
+
+// reportWaitingReasons explains why a build does not proceed, as when no live node has a thread's labels.
+func (s *Session) reportWaitingReasons(ctx context.Context, handle func(Event)) {
+	var lastReason string
+	// The event stream reports a lost connection.
+	_, _ = s.pool.WatchBuild(ctx, &pb.WatchBuildRequest{Build: s.GetBuild(), Follow: true}, func(progress *pb.BuildProgress) {
+		if progress.Status == nil || progress.Status.WaitingReason == lastReason {
+			return
+		}
+		if lastReason = progress.Status.WaitingReason; lastReason != "" {
+			handle(Event{Kind: EventNotice, Text: "The build is waiting: " + lastReason})
+		}
+	})
+}
+
+func (e *eventStream) runStream(ctx context.Context) {
+	session := e.session
+	for {
+		err := session.pool.CallBuild(ctx, session.GetBuild(), e.receiveEvents)
+		if e.hasEnded || ctx.Err() != nil {
+			return
+		}
+		if !e.isAttached {
+			e.attached <- err
+			return
+		}
+		// The build may have ended while the session had no connection.
+		if build, err := session.pool.GetBuild(ctx, session.GetBuild()); err == nil && build.End != nil {
+			e.recoverLines(ctx)
+			e.handleEnd(build)
+			return
+		}
+		code := status.Code(err)
+		if code == codes.PermissionDenied || code == codes.Unauthenticated || code == codes.NotFound || time.Since(e.lastContact) > reconnectTimeout {
+			e.handle(Event{Kind: EventDisconnected, Err: fmt.Errorf("lost the connection to build %s: %w", client.FormatBuildID(session.GetBuild()), err)})
+			return
+		}
+		if !wakeup.SleepFor(ctx, reconnectDelay) {
+			return
+		}
+	}
+}
+
+// receiveEvents reads one connection's stream. It returns nil only if the build has ended.
+func (e *eventStream) receiveEvents(ctx context.Context, connection grpc.ClientConnInterface) error {
+	request := &pb.AttachRequest{Build: e.session.GetBuild(), Session: e.session.id, Logs: true}
+	stream, err := pb.NewDebugServiceClient(connection).Attach(ctx, request)
+	if err != nil {
+		return err
+	}
+	event, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	defer func() { e.lastContact = time.Now() }()
+	if e.isAttached {
+		e.handleReconnection(ctx, event)
+	} else {
+		e.isAttached = true
+		e.attached <- nil
+		e.handleEvent(event)
+	}
+	if err = readStream(stream, e.handleEvent); e.hasEnded {
+		return nil
+	}
+	if err == nil {
+		err = status.Error(codes.Unavailable, "the coordinator closed the event stream")
+	}
+	return err
+}
+
+// handleReconnection repeats the requests that a failed coordinator may have acknowledged and not
+// applied, and reports what the session missed. state is the first event of the new stream.
+func (e *eventStream) handleReconnection(ctx context.Context, state *pb.DebugEvent) {
+	session := e.session
+	if state.GetEnded() == nil {
+		e.handle(Event{Kind: EventNotice, Text: "Reconnected to the build's coordinator."})
+		err := session.restoreBreakpoints(ctx)
+		if err == nil && session.isStarted.Load() {
+			err = session.StartBuild(ctx)
+		}
+		if err != nil {
+			e.handle(Event{Kind: EventNotice, Text: "Could not restore the breakpoints: " + status.Convert(err).Message()})
+		}
+	}
+	e.recoverLines(ctx)
+	e.endedEpoch = 0
+	if snapshot := state.GetStopped(); snapshot != nil {
+		resume, stop := session.getLastResume(), session.GetStop()
+		// A successor can restore an epoch that a step left without running anything. The user has then moved on to a later stop.
+		isAnswered := resume == nil || stop != nil && resume.stop.classifySnapshot(stop.snapshot) != relationSame
+		if !isAnswered && e.repeatResume(ctx, resume, snapshot) {
+			e.endedEpoch = snapshot.Epoch
+			e.handleRunning(nil)
+			return
+		}
+		// A coordinator acknowledges a step before it is safe from a failover, but not a resume.
+		hasResumed := !isAnswered && resume.thread == 0
+		if stop != nil && !hasResumed && stop.classifySnapshot(snapshot) == relationUnknown {
+			err := stop.newReplacedError(snapshot)
+			e.handle(Event{Kind: EventNotice, Text: "After the reconnection, " + err.Error() + "."})
+			e.handleRunning(err)
+		}
+	}
+	e.handleEvent(state)
+}
+
+// repeatResume repeats resume if snapshot still shows its stop, and reports whether that stop has ended now.
+func (e *eventStream) repeatResume(ctx context.Context, resume *resumeRequest, snapshot *pb.Snapshot) bool {
+	if resume.stop.classifySnapshot(snapshot) != relationSame {
+		return false
+	}
+	if e.session.sendResume(ctx, resume) == nil {
+		return true
+	}
+	present, err := fetchSnapshot(ctx, e.session.pool, e.session.GetBuild())
+	return status.Code(err) == codes.FailedPrecondition || err == nil && present.Epoch != snapshot.Epoch
+}
+
+// recoverLines fetches the log lines that were published while the session had no connection. An
+// attached session cannot distinguish those from earlier ones in a shard of which it has seen no line.
+func (e *eventStream) recoverLines(ctx context.Context) {
+	request := &pb.WatchBuildRequest{Build: e.session.GetBuild(), Logs: true, ReceivedLineCounts: maps.Clone(e.lineCounts)}
+	_, err := e.session.pool.WatchBuild(ctx, request, func(progress *pb.BuildProgress) {
+		var lines []*pb.LogLine
+		for _, line := range progress.Lines {
+			if e.session.IsLaunched() || e.lineCounts[line.Shard] > 0 {
+				lines = append(lines, line)
+			}
+		}
+		e.handleLines(lines)
+	})
+	if err != nil {
+		e.handle(Event{Kind: EventNotice, Text: "Log lines may be missing here; `allstop logs` has all of them."})
+	}
+}
+
+func (e *eventStream) handleEvent(event *pb.DebugEvent) {
+	switch kind := event.Kind.(type) {
+	case *pb.DebugEvent_Stopped:
+		e.handleSnapshot(kind.Stopped)
+	case *pb.DebugEvent_Running:
+		e.handleRunning(nil)
+	case *pb.DebugEvent_Logs:
+		e.handleLines(kind.Logs.Lines)
+	case *pb.DebugEvent_LogpointOutput:
+		e.handle(Event{Kind: EventLogpoint, Thread: kind.LogpointOutput.Thread, Text: kind.LogpointOutput.Text})
+	case *pb.DebugEvent_Notice:
+		e.handle(Event{Kind: EventNotice, Text: kind.Notice})
+	case *pb.DebugEvent_Ended:
+		e.handleEnd(kind.Ended)
+	}
+}
+
+func (e *eventStream) handleSnapshot(snapshot *pb.Snapshot) {
+	if snapshot.Epoch == e.endedEpoch || snapshot.IsSummary && !e.session.acceptsSummaries.Load() {
+		return
+	}
+	kind := EventStopped
+	switch previous := e.session.GetStop(); {
+	case previous == nil:
+	case previous.snapshot.Epoch == snapshot.Epoch && previous.snapshot.Revision != snapshot.Revision:
+		kind = EventRevised
+	case previous.snapshot.Epoch == snapshot.Epoch && previous.snapshot.IsSummary:
+		kind = EventListed
+	case previous.snapshot.Epoch == snapshot.Epoch:
+		return
+	case previous.classifySnapshot(snapshot) != relationSame:
+		e.handleRunning(nil)
+	case snapshot.IsSummary:
+		return
+	default:
+		kind = EventRenumbered
+	}
+	stop := NewStop(e.session.pool, e.session.program, snapshot)
+	e.session.replaceStop(stop)
+	e.handle(Event{Kind: kind, Stop: stop})
+}
+
+func (e *eventStream) handleRunning(err error) {
+	if e.session.replaceStop(nil) != nil {
+		e.handle(Event{Kind: EventRunning, Err: err})
+		e.handleLines(nil)
+	}
+}
+
+func (e *eventStream) handleLines(lines []*pb.LogLine) {
+	for _, line := range lines {
+		if line.Sequence > e.lineCounts[line.Shard] {
+			e.lineCounts[line.Shard] = line.Sequence
+			e.heldLines = append(e.heldLines, line)
+		}
+	}
+	if len(e.heldLines) > 0 && e.session.GetStop() == nil {
+		e.handle(Event{Kind: EventLogs, Lines: e.heldLines})
+		e.heldLines = nil
+	}
+}
+
+func (e *eventStream) handleEnd(build *pb.BuildStatus) {
+	e.handleRunning(nil)
+	e.hasEnded = true
+	e.handle(Event{Kind: EventEnded, Status: build})
+}

@@ -1,0 +1,33 @@
+package debugger
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/internal/base/pb"
+)
+
+func TestReconnectionSkipsRevisionsOfResumedEpoch(t *testing.T) {
+	pool := newFakePool(t)
+	pool.sendEvents(newStoppedEvent(1, 1))
+	session, events := attachRecorder(t, pool)
+	expectSequence(t, events, "stopped 1")
+	require.NoError(t, session.ResumeBuild(t.Context(), session.GetStop()))
+
+	pool.sendEvents(nil, newStoppedEvent(1, 1), newStoppedEvent(1, 2), newRunningEvent(), newStoppedEvent(2, 1))
+	expectSequence(t, events, "running", "stopped 2")
+}
+
+func TestFailoverRepeatsNoStepThatAStopHasFollowed(t *testing.T) {
+	pool := newFakePool(t)
+	pool.sendEvents(newStoppedEvent(1, 1))
+	session, events := attachRecorder(t, pool)
+	expectSequence(t, events, "stopped 1")
+	require.NoError(t, session.StepThread(t.Context(), session.GetStop(), 1, pb.StepKind_STEP_KIND_OVER))
+	<-pool.calls
+
+	pool.sendEvents(newRunningEvent(), newStoppedEvent(2, 1), nil, newStoppedEvent(1, 1))
+	expectSequence(t, events, "running", "stopped 2", "replaced", "stopped 1")
+	require.Empty(t, pool.calls)
+}

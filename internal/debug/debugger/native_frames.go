@@ -1,0 +1,198 @@
+package debugger
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/native"
+)
+
+// commandLineWidth bounds the characters of a command line in a frame or a report.
+const commandLineWidth = 100
+
+// NativeBreakpointNotice ends the refusal of a breakpoint whose location may be in a native program.
+const NativeBreakpointNotice = "breakpoints in native code are not supported"
+
+// NativeFrame is one frame above the Starlark frames of a thread. File and Line are set where there is debug information.
+type NativeFrame struct {
+	Frame
+	// Module and Address are as in pb.NativeFrame.
+	Module  string
+	Address uint64
+	// IsLabel is set for a frame without code, whose Function names the native thread of the frames above it.
+	IsLabel bool
+	// EndsThread is set for the label that names a native thread, as opposed to a problem.
+	EndsThread bool
+	// Source is the content of File, or nil if that is unknown.
+	Source []byte
+}
+
+func (f NativeFrame) String() string {
+	switch {
+	case f.File != "":
+		return f.Frame.String()
+	case f.Module != "" && !strings.HasPrefix(f.Function, path.Base(f.Module)+"+"):
+		return f.Function + " in " + path.Base(f.Module)
+	}
+	return f.Function
+}
+
+func newNativeFrame(frame *pb.NativeFrame) NativeFrame {
+	name := fmt.Sprintf("%#x", frame.Address)
+	if frame.Module != "" {
+		name = path.Base(frame.Module) + "+" + name
+	}
+	return NativeFrame{Frame: Frame{cmp.Or(frame.Function, name), native.TrimWorkDirectory(frame.File), frame.Line}, Module: frame.Module, Address: frame.Address}
+}
+
+func newLabelFrame(text string) NativeFrame {
+	return NativeFrame{Frame: Frame{Function: "<" + text + ">"}, IsLabel: true}
+}
+
+// nativeStacks holds what a Stop has fetched for ListNativeFrames.
+type nativeStacks struct {
+	// fetchMutex is held during a fetch, so that concurrent requests for many threads share one.
+	fetchMutex sync.Mutex
+	sources    sourceFinder
+	// frames maps a thread id to its []NativeFrame.
+	frames sync.Map
+
+	countOnce    sync.Once
+	runningCount int
+}
+
+// CountRunningCommands returns the number of stopped threads whose command has started.
+func (s *Stop) CountRunningCommands() int {
+	s.native.countOnce.Do(func() {
+		for _, thread := range s.ListThreads(Filter{}) {
+			if thread.MayHaveCommand() && !thread.WaitsForSlot {
+				s.native.runningCount++
+			}
+		}
+	})
+	return s.native.runningCount
+}
+
+// FindNativeFrames returns the result of ListNativeFrames if that needs no request.
+func (s *Stop) FindNativeFrames(thread *Thread) (frames []NativeFrame, isKnown bool) {
+	if !thread.MayHaveCommand() || thread.WaitsForSlot {
+		return nil, true
+	}
+	found, isKnown := s.native.frames.Load(thread.ID)
+	frames, _ = found.([]NativeFrame)
+	return frames, isKnown
+}
+
+// ListNativeFrames returns the frames above the Starlark frames of thread, innermost first: those of every native thread of its
+// command, and then run_command. The same request also fetches those of others. The slice must not be mutated.
+func (s *Stop) ListNativeFrames(ctx context.Context, thread *Thread, others ...*Thread) ([]NativeFrame, error) {
+	s.native.fetchMutex.Lock()
+	defer s.native.fetchMutex.Unlock()
+	if frames, isKnown := s.FindNativeFrames(thread); isKnown {
+		return frames, nil
+	}
+	threads := []*Thread{thread}
+	for _, other := range others {
+		if _, isKnown := s.FindNativeFrames(other); !isKnown && other.ID != thread.ID {
+			threads = append(threads, other)
+		}
+	}
+	commands, err := s.ListCommands(ctx, threads, pb.NativeDetail_NATIVE_DETAIL_SOURCES)
+	if err != nil {
+		return nil, err
+	}
+	framesByThread := map[uint32][]NativeFrame{}
+	for _, command := range commands {
+		framesByThread[command.Thread] = s.joinStacks(ctx, command)
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	for _, fetched := range threads {
+		s.native.frames.Store(fetched.ID, framesByThread[fetched.ID])
+	}
+	return framesByThread[thread.ID], nil
+}
+
+// joinStacks orders the stacks of command like one chain of calls: children above their parents, and the main thread of a
+// process below its other threads. Threads of one process with equal stacks appear once.
+func (s *Stop) joinStacks(ctx context.Context, command *pb.NativeCommand) (frames []NativeFrame) {
+	for _, process := range native.ListInnermostFirst(command.Processes) {
+		threads := process.Threads
+		if process.Signal == "" && len(threads) > 0 {
+			threads = append(slices.Clone(threads[1:]), threads[0])
+		}
+		isCrashed := func(thread *pb.NativeThread) bool { return process.Signal != "" && thread == threads[0] }
+		for _, group := range groupBy(threads, func(thread *pb.NativeThread) string { return fmt.Sprint(isCrashed(thread), getStackKey(thread)) }) {
+			for _, frame := range group[0].Frames {
+				converted := newNativeFrame(frame)
+				converted.Source = s.findNativeSource(ctx, command, frame.File)
+				frames = append(frames, converted)
+			}
+			label := "thread "
+			if len(group) > 1 {
+				label = "threads "
+			}
+			label += joinSample(group, sampleSize, func(thread *pb.NativeThread) string { return fmt.Sprint(thread.Tid) })
+			if isCrashed(group[0]) {
+				label = process.Signal + " in " + label
+			}
+			if group[0].Error != "" {
+				frames = append(frames, newLabelFrame(group[0].Error))
+			}
+			frames = append(frames, newLabelFrame(fmt.Sprintf("%s of process %d: %s", label, process.Pid, formatCommandLine(process.Argv))))
+			frames[len(frames)-1].EndsThread = true
+		}
+	}
+	if problem := cmp.Or(command.Error, command.Notice); problem != "" {
+		frames = append(frames, newLabelFrame(problem))
+	}
+	if len(frames) == 0 {
+		return nil
+	}
+	return append(frames, NativeFrame{Frame: Frame{Function: getBuiltinName(command)}, IsLabel: true})
+}
+
+// getBuiltinName returns the label between the native frames of command and the Starlark frames of its thread.
+func getBuiltinName(command *pb.NativeCommand) string {
+	if command.Node == ids.ClientNode {
+		return "run_on_client"
+	}
+	return "run_command"
+}
+
+func getStackKey(thread *pb.NativeThread) string {
+	var key []byte
+	for _, frame := range thread.Frames {
+		key = fmt.Append(key, frame.Module, frame.Address)
+	}
+	return string(key) + thread.Error
+}
+
+// groupBy returns the groups of elements with equal keys, in the order of their first elements.
+func groupBy[Element any, Key comparable](elements []Element, getKey func(Element) Key) (groups [][]Element) {
+	indexes := map[Key]int{}
+	for _, element := range elements {
+		key := getKey(element)
+		if _, found := indexes[key]; !found {
+			indexes[key], groups = len(groups), append(groups, nil)
+		}
+		groups[indexes[key]] = append(groups[indexes[key]], element)
+	}
+	return groups
+}
+
+func formatCommandLine(argv []string) string {
+	line := strings.Join(argv, " ")
+	if shortened := fmt.Sprintf("%.*s", commandLineWidth, line); shortened != line {
+		return shortened + "..."
+	}
+	return line
+}

@@ -1,0 +1,75 @@
+package debugger
+
+import (
+	"context"
+	"os"
+	"path"
+	"sync"
+
+	"allstop/internal/base/limits"
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/native"
+	"allstop/internal/store/workspace"
+)
+
+// sourceFinder caches the source files that no command has.
+type sourceFinder struct {
+	mutex sync.Mutex
+	index *workspace.Index
+	// contents holds nil for a file that was not found.
+	contents map[string][]byte
+	// refs lists the submitted files among them.
+	refs []*pb.ArtifactRef
+}
+
+// findNativeSource returns the content of a file that the debug information of command names, or nil. A test usually
+// runs without its sources, which are then those of the submitted workspace.
+func (s *Stop) findNativeSource(ctx context.Context, command *pb.NativeCommand, file string) []byte {
+	if content, found := command.Sources[file]; found || file == "" {
+		return content
+	}
+	finder := &s.native.sources
+	finder.mutex.Lock()
+	defer finder.mutex.Unlock()
+	content, isKnown := finder.contents[file]
+	if isKnown {
+		return content
+	}
+	if name := native.TrimWorkDirectory(file); !path.IsAbs(name) {
+		content = s.readSubmittedFile(ctx, name)
+	} else if info, err := os.Stat(name); err == nil && s.program.TargetMap != nil && info.Mode().IsRegular() && info.Size() <= limits.NativeSourceSize {
+		// The commands of a Ninja build see the checkout at its own path.
+		content, _ = os.ReadFile(name)
+	}
+	if finder.contents == nil {
+		finder.contents = map[string][]byte{}
+	}
+	if ctx.Err() == nil {
+		finder.contents[file] = content
+	}
+	return content
+}
+
+// readSubmittedFile returns nil after any error, because a stack is useful without its source.
+func (s *Stop) readSubmittedFile(ctx context.Context, name string) []byte {
+	finder, readArtifact := &s.native.sources, s.newArtifactReader()
+	if s.program.Workspace == nil {
+		return nil
+	}
+	if finder.index == nil {
+		manifest, err := readArtifact(ctx, s.program.Workspace)
+		if err != nil {
+			return nil
+		}
+		finder.index = workspace.NewIndex(func() ([]byte, error) { return manifest, nil })
+	}
+	ref, err := finder.index.GetSource(name)
+	if err != nil || ref.Size > limits.NativeSourceSize {
+		return nil
+	}
+	content, err := readArtifact(ctx, ref)
+	if err == nil {
+		finder.refs = append(finder.refs, ref)
+	}
+	return content
+}

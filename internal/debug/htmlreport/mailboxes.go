@@ -1,0 +1,83 @@
+package htmlreport
+
+import (
+	"cmp"
+	"context"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/base/safetext"
+	"allstop/internal/debug/debugger"
+	"allstop/internal/language/interpreter"
+)
+
+const (
+	// mailboxBudget is the size in bytes that the senders and messages of all mailboxes share.
+	mailboxBudget = 4 << 20
+	// entryOverhead is about the size of a sender or message without its text.
+	entryOverhead = 40
+)
+
+type mailbox struct {
+	Thread      uint32 `json:"thread"`
+	SenderCount int    `json:"senderCount"`
+	// Senders are those with the most messages.
+	Senders []sender `json:"senders,omitempty"`
+}
+
+type sender struct {
+	Name         string `json:"name"`
+	MessageCount int    `json:"messageCount"`
+	// Messages are the oldest ones.
+	Messages []message `json:"messages,omitempty"`
+}
+
+type message struct {
+	Sequence uint64 `json:"sequence"`
+	InFlight bool   `json:"inFlight,omitempty"`
+	Value    string `json:"value"`
+}
+
+// fetchMailboxes returns every mailbox with pending messages, the fullest first. After an error they have no senders.
+func fetchMailboxes(ctx context.Context, stop *debugger.Stop) ([]mailbox, error) {
+	receivers := stop.ListMailboxes()
+	mailboxes := make([]mailbox, len(receivers))
+	if len(receivers) == 0 {
+		return mailboxes, nil
+	}
+	listsByReceiver, err := stop.GroupMessages(ctx)
+	// Each mailbox gets an equal share of the remaining budget, so the fullest get what the others have left.
+	remainingSize := mailboxBudget
+	for index := len(receivers) - 1; index >= 0; index-- {
+		mailboxes[index].Thread = receivers[index].ID
+		if err == nil {
+			remainingSize -= mailboxes[index].addSenders(stop, listsByReceiver[receivers[index].ID], remainingSize/(index+1))
+		}
+	}
+	return mailboxes, err
+}
+
+// addSenders adds a sender for each of lists, and then their messages in round-robin order, until their size reaches sizeLimit.
+func (m *mailbox) addSenders(stop *debugger.Stop, lists [][]*pb.PendingMessage, sizeLimit int) (size int) {
+	m.SenderCount = len(lists)
+	for _, list := range lists {
+		name := stop.FormatThread(list[0].From)
+		m.Senders = append(m.Senders, sender{Name: name, MessageCount: len(list)})
+		if size += len(name) + entryOverhead; size >= sizeLimit/2 {
+			break
+		}
+	}
+	for round := 0; len(lists) > 0 && round < len(lists[0]) && size < sizeLimit; round++ {
+		for index := 0; index < len(m.Senders) && round < len(lists[index]) && size < sizeLimit; index++ {
+			added := newMessage(lists[index][round], stop.GetProgram())
+			m.Senders[index].Messages = append(m.Senders[index].Messages, added)
+			size += len(added.Value) + entryOverhead
+		}
+	}
+	return size
+}
+
+func newMessage(pending *pb.PendingMessage, program *pb.Program) message {
+	result := interpreter.QueryValue(pending.Value, program.Functions, &pb.Query{})
+	text := cmp.Or(result.GetVariable().GetValue(), "<"+result.Error+">")
+	return message{pending.Sequence, pending.InFlight, safetext.EscapeLine(truncateText(text, valueWidth))}
+}

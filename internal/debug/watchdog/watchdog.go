@@ -1,0 +1,136 @@
+// Package watchdog cleans up after a client that has died, whatever the cause.
+//
+// A client starts a second process in a session of its own, and keeps it informed through a pipe of what
+// would be left behind. The kernel closes that pipe when the client dies, also after SIGKILL, and only
+// then: unlike a coordinator, the watchdog cannot mistake a suspended or disconnected client for a dead one.
+package watchdog
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"sync"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/client"
+	"allstop/internal/client/localcluster"
+	"allstop/internal/debug/debugger"
+)
+
+// CommandName is the hidden subcommand that calls AwaitClientExit.
+const CommandName = "watchdog"
+
+// tasks is the whole state of a watchdog. Each message on the pipe replaces the previous one.
+type tasks struct {
+	// Config is nil for a temporary cluster, whose builds end with it.
+	Config *client.Config
+	// Submission, Build and Detach are the fields of a client.Cleanup. Submission is encoded.
+	Submission []byte
+	Build      ids.Build
+	Detach     *pb.DetachRequest
+
+	ClusterDirectory     string
+	TemporaryDirectories []string
+}
+
+// watchdog is the client's handle of the process.
+type watchdog struct {
+	process *exec.Cmd
+	encoder *json.Encoder
+
+	mutex sync.Mutex
+	tasks tasks
+}
+
+// startWatchdog gives the process no output, so that it keeps no pipeline or terminal open.
+func startWatchdog(config *client.Config) (*watchdog, error) {
+	executable, err := os.Executable()
+	if err != nil {
+		return nil, fmt.Errorf("find the allstop executable: %w", err)
+	}
+	process := exec.Command(executable, CommandName)
+	// The executable may be a copy that is named ninja.
+	process.Args[0], process.SysProcAttr = "allstop", NewDetachedAttributes()
+	pipe, err := process.StdinPipe()
+	if err == nil {
+		err = process.Start()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("start the watchdog process: %w", err)
+	}
+	return &watchdog{process: process, encoder: json.NewEncoder(pipe), tasks: tasks{Config: config}}, nil
+}
+
+func (w *watchdog) updateTasks(change func(*tasks)) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	change(&w.tasks)
+	_ = w.encoder.Encode(w.tasks) // A client whose watchdog was killed still cleans up when it exits normally.
+}
+
+func (w *watchdog) recordCleanup(cleanup client.Cleanup) {
+	w.updateTasks(func(t *tasks) {
+		t.Submission, _ = cleanup.Submission.MarshalVT() // The generated encoder has no failure path.
+		t.Build, t.Detach = cleanup.Build, cleanup.Detach
+	})
+}
+
+// stopProcess ends the watchdog without any cleanup.
+func (w *watchdog) stopProcess() {
+	_ = w.process.Process.Kill()
+	_ = w.process.Wait()
+}
+
+// AwaitClientExit reads the messages of a client until input ends, and then executes the last complete one.
+func AwaitClientExit(ctx context.Context, input io.Reader) (err error) {
+	var last tasks
+	for decoder := json.NewDecoder(input); ; {
+		var next tasks
+		if decoder.Decode(&next) != nil {
+			break
+		}
+		last = next
+	}
+	for _, directory := range last.TemporaryDirectories {
+		err = errors.Join(err, os.RemoveAll(directory))
+	}
+	if last.ClusterDirectory != "" {
+		err = errors.Join(err, localcluster.RemoveTemporary(ctx, last.ClusterDirectory))
+	}
+	if last.Config != nil {
+		err = errors.Join(err, releaseBuild(ctx, last))
+	}
+	return err
+}
+
+func releaseBuild(ctx context.Context, last tasks) error {
+	pool, err := client.New(last.Config)
+	if err != nil {
+		return err
+	}
+	defer pool.Close()
+	if last.Detach != nil {
+		return debugger.DetachSession(ctx, pool, last.Detach)
+	}
+	// The client's request may still be in flight. Only its repetition is certain to name the build.
+	if last.Submission != nil {
+		request := &pb.SubmitBuildRequest{}
+		if err := request.UnmarshalVT(last.Submission); err != nil {
+			return err
+		}
+		status, err := pool.SendSubmission(ctx, request)
+		if err != nil {
+			return err
+		}
+		last.Build = status.Build
+	}
+	if last.Build != 0 {
+		_, err = pool.KillBuild(ctx, last.Build)
+	}
+	return err
+}

@@ -1,0 +1,124 @@
+package actioncache
+
+import (
+	"bytes"
+	"cmp"
+	"debug/elf"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"allstop/internal/base/limits"
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/facts"
+	"allstop/internal/exec/view"
+)
+
+// encodedPathMarkers occur in object code that holds paths in a form which a search does not find: the compressed or
+// bit-packed sections of link-time optimization, and names with the hash of a path.
+var encodedPathMarkers = []string{
+	".gnu.lto_", ".llvm.lto", ".llvmbc", ".zdebug", ".__uniq.", "__clangast", ".llvm.offloading", "_cuid_", "__llvm_prf", "__llvm_cov",
+	"__omp_offloading_",
+}
+
+// symbolReplacer turns a root into the part of a symbol that tools derive from it.
+var symbolReplacer = strings.NewReplacer("/", "_", ".", "_", "+", "_", "@", "_", "-", "_")
+
+// maxPreprocessedSize bounds the memory of one confirmation.
+const maxPreprocessedSize = 16 << 20
+
+var errSearchPathInOutput = errors.New("it contains the value of PATH, which differs on a node")
+
+// Outputs are the changes of one run on a user's files.
+type Outputs struct {
+	Changes []*pb.FileFact
+	// secrets holds that of each file, by its path.
+	secrets map[string]facts.Secret
+	// mayDependOnRoots is set if a file other than the depfile names a root, or could hide one.
+	mayDependOnRoots bool
+}
+
+func newSectionReader(change *pb.FileFact, file *os.File) *io.SectionReader {
+	return io.NewSectionReader(file, 0, change.Size)
+}
+
+// StoreOutputs returns the changes of the command that has ended in session with output. It passes each file but the depfile to storeFile.
+func (a *SharedAction) StoreOutputs(session *view.Session, output []byte, storeFile func(*os.File) (*pb.ArtifactRef, error)) (*Outputs, error) {
+	if bytes.Contains(output, []byte(view.SearchMarker)) {
+		return nil, fmt.Errorf("the command's output: %w", errSearchPathInOutput)
+	}
+	if a.isCompilation() {
+		if path := session.FindEqualHeader(); path != "" {
+			return nil, fmt.Errorf("it read %q and a file with equal content, which #pragma once tells apart by their times or inodes", path)
+		}
+	}
+	outputs := &Outputs{secrets: map[string]facts.Secret{}}
+	var err error
+	outputs.Changes, err = session.ScanChanges(func(change *pb.FileFact, file *os.File) error {
+		secret, _, err := facts.ComputeSecret(newSectionReader(change, file))
+		if err != nil {
+			return err
+		}
+		outputs.secrets[change.Path], change.Proof = secret, a.files.ComputeProof(secret)
+		if change.Path == a.files.Hints.Depfile && change.Size <= limits.CommandOutputSize {
+			change.Content, err = io.ReadAll(file)
+			return err
+		}
+		if err := a.inspectOutput(outputs, newSectionReader(change, file)); err != nil {
+			return err
+		}
+		change.Artifact, err = storeFile(file)
+		return err
+	})
+	return outputs, err
+}
+
+func (a *SharedAction) inspectOutput(outputs *Outputs, content *io.SectionReader) (err error) {
+	if !a.files.Hints.IsRelocatable && !a.files.Hints.IsTest {
+		// No known tool writes PATH.
+		if hasMarker, err := view.ContainsText(content, []string{view.SearchMarker}); hasMarker || err != nil {
+			return cmp.Or(err, errSearchPathInOutput)
+		}
+	}
+	if !a.request.Cache || a.relocation.GetRoots() == nil || outputs.mayDependOnRoots || content.Size() == 0 {
+		return nil
+	}
+	if outputs.mayDependOnRoots = !view.IsObjectCode(content) || hasCompressedSection(content); !outputs.mayDependOnRoots {
+		texts := slices.Concat(a.relocation.GetRoots(), encodedPathMarkers)
+		for _, root := range a.relocation.GetRoots() {
+			texts = append(texts, symbolReplacer.Replace(root))
+		}
+		outputs.mayDependOnRoots, err = view.ContainsText(content, texts)
+	}
+	return err
+}
+
+// hasCompressedSection also returns true for an ELF file that is malformed.
+func hasCompressedSection(content *io.SectionReader) (isCompressed bool) {
+	var magic [len(elf.ELFMAG)]byte
+	if _, _ = content.ReadAt(magic[:], 0); string(magic[:]) != elf.ELFMAG {
+		return false
+	}
+	// Package elf may panic on a file that a command has crafted.
+	defer func() { isCompressed = recover() != nil || isCompressed }()
+	object, err := elf.NewFile(content)
+	return err != nil || slices.ContainsFunc(object.Sections, func(section *elf.Section) bool { return section.Flags&elf.SHF_COMPRESSED != 0 })
+}
+
+// findExpansion reports whether the text that the preprocessor has written in session may lead the compiler to a root.
+func (a *SharedAction) findExpansion(session *view.Session) (isFound bool) {
+	texts, fileCount := a.listRootSources(session), 0
+	_, err := session.ScanChanges(func(change *pb.FileFact, file *os.File) (err error) {
+		if change.Path != a.files.Hints.Depfile && !isFound {
+			fileCount++
+			var source []byte
+			source, err = io.ReadAll(io.LimitReader(file, maxPreprocessedSize))
+			isFound = len(source) == maxPreprocessedSize || view.IsObjectCode(file) || compilesText(strings.Join(a.request.Argv, " "), source, texts)
+		}
+		return err
+	})
+	return isFound || err != nil || fileCount == 0
+}

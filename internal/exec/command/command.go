@@ -1,0 +1,369 @@
+package command
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+
+	"allstop/internal/base/removal"
+	"allstop/internal/base/wakeup"
+	"allstop/internal/exec/command/supervisor"
+	"allstop/internal/exec/intercept"
+)
+
+// Process describes what a command runs.
+type Process struct {
+	// Argv[0] resolves in the working directory if it has a slash, and otherwise in PATH.
+	Argv []string
+	// Env holds NAME=value entries, which override the defaults of PATH, HOME and TMPDIR.
+	Env []string
+	// MemoryLimit bounds the bytes of all processes together. It is 0 for no limit.
+	MemoryLimit int64
+	// MergesOutput gives the command one pipe as stdout and stderr, which ReadOutput returns as stdout. As under Ninja, the
+	// command then ends only when its first process has exited and no process has the pipe open.
+	MergesOutput bool
+	// IsConsole gives an in-place command the stdin, stdout, stderr and process group of this process. It ends with its first process.
+	IsConsole bool
+	// HandlePrepared, unless nil, is called once the sandbox is ready and only the execution of the program remains.
+	HandlePrepared func()
+	// WorkPath is where the process starts: an absolute path, or one relative to the command's working directory.
+	WorkPath string
+	// Overlay, unless nil, adds directories to the sandbox. Observer, unless nil, gets each path that the command uses.
+	Overlay  *Overlay
+	Observer intercept.Handler
+	// CopyOverlay must accompany Overlay. It gives the process of a session its own Overlay, Observer and HandleClose,
+	// with this command's changes so far.
+	CopyOverlay func(ctx context.Context, process *Process, killProcesses func()) error
+	// HandleClose, unless nil, is called when the command's directory is removed.
+	HandleClose func()
+
+	// session is nil unless the process examines another command. streams, unless nil, are its stdout, stderr and stdin.
+	session *supervisor.SessionView
+	streams []*os.File
+	// slotCount is 0 if the command holds no slot.
+	slotCount int
+	// isPreferred gives the command more of the CPU than others.
+	isPreferred bool
+}
+
+// KilledExitCode is the exit code after SIGKILL.
+const KilledExitCode = supervisor.KilledExitCode
+
+// Exit describes the end of a command.
+type Exit = supervisor.Exit
+
+// Command is one run of a native command. All methods are safe for concurrent use.
+type Command struct {
+	group *Group
+	// directoryMutex guards the creation of the directory against Close. directory is empty before that.
+	directoryMutex  sync.Mutex
+	directory       supervisor.Directory
+	unlockDirectory func()
+	// directoryUserCount counts the command, until Close, and the calls of RetainDirectory.
+	directoryUserCount int
+	// holdRequested and held belong to HoldProcesses.
+	holdRequested wakeup.Signal
+	held          chan struct{}
+	// freezeRequested notifies controlTree that Group.freeze may have been set.
+	freezeRequested wakeup.Signal
+	signals         chan syscall.Signal
+	killed          chan struct{}
+	done            chan struct{}
+	closeOnce       sync.Once
+
+	// Runner.mutex guards the following.
+	isStarted, isKilled bool
+	slots               *slotRequest
+	tree                processTree
+	exit                Exit
+	process             Process
+	// diskNotice is the result of GetDiskNotice.
+	diskNotice string
+	// frozen is nil unless a freeze is confirmed.
+	frozen *stableState
+	ended  stableState
+}
+
+// CreateDirectory must precede GetDirectory and StartProcess. If commands are not isolated, the path derives from
+// the result of getKey, which must be equal for the runs of one command and different for those of others.
+func (c *Command) CreateDirectory(getKey func() []byte) (err error) {
+	c.directoryMutex.Lock()
+	defer c.directoryMutex.Unlock()
+	if wakeup.IsClosed(c.killed) {
+		return ErrKilled
+	}
+	getPoolKey := func() []byte { return slices.Concat(c.group.runner.poolID, getKey()) }
+	if c.directory, c.unlockDirectory, err = c.group.runner.platform.createDirectory(getPoolKey); err != nil {
+		return fmt.Errorf("create the directory of a command of %s: %w", c.group.name, err)
+	}
+	return nil
+}
+
+// GetDirectory returns the agent's path of the command's working directory. The caller puts inputs there before StartProcess.
+func (c *Command) GetDirectory() string {
+	return c.directory.GetWorkPath()
+}
+
+// GetVisibleDirectory returns the path under which the command sees GetDirectory.
+func (c *Command) GetVisibleDirectory() string {
+	return c.directory.GetView(c.group.runner.DescribeSandbox().IsIsolated).WorkPath
+}
+
+// AcquireSlots waits for cpus slots, or for all if cpus exceeds Config.Slots. Commands of one group are
+// served by ascending rank, and not while it is frozen. The command holds the slots until Done closes.
+func (c *Command) AcquireSlots(ctx context.Context, cpus int, rank uint64) error {
+	request, err := c.requestSlots(cpus, rank)
+	if err != nil {
+		return err
+	}
+	select {
+	case <-request.granted:
+		return nil
+	case <-c.killed:
+		return ErrKilled
+	case <-ctx.Done():
+		c.group.runner.mutex.Lock()
+		defer c.group.runner.mutex.Unlock()
+		c.releaseSlotsLocked()
+		return ctx.Err()
+	}
+}
+
+func (c *Command) requestSlots(cpus int, rank uint64) (*slotRequest, error) {
+	runner := c.group.runner
+	runner.mutex.Lock()
+	defer runner.mutex.Unlock()
+	if c.isKilled {
+		return nil, ErrKilled
+	}
+	if c.isStarted || c.slots != nil {
+		return nil, errors.New("AcquireSlots was called twice or after StartProcess")
+	}
+	c.slots = runner.slots.requestSlots(&c.group.account, cpus, rank)
+	return c.slots, nil
+}
+
+func (c *Command) releaseSlotsLocked() {
+	if c.slots != nil {
+		c.group.runner.slots.releaseSlots(c.slots)
+		c.slots = nil
+	}
+}
+
+// PreferIfEarly must follow AcquireSlots. It gives the command more of the CPU than later ones if at most half of the slots are in use.
+// Work that starts in the order of its urgency then keeps that order where slots share a core.
+func (c *Command) PreferIfEarly() {
+	runner := c.group.runner
+	runner.mutex.Lock()
+	defer runner.mutex.Unlock()
+	if c.slots != nil && c.slots.isEarly {
+		c.slots.isPreferred = true
+	}
+}
+
+// StartProcess runs process, after waiting while the group is frozen; ctx bounds that wait only.
+// If StartProcess fails, Done closes.
+func (c *Command) StartProcess(ctx context.Context, process Process) error {
+	if err := c.markStarted(&process); err != nil {
+		return err
+	}
+	tree, err := c.startTree(ctx, process)
+	if err != nil {
+		c.recordExit(Exit{Code: -1})
+		return err
+	}
+	c.group.runner.mutex.Lock()
+	c.tree = tree
+	c.group.runner.mutex.Unlock()
+	go func() {
+		exit := c.controlTree(tree)
+		tree.releaseResources()
+		c.recordExit(exit)
+	}()
+	return nil
+}
+
+func (c *Command) markStarted(process *Process) error {
+	c.group.runner.mutex.Lock()
+	defer c.group.runner.mutex.Unlock()
+	if c.isKilled {
+		return ErrKilled
+	}
+	if c.isStarted {
+		return errors.New("command was already started")
+	}
+	if c.slots != nil {
+		process.slotCount, process.isPreferred = c.slots.count, c.slots.isPreferred
+	}
+	c.isStarted, c.process = true, *process
+	// A retained command outlives the build that this function refers to.
+	c.process.HandlePrepared = nil
+	return nil
+}
+
+func (c *Command) startTree(ctx context.Context, process Process) (processTree, error) {
+	if len(process.Argv) == 0 || process.Argv[0] == "" {
+		return nil, errors.New("argv is empty, expected a program name")
+	}
+	tree, err := c.group.runner.platform.prepareTree(c.directory, process)
+	if err != nil {
+		return nil, err
+	}
+	if process.HandlePrepared != nil {
+		process.HandlePrepared()
+	}
+	if err = c.group.admitCommand(ctx, c); err == nil {
+		err = tree.startProcess(c.killed, c.freezeRequested)
+	}
+	if err != nil {
+		tree.releaseResources()
+		return nil, err
+	}
+	return tree, nil
+}
+
+// controlTree applies the group's freezes and KillProcesses to tree until it has exited.
+func (c *Command) controlTree(tree processTree) Exit {
+	for {
+		select {
+		case exit := <-tree.getExit():
+			return exit
+		case <-c.killed:
+			tree.killProcesses()
+			return <-tree.getExit()
+		case signal := <-c.signals:
+			tree.signalProcesses(signal)
+		case <-c.freezeRequested:
+			if request := c.group.getFreezeRequest(); request != nil {
+				if exit, hasExited := c.holdFrozen(tree, request.thawed, func() { c.group.confirmFreezeLocked(request, c) }); hasExited {
+					return exit
+				}
+			}
+		case <-c.holdRequested:
+			if exit, hasExited := c.holdUntilKilled(tree); hasExited {
+				return exit
+			}
+		}
+	}
+}
+
+// holdFrozen keeps tree frozen until thawed closes, or tree has exited or been killed.
+func (c *Command) holdFrozen(tree processTree, thawed <-chan struct{}, confirmLocked func()) (exit Exit, hasExited bool) {
+	defer tree.thawProcesses()
+	defer c.endFrozen()
+	var operations <-chan func()
+	tree.freezeProcesses(thawed, c.killed, func() {
+		c.group.runner.mutex.Lock()
+		defer c.group.runner.mutex.Unlock()
+		operations = c.beginFrozenLocked(tree).operations
+		confirmLocked()
+	})
+	for {
+		select {
+		case operation := <-operations:
+			operation()
+		case <-thawed:
+			return exit, false
+		case exit = <-tree.getExit():
+			return exit, true
+		case <-c.killed:
+			c.endFrozen()
+			tree.killFrozenProcesses()
+			return exit, false
+		}
+	}
+}
+
+func (c *Command) recordExit(exit Exit) {
+	c.group.runner.mutex.Lock()
+	defer c.group.runner.mutex.Unlock()
+	c.recordExitLocked(exit)
+}
+
+func (c *Command) recordExitLocked(exit Exit) {
+	c.exit = exit
+	if exit.Survivors != "" {
+		c.group.survivors = append(c.group.survivors, exit.Survivors)
+	}
+	c.releaseSlotsLocked()
+	delete(c.group.running, c)
+	close(c.done)
+	c.group.confirmFreezeLocked(c.group.freeze, c)
+}
+
+// Done returns a channel that closes once the command has no slot and no process that can run, and never will again.
+func (c *Command) Done() <-chan struct{} {
+	return c.done
+}
+
+// KillProcesses kills all processes of the command, also while it is frozen, or prevents its start. It never blocks.
+func (c *Command) KillProcesses() {
+	c.group.runner.mutex.Lock()
+	defer c.group.runner.mutex.Unlock()
+	if c.isKilled {
+		return
+	}
+	c.isKilled = true
+	close(c.killed)
+	if !c.isStarted {
+		c.recordExitLocked(Exit{Code: -1})
+	}
+}
+
+// GetExit returns the end of the command, with the code -1 before Done closes.
+func (c *Command) GetExit() Exit {
+	c.group.runner.mutex.Lock()
+	defer c.group.runner.mutex.Unlock()
+	return c.exit
+}
+
+// ReadOutput returns a copy of the output so far, which is constant while the group is confirmed frozen.
+// Of a stream above limits.CommandOutputSize it returns the beginning, a notice and the end.
+func (c *Command) ReadOutput() (stdout, stderr []byte) {
+	c.group.runner.mutex.Lock()
+	tree := c.tree
+	c.group.runner.mutex.Unlock()
+	if tree == nil {
+		return nil, nil
+	}
+	return tree.readOutput()
+}
+
+// OpenOutput opens the regular file at path, relative to the working directory. It never follows a link
+// out of that directory. The error wraps fs.ErrNotExist if there is no such file.
+func (c *Command) OpenOutput(path string) (*os.File, error) {
+	return openOutputFile(c.directory, path, c.group.runner.platform.checkOutput)
+}
+
+// Close kills the command, waits for it and removes its directory.
+func (c *Command) Close() {
+	c.closeOnce.Do(func() {
+		c.KillProcesses()
+		<-c.done
+		c.releaseDirectory()
+		c.group.runner.mutex.Lock()
+		defer c.group.runner.mutex.Unlock()
+		delete(c.group.commands, c)
+	})
+}
+
+// releaseDirectory removes the directory when its last user calls it.
+func (c *Command) releaseDirectory() {
+	c.directoryMutex.Lock()
+	defer c.directoryMutex.Unlock()
+	if c.directoryUserCount--; c.directory == "" || c.directoryUserCount > 0 {
+		return
+	}
+	defer c.unlockDirectory()
+	if c.process.HandleClose != nil {
+		c.process.HandleClose()
+	}
+	if err := removal.RemoveTree(string(c.directory)); err != nil {
+		slog.Warn("cannot remove the directory of a command", "group", c.group.name, "error", err)
+	}
+}

@@ -1,0 +1,97 @@
+package command
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+
+	"allstop/internal/base/wakeup"
+)
+
+// DiskUsage is what files take of a file system.
+type DiskUsage struct {
+	Size, FileCount int64
+}
+
+func (u *DiskUsage) addUsage(other DiskUsage) {
+	u.Size, u.FileCount = u.Size+other.Size, u.FileCount+other.FileCount
+}
+
+// computeFraction returns how much of limit u takes, by size or by count, whichever is more.
+func (u DiskUsage) computeFraction(limit DiskUsage) float64 {
+	return max(float64(u.Size)/float64(limit.Size), float64(u.FileCount)/float64(limit.FileCount))
+}
+
+// EnforceDiskLimit measures all commands. Of the groups that take more than limit, it kills the largest command and
+// removes its files. It reports whether there was one. Calls must not overlap.
+func (r *Runner) EnforceDiskLimit(limit DiskUsage) bool {
+	var groups [][]*Command
+	r.mutex.Lock()
+	for group := range r.groups {
+		groups = append(groups, slices.DeleteFunc(slices.Collect(maps.Keys(group.commands)), func(c *Command) bool {
+			return c.tree == nil || c.diskNotice != ""
+		}))
+	}
+	r.mutex.Unlock()
+	var largestCommand *Command
+	var largestUsage, buildUsage DiskUsage
+	for _, commands := range groups {
+		usages, total := make([]DiskUsage, len(commands)), DiskUsage{}
+		for index, c := range commands {
+			usages[index] = c.measureWrittenFiles()
+			total.addUsage(usages[index])
+		}
+		for index, usage := range usages {
+			if total.computeFraction(limit) > 1 && usage.computeFraction(limit) > largestUsage.computeFraction(limit) {
+				largestCommand, largestUsage, buildUsage = commands[index], usage, total
+			}
+		}
+	}
+	if largestCommand != nil {
+		largestCommand.discardFiles(fmt.Sprintf("the command was killed, because the node's disk is nearly full and the commands of its build take %d bytes "+
+			"in %d files there; the limits are then %d bytes and %d files", buildUsage.Size, buildUsage.FileCount, limit.Size, limit.FileCount))
+	}
+	return largestCommand != nil
+}
+
+func (c *Command) listWritablePaths() []string {
+	if overlay := c.process.Overlay; overlay != nil {
+		return []string{string(c.directory), overlay.UpperDirectory}
+	}
+	return []string{string(c.directory)}
+}
+
+func (c *Command) measureWrittenFiles() (usage DiskUsage) {
+	if !wakeup.IsClosed(c.done) {
+		usage = c.tree.measureUnlinkedFiles()
+	}
+	for _, path := range c.listWritablePaths() {
+		usage.addUsage(c.group.runner.platform.measureTree(path))
+	}
+	return usage
+}
+
+// discardFiles returns once the command has ended and its files are gone.
+func (c *Command) discardFiles(notice string) {
+	slog.Warn("killing a command for its disk use", "group", c.group.name)
+	c.group.runner.mutex.Lock()
+	c.diskNotice = notice
+	c.group.runner.mutex.Unlock()
+	c.KillProcesses()
+	<-c.done
+	// If this fails, it has waited for the removal of the directory.
+	if release, err := c.RetainDirectory(); err == nil {
+		defer release()
+		for _, path := range c.listWritablePaths() {
+			_ = emptyDirectory(path) // Close tries again, and reports the error.
+		}
+	}
+}
+
+// GetDiskNotice returns why EnforceDiskLimit has removed the files of the command, which may have ended before, or "".
+func (c *Command) GetDiskNotice() string {
+	c.group.runner.mutex.Lock()
+	defer c.group.runner.mutex.Unlock()
+	return c.diskNotice
+}

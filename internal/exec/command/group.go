@@ -1,0 +1,195 @@
+package command
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"syscall"
+
+	"allstop/internal/base/wakeup"
+)
+
+// Group holds the commands of one build, which freeze together. All methods are safe for concurrent use.
+type Group struct {
+	runner *Runner
+	name   string
+
+	// Runner.mutex guards the following.
+	account  slotAccount
+	commands map[*Command]struct{}
+	// running holds the commands that may have a process.
+	running map[*Command]struct{}
+	// freeze is nil unless the group is frozen.
+	freeze *freezeRequest
+	closed bool
+	// survivors collects Exit.Survivors of the commands.
+	survivors []string
+}
+
+// freezeRequest lasts from a FreezeCommands to the next ThawCommands.
+type freezeRequest struct {
+	// unconfirmed holds the commands that have neither confirmed this request nor exited.
+	unconfirmed map[*Command]struct{}
+	confirmed   chan struct{}
+	thawed      chan struct{}
+}
+
+// NewGroup returns an empty group. name appears in logs and errors.
+func (r *Runner) NewGroup(name string) *Group {
+	group := &Group{runner: r, name: name, commands: map[*Command]struct{}{}, running: map[*Command]struct{}{}}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	group.closed = r.closed
+	r.groups[group] = struct{}{}
+	return group
+}
+
+// SetUser names the user whose share of the slots the group uses. It must precede the first AcquireSlots.
+func (g *Group) SetUser(name string) {
+	g.runner.mutex.Lock()
+	defer g.runner.mutex.Unlock()
+	g.account.user = name
+}
+
+// FreezeCommands begins to freeze the group and lends its slots to other groups. It never blocks. The channel
+// closes once the kernel has confirmed that no process of the group runs; it never closes if ThawCommands comes
+// first. Repeated calls return the same channel until ThawCommands.
+func (g *Group) FreezeCommands() <-chan struct{} {
+	g.runner.mutex.Lock()
+	defer g.runner.mutex.Unlock()
+	if g.freeze != nil {
+		return g.freeze.confirmed
+	}
+	g.freeze = &freezeRequest{
+		unconfirmed: make(map[*Command]struct{}, len(g.running)),
+		confirmed:   make(chan struct{}),
+		thawed:      make(chan struct{}),
+	}
+	for command := range g.running {
+		g.freeze.unconfirmed[command] = struct{}{}
+		command.freezeRequested.NotifyReceiver()
+	}
+	if len(g.running) == 0 {
+		close(g.freeze.confirmed)
+	}
+	g.runner.slots.setFrozen(&g.account, true)
+	return g.freeze.confirmed
+}
+
+// ListUnconfirmed returns the commands that may have a running process. While the group is frozen, no command joins them.
+func (g *Group) ListUnconfirmed() map[*Command]struct{} {
+	g.runner.mutex.Lock()
+	defer g.runner.mutex.Unlock()
+	if g.freeze == nil {
+		return maps.Clone(g.running)
+	}
+	return maps.Clone(g.freeze.unconfirmed)
+}
+
+// ThawCommands lets the group run again. It never blocks, and does nothing unless the group is frozen.
+func (g *Group) ThawCommands() {
+	g.runner.mutex.Lock()
+	defer g.runner.mutex.Unlock()
+	if g.freeze == nil {
+		return
+	}
+	close(g.freeze.thawed)
+	g.freeze = nil
+	g.runner.slots.setFrozen(&g.account, false)
+}
+
+// Close kills every command of the group, also while it is frozen, and waits for them.
+func (g *Group) Close() {
+	var closing sync.WaitGroup
+	g.runner.mutex.Lock()
+	g.closed = true
+	for command := range g.commands {
+		closing.Go(command.Close)
+	}
+	g.runner.mutex.Unlock()
+	closing.Wait()
+
+	g.runner.mutex.Lock()
+	defer g.runner.mutex.Unlock()
+	delete(g.runner.groups, g)
+}
+
+// ListSurvivors describes the processes that were killed and had not exited when their command ended.
+func (g *Group) ListSurvivors() []string {
+	g.runner.mutex.Lock()
+	defer g.runner.mutex.Unlock()
+	return slices.Clone(g.survivors)
+}
+
+// NewCommand creates a command, which takes no disk space yet. The caller must close it.
+func (g *Group) NewCommand() (*Command, error) {
+	command := &Command{
+		group:              g,
+		freezeRequested:    wakeup.NewSignal(),
+		holdRequested:      wakeup.NewSignal(),
+		held:               make(chan struct{}),
+		signals:            make(chan syscall.Signal, 1),
+		directoryUserCount: 1,
+		killed:             make(chan struct{}),
+		done:               make(chan struct{}),
+		exit:               Exit{Code: -1},
+	}
+	g.runner.mutex.Lock()
+	closed := g.closed
+	g.commands[command] = struct{}{}
+	g.runner.mutex.Unlock()
+	if closed {
+		command.Close()
+		return nil, ErrKilled
+	}
+	return command, nil
+}
+
+// admitCommand waits until the group is not frozen, and marks command as running in the same critical
+// section, so that every later FreezeCommands waits for it.
+func (g *Group) admitCommand(ctx context.Context, command *Command) error {
+	for {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		g.runner.mutex.Lock()
+		freeze, isKilled := g.freeze, command.isKilled
+		if freeze == nil && !isKilled {
+			g.running[command] = struct{}{}
+		}
+		g.runner.mutex.Unlock()
+		if isKilled {
+			return ErrKilled
+		}
+		if freeze == nil {
+			return nil
+		}
+		select {
+		case <-freeze.thawed:
+		case <-command.killed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// getFreezeRequest returns nil unless the group is frozen.
+func (g *Group) getFreezeRequest() *freezeRequest {
+	g.runner.mutex.Lock()
+	defer g.runner.mutex.Unlock()
+	return g.freeze
+}
+
+// confirmFreezeLocked records that command has no running process under request, which may be stale or nil.
+func (g *Group) confirmFreezeLocked(request *freezeRequest, command *Command) {
+	if request == nil || request != g.freeze {
+		return
+	}
+	if _, found := request.unconfirmed[command]; !found {
+		return
+	}
+	delete(request.unconfirmed, command)
+	if len(request.unconfirmed) == 0 {
+		close(request.confirmed)
+	}
+}

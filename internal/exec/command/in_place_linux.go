@@ -1,0 +1,45 @@
+package command
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"allstop/internal/exec/command/kernel"
+	"allstop/internal/exec/command/supervisor"
+)
+
+func newInPlacePlatform(freezer string) (platform, error) {
+	if err := kernel.CheckProcChildren(); err != nil {
+		return nil, err
+	}
+	// A Runner destroys the cgroups that have its name, so no two clients may share one.
+	cgroups, err := selectCgroups(Config{Freezer: freezer, AgentName: strconv.Itoa(os.Getpid()), Directory: time.Now().String()})
+	if err != nil {
+		return nil, err
+	}
+	return &linuxPlatform{isInPlace: true, cgroups: cgroups, startPermits: make(chan struct{}, runtime.NumCPU())}, nil
+}
+
+// prepareInPlace is prepareSandboxed for a Runner from NewInPlaceRunner.
+func (t *supervisedTree) prepareInPlace(process Process) error {
+	workPath, err := filepath.Abs(cmp.Or(process.WorkPath, "."))
+	if err != nil {
+		return err
+	}
+	request := &supervisor.PrepareRequest{Argv: process.Argv, Env: process.Env, WorkPath: workPath, Session: process.session}
+	if process.IsConsole {
+		request.ProcessGroupID, process.streams = unix.Getpgrp(), []*os.File{os.Stdout, os.Stderr, os.Stdin}
+	}
+	process.MergesOutput = true
+	if t.pendingStreams, err = t.openStreams(process, request, unlimitedOutputSize); err != nil {
+		return err
+	}
+	t.pendingPreparation = request
+	return t.acquireSupervisor()
+}

@@ -1,0 +1,255 @@
+package command
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
+	"allstop/internal/exec/command/inspector"
+	"allstop/internal/exec/native"
+)
+
+// holdTimeout bounds the wait for the freeze of HoldProcesses, which a process in uninterruptible sleep delays.
+const holdTimeout = time.Second
+
+// ErrRunning is returned by inspections of a command that is neither frozen nor has ended, or is thawed meanwhile.
+var ErrRunning = errors.New("the command is running")
+
+// Unwinder is a helper process that computes stacks. It starts on first use, and parses each program once for all the
+// commands that it serves, which must belong to one build. It is safe for concurrent use.
+type Unwinder interface {
+	Close()
+}
+
+// stableState is a period in which no process of a command can run: one confirmed freeze, or the time after its end.
+type stableState struct {
+	startTime time.Time
+	// tree, operations and thawed are nil after the end. The goroutine that controls tree runs the operations.
+	tree       processTree
+	operations chan func()
+	thawed     chan struct{}
+	// earlierFreezes holds the start and end times of the command's earlier freezes.
+	earlierFreezes [][2]time.Time
+	// saved replaces the search for core files after the end, if SaveProcesses has succeeded.
+	saved []inspector.SavedProcess
+	// saveFailure explains why SaveProcesses has written no core files.
+	saveFailure atomic.Value
+	// reports maps a pb.NativeDetail to a *pb.NativeCommand, so that two inspections are equal.
+	reports sync.Map
+}
+
+// NewUnwinder returns an Unwinder that ends with ctx. The caller must close it.
+func (r *Runner) NewUnwinder(ctx context.Context) Unwinder {
+	return r.platform.newUnwinder(ctx)
+}
+
+// GetRunner returns the runner of the command.
+func (c *Command) GetRunner() *Runner {
+	return c.group.runner
+}
+
+// beginFrozenLocked records that the kernel has confirmed the freeze of tree.
+func (c *Command) beginFrozenLocked(tree processTree) *stableState {
+	c.frozen = &stableState{
+		startTime: time.Now(), tree: tree, operations: make(chan func()), thawed: make(chan struct{}), earlierFreezes: c.ended.earlierFreezes,
+	}
+	return c.frozen
+}
+
+// endFrozen must precede a thaw.
+func (c *Command) endFrozen() {
+	c.group.runner.mutex.Lock()
+	defer c.group.runner.mutex.Unlock()
+	if c.frozen != nil {
+		close(c.frozen.thawed)
+		c.ended.earlierFreezes = append(c.ended.earlierFreezes, [2]time.Time{c.frozen.startTime, time.Now()})
+		c.frozen = nil
+	}
+}
+
+func (c *Command) getStableState() (*stableState, error) {
+	c.group.runner.mutex.Lock()
+	defer c.group.runner.mutex.Unlock()
+	switch {
+	case c.frozen != nil:
+		return c.frozen, nil
+	case wakeup.IsClosed(c.done):
+		return &c.ended, nil
+	case c.tree == nil:
+		return nil, ErrNotStarted
+	}
+	return nil, ErrRunning
+}
+
+// ErrNotStarted is returned by inspections of a command that has no process yet.
+var ErrNotStarted = errors.New("the command has not started")
+
+// HoldProcesses freezes the command until KillProcesses, whatever its group does, and frees its slots. It never blocks, and may be called once.
+// Held closes once no process can run. If the command ends first or cannot be frozen, it is killed and Done closes instead.
+func (c *Command) HoldProcesses() {
+	c.group.runner.mutex.Lock()
+	hasProcess := c.tree != nil
+	c.group.runner.mutex.Unlock()
+	if hasProcess {
+		c.holdRequested.NotifyReceiver()
+	} else {
+		c.KillProcesses()
+	}
+}
+
+// GetHeldChannel returns the channel of HoldProcesses.
+func (c *Command) GetHeldChannel() <-chan struct{} {
+	return c.held
+}
+
+// holdUntilKilled implements HoldProcesses in the goroutine that controls tree.
+func (c *Command) holdUntilKilled(tree processTree) (exit Exit, hasExited bool) {
+	timer := time.AfterFunc(holdTimeout, c.KillProcesses)
+	defer timer.Stop()
+	return c.holdFrozen(tree, nil, func() {
+		timer.Stop()
+		c.releaseSlotsLocked()
+		delete(c.group.running, c)
+		c.group.confirmFreezeLocked(c.group.freeze, c)
+		close(c.held)
+	})
+}
+
+// DescribeProcesses returns the processes of a frozen command, or those that left a core file if it has ended.
+// It lets no process run. unwinder is needed for stacks. The result is shared, and has no thread, node or failure.
+func (c *Command) DescribeProcesses(ctx context.Context, detail pb.NativeDetail, unwinder Unwinder) (report *pb.NativeCommand, err error) {
+	err = c.examineState(func(state *stableState) (err error) {
+		cached, isCached := state.reports.Load(detail)
+		if !isCached {
+			if cached, err = c.group.runner.platform.describeProcesses(ctx, c, state, detail, unwinder); err != nil {
+				return err
+			}
+			cached, _ = state.reports.LoadOrStore(detail, cached)
+		}
+		report = cached.(*pb.NativeCommand)
+		return nil
+	})
+	return report, err
+}
+
+// checkStable returns ErrRunning if the period has ended, so that what was read may be torn, and otherwise err.
+func (s *stableState) checkStable(err error) error {
+	if wakeup.IsClosed(s.thawed) {
+		return ErrRunning
+	}
+	return err
+}
+
+// SaveProcesses makes the processes of a held command available to inspections after its end. It writes their core files,
+// or if those would exceed limits.SavedMemorySize, keeps only their stacks. It must return before KillProcesses is called.
+func (c *Command) SaveProcesses(ctx context.Context) error {
+	state, err := c.getStableState()
+	if err != nil || state.tree == nil {
+		return err
+	}
+	if c.directory == "" {
+		if err := c.CreateDirectory(func() []byte { return nil }); err != nil {
+			return err
+		}
+	}
+	saved, err := c.group.runner.platform.saveProcesses(ctx, c, state)
+	if err = state.checkStable(err); err == nil {
+		c.group.runner.mutex.Lock()
+		defer c.group.runner.mutex.Unlock()
+		if !wakeup.IsClosed(c.done) {
+			c.ended.saved = saved
+		}
+		return nil
+	}
+	unwinder := c.group.runner.NewUnwinder(ctx)
+	defer unwinder.Close()
+	notice := "no core file was saved: " + err.Error()
+	c.ended.saveFailure.Store(err.Error())
+	for detail := pb.NativeDetail_NATIVE_DETAIL_PROCESSES; detail <= pb.NativeDetail_NATIVE_DETAIL_SOURCES; detail++ {
+		report, err := c.DescribeProcesses(ctx, detail, unwinder)
+		if err != nil {
+			return err
+		}
+		report = proto.CloneOf(report)
+		for _, process := range report.Processes {
+			process.HostPid = 0
+		}
+		report.Notice = notice
+		c.ended.reports.Store(detail, report)
+	}
+	return nil
+}
+
+// SavedCore is a core file that SaveProcesses has written.
+type SavedCore struct {
+	PID  int
+	Path string
+}
+
+// ListSavedCores returns those of a command that has ended, the innermost process first. They last as long as its directory.
+func (c *Command) ListSavedCores() (cores []SavedCore) {
+	var summaries []*pb.NativeProcess
+	paths := map[*pb.NativeProcess]string{}
+	for _, process := range c.ended.saved {
+		summaries, paths[process.Summary] = append(summaries, process.Summary), filepath.Join(string(c.directory), process.CorePath)
+	}
+	for _, summary := range native.ListInnermostFirst(summaries) {
+		cores = append(cores, SavedCore{int(summary.Pid), paths[summary]})
+	}
+	return cores
+}
+
+// ReadStableFiles calls read while the files of the command exist. It fails unless they cannot have changed meanwhile.
+func (c *Command) ReadStableFiles(read func() error) error {
+	return c.examineState(func(*stableState) error { return read() })
+}
+
+// examineState is ReadStableFiles for a function that needs the period.
+func (c *Command) examineState(examine func(*stableState) error) error {
+	state, err := c.getStableState()
+	if err != nil {
+		return err
+	}
+	release, err := c.RetainDirectory()
+	if err != nil {
+		return err
+	}
+	defer release()
+	return state.checkStable(examine(state))
+}
+
+// MeasureDiskUsage returns the bytes that the files of an ended command take.
+func (c *Command) MeasureDiskUsage() (size int64) {
+	paths := []string{string(c.directory)}
+	if overlay := c.process.Overlay; overlay != nil {
+		paths = append(append(paths, overlay.UpperDirectory), overlay.LowerDirectories...)
+	}
+	for _, path := range paths {
+		size += c.group.runner.platform.measureTree(path).Size
+	}
+	return size
+}
+
+// MoveCoreFiles takes the core files of crashes out of the command's overlay and of the directories among outputs,
+// where they would make its result differ from run to run. No process of the command may run.
+func (c *Command) MoveCoreFiles(outputs []string) error {
+	return c.group.runner.platform.moveCoreFiles(c, outputs)
+}
+
+// RetainDirectory postpones the removal of the command's directory by Close until release is called.
+func (c *Command) RetainDirectory() (release func(), err error) {
+	c.directoryMutex.Lock()
+	defer c.directoryMutex.Unlock()
+	if c.directory == "" && !c.group.runner.isInPlace || c.directoryUserCount == 0 {
+		return nil, ErrKilled
+	}
+	c.directoryUserCount++
+	return sync.OnceFunc(c.releaseDirectory), nil
+}

@@ -1,0 +1,220 @@
+package command
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"allstop/internal/base/filetree"
+	"allstop/internal/base/limits"
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/command/inspector"
+	"allstop/internal/exec/command/kernel"
+	"allstop/internal/exec/command/supervisor"
+	"allstop/internal/exec/command/tracing"
+	"allstop/internal/exec/native"
+)
+
+// capture is the processes of a command during one stableState, parents first.
+type capture struct {
+	processes []*inspector.CapturedProcess
+	// notice is pb.NativeCommand.Notice.
+	notice string
+}
+
+// captureProcesses reads the mappings of live processes from the file mappingsName of /proc. If that is empty, it
+// reads neither mappings nor registers.
+func (p *linuxPlatform) captureProcesses(ctx context.Context, c *Command, state *stableState, mappingsName string) (*capture, error) {
+	if state.tree == nil {
+		return p.findCoreFiles(ctx, c, state)
+	}
+	tracer := state.tree.(*supervisedTree).tracer
+	threads, err := kernel.ListDescendantThreads(tracer.SupervisorPID)
+	if err != nil {
+		return nil, err
+	}
+	result := &capture{}
+	threads = slices.DeleteFunc(threads, func(thread kernel.ThreadStatus) bool { return thread.State == kernel.StateExited })
+	if len(threads) > limits.NativeThreadCount {
+		result.notice = fmt.Sprintf("only the first %d of the command's %d threads are shown", limits.NativeThreadCount, len(threads))
+		threads = threads[:limits.NativeThreadCount]
+	}
+	registers := map[int]native.Thread{}
+	if mappingsName != "" {
+		if err := state.runOperation(ctx, func() { registers = tracing.ReadRegisters(tracer, threads, c.killed) }); err != nil {
+			return nil, err
+		}
+	}
+	result.processes, err = inspector.CaptureThreads(threads, registers, state.computeElapsedTime, mappingsName)
+	return result, err
+}
+
+// runOperation runs operation in the goroutine that controls the frozen tree, so that no thaw interferes.
+func (s *stableState) runOperation(ctx context.Context, operation func()) error {
+	done := make(chan struct{})
+	select {
+	case s.operations <- func() { operation(); close(done) }:
+		<-done
+		return nil
+	case <-s.thawed:
+		return ErrRunning
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// computeElapsedTime returns how long a process that began at startUptime has been able to run.
+func (s *stableState) computeElapsedTime(startUptime time.Duration) time.Duration {
+	var uptime unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) // Every supported kernel has this clock.
+	startTime := time.Now().Add(startUptime - time.Duration(uptime.Nano()))
+	elapsed := s.startTime.Sub(startTime)
+	for _, freeze := range s.earlierFreezes {
+		// startTime is up to a tick early, so it may fall into the end of the freeze before the start.
+		if duration := freeze[1].Sub(freeze[0]); freeze[0].Add(duration / 2).After(startTime) {
+			elapsed -= duration
+		}
+	}
+	return max(elapsed, 0)
+}
+
+func (p *linuxPlatform) saveProcesses(ctx context.Context, c *Command, state *stableState) (saved []inspector.SavedProcess, err error) {
+	capture, err := p.captureProcesses(ctx, c, state, "smaps")
+	if err != nil {
+		return nil, err
+	}
+	var size int64
+	for _, process := range capture.processes {
+		privateSize, sharedSize := kernel.ReadProcessMemory(process.Threads[0], false)
+		size += privateSize + sharedSize
+	}
+	if size > limits.SavedMemorySize {
+		return nil, fmt.Errorf("the processes have %d bytes of memory, which exceeds the limit of %d", size, limits.SavedMemorySize)
+	}
+	for _, process := range capture.processes {
+		if err := process.WriteCore(ctx, string(c.directory)); err != nil {
+			return nil, err
+		}
+		process.Summary.HostPid = 0
+		saved = append(saved, process.SavedProcess)
+	}
+	return saved, nil
+}
+
+// selectProcess returns the process with pid, or the innermost one if pid is 0.
+func (c *capture) selectProcess(pid int) (*inspector.CapturedProcess, error) {
+	if len(c.processes) == 0 {
+		return nil, NoProcessError{fmt.Errorf("the command has ended without a core file: %s", cmp.Or(c.notice, "no process has crashed"))}
+	}
+	var summaries []*pb.NativeProcess
+	var pids []int
+	for _, process := range c.processes {
+		summaries, pids = append(summaries, process.Summary), append(pids, process.Image.PID)
+	}
+	index := slices.Index(pids, cmp.Or(pid, int(native.ListInnermostFirst(summaries)[0].Pid)))
+	if index < 0 {
+		return nil, NoProcessError{fmt.Errorf("the command has no process with pid %d; its processes are %v", pid, pids)}
+	}
+	return c.processes[index], nil
+}
+
+func (p *linuxPlatform) newUnwinder(ctx context.Context) Unwinder {
+	return inspector.NewUnwinder(ctx, p.account)
+}
+
+func (p *linuxPlatform) describeProcesses(ctx context.Context, c *Command, state *stableState, detail pb.NativeDetail, unwinder Unwinder) (*pb.NativeCommand, error) {
+	mappingsName := ""
+	if detail >= pb.NativeDetail_NATIVE_DETAIL_STACKS {
+		mappingsName = "maps"
+	}
+	capture, err := p.captureProcesses(ctx, c, state, mappingsName)
+	if err != nil {
+		return nil, err
+	}
+	report := &pb.NativeCommand{Notice: capture.notice}
+	for _, process := range capture.processes {
+		report.Processes = append(report.Processes, proto.CloneOf(process.Summary))
+	}
+	if mappingsName == "" || len(capture.processes) == 0 {
+		return report, nil
+	}
+	rootPath, release, err := p.findUnwinderRoot(ctx, c, state, capture)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	openMemory := func(process *inspector.CapturedProcess) (*os.File, error) {
+		return os.Open(process.Threads[0].GetPath() + "mem")
+	}
+	if state.tree == nil {
+		directory, err := os.OpenRoot(string(c.directory))
+		if err != nil {
+			return nil, err
+		}
+		defer directory.Close()
+		openMemory = func(process *inspector.CapturedProcess) (*os.File, error) {
+			return p.openCore(directory, process.CorePath)
+		}
+	}
+	openFiles := func(process *inspector.CapturedProcess) (root, memory *os.File, err error) {
+		path := rootPath
+		if path == "" {
+			path = process.Threads[0].GetPath() + "root"
+		}
+		root, rootErr := kernel.OpenPath(path + "/.")
+		memory, err = openMemory(process)
+		return root, memory, cmp.Or(rootErr, err)
+	}
+	request := inspector.UnwinderRequest{KnownSources: map[string]bool{}, WorkPath: c.directory.GetView(p.isIsolated()).WorkPath}
+	if p.isInPlace {
+		request.WorkPath = c.process.WorkPath
+	}
+	if detail == pb.NativeDetail_NATIVE_DETAIL_SOURCES {
+		request.SourceSizeLimit, report.Sources = limits.NativeSourceSize, map[string][]byte{}
+	}
+	for index, process := range capture.processes {
+		var reply inspector.UnwinderReply
+		request.Image = process.Image
+		root, memory, err := openFiles(process)
+		if err == nil {
+			reply, err = unwinder.(*inspector.Unwinder).ExchangeMessages(request, root, memory)
+		}
+		kernel.CloseFiles([]*os.File{root, memory})
+		if report.Processes[index].Threads = reply.Threads; err != nil {
+			report.Processes[index].Threads = []*pb.NativeThread{{Tid: process.Summary.Pid, Error: strings.ToValidUTF8(err.Error(), "\uFFFD")}}
+		}
+		for path, content := range reply.Sources {
+			report.Sources[path], request.KnownSources[path] = content, true
+			request.SourceSizeLimit -= len(content)
+		}
+	}
+	return report, ctx.Err()
+}
+
+// findUnwinderRoot returns the directory in which the unwinder finds the files of capture until release, or "" for the root
+// of each process. That must not be the overlay of a frozen command: the kernel would remember lookups that no Observer has prepared.
+func (p *linuxPlatform) findUnwinderRoot(ctx context.Context, c *Command, state *stableState, capture *capture) (path string, release func(), err error) {
+	overlay := c.process.Overlay
+	if overlay == nil && state.tree != nil {
+		return "", func() {}, nil
+	}
+	// The lower layer has all programs that the command has not written itself, and needs no mount.
+	if overlay != nil && overlay.IsRoot && !slices.ContainsFunc(capture.processes, func(process *inspector.CapturedProcess) bool {
+		_, err := os.Lstat(overlay.UpperDirectory + process.Image.GetExecutable())
+		return err == nil || filetree.IsWithin(process.Image.GetExecutable(), supervisor.SandboxPath)
+	}) {
+		return overlay.LowerDirectories[0], func() {}, nil
+	}
+	view, release, err := p.openViewCopy(ctx, c)
+	if err != nil {
+		return "", nil, err
+	}
+	return kernel.GetHandlePath(view), release, nil
+}

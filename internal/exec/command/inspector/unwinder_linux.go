@@ -1,0 +1,160 @@
+package inspector
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/command/kernel"
+	"allstop/internal/exec/native"
+)
+
+// ProcessName is argv[0] of an unwinder. It parses what commands have written, and opens the files that their
+// debug information names, so it has their account and their view of the files.
+const ProcessName = "allstop-unwinder"
+
+// The agent sends an unwinderConfig, and then requests. Each has the descriptors of the root directory and
+// of the memory file of its process, and gets an UnwinderReply.
+type unwinderConfig struct {
+	Account *kernel.Account
+}
+
+// UnwinderRequest asks for the stacks of one process.
+type UnwinderRequest struct {
+	Image *native.Image
+	// SourceSizeLimit bounds the total size of the sources in the reply, which leaves out KnownSources.
+	SourceSizeLimit int
+	KnownSources    map[string]bool
+	// WorkPath replaces the working directory of the compiler, which differs if commands are not isolated.
+	WorkPath string
+}
+
+// UnwinderReply has the stacks, and their sources by path.
+type UnwinderReply struct {
+	Threads []*pb.NativeThread
+	Sources map[string][]byte
+}
+
+// Unwinder is the agent's handle on an unwinder process. It is safe for concurrent use.
+type Unwinder struct {
+	ctx     context.Context
+	account *kernel.Account
+
+	// mutex is held for one request. process and socket are nil before the first, and after a failure.
+	mutex   sync.Mutex
+	process *exec.Cmd
+	socket  *kernel.MessageSocket
+}
+
+// NewUnwinder returns a handle whose process runs as owner, which may be nil, and ends with ctx.
+func NewUnwinder(ctx context.Context, owner *kernel.Account) *Unwinder {
+	return &Unwinder{ctx: ctx, account: owner}
+}
+
+// Close ends the process.
+func (u *Unwinder) Close() {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.stopProcessLocked()
+}
+
+func (u *Unwinder) stopProcessLocked() {
+	if u.process != nil {
+		u.socket.Connection.Close()
+		_, _ = u.process.Process.Kill(), u.process.Wait() // Both report the kill or an earlier end.
+		u.process = nil
+	}
+}
+
+// ExchangeMessages gets a new process after a failure, so that one malformed program does not hide the stacks of others.
+func (u *Unwinder) ExchangeMessages(request UnwinderRequest, files ...*os.File) (reply UnwinderReply, err error) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if err := u.ctx.Err(); err != nil {
+		return reply, err
+	}
+	if u.process == nil {
+		// Its heap is garbage only when it exits.
+		if u.process, u.socket, err = kernel.StartHelper(ProcessName, &syscall.SysProcAttr{}, "GOMAXPROCS=1", "GOGC=400"); err != nil {
+			return reply, fmt.Errorf("start the unwinder: %w", err)
+		}
+		err = u.socket.SendMessage(unwinderConfig{Account: u.account})
+	}
+	connection := u.socket.Connection
+	defer context.AfterFunc(u.ctx, func() { connection.Close() })()
+	if err = errors.Join(err, u.socket.SendMessage(request, files...)); err == nil {
+		err = u.socket.ReceiveMessage(&reply)
+	}
+	if err != nil {
+		u.stopProcessLocked()
+		return reply, fmt.Errorf("the unwinder has failed: %w", cmp.Or(u.ctx.Err(), err))
+	}
+	return reply, nil
+}
+
+// RunProcess answers requests until the agent closes the socket.
+func RunProcess() error {
+	socket, err := kernel.NewMessageSocket(os.Stdin)
+	if err != nil {
+		return err
+	}
+	var config unwinderConfig
+	if err := socket.ReceiveMessage(&config); err != nil {
+		return err
+	}
+	if err := errors.Join(kernel.WriteFile("/proc/self/oom_score_adj", "1000"), config.Account.AssumeIdentity()); err != nil {
+		return err
+	}
+	runtime.LockOSThread()
+	if err := kernel.LowerPriority(unix.Gettid(), false); err != nil {
+		return err
+	}
+	for unwinder := native.NewUnwinder(); ; {
+		var request UnwinderRequest
+		if socket.ReceiveMessage(&request) != nil {
+			return nil //nolint:nilerr // The agent has no further request.
+		}
+		files := socket.TakeFiles()
+		threads := unwinder.UnwindProcess(request.Image, files[1], files[0])
+		_ = socket.SendMessage(UnwinderReply{Threads: threads, Sources: request.readSources(threads, files[0])}) // The next receive fails as well.
+		kernel.CloseFiles(files)
+	}
+}
+
+// readSources returns the files of the frames of threads that exist below root.
+func (r UnwinderRequest) readSources(threads []*pb.NativeThread, root *os.File) map[string][]byte {
+	sources, isTried := map[string][]byte{}, map[string]bool{}
+	for _, thread := range threads {
+		for _, frame := range thread.Frames {
+			if r.SourceSizeLimit == 0 || !filepath.IsAbs(frame.File) || r.KnownSources[frame.File] || isTried[frame.File] {
+				continue
+			}
+			isTried[frame.File] = true
+			path := native.TrimWorkDirectory(frame.File)
+			if !filepath.IsAbs(path) {
+				path = filepath.Join(r.WorkPath, path)
+			}
+			file, info, err := native.OpenFile(root, path)
+			if err == nil && info.Size() <= int64(r.SourceSizeLimit) {
+				content := make([]byte, info.Size())
+				if _, err := io.ReadFull(file, content); err == nil {
+					sources[frame.File] = content
+					r.SourceSizeLimit -= len(content)
+				}
+			}
+			file.Close()
+		}
+	}
+	return sources
+}

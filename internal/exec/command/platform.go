@@ -1,0 +1,57 @@
+package command
+
+import (
+	"context"
+	"io/fs"
+	"syscall"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
+	"allstop/internal/exec/command/inspector"
+	"allstop/internal/exec/command/supervisor"
+)
+
+// platform is the operating system's part of a Runner.
+type platform interface {
+	getFreezer() string
+	describeSandbox() Sandbox
+	// createDirectory implements Command.CreateDirectory. unlock must follow the removal of directory.
+	createDirectory(getKey func() []byte) (directory supervisor.Directory, unlock func(), err error)
+	// prepareTree does the slow part of a start, which a freeze need not wait for.
+	prepareTree(directory supervisor.Directory, process Process) (processTree, error)
+	// checkOutput refuses a file that a command cannot have written.
+	checkOutput(info fs.FileInfo) error
+	// measureTree returns the disk space of the files below path.
+	measureTree(path string) DiskUsage
+	moveCoreFiles(c *Command, outputs []string) error
+	newUnwinder(ctx context.Context) Unwinder
+	// The next three examine c during state.
+	describeProcesses(ctx context.Context, c *Command, state *stableState, detail pb.NativeDetail, unwinder Unwinder) (*pb.NativeCommand, error)
+	saveProcesses(ctx context.Context, c *Command, state *stableState) ([]inspector.SavedProcess, error)
+	prepareSession(ctx context.Context, c *Command, state *stableState, session Session, directory supervisor.Directory) (argv []string, err error)
+	// close requires that every processTree was released.
+	close()
+}
+
+// processTree is the first process of a command and all its descendants. Only readOutput and
+// measureUnlinkedFiles are safe for concurrent use.
+type processTree interface {
+	// startProcess returns once the first process has executed its program, or has been killed because killed closed.
+	// A notification of freezeRequested hastens it, and stays pending.
+	startProcess(killed <-chan struct{}, freezeRequested wakeup.Signal) error
+	// getExit returns the channel that delivers the exit once no process can run any more.
+	getExit() <-chan Exit
+	// freezeProcesses calls confirm once the kernel has confirmed that no process runs. It may return without
+	// doing so once thawed or killed has closed, or the tree has exited. A call of thawProcesses must follow.
+	freezeProcesses(thawed, killed <-chan struct{}, confirm func())
+	thawProcesses()
+	signalProcesses(signal syscall.Signal)
+	killProcesses()
+	// killFrozenProcesses is killProcesses for a frozen tree, whose exit may need the thaw that follows.
+	killFrozenProcesses()
+	readOutput() (stdout, stderr []byte)
+	// measureUnlinkedFiles covers the files that exist only because a process has them open or mapped.
+	measureUnlinkedFiles() DiskUsage
+	// releaseResources requires that the tree is thawed, and has exited or was never started.
+	releaseResources()
+}

@@ -1,0 +1,258 @@
+package supervisor
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"allstop/internal/base/wakeup"
+	"allstop/internal/exec/command/kernel"
+)
+
+const (
+	// SignalExitBase is added to a signal number to form an exit code, as shells do.
+	SignalExitBase = 128
+	// killTimeout is how long a killed process may stay in uninterruptible sleep before its command ends without it.
+	killTimeout = time.Second
+)
+
+// job is one command, as its supervisor sees it.
+type job struct {
+	*helper
+	request *PrepareRequest
+	// streams are stdout and stderr, followed by stdin unless that is the null device.
+	streams []*os.File
+	// outputReader is nil unless request.AwaitsOutputEnd is set. It is never read.
+	outputReader *os.File
+	// preparation is the reply to the preparation, which replyFiles accompany.
+	preparation Reply
+	replyFiles  []*os.File
+	// started and killed close at the agent's request, and done after the last reply.
+	started, killed, done chan struct{}
+	// finished delivers the end of the first process once the output has ended too, or the failure to create that process.
+	finished chan Reply
+	// firstPID is 0 until the first process has executed its program.
+	firstPID atomic.Int64
+	// hasKernelThreadLimit is set once the kernel refuses forks just above the command's limit.
+	hasKernelThreadLimit atomic.Bool
+	memory               memoryMonitor
+}
+
+func (h *helper) beginJob(request *PrepareRequest, streams []*os.File) *job {
+	j := &job{
+		helper: h, request: request, streams: streams, memory: memoryMonitor{limit: request.MemoryLimit, isIsolated: h.IsIsolated},
+		started: make(chan struct{}), killed: make(chan struct{}), done: make(chan struct{}),
+		finished: make(chan Reply, 1),
+	}
+	if request.AwaitsOutputEnd {
+		j.streams, j.outputReader = streams[:2], streams[2]
+	}
+	go j.superviseCommand()
+	return j
+}
+
+func (j *job) superviseCommand() {
+	defer close(j.done)
+	defer j.memory.close()
+	defer j.outputReader.Close()
+	defer kernel.CloseFiles(j.streams)
+	launcher := j.launcher
+	var reply Reply
+	defer func() {
+		// The launcher's exit would move survivors to another thread, while the agent lists each thread's children.
+		if !reply.HasSurvivors && !j.IsInPlace {
+			launcher.Close()
+			j.startLauncher()
+		}
+	}()
+	if !j.IsInPlace && !j.prepareSandbox() {
+		return
+	}
+	select {
+	case <-j.started:
+	case <-j.killed:
+		// The agent expects a reply only if it has asked for the start, which then precedes the kill.
+		select {
+		case <-j.started:
+			j.sendReply(Reply{HasEnded: true, Exit: Exit{Code: KilledExitCode}})
+		default:
+		}
+		return
+	}
+	var pid int
+	launched := launcher.SubmitOperation(func() (err error) {
+		pid, err = j.startProcess()
+		return err
+	})
+	go func() {
+		if err := <-launched; err != nil {
+			j.finished <- Reply{Error: err.Error(), Exit: Exit{Code: getShellExitCode(err)}}
+			return
+		}
+		j.firstPID.Store(int64(pid))
+		j.sendReply(Reply{PID: pid})
+		kernel.CloseFiles(j.streams)
+		exit := reapUntilExit(pid)
+		j.awaitOutputEnd()
+		j.finished <- Reply{Exit: exit}
+	}()
+	if j.IsInPlace {
+		reply = j.awaitInPlaceEnd()
+	} else {
+		reply = j.awaitEnd()
+	}
+	reply.HasEnded = true
+	reply.IsUnusable = reply.HasSurvivors || reply.HasDaemons || j.limits.applyLimits() != nil
+	j.sendReply(reply)
+}
+
+// prepareSandbox sends the reply to the preparation.
+func (j *job) prepareSandbox() (isPrepared bool) {
+	err := <-j.launcherReady
+	if err == nil && j.IsIsolated {
+		err = <-j.launcher.SubmitOperation(j.mountView)
+	}
+	if err == nil && (j.request.IsObserved || j.preparation.NeedsCrashRecorder) {
+		err = <-j.launcher.SubmitOperation(j.installFilter)
+	}
+	if err != nil {
+		j.sendReply(Reply{Error: err.Error(), IsUnobservable: j.preparation.IsUnobservable})
+		return false
+	}
+	j.sendReply(j.preparation, j.replyFiles...)
+	kernel.CloseFiles(j.replyFiles)
+	return true
+}
+
+// awaitOutputEnd returns once the pipe of j.outputReader has no writer, or that file is closed.
+func (j *job) awaitOutputEnd() {
+	// Both calls fail only if the file is nil or closed.
+	if connection, err := j.outputReader.SyscallConn(); err == nil {
+		_ = connection.Read(func(descriptor uintptr) bool {
+			events := []unix.PollFd{{Fd: int32(descriptor)}}
+			for {
+				if _, err := unix.Poll(events, 0); !errors.Is(err, unix.EINTR) {
+					return events[0].Revents&unix.POLLHUP != 0
+				}
+			}
+		})
+	}
+}
+
+func (j *job) signalProcessGroup(signal unix.Signal) {
+	if pid := int(j.firstPID.Load()); pid != 0 && !wakeup.IsClosed(j.done) {
+		_ = unix.Kill(-pid, signal) // A console command has no group of its own.
+	}
+}
+
+func (j *job) mountView() error {
+	if err := mountRoots(j.request, j.Sandbox.mountView); err != nil {
+		j.preparation.IsUnobservable = j.request.Overlay != nil
+		return err
+	}
+	j.memory.watchSharedMemory(sharedMemoryPath)
+	if j.request.Session != nil {
+		return j.completeSessionView()
+	}
+	j.preparation.NeedsCrashRecorder = !j.canKernelWriteCore()
+	return nil
+}
+
+// awaitEnd returns once the first process has exited, the agent has killed the command or it has exceeded
+// a limit, and no process can run any more.
+func (j *job) awaitEnd() Reply {
+	j.memory.kernelKillCount = readKernelKillCount()
+	timer := time.NewTimer(j.memory.getInterval())
+	defer timer.Stop()
+	threadTimer := time.NewTimer(j.getThreadSampleInterval(0))
+	defer threadTimer.Stop()
+	for {
+		select {
+		case reply := <-j.finished:
+			reply.Exit.IsOutOfMemory = reply.Exit.Code == KilledExitCode && j.memory.hasKernelKilled()
+			// The first process may have given up at the kernel's limit, before the next sample.
+			if reply.Exit.Code != 0 && j.countThreads() >= j.request.ThreadLimits.Command {
+				return j.killForThreads(&reply)
+			}
+			return j.killDescendants(&reply)
+		case <-j.killed:
+			return j.killDescendants(nil)
+		case <-timer.C:
+			if j.memory.isOverLimit() {
+				reply := j.killDescendants(nil)
+				// The first process may have outlived a killed child for long enough to report success.
+				reply.Exit = Exit{Code: KilledExitCode, IsOutOfMemory: true}
+				return reply
+			}
+			timer.Reset(j.memory.getInterval())
+		case <-threadTimer.C:
+			count := j.countThreads()
+			if count > j.request.ThreadLimits.Command {
+				return j.killForThreads(nil)
+			}
+			threadTimer.Reset(j.getThreadSampleInterval(count))
+		}
+	}
+}
+
+// killDescendants returns when this process has no child, which for a subreaper means no descendant, or when
+// one has resisted for killTimeout. reply is nil unless j.finished has delivered it.
+func (j *job) killDescendants(reply *Reply) Reply {
+	// A process outside the command may have been given the pipe.
+	j.outputReader.Close()
+	for startTime := time.Now(); reply == nil || hasChildren(); {
+		if os.Getpid() == 1 {
+			// In a PID namespace this reaches all other processes at once, however fast they fork.
+			_ = unix.Kill(-1, unix.SIGKILL)
+		}
+		// The next iteration finds what a failed or outdated listing has missed.
+		threads, _ := kernel.ListDescendantThreads(os.Getpid())
+		isRefused := !j.IsIsolated && errors.Is(kernel.KillThreads(threads), unix.EPERM)
+		// Without a process, the launcher itself is blocked, for example in the search of PATH.
+		isBlocked := isRefused || reply == nil && j.firstPID.Load() == 0 ||
+			slices.ContainsFunc(threads, func(thread kernel.ThreadStatus) bool { return thread.State == kernel.StateUninterruptible })
+		if elapsed := time.Since(startTime); isBlocked && elapsed > killTimeout {
+			if reply == nil {
+				reply = &Reply{Exit: Exit{Code: KilledExitCode}}
+			}
+			reply.HasSurvivors = true
+			break
+		}
+		select {
+		case first := <-j.finished:
+			reply = &first
+		case <-time.After(time.Millisecond + time.Since(startTime)/16):
+		}
+	}
+	return *reply
+}
+
+// hasChildren reaps the children that have exited, and reports whether any is left.
+func hasChildren() bool {
+	for {
+		if pid, err := unix.Wait4(-1, nil, unix.WNOHANG|unix.WALL, nil); pid <= 0 {
+			return !errors.Is(err, unix.ECHILD)
+		}
+	}
+}
+
+// reapUntilExit reaps children, adopted ones included, until firstPID exits.
+func reapUntilExit(firstPID int) Exit {
+	for {
+		// The only possible error is EINTR, because firstPID is a child.
+		var status unix.WaitStatus
+		if pid, _ := unix.Wait4(-1, &status, unix.WALL, nil); pid != firstPID {
+			continue
+		}
+		switch {
+		case status.Signaled():
+			return Exit{Code: SignalExitBase + int(status.Signal()), Signal: status.Signal()}
+		case status.Exited():
+			return Exit{Code: status.ExitStatus()}
+		}
+	}
+}

@@ -1,0 +1,167 @@
+package supervisor
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"allstop/internal/base/limits"
+	"allstop/internal/exec/command/kernel"
+	"allstop/internal/exec/intercept"
+)
+
+// busyExecutableTimeout bounds the retries after ETXTBSY. The error occurs if the agent forked while it
+// was writing an input: the child holds the descriptor until it calls exec.
+const busyExecutableTimeout = 2 * time.Second
+
+// startProcess returns the pid of the first process. It runs on the job's launcher thread.
+func (j *job) startProcess() (pid int, err error) {
+	request := j.request
+	attributes := &syscall.ProcAttr{
+		Dir:   request.WorkPath,
+		Env:   request.Env,
+		Files: []uintptr{j.nullDevice.Fd(), j.streams[0].Fd(), j.streams[1].Fd()},
+		Sys:   &syscall.SysProcAttr{Setpgid: true, Pgid: request.ProcessGroupID, Pdeathsig: syscall.SIGKILL, Credential: (*syscall.Credential)(request.Account)},
+	}
+	if j.cgroupDirectory != nil {
+		attributes.Sys.UseCgroupFD, attributes.Sys.CgroupFD = true, int(j.cgroupDirectory.Fd())
+	}
+	if len(j.streams) > 2 {
+		attributes.Files[0] = j.streams[2].Fd()
+	}
+	if request.Session != nil && request.Session.IsTerminal {
+		attributes.Sys.Setpgid, attributes.Sys.Setsid, attributes.Sys.Setctty = false, true, true
+	}
+	path, err := resolveProgram(request)
+	if err != nil {
+		return 0, err
+	}
+	if !j.IsInPlace {
+		if err := errors.Join(kernel.LowerPriority(unix.Gettid(), request.IsPreferred), j.limitCoreSize(), j.limitThreads()); err != nil {
+			return 0, err
+		}
+	}
+	err = kernel.RetryWhile(unix.ETXTBSY, busyExecutableTimeout, func() (err error) {
+		if j.IsIsolated {
+			setNextProcessID(FirstProcessID)
+		}
+		pid, err = syscall.ForkExec(path, request.Argv, attributes)
+		return err
+	})
+	switch {
+	case errors.Is(err, unix.E2BIG):
+		err = fmt.Errorf("%w: %s", err, describeArgumentSizes(request))
+	case errors.Is(err, unix.ENOENT):
+		err = fmt.Errorf("%w%s", err, describeInterpreter(path, request.WorkPath))
+	}
+	return pid, err
+}
+
+// describeInterpreter explains ENOENT for a program that exists, and otherwise returns "".
+func describeInterpreter(path, workPath string) string {
+	if !filepath.IsAbs(path) {
+		path = workPath + "/" + path
+	}
+	program, err := os.Open(path)
+	if err != nil {
+		return ""
+	}
+	defer program.Close()
+	line, _ := bufio.NewReader(program).ReadSlice('\n')
+	if interpreter, isScript := strings.CutPrefix(string(line), "#!"); isScript {
+		return fmt.Sprintf(": the script exists, but not its interpreter %.200q", strings.Trim(interpreter, " \n"))
+	}
+	return ": the program exists, but not its dynamic linker"
+}
+
+// describeArgumentSizes compares the arguments and environment of request with the limits of execve(2).
+func describeArgumentSizes(request *PrepareRequest) string {
+	const pointerSize, maxTotalSize = 8, 6 << 20
+	var longestSize, totalSize int
+	for _, text := range slices.Concat(request.Argv, request.Env) {
+		longestSize, totalSize = max(longestSize, len(text)), totalSize+len(text)+1+pointerSize
+	}
+	var stack unix.Rlimit
+	if limit := 32*os.Getpagesize() - 1; longestSize > limit || unix.Getrlimit(unix.RLIMIT_STACK, &stack) != nil {
+		return fmt.Sprintf("the longest argument or variable has %d bytes, and the kernel's limit is %d", longestSize, limit)
+	}
+	return fmt.Sprintf("the arguments and variables take %d bytes, and the kernel's limit is %d", totalSize, min(stack.Cur/4, maxTotalSize))
+}
+
+// resolveProgram finds request.Argv[0] as execvp would in the command's directory and environment.
+func resolveProgram(request *PrepareRequest) (string, error) {
+	name := request.Argv[0]
+	if strings.Contains(name, "/") {
+		return name, nil
+	}
+	searchPath := FindSearchPath(request.Env)
+	for _, directory := range filepath.SplitList(searchPath) {
+		if !filepath.IsAbs(directory) {
+			directory = filepath.Join(request.WorkPath, directory)
+		}
+		path := filepath.Join(directory, name)
+		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Mode()&0o111 != 0 {
+			return path, nil
+		}
+	}
+	return "", fmt.Errorf("%w %s", errNotInPath, searchPath)
+}
+
+var errNotInPath = errors.New("executable not found in PATH")
+
+// getShellExitCode returns the exit code of a shell after startError, or 0 if the program is not its cause.
+func getShellExitCode(startError error) int {
+	switch {
+	case errors.Is(startError, errNotInPath), errors.Is(startError, unix.ENOENT):
+		return 127
+	case errors.Is(startError, unix.EACCES), errors.Is(startError, unix.ENOEXEC):
+		return 126
+	}
+	return 0
+}
+
+// canKernelWriteCore runs on the launcher thread. The kernel would replace an input that has the name of the core file.
+func (j *job) canKernelWriteCore() bool {
+	if !j.request.CorePattern.IsPrivate(j.IsIsolated) {
+		return false
+	}
+	_, err := os.Lstat(j.request.CorePattern.GetPath(j.request.WorkPath))
+	return err != nil
+}
+
+// limitCoreSize sets the limit that the command of request inherits.
+func (j *job) limitCoreSize() error {
+	// For a pipe, the kernel ignores every limit but 1, and would give the memory of the process to the host's handler.
+	limit := unix.Rlimit{Cur: 1, Max: j.limits[unix.RLIMIT_CORE].Max}
+	if j.canKernelWriteCore() {
+		limit.Cur = limits.CoreFileSize
+	}
+	limit.Cur = min(limit.Cur, limit.Max)
+	return resourceLimits{unix.RLIMIT_CORE: limit}.applyLimits()
+}
+
+// installFilter runs on the launcher thread, and must be its last step before the start.
+func (j *job) installFilter() error {
+	install := intercept.InstallTraceFilter
+	if j.request.IsObserved {
+		install = intercept.InstallFilter
+	}
+	listener, err := install()
+	if err != nil && !j.request.IsObserved {
+		// The command then runs without a watcher.
+		return nil
+	}
+	j.preparation.LauncherTID, j.preparation.IsUnobservable = unix.Gettid(), err != nil
+	if j.preparation.HasListener = listener != nil; listener != nil {
+		j.replyFiles = append(j.replyFiles, listener)
+	}
+	return err
+}

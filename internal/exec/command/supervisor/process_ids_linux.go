@@ -1,0 +1,41 @@
+package supervisor
+
+import (
+	"runtime"
+	"strconv"
+	"sync"
+
+	"allstop/internal/exec/command/kernel"
+)
+
+// A supervisor's threads take their ids from the PID namespace of its commands. They are created between commands,
+// with low ids, so that a command's pids depend neither on earlier commands nor on the supervisor's scheduling.
+
+const (
+	firstSupervisorThreadID = 2
+	// FirstProcessID is the pid of a command's first process.
+	FirstProcessID = 100
+	// reservedThreadCount covers the supervisor's GOMAXPROCS, the network poller, and the goroutines of a job that block in system calls.
+	reservedThreadCount = 10
+)
+
+// setNextProcessID gives the next process or thread of the namespace the lowest free id from id on.
+func setNextProcessID(id int) {
+	// Without CONFIG_CHECKPOINT_RESTORE, pids keep rising as they do on the host.
+	_ = kernel.WriteFile("/proc/sys/kernel/ns_last_pid", strconv.Itoa(id-1))
+}
+
+// reserveThreads occupies reservedThreadCount threads at once. The Go runtime keeps them, and creates none while one is idle.
+func reserveThreads() {
+	var locked, released sync.WaitGroup
+	locked.Add(reservedThreadCount)
+	for range reservedThreadCount {
+		released.Go(func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			locked.Done()
+			locked.Wait()
+		})
+	}
+	released.Wait()
+}

@@ -1,0 +1,79 @@
+package supervisor
+
+import (
+	"golang.org/x/sys/unix"
+
+	"allstop/internal/exec/command/kernel"
+)
+
+// The agent and a supervisor run the same executable, so their protocol has no version. The agent sends a
+// Config, and then for each command a request to prepare it and one to start it. Each gets a
+// Reply. If the reply to the start does not have HasEnded, a second one follows that has.
+// An in-place command is prepared by the request that starts it.
+
+// Config is the first message to a supervisor.
+type Config struct {
+	// Cgroup is empty with the signal freezer.
+	Cgroup                kernel.Cgroup
+	IsIsolated, IsInPlace bool
+	Sandbox               Sandbox
+}
+
+// Request prepares, starts or signals a command. The zero value kills or discards it.
+type Request struct {
+	Prepare *PrepareRequest
+	Start   bool
+	Signal  unix.Signal
+}
+
+// PrepareRequest is accompanied by the descriptors of stdout and stderr, and then by that of stdin or, with
+// AwaitsOutputEnd, by the reading end of stdout.
+type PrepareRequest struct {
+	// IsPreferred selects preferredNice.
+	IsPreferred bool
+	// AwaitsOutputEnd makes the command last until no process has stdout open.
+	AwaitsOutputEnd bool
+	// ProcessGroupID is the group that the first process joins, or 0 for a new one.
+	ProcessGroupID int
+	Argv, Env      []string
+	Directory      Directory
+	// WorkPath is the working directory, as the command sees it.
+	WorkPath     string
+	Account      *kernel.Account
+	MemoryLimit  int64
+	ThreadLimits ThreadLimits
+	Overlay      *Overlay
+	CorePattern  kernel.CorePattern
+	// IsObserved requests the interception of all calls that name a path.
+	IsObserved bool
+	// Session is nil for a command of a build.
+	Session *SessionView
+}
+
+// Reply answers a Config or a Request, or reports the end of a command.
+type Reply struct {
+	// Error is accompanied by Exit.Code if it is a ProgramError.
+	Error string
+	// IsUnobservable accompanies the Error of a preparation if the host has refused the overlay or the filter.
+	IsUnobservable bool
+	// LauncherTID, unless 0, asks the agent for a watcher. With HasListener, the last descriptor of the reply is a seccomp listener.
+	LauncherTID                     int
+	HasListener, NeedsCrashRecorder bool
+	// PID is that of the first process, in the supervisor's PID namespace.
+	PID      int
+	HasEnded bool
+	Exit     Exit
+	// Notice, unless empty, is why the supervisor has killed the command.
+	Notice string
+	// HasSurvivors is set if killed processes have not exited.
+	HasSurvivors bool
+	// HasDaemons is set if an in-place command has left processes.
+	HasDaemons bool
+	// IsUnusable is set if the supervisor must not run another command.
+	IsUnusable bool
+}
+
+// ThreadLimits bound the threads of all processes of one command, and of all commands of the node.
+type ThreadLimits struct {
+	Command, Node int
+}

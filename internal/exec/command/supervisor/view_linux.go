@@ -1,0 +1,166 @@
+package supervisor
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"allstop/internal/base/filetree"
+	"allstop/internal/exec/command/kernel"
+)
+
+// NewHostFilter implements command.Sandbox.NewHostFilter.
+func (s *Sandbox) NewHostFilter(argv, env []string) func(string) bool {
+	namedEntries := findNamedEntries(slices.Concat(argv, env))
+	excludedPaths := slices.Concat([]string{SandboxPath, "/proc", "/sys"}, s.HiddenPaths, systemHiddenPaths)
+	return func(path string) bool {
+		isWithin := func(directory string) bool { return filetree.IsWithin(path, directory) }
+		if slices.ContainsFunc(excludedPaths, isWithin) || path == s.ReplaceableFile {
+			return false
+		}
+		return !isWithin("/dev") && !slices.ContainsFunc(privatePaths, isWithin) || slices.ContainsFunc(namedEntries, isWithin)
+	}
+}
+
+// mountRoots calls mountSandbox, which hides the layers, and then mounts the overlay of request, if it has one.
+func mountRoots(request *PrepareRequest, mountSandbox func(*PrepareRequest) error) error {
+	overlay := request.Overlay
+	if overlay == nil {
+		return mountSandbox(request)
+	}
+	var layers []string
+	for _, path := range append([]string{overlay.UpperDirectory, overlay.WorkDirectory}, overlay.LowerDirectories...) {
+		handle, err := kernel.OpenPath(path)
+		if err != nil {
+			return err
+		}
+		defer handle.Close()
+		layers = append(layers, kernel.GetHandlePath(handle))
+	}
+	if err := mountSandbox(request); err != nil {
+		return err
+	}
+	target := Directory(SandboxPath).GetWorkPath()
+	for _, root := range overlay.Roots {
+		target = overlay.Roots[0]
+		if err := createMountPoint(root, request.Account); err != nil {
+			return fmt.Errorf("create a mount point at %s: %w", root, err)
+		}
+	}
+	// Without volatile, the end of each command would sync the whole file system of the upper layer.
+	// With an index, that layer could not also lie below the overlay of a session.
+	options := fmt.Sprintf("userxattr,volatile,index=off,upperdir=%s,workdir=%s,lowerdir=%s", layers[0], layers[1], strings.Join(layers[2:], ":"))
+	if err := mountFileSystem("overlay", target, unix.MS_NODEV, options); err != nil {
+		return fmt.Errorf("%w; to show a command its source and build directories, a node needs Linux 5.11 with overlayfs, "+
+			"and a data directory on a local file system that is not itself an overlay", err)
+	}
+	if overlay.IsRoot {
+		unix.Umask(overlay.Umask)
+		return enterRoot(target)
+	}
+	// The first root comes last, and covers the top of the overlay.
+	for index, root := range slices.Backward(overlay.Roots) {
+		if err := bindPath(filepath.Join(overlay.Roots[0], strconv.Itoa(index)), root); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// enterRoot makes the mount at path, which is below SandboxPath, the root directory of the calling thread.
+func enterRoot(path string) error {
+	for _, directory := range KernelDirectories {
+		if err := bindPath(directory, path+directory); err != nil {
+			return err
+		}
+	}
+	// chroot would need a further capability. The old root stays mounted, because an unmount takes milliseconds.
+	if err := unix.PivotRoot(path, path+SandboxPath); err != nil {
+		return os.NewSyscallError("pivot_root", err)
+	}
+	if err := unix.Mount(SandboxPath+SandboxPath, SandboxPath, "", unix.MS_BIND, ""); err != nil {
+		return fmt.Errorf("cover the host's root with %s: %w", SandboxPath, err)
+	}
+	return os.Chdir("/")
+}
+
+// createMountPoint makes path a directory that the commands of owner reach without a link. It writes nothing on the host.
+func createMountPoint(path string, owner *kernel.Account) error {
+	// The supervisor relies on these directories, with privileges that the command lacks.
+	isWithin := func(directory string) bool { return filetree.IsWithin(path, directory) }
+	if slices.ContainsFunc([]string{SandboxPath, "/proc", "/sys", "/dev"}, isWithin) && !isWithin(sharedMemoryPath) {
+		return errors.New("the sandbox reserves this path")
+	}
+	parent := "/"
+	for name := range strings.SplitSeq(path[1:], "/") {
+		child := filepath.Join(parent, name)
+		switch info, err := os.Lstat(child); {
+		case hasPermission(child, owner, unix.X_OK):
+			parent = child
+			continue
+		case err == nil && info.IsDir():
+			return coverDirectory(child, path)
+		case err != nil && slices.Contains(privatePaths, parent):
+			return os.MkdirAll(path, 0o755)
+		case !hasPermission(parent, owner, unix.R_OK):
+			return coverDirectory(parent, path)
+		}
+		if err := addDirectoryEntry(parent, name); err != nil {
+			return err
+		}
+		return coverDirectory(child, path)
+	}
+	return nil
+}
+
+// hasPermission reports whether path is a directory whose mode gives permission to the commands of owner.
+func hasPermission(path string, owner *kernel.Account, permission uint32) bool {
+	var status unix.Stat_t
+	switch {
+	case unix.Lstat(path, &status) != nil || status.Mode&unix.S_IFMT != unix.S_IFDIR:
+		return false
+	case owner == nil:
+		return unix.Access(path, permission) == nil
+	case status.Uid == owner.Uid:
+		permission <<= 6
+	case status.Gid == owner.Gid || slices.Contains(owner.Groups, status.Gid):
+		permission <<= 3
+	}
+	return status.Mode&permission != 0
+}
+
+// coverDirectory replaces directory with one that holds only its descendant.
+func coverDirectory(directory, descendant string) error {
+	if err := mountFileSystem("tmpfs", directory, 0, "mode=755"); err != nil {
+		return err
+	}
+	return errors.Join(os.MkdirAll(descendant, 0o755), mountFileSystem("tmpfs", directory, unix.MS_REMOUNT|unix.MS_RDONLY, ""))
+}
+
+// addDirectoryEntry replaces directory with a read-only mirror in which name is a directory.
+func addDirectoryEntry(directory, name string) error {
+	if directory != "/" {
+		handle, err := kernel.OpenPath(directory)
+		if err != nil {
+			return err
+		}
+		defer handle.Close()
+		return mirrorDirectory(kernel.GetHandlePath(handle), directory, nil, []string{name})
+	}
+	// A mount on "/" has no effect. The new root is assembled elsewhere: a command with an overlay has no use for this directory.
+	assemblyPath := Directory(SandboxPath).GetWorkPath()
+	if err := errors.Join(mirrorDirectory("/", assemblyPath, nil, []string{name}), unix.Chdir(assemblyPath)); err != nil {
+		return err
+	}
+	if err := unix.PivotRoot(".", "."+assemblyPath); err != nil {
+		return os.NewSyscallError("pivot_root", err)
+	}
+	// The old root stays mounted, because the layers are in it.
+	return coverDirectory(assemblyPath, assemblyPath)
+}

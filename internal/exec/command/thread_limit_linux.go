@@ -1,0 +1,41 @@
+package command
+
+import (
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"allstop/internal/base/limits"
+	"allstop/internal/exec/command/kernel"
+	"allstop/internal/exec/command/supervisor"
+)
+
+// measureThreadCapacity returns how many threads the agent and its descendants can have together.
+func measureThreadCapacity() int {
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NPROC, &limit) // The resource is valid.
+	capacity, paths := limit.Max, []string{"/proc/sys/kernel/pid_max", "/proc/sys/kernel/threads-max"}
+	membership, _ := kernel.ReadFile("/proc/self/cgroup")
+	for line := range strings.Lines(string(membership)) {
+		if fields := strings.SplitN(strings.TrimSpace(line), ":", 3); fields[1] == "" || fields[1] == "pids" {
+			root := filepath.Join("/sys/fs/cgroup", fields[1])
+			for path := filepath.Join(root, fields[2]); strings.HasPrefix(path, root); path = filepath.Dir(path) {
+				paths = append(paths, path+"/pids.max")
+			}
+		}
+	}
+	for _, path := range paths {
+		// A cgroup without a limit has "max".
+		if counts, _ := kernel.ReadIntegers(path); len(counts) == 1 {
+			capacity = min(capacity, uint64(counts[0]))
+		}
+	}
+	return int(capacity)
+}
+
+// computeThreadLimits divides two thirds of the capacity among the slots. The rest is for the agent, its supervisors and the host.
+func (p *linuxPlatform) computeThreadLimits(slotCount int) supervisor.ThreadLimits {
+	share := min(max(p.threadCapacity/3*2/p.slotCount, limits.MinSlotThreadCount), limits.SlotThreadCount)
+	return supervisor.ThreadLimits{Command: share * max(slotCount, 1), Node: p.threadCapacity / 6 * 5}
+}

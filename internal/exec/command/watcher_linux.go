@@ -1,0 +1,117 @@
+package command
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"golang.org/x/sys/unix"
+
+	"allstop/internal/exec/command/inspector"
+	"allstop/internal/exec/command/kernel"
+	"allstop/internal/exec/command/supervisor"
+	"allstop/internal/exec/command/tracing"
+	"allstop/internal/exec/intercept"
+)
+
+// watcher keeps every thread of a command traced, in order to save its crashes or to hide the interception of its
+// calls. The agent is outside the command's PID namespace, so there TracerPid reads 0.
+// journal/failed-commands.md and journal/transparent-recording.md have the alternatives.
+type watcher struct {
+	tracer *tracing.Tracer
+	// launcherTID is the supervisor's thread that forks the first process.
+	launcherTID int
+	server      *intercept.Server
+	// isObserved is set if the command has an Observer. Without hasListener, its calls arrive as stops, so no thread may be detached.
+	isObserved, hasListener bool
+	// crashes is nil if the kernel writes the core files.
+	crashes *inspector.CrashRecorder
+}
+
+// watchOptions make the kernel trace the children of a traced thread, and stop each thread before its exit.
+const watchOptions = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEEXIT
+
+// startWatcher follows the preparation of a command, and serves its calls until its launcher thread has exited.
+func (t *supervisedTree) startWatcher(reply supervisor.Reply, workPath string, observer intercept.Handler) error {
+	w := &watcher{tracer: t.tracer, launcherTID: t.supervisor.findThread(reply.LauncherTID), isObserved: observer != nil, hasListener: reply.HasListener}
+	w.server = intercept.NewServer(intercept.Config{WorkingDirectory: workPath, Handler: observer, ReleaseThread: w.releaseThread})
+	if reply.NeedsCrashRecorder {
+		t.crashes = inspector.NewCrashRecorder(t.tracer, string(t.directory))
+		w.crashes = t.crashes
+	}
+	if w.hasListener {
+		listener := t.supervisor.socket.TakeLastFile()
+		if listener == nil {
+			t.isSupervisorBroken = true
+			return errors.New("the seccomp listener has not arrived; the agent may have too many open files")
+		}
+		go func() {
+			if err := w.server.ServeListener(listener); err != nil && observer != nil {
+				slog.Error("cannot observe a command", "program", t.program, "error", errors.Join(err, observer.HandleUnobservable(err)))
+			}
+		}()
+	}
+	t.server = w.server
+	t.tracer.SetWatch(&tracing.Watch{LauncherTID: w.launcherTID, KeepsStoppedProcesses: w.isObserved, HandleStop: w.handleStop})
+	var err error
+	<-t.tracer.SubmitOperation(func() { err = tracing.CallPtrace(unix.PTRACE_SEIZE, w.launcherTID, w.getOptions()) })
+	if err == nil {
+		return nil
+	}
+	t.tracer.SetWatch(nil)
+	err = fmt.Errorf("the agent may not trace the command: %w", err)
+	if w.crashes.RecordFailure(err); w.isObserved {
+		t.isSupervisorBroken = true
+		return fmt.Errorf("%w: %w", intercept.ErrUnavailable, err)
+	}
+	return nil
+}
+
+func (w *watcher) getOptions() int {
+	if w.hasListener {
+		return watchOptions
+	}
+	return watchOptions | unix.PTRACE_O_TRACESECCOMP
+}
+
+// handleStop implements tracing.Watch.HandleStop.
+func (w *watcher) handleStop(stop tracing.Stop) (isHeld bool) {
+	switch event := stop.GetEvent(); {
+	case event == unix.PTRACE_EVENT_SECCOMP:
+		report := w.server.PrepareStoppedCall(stop.TID)
+		go func() {
+			defer w.tracer.ReleaseStops()
+			if report() != nil && stop.TID != w.launcherTID {
+				_ = unix.Kill(stop.TID, unix.SIGKILL) // It may have been killed already.
+			}
+		}()
+		return true
+	case stop.TID == w.launcherTID:
+	case event == unix.PTRACE_EVENT_STOP:
+		// The launcher thread cannot pass this option on, because its supervisor must outlive the agent.
+		_ = unix.PtraceSetOptions(stop.TID, w.getOptions()|unix.PTRACE_O_EXITKILL)
+	case event == 0:
+		if w.isObserved {
+			w.server.UndoInterruption(stop.TID, func() bool {
+				return !kernel.HasSignal(kernel.ReadThreadStatus(stop.TID), "SigCgt:", stop.Status.StopSignal())
+			})
+		}
+		return w.crashes != nil && w.crashes.HandleSignal(stop)
+	}
+	return false
+}
+
+// releaseThread implements intercept.Config.ReleaseThread. A thread has only one tracer.
+func (w *watcher) releaseThread(callerTID, innerTID int) error {
+	if !w.hasListener {
+		return errors.New("it called ptrace, which the agent needs itself on a host that has a seccomp listener already")
+	}
+	w.crashes.RecordFailure(errors.New("the command has used ptrace, so the agent has stopped watching the traced processes"))
+	w.tracer.DetachThreads(func(tid int) bool {
+		if innerTID == 0 {
+			return tid == callerTID
+		}
+		return kernel.ParseInnermostID(kernel.ReadThreadStatus(tid)) == innerTID
+	})
+	return nil
+}

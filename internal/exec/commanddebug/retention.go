@@ -1,0 +1,103 @@
+package commanddebug
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/limits"
+	"allstop/internal/base/wakeup"
+)
+
+const (
+	// RetentionDuration lets an engineer open the failures of the previous night.
+	RetentionDuration      = 24 * time.Hour
+	retentionCheckInterval = time.Second
+)
+
+// retention holds the commands of threads that have failed, oldest first.
+type retention struct {
+	mutex    sync.Mutex
+	commands []retainedCommand
+}
+
+type retainedCommand struct {
+	build      ids.Build
+	hasTree    bool
+	size       int64
+	expiryTime time.Time
+	release    func()
+}
+
+// RetainSubject keeps an added subject and its files after the Close of its command, within the node's limits.
+func (s *Service) RetainSubject(subject *Subject) {
+	releaseDirectory, err := subject.Command.RetainDirectory()
+	if err != nil {
+		s.RemoveSubject(subject)
+		return
+	}
+	release := func() {
+		s.RemoveSubject(subject)
+		releaseDirectory()
+	}
+	go func() {
+		s.retention.addCommand(retainedCommand{subject.Build, subject.HasTree, subject.Command.MeasureDiskUsage(), time.Now().Add(RetentionDuration), release})
+	}()
+}
+
+// ExpireSubjects releases retained subjects when they expire or the disk is full, and all of them when ctx ends.
+func (s *Service) ExpireSubjects(ctx context.Context) {
+	for wakeup.SleepFor(ctx, retentionCheckInterval) {
+		isDiskFull := sync.OnceValue(s.IsDiskFull)
+		s.retention.removeCommands(func(commands []retainedCommand) int {
+			return slices.IndexFunc(commands, func(c retainedCommand) bool { return isDiskFull() || time.Now().After(c.expiryTime) })
+		})
+	}
+	s.retention.removeCommands(func(commands []retainedCommand) int { return len(commands) - 1 })
+}
+
+func (r *retention) addCommand(added retainedCommand) {
+	r.mutex.Lock()
+	r.commands = append(r.commands, added)
+	r.mutex.Unlock()
+	r.removeCommands(findExcessCommand)
+}
+
+// removeCommands releases the command at the index that selectCommand returns, until that is negative.
+func (r *retention) removeCommands(selectCommand func([]retainedCommand) int) {
+	var removed []retainedCommand
+	r.mutex.Lock()
+	for index := selectCommand(r.commands); index >= 0; index = selectCommand(r.commands) {
+		removed = append(removed, r.commands[index])
+		r.commands = slices.Delete(r.commands, index, index+1)
+	}
+	r.mutex.Unlock()
+	for _, command := range removed {
+		command.release()
+	}
+}
+
+// findExcessCommand returns -1 if commands are within the limits. Otherwise it selects the oldest command of the build
+// that has the most, so that one build with many failures does not displace the only failure of another.
+func findExcessCommand(commands []retainedCommand) int {
+	var totalSize int64
+	counts, maxCount, treeBuilds := map[ids.Build]int{}, 0, map[ids.Build]bool{}
+	for index, command := range commands {
+		if command.size > limits.RetainedSize {
+			return index
+		}
+		if counts[command.build]++; command.hasTree {
+			treeBuilds[command.build] = true
+		}
+		totalSize, maxCount = totalSize+command.size, max(maxCount, counts[command.build])
+	}
+	if len(treeBuilds) > limits.RetainedTreeCount {
+		return slices.IndexFunc(commands, func(command retainedCommand) bool { return command.hasTree })
+	}
+	if len(commands) <= limits.RetainedCommandCount && totalSize <= limits.RetainedSize {
+		return -1
+	}
+	return slices.IndexFunc(commands, func(command retainedCommand) bool { return counts[command.build] == maxCount })
+}

@@ -1,0 +1,142 @@
+package interpreter
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"go.starlark.net/starlark"
+
+	"allstop/internal/base/hitcondition"
+	"allstop/internal/base/limits"
+	"allstop/internal/base/pb"
+	"allstop/internal/language/interpreter/source"
+	"allstop/internal/language/interpreter/value"
+)
+
+// breakpoint is a pb.Breakpoint at one site.
+type breakpoint struct {
+	id              uint32
+	hasHitCondition bool
+	// condition and message are nil if absent. A breakpoint with a message is a logpoint.
+	condition, message *siteExpression
+	// targetRanges is as in pb.Breakpoint.
+	targetRanges []uint32
+}
+
+// ResolveBreakpoint returns the line of the statement at which a breakpoint stops, or the reason
+// why it stops nowhere.
+func ResolveBreakpoint(program *pb.Program, breakpoint *pb.Breakpoint) (line uint32, err error) {
+	if text := breakpoint.GetHitCondition(); text != "" {
+		if _, err := hitcondition.ParseCondition(text); err != nil {
+			return 0, err
+		}
+	}
+	index, err := source.NewIndex(program.GetModules())
+	if err != nil {
+		return 0, err
+	}
+	resolved, err := resolveInSource(index, program.GetTargetMap(), breakpoint)
+	return resolved.Line, err
+}
+
+// SetBreakpoints replaces the breakpoints, and ignores those that ResolveBreakpoint refuses. Any
+// goroutine may call it at any time. The program keeps set, which must not be mutated.
+func (p *Program) SetBreakpoints(set *pb.BreakpointSet) {
+	p.breakpointMutex.Lock()
+	defer p.breakpointMutex.Unlock()
+	if p.breakpointSet.Load().EqualVT(set) {
+		return
+	}
+	armedSites := map[int][]*breakpoint{}
+	for _, definition := range set.GetBreakpoints() {
+		resolved, err := resolveInSource(p.index, p.targets, definition)
+		if err != nil {
+			continue
+		}
+		for _, site := range resolved.Sites {
+			armedSites[site] = append(armedSites[site], &breakpoint{
+				id:              definition.GetId(),
+				hasHitCondition: definition.GetHitCondition() != "",
+				condition:       newSiteExpression(strings.TrimSpace(definition.GetCondition())),
+				message:         newSiteExpression(resolved.Message),
+				targetRanges:    definition.GetTargetRanges(),
+			})
+		}
+	}
+	for site := range p.siteBreakpoints {
+		if armedSites[site] != nil {
+			p.siteBreakpoints[site].Store(new(armedSites[site]))
+		} else if p.siteBreakpoints[site].Load() != nil {
+			p.siteBreakpoints[site].Store(nil)
+		}
+	}
+	p.breakpointSet.Store(set)
+}
+
+// trapAtSite traps if one of breakpoints, which may be nil, applies or the step ends at site.
+func (t *Thread) trapAtSite(site int, breakpoints *[]*breakpoint) error {
+	completesStep := t.doesStepEndAt(site)
+	if breakpoints == nil && !completesStep || t.host.IsReplaying() {
+		return nil
+	}
+	t.noteInstructionPoint()
+	trap := Trap{Reason: pb.HitReason_HIT_REASON_STEP}
+	if breakpoints != nil {
+		for _, b := range *breakpoints {
+			isHit, err := t.applyBreakpoint(b)
+			if err != nil {
+				trap.Text = "error in the condition of the breakpoint: " + formatEvaluationError(err)
+			}
+			if isHit || err != nil {
+				trap.Reason, trap.BreakpointIDs = pb.HitReason_HIT_REASON_BREAKPOINT, append(trap.BreakpointIDs, b.id)
+			}
+		}
+	}
+	// The step may have been cleared while the host counted a hit or wrote a logpoint.
+	if trap.CompletesStep = completesStep && t.doesStepEndAt(site); trap.CompletesStep {
+		t.endStep()
+	} else if trap.BreakpointIDs == nil {
+		return t.checkAborted()
+	}
+	return t.trapToHost(trap)
+}
+
+// applyBreakpoint reports whether b stops the thread, or the error of its condition.
+func (t *Thread) applyBreakpoint(b *breakpoint) (isHit bool, err error) {
+	if len(b.targetRanges) > 0 && !containsTarget(b.targetRanges, t.target) {
+		return false, nil
+	}
+	if b.condition != nil {
+		if result, err := t.evaluateAtSite(b.condition); err != nil || !result.Truth() {
+			return false, err
+		}
+	}
+	if b.hasHitCondition && !t.host.CountHit(b.id) {
+		return false, nil
+	}
+	if b.message == nil {
+		return true, nil
+	}
+	text := ""
+	parts, err := t.evaluateAtSite(b.message)
+	if err == nil {
+		text, err = t.evaluator.meter.FormatArguments(parts.(starlark.Tuple), "", limits.LogLineSize)
+	}
+	if err != nil && !errors.Is(err, value.ErrTruncated) {
+		text = fmt.Sprintf("error in the log message: %s", formatEvaluationError(err))
+	}
+	t.host.WriteLogpoint(b.id, strings.ToValidUTF8(text, "\uFFFD"))
+	return false, nil
+}
+
+// callBreakpoint implements breakpoint().
+func callBreakpoint(t *Thread, c call) (starlark.Value, error) {
+	if err := c.unpackArguments(); err != nil {
+		return nil, err
+	}
+	if !t.program.breakpointSet.Load().GetAttached() || t.host.IsReplaying() {
+		return starlark.None, nil
+	}
+	return starlark.None, t.trapToHost(Trap{Reason: pb.HitReason_HIT_REASON_BUILTIN})
+}

@@ -1,0 +1,66 @@
+package interpreter
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"allstop/internal/language/interpreter/guard"
+)
+
+// frameSize approximates the Go stack of one Starlark call.
+const frameSize = 1500
+
+var errSizeLimit = errors.New("the size limit is reached")
+
+// HeapScan measures the values of one program and of its threads, each of them once.
+type HeapScan struct {
+	counter guard.SizeCounter
+	// sizeLimit ends the traversals, which themselves take time and memory.
+	sizeLimit int
+}
+
+// NewHeapScan returns a heap scan, and the size of the program's globals. It measures up to about sizeLimit bytes in all.
+func (p *Program) NewHeapScan(sizeLimit int) (scan *HeapScan, globalSize int) {
+	scan = &HeapScan{sizeLimit: sizeLimit}
+	for _, loaded := range p.modules {
+		_ = scan.counter.AddValues(slices.Collect(maps.Values(loaded.globals)), scan.checkSize)
+	}
+	return scan, scan.counter.Size
+}
+
+func (c *HeapScan) checkSize(size int) error {
+	if size > c.sizeLimit {
+		return errSizeLimit
+	}
+	return nil
+}
+
+// MeasureThread returns the memory that t holds, and the most that it has allocated between two calls of its host.
+// It is valid when AnswerQuery is.
+func (c *HeapScan) MeasureThread(t *Thread) (heldSize, allocatedSize int) {
+	t.meter.WaitForOperation()
+	roots, previousSize := t.meter.ListRoots(), c.counter.Size
+	for _, frame := range t.unwoundFrames {
+		roots = frame.AppendValues(roots)
+	}
+	_ = c.counter.AddValues(roots, c.checkSize)
+	return c.counter.Size - previousSize + frameSize*t.meter.Thread.CallStackDepth(), t.meter.GetAllocatedSize()
+}
+
+// DelegateHeapLimit makes the thread call notifyPressure when the heap is over its limit, or has no room
+// for an allocation, instead of failing. The host then measures its threads and chooses one for FailExecution.
+func (t *Thread) DelegateHeapLimit(notifyPressure func()) { t.meter.NotifyPressure = notifyPressure }
+
+// GetRequestedSize returns the size of the allocation that waits for free heap memory, or 0. Any goroutine may call it.
+func (t *Thread) GetRequestedSize() int { return t.meter.GetRequestedSize() }
+
+// GetAnnouncedSize returns the size of the large value for whose creation the thread has yielded, or 0.
+func (t *Thread) GetAnnouncedSize() int { return t.meter.GetAnnouncedSize() }
+
+// FailExecution makes the thread fail for its memory with err, as soon as the pending method of Host
+// returns. Only that method may call it.
+func (t *Thread) FailExecution(err error) {
+	t.failure = err
+	t.meter.MarkMemoryExceeded()
+}

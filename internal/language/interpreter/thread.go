@@ -1,0 +1,249 @@
+package interpreter
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"go.starlark.net/starlark"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/language/interpreter/guard"
+	"allstop/internal/language/interpreter/value"
+)
+
+// timeSlice is how long a thread computes before it yields.
+const timeSlice = time.Millisecond
+
+// Host connects a thread to its node. Its methods are called on the thread's goroutine, and may
+// block for any time.
+type Host interface {
+	// CallBuiltin performs an impure builtin. The host may keep the request. Neither side mutates the
+	// request or the outcome.
+	CallBuiltin(request *pb.Request) *pb.Outcome
+	// YieldProcessor marks a safe point, when a stop is requested and after each time slice. At a statement
+	// it comes after the statement's Trap. It never comes inside a statement of less than about
+	// 16,000 instructions or 1 MiB of data.
+	YieldProcessor()
+	// HandleTrap reports a hit, and returns when the thread may continue.
+	HandleTrap(trap Trap)
+	// IsReplaying reports whether breakpoints, steps, logpoints and breakpoint() are to be ignored.
+	IsReplaying() bool
+	// CountHit reports whether a breakpoint with a hit_condition applies, after its condition held.
+	CountHit(breakpointID uint32) bool
+	WriteLogpoint(breakpointID uint32, text string)
+}
+
+// Trap describes why a thread stops.
+type Trap struct {
+	Reason        pb.HitReason
+	BreakpointIDs []uint32
+	// Text is the failure of the thread, or the error of a breakpoint's condition.
+	Text string
+	// CompletesStep is set if the step that SetStep began has ended.
+	CompletesStep bool
+}
+
+// Exit describes how a run of a thread ended. Exactly one field is set.
+type Exit struct {
+	Value *pb.Value
+	// Error is a message followed by the Starlark stack.
+	Error string
+	// Continued is set if continue_as succeeded.
+	Continued bool
+	Aborted   bool
+}
+
+var (
+	errAborted   = errors.New("the thread was aborted")
+	errContinued = errors.New("the thread continues as another function")
+)
+
+// Thread is one run of a thread. SetStep, AppendFrames and AnswerQuery are valid before RunEntry and while the
+// thread is inside a method of its Host, from any goroutine but one at a time.
+type Thread struct {
+	program *Program
+	self    value.Thread
+	entry   *pb.Entry
+	host    Host
+	meter   *guard.Meter
+	// target indexes the targets of the program, or is -1.
+	target int
+
+	isAborted atomic.Bool
+	// failure is the argument of FailExecution.
+	failure      error
+	hasContinued bool
+	sliceStart   time.Time
+	// isYieldDue makes the next statement yield, or the next poll inside a long statement.
+	isYieldDue bool
+	// ignoresStopRequests is the argument of IgnoreStopRequests.
+	ignoresStopRequests bool
+
+	// awaitedThreads is the last argument of wait_any_thread, if that was a list or tuple.
+	awaitedThreads []value.Thread
+
+	// stepKind is a pb.StepKind. stepDepth is the depth of the call stack at which the step began.
+	stepKind  atomic.Int32
+	stepDepth int
+	// unwoundFrames replaces the call stack during the trap for a failure, and after the end of a Rerun.
+	unwoundFrames []guard.Frame
+	// evaluator is created for the first condition or query.
+	evaluator *evaluator
+
+	point executionPoint
+	// rerun is nil on a node.
+	rerun *Rerun
+}
+
+// NewThread returns a thread that will call entry. The caller runs it on a goroutine of its own.
+func (p *Program) NewThread(self *pb.ThreadRef, entry *pb.Entry, host Host) *Thread {
+	t := &Thread{program: p, self: value.NewThread(self), entry: entry, host: host, target: -1}
+	t.meter = guard.NewMeter(threadObserver{t})
+	t.meter.OperationPermits = p.operationPermits
+	return t
+}
+
+// RunEntry executes the thread. If the breakpoint set has stop_on_failure, a failure first traps with
+// the failing frames and their variables.
+func (t *Thread) RunEntry() Exit {
+	defer t.meter.ReleaseMemory()
+	t.sliceStart = time.Now()
+	var result *pb.Value
+	_, err := t.meter.RunMetered(func() (starlark.Value, error) {
+		var err error
+		result, err = t.callEntry()
+		return nil, err
+	})
+	switch {
+	case t.isAborted.Load():
+		return Exit{Aborted: true}
+	case t.hasContinued:
+		return Exit{Continued: true}
+	case err == nil:
+		t.point.kind = pb.ExecutionPoint_KIND_RETURN
+		if t.rerun != nil {
+			t.rerun.saveReturn()
+		}
+		return Exit{Value: result}
+	}
+	t.failure = nil
+	return t.reportFailure(err)
+}
+
+func (t *Thread) callEntry() (*pb.Value, error) {
+	function, isFunction := t.program.functions.GetFunction(t.entry.GetFunction()).(*starlark.Function)
+	if !isFunction {
+		return nil, fmt.Errorf("entry function %d is not a top-level function", t.entry.GetFunction())
+	}
+	codec := t.program.newCodec(t.meter)
+	decoded, err := codec.DecodeValue(t.entry.GetArguments())
+	if err != nil {
+		return nil, fmt.Errorf("cannot decode the arguments of %s: %w", function.Name(), err)
+	}
+	arguments, _ := decoded.(starlark.Tuple)
+	t.target = getTarget(t.program.targets, function, arguments)
+	result, err := starlark.Call(&t.meter.Thread, function, arguments, nil)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := codec.EncodeValue(result)
+	if err != nil {
+		return nil, &resultError{function: function, cause: err}
+	}
+	return encoded, nil
+}
+
+// AbortExecution makes RunEntry return Aborted, without a trap, as soon as the pending method of Host returns.
+// Any goroutine may call it.
+func (t *Thread) AbortExecution() {
+	t.isAborted.Store(true)
+	t.meter.Thread.Cancel(errAborted.Error())
+}
+
+func (t *Thread) checkAborted() error {
+	if t.isAborted.Load() {
+		return errAborted
+	}
+	return t.failure
+}
+
+// callHost performs a request. It returns the outcome also together with the error that it holds.
+func (t *Thread) callHost(request *pb.Request) (*pb.Outcome, error) {
+	if err := t.checkAborted(); err != nil {
+		return nil, err
+	}
+	t.meter.ReleaseFrames()
+	// FailExecution during the call must not have the point of the instruction's start.
+	t.meter.AdvanceStepCount()
+	t.point.kind = pb.ExecutionPoint_KIND_CALL
+	outcome := t.host.CallBuiltin(request)
+	if err := t.checkAborted(); err != nil {
+		return nil, err
+	}
+	if message := outcome.GetError(); message != "" {
+		return outcome, errors.New(message)
+	}
+	return outcome, nil
+}
+
+func (t *Thread) yieldToHost() error {
+	t.isYieldDue = false
+	if !t.isAborted.Load() {
+		t.noteInstructionPoint()
+		t.host.YieldProcessor()
+	}
+	t.sliceStart = time.Now()
+	return t.checkAborted()
+}
+
+func (t *Thread) trapToHost(trap Trap) error {
+	if !t.isAborted.Load() {
+		if trap.Reason != pb.HitReason_HIT_REASON_FAILURE {
+			t.noteInstructionPoint()
+		}
+		t.host.HandleTrap(trap)
+	}
+	return t.checkAborted()
+}
+
+// IgnoreStopRequests selects whether the thread keeps whole time slices despite Program.SetStopRequested. Only its own goroutine may call it.
+func (t *Thread) IgnoreStopRequests(ignores bool) { t.ignoresStopRequests = ignores }
+
+func (t *Thread) isStopRequested() bool {
+	return t.program.isStopRequested.Load() && !t.ignoresStopRequests
+}
+
+// threadObserver keeps the methods of guard.Observer out of the API of Thread.
+type threadObserver struct{ *Thread }
+
+func (t threadObserver) getProgram() *Program { return t.program }
+
+func (t threadObserver) ReachSite(site int) error {
+	if t.point.siteCount++; t.rerun != nil {
+		return t.rerun.reachSite(site)
+	}
+	breakpoints := t.program.siteBreakpoints[site].Load()
+	if breakpoints != nil || t.getStepKind() != pb.StepKind_STEP_KIND_UNSPECIFIED {
+		if err := t.trapAtSite(site, breakpoints); err != nil {
+			return err
+		}
+	}
+	if t.isYieldDue || t.isStopRequested() {
+		return t.yieldToHost()
+	}
+	return nil
+}
+
+func (t threadObserver) PollThread() error {
+	if t.rerun != nil {
+		return cmp.Or(t.rerun.checkEnd(), t.checkAborted())
+	}
+	t.isYieldDue = t.isYieldDue || t.isStopRequested() || time.Since(t.sliceStart) >= timeSlice || t.meter.GetAnnouncedSize() > 0
+	if t.isYieldDue && t.meter.CanSuspend() {
+		return t.yieldToHost()
+	}
+	return t.checkAborted()
+}

@@ -1,0 +1,80 @@
+package epoch
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+)
+
+// ReplaceBreakpoints sends the running nodes the breakpoints of all sessions. When the last session has gone, the build resumes unless it is held.
+func (c *Coordinator) ReplaceBreakpoints(breakpoints *pb.BreakpointSet, now time.Time) {
+	if c.phase == PhaseEnded || breakpoints.EqualVT(c.breakpoints) {
+		return
+	}
+	c.breakpoints = breakpoints
+	for _, m := range c.members {
+		m.invalidateBreakpoints()
+	}
+	if !c.isDebugged() && (c.stop != nil || c.step != nil) {
+		c.ResumeBuild(now)
+		return
+	}
+	// A stopped node gets them with the directive that lets it run.
+	c.directMembers(c.selectMembers((*member).mayRun), now)
+}
+
+// mayMissBreakpoints reports whether the node's threads can run without the present breakpoints.
+func (m *member) mayMissBreakpoints() bool {
+	return !m.isClient() && (m.mayRun() && !m.hasBreakpoints || m.unprobed && m.mode == pb.Mode_MODE_PROBE)
+}
+
+// AreBreakpointsApplied reports whether every node will honour the present breakpoints, except those that
+// are not worth a wait: the silent ones, and those that AnnounceMissingBreakpoints has named.
+func (c *Coordinator) AreBreakpointsApplied() bool {
+	return c.phase != PhaseProbing && !slices.ContainsFunc(c.members, func(m *member) bool {
+		return m.isAlive() && !m.isAnnouncedSlow && m.mayMissBreakpoints()
+	})
+}
+
+// AnnounceMissingBreakpoints tells the sessions which nodes can run without the present breakpoints.
+// Another notice follows when all of them have confirmed.
+func (c *Coordinator) AnnounceMissingBreakpoints() {
+	unannounced := c.selectMembers(func(m *member) bool { return m.mayMissBreakpoints() && !m.isAnnouncedSlow })
+	for _, m := range unannounced {
+		m.isAnnouncedSlow = true
+	}
+	if len(unannounced) > 0 {
+		c.emitNotice("%s", c.DescribeMissingBreakpoints())
+	}
+}
+
+// DescribeMissingBreakpoints returns the notice about the announced nodes that have still not confirmed; "" if there are none.
+func (c *Coordinator) DescribeMissingBreakpoints() string {
+	var names []ids.Node
+	for _, m := range c.selectMembers(func(m *member) bool { return m.isAnnouncedSlow }) {
+		names = append(names, m.name)
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return "The breakpoints are not confirmed on " + formatNodeNames(names) + ". Threads there can pass them until they are."
+}
+
+func (c *Coordinator) confirmBreakpoints(m *member) {
+	wasAnnounced := m.isAnnouncedSlow
+	m.hasBreakpoints, m.isAnnouncedSlow = true, false
+	if wasAnnounced && c.DescribeMissingBreakpoints() == "" {
+		c.emitNotice("The breakpoints are now confirmed on all nodes.")
+	}
+}
+
+func formatNodeNames(names []ids.Node) string {
+	const maxNameCount = 10
+	if len(names) > maxNameCount {
+		return fmt.Sprintf("%s and %d other nodes", ids.JoinNodes(names[:maxNameCount]), len(names)-maxNameCount)
+	}
+	return ids.JoinNodes(names)
+}

@@ -1,0 +1,122 @@
+package epoch
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+)
+
+// step is a step in progress.
+type step struct {
+	request   *pb.Step
+	shard     ids.Shard
+	ownership shardOwnership
+	// blocked is set once the whole build runs for the step.
+	blocked bool
+}
+
+// ExpireStop resumes the build if it is still stopped in Effects.ExpiredEpoch.
+func (c *Coordinator) ExpireStop(epoch ids.Epoch, now time.Time) {
+	if c.IsStopped() && c.stop.epoch == epoch {
+		c.emitNotice("The build resumed because it was stopped for the pool's limit of %v.", c.config.MaxStopDuration)
+		c.ResumeBuild(now)
+	}
+}
+
+// HasResumed reports whether the whole build is known to have run after epoch.
+func (c *Coordinator) HasResumed(epoch ids.Epoch) bool { return epoch <= c.resumedEpoch }
+
+// IsRenumbered reports whether the published stop is an earlier term's epoch under a new number,
+// because this coordinator could not prove that nothing ran. A stop with new hits is another stop.
+func (c *Coordinator) IsRenumbered(epoch ids.Epoch) bool {
+	if c.phase != PhaseStopped || !c.stop.inherited || epoch <= c.config.State.ResumedEpoch || epoch > c.config.EpochLimit {
+		return false
+	}
+	if record := c.stop.record; record != nil {
+		return record.Epoch == epoch
+	}
+	return c.config.State.HeldBy != "" && len(c.stop.revision.Snapshot.Hits) == 0
+}
+
+// StepThread ends the published epoch, as ResumeBuild does, for one thread. Only its node gets a directive;
+// the next epoch reuses the reports of all others.
+func (c *Coordinator) StepThread(thread ids.Thread, kind pb.StepKind, now time.Time) error {
+	if err := c.CheckEpoch(0); err != nil {
+		return err
+	}
+	r := c.stop.revision
+	if r.FindThread(thread).GetState() != stateStopped {
+		return fmt.Errorf("thread %d is not stopped in epoch %d", thread, r.Snapshot.Epoch)
+	}
+	shard, found := r.FindReportingShard(thread)
+	if !found || !c.started {
+		return fmt.Errorf("thread %d has not started: set a breakpoint in its function and continue", thread)
+	}
+	c.endEpoch()
+	c.sequence++
+	id := uint64(c.config.Term)<<40 | c.sequence
+	c.phase, c.step = PhaseStepping, &step{request: &pb.Step{Id: id, Thread: uint32(thread), Kind: kind}, shard: shard, ownership: r.ownerships[shard]}
+	c.directChangedMembers(now)
+	return nil
+}
+
+// HandleStepBlocked resumes the whole build and keeps the step.
+func (c *Coordinator) HandleStepBlocked(blocked *pb.StepBlocked, now time.Time) {
+	if c.phase == PhaseStepping && blocked.StepId == c.step.request.Id {
+		c.step.blocked = true
+		c.clearUnprobed()
+		c.runAll(now)
+	}
+}
+
+// CheckEpoch fails unless epoch is the published one, or is 0 and one is published.
+func (c *Coordinator) CheckEpoch(epoch ids.Epoch) error {
+	if c.phase != PhaseStopped {
+		return errors.New("the build is not stopped")
+	}
+	if open := c.stop.revision.Snapshot.Epoch; epoch != 0 && epoch != open {
+		return fmt.Errorf("epoch %d is not open: the build is stopped in epoch %d", epoch, open)
+	}
+	return nil
+}
+
+func (c *Coordinator) isStepReachable() bool {
+	owner := c.findOwner(c.step.shard)
+	return owner != nil && owner.isAlive() && c.shards[c.step.shard].shardOwnership == c.step.ownership
+}
+
+// ResumeBuild ends any stop and cancels any step.
+func (c *Coordinator) ResumeBuild(now time.Time) {
+	if c.phase == PhaseStopped {
+		c.endEpoch()
+	}
+	c.stop, c.step = nil, nil
+	c.clearUnprobed()
+	c.runAll(now)
+}
+
+// endEpoch consumes the published hits.
+func (c *Coordinator) endEpoch() {
+	s := c.stop
+	c.consumeHits(s.revision.hitCursors)
+	c.stop, c.heldBy, c.endedEpoch = nil, "", s.epoch
+	c.effects.Events = append(c.effects.Events, &pb.DebugEvent{Kind: &pb.DebugEvent_Running{Running: s.revision.Snapshot.Epoch}})
+}
+
+func (c *Coordinator) runAll(now time.Time) {
+	c.phase, c.resumedEpoch = PhaseRunning, c.endedEpoch
+	if c.started {
+		c.clock.startAt(now)
+	}
+	c.directMembers(c.members, now)
+}
+
+// clearUnprobed notes that a user has ended whatever stop an earlier term published.
+func (c *Coordinator) clearUnprobed() {
+	for _, m := range c.members {
+		m.unprobed = false
+	}
+}

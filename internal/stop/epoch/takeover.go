@@ -1,0 +1,220 @@
+package epoch
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+)
+
+// takeover collects the answers to a successor's probe.
+type takeover struct {
+	deadline time.Time
+	statuses []*pb.GateStatus
+	// clocks holds the build clock of each node that has ever run.
+	clocks []buildClock
+}
+
+func (t *takeover) addStatus(m *member, status *pb.GateStatus, now time.Time) {
+	t.statuses = append(t.statuses, status)
+	if status.RunCount == 0 || m.isClient() {
+		return
+	}
+	clock := buildClock{baseNs: status.ClockNs}
+	if status.Mode == pb.Mode_MODE_RUN && !status.HasHits {
+		clock.startAt(now)
+	}
+	t.clocks = append(t.clocks, clock)
+}
+
+// HandleGateStatus takes the answer to a probe, or the acknowledgement of breakpoints.
+func (c *Coordinator) HandleGateStatus(node ids.Node, status *pb.GateStatus, now time.Time) {
+	m := c.membersByName[node]
+	if m == nil {
+		return
+	}
+	if m.breakpointSequence != 0 && status.Sequence >= m.breakpointSequence {
+		c.confirmBreakpoints(m)
+	}
+	if !m.unprobed || m.mode != pb.Mode_MODE_PROBE || status.Sequence < m.modeSequence {
+		return
+	}
+	m.unprobed = false
+	switch {
+	case c.phase == PhaseProbing:
+		c.takeover.addStatus(m, status, now)
+		c.finishProbingIfAnswered(now)
+	case c.isDebugged() && c.isInterrupted(status):
+		c.openEpoch(&stop{inherited: true, stepCancelled: status.HasStep}, now)
+	default:
+		c.directMembers([]*member{m}, now)
+	}
+}
+
+// HandleShardState notes that the shard has sent its whole state, with its threads and its unsaved log lines.
+func (c *Coordinator) HandleShardState(shard ids.Shard, now time.Time) {
+	if m := c.findOwner(shard); m != nil && m.mode == pb.Mode_MODE_STOP && c.shards[shard].generation > 1 && (m.report == nil || c.findShardReport(shard, m.report) == nil) {
+		// The shard has been recovered during a stop. A report that is on its way may lack it too.
+		c.directMembers([]*member{m}, now)
+	}
+	if c.unlistedShards[shard] {
+		delete(c.unlistedShards, shard)
+		c.publishIfReady(now)
+	}
+	c.reviseSilentShards()
+}
+
+// IsTakingOver reports whether the coordinator has yet to establish the state that its predecessor left.
+func (c *Coordinator) IsTakingOver() bool {
+	return c.phase == PhaseProbing || c.phase == PhaseStopping && c.stop.inherited
+}
+
+// isInterrupted reports whether the node is in a stop or step that no resume is known to have ended.
+func (c *Coordinator) isInterrupted(status *pb.GateStatus) bool {
+	if status.Mode == pb.Mode_MODE_RUN {
+		return status.HasStep && status.Epoch >= c.resumedEpoch
+	}
+	return status.Epoch > c.resumedEpoch
+}
+
+func (c *Coordinator) finishProbingIfAnswered(now time.Time) {
+	if c.phase == PhaseProbing && !slices.ContainsFunc(c.members, func(m *member) bool { return m.unprobed && m.isAlive() }) {
+		c.finishProbing(now)
+	}
+}
+
+// finishProbing stops the build in this term if an epoch or step may be open, and otherwise lets it run.
+// A node that has not answered stays as it is until it does.
+func (c *Coordinator) finishProbing(now time.Time) {
+	statuses, record := c.takeover.statuses, c.config.State.Stop
+	c.clock, c.takeover = buildClock{baseNs: c.estimateInheritedClock(now)}, nil
+	endedEpoch := c.resumedEpoch
+	for _, status := range statuses {
+		c.started = c.started || status.RunCount > 0
+		if status.Mode == pb.Mode_MODE_RUN {
+			c.resumedEpoch = max(c.resumedEpoch, status.Epoch)
+		}
+		if status.Mode != pb.Mode_MODE_STOP {
+			endedEpoch = max(endedEpoch, status.Epoch)
+		}
+	}
+	c.endedEpoch = c.resumedEpoch
+	if record != nil && record.Epoch <= endedEpoch {
+		c.consumeHits(record.PublishedHits)
+		record = nil
+	}
+
+	s := &stop{inherited: true, record: record, stepID: record.GetStepId(), pausedBy: c.heldBy}
+	interrupted := record != nil || c.heldBy != ""
+	for _, status := range statuses {
+		if c.isInterrupted(status) {
+			interrupted = true
+			s.stepCancelled = s.stepCancelled || status.HasStep && record == nil
+		}
+	}
+	if interrupted && c.isDebugged() {
+		c.openEpoch(s, now)
+		return
+	}
+	c.runAll(now)
+}
+
+// estimateInheritedClock takes the median of the nodes' clocks, which ignores those that stopped
+// late. Without any, it extrapolates the saved clock.
+func (c *Coordinator) estimateInheritedClock(now time.Time) int64 {
+	saved := buildClock{baseNs: c.config.State.ClockNs}
+	var clocks []int64
+	for _, clock := range c.takeover.clocks {
+		clocks = append(clocks, clock.readNs(now))
+	}
+	if len(clocks) > 0 {
+		slices.Sort(clocks)
+		return max(saved.baseNs, clocks[len(clocks)/2])
+	}
+	if c.config.State.ClockUnixNs != 0 {
+		saved.startTime = time.Unix(0, c.config.State.ClockUnixNs)
+	}
+	return saved.readNs(now)
+}
+
+// ExportState returns a function that computes the present state for a successor. The function
+// hashes the snapshot, and may run concurrently with later events.
+func (c *Coordinator) ExportState() func() *pb.EpochState {
+	state := &pb.EpochState{Started: c.started, HeldBy: c.heldBy, ResumedEpoch: c.resumedEpoch, ClockNs: c.clock.baseNs}
+	if !c.clock.startTime.IsZero() {
+		state.ClockUnixNs = c.clock.startTime.UnixNano()
+	}
+	for _, m := range c.members {
+		if hitID := c.consumedHits[m.nodeIncarnation]; hitID != 0 {
+			state.ConsumedHits = append(state.ConsumedHits, &pb.HitCursor{Node: m.name, Incarnation: m.incarnation, HitId: hitID})
+		}
+	}
+	switch c.phase {
+	case PhaseProbing:
+		state.Stop, state.ClockNs, state.ClockUnixNs = c.config.State.Stop, c.config.State.ClockNs, c.config.State.ClockUnixNs
+	case PhaseStopping:
+		state.Stop = c.stop.record
+	case PhaseStopped:
+		r, stepID := c.stop.revision, c.stop.stepID
+		r.ListThreads() // The result may run concurrently with later events.
+		return func() *pb.EpochState {
+			state.Stop = &pb.StopRecord{
+				Epoch: r.Snapshot.Epoch, Revision: r.Snapshot.Revision, Digest: r.computeDigest(), PublishedHits: r.hitCursors,
+				StepId: stepID, StepCancelled: r.Snapshot.StepCancelled, PausedBy: r.Snapshot.PausedBy,
+				ClockNs: r.Snapshot.ClockNs, Timing: r.Snapshot.Timing,
+			}
+			return state
+		}
+	default:
+	}
+	return func() *pb.EpochState { return state }
+}
+
+// restoreRevision gives r the epoch and revision of record, if no node has run since and r shows the same.
+func restoreRevision(r *revision, record *pb.StopRecord) {
+	if !bytes.Equal(r.computeDigest(), record.Digest) {
+		return
+	}
+	restored := r.Snapshot
+	restored.Epoch, restored.Revision, restored.PausedBy = record.Epoch, record.Revision, record.PausedBy
+	restored.ClockNs, restored.Timing, restored.StepCancelled = record.ClockNs, record.Timing, record.StepCancelled
+}
+
+func (r *revision) computeDigest() []byte {
+	hash := sha256.New()
+	shown := r.ListThreads().Snapshot
+	content := &pb.Snapshot{
+		Complete: shown.Complete, Threads: shown.Threads, Stacks: shown.Stacks, Hits: shown.Hits,
+		InFlightCount: shown.InFlightCount, CutViolations: shown.CutViolations,
+	}
+	// Without maps the encoding is deterministic, and it cannot fail.
+	encoded, _ := content.MarshalVT()
+	hash.Write(encoded)
+	for index, node := range r.nodes {
+		hash.Write(fmt.Appendf(nil, "%q %d %d", node.name, node.incarnation, shown.Nodes[index].State))
+		if node.state == stateStopped {
+			hash.Write(fmt.Appendf(nil, " %d", node.report.RunCount))
+		}
+	}
+	return hash.Sum(nil)
+}
+
+// computeRunDigest lets a client recognize a stop that it was sent before Raft held its record. It is
+// on the path to the summary, so it covers no threads.
+func (r *revision) computeRunDigest() []byte {
+	const typicalEntrySize = 32
+	encoded := make([]byte, 0, typicalEntrySize*len(r.nodes))
+	for _, node := range r.nodes {
+		if node.state == stateStopped {
+			encoded = append(append(encoded, node.name...), 0)
+			encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, node.incarnation), node.report.RunCount)
+		}
+	}
+	digest := sha256.Sum256(encoded)
+	return digest[:]
+}

@@ -1,0 +1,184 @@
+package snapshot
+
+import (
+	"cmp"
+	"slices"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+)
+
+const stateStopped = pb.ThreadState_THREAD_STATE_STOPPED
+
+// Shard is what the coordinator knows of one shard at a stop.
+type Shard struct {
+	// Node is an index into Snapshot.nodes.
+	Node uint32
+	// State is stopped if the shard's owner has reported and is in contact, even if a thread in that report is not stopped.
+	State pb.ThreadState
+	// Report may be present in a shard that is not stopped, if its node fell silent afterwards.
+	// A stopped shard without one has not been opened, so its threads are queued.
+	Report *ShardReport
+	// KnownThreads comes from the thread table, for a shard without a report.
+	KnownThreads []*pb.ThreadInfo
+	// IsUnlisted is set if the thread table has had no list from the shard since the coordinator changed.
+	IsUnlisted bool
+}
+
+// isComplete is the one definition of a complete stop: every shard has reported, and every thread in those reports is stopped.
+// A node that reports before it has opened a new shard thereby reports that shard as empty.
+func isComplete(shards []Shard) bool {
+	return !slices.ContainsFunc(shards, func(shard Shard) bool {
+		return shard.State != stateStopped || shard.Report != nil && shard.Report.hasUnstoppedThread
+	})
+}
+
+// hasCurrentReport reports whether the shard's report describes its present state.
+func (s *Shard) hasCurrentReport() bool { return s.State == stateStopped && s.Report != nil }
+
+// Revision is a snapshot with the reports behind it. It is immutable, and safe for concurrent
+// use, once it is published and ListThreads has returned.
+type Revision struct {
+	Snapshot *pb.Snapshot
+	// Shards is indexed by shard id.
+	Shards     []Shard
+	Violations []Violation
+
+	// client is nil unless the build has a client agent.
+	client   *clientState
+	inFlight []inFlightEnvelope
+	isListed bool
+	// threadIDs and sources are parallel to Snapshot.Threads.
+	threadIDs []ids.Thread
+	sources   []threadSource
+	// holdsMessages records for each shard whether it holds a pending message.
+	holdsMessages []bool
+}
+
+// NewRevision retains shards and hits, and fills the snapshot's cut and completeness. ListThreads fills its threads, stacks
+// and focus; the caller fills the rest.
+func NewRevision(shards []Shard, hits []*pb.Hit) *Revision {
+	slices.SortFunc(hits, func(a, b *pb.Hit) int { return cmp.Or(cmp.Compare(a.Thread, b.Thread), cmp.Compare(a.Id, b.Id)) })
+	r := &Revision{Snapshot: &pb.Snapshot{Complete: isComplete(shards), Hits: hits}, Shards: shards}
+	r.inFlight = r.listInFlight()
+	r.Violations = checkCut(shards, r.countInFlight())
+	for _, violation := range r.Violations[:min(len(r.Violations), maxViolationCount)] {
+		r.Snapshot.CutViolations = append(r.Snapshot.CutViolations, violation.String())
+	}
+	return r
+}
+
+// ListThreads completes the revision, once. It keeps the hits whose thread it lists or has ended in a step.
+func (r *Revision) ListThreads() *Revision {
+	if !r.isListed {
+		r.isListed, r.holdsMessages = true, make([]bool, len(r.Shards))
+		r.mergeThreads()
+		r.countPendingInFlight()
+		r.markHits()
+		r.chooseFocus()
+	}
+	return r
+}
+
+// FindThread returns nil if the revision does not list the thread.
+func (r *Revision) FindThread(id ids.Thread) *pb.SnapshotThread {
+	if index, found := slices.BinarySearch(r.ListThreads().threadIDs, id); found {
+		return r.Snapshot.Threads[index]
+	}
+	return nil
+}
+
+// FindReportingShard returns the shard whose report lists the thread. There is none for a spawn in flight.
+func (r *Revision) FindReportingShard(id ids.Thread) (shard ids.Shard, found bool) {
+	index, found := slices.BinarySearch(r.ListThreads().threadIDs, id)
+	if !found || !r.sources[index].reported {
+		return 0, false
+	}
+	return r.sources[index].shard, true
+}
+
+// isInFlight reports whether the receiver, as far as is known, has not accepted the envelope.
+func (r *Revision) isInFlight(fromShard, toShard ids.Shard, linkSequence uint64) bool {
+	if int(toShard) >= len(r.Shards) {
+		return false
+	}
+	receiver := r.Shards[toShard].Report
+	return receiver == nil || linkSequence > getCounter(receiver.Accepted, fromShard)
+}
+
+// inFlightEnvelope is an envelope that its receiver has not accepted.
+type inFlightEnvelope struct {
+	*reportedEnvelope
+	fromShard ids.Shard
+}
+
+func (r *Revision) listInFlight() (inFlight []inFlightEnvelope) {
+	for from := range r.Shards {
+		report := r.Shards[from].Report
+		if report == nil {
+			continue
+		}
+		for index := range report.envelopes {
+			if envelope := &report.envelopes[index]; r.isInFlight(ids.Shard(from), envelope.toShard, envelope.linkSequence) {
+				inFlight = append(inFlight, inFlightEnvelope{envelope, ids.Shard(from)})
+			}
+		}
+	}
+	return inFlight
+}
+
+// countInFlight counts the envelopes that stopped senders hold, and returns the sum of their links' weights.
+func (r *Revision) countInFlight() (balance uint64) {
+	for _, envelope := range r.inFlight {
+		if r.Shards[envelope.fromShard].hasCurrentReport() {
+			r.Snapshot.InFlightCount++
+			balance += computeLinkWeight(envelope.fromShard, envelope.toShard)
+		}
+	}
+	return balance
+}
+
+// countPendingInFlight adds the messages in those envelopes to the pending counts of their receivers.
+func (r *Revision) countPendingInFlight() {
+	for _, envelope := range r.inFlight {
+		if envelope.messageCount == 0 || !r.Shards[envelope.fromShard].hasCurrentReport() {
+			continue
+		}
+		if receiver := r.FindThread(envelope.receiverID); receiver != nil {
+			receiver.PendingCount += envelope.messageCount
+			r.holdsMessages[envelope.fromShard] = true
+		}
+	}
+}
+
+func hasEndedThread(hit *pb.Hit) bool { return hit.Reason == pb.HitReason_HIT_REASON_STEP_ENDED }
+
+func (r *Revision) markHits() {
+	r.Snapshot.Hits = slices.DeleteFunc(r.Snapshot.Hits, func(hit *pb.Hit) bool { return !hasEndedThread(hit) && r.FindThread(ids.Thread(hit.Thread)) == nil })
+	for _, hit := range r.Snapshot.Hits {
+		if !hasEndedThread(hit) {
+			r.FindThread(ids.Thread(hit.Thread)).Hit = true
+		}
+	}
+}
+
+func (r *Revision) chooseFocus() {
+	snapshot := r.Snapshot
+	snapshot.FocusThread = chooseFocusAmongHits(snapshot.Hits, func(id ids.Thread) bool { return r.FindThread(id).GetState() == stateStopped })
+	if snapshot.FocusThread != 0 {
+		return
+	}
+	if index := slices.IndexFunc(snapshot.Threads, func(thread *pb.SnapshotThread) bool { return thread.State == stateStopped }); index >= 0 {
+		snapshot.FocusThread = uint32(r.threadIDs[index])
+	}
+}
+
+// chooseFocusAmongHits returns the stopped thread that has completed a step, else the first that hit, else 0.
+func chooseFocusAmongHits(hits []*pb.Hit, isStopped func(ids.Thread) bool) (focus uint32) {
+	for _, hit := range hits {
+		if (focus == 0 || hit.StepId != 0) && isStopped(ids.Thread(hit.Thread)) {
+			focus = hit.Thread
+		}
+	}
+	return focus
+}

@@ -1,0 +1,68 @@
+package artifact
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"google.golang.org/grpc"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/net/transport"
+)
+
+// DownloadFile writes the artifact with the digest of ref to path, through a gateway, and creates the parent
+// directories. The file appears atomically, after verification. The error has the gRPC code
+// NOT_FOUND if no build that the user may read has the artifact.
+func DownloadFile(ctx context.Context, connection grpc.ClientConnInterface, ref *pb.ArtifactRef, path string) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	temporaryPath := filepath.Join(filepath.Dir(path), ".allstop-download-"+rand.Text())
+	err := createFile(temporaryPath, ref.GetExecutable(), func(file io.Writer) error { return DownloadToWriter(ctx, connection, ref, file) })
+	if err != nil {
+		return err
+	}
+	if err := os.Rename(temporaryPath, path); err != nil {
+		return errors.Join(err, os.Remove(temporaryPath))
+	}
+	return nil
+}
+
+// DownloadContent is DownloadFile for content that is to stay in memory, of up to limits.ReadSize bytes.
+func DownloadContent(ctx context.Context, connection grpc.ClientConnInterface, ref *pb.ArtifactRef) ([]byte, error) {
+	_, buffer, err := prepareRead(ref)
+	if err != nil {
+		return nil, err
+	}
+	if err := DownloadToWriter(ctx, connection, ref, buffer); err != nil {
+		return nil, err
+	}
+	return buffer.Bytes(), nil
+}
+
+// DownloadToWriter verifies the content once it has written all of it to output.
+func DownloadToWriter(ctx context.Context, connection grpc.ClientConnInterface, ref *pb.ArtifactRef, output io.Writer) error {
+	expected, err := parseDigest(ref.GetDigest())
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := pb.NewArtifactGatewayServiceClient(connection).Download(ctx, &pb.DownloadRequest{Digest: ref.GetDigest(), ReplicaGroup: ref.GetReplicaGroup()})
+	if err != nil {
+		return err
+	}
+	hashed := newHashingWriter(output)
+	err = transport.ForwardStream(stream.Recv, newChunkDecoder(hashed))
+	actual, writeError := hashed.finishContent()
+	if err = cmp.Or(err, writeError); err == nil && actual.digest != expected {
+		err = fmt.Errorf("%w: download has digest %s, expected %s", ErrCorrupt, actual.digest, expected)
+	}
+	return err
+}

@@ -1,0 +1,117 @@
+package artifact
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
+)
+
+const (
+	// persistConcurrency bounds the copies that one Persist request writes, fetches or verifies at once.
+	persistConcurrency = 8
+	// writebackInterval lets a fetch write a few MB between two requests for writeback.
+	writebackInterval = 5 * time.Millisecond
+)
+
+// persistReplicas makes this node a durable holder of the replicas of request, and lists those for which it failed.
+func (s *Service) persistReplicas(ctx context.Context, request *pb.PersistRequest) (*pb.PersistResponse, error) {
+	replicas := request.GetReplicas()
+	pins := make([]replicaPins, len(replicas))
+	for index, replica := range replicas {
+		id, err := parseRef(replica.GetArtifact())
+		if err != nil {
+			return nil, err
+		}
+		builds, err := parseBuildSet(replica.GetBuildSet())
+		if err != nil {
+			return nil, err
+		}
+		pins[index] = replicaPins{id, getHint(replica.GetArtifact()).group, builds}
+	}
+	s.pendingReplicas.Store(request, pins)
+	defer s.pendingReplicas.Delete(request)
+
+	results := make([]error, len(replicas))
+	var volatileIndexes []int
+	var group errgroup.Group
+	group.SetLimit(persistConcurrency)
+	for index, replica := range replicas {
+		if s.store.isDurable(pins[index]) {
+			continue
+		}
+		volatileIndexes = append(volatileIndexes, index)
+		// Each build pins its whole workspace, and must not hash it all again.
+		if s.store.isIntactReplica(pins[index].id) {
+			continue
+		}
+		group.Go(func() error {
+			results[index] = s.admitCopy(pins[index].id, request.GetPurpose(), func() error {
+				return s.obtainCopy(ctx, pins[index].id, pins[index].builds.getNewestBuild(), replica)
+			})
+			return ctx.Err()
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+
+	var obtained []replicaPins
+	for _, index := range volatileIndexes {
+		if results[index] == nil {
+			obtained = append(obtained, pins[index])
+		}
+	}
+	durabilityError := s.store.makeDurable(obtained)
+	if errors.Is(durabilityError, errAbsent) {
+		return nil, durabilityError // a copy was discarded meanwhile, so a repeated request succeeds
+	}
+	for _, replica := range replicas {
+		s.store.recordDelegation(replica)
+	}
+	response := &pb.PersistResponse{}
+	for _, index := range volatileIndexes {
+		if err := cmp.Or(results[index], durabilityError); err != nil {
+			response.Failures = append(response.Failures,
+				&pb.PersistFailure{Index: uint32(index), Lost: errors.Is(err, ErrLost), LacksSpace: errors.Is(err, errNoSpace), Message: err.Error()})
+		}
+	}
+	return response, nil
+}
+
+// obtainCopy ensures a verified and pinned copy, from the inline content if there is any.
+func (s *Service) obtainCopy(ctx context.Context, id contentID, build ids.Build, replica *pb.ArtifactReplica) error {
+	if replica.Content == nil {
+		if id.size > inlineSize {
+			defer s.startWriteback(id)()
+		}
+		return s.FetchArtifact(ctx, build, replica.GetArtifact())
+	}
+	err := s.verifyLocalCopy(id, build)
+	if errors.Is(err, errAbsent) {
+		err = s.store.receiveCopy(bytes.NewReader(replica.GetContent()), id, build, pinFetched)
+	}
+	return err
+}
+
+// startWriteback has the disk write id while it is fetched or verified, which leaves little for
+// the fsync that follows.
+func (s *Service) startWriteback(id contentID) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() {
+		requestWriteback(s.store.disk.getObjectPath(id.digest))
+		for wakeup.SleepFor(ctx, writebackInterval) {
+			if temporary := s.fetches.findTemporary(id); temporary != nil {
+				requestWriteback(temporary.file.Name())
+			}
+		}
+	}()
+	return cancel
+}

@@ -1,0 +1,239 @@
+package artifact
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/net/membership"
+)
+
+const (
+	// repairConcurrency bounds the nodes that one node sends repair requests to at once.
+	repairConcurrency = 16
+	// repairBatchSize bounds the replicas in one repair request.
+	repairBatchSize = 256
+	// repairTimeout, plus ten times the expected duration, bounds one repair request.
+	repairTimeout = 10 * time.Second
+	// exclusionDuration is how long placement skips a node whose disk refused a replica.
+	exclusionDuration = 30 * time.Second
+	// maxDecliningCount bounds the rounds in which a large pool of nearly full nodes is searched for free space.
+	maxDecliningCount = 32
+)
+
+// expiringSet holds the names of nodes for exclusionDuration. The zero value is empty.
+type expiringSet struct {
+	deadlines sync.Map // ids.Node -> time.Time
+}
+
+func (s *expiringSet) addKey(name ids.Node) {
+	s.deadlines.Store(name, time.Now().Add(exclusionDuration))
+}
+
+func (s *expiringSet) containsKey(name ids.Node) bool {
+	deadline, found := s.deadlines.Load(name)
+	return found && time.Now().Before(deadline.(time.Time))
+}
+
+// repairer keeps replicaCount copies of every synced artifact that this node holds, and of every
+// produced one while the node is draining. Requests are idempotent; replication determines their sender.
+// An object is examined when it changes, and all objects when the pool does.
+type repairer struct {
+	service   *Service
+	excluded  expiringSet
+	declining expiringSet // nodes that have refused an optional request for lack of space
+	isDrained atomic.Bool
+
+	// fingerprint covers the eligible nodes at the last examination of all objects.
+	fingerprint uint64
+	wasDraining bool
+}
+
+// repairReplicas runs one round. Work that fails is left for the next.
+func (r *repairer) repairReplicas(ctx context.Context) {
+	store, view := r.service.store, r.service.remote.getView()
+	self := view.membersByName[r.service.name]
+	if self == nil {
+		return
+	}
+	if self.isDraining && !r.wasDraining {
+		store.verifyProducedCopies(ctx)
+	}
+	r.wasDraining = self.isDraining
+	plan := newRepairPlan(view, self)
+	for _, m := range view.members {
+		if r.excluded.containsKey(m.GetName()) {
+			plan.excluded = append(plan.excluded, m)
+		}
+	}
+	// Where the other nodes do not suffice, one that is nearly full is asked until it refuses.
+	plan.excludeIfUnneeded(view.fullMembers)
+	purpose := r.excludeDecliningNodes(plan)
+	fingerprint := view.fingerprint + membership.MixBits(computeFingerprint(plan.excluded...))
+	names := store.takeChanged()
+	if fingerprint != r.fingerprint {
+		r.fingerprint = fingerprint
+		store.visitObjects(func(name digest, _ *object) { names[name] = struct{}{} })
+	}
+
+	pendingCount := 0
+	for name := range names {
+		store.visitObject(name, func(o *object) {
+			if plan.addObject(name, o) {
+				pendingCount++
+			}
+		})
+	}
+	pendingRepairs.Set(float64(pendingCount))
+	r.isDrained.Store(self.isDraining && pendingCount == 0 && len(view.selectReplicas(digest{}, groupByDigest, plan.isEligible)) >= 2)
+
+	var group errgroup.Group
+	group.SetLimit(repairConcurrency)
+	for target, replicas := range plan.requests {
+		group.Go(func() error {
+			unconfirmed, err := r.sendRequests(ctx, target, replicas, purpose)
+			for _, replica := range unconfirmed {
+				store.markChanged(digest(replica.GetArtifact().GetDigest()))
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		slog.Debug("artifact repair is incomplete", "error", err)
+	}
+}
+
+// excludeDecliningNodes returns the purpose of the requests of plan. They are optional until so many
+// nodes have declined that the replicas need their reserves.
+func (r *repairer) excludeDecliningNodes(plan *repairPlan) pb.PersistPurpose {
+	var declining []*member
+	for _, m := range plan.view.members {
+		if r.declining.containsKey(m.GetName()) {
+			declining = append(declining, m)
+		}
+	}
+	if len(declining) <= maxDecliningCount && plan.excludeIfUnneeded(declining) {
+		return pb.PersistPurpose_PERSIST_PURPOSE_OPTIONAL_REPAIR
+	}
+	return pb.PersistPurpose_PERSIST_PURPOSE_REQUIRED_REPAIR
+}
+
+// repairPlan collects the requests of one round.
+type repairPlan struct {
+	view *poolView
+	self *member
+	// excluded lists nodes that keep the replicas that they have, and get no further ones.
+	excluded []*member
+	requests map[*member][]*pb.ArtifactReplica
+	// encodeBuilds lets the requests share the encodings of equal sets.
+	encodeBuilds func(buildSet) []byte
+}
+
+func newRepairPlan(view *poolView, self *member) *repairPlan {
+	return &repairPlan{
+		view: view, self: self, requests: map[*member][]*pb.ArtifactReplica{},
+		encodeBuilds: memoizeSets(func(builds buildSet) []byte { return []byte(builds.getEncoding()) }),
+	}
+}
+
+func (plan *repairPlan) isEligible(m *member) bool {
+	return m.acceptsReplicas() && !slices.Contains(plan.excluded, m)
+}
+
+// excludeIfUnneeded excludes members and returns true if the other eligible nodes suffice for a placement.
+func (plan *repairPlan) excludeIfUnneeded(members []*member) bool {
+	if len(plan.view.selectReplicas(digest{}, 1, func(m *member) bool { return plan.isEligible(m) && !slices.Contains(members, m) })) < replicaCount {
+		return false
+	}
+	plan.excluded = append(plan.excluded, members...)
+	return true
+}
+
+// addObject reports whether the object needs any request.
+func (plan *repairPlan) addObject(name digest, o *object) (isPending bool) {
+	self := plan.self
+	for index := range o.pins {
+		p := &o.pins[index]
+		builds := p.getBuilds(pinSynced)
+		switch {
+		case !self.isDraining:
+			builds = builds.addBuilds(p.initiated)
+		// Each request for an unsynced artifact without a copy would be a search of all nodes. A batch
+		// of those exceeds its timeout, and the drain would never end.
+		case o.copy != nil:
+			builds = p.getBuilds(pinProduced).addBuilds(p.initiated)
+		}
+		if builds.isEmpty() {
+			continue
+		}
+		placement, missing := plan.findMissing(name, o, p, builds, (*member).acceptsReplicas)
+		if slices.ContainsFunc(plan.excluded, func(m *member) bool { return !missing[m].isEmpty() }) {
+			placement, missing = plan.findMissing(name, o, p, builds, plan.isEligible)
+		}
+		for target, unconfirmed := range missing {
+			plan.requests[target] = append(plan.requests[target], &pb.ArtifactReplica{
+				Artifact: locationHint{self.GetName(), p.group}.newRef(contentID{name, o.size}),
+				BuildSet: plan.encodeBuilds(unconfirmed), CommittedPlacement: getCommitment(placement, self),
+			})
+			p.initiated, isPending = p.initiated.addBuilds(unconfirmed), true
+		}
+	}
+	return isPending
+}
+
+// findMissing returns the placement among the eligible nodes, and those of builds for which each node must be asked.
+func (plan *repairPlan) findMissing(name digest, o *object, p *groupPins, builds buildSet, isEligible func(*member) bool) ([]*member, map[*member]buildSet) {
+	self, placement := plan.self, plan.view.selectReplicas(name, p.group, isEligible)
+	missing := p.findMissing(builds, placement, self, isEligible(self))
+	// A damaged copy is restored even outside the placement, since a sync may have counted it.
+	if o.copy != nil && o.copy.isDurable {
+		builds = builds.removeBuilds(p.durable)
+	}
+	if isEligible(self) && !builds.isEmpty() {
+		missing[self] = builds
+	}
+	return placement, missing
+}
+
+// sendRequests returns the replicas that the next round must examine again. A lost artifact is not
+// among them: it waits until the pool changes.
+func (r *repairer) sendRequests(ctx context.Context, target *member, replicas []*pb.ArtifactReplica, purpose pb.PersistPurpose) (unconfirmed []*pb.ArtifactReplica, err error) {
+	for batch := range slices.Chunk(replicas, repairBatchSize) {
+		callContext, cancel := context.WithTimeout(ctx, repairTimeout+10*estimatePersistTime(batch))
+		response, err := r.service.remote.persistOnNode(callContext, target, &pb.PersistRequest{Replicas: batch, Purpose: purpose})
+		cancel()
+		if err != nil {
+			return append(unconfirmed, replicas...), err
+		}
+		replicas = replicas[len(batch):]
+		var refusal *pb.PersistFailure
+		for _, failure := range response.GetFailures() {
+			replica := batch[failure.GetIndex()]
+			id := contentID{digest(replica.GetArtifact().GetDigest()), replica.GetArtifact().GetSize()}
+			if !failure.GetLost() {
+				refusal = failure
+			} else if r.service.store.findCopy(id) == nil {
+				slog.Error("no live node has a copy of a pinned artifact", "digest", id.digest, "newest_build", internWords(replica.GetBuildSet()).getNewestBuild())
+				continue
+			}
+			unconfirmed = append(unconfirmed, replica)
+		}
+		if purpose == pb.PersistPurpose_PERSIST_PURPOSE_OPTIONAL_REPAIR && refusal.GetLacksSpace() {
+			r.declining.addKey(target.GetName())
+			return append(unconfirmed, replicas...), nil
+		}
+		if refusal != nil {
+			slog.Warn("node refused an artifact replica", "node", target.GetName(), "error", refusal.GetMessage())
+			r.excluded.addKey(target.GetName())
+			return append(unconfirmed, replicas...), nil
+		}
+	}
+	return unconfirmed, nil
+}

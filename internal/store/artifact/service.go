@@ -1,0 +1,242 @@
+package artifact
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
+	"allstop/internal/net/membership"
+	"allstop/internal/net/mesh"
+	"allstop/internal/net/transport"
+)
+
+const (
+	repairInterval     = 500 * time.Millisecond
+	collectionInterval = 2 * time.Second
+	// orphanLifetime is how long after a start the files whose pins a crash lost remain readable.
+	orphanLifetime = time.Hour
+)
+
+// ServiceConfig configures a Service.
+type ServiceConfig struct {
+	// Directory holds the store, and nothing else.
+	Directory string
+	Self      *pb.Peer
+	// Server must not be serving yet.
+	Server *transport.Server
+	Peers  *transport.Peers
+	Pool   NodePool
+	// Mesh may be nil.
+	Mesh *mesh.Mesh
+}
+
+// Service is a node's artifact store. Every artifact that a build puts, fetches or reads here is
+// pinned for that build. The methods are safe for concurrent use. Those with a context wait while
+// too few nodes are alive, and return ErrLost if no node has the artifact.
+type Service struct {
+	name      ids.Node
+	store     *store
+	remote    *Remote
+	referrals *referrals
+	groups    groupSequence
+	fetches   fetchTable
+	staged    stagedFiles
+	repairer  *repairer
+	reads     *readServer
+	pool      NodePool
+	claims    sync.Map // claimKey -> *claim
+
+	// hasSpace is the argument of SetSpaceCheck, or nil.
+	hasSpace func(size int64, keepsReserve bool) bool
+	// admittedSize is the size of the copies that admitCopy is obtaining.
+	admittedSize atomic.Int64
+	// pendingReplicas holds the requests in progress, whose copies have no synced pin yet.
+	pendingReplicas sync.Map // *pb.PersistRequest -> []replicaPins
+}
+
+// NewService opens or creates the store, and registers its handlers.
+func NewService(config ServiceConfig) (*Service, error) {
+	opened, err := openStore(config.Directory)
+	if err != nil {
+		return nil, fmt.Errorf("open artifact store %s: %w", config.Directory, err)
+	}
+	s := &Service{name: config.Self.GetName(), store: opened, pool: config.Pool}
+	s.groups.nameHash = membership.HashName(s.name)
+	s.remote = NewRemote(config.Peers, config.Pool)
+	s.remote.local = s
+	s.repairer = &repairer{service: s}
+	pb.RegisterArtifactStoreServiceServer(config.Server.GetRegistrar(), &storeServer{service: s})
+	s.reads = newReadServer(s)
+	if config.Mesh != nil {
+		s.referrals = newReferrals(config.Mesh, s.reads)
+	}
+	config.Server.HandleStreams(memberRoles, s.reads.serveCall)
+	return s, nil
+}
+
+// RunMaintenance repairs, scrubs and collects garbage until ctx ends.
+func (s *Service) RunMaintenance(ctx context.Context) {
+	var group sync.WaitGroup
+	startTask := func(interval time.Duration, task func()) {
+		group.Go(func() {
+			for wakeup.SleepFor(ctx, interval) {
+				task()
+			}
+		})
+	}
+	scrub := scrubber{store: s.store}
+	startTask(repairInterval, func() { s.repairer.repairReplicas(ctx) })
+	startTask(scrubInterval, func() { scrub.scrubCopies(ctx) })
+	startTask(collectionInterval, func() { s.store.collectGarbage(s.remote.pool.IsPinExpired, false) })
+	evict := evictor{service: s}
+	startTask(evictionInterval, evict.evictCopies)
+	startTask(orphanLifetime, func() { s.store.collectGarbage(s.remote.pool.IsPinExpired, true) })
+	group.Wait()
+}
+
+// IsDrained reports whether this node is draining, and other nodes have confirmed replicas of all
+// that it produced or held as a replica.
+func (s *Service) IsDrained() bool {
+	return s.repairer.isDrained.Load()
+}
+
+// PutContent stores content on this node, without fsync.
+func (s *Service) PutContent(build ids.Build, content io.Reader, executable bool) (*pb.ArtifactRef, error) {
+	hint := locationHint{node: s.name}
+	id, err := s.store.writeCopy(content, pinProduced, func(id contentID) (pinKey, error) {
+		hint.group = s.chooseGroup(id)
+		return pinKey{build, hint.group}, nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("store artifact on %s: %w", s.name, err)
+	}
+	ref := hint.newRef(id)
+	ref.Executable = executable
+	return ref, nil
+}
+
+// FetchArtifact ensures that this node has an intact copy of ref.
+func (s *Service) FetchArtifact(ctx context.Context, build ids.Build, ref *pb.ArtifactRef) error {
+	id, err := parseRef(ref)
+	if err != nil {
+		return err
+	}
+	return s.useContent(ctx, id, build, getHint(ref), func(write contentWriter) error { return write(io.Discard) })
+}
+
+func (s *Service) verifyLocalCopy(id contentID, build ids.Build) error {
+	if err := s.store.pinCopy(id, pinKey{build: build}, pinFetched); err != nil {
+		return err
+	}
+	return s.store.readCopy(id, io.Discard)
+}
+
+// ReadArtifact returns the verified content of ref, of up to limits.ReadSize bytes.
+func (s *Service) ReadArtifact(ctx context.Context, build ids.Build, ref *pb.ArtifactRef) ([]byte, error) {
+	id, buffer, err := prepareRead(ref)
+	if err != nil {
+		return nil, err
+	}
+	err = s.useContent(ctx, id, build, getHint(ref), func(write contentWriter) error {
+		buffer.Reset()
+		return write(buffer)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return buffer.Bytes(), nil
+}
+
+// CopyToFile writes the verified content of ref to path, which must not exist, and creates its
+// parent directories. The file shares no storage with the stored copy. After an error it is absent.
+func (s *Service) CopyToFile(ctx context.Context, build ids.Build, ref *pb.ArtifactRef, path string) error {
+	id, err := parseRef(ref)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	if s.store.pinCopy(id, pinKey{build: build}, pinFetched) == nil && s.staged.moveFile(stagedKey{id, ref.GetExecutable()}, path) {
+		return nil
+	}
+	return s.useContent(ctx, id, build, getHint(ref), func(write contentWriter) error {
+		return createFile(path, ref.GetExecutable(), write)
+	})
+}
+
+// contentWriter writes an artifact's content to destination, whose content is undefined after an error.
+type contentWriter = func(destination io.Writer) error
+
+// useContent calls use with the local copy, or else with a fetch, until one of them yields intact
+// content. use returns the error of write. Either way the content is hashed once, and pinned.
+func (s *Service) useContent(ctx context.Context, id contentID, build ids.Build, hint locationHint, use func(write contentWriter) error) error {
+	for {
+		write := func(destination io.Writer) error { return s.store.readCopy(id, destination) }
+		if err := s.store.pinCopy(id, pinKey{build: build}, pinFetched); errors.Is(err, errAbsent) {
+			write = func(destination io.Writer) error {
+				return s.fetchCopy(ctx, id, build, readOptions{hint: hint}, destination)
+			}
+		} else if err != nil {
+			return err
+		}
+		if err := use(write); !errors.Is(err, errAbsent) {
+			return err
+		}
+	}
+}
+
+// SyncArtifact returns once two failure domains hold ref durably for build. It is cheap when repeated, and
+// does not copy the artifact to this node unless this node is chosen as a replica.
+func (s *Service) SyncArtifact(ctx context.Context, build ids.Build, ref *pb.ArtifactRef) error {
+	return s.remote.SyncArtifact(ctx, build, ref)
+}
+
+// RetainArtifact returns once ref survives the failure of any one failure domain, and lets repair sync it
+// later. That is at once if this node has fetched it from its producer in another, live domain;
+// otherwise RetainArtifact is SyncArtifact. Unlike SyncArtifact, it does not protect against a power loss of both nodes.
+func (s *Service) RetainArtifact(ctx context.Context, build ids.Build, ref *pb.ArtifactRef) error {
+	id, err := parseRef(ref)
+	if err != nil {
+		return err
+	}
+	if s.hasCopyFromProducer(id, ref.GetNode()) && s.store.pinCopy(id, pinKey{build, getHint(ref).group}, pinSynced) == nil {
+		return nil
+	}
+	return s.SyncArtifact(ctx, build, ref)
+}
+
+// hasCopyFromProducer reports whether the local copy of id came from the present incarnation of the
+// node producer, which is responsive, stays in the pool and is in another failure domain.
+func (s *Service) hasCopyFromProducer(id contentID, producer ids.Node) bool {
+	stored, view := s.store.findCopy(id), s.remote.getView()
+	self, current := view.membersByName[s.name], view.membersByName[producer]
+	return stored != nil && stored.source != nil && stored.source.GetName() == producer && view.isCurrent(stored.source) &&
+		current.acceptsReplicas() && s.remote.isResponsive(current) && self != nil && !view.shareDomain(self, current)
+}
+
+// offerLocalCopy makes this node the source of replica if it has a copy, and inlines small content.
+func (s *Service) offerLocalCopy(id contentID, replica *pb.ArtifactReplica) (hasCopy bool) {
+	if s.store.findCopy(id) == nil {
+		return false
+	}
+	if id.size <= inlineSize {
+		buffer := bytes.NewBuffer(make([]byte, 0, id.size))
+		if s.store.readCopy(id, buffer) != nil {
+			return false
+		}
+		replica.Content = buffer.Bytes()
+	}
+	replica.Artifact.Node = s.name
+	return true
+}

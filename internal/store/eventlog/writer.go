@@ -1,0 +1,160 @@
+package eventlog
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/net/transport"
+)
+
+// WriterConfig describes one generation of a log. Its callbacks may be nil. They hold no lock of
+// this package, never run inside a method of Writer, and may run concurrently, out of order, or
+// just after Close. They delay the other frames of a mesh link, so they must not block for long.
+type WriterConfig struct {
+	ID ID
+	// Backups are one or two other nodes.
+	Backups []*pb.Peer
+	// Image is the state before entry 1, or nil for a new shard. It must not be changed later.
+	Image []byte
+	// OnReady is called once, when every backup holds Image.
+	OnReady func()
+	// OnCommit is called when one backup holds all entries up to index.
+	OnCommit func(index uint64)
+}
+
+// Writer appends to one log. Its methods are safe for concurrent use and never block.
+// Once all entries are committed it has no timer.
+type Writer struct {
+	service  *Service
+	onReady  func()
+	onCommit func(index uint64)
+
+	mutex     sync.Mutex
+	machine   *writerMachine
+	timer     *time.Timer
+	timerTime time.Duration // At or before the machine's deadline.
+	isClosed  bool
+	// releaseLinks releases the direct links to the backups.
+	releaseLinks []func()
+}
+
+// OpenWriter starts the log config.ID. A log has one writer, ever: backups ignore a second one.
+func (s *Service) OpenWriter(config WriterConfig) *Writer {
+	w := &Writer{
+		service:   s,
+		onReady:   config.OnReady,
+		onCommit:  config.OnCommit,
+		machine:   newWriterMachine(config.ID, rand.Uint64(), config.Backups, config.Image, s.sendFrame),
+		timerTime: never,
+	}
+	w.timer = time.AfterFunc(never, w.handleTimer)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	s.writers.Store(w.machine.writerID, w)
+	w.isClosed = s.ctx.Err() != nil
+	for _, backup := range config.Backups {
+		w.releaseLinks = append(w.releaseLinks, s.mesh.RetainDirectLink(backup))
+	}
+	if w.machine.isReady() && w.onReady != nil {
+		go w.onReady()
+	}
+	w.advanceTimeLocked(s.getTime())
+	return w
+}
+
+// AppendEntry encodes entry and returns its index, which counts from 1. Without a FlushEntries, the entry is
+// sent after about 50 ms.
+func (w *Writer) AppendEntry(entry transport.Message) uint64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	now := w.service.getTime()
+	index := w.machine.appendEntry(now, entry)
+	w.advanceTimeLocked(now)
+	return index
+}
+
+// FlushEntries sends the appended entries to the faster backup now, and to the other within milliseconds
+// unless they are committed by then.
+func (w *Writer) FlushEntries() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.machine.flushEntries()
+	w.advanceTimeLocked(w.service.getTime())
+}
+
+// GetBacklogSize returns the bytes that are appended and not committed. The caller bounds them by
+// back pressure.
+func (w *Writer) GetBacklogSize() int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return int(w.machine.getEndOffset() - w.machine.commitOffset)
+}
+
+// ShouldCompact reports whether the entries since the last image exceed both its size and 1 MiB.
+// Compacting then bounds the size of the copies, and the writer's memory while a backup is dead.
+func (w *Writer) ShouldCompact() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.machine.shouldCompact()
+}
+
+// CompactLog replaces all appended entries by image, which must not be changed later.
+// Commits go on while the backups receive it.
+func (w *Writer) CompactLog(image []byte) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.machine.compactLog(image)
+	w.advanceTimeLocked(w.service.getTime())
+}
+
+// Close ends replication. The backups keep their copies.
+func (w *Writer) Close() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.isClosed = true
+	w.timer.Stop()
+	for _, release := range w.releaseLinks {
+		release()
+	}
+	w.releaseLinks = nil
+	w.service.writers.Delete(w.machine.writerID)
+}
+
+func (w *Writer) handleTimer() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.timerTime = never
+	w.advanceTimeLocked(w.service.getTime())
+}
+
+func (w *Writer) handleAcknowledgement(from ids.Node, acknowledgement *pb.EventLogWriteAcknowledgement) {
+	w.mutex.Lock()
+	now, wasReady, previousIndex := w.service.getTime(), w.machine.isReady(), w.machine.commitIndex
+	w.machine.handleAcknowledgement(now, from, acknowledgement)
+	w.advanceTimeLocked(now)
+	isReady, index := w.machine.isReady(), w.machine.commitIndex
+	w.mutex.Unlock()
+	if isReady && !wasReady && w.onReady != nil {
+		w.onReady()
+	}
+	if index > previousIndex && w.onCommit != nil {
+		w.onCommit(index)
+	}
+}
+
+func (w *Writer) advanceTimeLocked(now time.Duration) {
+	if w.isClosed {
+		return
+	}
+	// A timer that fires early is harmless, so a later deadline does not move it.
+	if deadline := w.machine.advanceTime(now); deadline < w.timerTime {
+		w.timer.Reset(deadline - now)
+		w.timerTime = deadline
+	} else if deadline == never && w.timerTime != never {
+		w.timer.Stop()
+		w.timerTime = never
+	}
+}

@@ -1,0 +1,141 @@
+package workspace
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/bmatcuk/doublestar/v4"
+
+	"allstop/internal/base/pb"
+)
+
+// ManifestVersion is the format version of a pb.WorkspaceManifest.
+const ManifestVersion = 1
+
+// Index answers a build program's queries about the files of a file set.
+// It is safe for concurrent use.
+type Index struct {
+	readManifest func() ([]byte, error)
+
+	mutex    sync.Mutex
+	manifest *pb.WorkspaceManifest // nil until a read has succeeded
+}
+
+// NewIndex returns an Index that calls readManifest on first use, and again after a failure.
+func NewIndex(readManifest func() ([]byte, error)) *Index {
+	return &Index{readManifest: readManifest}
+}
+
+// GetSource returns the artifact of the file with a workspace-relative path. The caller must not
+// modify it. The error wraps fs.ErrNotExist if the file set has no such file.
+func (i *Index) GetSource(sourcePath string) (*pb.ArtifactRef, error) {
+	cleaned, err := cleanPath(sourcePath)
+	if err != nil {
+		return nil, err
+	}
+	files, err := i.ListFiles()
+	if err != nil {
+		return nil, err
+	}
+	index, found := findFile(files, cleaned)
+	if !found {
+		return nil, fmt.Errorf("%q: %w in the workspace; `allstop workspace` lists the files that are not uploaded",
+			sourcePath, fs.ErrNotExist)
+	}
+	return files[index].GetArtifact(), nil
+}
+
+// GlobSources returns the sorted paths that match any of patterns. "**" matches any number of
+// directories.
+func (i *Index) GlobSources(patterns []string) ([]string, error) {
+	files, err := i.ListFiles()
+	if err != nil {
+		return nil, err
+	}
+	var matches []string
+	for _, pattern := range patterns {
+		cleaned, err := cleanPath(pattern)
+		if err != nil {
+			return nil, err
+		}
+		if !doublestar.ValidatePattern(cleaned) {
+			return nil, fmt.Errorf("%q: %w", pattern, doublestar.ErrBadPattern)
+		}
+		prefix := cleaned
+		if index := strings.IndexAny(cleaned, `*?[{\`); index >= 0 {
+			prefix = cleaned[:index]
+		}
+		for _, file := range selectFiles(files, prefix) {
+			if doublestar.MatchUnvalidated(cleaned, file.GetPath()) {
+				matches = append(matches, file.GetPath())
+			}
+		}
+	}
+	slices.Sort(matches)
+	return slices.Compact(matches), nil
+}
+
+// ListFiles returns all files, sorted by path. The caller must not modify them.
+func (i *Index) ListFiles() ([]*pb.WorkspaceFile, error) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.manifest == nil {
+		encoded, err := i.readManifest()
+		if err != nil {
+			return nil, fmt.Errorf("read workspace manifest: %w", err)
+		}
+		if i.manifest, err = decodeManifest(encoded); err != nil {
+			return nil, fmt.Errorf("decode workspace manifest: %w", err)
+		}
+	}
+	return i.manifest.GetFiles(), nil
+}
+
+func decodeManifest(encoded []byte) (*pb.WorkspaceManifest, error) {
+	manifest := &pb.WorkspaceManifest{}
+	if err := manifest.UnmarshalVT(encoded); err != nil {
+		return nil, err
+	}
+	if version := manifest.GetFormatVersion(); version != ManifestVersion {
+		return nil, fmt.Errorf("format version is %d, expected %d", version, ManifestVersion)
+	}
+	previousPath := ""
+	for _, file := range manifest.GetFiles() {
+		if !fs.ValidPath(file.GetPath()) || file.GetPath() <= previousPath || len(file.GetArtifact().GetDigest()) != sha256.Size {
+			return nil, fmt.Errorf("entry %q is invalid or out of order", file.GetPath())
+		}
+		previousPath = file.GetPath()
+	}
+	return manifest, nil
+}
+
+// findFile is a binary search in files, which are sorted by path.
+func findFile(files []*pb.WorkspaceFile, filePath string) (index int, found bool) {
+	return slices.BinarySearchFunc(files, filePath, func(file *pb.WorkspaceFile, target string) int {
+		return strings.Compare(file.GetPath(), target)
+	})
+}
+
+// selectFiles returns the files whose path starts with prefix.
+func selectFiles(files []*pb.WorkspaceFile, prefix string) []*pb.WorkspaceFile {
+	start, _ := findFile(files, prefix)
+	end := start
+	for end < len(files) && strings.HasPrefix(files[end].GetPath(), prefix) {
+		end++
+	}
+	return files[start:end]
+}
+
+// cleanPath normalizes a slash-separated path, and refuses one that leaves the workspace.
+func cleanPath(relativePath string) (string, error) {
+	cleaned := path.Clean(relativePath)
+	if !fs.ValidPath(cleaned) {
+		return "", fmt.Errorf("path %q is outside the workspace or not valid UTF-8", relativePath)
+	}
+	return cleaned, nil
+}

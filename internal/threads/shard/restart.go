@@ -1,0 +1,102 @@
+package shard
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/threads/tieredlog"
+)
+
+// isRequiredInRedo reports whether a restarted thread must repeat such calls in their original order.
+func isRequiredInRedo(operation pb.Operation) bool {
+	switch operation {
+	case pb.Operation_OPERATION_SPAWN_THREAD, pb.Operation_OPERATION_CANCEL_THREAD, pb.Operation_OPERATION_SEND_MESSAGE,
+		pb.Operation_OPERATION_RECEIVE_MESSAGE, pb.Operation_OPERATION_WAIT_ANY_THREAD:
+		return true
+	}
+	return false
+}
+
+// isOptionalInRedo reports whether such calls replay if a restarted thread makes them in their original order.
+func isOptionalInRedo(operation pb.Operation) bool {
+	return operation == pb.Operation_OPERATION_GET_TIME_MS || operation == pb.Operation_OPERATION_GET_NODE
+}
+
+// FindRedoStep returns the step of an earlier attempt that a call of thread with operation must repeat, or
+// nil if the call is to run normally. The step has another operation if the thread diverges. The end of the
+// thread is OPERATION_UNSPECIFIED. reader reads the thread's redo steps, which must exist.
+func FindRedoStep(thread *pb.ThreadImage, operation pb.Operation, reader *tieredlog.Reader) (*pb.RedoRecord, error) {
+	redo := thread.Redo
+	hasEffects := redo.Offset < redo.EffectOffset
+	if !hasEffects && operation != pb.Operation_OPERATION_RECEIVE_MESSAGE || !isOrderedInRedo(operation) && !isOptionalInRedo(operation) {
+		return nil, nil
+	}
+	for offset := redo.Offset; ; {
+		step := &pb.HistoryStep{}
+		var err error
+		if offset, err = reader.ReadEntry(offset, step); err != nil {
+			return nil, err
+		}
+		switch {
+		case !hasEffects && step.Message == nil:
+		case step.Operation == operation, isRequiredInRedo(step.Operation) && isOrderedInRedo(operation):
+			return &pb.RedoRecord{Step: step, NextOffset: offset}, nil
+		case isRequiredInRedo(step.Operation):
+			return nil, nil
+		}
+	}
+}
+
+// isOrderedInRedo reports whether such a call may not overtake a step that the thread must repeat.
+func isOrderedInRedo(operation pb.Operation) bool {
+	return isRequiredInRedo(operation) || operation == pb.Operation_OPERATION_UNSPECIFIED ||
+		operation == pb.Operation_OPERATION_SAVE_CHECKPOINT || operation == pb.Operation_OPERATION_CONTINUE_AS
+}
+
+func isRedoComplete(redo *pb.Redo) bool {
+	return redo.Offset >= redo.EffectOffset && redo.MessageCount == 0
+}
+
+// IsRepetition reports whether request repeats step. For a wait_any_thread, the caller checks that it
+// waits for the thread of the step's outcome.
+func IsRepetition(request *pb.Request, step *pb.HistoryStep) bool {
+	if GetOperation(request) != step.Operation {
+		return false
+	}
+	switch kind := request.Kind.(type) {
+	case *pb.Request_Send:
+		earlier := step.Request.GetSend()
+		return kind.Send.To.Id == earlier.To.Id && areValuesEqual(kind.Send.Value, earlier.Value)
+	case *pb.Request_Spawn:
+		spawn, earlier := kind.Spawn, step.Request.GetSpawn()
+		return spawn.Entry.Function == earlier.Entry.Function && areValuesEqual(spawn.Entry.Arguments, earlier.Entry.Arguments) &&
+			spawn.Name == earlier.Name && spawn.Retries == earlier.Retries && maps.Equal(spawn.Labels, earlier.Labels)
+	case *pb.Request_Cancel:
+		return kind.Cancel.Id == step.Request.GetCancel().Id
+	}
+	return true
+}
+
+// areValuesEqual ignores where the values' artifacts were produced.
+func areValuesEqual(left, right *pb.Value) bool {
+	return bytes.Equal(left.GetData(), right.GetData()) &&
+		slices.EqualFunc(left.GetArtifacts(), right.GetArtifacts(), func(left, right *pb.ArtifactRef) bool {
+			return bytes.Equal(left.Digest, right.Digest) && left.Executable == right.Executable
+		})
+}
+
+// applyRedo moves a redo step back into the history, without its effect.
+func (s *state) applyRedo(thread *pb.ThreadImage, record *pb.RedoRecord) {
+	redo := thread.Redo
+	if redo.Offset >= redo.EffectOffset {
+		redo.MessageCount--
+	}
+	if redo.Offset = record.NextOffset; isRedoComplete(redo) {
+		s.countLog(redo.Steps, -1)
+		thread.Redo = nil
+	}
+	s.changes.outcome = GetOutcome(record.Step)
+	s.appendStep(thread, record.Step)
+}

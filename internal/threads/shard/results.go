@@ -1,0 +1,73 @@
+package shard
+
+import (
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/threads/tieredlog"
+)
+
+// Any thread may join another at any time, so a shard keeps every result until the build ends.
+
+func (s *state) addResult(entry *pb.ResultEntry) {
+	if _, known := s.resultIndexes[ids.Thread(entry.Thread)]; known {
+		return
+	}
+	s.resultIndexes[ids.Thread(entry.Thread)] = uint32(len(s.resultThreads))
+	s.resultThreads = append(s.resultThreads, entry.Thread)
+	s.resultOffsets = append(s.resultOffsets, s.appendEntry(s.results, entry))
+	delete(s.watched, ids.Thread(entry.Thread))
+	s.changes.resolved = ids.Thread(entry.Thread)
+}
+
+func (s *state) getResultRef(thread ids.Thread) *pb.LogEntryRef {
+	return tieredlog.NewEntryRef(s.results, s.resultOffsets[s.resultIndexes[thread]])
+}
+
+// HasResult reports whether the result of thread is known in this shard.
+func (s *Shard) HasResult(thread ids.Thread) bool {
+	_, known := s.state.resultIndexes[thread]
+	return known
+}
+
+// GetResultSize returns the size of the result of thread, which must be known, or of this shard's reference to it.
+func (s *Shard) GetResultSize(thread ids.Thread) int {
+	offsets := s.state.resultOffsets[s.state.resultIndexes[thread]:]
+	if len(offsets) > 1 {
+		return int(offsets[1] - offsets[0])
+	}
+	return int(tieredlog.GetSize(s.state.results) - offsets[0])
+}
+
+// PrepareJoin fills in call with the result of the thread that request joins, which must be known.
+func (s *Shard) PrepareJoin(call *pb.CallRecord, request *pb.Request, store tieredlog.Store) error {
+	entry, index := &pb.ResultEntry{}, s.state.resultIndexes[ids.Thread(request.GetJoin().Thread.Id)]
+	_, err := tieredlog.NewReader(s.state.results, store).ReadEntry(s.state.resultOffsets[index], entry)
+	for err == nil && entry.Result == nil {
+		ref := entry.Ref
+		entry = &pb.ResultEntry{}
+		err = tieredlog.ReadReferencedEntry(ref, store, entry)
+	}
+	if err != nil {
+		return err
+	}
+	if call.Outcome = (&pb.Outcome{Value: entry.Result.Value, ThreadError: entry.Result.Error}); isFailure(entry.Result) {
+		call.Request, call.CollectsFailure = request, true
+	}
+	return nil
+}
+
+func (s *state) collectFailure(thread ids.Thread) {
+	if !s.collected[thread] {
+		s.collected[thread] = true
+		s.getEvents().Collected = []uint32{uint32(thread)}
+	}
+}
+
+// isReported reports whether the coordinator needs result to decide how the build ends.
+func isReported(result *pb.ThreadResult) bool {
+	return ids.Thread(result.Thread) == ids.MainThread || isFailure(result)
+}
+
+func isFailure(result *pb.ThreadResult) bool {
+	return result.Error != "" && !result.Cancelled
+}

@@ -1,0 +1,77 @@
+package shard
+
+import (
+	"slices"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/threads/tieredlog"
+)
+
+// PlanRewind completes rewind, which truncates the history of thread at rewind.Offset, so that it runs that
+// part again. Other threads have seen its effects, so the inputs up to the last effect, and the effects,
+// become redo steps. Later messages return to the mailbox. Commands and artifact operations simply run again.
+func PlanRewind(thread *pb.ThreadImage, rewind *pb.RewindRecord, store tieredlog.Store) error {
+	redo := &pb.Redo{Steps: &pb.TieredLog{}}
+	err := visitAllAttempts(thread, rewind.Offset, store, func(step *pb.HistoryStep, _ uint64) error {
+		switch {
+		case step.Outcome.GetError() != "":
+		case step.TextHash != 0:
+			rewind.Printed = append(rewind.Printed, step.TextHash)
+		case isRequiredInRedo(step.Operation) || isOptionalInRedo(step.Operation):
+			return appendRedoStep(redo, step, store)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	// The messages that were spilled stay where they are, since the mailbox is in memory.
+	end := max(redo.EffectOffset, redo.Steps.TailOffset)
+	err = VisitSteps(redo.Steps, end, store, func(step *pb.HistoryStep, _ uint64) error {
+		if step.Message != nil {
+			step.Message.Credited = true
+			rewind.Returned = append(rewind.Returned, step.Message)
+			redo.MessageCount--
+		}
+		return nil
+	})
+	if redo.Steps = tieredlog.TruncateLog(redo.Steps, end); !isRedoComplete(redo) {
+		rewind.Redo = redo
+	}
+	return err
+}
+
+func appendRedoStep(redo *pb.Redo, step *pb.HistoryStep, store tieredlog.Store) error {
+	if len(redo.Steps.Tail) >= spillSize {
+		stored, err := tieredlog.SpillTails([]*pb.TieredLog{redo.Steps}, store)
+		if err != nil {
+			return err
+		}
+		tieredlog.ApplySpill(redo.Steps, stored[0])
+	}
+	tieredlog.AppendEntry(redo.Steps, step)
+	if step.Request != nil {
+		redo.EffectOffset, redo.MessageCount = tieredlog.GetSize(redo.Steps), 0
+	} else if step.Message != nil {
+		redo.MessageCount++
+	}
+	return nil
+}
+
+func (s *state) rewindThread(thread *pb.ThreadImage, rewind *pb.RewindRecord) {
+	s.countThreadLogs(thread, -1)
+	thread.History = tieredlog.TruncateLog(thread.History, rewind.Offset)
+	thread.Redo = rewind.Redo
+	s.countThreadLogs(thread, 1)
+	thread.Printed = append(thread.Printed, rewind.Printed...)
+	thread.Mailbox = slices.Concat(rewind.Returned, thread.Mailbox)
+	thread.EffectOffset = min(thread.EffectOffset, rewind.Offset)
+	thread.ClientCallOffset, thread.OpenClientCall = min(thread.ClientCallOffset, rewind.Offset), pb.Operation_OPERATION_UNSPECIFIED
+	thread.TrapSiteCount, thread.PassedBreakpoints = 0, false
+	if rewind.NewAttempt {
+		thread.Attempt++
+	}
+	if rewind.UsesRetry {
+		thread.RetriesLeft--
+	}
+}
