@@ -3,6 +3,8 @@
 package upgrade_test
 
 import (
+	"encoding/binary"
+	"hash/crc32"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,7 +13,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	"allstop/internal/pb"
 	"allstop/test/harness"
 )
 
@@ -35,6 +39,27 @@ func runInProject(t *testing.T, directory, script string) string {
 	command := exec.CommandContext(harness.NewContext(t), "unshare", append(arguments, "sh", "-ec", `mount --bind "$0" /mnt; cd /mnt; `+script, directory)...)
 	command.Env = slices.Concat(harness.NewCommand(t.Context()).Env, []string{"allstop=" + harness.GetBinary(), "archive=" + archive})
 	return harness.RunCommand(t, command).RequireSuccess(t)
+}
+
+// ignoreHostFiles edits a state of format version 1, so that it does not depend on the compiler, libraries and PATH of the machine
+// that wrote it. A path with a final slash stands for a listing, which the migration ignores.
+func ignoreHostFiles(t *testing.T, statePath string) {
+	t.Helper()
+	info, err := os.Stat(statePath)
+	require.NoError(t, err)
+	content, err := os.ReadFile(statePath)
+	require.NoError(t, err)
+	var state pb.NinjaStateV1
+	require.NoError(t, proto.Unmarshal(content[:len(content)-crc32.Size], &state))
+	for _, file := range state.Files {
+		if !strings.HasPrefix(file.Path, "/mnt/") {
+			file.Path += "/"
+		}
+	}
+	content, err = proto.Marshal(&state)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(statePath, binary.LittleEndian.AppendUint32(content, crc32.ChecksumIEEE(content)), 0o644))
+	require.NoError(t, os.Chtimes(statePath, info.ModTime(), info.ModTime()))
 }
 
 func TestWriteBuildDirectoryFixture(t *testing.T) {
@@ -83,6 +108,7 @@ func TestReleasedBuildDirectoryKeepsWorking(t *testing.T) {
 					build += " --config '" + harness.BorrowCluster(t).ConfigPath + "'"
 				}
 				runInProject(t, directory, `tar --no-same-owner -xf "$archive"; cd project; `+scenario.edit)
+				ignoreHostFiles(t, filepath.Join(directory, "project", scenario.directory, ".allstop", "state"))
 				output := runInProject(t, directory, build)
 				if name == "unchanged" {
 					require.Contains(t, output, "no work to do")
