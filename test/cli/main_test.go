@@ -14,7 +14,7 @@ import (
 	"allstop/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.RunTests(m) }
+func TestMain(m *testing.M) { harness.RunLongTests(m) }
 
 // idleProgram logs "ready" and then runs until it is killed.
 const idleProgram = `

@@ -189,7 +189,6 @@ build slow: run
 }
 
 func TestEachWarningAppearsOnceWhileTraceSegmentsAreSaved(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	t.Parallel()
 	cluster := harness.StartCluster(t, 3)
 	// The warnings fill a segment every second.

@@ -33,7 +33,7 @@ func TestMain(m *testing.M) {
 	command.RunHelperIfRequested()
 	program := os.Getenv(programVariable)
 	if program == "" {
-		harness.RunTests(m)
+		harness.RunLongTests(m)
 	} else if err := runClient(context.Background(), program); err != nil {
 		fmt.Fprintln(os.Stderr, "test client:", err)
 		os.Exit(1)

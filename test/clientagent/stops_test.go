@@ -99,7 +99,6 @@ func TestKilledClientBecomesUnreachable(t *testing.T) {
 }
 
 func TestDeadClientEndsItsBuild(t *testing.T) {
-	harness.SkipUnlessLong(t) // The client has no watchdog, so the build ends after 30 s.
 	t.Parallel()
 	b := startBuild(t, harness.BorrowCluster(t), tickProgram, nil)
 	b.waitForTicks()

@@ -43,7 +43,6 @@ type store struct {
 
 // TestArtifactsUnderFaults keeps producing artifacts while the pool changes. Those of ended builds must last too.
 func TestArtifactsUnderFaults(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	t.Parallel()
 	s := newStore(t, *zoneCount, nil)
 	defer func() { t.Logf("seed %d: %d synced artifacts, %v", *seed, len(s.digests), s.totals) }()

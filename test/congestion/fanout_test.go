@@ -14,7 +14,6 @@ import (
 
 // TestFanOutUnderFaults fails a node that is serving a synced artifact to others, which all must still get it intact.
 func TestFanOutUnderFaults(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	t.Parallel()
 	pool, random := harness.StartPool(t, nil, make([][]string, 10)), newRandom()
 	for _, signal := range shuffleFaults(random, []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP}) {

@@ -73,7 +73,6 @@ func (h *logHistory) checkNext(t *testing.T, lines []logLine, isStopped bool) {
 // TestLogsAcrossFailovers calls logs right after the coordinator's death, alone and while a node with unsaved
 // lines is silent too.
 func TestLogsAcrossFailovers(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	t.Parallel()
 	pool, random := harness.StartNetworkPool(t, nil, make([][]string, 5)), newRandom()
 	// A line waits for its event log, which uses direct links. A packet budget of the routers would not delay it.

@@ -27,7 +27,7 @@ var (
 	cycleCount = flag.Int("cycles", 1, "how many times each kind of fault is injected")
 )
 
-func TestMain(m *testing.M) { harness.RunTests(m) }
+func TestMain(m *testing.M) { harness.RunLongTests(m) }
 
 func newRandom() *rand.Rand { return rand.New(rand.NewPCG(*seed, 0)) }
 

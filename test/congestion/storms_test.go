@@ -54,7 +54,6 @@ func TestStormsWhileRoutersFail(t *testing.T) {
 
 // checkStormsUnderFaults runs the storms on the nodes with even indexes, and chooses each fault's daemon from listTargets.
 func checkStormsUnderFaults(t *testing.T, listTargets func(pool *harness.Pool) []*harness.Daemon) {
-	harness.SkipUnlessLong(t)
 	const threadCount, stormsPerFault = 200, 8
 	flags := make([][]string, stormNodeCount)
 	for index := 0; index < len(flags); index += 2 {

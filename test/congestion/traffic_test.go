@@ -53,7 +53,6 @@ type traffic struct {
 
 // TestTrafficUnderFaults injects each fault before a stop, as one begins, or during one.
 func TestTrafficUnderFaults(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	t.Parallel()
 	pool := harness.StartCongestedPool(t, trafficNodeCount)
 	random, totals := newRandom(), map[string]int{}

@@ -22,6 +22,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -55,7 +56,7 @@ const (
 // binaryVariable names an existing binary to test, such as one built with -race.
 const binaryVariable = "ALLSTOP_TEST_BINARY"
 
-// longTestsVariable enables the tests that call SkipUnlessLong.
+// longTestsVariable enables the tests that call SkipUnlessLong, and the packages that call RunLongTests.
 const longTestsVariable = "ALLSTOP_LONG_TESTS"
 
 var binary string
@@ -99,6 +100,21 @@ func RunTests(m *testing.M) {
 	}
 	_ = removal.RemoveTree(directory)
 	os.Exit(exitCode)
+}
+
+// RunLongTests is RunTests for a package that has only long tests. They also run if -run or -bench selects them.
+func RunLongTests(m *testing.M) {
+	isSelection := func(argument string) bool {
+		return strings.HasPrefix(argument, "-test.run") || strings.HasPrefix(argument, "-test.bench")
+	}
+	if os.Getenv(longTestsVariable) == "1" || slices.ContainsFunc(os.Args, isSelection) {
+		RunTests(m)
+	}
+	fmt.Printf("set %s=1 to run the long tests of this package\n", longTestsVariable)
+	if err := flag.Set("test.run", "^$"); err != nil {
+		panic(err)
+	}
+	os.Exit(m.Run())
 }
 
 // SkipUnlessLong leaves a slow test to .ci/run. test/README.md says which tests may call it.

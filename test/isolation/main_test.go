@@ -15,7 +15,7 @@ import (
 	"allstop/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.RunTests(m) }
+func TestMain(m *testing.M) { harness.RunLongTests(m) }
 
 // shellFunction is a Starlark function that returns the output of a script, and fails if the script does.
 const shellFunction = `

@@ -65,7 +65,6 @@ func buildWithNodeLoss(t *testing.T, cluster *harness.Cluster, path string, link
 }
 
 func TestReadmeBuildWithDebugInformationHasOneDigest(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	t.Parallel()
 	path, linkLine := writeReadmeBuild(t)
 	cluster := harness.StartCluster(t, 4, "--controllers", "1")

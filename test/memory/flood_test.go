@@ -30,7 +30,6 @@ def main():
 
 // The nodes have the heap of a machine with 1 GiB.
 func TestFloodingBuildsFailNoBuild(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	t.Setenv("GOMAXPROCS", "2")
 	t.Setenv("GOMEMLIMIT", "455MiB")
 	cluster, path := harness.StartCluster(t, 3), t.TempDir()+"/released"

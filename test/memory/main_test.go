@@ -7,4 +7,4 @@ import (
 	"allstop/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.RunTests(m) }
+func TestMain(m *testing.M) { harness.RunLongTests(m) }

@@ -71,7 +71,6 @@ def main():
 `
 
 func TestLongHistoryIsRecoveredAndRestartedInFlatMemory(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	cluster := startSmallCluster(t, 4)
 	build := cluster.SubmitProgram(longHistoryProgram)
 	log := cluster.WaitForLog(build, "consumed on")
@@ -85,7 +84,6 @@ func TestLongHistoryIsRecoveredAndRestartedInFlatMemory(t *testing.T) {
 }
 
 func TestJoinedResultsLeaveMemory(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	cluster := startSmallCluster(t, 3)
 	e2e.RequireResult(t, `[320000000, 100000]`, cluster.RunProgram(`
 def produce(index): return index, "a" * 100000
@@ -105,7 +103,6 @@ def main():
 
 // Each program has threads on one node whose values would together exceed its heap several times.
 func TestThreadsTakeTurnsWithLargeValues(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	const prelude = `
 def spawn(function, *args): return spawn_thread(function, labels = {"os": "windows"}, *args)
 def run(count, function, *args): return set([join_thread(thread) for thread in [spawn(function, *args) for _ in range(count)]])
@@ -130,7 +127,6 @@ def main(): return `
 
 // The buffers of each build alone fit a node, but those of all builds do not.
 func TestManyBuildsShareTheMemoryOfANode(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	const buildCount = 12
 	cluster, directory := startSmallCluster(t, 3), t.TempDir()
 	var builds []string
@@ -160,7 +156,6 @@ def main(): return join_thread(spawn_thread(work, labels = {"os": "windows"}))
 }
 
 func TestCollectedFailuresLeaveMemory(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	cluster := startSmallCluster(t, 3)
 	e2e.RequireResult(t, `[60000]`, cluster.RunProgram(`
 def check(): fail("#" * 60000)
@@ -224,7 +219,6 @@ def main(): `
 }
 
 func TestWaitAnyLoopIsAboutLinear(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	cluster := harness.StartCluster(t, 3)
 	// The quadratic loop took 40 times as long as spawning and joining the same number of threads.
 	e2e.RequireResult(t, `[true, true, [2, 0, 1]]`, cluster.RunProgram(`

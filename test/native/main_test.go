@@ -20,7 +20,7 @@ import (
 	"allstop/test/harness/e2e"
 )
 
-func TestMain(m *testing.M) { harness.RunTests(m) }
+func TestMain(m *testing.M) { harness.RunLongTests(m) }
 
 func requirePrograms(t testing.TB, names ...string) {
 	for _, name := range names {
@@ -72,7 +72,6 @@ func runDebugger(t *testing.T, cluster *harness.Cluster, build, input string) st
 }
 
 func TestDeadlockAmong300Commands(t *testing.T) {
-	harness.SkipUnlessLong(t) // 300 simultaneous starts saturate the machine.
 	t.Parallel()
 	cluster := harness.StartCluster(t, 4, "--controllers", "1", "--slots", "100")
 	build, report := pauseDeadlock(t, cluster, 300)

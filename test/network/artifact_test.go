@@ -42,7 +42,6 @@ func TestArtifactsPassBetweenTwoNodesWithoutDirectRoute(t *testing.T) {
 
 // Each controller in turn is the only one that can carry the artifacts.
 func TestArtifactsPassThroughTheOnlyControllerThatReachesBothNodes(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	for _, controller := range []string{"controller-0", "controller-1", "controller-2"} {
 		t.Run(controller, func(t *testing.T) {
 			t.Parallel()
@@ -56,7 +55,6 @@ func TestArtifactsPassThroughTheOnlyControllerThatReachesBothNodes(t *testing.T)
 }
 
 func TestIsolatedNodeIsListedAsImpairedUntilItIsHealed(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	t.Parallel()
 	pool := harness.StartNetworkPool(t, nil, [][]string{{"--label", "side=a"}, {"--label", "side=b"}, nil})
 	pool.Network.BlockDials("*", "node-1")
@@ -69,7 +67,6 @@ func TestIsolatedNodeIsListedAsImpairedUntilItIsHealed(t *testing.T) {
 }
 
 func TestSyncedArtifactsAreFoundWhileControllerHeals(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	t.Parallel()
 	const artifactCount = 12
 	pool := harness.StartNetworkPool(t, nil, make([][]string, 6))

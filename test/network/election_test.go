@@ -17,7 +17,6 @@ import (
 )
 
 func TestDebuggerDoesNotWaitForAnElection(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	const source = `
 def main():
     while True:

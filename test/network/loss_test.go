@@ -14,7 +14,6 @@ import (
 
 // A stop waits 230 ms for each node, and TCP's first retransmission of a lone packet takes over 200 ms.
 func TestStopsAreCompleteDespitePacketLoss(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	// A few stops may be partial, because a loaded machine delays a node or a repeated packet is lost too.
 	const stopCount, maxPartialCount = 120, 2
 	pool := harness.StartNetworkPool(t, nil, make([][]string, workerCount))

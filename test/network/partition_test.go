@@ -46,7 +46,6 @@ func listDirections(name string, selectHosts func(roles) (member, peers string))
 }
 
 func TestBuildsEndBesidePartialPartition(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	partitions := slices.Concat(
 		listDirections("node without nodes", func(roles) (string, string) { return "node-1", "node-*" }),
 		listDirections("node without the coordinator", func(r roles) (string, string) { return "node-1", r.coordinator }),

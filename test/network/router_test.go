@@ -11,7 +11,6 @@ import (
 )
 
 func TestDedicatedRoutersCarryMessagesAndMayFail(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	const packetSeries = "allstop_mesh_packets_total"
 	// With ten peers a node uses no shortcuts.
 	pool := harness.StartPool(t, nil, append(make([][]string, 11), []string{"--router"}, []string{"--router"}))

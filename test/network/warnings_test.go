@@ -49,9 +49,6 @@ func TestWarningsFailuresAndCountsSurviveFaults(t *testing.T) {
 		"coordinator dies": func(_ *harness.Pool, coordinator *harness.Daemon) { coordinator.KillProcess() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			if name != "link stays cut" {
-				harness.SkipUnlessLong(t)
-			}
 			t.Parallel()
 			pool, directory := harness.StartNetworkPool(t, nil, make([][]string, 4)), t.TempDir()
 			build := pool.Client.SubmitProgram(warningProgram, "directory="+directory)
@@ -82,7 +79,6 @@ func TestWarningsFailuresAndCountsSurviveFaults(t *testing.T) {
 }
 
 func TestSummaryReportsSpansThatAKilledBuildCouldNotCollect(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	t.Parallel()
 	pool, directory := harness.StartNetworkPool(t, nil, make([][]string, 4)), t.TempDir()
 	build := pool.Client.SubmitProgram(warningProgram, "directory="+directory)
@@ -95,7 +91,6 @@ func TestSummaryReportsSpansThatAKilledBuildCouldNotCollect(t *testing.T) {
 }
 
 func TestCommandThatRunsAgainForALostOutputWarnsOnce(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	t.Parallel()
 	pool, directory := harness.StartPool(t, nil, make([][]string, 4)), t.TempDir()
 	build := pool.Client.SubmitProgram(`

@@ -25,7 +25,6 @@ var (
 // After each edit, the outputs must equal those of running all commands in a copy of the sources. Every file
 // keeps its size, and only the pool can notice a change of the compiler or of the undeclared data.
 func TestRandomEditsLeaveNoStaleOutput(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	t.Parallel()
 	const headerCount, unitCount = 4, 5
 	random := rand.New(rand.NewPCG(*editSeed, 0))

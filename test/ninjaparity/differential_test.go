@@ -42,18 +42,19 @@ func TestManyRandomGraphs(t *testing.T) {
 // runSeeds applies the same steps to two copies of a random graph. Ninja builds the reference, and the tool of the mode the subject.
 // In the mode underNinja both are Ninja, which shows that the comparison demands nothing that Ninja does not do.
 func runSeeds(t *testing.T, firstSeed, seedCount int) {
-	seeds := map[string]int{}
+	t.Parallel()
 	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
-		seeds[fmt.Sprint("seed", seed)] = seed
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			runInQuickAndLongModes(t, allModes, []mode{withoutPool, withRemoteScripts}, func(t *testing.T, subject *project) {
+				c := newComparison(t, subject, seed)
+				steps := []func(){c.buildAfterEdits, c.buildAfterEdits, c.buildOneTarget, c.buildWithFailure, c.buildWithConcurrentEdit, c.buildWithKill}
+				drawElement(c.random, []func(){c.buildAfterEdits, c.buildWithKill})()
+				for range stepCount {
+					drawElement(c.random, steps)()
+				}
+			})
+		})
 	}
-	runCases(t, allModes, seeds, func(t *testing.T, subject *project, seed int) {
-		c := newComparison(t, subject, seed)
-		steps := []func(){c.buildAfterEdits, c.buildAfterEdits, c.buildOneTarget, c.buildWithFailure, c.buildWithConcurrentEdit, c.buildWithKill}
-		drawElement(c.random, []func(){c.buildAfterEdits, c.buildWithKill})()
-		for range stepCount {
-			drawElement(c.random, steps)()
-		}
-	})
 }
 
 type comparison struct {

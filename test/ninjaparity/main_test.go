@@ -39,16 +39,17 @@ var (
 	allstopModes = []mode{withoutPool, withPool, withRemoteScripts}
 )
 
-// runInModes runs scenario in parallel subtests, with a new project for each of modes. Only withoutPool and the last mode are quick tests.
+// runInModes runs scenario in parallel subtests, with a new project for each of modes.
+// A pool costs ten times the CPU time, so only withoutPool is a quick test.
 func runInModes(t *testing.T, modes []mode, scenario func(*testing.T, *project)) {
-	runInQuickAndLongModes(t, modes, modes[len(modes)-1], scenario)
+	runInQuickAndLongModes(t, modes, []mode{withoutPool}, scenario)
 }
 
-func runInQuickAndLongModes(t *testing.T, modes []mode, quickMode mode, scenario func(*testing.T, *project)) {
+func runInQuickAndLongModes(t *testing.T, modes, quickModes []mode, scenario func(*testing.T, *project)) {
 	t.Parallel()
 	for _, mode := range modes {
 		t.Run(string(mode), func(t *testing.T) {
-			if mode != withoutPool && mode != quickMode {
+			if !slices.Contains(quickModes, mode) {
 				harness.SkipUnlessLong(t)
 			}
 			t.Parallel()
@@ -57,16 +58,12 @@ func runInQuickAndLongModes(t *testing.T, modes []mode, quickMode mode, scenario
 	}
 }
 
-// runCases is runInModes for each element of cases. A pool costs ten times the CPU time, so only the first case uses one in a quick test.
+// runCases is runInModes for each element of cases.
 func runCases[Case any](t *testing.T, modes []mode, cases map[string]Case, scenario func(*testing.T, *project, Case)) {
 	t.Parallel()
-	for index, name := range slices.Sorted(maps.Keys(cases)) {
-		quickMode := withoutPool
-		if index == 0 {
-			quickMode = modes[len(modes)-1]
-		}
+	for _, name := range slices.Sorted(maps.Keys(cases)) {
 		t.Run(name, func(t *testing.T) {
-			runInQuickAndLongModes(t, modes, quickMode, func(t *testing.T, p *project) { scenario(t, p, cases[name]) })
+			runInModes(t, modes, func(t *testing.T, p *project) { scenario(t, p, cases[name]) })
 		})
 	}
 }

@@ -15,7 +15,6 @@ import (
 )
 
 func TestDiskUseLevelsOffWhileOneOutputIsRebuilt(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	const diskSize, outputSize, buildCount = 400 << 20, 20_000_000, 60
 	p := startPool(t, poolOptions{nodeCount: 3})
 	for _, node := range p.nodes {

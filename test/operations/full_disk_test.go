@@ -56,7 +56,6 @@ func (p *pool) requireArtifact(content string) {
 }
 
 func TestNodeDiskFillsUnderLoad(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	p := startPool(t, poolOptions{nodeCount: 3})
 	full := p.nodes[2]
 	full.moveToSmallDisk()
@@ -96,7 +95,6 @@ def main(): join_thread(spawn_thread(write, labels = {"name": "n2"}))
 }
 
 func TestControllerDiskFillsUnderLoad(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	for _, controllerCount := range []int{1, 3} {
 		t.Run(fmt.Sprint(controllerCount, " controllers"), func(t *testing.T) {
 			p := startPool(t, poolOptions{controllerCount: controllerCount, nodeCount: 3})

@@ -57,7 +57,6 @@ func (p *pool) finishCounter(build string) {
 }
 
 func TestDrainSurvivesTheDeathOfABackup(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	for name, restarts := range map[string]bool{"it stays down": false, "it restarts": true} {
 		t.Run(name, func(t *testing.T) {
 			p, build, owner, backups := startCounter(t)
@@ -74,7 +73,6 @@ func TestDrainSurvivesTheDeathOfABackup(t *testing.T) {
 }
 
 func TestOwnerThatWasDeclaredDeadOutlivesItsBackup(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	p, build, owner, backups := startCounter(t)
 	require.NoError(t, owner.command.Process.Signal(syscall.SIGSTOP))
 	// The backup falls silent later, so the shard has been given away when it is declared dead.
@@ -86,7 +84,6 @@ func TestOwnerThatWasDeclaredDeadOutlivesItsBackup(t *testing.T) {
 }
 
 func TestDrainsDoNotCountAsCrashes(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	p := startPool(t, poolOptions{nodeCount: 4})
 	build := p.submitProgram(`
 def main():

@@ -14,7 +14,6 @@ import (
 )
 
 func TestEveryNodeIsDrainedAndReplacedUnderLoad(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	p := startPool(t, poolOptions{nodeCount: 3})
 	load := p.startLoad()
 	requireRefusal(t, p.runAs("operator", "drain", "absent"), 2, `"absent"`)
@@ -47,7 +46,6 @@ func TestDrainWaitsForAStoppedBuild(t *testing.T) {
 }
 
 func TestRollingRestartUnderLoad(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	p := startPool(t, poolOptions{controllerCount: 3, nodeCount: 4})
 	load := p.startLoad()
 	for _, controller := range p.controllers {
@@ -69,7 +67,6 @@ def get_name(): return get_node().name`), `"`+node.name+`"`)
 }
 
 func TestEveryControllerIsReplacedUnderLoad(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	p := startPool(t, poolOptions{controllerCount: 3, nodeCount: 3})
 	load := p.startLoad()
 	for index, old := range slices.Clone(p.controllers) {

@@ -29,7 +29,6 @@ def main(): return join_thread(spawn_thread(coordinate, labels = {"name": "n0"})
 }
 
 func TestMessagesArriveOnceAcrossConnectionResets(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	p := startPool(t, poolOptions{nodeCount: 3, hasProxies: true})
 	load := p.startLinkLoad()
 	resetCount := 0
@@ -51,7 +50,6 @@ func TestMessagesArriveOnceAcrossConnectionResets(t *testing.T) {
 }
 
 func TestLinkFailureBetweenTwoNodesIsBypassed(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	for name, isTwoWay := range map[string]bool{"one way": false, "both ways": true} {
 		t.Run(name, func(t *testing.T) {
 			p := startPool(t, poolOptions{nodeCount: 3, hasProxies: true})

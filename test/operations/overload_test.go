@@ -19,12 +19,10 @@ import (
 )
 
 func TestCongestedPoolSurvivesTheDeathOfItsBusiestRouter(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	checkDeathInCongestedPool(t, func(p *pool) []*daemon { return p.controllers })
 }
 
 func TestCongestedPoolSurvivesTheDeathOfItsBusiestNode(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	checkDeathInCongestedPool(t, func(p *pool) []*daemon { return p.nodes })
 }
 
@@ -68,7 +66,6 @@ func (d *daemon) confineToOneCPU() {
 }
 
 func TestCPUSaturationCausesNoHealthChange(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	t.Setenv("GOMAXPROCS", "2")
 	p := startPool(t, poolOptions{nodeCount: 3})
 	p.nodes[0].confineToOneCPU()

@@ -23,7 +23,7 @@ import (
 	"allstop/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.RunTests(m) }
+func TestMain(m *testing.M) { harness.RunLongTests(m) }
 
 // pool is a set of daemons that ends with its test.
 type pool struct {

@@ -59,7 +59,6 @@ func (p *pool) runRelease(binary string, arguments ...string) harness.Result {
 }
 
 func TestAnotherProtocolVersionIsRefused(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	const expectedText = "install the same allstop release on both"
 	binary := buildOtherRelease(t, "internal/net/transport/handshake.go")
 	p := startPool(t, poolOptions{nodeCount: 2})
@@ -77,7 +76,6 @@ func TestAnotherProtocolVersionIsRefused(t *testing.T) {
 }
 
 func TestAnotherStoredFormatIsRefusedAndLeftIntact(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	binary := buildOtherRelease(t, "internal/control/consensus/storage.go", "internal/store/artifact/disk.go", "internal/client/config.go")
 	p := startPool(t, poolOptions{nodeCount: 2})
 	build := p.submitProgram("def main(): print('saved')")
@@ -92,7 +90,6 @@ func TestAnotherStoredFormatIsRefusedAndLeftIntact(t *testing.T) {
 }
 
 func TestAnotherFormatOfCertificatesIsRefused(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	const expectedText = `certificate has format version "1", expected 99`
 	binary := buildOtherRelease(t, "internal/net/identity/identity.go")
 	p := startPool(t, poolOptions{nodeCount: 1})
@@ -108,7 +105,6 @@ func TestAnotherFormatOfCertificatesIsRefused(t *testing.T) {
 }
 
 func TestAnotherFormatOfPoolSnapshotsAndWorkspacesIsRefused(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	binary := buildOtherRelease(t, "internal/control/poolstate/state.go", "internal/store/workspace/index.go")
 	p := startPool(t, poolOptions{nodeCount: 2})
 	const program = "def main(): return glob_sources('*')"
@@ -125,7 +121,6 @@ func TestAnotherFormatOfPoolSnapshotsAndWorkspacesIsRefused(t *testing.T) {
 }
 
 func TestAnotherFormatOfBuildStateIsRefused(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	binary := buildOtherRelease(t, "internal/control/coordinator/logs.go", "internal/threads/trace/collector.go", "internal/control/coordinator/outcome.go",
 		"internal/control/debugserver/saver.go", "internal/threads/shard/state.go", "internal/language/interpreter/value/encode.go", "internal/client/localcluster/cluster_linux.go")
 

@@ -14,7 +14,7 @@ import (
 	"allstop/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.RunTests(m) }
+func TestMain(m *testing.M) { harness.RunLongTests(m) }
 
 // requireSession runs a debugger. Each line of script is a command, or starts with "> " and is text that must come next in the output.
 func requireSession(t *testing.T, command *exec.Cmd, script string) {

@@ -22,7 +22,6 @@ import (
 
 // TestFaultsUnderLoad runs the workload of the fleet program, with one failure in each held stop.
 func TestFaultsUnderLoad(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	t.Parallel()
 	cluster := harness.StartCluster(t, 6)
 	var paused string

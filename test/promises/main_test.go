@@ -18,7 +18,7 @@ import (
 
 type object = dapclient.Object
 
-func TestMain(m *testing.M) { harness.RunTests(m) }
+func TestMain(m *testing.M) { harness.RunLongTests(m) }
 
 // writeWorkspace writes executable files by their relative paths, and returns the directory.
 func writeWorkspace(t *testing.T, files map[string]string) string {

@@ -39,7 +39,6 @@ func (p *ninjaProject) startBuild(pattern string) runningNinja {
 
 // The edits come after the first edges have read their sources. No later edge can pass the edge "barrier" before the fault.
 func TestEditsDuringAFaultReachTheNextBuild(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	t.Parallel()
 	skipWithoutPrograms(t, "ninja")
 	manifest := "rule remote\n  command = ../tool $out $in\nrule local\n  command = sh ../tool $out $in; test -n \"$$(pwd)\"\n" +
@@ -80,7 +79,6 @@ func TestEditsDuringAFaultReachTheNextBuild(t *testing.T) {
 }
 
 func TestStoppedBuildDoesNotResumeWhenItsClientLosesThePool(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	t.Parallel()
 	const manifest = "rule run\n  command = echo $out >> ../starts; until test -e ../release; do sleep 0.05; done; touch $out\nbuild first: run\nbuild second: run first\n"
 	p := newNinjaProject(t, harness.StartCluster(t, 3, "--controllers", "1"), "checkout", manifest, "true")

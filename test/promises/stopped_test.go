@@ -70,7 +70,6 @@ func TestRequestsRightAfterStopped(t *testing.T) {
 // TestFailoverRightAfterStopped kills the coordinator as soon as stopped arrives. Each answer must be from
 // that stop, and continue and next must take effect exactly if they succeed.
 func TestFailoverRightAfterStopped(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	pool := harness.StartPool(t, nil, make([][]string, 4))
 	d := launchRounds(t, pool.Client)
 	build := d.readEvent("allstop/build")["build"].(string)

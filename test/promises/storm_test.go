@@ -27,7 +27,6 @@ func TestStorms(t *testing.T) {
 }
 
 func TestCongestedStorms(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	pool := harness.StartCongestedPool(t, 18)
 	pool.ExhaustPacketBudgets()
 	checkStorms(t, pool.Client, true)

@@ -49,7 +49,6 @@ func (p *pool) runStatement(statement string) harness.Result {
 }
 
 func TestLimits(t *testing.T) {
-	harness.SkipUnlessLong(t) // Inputs at the limits saturate the machine.
 	t.Parallel()
 	p := startPool(t)
 	for _, limit := range []struct {
@@ -116,7 +115,6 @@ func TestLimitsOfWholeBuild(t *testing.T) {
 }
 
 func TestControllersDoNotHoldLargeResults(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	t.Parallel()
 	const resultSize = 12 << 20
 	p := startPool(t)

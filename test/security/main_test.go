@@ -18,7 +18,7 @@ import (
 	"allstop/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.RunTests(m) }
+func TestMain(m *testing.M) { harness.RunLongTests(m) }
 
 const (
 	exitBuildFailed = 1

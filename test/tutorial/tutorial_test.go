@@ -20,7 +20,7 @@ import (
 	"allstop/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.RunTests(m) }
+func TestMain(m *testing.M) { harness.RunLongTests(m) }
 
 const (
 	documentedClusterDirectory = "/tmp/allstop-tutorial"
@@ -98,7 +98,6 @@ func (s step) runCommand(t *testing.T, directory string) string {
 }
 
 func TestTutorial(t *testing.T) {
-	harness.SkipUnlessLong(t) // It starts 300 commands, which saturate the machine.
 	document, err := os.ReadFile(harness.GetRepositoryPath("docs", "tutorial.md"))
 	require.NoError(t, err)
 	checkout, binaryDirectory, clusterDirectory := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "cluster")

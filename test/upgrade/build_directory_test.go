@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"allstop/internal/pb"
+	"allstop/internal/base/pb"
 	"allstop/test/harness"
 )
 

@@ -35,7 +35,7 @@ func TestMain(m *testing.M) {
 	if *releasedBinary != "" {
 		_ = os.Setenv("ALLSTOP_TEST_BINARY", *releasedBinary)
 	}
-	harness.RunTests(m)
+	harness.RunLongTests(m)
 }
 
 // answer is what the released binary answered to a command.

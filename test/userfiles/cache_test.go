@@ -16,7 +16,6 @@ import (
 	"allstop/internal/base/pb"
 	"allstop/internal/client/userfiles"
 	"allstop/internal/exec/facts"
-	"allstop/test/harness"
 )
 
 var sharedFiles = files{
@@ -42,7 +41,6 @@ func TestAnotherDirectoryHitsOnlyForEqualOutputs(t *testing.T) {
 }
 
 func TestAnotherDirectoryHitsOnlyForEqualOutputsOfClang(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	t.Parallel()
 	testOtherDirectories(t, "clang")
 }

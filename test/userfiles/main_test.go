@@ -29,7 +29,7 @@ import (
 
 func TestMain(m *testing.M) {
 	command.RunHelperIfRequested()
-	harness.RunTests(m)
+	harness.RunLongTests(m)
 }
 
 // buildProgram runs each command that the client answers with, in a thread on a node with the given labels.
