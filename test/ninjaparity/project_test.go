@@ -217,7 +217,8 @@ func (p *project) requireNoWork(targets ...string) {
 	result := harness.RunCommand(p.t, p.newBuildCommand(underNinja, append([]string{"-n", "-d", "explain"}, targets...)...))
 	require.Contains(p.t, result.RequireSuccess(p.t), "no work to do", "Ninja has work: %s", result.Stderr)
 	require.NotContains(p.t, result.Stdout+result.Stderr, "warning")
-	require.Contains(p.t, p.requireBuild(targets...), "no work to do")
+	result = p.runBuild(append([]string{"-d", "explain"}, targets...)...)
+	require.Contains(p.t, result.RequireSuccess(p.t), "no work to do", result.Stderr)
 }
 
 // removeOutputs leaves only the manifest in the build directory, as in a new checkout.
