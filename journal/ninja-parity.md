@@ -85,4 +85,4 @@ The number of fields may not exceed the compressed size. The most repetitive dum
 
 ## The time of the suite
 
-All modes of all cases took nine minutes on two cores that other work shared. Nine tenths of that was on a pool. The quick set now runs every case without a pool, and the first of each table with one.
+All modes of all cases took nine minutes on two cores that other work shared. Nine tenths of that was on a pool. The quick set now runs every case without a pool, and three random graphs with one.
