@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -123,7 +124,7 @@ func startBuild(t testing.TB, cluster *harness.Cluster, source string, scripts m
 		require.NoError(t, os.WriteFile(b.getPath(name+".sh"), []byte(script), 0o644))
 	}
 	b.process.Dir, b.process.Stderr = b.directory, os.Stderr
-	b.process.Env = append(harness.NewCommand(t.Context()).Env, programVariable+"="+program, client.ConfigVariable+"="+cluster.ConfigPath)
+	b.process.Env = slices.Concat(harness.NewCommand(t.Context()).Env, []string{programVariable + "=" + program, client.ConfigVariable + "=" + cluster.ConfigPath})
 	stdout, err := b.process.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, b.process.Start())
