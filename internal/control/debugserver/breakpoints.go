@@ -19,7 +19,7 @@ import (
 const (
 	// maxAnswerCount bounds the answers to hit count requests that are kept for each node.
 	maxAnswerCount = 256
-	// breakpointTimeout bounds the wait for nodes to confirm breakpoints. An attach sets them up to three times, and must take under a second.
+	// breakpointTimeout bounds the wait for nodes to confirm breakpoints. An attach sets them more than once, and must take under a second.
 	breakpointTimeout = 250 * time.Millisecond
 )
 

@@ -50,6 +50,11 @@ func (s *Session) ResolveBreakpoint(breakpoint *pb.Breakpoint) (*pb.Breakpoint, 
 func (s *Session) SetBreakpoints(ctx context.Context, breakpoints Breakpoints) error {
 	s.breakpointMutex.Lock()
 	defer s.breakpointMutex.Unlock()
+	// An editor repeats its table while it attaches, and each request would wait for all nodes again.
+	if installed := s.breakpoints.Load(); s.areBreakpointsConfirmed && installed.StopOnFailure == breakpoints.StopOnFailure &&
+		installed.StopOnEntry == breakpoints.StopOnEntry && slices.EqualFunc(installed.List, breakpoints.List, (*pb.Breakpoint).EqualVT) {
+		return nil
+	}
 	breakpoints.List = slices.Clone(breakpoints.List)
 	return s.installBreakpointsLocked(ctx, breakpoints)
 }
@@ -78,7 +83,7 @@ func (s *Session) installBreakpointsLocked(ctx context.Context, breakpoints Brea
 		Build: s.GetBuild(), Session: s.id, Breakpoints: breakpoints.List,
 		StopOnFailure: breakpoints.StopOnFailure, StopOnEntry: breakpoints.StopOnEntry,
 	})
-	if err != nil {
+	if s.areBreakpointsConfirmed = err == nil; err != nil {
 		s.breakpoints.Store(previous)
 		return err
 	}

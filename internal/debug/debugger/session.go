@@ -50,7 +50,9 @@ type Session struct {
 
 	// breakpointMutex orders the requests that replace the breakpoints.
 	breakpointMutex sync.Mutex
-	breakpoints     atomic.Pointer[installedBreakpoints]
+	// areBreakpointsConfirmed is set if the last request that breakpointMutex has covered succeeded. One that failed may have taken effect.
+	areBreakpointsConfirmed bool
+	breakpoints             atomic.Pointer[installedBreakpoints]
 }
 
 // LaunchBuild submits a build whose main starts only at StartBuild. The session's goroutines call handle
