@@ -202,6 +202,8 @@ func (b *build) applyAssignment(assignment *pb.Assignment) {
 	for _, record := range assignment.Shards {
 		b.shards.applyRecord(record)
 	}
+	// Most nodes have one shard of a build.
+	b.commands.SetNodeCount(len(b.shards.table))
 	if assignment.Program != nil {
 		b.balancer.resendStatus()
 		b.shards.resendState()

@@ -52,6 +52,13 @@ func (g *Group) SetUser(name string) {
 	g.account.user = name
 }
 
+// SetNodeCount takes the number of nodes on which the group's build runs.
+func (g *Group) SetNodeCount(count int) {
+	g.runner.mutex.Lock()
+	defer g.runner.mutex.Unlock()
+	g.account.nodeCount = count
+}
+
 // FreezeCommands begins to freeze the group and lends its slots to other groups. It never blocks. The channel
 // closes once the kernel has confirmed that no process of the group runs; it never closes if ThawCommands comes
 // first. Repeated calls return the same channel until ThawCommands.

@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// lightUserFactor is how much more of the node each running user must have had than one who passes them.
+	// lightUserFactor is how much more of the pool each running user must have had than one who passes them.
 	lightUserFactor = 4
-	// minimumUsage, in slot-seconds, keeps builds that start together from passing each other.
-	minimumUsage = 0.1
+	// maxExtraSlotCount lets a small build pass a large one that has itself passed others.
+	maxExtraSlotCount = 2
 )
 
 // slotScheduler divides CPU slots between accounts. It does no I/O, and its caller provides the lock.
@@ -20,7 +20,7 @@ const (
 // If that request does not fit, no other is granted, so requests for many slots do not starve. The slots
 // of a frozen account count as free; after a thaw, more slots than capacity may be in use for a while.
 //
-// A light user passes heavy ones: the command is preferred for the CPU, and may take one slot beyond the capacity.
+// A light user passes heavy ones: the command is preferred for the CPU, and may take a slot beyond the capacity.
 type slotScheduler struct {
 	capacity     int
 	getTime      func() time.Time
@@ -35,7 +35,9 @@ type slotScheduler struct {
 // slotAccount is the part of one group.
 type slotAccount struct {
 	// user must not change after the first request.
-	user                   string
+	user string
+	// nodeCount is the number of nodes of the build, or 0 if that is unknown.
+	nodeCount              int
 	share                  slotShare
 	usedCount, queuedCount int
 	queue                  list.List
@@ -106,10 +108,7 @@ func (s *slotScheduler) setFrozen(account *slotAccount, frozen bool) {
 // updateAccount sets the fields of account, and brings its share and that of its user up to now.
 func (s *slotScheduler) updateAccount(account *slotAccount, usedCount int, frozen bool, now time.Time) {
 	account.usedCount, account.frozen = usedCount, frozen
-	if frozen {
-		usedCount = 0
-	}
-	change := usedCount - account.share.activeCount
+	change := account.countActiveSlots()*max(account.nodeCount, 1) - account.share.activeCount
 	account.share.addActiveSlots(change, now)
 	if user := s.users[account.user]; user != nil {
 		user.addActiveSlots(change, now)
@@ -123,8 +122,8 @@ func (s *slotScheduler) grantRequests() {
 	}
 	for request := s.findNextRequest(); request != nil; request = s.findNextRequest() {
 		account, capacity := request.account, s.capacity
-		if request.isPreferred = s.isLightUser(s.users[account.user]); request.isPreferred && s.hasExtraSlot && request.count == 1 {
-			capacity++
+		if request.isPreferred = s.isLightUser(account); request.isPreferred && s.hasExtraSlot && request.count == 1 {
+			capacity += maxExtraSlotCount
 		}
 		if s.countActiveSlots()+request.count > capacity {
 			return
@@ -144,8 +143,8 @@ func (s *slotScheduler) findNextRequest() (next *slotRequest) {
 		}
 		request := account.queue.Front().Value.(*slotRequest)
 		if next == nil || cmp.Or(
-			compareShares(s.users[account.user], s.users[next.account.user]),
-			compareShares(&account.share, &next.account.share),
+			compareClaims(s.users[account.user].getClaim(account), s.users[next.account.user].getClaim(next.account)),
+			compareClaims(account.share.getClaim(account), next.account.share.getClaim(next.account)),
 			cmp.Compare(request.sequence, next.sequence),
 		) < 0 {
 			next = request
@@ -154,11 +153,12 @@ func (s *slotScheduler) findNextRequest() (next *slotRequest) {
 	return next
 }
 
-// isLightUser reports whether commands run, and all of them belong to users who have had far more of the node than user.
-func (s *slotScheduler) isLightUser(user *slotShare) (isLight bool) {
+// isLightUser reports whether commands run, and all of them belong to users who have had far more of the pool than the user of waiting.
+func (s *slotScheduler) isLightUser(waiting *slotAccount) (isLight bool) {
+	usage := s.users[waiting.user].getClaim(waiting).usage
 	for account := range s.accounts {
-		if account.share.activeCount > 0 {
-			if isLight = s.users[account.user].recentUsage > lightUserFactor*max(user.recentUsage, minimumUsage); !isLight {
+		if account.countActiveSlots() > 0 {
+			if isLight = account.user != waiting.user && s.users[account.user].getClaim(account).usage > lightUserFactor*usage; !isLight {
 				break
 			}
 		}
@@ -166,9 +166,16 @@ func (s *slotScheduler) isLightUser(user *slotShare) (isLight bool) {
 	return isLight
 }
 
+func (a *slotAccount) countActiveSlots() int {
+	if a.frozen {
+		return 0
+	}
+	return a.usedCount
+}
+
 func (s *slotScheduler) countActiveSlots() (count int) {
 	for account := range s.accounts {
-		count += account.share.activeCount
+		count += account.countActiveSlots()
 	}
 	return count
 }

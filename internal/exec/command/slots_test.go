@@ -111,7 +111,7 @@ func TestUsersGetEqualTimeWhateverTheirBuildsAndCommands(t *testing.T) {
 	}
 }
 
-func TestLightUserPassesHeavyOnesWithOneExtraSlot(t *testing.T) {
+func TestLightUserPassesHeavyOnes(t *testing.T) {
 	scheduler, advanceTime := newTimedScheduler(1)
 	heavy, sibling, light, other := &slotAccount{user: "heavy"}, &slotAccount{user: "heavy"}, &slotAccount{user: "light"}, &slotAccount{user: "other"}
 	require.False(t, scheduler.requestSlots(heavy, 1, 0).isPreferred)
@@ -125,7 +125,7 @@ func TestLightUserPassesHeavyOnesWithOneExtraSlot(t *testing.T) {
 	passing := scheduler.requestSlots(light, 1, 0)
 	require.True(t, isGranted(passing) && passing.isPreferred)
 	waiting := scheduler.requestSlots(other, 1, 0)
-	require.False(t, isGranted(waiting), "there is one extra slot")
+	require.False(t, isGranted(waiting), "a user does not pass one as light")
 	advanceTime(time.Second)
 	scheduler.releaseSlots(passing)
 	require.True(t, isGranted(waiting))
@@ -140,4 +140,17 @@ func TestFrozenTimeIsNotUsage(t *testing.T) {
 	advanceTime(usageHalfLife)
 	scheduler.setFrozen(account, false)
 	require.InDelta(t, 0.5, scheduler.users[account.user].recentUsage, 0.01)
+}
+
+func TestSmallBuildPassesLargeOnesThatHaveJustBegun(t *testing.T) {
+	scheduler, advanceTime := newTimedScheduler(2)
+	scheduler.hasExtraSlot = true
+	for _, user := range []string{"a", "b", "c", "d", "e", "f"} {
+		scheduler.requestSlots(&slotAccount{user: user, nodeCount: 600}, 1, 0)
+	}
+	advanceTime(5 * time.Second)
+	scheduler.grantRequests()
+	require.Equal(t, 3, scheduler.countActiveSlots(), "one large build has passed, and none can pass that")
+	require.True(t, isGranted(scheduler.requestSlots(&slotAccount{user: "small", nodeCount: 50}, 1, 0)))
+	require.False(t, isGranted(scheduler.requestSlots(&slotAccount{user: "tiny", nodeCount: 1}, 1, 0)), "there are two extra slots")
 }
