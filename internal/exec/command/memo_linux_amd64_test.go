@@ -29,10 +29,10 @@ func TestObservedCompilerReportsEachLookupAboutOnce(t *testing.T) {
 			command, recorder := startObserved(t, group, "NAME="+name+"; "+preprocessScript+"observed.c", nil)
 			directory = command.GetDirectory()
 			freezeUntilDone(t, group, command)
-			for _, count := range recorder.counts {
+			for _, count := range recorder.getObservations().counts {
 				callCount += count
 			}
-			return waitForSuccess(t, command), recorder.counts, callCount
+			return waitForSuccess(t, command), recorder.getObservations().counts, callCount
 		}
 		expectedOutput, expectedCounts, plainCallCount := preprocess("plain")
 		output, counts, callCount := preprocess("cc1")
@@ -63,5 +63,5 @@ func TestObservedCompilerReportsLookupsInNewDirectory(t *testing.T) {
 		NAME=cc1; ` + preprocessScript + "main.c"
 	command, recorder := startObserved(t, newTestRunner(t, Config{Slots: 1}).NewGroup("build"), script, nil)
 	require.Contains(t, waitForSuccess(t, command), "\nfound\n")
-	require.GreaterOrEqual(t, recorder.counts["/allstop/work/a/sys/new.h"], 2, "the shell writes it, and the compiler reads it")
+	require.GreaterOrEqual(t, recorder.getObservations().counts["/allstop/work/a/sys/new.h"], 2, "the shell writes it, and the compiler reads it")
 }

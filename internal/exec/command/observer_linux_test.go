@@ -1,6 +1,7 @@
 package command
 
 import (
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -22,10 +23,20 @@ type pathRecorder struct {
 	// handlePath, unless nil, precedes each record.
 	handlePath func(path string)
 
-	mutex      sync.Mutex
+	mutex sync.Mutex
+	observations
+}
+
+type observations struct {
 	counts     map[string]int
 	hasNetwork bool
 	failure    error
+}
+
+func (r *pathRecorder) getObservations() observations {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return observations{maps.Clone(r.counts), r.hasNetwork, r.failure}
 }
 
 func (r *pathRecorder) HandlePath(_ int, path string, _ intercept.Effect) error {
@@ -53,7 +64,7 @@ func (r *pathRecorder) HandleUnobservable(cause error) error {
 
 // startObserved runs script in a copy of testdata.
 func startObserved(t testing.TB, group *Group, script string, handlePath func(string)) (*Command, *pathRecorder) {
-	command, recorder := newTestCommand(t, group), &pathRecorder{handlePath: handlePath, counts: map[string]int{}}
+	command, recorder := newTestCommand(t, group), &pathRecorder{handlePath: handlePath, observations: observations{counts: map[string]int{}}}
 	require.NoError(t, os.CopyFS(command.GetDirectory(), os.DirFS("testdata")))
 	require.NoError(t, command.StartProcess(t.Context(), Process{Argv: []string{"sh", "-ec", script}, Observer: recorder}))
 	return command, recorder
@@ -83,9 +94,9 @@ func TestObservationChangesNoResult(t *testing.T) {
 						freezeUntilDone(t, group, command)
 					}
 					waitForSuccess(t, command)
-					require.NoError(t, recorder.failure, check)
-					require.Equal(t, check == "deep", recorder.counts[deepestPath] > 0, check)
-					require.Equal(t, check == "network", recorder.hasNetwork, check)
+					require.NoError(t, recorder.getObservations().failure, check)
+					require.Equal(t, check == "deep", recorder.getObservations().counts[deepestPath] > 0, check)
+					require.Equal(t, check == "network", recorder.getObservations().hasNetwork, check)
 				}
 			})
 		})
@@ -139,7 +150,7 @@ func TestTracerInCommandLeavesOtherProcessesProtected(t *testing.T) {
 	script := "strace -f -o /dev/null sh -c '(cat subject.c)' >/dev/null; " + compileObserved(t, "-O") + " timer"
 	command, recorder := startObserved(t, newTestRunner(t, Config{Slots: 1}).NewGroup("build"), script, nil)
 	waitForSuccess(t, command)
-	require.Contains(t, recorder.counts, "/allstop/work/subject.c")
+	require.Contains(t, recorder.getObservations().counts, "/allstop/work/subject.c")
 }
 
 // runBelowFilter executes argv with a filter that fails seccomp(2) if mode is "refusing", and otherwise has a listener, as WSL 2 does.
