@@ -89,6 +89,28 @@ script(plain "echo details >log && test -n \"$IS_CLIENT\"")
 	runOnPool(t, cluster, directory, "", "test", "-C", directory, "-R", "plain", "--env", "IS_CLIENT=1").RequireSuccess(t)
 }
 
+func TestTestOfManyFileSystemCallsMovesToAFreeCoreOfTheClient(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	cluster := harness.BorrowCluster(t)
+	directory := configureCMake(t, `
+foreach(name many many_parallel)
+  script(${name} "echo run >>${name}.log && for i in $(seq 110000); do test -e .; done")
+endforeach()
+script(few "test -e .")
+set_tests_properties(many_parallel PROPERTIES PROCESSORS 100000)
+`)
+	result := runOnPool(t, cluster, directory, "", "test", "-C", directory, "--explain")
+	result.RequireSuccess(t)
+	for _, expected := range []string{"many: it runs on this machine, because it made 100000 file system calls", "many_parallel: it ran on node-", "few: it ran on node-"} {
+		require.Contains(t, result.Stderr, expected)
+	}
+	log, err := os.ReadFile(filepath.Join(directory, "many.log"))
+	require.NoError(t, err)
+	require.Equal(t, "run\n", string(log), "the ended run on the node must leave no output")
+	result = runOnPool(t, cluster, directory, "", "test", "-C", directory, "--explain", "-R", "^many$", "--label", "os=linux")
+	require.Contains(t, result.Stderr, "many: it ran on node-")
+}
+
 func TestDebuggerLaunchesTests(t *testing.T) {
 	t.Parallel()
 	directory := configureCMake(t, "add_test(NAME first COMMAND true)\nadd_test(NAME second COMMAND test -e repaired)\nadd_test(NAME other COMMAND false)\n")

@@ -475,8 +475,9 @@ type FileHints struct {
 	// A hash of the content of the declared inputs, which selects among the entries of the cache.
 	InputHash uint64 `protobuf:"fixed64,10,opt,name=input_hash,json=inputHash,proto3" json:"input_hash,omitempty"`
 	// As in userfiles.JobConfig.
-	IsTest       bool `protobuf:"varint,20,opt,name=is_test,json=isTest,proto3" json:"is_test,omitempty"`
-	IsLookupOnly bool `protobuf:"varint,21,opt,name=is_lookup_only,json=isLookupOnly,proto3" json:"is_lookup_only,omitempty"`
+	IsTest        bool `protobuf:"varint,20,opt,name=is_test,json=isTest,proto3" json:"is_test,omitempty"`
+	IsLookupOnly  bool `protobuf:"varint,21,opt,name=is_lookup_only,json=isLookupOnly,proto3" json:"is_lookup_only,omitempty"`
+	HasClientSlot bool `protobuf:"varint,22,opt,name=has_client_slot,json=hasClientSlot,proto3" json:"has_client_slot,omitempty"`
 	// That of the directory of a compilation's source, in which the compiler looks first.
 	Filters       []*NameFilter `protobuf:"bytes,11,rep,name=filters,proto3" json:"filters,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -593,6 +594,13 @@ func (x *FileHints) GetIsTest() bool {
 func (x *FileHints) GetIsLookupOnly() bool {
 	if x != nil {
 		return x.IsLookupOnly
+	}
+	return false
+}
+
+func (x *FileHints) GetHasClientSlot() bool {
+	if x != nil {
+		return x.HasClientSlot
 	}
 	return false
 }
@@ -1149,7 +1157,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x06hashes\x18\x02 \x03(\aR\x06hashes\"H\n" +
 	"\rInvalidations\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12!\n" +
-	"\frecent_paths\x18\x02 \x03(\tR\vrecentPaths\"\xe6\x03\n" +
+	"\frecent_paths\x18\x02 \x03(\tR\vrecentPaths\"\x8e\x04\n" +
 	"\tFileHints\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05umask\x18\x02 \x01(\rR\x05umask\x12*\n" +
@@ -1164,7 +1172,8 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"input_hash\x18\n" +
 	" \x01(\x06R\tinputHash\x12\x17\n" +
 	"\ais_test\x18\x14 \x01(\bR\x06isTest\x12$\n" +
-	"\x0eis_lookup_only\x18\x15 \x01(\bR\fisLookupOnly\x120\n" +
+	"\x0eis_lookup_only\x18\x15 \x01(\bR\fisLookupOnly\x12&\n" +
+	"\x0fhas_client_slot\x18\x16 \x01(\bR\rhasClientSlot\x120\n" +
 	"\afilters\x18\v \x03(\v2\x16.allstop.v1.NameFilterR\afilters\"\xd0\x02\n" +
 	"\tFileQuery\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.allstop.v1.FileQueryKindR\x04kind\x12\x12\n" +

@@ -318,6 +318,18 @@ func (m *FileHints) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasClientSlot {
+		i--
+		if m.HasClientSlot {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.IsLookupOnly {
 		i--
 		if m.IsLookupOnly {
@@ -1096,6 +1108,9 @@ func (m *FileHints) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsLookupOnly {
+		n += 3
+	}
+	if m.HasClientSlot {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2417,6 +2432,26 @@ func (m *FileHints) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLookupOnly = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasClientSlot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasClientSlot = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

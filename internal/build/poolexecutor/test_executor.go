@@ -47,16 +47,19 @@ type TestExecutor struct {
 	// nodeEnvironment is the part of the client's that reaches nodes. The caller has added Config.Variables to the latter.
 	nodeEnvironment []string
 	// environmentProblem, if set, keeps all tests on the client.
-	environmentProblem      string
-	localSlots              *semaphore.Weighted
-	localSlotCount          int
-	testCount, failureCount atomic.Int64
+	environmentProblem string
+	// localSlots bounds the tests that run on the client, and reservedSlots those that a node may return for their speed alone.
+	localSlots, reservedSlots *semaphore.Weighted
+	localSlotCount            int
+	testCount, failureCount   atomic.Int64
 }
 
 // NewTestExecutor returns an executor that has not connected to anything.
 func NewTestExecutor(config Config) *TestExecutor {
 	slotCount := runtime.GOMAXPROCS(0)
-	return &TestExecutor{config: config, localSlots: semaphore.NewWeighted(int64(slotCount)), localSlotCount: slotCount}
+	return &TestExecutor{
+		config: config, localSlots: semaphore.NewWeighted(int64(slotCount)), reservedSlots: semaphore.NewWeighted(int64(slotCount)), localSlotCount: slotCount,
+	}
 }
 
 // BeginSuite submits the build. Its error wraps ninjabuild.ErrUnavailable if the tests should run without the pool.
@@ -198,6 +201,11 @@ func (r *testRun) getTimeout() starlark.Value {
 func (r *testRun) runOnce(ctx context.Context) (run *testsuite.Run, err error) {
 	if r.localReason == "" {
 		attempts := r.newNodeRun()
+		// Labels ask for certain nodes. Without a free core, a slow run on a node ends before one that waits on the client.
+		if slotCount := int64(max(r.test.CPUCount, 1)); len(r.config.Labels) == 0 && r.executor.reservedSlots.TryAcquire(slotCount) {
+			attempts.fileConfig.HasClientSlot = true
+			defer r.executor.reservedSlots.Release(slotCount)
+		}
 		r.localReason, err = attempts.repeatAttempt(ctx, func() (err error) {
 			run, err = r.runAndInstall(ctx, attempts)
 			return err

@@ -47,6 +47,8 @@ type JobConfig struct {
 	IsTest bool
 	// IsLookupOnly is set for a command that runs on the client unless the cache has its result.
 	IsLookupOnly bool
+	// HasClientSlot is set if the client has reserved a core for the command. The node then ends one that recording slows severalfold.
+	HasClientSlot bool
 }
 
 // Job is one command, over all its runs. It is not safe for concurrent use.
@@ -94,7 +96,7 @@ func (j *Job) EncodeHints() ([]byte, error) {
 	hints := &pb.FileHints{
 		Platform: runtime.GOOS + "/" + runtime.GOARCH, Umask: s.umask, Roots: s.roots,
 		UsesFileTimes: config.UsesFileTimes, IsRelocatable: config.IsRelocatable, PreprocessorArgv: config.PreprocessorArgv,
-		IsTest: config.IsTest, IsLookupOnly: config.IsLookupOnly,
+		IsTest: config.IsTest, IsLookupOnly: config.IsLookupOnly, HasClientSlot: config.HasClientSlot,
 	}
 	isHinted := map[*pathNode]bool{}
 	addFact := func(node *pathNode, fact *pb.FileFact) {

@@ -18,6 +18,13 @@ import (
 	"allstop/internal/exec/intercept"
 )
 
+// A reported call takes about 20 µs longer. A command that reaches fallbackCallCount within fallbackPeriod consists mostly of
+// such calls, and ends sooner on its client. The period also bounds the work that is lost.
+const (
+	fallbackCallCount = 100_000
+	fallbackPeriod    = 20 * time.Second
+)
+
 // source provides the paths of zoneProvided.
 type source interface {
 	// findFile returns nil if the path of e, whose parent is a directory, is absent. remainingPath will be looked up below it.
@@ -52,8 +59,8 @@ type Session struct {
 	isLayerDamaged bool
 	top            *entry
 	// entries lists all that the command has used.
-	entries   []*entry
-	pathCount int
+	entries              []*entry
+	pathCount, callCount int
 	// directories holds the results of walks, by the path with its final slash. isWalkRepeatable is set while the current walk
 	// has met nothing that only the kernel knows.
 	directories      map[string]*entry
@@ -207,10 +214,22 @@ func (s *Session) HandlePath(tid int, name string, effect intercept.Effect) erro
 		return err
 	}
 	_, err := s.observePath(tid, name, effect)
-	if err != nil && s.ctx.Err() == nil {
+	if err = cmp.Or(err, s.countCall()); err != nil && s.ctx.Err() == nil {
 		s.failCommand(err)
 	}
 	return err
+}
+
+// countCall returns an error if the command should run on its client instead. Only one that has not used the network can be
+// ended without any effect.
+func (s *Session) countCall() error {
+	if s.callCount++; s.callCount != fallbackCallCount || s.userFiles == nil || !s.userFiles.Hints.HasClientSlot || s.usedNetwork {
+		return nil
+	}
+	if elapsed := time.Since(s.startTime); elapsed < fallbackPeriod {
+		return fmt.Errorf("it made %d file system calls in %v, and a node intercepts each", s.callCount, elapsed.Round(time.Millisecond))
+	}
+	return nil
 }
 
 // observePath is usePath for a path that the command itself has spelled.
