@@ -49,6 +49,7 @@ Four of my first inputs passed there although the report said they fail. The `rm
 | An altered output was kept if its size and time were the same, or if a `restat` edge had written it. | Scenarios |
 | A remote edge that had overwritten or removed a file ran again on the client after the user wrote that file, and destroyed the edit. | Scenarios |
 | A remote object was 2.4 ms older than the order-only input that a local edge had just written. The kernel had given that file a time finer than its coarse clock. | Differential test |
+| A link that a remote edge had made got the time of its installation, so an edge that had already used it ran again in the next build. One seed failed in 10 of 60 runs under load, and in none of 50 after the fix. | Differential test |
 | Times that a remote command had set, the order of its files, hard links and the mode of a truncated output were lost. | Both |
 | A new file in a listed directory caused no rebuild, and a shared counter caused one too many. | Scenarios |
 | 13 of 23 compilations ran locally, because no command named the top source directory. | The project with precompiled headers |

@@ -52,6 +52,19 @@ func TestFilesOfOneCommandKeepTheirOrder(t *testing.T) {
 	})
 }
 
+// A link that is newer than the edges that have used it makes them run again.
+func TestLinkIsNotNewerThanTheOutputsAfterIt(t *testing.T) {
+	runInModes(t, allModes, func(t *testing.T, p *project) {
+		// Installing that many takes more than a tick of the file system's clock.
+		p.addEdge("stamp:", "mkdir links && ln -s $(seq 1000) links && touch stamp")
+		for range 2 {
+			p.requireBuild()
+			require.Equal(t, "0\n", p.runShell("find out/links -type l -newer out/stamp | wc -l"))
+			p.removeOutputs()
+		}
+	})
+}
+
 func TestCopyKeepsTheTimeOfItsSource(t *testing.T) {
 	runInModes(t, defaultModes, func(t *testing.T, p *project) {
 		p.writeFile("source", "text\n")

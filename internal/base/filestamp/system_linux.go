@@ -4,6 +4,8 @@ import (
 	"io/fs"
 	"os"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // ReadStamp does not follow a final link. It returns the zero Stamp if lstat fails for any reason.
@@ -29,4 +31,10 @@ func CountLinks(info fs.FileInfo) int { return int(info.Sys().(*syscall.Stat_t).
 // either of which may have replaced a regular file since its stamp was read.
 func OpenFile(path string) (*os.File, error) {
 	return os.OpenFile(path, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+}
+
+// SetModificationTime sets the modification and access times of path to timeNs. It does not follow a final link.
+func SetModificationTime(path string, timeNs int64) error {
+	times := []unix.Timespec{unix.NsecToTimespec(timeNs), unix.NsecToTimespec(timeNs)}
+	return os.NewSyscallError("utimensat", unix.UtimesNanoAt(unix.AT_FDCWD, path, times, unix.AT_SYMLINK_NOFOLLOW))
 }

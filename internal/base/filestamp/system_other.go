@@ -21,3 +21,6 @@ func CountLinks(fs.FileInfo) int { return 1 }
 
 // OpenFile returns errors.ErrUnsupported.
 func OpenFile(string) (*os.File, error) { return nil, errors.ErrUnsupported }
+
+// SetModificationTime returns errors.ErrUnsupported.
+func SetModificationTime(string, int64) error { return errors.ErrUnsupported }

@@ -107,7 +107,7 @@ func (t *task) stageChanges(ctx context.Context, changes []*pb.FileFact) (staged
 	t.mutex.Unlock()
 	for _, change := range staged {
 		if change.Kind == pb.FileKind_FILE_KIND_LINK {
-			err = cmp.Or(err, os.Symlink(change.Text, change.stagingPath))
+			err = cmp.Or(err, change.createLink(change.stagingPath))
 		} else if change.Kind == pb.FileKind_FILE_KIND_REGULAR && change.Artifact == nil {
 			err = cmp.Or(err, os.WriteFile(change.stagingPath, change.Content, 0o600))
 		}
@@ -233,6 +233,10 @@ func (t *task) removeUnchanged(filePath string, runTime time.Time) error {
 	return err
 }
 
+func (c *stagedChange) createLink(linkPath string) error {
+	return cmp.Or(os.Symlink(c.Text, linkPath), filestamp.SetModificationTime(linkPath, c.ModifiedNs))
+}
+
 func (c *stagedChange) installEntry() error {
 	mode, modified := fs.FileMode(c.Permissions).Perm(), time.Unix(0, c.ModifiedNs)
 	switch c.Kind {
@@ -262,7 +266,7 @@ func (c *stagedChange) copyEntry(mode fs.FileMode, modified time.Time) error {
 	defer os.Remove(temporaryPath)
 	var err error
 	if c.Kind == pb.FileKind_FILE_KIND_LINK {
-		err = os.Symlink(c.Text, temporaryPath)
+		err = c.createLink(temporaryPath)
 	} else if err = sparse.CopyFile(c.stagingPath, temporaryPath); err == nil {
 		err = cmp.Or(os.Chmod(temporaryPath, mode), os.Chtimes(temporaryPath, modified, modified))
 	}

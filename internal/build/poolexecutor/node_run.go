@@ -144,7 +144,7 @@ func (r *nodeRun) acceptChanges(verification *userfiles.Verification, isReleased
 		verification.Time = r.runTime
 	}
 	for _, change := range verification.Changes {
-		if change.Kind == pb.FileKind_FILE_KIND_REGULAR {
+		if change.Kind == pb.FileKind_FILE_KIND_REGULAR || change.Kind == pb.FileKind_FILE_KIND_LINK {
 			change.ModifiedNs = verification.Time.UnixNano() + int64(change.TimeRank)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"allstop/internal/base/filestamp"
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/facts"
 )
@@ -113,7 +114,7 @@ func (s *Store) provideFile(ctx context.Context, request fileRequest) (*cachedFi
 		file := &cachedFile{key: request.key, path: s.newPath("file")}
 		if err = request.writeContent(file); err == nil {
 			file.checksum, err = computeChecksum(file.path)
-			err = errors.Join(err, os.Chmod(file.path, file.key.permissions), setModificationTime(file.path, file.key.modifiedNs), s.setOwner(file.path))
+			err = errors.Join(err, os.Chmod(file.path, file.key.permissions), filestamp.SetModificationTime(file.path, file.key.modifiedNs), s.setOwner(file.path))
 		}
 		if err != nil {
 			_ = os.Remove(file.path) // It may be absent.

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 
+	"allstop/internal/base/filestamp"
 	"allstop/internal/base/pb"
 	"allstop/internal/base/removal"
 	"allstop/internal/exec/command"
@@ -206,7 +207,7 @@ func (s *Session) correctNode(parent *layerNode, name string, fact *pb.FileFact)
 	case pb.FileKind_FILE_KIND_DIRECTORY:
 		err = errors.Join(os.Chmod(node.diskPath, getPermissions(fact)), s.store.setOwner(node.diskPath))
 	case pb.FileKind_FILE_KIND_LINK:
-		err = errors.Join(setModificationTime(node.diskPath, fact.ModifiedNs), s.store.setOwner(node.diskPath))
+		err = errors.Join(filestamp.SetModificationTime(node.diskPath, fact.ModifiedNs), s.store.setOwner(node.diskPath))
 	}
 	if err == nil {
 		// The location of the content belongs to one build.

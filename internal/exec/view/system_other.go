@@ -9,6 +9,5 @@ import (
 
 // Nodes run on Linux only, so nothing calls these functions.
 
-func setModificationTime(string, int64) error { return errors.ErrUnsupported }
-func createEmptyFile(string) error            { return errors.ErrUnsupported }
-func hasOpaqueAttribute(*os.File) bool        { return false }
+func createEmptyFile(string) error     { return errors.ErrUnsupported }
+func hasOpaqueAttribute(*os.File) bool { return false }
