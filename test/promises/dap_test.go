@@ -138,8 +138,18 @@ def main():
 	assert.Equal(t, []bool{false, true, true}, []bool{body.Breakpoints[0].Verified, body.Breakpoints[0].Message != "", body.Breakpoints[1].Verified})
 	require.NoError(t, d.ContinueBuild(d.ctx, stopped.ThreadId))
 
-	stopped, frames := d.requireStop("breakpoint", 9)
+	stopped, _ = d.requireStop("breakpoint", 9)
 	snapshot := d.readSnapshot()
+	harness.WaitUntil(t, "the node of the child has confirmed the stop", func() bool {
+		if !snapshot.Complete {
+			cluster.RunAllstop("refresh", snapshot.Build).RequireSuccess(t)
+			snapshot = d.readSnapshot()
+			d.TakeEvents("stopped")
+		}
+		return snapshot.Complete
+	})
+	frames, err := d.GetStack(d.ctx, stopped.ThreadId)
+	require.NoError(t, err)
 	assert.Equal(t, []any{program, 1, 1, true, launched["build"]}, []any{frames[0].Source.Path, len(frames), stopped.HitCount, findThread(snapshot, "main").Hit, snapshot.Build})
 	assert.Equal(t, snapshot, cluster.InspectBuild(snapshot.Build))
 	scopes := d.formatScopes(frames[0].Id)
@@ -153,7 +163,7 @@ def main():
 	childFrames, err := d.GetStack(d.ctx, child.ID)
 	require.NoError(t, err)
 	for _, text := range []string{"argv", child.Node, "partial"} {
-		assert.Contains(t, d.formatScopes(childFrames[0].Id)["Command"], text)
+		assert.Contains(t, d.formatScopes(childFrames[0].Id)["Command"], text, "%+v", child)
 	}
 	for _, expression := range []string{"values.append(1)", "mutate(values)", "values[1].clear()", "[values.pop() for _ in [1]]", "index = 1", "print(1)", "send_message(child, 1)", "get_time_ms()", "spawn_thread(compile)", "run_command(['true'])"} {
 		_, err := d.EvaluateExpression(d.ctx, frames[0].Id, expression)
