@@ -73,8 +73,8 @@ func (c *Coordinator) updateClientHealth() {
 func (c *Coordinator) resendClientState(isControl bool) {
 	if !isControl {
 		c.announceEndedThreads(c.threads.ListEndedThreads())
-	} else if c.pendingEnd != nil && c.pendingEnd.State != pb.BuildState_BUILD_STATE_SUCCEEDED && c.client.cut == nil {
-		c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_TakeCut{TakeCut: true}}, ids.ClientNode)
+	} else {
+		c.requestMissingCutPart(ids.ClientNode, &c.client.member)
 	}
 	c.debug.HandleSessionStart(ids.ClientNode, time.Now())
 }

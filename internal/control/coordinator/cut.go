@@ -25,6 +25,13 @@ const (
 	failureSummarySize = 1 << 10
 )
 
+// requestMissingCutPart follows the start of a connection to the member called name. The request or the part may have been lost with the previous one.
+func (c *Coordinator) requestMissingCutPart(name ids.Node, m *member) {
+	if c.pendingEnd != nil && c.pendingEnd.State != pb.BuildState_BUILD_STATE_SUCCEEDED && m.cut == nil {
+		c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_TakeCut{TakeCut: true}}, name)
+	}
+}
+
 // writeFailureCut stores the cut whose parts were requested at requestTime. It returns nil if that fails.
 func (c *Coordinator) writeFailureCut(requestTime time.Time) *pb.ArtifactRef {
 	ctx, cancel := context.WithDeadline(c.done, requestTime.Add(failedLogTimeout))

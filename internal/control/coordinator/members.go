@@ -35,6 +35,7 @@ func (c *Coordinator) resendState(node ids.Node) {
 	case m != nil:
 		// The sequences of a restarted node are lower if its wall clock was set back.
 		m.eventSequence, m.heldReport = 0, nil
+		c.requestMissingCutPart(node, m)
 		c.sendFrame(newAssignmentEncoder(c.shards).newFrame(node, c.record.Program), node)
 		c.refreshTopology(c.pool.ListNodes())
 		c.debug.HandleSessionStart(node, time.Now())
