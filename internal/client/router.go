@@ -133,7 +133,7 @@ func (r *router) routeRequest(ctx context.Context, request request) error {
 			candidates = slices.DeleteFunc(slices.Clone(candidates), func(address string) bool { return address == current.route.address })
 		}
 		// An attempt takes longer than this bound only if the process was suspended, which is no outage.
-		outage += min(time.Since(startTime), r.timeouts.probeInterval+r.timeouts.silence) + r.timeouts.retryInterval
+		outage += min(time.Since(startTime), r.timeouts.probeInterval+r.timeouts.silence)
 		if current.wasHealthy.Load() {
 			outage, isAnnounced = 0, false
 		}
@@ -147,6 +147,7 @@ func (r *router) routeRequest(ctx context.Context, request request) error {
 			r.announceWait(fmt.Sprintf("Waiting up to %s for the cluster: %v", r.timeouts.failover, &callError{err}))
 		}
 		wakeup.SleepFor(ctx, r.timeouts.retryInterval)
+		outage += r.timeouts.retryInterval
 	}
 }
 
