@@ -2,8 +2,11 @@ package recovery_test
 
 import (
 	"context"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -15,16 +18,42 @@ import (
 )
 
 func TestThreadsLeaveALaggingNodeWhileItIsAlive(t *testing.T) {
-	// The agent runs for a tenth of the time, as under a CPU quota.
-	requireThreadsLeave(t, 270*time.Millisecond, 30*time.Millisecond, "the agent often waits")
+	// The agent runs for a tenth of the time, as under a CPU quota. Missed stops would be a second reason to leave.
+	requireThreadsLeave(t, lagScenario{stallDuration: 270 * time.Millisecond, runDuration: 30 * time.Millisecond, expectedReason: "the agent often waits"})
 }
 
 func TestThreadsLeaveANodeThatRepeatedlyMissesStops(t *testing.T) {
 	// Most of the agent's own timers are on time.
-	requireThreadsLeave(t, 700*time.Millisecond, 1500*time.Millisecond, "the node repeatedly misses")
+	requireThreadsLeave(t, lagScenario{stallDuration: 700 * time.Millisecond, runDuration: 1500 * time.Millisecond, hasStops: true, expectedReason: "the node repeatedly misses"})
 }
 
-func requireThreadsLeave(t *testing.T, stallDuration, runDuration time.Duration, expectedReason string) {
+type lagScenario struct {
+	stallDuration, runDuration time.Duration
+	// hasStops is set if the build is stopped repeatedly before its threads move.
+	hasStops       bool
+	expectedReason string
+}
+
+// connectToCoordinator returns cluster with a client that asks only the coordinator of its one build, and the path of that controller's log.
+// Each controller receives a node's heartbeats separately, so only this one must know of an impairment before the threads move.
+func connectToCoordinator(t *testing.T, cluster *harness.Cluster) (connected *harness.Cluster, logPath string) {
+	listing := harness.DecodeJSON[struct {
+		Builds []struct{ Coordinator string }
+	}](t, cluster.RunAllstop("ps", "--json").RequireSuccess(t))
+	coordinator := cluster.GetMember(listing.Builds[0].Coordinator)
+	content, err := os.ReadFile(cluster.ConfigPath)
+	require.NoError(t, err)
+	config := harness.DecodeJSON[map[string]any](t, content)
+	config["controllers"] = []string{coordinator.Address}
+	content, err = json.Marshal(config)
+	require.NoError(t, err)
+	connected = cluster.WithTest(t)
+	connected.ConfigPath = filepath.Join(t.TempDir(), "client.json")
+	require.NoError(t, os.WriteFile(connected.ConfigPath, content, 0o600))
+	return connected, filepath.Join(cluster.Directory, "logs", coordinator.Name+".log")
+}
+
+func requireThreadsLeave(t *testing.T, scenario lagScenario) {
 	harness.SkipUnlessLong(t)
 	t.Parallel()
 	cluster := harness.StartCluster(t, 5)
@@ -45,19 +74,26 @@ def main():
 		return snapshot.Complete && !slices.ContainsFunc(snapshot.Threads, func(thread dapclient.Thread) bool { return thread.Node == member.Name })
 	}
 	require.False(t, hasLeft())
+	coordinator, logPath := connectToCoordinator(t, cluster)
 
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	go func() {
 		for ctx.Err() == nil {
 			_ = syscall.Kill(member.PID, syscall.SIGSTOP)
-			time.Sleep(stallDuration)
+			time.Sleep(scenario.stallDuration)
 			_ = syscall.Kill(member.PID, syscall.SIGCONT)
-			time.Sleep(runDuration)
+			time.Sleep(scenario.runDuration)
 		}
 	}()
+	if !scenario.hasStops {
+		movePattern := regexp.MustCompile(`"shard reassigned".*"from":"node-1","to":"node-[^1]`)
+		harness.WaitUntil(t, "a shard leaves "+member.Name, func() bool {
+			log, err := os.ReadFile(logPath)
+			require.NoError(t, err)
+			return movePattern.Match(log)
+		})
+	}
 	harness.WaitUntil(t, "no thread is on "+member.Name, hasLeft)
-	harness.WaitUntil(t, "the node gives the reason", func() bool {
-		return strings.Contains(cluster.RunAllstop("nodes").RequireSuccess(t), "alive, impaired: "+expectedReason)
-	})
+	require.Contains(t, coordinator.RunAllstop("nodes").RequireSuccess(t), "alive, impaired: "+scenario.expectedReason)
 }
