@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"go.starlark.net/starlark"
@@ -19,6 +20,9 @@ import (
 )
 
 // This file has the client agents of the builds. They share one process, on another host than the debugger.
+
+// agentTimeout is the time after which, by docs/guarantees.md, a client that is cut off from the coordinator ends.
+const agentTimeout = 30 * time.Second
 
 // agentFaults may coincide with any other fault, since the client is no part of the pool.
 var agentFaults = []faultKind{
@@ -40,7 +44,7 @@ type agentObservations struct {
 	callCounts, restartCounts map[string]int
 	// activeThreads holds the threads whose handler has not returned.
 	activeThreads map[string]bool
-	hasGivenUp    bool
+	hasTimedOut   bool
 }
 
 // submitWithAgent submits prepared, with a client agent if the workload of b has local threads.
@@ -82,7 +86,11 @@ func (b *build) runAgent(digests chan<- []byte, statuses <-chan *pb.BuildStatus)
 		cancel()
 		time.Sleep(commandTickInterval)
 	}
-	if b.agent.hasGivenUp = agent.Err() != nil && b.mayLackCoordinator(); b.hasDeadAgent() {
+	if err := agent.Err(); err != nil && !b.agent.process.IsKilled {
+		b.agent.hasTimedOut = true
+		b.pool.clientProcess.StartGoroutine(func() { b.checkAgentTimeout(status.Build, err) })
+	}
+	if b.hasDeadAgent() {
 		// This is the job of the client's watchdog.
 		b.pool.clientProcess.StartGoroutine(func() {
 			time.Sleep(rand.N(2 * failureDetectionTimeout))
@@ -91,9 +99,36 @@ func (b *build) runAgent(digests chan<- []byte, statuses <-chan *pb.BuildStatus)
 				return err
 			})
 		})
-	} else if err := agent.Err(); err != nil {
-		reportViolation("P0 client", "%v", err)
 	}
+}
+
+// checkAgentTimeout is called when a live agent of build has ended with agentError. The agent or the coordinator must have reached agentTimeout.
+func (b *build) checkAgentTimeout(build ids.Build, agentError error) {
+	counts["check: client timeout"]++
+	endTime := time.Now()
+	var status *pb.BuildStatus
+	retryUntilSuccess("the request for the coordinator of a client that has left", func(ctx context.Context) (err error) {
+		status, err = client.CallMethod(ctx, b.pool.client, pb.NewPoolServiceClient, pb.PoolServiceClient.GetBuild, &pb.BuildRequest{Build: build})
+		return err
+	})
+	namesTimeout := strings.Contains(agentError.Error(), fmt.Sprint("unavailable for ", agentTimeout)) && endTime.Sub(b.launchTime) >= agentTimeout
+	if isPermitted := namesTimeout && b.hasBlockedCoordinator(status, endTime) || b.isCancelledByAgentTimeout(status); !isPermitted {
+		reportViolation("P0 client", "%v, %v after the launch, with the coordinator %s", agentError, endTime.Sub(b.launchTime), status.Coordinator)
+	}
+}
+
+// isCancelledByAgentTimeout reports whether the coordinator has ended the build of status because the agent could not connect for agentTimeout.
+func (b *build) isCancelledByAgentTimeout(status *pb.BuildStatus) bool {
+	return status.End.GetError() == fmt.Sprint("the client of the build has been silent for ", agentTimeout) &&
+		b.hasBlockedCoordinator(status, time.UnixMilli(status.End.EndTimeUnixMs))
+}
+
+// hasBlockedCoordinator reports whether the coordinator in status has blocked dials for the agentTimeout before endTime, which the pool does not repair.
+// A fault of the client can begin that outage, and its last attempt can outlast the block.
+func (b *build) hasBlockedCoordinator(status *pb.BuildStatus, endTime time.Time) bool {
+	coordinator := b.pool.findMember(status.Coordinator)
+	return coordinator != nil && endTime.Sub(coordinator.dialBlockStart) >= agentTimeout-maxFailureDuration &&
+		endTime.Before(coordinator.AcceptResumeTime.Add(failureDetectionTimeout))
 }
 
 // runEffect takes as long as a write to the disk, and is checked at its end.
@@ -139,13 +174,11 @@ func (b *build) checkAgentMayRun(name, action string) {
 
 // hasDeadAgent reports whether the build may end as cancelled.
 func (b *build) hasDeadAgent() bool {
-	return b.agent != nil && (b.agent.process.IsKilled || b.agent.hasGivenUp)
+	return b.agent != nil && (b.agent.process.IsKilled || b.agent.hasTimedOut)
 }
 
-// mayLackCoordinator reports whether the build has an agent that may be cut off from a working coordinator, which the pool does not repair.
-func (b *build) mayLackCoordinator() bool {
-	return b.agent != nil && b.pool.agentOutageEndTime.After(b.launchTime)
-}
+// hasTimedOutAgent reports whether the build's agent has ended with an error, which checkAgentTimeout checks.
+func (b *build) hasTimedOutAgent() bool { return b.agent != nil && b.agent.hasTimedOut }
 
 // killAgents is SIGKILL for the present agents. Later builds get a new process.
 func (f *fault) killAgents() {

@@ -208,9 +208,7 @@ func (f *fault) cutRoutes(others []*member) {
 }
 
 func (f *fault) blockDials() {
-	if f.target.AcceptResumeTime = f.endTime; f.target.isController && f.duration == lastingFailureDuration {
-		f.pool.agentOutageEndTime = f.endTime
-	}
+	f.target.dialBlockStart, f.target.AcceptResumeTime = time.Now(), f.endTime
 }
 
 func (f *fault) cutRandomRoutes() { f.cutRoutes(drawSubset(f.pool.listMembers())) }

@@ -16,7 +16,7 @@ func (b *build) checkOutcome() {
 	b.isChecked = true
 	counts["builds"]++
 	end := b.finalStatus.End
-	if end.GetState() == pb.BuildState_BUILD_STATE_CANCELLED && b.hasDeadAgent() {
+	if end.GetState() == pb.BuildState_BUILD_STATE_CANCELLED && (b.hasDeadAgent() || b.isCancelledByAgentTimeout(b.finalStatus)) {
 		return
 	}
 	if end.GetState() != pb.BuildState_BUILD_STATE_SUCCEEDED {

@@ -42,6 +42,8 @@ type member struct {
 	killTime time.Time
 	// The member sends no packet from silenceStart to silenceEnd.
 	silenceStart, silenceEnd time.Time
+	// The member accepts no connection from dialBlockStart to AcceptResumeTime.
+	dialBlockStart time.Time
 	// rejoinTime is when the member has learned of any health change that its faults so far have caused.
 	rejoinTime time.Time
 }
@@ -100,8 +102,6 @@ type pool struct {
 	client             *client.Client
 	// agentHost runs the client agents. It has no daemon.
 	agentHost *member
-	// agentOutageEndTime ends the last period in which an agent may have been unable to connect for longer than it tries.
-	agentOutageEndTime time.Time
 	// controlRecoveryTime is when the controllers and their links to the client have recovered from all faults so far.
 	controlRecoveryTime time.Time
 	// clockStepEndTime is when all wall clocks are right again.

@@ -192,7 +192,7 @@ func (d *driver) waitForRepair() {
 	}
 	if slices.ContainsFunc(d.plan, func(planned plannedFault) bool { return planned.duration == lastingFailureDuration }) {
 		waitStartTime := time.Now()
-		if d.finishBuild(); d.activeFaultCount == 0 && time.Since(waitStartTime) > lastingFailureDuration/2 && !b.mayLackCoordinator() {
+		if d.finishBuild(); d.activeFaultCount == 0 && time.Since(waitStartTime) > lastingFailureDuration/2 && !b.hasTimedOutAgent() {
 			reportViolation("P0 no progress", "the build took %v, and ended only after a lasting failure did", time.Since(waitStartTime))
 		}
 		counts["check: progress beside a lasting failure"]++
