@@ -51,6 +51,11 @@ its chains went from step 3 to step 16 of 22, and its result was right. The run 
 | The tests of `test/recovery` keep their traffic going until the fault, also `TestSilentNodeIsNeverShownAsStoppedAndIsFenced` | Stricter: no thread can end before the fault, and each ticket is still checked. |
 | The test of LeakSanitizer leaks 100 blocks instead of one | As strict: a freeze that disturbs the sanitizer still removes the report, and all 20 runs must have one. |
 
+The test of the lagging node and the simulation's exemption have been made strict since. The first asks the coordinator once, and makes no stop before the move, since missed stops were a second reason for it.
+The second now requires that the build's own coordinator blocked dials, and that the error names the timeout of 30 s. With `--lasting "block dials"`, 8 of 32 seeds then failed.
+In seven the client gave up early (after 29.995 s in the one replayed), because it counted a retry interval before sleeping through it; that is fixed. In one the coordinator's own 30 s ended first, which the check now accepts.
+All 32 pass, with 25 timeouts among 1,394 builds. The review also found that a node which reconnected during the end of a build was not asked again for its part of the cut.
+
 The two tests that the second audit left weaker are strict again. The other deleted tests of `test/ninja` cover removed behaviour, or have successors in `test/ninjaparity` and `test/ninjapool`.
 
 ## Times
