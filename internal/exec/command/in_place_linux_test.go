@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"allstop/internal/exec/command/kernel"
+	"allstop/test/harness"
 )
 
 func newInPlaceGroup(t testing.TB, freezer string) *Group {
@@ -162,6 +163,7 @@ func TestInPlaceFreezeStopsEveryKindOfDescendant(t *testing.T) {
 }
 
 func TestInPlaceFreezesDoNotDisturbTracers(t *testing.T) {
+	harness.SkipUnlessLong(t) // It saturates two cores.
 	// A stale pointer on the stack can hide one leak from LeakSanitizer, depending on where it suspends the thread.
 	const build = `echo 'void *malloc(); int main() { int i; for (i = 0; i < 100; i++) malloc(1); return 0; }' | cc -w -std=gnu89 -x c - -o subject `
 	for program, test := range map[string]struct {
