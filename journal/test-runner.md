@@ -22,7 +22,7 @@ compared by name, and a difference is an error.
 
 ## Verdicts
 
-`test/suites` runs 29 CTest tests and 14 Meson tests under their own tool and under `allstop test`, and compares the verdicts. These rules are easy to get wrong:
+`test/suites` runs 31 CTest tests and 14 Meson tests under their own tool and under `allstop test`, and compares the verdicts. These rules are easy to get wrong:
 
 - `WILL_FAIL` does not cover a crash, but covers `exit 139`. A node must therefore report the signal apart from the exit code. Meson's `should_fail` covers both, and not the code 99.
 - `PASS_REGULAR_EXPRESSION` replaces the exit code, and CMake's dot matches a line end, while its braces are literal.

@@ -3,6 +3,7 @@ package testsuite
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
 	"os/exec"
 	"runtime"
@@ -12,7 +13,7 @@ import (
 	"allstop/internal/base/processgroup"
 )
 
-// outputTimeout is how long the processes that a test leaves behind may keep its output open.
+// outputTimeout is how long a process that has left the group of a killed test may keep its output open.
 const outputTimeout = time.Second
 
 // LocalExecutor runs tests as plain processes of this machine, one for each processor.
@@ -42,21 +43,33 @@ func (LocalExecutor) RunTest(ctx context.Context, test *Test, decide func(*Run) 
 	}
 }
 
+// runProcess lasts until the process has exited and no descendant has its output open, as under ctest and meson test.
 func runProcess(ctx context.Context, test *Test) *Run {
 	if test.Timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, test.Timeout)
 		defer cancel()
 	}
-	command, run, start := exec.CommandContext(ctx, test.Argv[0], test.Argv[1:]...), &Run{}, time.Now()
-	command.Dir, command.Env, command.SysProcAttr, command.WaitDelay = test.Directory, test.ApplyEnvironment(os.Environ()), processgroup.NewAttributes(), outputTimeout
-	command.Cancel = func() error {
-		run.TimedOut = errors.Is(ctx.Err(), context.DeadlineExceeded)
-		return processgroup.SendSignal(command.Process.Pid, syscall.SIGKILL)
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return &Run{StartError: err.Error()}
 	}
-	output, err := command.CombinedOutput()
-	if run.Output, run.Duration = output, time.Since(start); command.ProcessState == nil {
+	defer reader.Close()
+	command, run, start := exec.Command(test.Argv[0], test.Argv[1:]...), &Run{}, time.Now()
+	command.Dir, command.Env, command.SysProcAttr = test.Directory, test.ApplyEnvironment(os.Environ()), processgroup.NewAttributes()
+	command.Stdout, command.Stderr = writer, writer
+	if err := errors.Join(command.Start(), writer.Close()); err != nil {
+		return &Run{StartError: err.Error()}
+	}
+	cancelKill := context.AfterFunc(ctx, func() {
+		_ = processgroup.SendSignal(command.Process.Pid, syscall.SIGKILL) // The group may have ended.
+		time.AfterFunc(outputTimeout, func() { reader.Close() })
+	})
+	run.Output, _ = io.ReadAll(reader) // It fails only after the kill.
+	if err := command.Wait(); command.ProcessState == nil {
 		run.StartError = err.Error()
+	}
+	if run.TimedOut, run.Duration = !cancelKill() && errors.Is(ctx.Err(), context.DeadlineExceeded), time.Since(start); run.StartError != "" {
 		return run
 	}
 	status := command.ProcessState.Sys().(syscall.WaitStatus)
