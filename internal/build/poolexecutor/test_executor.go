@@ -127,7 +127,10 @@ func (e *TestExecutor) GetStatus() *pb.BuildStatus {
 }
 
 // GetCapacity implements testsuite.Executor.
-func (e *TestExecutor) GetCapacity() int { return e.capacity.getJobCount() }
+func (e *TestExecutor) GetCapacity() (slotCount, queuedCount int) {
+	slotCount = e.capacity.getSize().slotCount
+	return slotCount, max(e.capacity.getJobCount()-slotCount, 0)
+}
 
 // EndSuite implements testsuite.Executor.
 func (e *TestExecutor) EndSuite(ctx context.Context, outcome error) error {

@@ -23,7 +23,7 @@ type LocalExecutor struct{}
 func (LocalExecutor) BeginSuite(context.Context, *Suite) error { return nil }
 
 // GetCapacity implements Executor.
-func (LocalExecutor) GetCapacity() int { return runtime.GOMAXPROCS(0) }
+func (LocalExecutor) GetCapacity() (slotCount, queuedCount int) { return runtime.GOMAXPROCS(0), 0 }
 
 // RunEffect implements Executor.
 func (LocalExecutor) RunEffect(_ context.Context, effect func()) error {

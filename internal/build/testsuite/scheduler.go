@@ -7,7 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 )
+
+// maxQueuedDuration bounds the tests that may wait on a node, which hides the delay of their start. A longer or unknown one waits
+// for a free slot, because it could otherwise stay behind another long test while the other nodes run short ones.
+const maxQueuedDuration = time.Second
 
 // Result is the end of one test.
 type Result struct {
@@ -103,13 +108,20 @@ func (s *scheduler) runTests(ctx context.Context) error {
 }
 
 func (s *scheduler) startTests(ctx context.Context) {
-	capacity := s.executor.GetCapacity()
-	for index := 0; index < len(s.waiting) && s.usedCPUCount < capacity && !s.isSerialRunning && ctx.Err() == nil; {
-		test := s.waiting[index]
-		fitsBesideOthers := !test.isSerial && s.usedCPUCount+test.CPUCount <= capacity
-		if s.runningCount > 0 && !fitsBesideOthers || slices.ContainsFunc(test.locks, func(lock string) bool { return s.heldLocks[lock] }) ||
+	slotCount, queuedCount := s.executor.GetCapacity()
+	for index := 0; index < len(s.waiting) && s.usedCPUCount < slotCount+queuedCount && !s.isSerialRunning && ctx.Err() == nil; {
+		test, capacity := s.waiting[index], slotCount
+		if test.Duration > 0 && test.Duration <= maxQueuedDuration {
+			capacity += queuedCount
+		}
+		if test.isSerial && s.runningCount > 0 || slices.ContainsFunc(test.locks, func(lock string) bool { return s.heldLocks[lock] }) ||
 			slices.ContainsFunc(test.predecessors, func(other *Test) bool { return s.results[other.Index] == nil }) {
 			index++
+			continue
+		}
+		if s.runningCount > 0 && s.usedCPUCount+test.CPUCount > capacity {
+			// A queued test would take the slot that this one waits for.
+			index, queuedCount = index+1, 0
 			continue
 		}
 		s.waiting = slices.Delete(s.waiting, index, index+1)

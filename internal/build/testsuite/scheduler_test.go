@@ -24,7 +24,7 @@ type checkingExecutor struct {
 	running, ended []*Test
 }
 
-func (e *checkingExecutor) GetCapacity() int { return e.capacity }
+func (e *checkingExecutor) GetCapacity() (slotCount, queuedCount int) { return e.capacity, 0 }
 
 func (e *checkingExecutor) RunTest(_ context.Context, test *Test, decide func(*Run) Decision) error {
 	e.mutex.Lock()
@@ -89,6 +89,37 @@ func TestLongestChainStartsFirst(t *testing.T) {
 		_, err := runCheckedSuite(t, suite, 2)
 		require.NoError(t, err)
 		require.Equal(t, 9*time.Second, time.Since(start))
+	})
+}
+
+// queueingExecutor has two slots and a queue of two, and records when it is given each test.
+type queueingExecutor struct {
+	LocalExecutor
+	startTimes []time.Time
+}
+
+func (*queueingExecutor) GetCapacity() (slotCount, queuedCount int) { return 2, 2 }
+
+func (e *queueingExecutor) RunTest(_ context.Context, test *Test, decide func(*Run) Decision) error {
+	e.startTimes[test.Index] = time.Now()
+	time.Sleep(test.Duration)
+	decide(&Run{Duration: test.Duration})
+	return nil
+}
+
+func TestOnlyShortTestsAreQueuedAndNotBeforeALongOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		suite, start := &Suite{Directory: t.TempDir()}, time.Now()
+		for index, seconds := range []time.Duration{9, 5, 4, 1, 1, 1} {
+			suite.Tests = append(suite.Tests, newPassingTest(fmt.Sprint(index), seconds*time.Second))
+		}
+		suite.sortTests()
+		executor := &queueingExecutor{startTimes: make([]time.Time, len(suite.Tests))}
+		_, err := RunSuite(context.Background(), suite, executor, Options{HandleResult: func(*Result) {}})
+		require.NoError(t, err)
+		for index, expectedSeconds := range []time.Duration{0, 0, 5, 5, 5, 6} {
+			require.Equal(t, expectedSeconds*time.Second, executor.startTimes[index].Sub(start), index)
+		}
 	})
 }
 

@@ -82,8 +82,8 @@ type Decision struct {
 // Executor runs the commands of a suite.
 type Executor interface {
 	BeginSuite(ctx context.Context, suite *Suite) error
-	// GetCapacity returns the sum of Test.CPUCount that may be in progress, at least 1.
-	GetCapacity() int
+	// GetCapacity returns the sum of Test.CPUCount that can run at once, at least 1, and the further sum that may wait for those slots.
+	GetCapacity() (slotCount, queuedCount int)
 	// RunTest is called on one goroutine for each test. It runs the command, and again while decide says so, and returns once the
 	// files that the command wrote are on this machine. An error ends the suite.
 	RunTest(ctx context.Context, test *Test, decide func(*Run) Decision) error
