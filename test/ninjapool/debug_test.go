@@ -177,7 +177,6 @@ func testEditor(t *testing.T, cluster *harness.Cluster) {
 
 // The outputs are random, so an edge that ran twice must not leave one version in its file and another in its dependents.
 func TestAttachedBuildSurvivesLossOfMainNode(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	t.Parallel()
 	const edgeCount = 40
 	manifest := "rule link\n  command = ../link.tool $in >$out\nbuild 0: link ../seed\n"

@@ -20,7 +20,6 @@ import (
 // The client's link is so slow that the node of the first output dies before its download. That output is random, so an
 // edge that has used the lost version must run again.
 func TestLostOutputIsBuiltAgainWithItsDependents(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	t.Parallel()
 	cluster := harness.StartCluster(t, 4)
 	p := newProject(t, cluster, "build a: run\n  script = ../a.tool\nbuild b: run a\n  script = ../b.tool\nbuild c: run b\n  script = cp b c\n",
@@ -38,7 +37,6 @@ func TestLostOutputIsBuiltAgainWithItsDependents(t *testing.T) {
 }
 
 func TestBuildOutlivesItsPool(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	t.Parallel()
 	cluster := harness.StartCluster(t, 3, "--controllers", "1")
 	p := newProject(t, cluster, "build a: run\n  script = ../a.tool a\nbuild b: run a\n  script = ../b.tool\nbuild c: run b\n  script = cp b c\n",
@@ -57,7 +55,6 @@ func TestBuildOutlivesItsPool(t *testing.T) {
 }
 
 func TestClientThatLosesItsPoolRepeatsAndResumesNothing(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	t.Parallel()
 	cluster := harness.StartCluster(t, 3, "--controllers", "1")
 	const manifest = "build a: run\n  script = %s\nbuild b: run a\n  script = touch b\n"
@@ -85,7 +82,6 @@ func TestClientThatLosesItsPoolRepeatsAndResumesNothing(t *testing.T) {
 }
 
 func TestStragglerIsRepeated(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	t.Parallel()
 	cluster := harness.StartCluster(t, 3, "--controllers", "1", "--slots", "2")
 	manifest, inputs := "", ""
@@ -104,7 +100,6 @@ func TestStragglerIsRepeated(t *testing.T) {
 }
 
 func TestCommandWithoutMemoryGetsMoreSlots(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	t.Parallel()
 	const slotMemoryMiB = 200
 	var machine unix.Sysinfo_t
@@ -136,7 +131,6 @@ func TestFullDiskOfANodeDoesNotFailAnEdge(t *testing.T) {
 }
 
 func TestLargeGraphHitsNoLimit(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	t.Parallel()
 	const edgeCount, inputCount = 110_000, 100_000
 	cluster := harness.StartCluster(t, 3, "--controllers", "1")

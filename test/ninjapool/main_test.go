@@ -17,7 +17,7 @@ import (
 	"allstop/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.RunTests(m) }
+func TestMain(m *testing.M) { harness.RunLongTests(m) }
 
 // clientVariable is set for commands on the client, and not for those on nodes.
 const clientVariable = "IS_CLIENT"

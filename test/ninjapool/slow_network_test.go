@@ -20,7 +20,6 @@ import (
 // The graph has the shape of LLVM's: a generator, compilations of uneven duration that all need its output, and a
 // chain of archive steps whose program is in the source directory. The test logs the elapsed time.
 func TestColdBuildOverSlowLinks(t *testing.T) {
-	harness.SkipUnlessLong(t)
 	const nodeCount, objectCount, archiveCount, toolSize = 20, 100, 10, 8 << 20
 	pool := harness.StartNetworkPool(t, nil, slices.Repeat([][]string{{"--slots", "1"}}, nodeCount))
 	pool.Network.SetConditions("node-*", "node-*", testnet.Conditions{RoundTrip: 3 * time.Millisecond, BitsPerSecond: 40_000_000})
