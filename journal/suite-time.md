@@ -67,3 +67,19 @@ The example always succeeded, in 71 to 76 s. Two runs went at a time, and the ho
 | Long tests of `test/` and `bench`, on eight cores | e7920b2 | About 6 minutes | `TestBuildsSucceedBesideNodeWithFullDisk`, `TestEndedBuildLeavesNoProcess` |
 | `-race -parallel=32` | 77b7cc7 | 317 s | Three tests of `internal/control/consensus` |
 | `-race` | 1e478e7, bd535a6 and e7920b2 | 196, 205 and 170 s | None |
+
+## A quick set of the strongest tests
+
+After the rewrite of `allstop ninja`, `go test ./...` used 1,437 s of processor time without the simulation (5496eff, at load averages of 130 to 370).
+Of that, `test/ninjaparity` took 192 s, and 19 other directories with real processes 17 to 75 s each. Marking single tests as long, as above, would have needed
+about a hundred more marks, and had already cost the default set its only test with random faults.
+
+The choice is now by directory. The quick set has the unit tests, the whole simulation, `stops`, `recovery`, `programs`, and `ninjaparity` without a pool,
+except for its random graphs. The other directories call `harness.RunLongTests`, and `.ci/run` runs them unchanged. The price is that
+a change to the command line, the adapter or isolation is checked from outside only by `.ci/run`, or by naming tests with `-run`.
+
+Each run is `nobody` on two cores in a new clone, with only the README's example in the build cache. Other work shared the host, at load averages of 60 to 190.
+
+| Quick set | Time | Processor time | Result |
+|---|---|---|---|
+| With `dap` and `ninjapool` | 508 s | 827 s, of which the simulation 162 s | Passed |

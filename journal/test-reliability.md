@@ -246,3 +246,21 @@ Earlier runs had not started together, and so had not found these:
 | A regenerated object had another digest, without namespaces | 3 | Two local clusters ran the same command of the same build number, so one took the next free directory, and its regeneration did not | The path also derives from the pool's authority. |
 | `initialized` never came after a refused launch | 1 | Its timer fired while the launch was pending, and nothing repeated it | A refusal starts the timer again. |
 | Tests in `test/recovery` paused a build that had ended, or nearly | 4 | Their program runs for about 2 s, and they pause it once a line has been saved. I suppose that the shared disk took longer. | None. A program that waits for the test would no longer be paused in the middle of its traffic. |
+
+## The first whole runs after the rewrite of `allstop ninja`
+
+Two runs of the long tests and one of the race detector shared the host with other work, at load averages of 60 to 370.
+
+| Failure | Cause | Change |
+|---|---|---|
+| A remote edge kept its output after an edit with the same size and modification time | The product compared only those. Adding the ctime alone would rerun every edge in a new container, where system headers have new ctimes. | A version has the ctime and a content hash, and the file is read only if its ctime alone differs. Files of over 64 KiB in the build directory still go by size and time. |
+| A restarted controller listed a dead node as unreachable | It used its peers' states only in its first two seconds | It also does when all of them have declared the node dead. |
+| `test/recovery` paused a build that had ended | Its program ran for 2 s | The traffic lasts until the test has injected its fault, and then for the former 1,800 requests. |
+| 1,025 Raft commands timed out, twice | Each waited for a sync of the shared disk. Alone, the test took 16 s there and 7 s in `/dev/shm`. | The followers do not sync. The timeout and the stall of the leader are unchanged. |
+| An old build directory had work to do, as `nobody` | Its state names the compiler, libraries and `PATH` of the machine that wrote it | The test hides those entries. |
+| An in-place command had a descriptor that a plain child lacked | The test had inherited descriptor 10. Go's `ForkExec` can overwrite the descriptor above the highest one that it passes (from reading). | The test passes none on. An in-place command can lose a high descriptor in the same way. |
+| No command was ever held in state D | An exiting process was taken for a frozen one (from reading) | The setup checks the cgroup. |
+| The `Command` scope of a thread was empty; an upload was aborted | A partial stop, and a stall of 3 s (both from reading) | The tests refresh the stop, and repeat the upload, as a client does. |
+
+Three tests that bound the number of partial or split stops failed at load averages above 200, and passed unchanged in the second run: `TestStopsAreCompleteDespitePacketLoss`,
+`TestCongestedStorms` and the Lua build of `test/clients`. So did `TestFailoverRightAfterStopped`, whose stop was replaced; that cause is not established. None is in the quick set.
