@@ -58,7 +58,7 @@ since the engine must not hear of it while a debugger can still restart the thre
 A test is different: its evidence is on the node, and a second run would hide a flaky crash. Its failure stands unless it has used the network or needs a fixture. The first version repeated every failure once any fixture had run, which hid such crashes.
 GLib's suite found that tracing changes what `waitid` returns after a `poll` of a pidfd: 17 of its 336 tests failed only on nodes.
 After that fix, 329 ran on nodes, and the four failures were those of `meson test`. libgit2's `offline`, which makes little but file system calls, took 125 s under `ctest` and had not ended on a node after six minutes,
-at a load above 100 and with the lower priority of commands; it was killed, and the cause was not separated.
+at a load above 100 and with the lower priority of commands; [the test runner](test-runner.md#a-test-of-file-system-calls) has the cause.
 
 A client that loses its pool at first always finished the build alone. That resumed a stopped build, and repeated the local commands that it had killed. It now does so only if nothing was stopped, debugged or running on it.
 
