@@ -83,3 +83,4 @@ Each run is `nobody` on two cores in a new clone, with only the README's example
 | Quick set | Time | Processor time | Result |
 |---|---|---|---|
 | With `dap` and `ninjapool` | 508 s | 827 s, of which the simulation 162 s | Passed |
+| Without them, and without two slow unit tests (d1b5d27) | 421 s | 769 s | Passed. The load fell to 9 during the run. |
