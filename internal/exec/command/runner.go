@@ -145,11 +145,11 @@ func (r *Runner) GetFreeSlots() int {
 	return r.slots.getFreeCount()
 }
 
-// SetFreeMemoryShare takes the part of the node's memory that is available, from 0 to 1. A light user needs a slot's worth of it to pass others.
+// SetFreeMemoryShare takes the part of the node's memory that is available, from 0 to 1. A light user needs a slot's worth of it for each extra slot.
 func (r *Runner) SetFreeMemoryShare(share float64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.slots.hasExtraSlot = share*float64(r.slots.capacity+1) >= 1
+	r.slots.extraSlotCount = min(int(share*float64(r.slots.capacity+1)), maxExtraSlotCount)
 }
 
 // Close closes every group, and waits until all commands and supervisors have exited.

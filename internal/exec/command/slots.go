@@ -25,8 +25,8 @@ type slotScheduler struct {
 	capacity     int
 	getTime      func() time.Time
 	lastSequence uint64
-	// hasExtraSlot is set while the node has the memory for one more command.
-	hasExtraSlot bool
+	// extraSlotCount is the number of further commands for which the node has the memory, up to maxExtraSlotCount.
+	extraSlotCount int
 	// accounts holds every account that uses or waits for a slot.
 	accounts map[*slotAccount]struct{}
 	users    map[string]*slotShare
@@ -122,8 +122,8 @@ func (s *slotScheduler) grantRequests() {
 	}
 	for request := s.findNextRequest(); request != nil; request = s.findNextRequest() {
 		account, capacity := request.account, s.capacity
-		if request.isPreferred = s.isLightUser(account); request.isPreferred && s.hasExtraSlot && request.count == 1 {
-			capacity += maxExtraSlotCount
+		if request.isPreferred = s.isLightUser(account); request.isPreferred && request.count == 1 {
+			capacity += s.extraSlotCount
 		}
 		if s.countActiveSlots()+request.count > capacity {
 			return

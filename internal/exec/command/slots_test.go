@@ -120,7 +120,7 @@ func TestLightUserPassesHeavyOnes(t *testing.T) {
 	require.False(t, isGranted(refused), "the node lacks the memory")
 	scheduler.releaseSlots(refused)
 
-	scheduler.hasExtraSlot = true
+	scheduler.extraSlotCount = maxExtraSlotCount
 	require.False(t, isGranted(scheduler.requestSlots(sibling, 1, 0)), "a new build of the same user does not pass")
 	passing := scheduler.requestSlots(light, 1, 0)
 	require.True(t, isGranted(passing) && passing.isPreferred)
@@ -144,7 +144,7 @@ func TestFrozenTimeIsNotUsage(t *testing.T) {
 
 func TestSmallBuildPassesLargeOnesThatHaveJustBegun(t *testing.T) {
 	scheduler, advanceTime := newTimedScheduler(2)
-	scheduler.hasExtraSlot = true
+	scheduler.extraSlotCount = maxExtraSlotCount
 	for _, user := range []string{"a", "b", "c", "d", "e", "f"} {
 		scheduler.requestSlots(&slotAccount{user: user, nodeCount: 600}, 1, 0)
 	}
