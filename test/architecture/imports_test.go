@@ -83,6 +83,15 @@ func TestImportsFollowTheDirectories(t *testing.T) {
 	}
 }
 
+func TestOnlyTestsImportTestSupport(t *testing.T) {
+	for path, loaded := range loadPackages(t) {
+		for _, importPath := range loaded.Imports {
+			isTestSupport := strings.HasPrefix(importPath, internalPrefix) && strings.HasSuffix(importPath, "test")
+			assert.True(t, !isTestSupport || strings.HasSuffix(path, "test"), "%s imports %s", path, importPath)
+		}
+	}
+}
+
 func TestFrontEndsReachThePoolOnlyThroughTheDebugger(t *testing.T) {
 	packages := loadPackages(t)
 	for _, path := range []string{"debug/dap", "debug/terminal", "debug/htmlreport"} {
