@@ -189,9 +189,10 @@ func (s *Server) observeLocked(node *pathNode, parentAccess *directoryAccess, no
 	return node.fact
 }
 
+// isSameFact ignores the time of a link, which only a pending link has.
 func isSameFact(a, b *pb.FileFact) bool {
-	return a != nil && a.Kind == b.Kind && a.Permissions == b.Permissions && a.Size == b.Size && a.ModifiedNs == b.ModifiedNs &&
-		a.Text == b.Text && bytes.Equal(a.Proof, b.Proof)
+	return a != nil && a.Kind == b.Kind && a.Permissions == b.Permissions && a.Size == b.Size &&
+		(a.ModifiedNs == b.ModifiedNs || a.Kind == pb.FileKind_FILE_KIND_LINK) && a.Text == b.Text && bytes.Equal(a.Proof, b.Proof)
 }
 
 // replaceFact keeps the id of an equal fact, unless fact brings its content. It needs the lock of node.

@@ -55,6 +55,18 @@ func TestRacyFileIsHashedAgainAndNotRemembered(t *testing.T) {
 	require.NotEqual(t, first.Proof, second.Proof)
 }
 
+func TestInstalledLinkKeepsTheIDOfItsPendingFact(t *testing.T) {
+	config := newTestConfig(t)
+	server, path := NewServer(config), config.Roots[0]+"/link"
+	change := &pb.FileFact{Path: path, Kind: pb.FileKind_FILE_KIND_LINK, Text: "target", ModifiedNs: time.Now().UnixNano()}
+	server.AddPendingOutputs(&Verification{Changes: []*pb.FileFact{change}})
+	pending := queryFact(t, server, path)
+	require.Equal(t, "target", pending.Text)
+	require.NoError(t, os.Symlink("target", path))
+	server.MarkInstalled(path)
+	require.Equal(t, pending.Id, queryFact(t, server, path).Id)
+}
+
 func TestDigestsAreRememberedByStatus(t *testing.T) {
 	config := newTestConfig(t)
 	path := config.Roots[0] + "/file"
