@@ -159,6 +159,8 @@ func NewCommand(ctx context.Context, arguments ...string) *exec.Cmd {
 // RunCommand runs command to its end.
 func RunCommand(t testing.TB, command *exec.Cmd) Result {
 	t.Helper()
+	// An expiry fails the test, and a busy host can take seconds to deliver the end of the output.
+	command.WaitDelay = 30 * time.Second
 	var stdout, stderr bytes.Buffer
 	command.Stdout, command.Stderr = &stdout, &stderr
 	if err := command.Run(); err != nil {

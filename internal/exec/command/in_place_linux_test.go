@@ -94,8 +94,9 @@ func TestInPlaceCommandHasStateOfPlainChild(t *testing.T) {
 	// Whether a descriptor that this process has inherited survives os/exec depends on the numbers of its other descriptors.
 	require.NoError(t, unix.CloseRange(3, math.MaxInt32, unix.CLOSE_RANGE_CLOEXEC))
 	runInPlaceForFreezers(t, func(t *testing.T, group *Group) {
-		client := newClient(t, prelude+`exec nice -n 3 "$@"`, group.runner.GetFreezer(), "", script)
-		plain := newClient(t, prelude+`exec nice -n 3 /bin/sh -c "$4"`, "", "", script)
+		// As under Ninja, a command has the default actions of these signals even if the test runs under nohup.
+		client := newClient(t, prelude+`exec env --default-signal=HUP,INT,TERM nice -n 3 "$@"`, group.runner.GetFreezer(), "", script)
+		plain := newClient(t, prelude+`exec env --default-signal=HUP,INT,TERM nice -n 3 /bin/sh -c "$4"`, "", "", script)
 		plain.Dir = client.Dir
 		expected, err := plain.Output()
 		require.NoError(t, err)
