@@ -70,7 +70,6 @@ The lower bound of `bench makespan` is not reachable without knowing durations. 
 
 So about 0.15 of the measured 1.18 to 1.31 belongs to the small graph, and an order from the joins would gain at most 0.05. It was not built.
 
-## Fair shares as they work today
+## Fair shares
 
-A free slot goes to the user who has the fewest running commands on that node and, among those, has used it least in the last minute or so. One user's builds share in the same way.
-A user who has had under a quarter of what the running users have had does not wait: the command takes one extra slot if memory is free, and runs at a higher priority. A stopped build's slots count as free.
+See [pool-scheduling](pool-scheduling.md#design).
