@@ -264,3 +264,9 @@ Two runs of the long tests and one of the race detector shared the host with oth
 
 Three tests that bound the number of partial or split stops failed at load averages above 200, and passed unchanged in the second run: `TestStopsAreCompleteDespitePacketLoss`,
 `TestCongestedStorms` and the Lua build of `test/clients`. So did `TestFailoverRightAfterStopped`, whose stop was replaced; that cause is not established. None is in the quick set.
+
+## A node that did not return from `SIGSTOP`
+
+`TestTrafficUnderFaults` failed once, at 074e3cf, while two whole CI runs shared the host. A node was stopped for 6 s as a stop began, and after `SIGCONT` it did not answer `/healthz` for three minutes.
+It logged nothing, although a node that wakes reports its closed sessions. So its process was dead or hung as a whole. The kernel logged no kill for lack of memory.
+The same seed then passed three times, and so did 84 repetitions of that fault alone. The cause is unknown. The harness should print the state of such a process and send it `SIGQUIT`.
