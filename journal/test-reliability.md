@@ -269,4 +269,7 @@ Three tests that bound the number of partial or split stops failed at load avera
 
 `TestTrafficUnderFaults` failed once, at 074e3cf, while two whole CI runs shared the host. A node was stopped for 6 s as a stop began, and after `SIGCONT` it did not answer `/healthz` for three minutes.
 It logged nothing, although a node that wakes reports its closed sessions. So its process was dead or hung as a whole. The kernel logged no kill for lack of memory.
-The same seed then passed three times, and so did 84 repetitions of that fault alone. The cause is unknown. The harness should print the state of such a process and send it `SIGQUIT`.
+The same seed then passed three times, and so did 84 repetitions of that fault alone. 
+In the next run of `test_go`, on an otherwise idle host, the same happened to a node after a short stall, and apparently to the stopped owner in `TestOwnerThatWasDeclaredDeadOutlivesItsBackup`.
+Both failing runs were background jobs of a shell that had exited. A run in a session of its own and under `nohup`, at 4d7c2e9, passed both tests. The cause is unknown.
+Two suspects are the `SIGHUP` that the kernel sends to an orphaned process group with a stopped member, and a test or cleanup that signals stopped processes of its session. The harness should print the state of such a process and send it `SIGQUIT`.
