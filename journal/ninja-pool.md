@@ -11,14 +11,14 @@ Now the client is Ninja, and this entry is about what the pool adds to it.
 
 ## Which commands are understood
 
-`remotecommand` parses a command with `mvdan.cc/sh`, and accepts a short list of constructs and programs. Any doubt means that the command runs on the client, which is always right.
+`commandclassifier` parses a command with `mvdan.cc/sh`, and accepts a short list of constructs and programs. Any doubt means that the command runs on the client, which is always right.
 
 - **A name is not enough.** A file called `gcc` must be an ELF program, because Nix's and MPI's wrappers are scripts that read other variables. A link to `ccache` is replaced by the compiler behind it.
 - **Utilities count only beside a tool.** `rm -f`, `cmp` and `cmake -E` are accepted with the options that CMake, Meson and GN use. Alone they gain nothing on a node.
 - **`ar` is asked for its default.** Whether it writes times depends on how binutils was configured, so the client runs `ar --help` once.
 - **`PWD` is forwarded if it names the build directory through a link,** because GCC writes that spelling into debug information.
 
-A command of 1.1 KB takes 47 to 72 µs, half of it in the parser (`go test -bench . ./internal/build/remotecommand`). For 100,000 ready edges that would delay the first start by 5 s, since the engine chooses
+A command of 1.1 KB takes 47 to 72 µs, half of it in the parser (`go test -bench . ./internal/build/commandclassifier`). For 100,000 ready edges that would delay the first start by 5 s, since the engine chooses
 queues on one goroutine. After 16 understood commands of a rule in a row, the next are therefore only assumed to be remote, and are parsed on their own goroutines. A wrong guess costs a change of queue.
 
 ## What passes through main

@@ -9,9 +9,9 @@ import (
 
 	"allstop/internal/base/pb"
 	"allstop/internal/base/safetext"
+	"allstop/internal/build/commandclassifier"
 	"allstop/internal/build/ninjabuild"
-	"allstop/internal/build/poolexecutor"
-	"allstop/internal/build/remotecommand"
+	"allstop/internal/build/remotecompile"
 	"allstop/internal/client"
 	"allstop/internal/debug/debugger"
 )
@@ -34,7 +34,7 @@ func (app *application) runNinjaBuild(ctx context.Context, flags *ninjaFlags) (n
 	defer func() { link.closePool() }()
 	config := link.newConfig(ctx, func(status *pb.BuildStatus) error { return app.reportSubmission(flags, status) })
 	config.Labels, config.Workspaces = flags.labels, flags.workspaces
-	executor := poolexecutor.NewNinjaExecutor(options, poolexecutor.NinjaConfig{
+	executor := remotecompile.NewExecutor(options, remotecompile.Config{
 		Config: config, RemotePatterns: flags.remotePatterns, IgnoresCache: flags.ignoresCache, CapturesConsole: flags.isBackgroundCopy,
 		DownloadsTargetsOnly: flags.downloadsTargetsOnly, LogsOutput: true,
 	})
@@ -47,7 +47,7 @@ func (app *application) runNinjaBuild(ctx context.Context, flags *ninjaFlags) (n
 	return summary, status, explainEarlyEnd(err, status)
 }
 
-func (app *application) printNinjaSummary(status *pb.BuildStatus, summary poolexecutor.Summary) {
+func (app *application) printNinjaSummary(status *pb.BuildStatus, summary remotecompile.Summary) {
 	if status.End == nil {
 		return
 	}
@@ -62,7 +62,7 @@ func (app *application) printNinjaSummary(status *pb.BuildStatus, summary poolex
 }
 
 // describeLocalPrograms names the programs that have taken the most time on the client, and the lines that would move them to the pool.
-func describeLocalPrograms(buildID string, programs []poolexecutor.LocalProgram) string {
+func describeLocalPrograms(buildID string, programs []remotecompile.LocalProgram) string {
 	var rows, patterns []string
 	for _, program := range programs[:min(len(programs), shownProgramCount)] {
 		if program.Duration < minShownLocalDuration {
@@ -85,7 +85,7 @@ func describeLocalPrograms(buildID string, programs []poolexecutor.LocalProgram)
 	text := fmt.Sprintf("%s: the longest commands on this machine:\n%s\n", buildID, strings.Join(rows, "\n"))
 	if len(patterns) > 0 {
 		text += fmt.Sprintf("%s: if a program depends only on its arguments and files, its line in %s moves it to the pool:\n%s\n",
-			buildID, remotecommand.PatternFileName, strings.Join(patterns, "\n"))
+			buildID, commandclassifier.PatternFileName, strings.Join(patterns, "\n"))
 	}
 	return text
 }

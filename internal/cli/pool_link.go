@@ -9,7 +9,7 @@ import (
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
-	"allstop/internal/build/poolexecutor"
+	"allstop/internal/build/poolsession"
 	"allstop/internal/client"
 	"allstop/internal/threads/trace"
 )
@@ -30,8 +30,8 @@ func (app *application) newPoolLink(flags *poolFlags, namesBuild bool) *poolLink
 }
 
 // newConfig returns the part of a configuration that concerns the pool. onSubmit gets the build before any thread starts.
-func (l *poolLink) newConfig(ctx context.Context, onSubmit func(*pb.BuildStatus) error) poolexecutor.Config {
-	return poolexecutor.Config{
+func (l *poolLink) newConfig(ctx context.Context, onSubmit func(*pb.BuildStatus) error) poolsession.Config {
+	return poolsession.Config{
 		Options: &pb.BuildOptions{MaxNodes: l.flags.maxNodeCount}, Notices: l.app.Stderr,
 		OpenPool: func(ctx context.Context) (*client.Client, error) {
 			pool, closePool, err := l.app.openPool(ctx, l.flags.nodeCount)
@@ -71,7 +71,7 @@ func (app *application) watchConditions(ctx context.Context, pool *client.Client
 
 // explainEarlyEnd adds to err, the outcome of an executor's work, why its build has failed on the pool before that was done.
 func explainEarlyEnd(err error, status *pb.BuildStatus) error {
-	if errors.Is(err, poolexecutor.ErrBuildEnded) && status.GetState() == pb.BuildState_BUILD_STATE_FAILED {
+	if errors.Is(err, poolsession.ErrBuildEnded) && status.GetState() == pb.BuildState_BUILD_STATE_FAILED {
 		return withExitCode(exitBuildFailed, fmt.Errorf("%w: %s", err, status.End.GetError()))
 	}
 	return err

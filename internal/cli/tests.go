@@ -15,7 +15,7 @@ import (
 
 	"allstop/internal/base/pb"
 	"allstop/internal/build/ninjabuild"
-	"allstop/internal/build/poolexecutor"
+	"allstop/internal/build/remotesuite"
 	"allstop/internal/build/testsuite"
 	"allstop/internal/client"
 )
@@ -141,7 +141,7 @@ func (app *application) runTestSuite(ctx context.Context, flags *testFlags, suit
 		defer func() { link.closePool() }()
 		config := link.newConfig(ctx, func(status *pb.BuildStatus) error { return app.reportSubmission(&flags.ninjaFlags, status) })
 		config.Labels, config.Workspaces, config.Variables, config.Explains = flags.labels, flags.workspaces, flags.options.Env, flags.options.Explains
-		executor := poolexecutor.NewTestExecutor(config)
+		executor := remotesuite.NewExecutor(config)
 		results, err := testsuite.RunSuite(ctx, suite, executor, options)
 		if link.stopWatching(); !errors.Is(err, ninjabuild.ErrUnavailable) {
 			if slices.ContainsFunc(results, func(r *testsuite.Result) bool { return r.Status == testsuite.StatusFailed && r.GetLastRun().Node != "" }) {

@@ -14,7 +14,9 @@ import (
 
 	"allstop/internal/base/pb"
 	"allstop/internal/build/ninjabuild"
-	"allstop/internal/build/poolexecutor"
+	"allstop/internal/build/poolsession"
+	"allstop/internal/build/remotecompile"
+	"allstop/internal/build/remotesuite"
 	"allstop/internal/build/testsuite"
 	"allstop/internal/client"
 )
@@ -43,7 +45,7 @@ func (s *Session) submitClientBuild(ctx context.Context, submission client.Submi
 	}
 	pool.AnnounceWaits(announce)
 	submitted, finished := make(chan struct{}), make(chan struct{})
-	config := poolexecutor.Config{
+	config := poolsession.Config{
 		OpenPool: func(context.Context) (*client.Client, error) { return pool, nil },
 		Options:  cmp.Or(proto.CloneOf(submission.Options), &pb.BuildOptions{}), Notices: &announcementWriter{announce},
 		OnSubmit: func(status *pb.BuildStatus, program *pb.Program) error {
@@ -82,7 +84,7 @@ func (s *Session) submitClientBuild(ctx context.Context, submission client.Submi
 	s.clientFinished = finished
 	return func(event Event) {
 		if event.Kind == EventEnded {
-			if <-finished; clientErr != nil && !errors.Is(clientErr, poolexecutor.ErrBuildEnded) {
+			if <-finished; clientErr != nil && !errors.Is(clientErr, poolsession.ErrBuildEnded) {
 				handle(Event{Kind: EventNotice, Text: "The client has stopped the build: " + clientErr.Error()})
 			}
 		}
@@ -91,12 +93,12 @@ func (s *Session) submitClientBuild(ctx context.Context, submission client.Submi
 }
 
 // runNinja returns nil if edges have failed, which the build reports itself.
-func runNinja(ctx context.Context, submission client.Submission, config poolexecutor.Config) error {
+func runNinja(ctx context.Context, submission client.Submission, config poolsession.Config) error {
 	options := ninjabuild.Options{
 		Directory: filepath.Dir(submission.File), File: filepath.Base(submission.File), Targets: submission.Targets, FailureLimit: 1,
 		Stdout: config.Notices, Stderr: config.Notices,
 	}
-	_, err := ninjabuild.RunBuild(ctx, options, poolexecutor.NewNinjaExecutor(options, poolexecutor.NinjaConfig{
+	_, err := ninjabuild.RunBuild(ctx, options, remotecompile.NewExecutor(options, remotecompile.Config{
 		Config: config, IsLocalOnly: submission.IsPoolTemporary, CapturesConsole: true,
 	}))
 	_, isInputError := errors.AsType[*ninjabuild.InputError](err)
@@ -109,13 +111,13 @@ func runNinja(ctx context.Context, submission client.Submission, config poolexec
 }
 
 // runTests is runNinja for the tests whose names match one of submission.Targets, or for all.
-func runTests(ctx context.Context, submission client.Submission, config poolexecutor.Config) error {
+func runTests(ctx context.Context, submission client.Submission, config poolsession.Config) error {
 	suite, err := testsuite.LoadSuite(ctx, testsuite.Selection{Directory: submission.File, Pattern: strings.Join(submission.Targets, "|")})
 	if err != nil {
 		return &client.ProgramError{Err: err}
 	}
 	startTime, resultCount := time.Now(), 0
-	results, err := testsuite.RunSuite(ctx, suite, poolexecutor.NewTestExecutor(config), testsuite.Options{HandleResult: func(result *testsuite.Result) {
+	results, err := testsuite.RunSuite(ctx, suite, remotesuite.NewExecutor(config), testsuite.Options{HandleResult: func(result *testsuite.Result) {
 		resultCount++
 		_, _ = io.WriteString(config.Notices, testsuite.FormatResult(result, resultCount, len(suite.Tests)))
 	}})

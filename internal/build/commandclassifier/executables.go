@@ -1,0 +1,89 @@
+package commandclassifier
+
+import (
+	"debug/elf"
+	"io"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// compilerCaches run the compiler in their first argument, or the one that they are named after, and give its result.
+var compilerCaches = []string{"ccache", "sccache", "buildcache", "distcc", "icecc"}
+
+// executable is what a program's word refers to on the user's machine.
+type executable struct {
+	// path is absolute. It leads to the real compiler if the word names a link to a compiler cache.
+	path         string
+	replacesLink bool
+	// targetName is the name of the file after all links.
+	targetName string
+	isBinary   bool
+	// writesNoTimes runs an archiver to ask for its default.
+	writesNoTimes func() bool
+}
+
+// findExecutable returns nil if program does not exist.
+func (a *analysis) findExecutable(program string) *executable {
+	if strings.Contains(program, "/") {
+		program = a.resolvePath(program)
+	}
+	if known, found := a.executables.Load(program); found {
+		return known.(*executable)
+	}
+	var candidates []string
+	if path.IsAbs(program) {
+		candidates = []string{program}
+	}
+	for _, directory := range filepath.SplitList(a.variables["PATH"]) {
+		candidates = append(candidates, path.Join(a.resolvePath(directory), path.Base(program)))
+	}
+	replacesLink := false
+	for _, candidate := range candidates {
+		found := examineExecutable(candidate)
+		switch {
+		case found == nil && candidate == program:
+			return nil
+		case found == nil:
+		case slices.Contains(compilerCaches, found.targetName) && found.targetName != path.Base(program):
+			replacesLink = true
+		default:
+			found.replacesLink = replacesLink
+			known, _ := a.executables.LoadOrStore(program, found)
+			return known.(*executable)
+		}
+	}
+	return nil
+}
+
+// deterministicDefault matches the line in which GNU ar and ranlib describe their option D, if that is the default.
+var deterministicDefault = regexp.MustCompile(`(?i)use zero for .*\(default\)`)
+
+func examineExecutable(executablePath string) *executable {
+	info, err := os.Stat(executablePath)
+	if err != nil || !info.Mode().IsRegular() || info.Mode()&0o111 == 0 {
+		return nil
+	}
+	target, _ := filepath.EvalSymlinks(executablePath) // Stat has followed the links.
+	found := &executable{path: executablePath, targetName: path.Base(target)}
+	if file, err := os.Open(executablePath); err == nil {
+		defer file.Close()
+		magic, _ := io.ReadAll(io.LimitReader(file, int64(len(elf.ELFMAG)))) // An unreadable file is no binary.
+		found.isBinary = string(magic) == elf.ELFMAG
+	}
+	found.writesNoTimes = sync.OnceValue(func() bool {
+		if strings.Contains(found.targetName, "llvm") {
+			return true
+		}
+		query := exec.Command(executablePath, "--help")
+		query.Env = append(os.Environ(), "LC_ALL=C")
+		help, _ := query.CombinedOutput() // Only the text counts.
+		return deterministicDefault.Match(help)
+	})
+	return found
+}

@@ -1,0 +1,46 @@
+package commandclassifier
+
+import (
+	"maps"
+	"os"
+	"slices"
+	"strings"
+)
+
+// ForwardedVariables are those of the user's environment that reach the pool: all that select or configure the understood programs.
+// Others may hold secrets, or differ in every shell.
+var ForwardedVariables = []string{
+	"PATH", "LANG", "LANGUAGE", "LC_ALL", "LC_COLLATE", "LC_CTYPE", "LC_MESSAGES", "LC_NUMERIC", "LC_TIME", "TZ", "SOURCE_DATE_EPOCH",
+	"CPATH", "C_INCLUDE_PATH", "CPLUS_INCLUDE_PATH", "OBJC_INCLUDE_PATH", "OBJCPLUS_INCLUDE_PATH", "LIBRARY_PATH", "COMPILER_PATH",
+	"GCC_EXEC_PREFIX", "GCC_COLORS", "GCC_URLS", "GCC_COMPARE_DEBUG", "GCC_EXTRA_DIAGNOSTIC_OUTPUT", "CLANG_NO_DEFAULT_CONFIG", "SDKROOT",
+	"LD_LIBRARY_PATH", "LD_RUN_PATH", "LDEMULATION", "GNUTARGET", "COLLECT_NO_DEMANGLE", "POSIXLY_CORRECT",
+	"PKG_CONFIG_PATH", "PYTHONPATH", "PERL5LIB",
+}
+
+// UnsupportedVariables add code or flags to a compiler, or make all compilers append to one file. While one is set, no command is understood.
+var UnsupportedVariables = []string{"LD_PRELOAD", "LD_AUDIT", "CCC_OVERRIDE_OPTIONS", "DEPENDENCIES_OUTPUT", "SUNPRO_DEPENDENCIES"}
+
+// SelectVariables returns the environment of remote commands, and the reason if there can be none.
+func SelectVariables(config Config) (variables map[string]string, problem string) {
+	// Python's bytecode would be an undeclared output of whichever edge comes first, and an input of all others.
+	variables = map[string]string{"PYTHONDONTWRITEBYTECODE": "1"}
+	for _, assignment := range config.Environment {
+		switch name, value, _ := strings.Cut(assignment, "="); {
+		case slices.Contains(ForwardedVariables, name):
+			variables[name] = value
+		case slices.Contains(UnsupportedVariables, name) && value != "":
+			problem = name + " is set"
+		case name == "PWD" && value != config.Directory && isSameFile(value, config.Directory):
+			// Compilers write this spelling of the directory into debug information.
+			variables[name] = value
+		}
+	}
+	maps.Copy(variables, config.AddedVariables)
+	return variables, problem
+}
+
+func isSameFile(firstPath, secondPath string) bool {
+	first, firstErr := os.Stat(firstPath)
+	second, secondErr := os.Stat(secondPath)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
+}

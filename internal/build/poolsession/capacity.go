@@ -1,0 +1,95 @@
+package poolsession
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
+	"allstop/internal/client"
+	"allstop/internal/threads/shard"
+)
+
+const (
+	// minQueuedCount is the least number of jobs that wait on nodes, so that a free slot need not wait for the client.
+	minQueuedCount = 8
+	// maxExtraJobCount bounds the further jobs that a series of cache hits admits, since a hit takes no CPU slot.
+	maxExtraJobCount = 128
+	// poolRefreshInterval is how soon a build uses nodes that have joined.
+	poolRefreshInterval = 10 * time.Second
+)
+
+// Capacity decides how many remote jobs are in flight. The others wait in the engine, where the critical path can overtake them.
+// It is safe for concurrent use.
+type Capacity struct {
+	labels       map[string]string
+	maxNodeCount int
+
+	mutex         sync.Mutex
+	size          PoolSize
+	extraJobCount int
+}
+
+// PoolSize describes the nodes that a build can use.
+type PoolSize struct{ nodeCount, SlotCount, MaxSlotCount int }
+
+// measurePool fails if no node can take a thread.
+func (c *Capacity) measurePool(ctx context.Context, pool *client.Client) error {
+	nodes, err := pool.ListNodes(ctx)
+	if err != nil {
+		return err
+	}
+	if len(c.labels) > 0 && !slices.ContainsFunc(nodes, func(node *pb.NodeStatus) bool { return shard.MatchNode(node.Record, c.labels) }) {
+		return &client.ProgramError{Err: fmt.Errorf("no node has the labels %s; `allstop nodes` lists those that exist", shard.FormatLabels(c.labels))}
+	}
+	var size PoolSize
+	for _, node := range nodes {
+		isUsable := node.Health != pb.NodeHealth_NODE_HEALTH_DEAD && !node.Record.Draining && shard.MatchNode(node.Record, c.labels)
+		if slotCount := int(node.Record.Slots); isUsable && (c.maxNodeCount == 0 || size.nodeCount < c.maxNodeCount) {
+			size = PoolSize{size.nodeCount + 1, size.SlotCount + slotCount, max(size.MaxSlotCount, slotCount)}
+		}
+	}
+	if size.nodeCount == 0 {
+		return status.Error(codes.Unavailable, "no node is alive")
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.size = size
+	return nil
+}
+
+// monitorPool returns when ctx ends.
+func (c *Capacity) monitorPool(ctx context.Context, pool *client.Client) {
+	for wakeup.SleepFor(ctx, poolRefreshInterval) {
+		_ = c.measurePool(ctx, pool) // The last size remains.
+	}
+}
+
+// GetSize returns the last measured size of the pool.
+func (c *Capacity) GetSize() PoolSize {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.size
+}
+
+// GetJobCount returns the number of remote jobs that should be in flight.
+func (c *Capacity) GetJobCount() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.size.SlotCount + max(c.size.SlotCount/4, minQueuedCount) + c.extraJobCount
+}
+
+// RecordRun admits more jobs after a cache hit, and resets their number after a miss.
+func (c *Capacity) RecordRun(isCached bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.extraJobCount = min(c.extraJobCount+2, maxExtraJobCount); !isCached {
+		c.extraJobCount = 0
+	}
+}

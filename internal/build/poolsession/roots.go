@@ -1,0 +1,94 @@
+package poolsession
+
+import (
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+
+	"allstop/internal/base/filetree"
+	"allstop/internal/build/commandclassifier"
+	"allstop/internal/language/ninja"
+)
+
+// projectFiles mark a directory of sources.
+var projectFiles = []string{"CMakeLists.txt", "meson.build", ".gn", commandclassifier.PatternFileName}
+
+// isSharedDirectory reports whether directory holds much more than one project.
+func isSharedDirectory(directory string) bool {
+	home, _ := os.UserHomeDir() // Without one, only the others count.
+	return slices.ContainsFunc([]string{"/", home, os.TempDir(), "/tmp", "/var/tmp", "/dev/shm", "/home", "/opt", "/usr/local"},
+		func(shared string) bool { return filetree.IsWithin(shared, directory) })
+}
+
+// FindRoots returns buildDirectory, and then addedDirectories and the top directories of the project that inputDirectories belong to.
+// One of those whose value is true counts even if it belongs to no project.
+func FindRoots(buildDirectory string, inputDirectories map[string]bool, addedDirectories []string) ([]string, error) {
+	var roots []string
+	for _, directory := range addedDirectories {
+		absolute, err := filepath.Abs(directory)
+		if err == nil {
+			absolute, err = filepath.EvalSymlinks(absolute)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read workspace: %w", err)
+		}
+		roots = append(roots, absolute)
+	}
+	tops, parent := map[string]string{}, path.Dir(buildDirectory)
+	for directory, hasSource := range inputDirectories {
+		if directory = ninja.ResolvePath(buildDirectory, directory); isSystemDirectory(directory) {
+			continue
+		}
+		top := findTopDirectory(directory, tops)
+		switch {
+		case top != "":
+		case !hasSource, filetree.IsWithin(directory, buildDirectory), isSharedDirectory(directory):
+			continue
+		case filetree.IsWithin(directory, parent) && !isSharedDirectory(parent):
+			top = parent
+		default:
+			top = directory
+		}
+		roots = append(roots, top)
+	}
+	slices.Sort(roots)
+	outermost := []string{buildDirectory}
+	for _, root := range slices.Compact(roots) {
+		root, err := filepath.EvalSymlinks(root)
+		if err == nil && !slices.ContainsFunc(outermost, func(outer string) bool { return filetree.IsWithin(root, outer) }) {
+			outermost = append(outermost, root)
+		}
+	}
+	return outermost, nil
+}
+
+func isSystemDirectory(directory string) bool {
+	return slices.ContainsFunc([]string{"/bin", "/dev", "/etc", "/lib", "/lib64", "/nix", "/proc", "/sys", "/usr/bin", "/usr/include", "/usr/lib", "/usr/share"},
+		func(system string) bool { return filetree.IsWithin(directory, system) })
+}
+
+// findTopDirectory returns the outermost of directory and its ancestors that has one of projectFiles, or "". tops caches its results.
+func findTopDirectory(directory string, tops map[string]string) string {
+	top, found := tops[directory]
+	if found || isSharedDirectory(directory) {
+		return top
+	}
+	if top = findTopDirectory(path.Dir(directory), tops); top == "" && slices.ContainsFunc(projectFiles, func(name string) bool {
+		_, err := os.Lstat(path.Join(directory, name))
+		return err == nil
+	}) {
+		top = directory
+	}
+	tops[directory] = top
+	return top
+}
+
+// ReadPatterns returns the remote programs that the files in roots name. The parent of the build directory counts as a directory of sources.
+func ReadPatterns(roots []string) ([]string, error) {
+	if parent := path.Dir(roots[0]); !isSharedDirectory(parent) && !slices.Contains(roots, parent) {
+		roots = append(slices.Clip(roots), parent)
+	}
+	return commandclassifier.ReadPatterns(roots...)
+}

@@ -1,0 +1,321 @@
+// Package poolsession runs the edges of a Ninja build, or the tests of a suite, as the threads of one build on the pool.
+//
+// The client stays in charge: ninjabuild or testsuite decides what runs, and threads.star only spawns what this package hands it.
+// A command runs on its thread's node if it can. The client accepts its result if all that it used is the same on the user's machine,
+// and outputdownload installs what it wrote. Any other command runs on the client. journal/ninja-pool.md has the reasons.
+package poolsession
+
+import (
+	"cmp"
+	"context"
+	_ "embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path"
+	"slices"
+	"sync"
+	"time"
+
+	"go.starlark.net/starlark"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/base/safetext"
+	"allstop/internal/build/ninjabuild"
+	"allstop/internal/build/outputdownload"
+	"allstop/internal/client"
+	"allstop/internal/client/clientagent"
+	"allstop/internal/client/userfiles"
+	"allstop/internal/exec/command"
+	"allstop/internal/language/interpreter"
+	"allstop/internal/language/ninja"
+	"allstop/internal/store/artifact"
+)
+
+//go:embed threads.star
+var programSource []byte
+
+const (
+	programFile = "threads.star"
+	// stateDirectory is in the build directory.
+	stateDirectory = ".allstop"
+	// killTimeout bounds the wait for the pool to end an interrupted build. It ends a build whose client has gone in any case.
+	killTimeout = 10 * time.Second
+)
+
+// ErrBuildEnded means that the build has ended on the pool before its work, as after `allstop kill`. Its status has the reason.
+var ErrBuildEnded = errors.New("the build has ended on the pool")
+
+// Config describes one invocation.
+type Config struct {
+	// OpenPool is called at most once, when there is work. The caller closes the client.
+	OpenPool func(ctx context.Context) (*client.Client, error)
+	// Options may be nil. A build with a debug session does not go on without its pool.
+	Options *pb.BuildOptions
+	// Labels selects the nodes.
+	Labels map[string]string
+	// Workspaces lists further directories of the project.
+	Workspaces []string
+	// Variables are set for all commands, and so reach the nodes.
+	Variables map[string]string
+	// Notices receives whole lines for the user. With Explains, those say where each command runs, and why.
+	Notices  io.Writer
+	Explains bool
+	// OnSubmit may be nil. It gets the build before any thread starts, and its error ends the build.
+	OnSubmit func(status *pb.BuildStatus, program *pb.Program) error
+}
+
+// Session is one build on the pool, with this process as its client. It is safe for concurrent use between StartBuild and EndBuild.
+type Session struct {
+	Config Config
+	// Directory is the build directory.
+	Directory  string
+	dispatcher *dispatcher
+	Capacity   *Capacity
+	Clock      *BuildClock
+
+	pool, downloadPool *client.Client
+	runner             *command.Runner
+	agent              *clientagent.Agent
+	Files              *userfiles.Server
+	Writes             *outputdownload.WriteTable
+	Staging            *outputdownload.StagingArea
+	downloader         *client.Downloader
+	// While commands run, only abortBuild uses Status.
+	Status *pb.BuildStatus
+	id     ids.Build
+	// Background ends, and its goroutines are awaited, in EndBuild.
+	Background       context.Context
+	cancelBackground context.CancelFunc
+	Goroutines       sync.WaitGroup
+
+	abortion sync.Once
+}
+
+// BuildDescription is what a session submits.
+type BuildDescription struct {
+	// Roots are as in userfiles.Config, and Outputs as for userfiles.Server.ExpectOutputs.
+	Roots, Outputs []string
+	// Variables is the environment of a remote step that has none of its own.
+	Variables map[string]string
+	// EntryFunction is that of threads.star with which the threads start.
+	EntryFunction string
+	// DescribeTargets adds the files of its table to workspace.
+	DescribeTargets func(workspace *Upload) (*pb.TargetTable, error)
+}
+
+// New returns a session for the build directory at directory. StartBuild connects it.
+func New(config Config, directory string) *Session {
+	return &Session{
+		Config: config, Directory: directory, dispatcher: newDispatcher(), Clock: newBuildClock(),
+		Capacity: &Capacity{labels: config.Labels, maxNodeCount: int(config.Options.GetMaxNodes())},
+	}
+}
+
+func (s *Session) getStatePath(name string) string {
+	return path.Join(s.Directory, stateDirectory, name)
+}
+
+// ResolvePath returns the absolute path of name, which may be relative to the build directory.
+func (s *Session) ResolvePath(name string) string { return ninja.ResolvePath(s.Directory, name) }
+
+// PrintNotice writes a line to Config.Notices, and waits first while the build is stopped. It must not be called inside an effect.
+func (s *Session) PrintNotice(ctx context.Context, format string, arguments ...any) {
+	// Only the end of ctx suppresses the line.
+	_ = s.RunEffect(ctx, func() { fmt.Fprintln(s.Config.Notices, safetext.EscapeLine(fmt.Sprintf(format, arguments...))) })
+}
+
+// RunEffect calls effect, and waits first while the build is stopped.
+func (s *Session) RunEffect(ctx context.Context, effect func()) error {
+	return s.agent.RunEffect(ctx, effect)
+}
+
+// StartBuild submits the build and joins it. Its error wraps ninjabuild.ErrUnavailable if the work should go on without the pool.
+func (s *Session) StartBuild(ctx context.Context, description BuildDescription) error {
+	runner, err := command.NewInPlaceRunner(command.FreezerAuto)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ninjabuild.ErrUnavailable, err)
+	}
+	if s.pool, err = s.Config.OpenPool(ctx); err != nil {
+		runner.Close()
+		return err
+	}
+	var submission *client.PreparedBuild
+	var preparation errgroup.Group
+	preparation.Go(func() (err error) {
+		submission, err = s.prepareSubmission(description)
+		return err
+	})
+	preparation.Go(func() error {
+		s.openFiles(description)
+		return s.Staging.CreateDirectory()
+	})
+	err = s.Capacity.measurePool(ctx, s.pool)
+	if preparationErr := preparation.Wait(); preparationErr != nil {
+		err = &client.ProgramError{Err: preparationErr}
+	}
+	if err == nil {
+		err = s.submitBuild(ctx, submission, runner)
+	}
+	if s.runner = runner; err == nil {
+		return nil
+	}
+	runner.Close()
+	if status.Code(err) == codes.Unavailable && s.Config.Options.GetDebugSession() == "" {
+		err = fmt.Errorf("%w: %w", ninjabuild.ErrUnavailable, err)
+	}
+	return errors.Join(err, s.closeFiles())
+}
+
+func (s *Session) prepareSubmission(description BuildDescription) (*client.PreparedBuild, error) {
+	program, err := interpreter.CompileProgram(programFile, func(string) ([]byte, error) { return programSource, nil })
+	if err != nil {
+		return nil, err
+	}
+	labels := map[string]string{}
+	maps.Copy(labels, s.Config.Labels)
+	settings, err := json.Marshal(map[string]any{
+		"directory": s.Directory, "env": description.Variables, "labels": labels, "entry_function": description.EntryFunction,
+	})
+	if err != nil {
+		return nil, err
+	}
+	workspace := &Upload{}
+	table, err := description.DescribeTargets(workspace)
+	if err != nil {
+		return nil, err
+	}
+	table.FormatVersion = targetTableVersion
+	encodedTable, err := table.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	program.Params = map[string]string{"settings": string(settings)}
+	program.TargetMap = &pb.TargetMap{
+		Directory: FormatName(s.Directory), EntryFunction: description.EntryFunction, Table: workspace.addContent("targets", encodedTable),
+	}
+	submission := client.NewPreparedBuild(program, s.Directory, workspace)
+	submission.Options = cmp.Or(proto.CloneOf(s.Config.Options), submission.Options)
+	return submission, nil
+}
+
+func (s *Session) openFiles(description BuildDescription) {
+	config := userfiles.Config{
+		User: s.pool.GetIdentity().Name, Roots: description.Roots, StatePath: s.getStatePath("files"),
+		Upload: func(ctx context.Context, sources []artifact.Source) ([]*pb.ArtifactRef, error) {
+			return s.pool.UploadInputs(ctx, s.id, sources)
+		},
+	}
+	if directory, err := os.UserCacheDir(); err == nil {
+		config.SharedStatePath = path.Join(directory, "allstop", "files")
+	}
+	s.Files = userfiles.NewServer(config)
+	s.Files.ExpectOutputs(description.Outputs)
+	s.Writes, s.Staging = outputdownload.NewWriteTable(s.Files), outputdownload.NewStagingArea(s.getStatePath("staging"))
+}
+
+func (s *Session) closeFiles() error {
+	return errors.Join(s.Files.Close(), s.Staging.RemoveDirectory())
+}
+
+func (s *Session) submitBuild(ctx context.Context, submission *client.PreparedBuild, runner *command.Runner) (err error) {
+	// Uploads are urgent, and must not wait behind downloads in the buffers of a connection.
+	if s.downloadPool, err = s.pool.Clone(); err != nil {
+		return err
+	}
+	s.agent, err = clientagent.New(clientagent.Config{
+		Pool: s.pool, Commands: runner.NewGroup(s.Directory),
+		HandleCall: s.dispatcher.handleCall, HandleThreadEnd: s.dispatcher.handleThreadEnd, HandleQuery: s.Files.AnswerQuery,
+	})
+	if err != nil {
+		return err
+	}
+	submission.Options.ClientKeyDigest = s.agent.GetKeyDigest()
+	submission.Options.MaxNodes = cmp.Or(submission.Options.MaxNodes, uint32(s.Capacity.GetSize().nodeCount))
+	if s.Status, err = s.pool.SubmitBuild(ctx, submission); err != nil {
+		s.agent.Close()
+		return err
+	}
+	s.id = s.Status.Build
+	s.agent.JoinBuild(s.id)
+	if s.Config.OnSubmit != nil {
+		if err := s.Config.OnSubmit(s.Status, submission.Program); err != nil {
+			s.abortBuild(ctx)
+			return err
+		}
+	}
+	s.Background, s.cancelBackground = context.WithCancel(context.WithoutCancel(ctx))
+	s.downloader = s.downloadPool.NewDownloader(s.Background, s.id)
+	s.Goroutines.Go(func() { s.Capacity.monitorPool(s.Background, s.pool) })
+	s.Goroutines.Go(func() { s.Clock.monitorGate(s.Background, s.agent) })
+	return nil
+}
+
+// BuildOutcome is how main ends: with Failure unless that is empty, and otherwise with Result. The threads that have failed make the
+// build fail in any case, so that it keeps their cut.
+type BuildOutcome struct {
+	Result  map[string]int
+	Failure string
+}
+
+// EndBuild follows a successful StartBuild, once no task is in progress. It kills the build if outcome is nil.
+func (s *Session) EndBuild(ctx context.Context, outcome *BuildOutcome) error {
+	s.cancelBackground()
+	s.Goroutines.Wait()
+	s.downloadPool.Close()
+	var cleanup errgroup.Group
+	cleanup.Go(s.closeFiles)
+	if outcome != nil && s.agent.Err() == nil {
+		result := starlark.NewDict(len(outcome.Result))
+		for _, name := range slices.Backward(slices.Sorted(maps.Keys(outcome.Result))) {
+			_ = result.SetKey(starlark.String(name), starlark.MakeInt(outcome.Result[name])) // A string is hashable.
+		}
+		s.dispatcher.endMain(result, outcome.Failure)
+		// All files are on the disk, so the loss of the pool changes nothing now.
+		if status, err := s.pool.WatchBuild(ctx, &pb.WatchBuildRequest{Build: s.id, Follow: true}, nil); err == nil {
+			s.Status = status
+		}
+	}
+	s.abortBuild(ctx)
+	s.runner.Close()
+	return cleanup.Wait()
+}
+
+// abortBuild kills the build unless it has ended or its pool is lost, and closes the agent. The threads and commands stay as they are until
+// the pool has their cut. The local commands then get the signal that has ended ctx, as under Ninja.
+func (s *Session) abortBuild(ctx context.Context) {
+	s.abortion.Do(func() {
+		defer s.agent.Close()
+		if s.Status.End != nil || s.agent.Err() != nil {
+			return
+		}
+		s.agent.SetEndSignal(ninjabuild.GetInterruptSignal(ctx))
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), killTimeout)
+		defer cancel()
+		if status, err := s.pool.KillBuild(ctx, s.id); err == nil {
+			s.Status = status
+		}
+	})
+}
+
+// getAgentError returns what the end of the agent means for a task. Its channel Done must have closed.
+func (s *Session) getAgentError() error {
+	err := s.agent.Err()
+	if err != nil && s.agent.WasIdle() {
+		return &PoolLossError{err}
+	}
+	return cmp.Or(err, ErrBuildEnded)
+}
+
+// PoolLossError means that the client has been cut off from its build, and may finish the work alone.
+type PoolLossError struct{ error }
+
+func (e *PoolLossError) Unwrap() error { return e.error }

@@ -1,0 +1,210 @@
+package poolsession
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"go.starlark.net/starlark"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/wakeup"
+	"allstop/internal/build/outputdownload"
+	"allstop/internal/client/clientagent"
+	"allstop/internal/exec/command"
+)
+
+// errThreadEnded means that the thread of a task has ended without being told to.
+var errThreadEnded = errors.New("its thread has failed")
+
+// Task is one edge or test, over all the runs of its command.
+type Task struct {
+	*Session
+	name string
+	// listVariables returns the arguments of the entry function but the last, and about how many bytes they have.
+	listVariables func() (variables starlark.Tuple, size int)
+	// thread belongs to the task's goroutine. It is nil until the first step, and after the end of a thread.
+	thread *taskThread
+	// Straggling tells the task to start a second thread.
+	Straggling wakeup.Signal
+	Downloads  *outputdownload.Group
+}
+
+// NewTask returns a task without a thread. listVariables returns the arguments of the thread's entry function, and their size.
+func (s *Session) NewTask(name string, listVariables func() (starlark.Tuple, int)) *Task {
+	return &Task{Session: s, name: name, listVariables: listVariables, Straggling: wakeup.NewSignal(), Downloads: outputdownload.NewGroup()}
+}
+
+// ExplainRun prints a notice about the task if Config.Explains is set.
+func (t *Task) ExplainRun(ctx context.Context, format string, arguments ...any) {
+	if t.Config.Explains {
+		t.PrintNotice(ctx, "allstop explain: %s: %s", t.name, fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (t *Task) spawnThread(first stepKind) *taskThread {
+	variables, size := t.listVariables()
+	return t.dispatcher.spawnThread(FormatName(t.name), variables, size, first)
+}
+
+func (t *Task) releaseThread(mode releaseMode) {
+	if t.thread != nil {
+		t.dispatcher.releaseThread(t.thread, mode)
+		t.thread = nil
+	}
+}
+
+// CloseTask cancels a thread that has not been told to end. After the end of ctx, it first lets the pool take the cut of the build.
+func (t *Task) CloseTask(ctx context.Context) {
+	if ctx.Err() != nil {
+		t.abortBuild(ctx)
+	}
+	t.releaseThread(cancelThread)
+}
+
+// takeStep makes the task's thread take next, and returns its call after that. For a remote step, it repeats the step on a second
+// thread if the task is straggling. The first of the two to call remains. Only a step without fields can be a thread's first.
+func (t *Task) takeStep(ctx context.Context, next Step) (*ThreadCall, error) {
+	if t.thread == nil {
+		t.thread = t.spawnThread(next.kind)
+	}
+	// The channels of the zero value never become ready.
+	backup := &taskThread{}
+	defer func() {
+		if backup.serial != 0 {
+			t.dispatcher.releaseThread(backup, cancelThread)
+		}
+	}()
+	for {
+		t.thread.answerCall(next)
+		backup.answerCall(next)
+		select {
+		case t.thread.openCall = <-t.thread.calls:
+			if next.kind == stepRemote && t.thread.openCall.kind != stepRemote {
+				// Nodes may have cached what the user has edited, and a command that hangs would never get that corrected.
+				return nil, NewFallbackError("its thread was restarted")
+			}
+		case backup.openCall = <-backup.calls:
+			if backup.openCall.kind == next.kind {
+				t.thread, backup = backup, t.thread
+			}
+		case <-t.Straggling:
+			if next.kind == stepRemote && backup.serial == 0 {
+				t.ExplainRun(ctx, "it is slow, so it also runs on another node")
+				backup = t.spawnThread(stepAsk)
+			}
+		case <-backup.ended:
+			t.dispatcher.releaseThread(backup, collectFailure)
+			backup = &taskThread{}
+		case <-t.thread.ended:
+			t.releaseThread(collectFailure)
+			return nil, errThreadEnded
+		case <-t.agent.Done():
+			return nil, t.getAgentError()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		if call := t.thread.openCall; call != nil && call.kind == next.kind {
+			return call, nil
+		}
+	}
+}
+
+// ClientRun is the end of a command on the client.
+type ClientRun struct {
+	clientagent.CommandResult
+	Duration time.Duration
+}
+
+// RunOnClient runs process as the command of the task's thread, and again whenever a debugger restarts the thread meanwhile.
+// It calls handleStart before each run. A timeout of 0 is none.
+func (t *Task) RunOnClient(ctx context.Context, process command.Process, timeout time.Duration, handleStart func()) (*ClientRun, error) {
+	for {
+		call, err := t.takeStep(ctx, Step{kind: stepLocal})
+		if errors.Is(err, errThreadEnded) {
+			return nil, fmt.Errorf("%s: %w", t.name, err)
+		} else if err != nil {
+			return nil, err
+		}
+		handleStart()
+		if run, err := t.runCommand(ctx, call, process, timeout); run != nil || err != nil {
+			return run, err
+		}
+	}
+}
+
+// runCommand returns no run if the thread has abandoned call.
+func (t *Task) runCommand(ctx context.Context, call *ThreadCall, process command.Process, timeout time.Duration) (*ClientRun, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { t.abortBuild(ctx) })()
+	commandCtx, killCommand := context.WithCancel(context.WithoutCancel(ctx))
+	defer killCommand()
+	defer context.AfterFunc(call.ctx, func() {
+		// At its own end, the agent decides how the command ends.
+		if ctx.Err() == nil && t.agent.Err() == nil {
+			killCommand()
+		}
+	})()
+	expired := make(chan struct{})
+	if timeout > 0 {
+		go func() {
+			if t.Clock.SleepFor(commandCtx, timeout) {
+				close(expired)
+			}
+		}()
+	}
+	startTime := t.Clock.ReadTime()
+	result, err := t.agent.RunCommandUntil(commandCtx, call.Call, process, expired)
+	switch {
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case call.ctx.Err() != nil && t.agent.Err() != nil:
+		// The command has started, so it must not run again without the pool.
+		return nil, t.agent.Err()
+	case call.ctx.Err() != nil:
+		return nil, nil
+	case err != nil:
+		return nil, &StartError{t.name, err}
+	}
+	return &ClientRun{result, max(t.Clock.ReadTime()-startTime, time.Millisecond)}, nil
+}
+
+// StartError means that a command on the client has not started.
+type StartError struct {
+	taskName string
+	Cause    error
+}
+
+func (e *StartError) Error() string {
+	return fmt.Sprintf("start the command of %s: %v", e.taskName, e.Cause)
+}
+
+// FinishThread makes the thread, if there is one, print log unless that is empty, and succeed.
+func (t *Task) FinishThread(log string) {
+	if t.thread != nil {
+		t.thread.answerCall(newEndStep(log))
+	}
+	t.releaseThread(leaveThread)
+}
+
+// FailThread makes the thread take a step from NewFailureStep. A debugger may stop it there and restart it, in which case isFinal
+// is false, and the thread waits for its next step.
+func (t *Task) FailThread(ctx context.Context, failure Step) (isFinal bool, err error) {
+	t.thread.answerCall(failure)
+	select {
+	case t.thread.openCall = <-t.thread.calls:
+		return false, nil
+	case <-t.thread.ended:
+	case <-t.agent.Done():
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+	t.releaseThread(leaveThread)
+	return true, nil
+}
+
+// GetThreadID returns the id of the task's thread, which must be waiting for its next step.
+func (t *Task) GetThreadID() ids.Thread { return t.thread.openCall.Thread }

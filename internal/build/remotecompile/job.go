@@ -1,0 +1,238 @@
+package remotecompile
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unicode/utf8"
+
+	"go.starlark.net/starlark"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/limits"
+	"allstop/internal/build/commandclassifier"
+	"allstop/internal/build/ninjabuild"
+	"allstop/internal/build/poolsession"
+	"allstop/internal/exec/command"
+	"allstop/internal/language/interpreter"
+)
+
+const (
+	// maxCommandSize is Linux's limit for one argument, so a longer command fails wherever it runs.
+	maxCommandSize = 128 << 10
+	// maxLogSize bounds the output of commands in the build's log. The client prints all of it.
+	maxLogSize = limits.BuildLogSize / 16
+)
+
+// jobRun is the task of an edge.
+type jobRun struct {
+	*poolsession.Task
+	build   *ninjaBuild
+	job     *ninjabuild.Job
+	index   int
+	planned *ninjabuild.PlannedEdge
+
+	// The next fields belong to the goroutine of RunJob.
+	queue      ninjabuild.Queue
+	command    commandclassifier.Command
+	isReleased bool
+	// localReason says why the command runs on the client, once that is so. isLocalByChoice is set if it could run on the pool.
+	localReason     string
+	isLocalByChoice bool
+	// node is where the last run was. startTime and endTime are the build's clock at RunJob, and after that run.
+	node               ids.Node
+	startTime, endTime time.Duration
+
+	// outputTime is the clock of WriteTable at which the outputs last changed after the dependents had been released.
+	outputTime atomic.Uint64
+	// outputSize is that of the outputs that were last accepted.
+	outputSize atomic.Int64
+	mutex      sync.Mutex
+	// prerequisites, which mutex guards, are the jobs that it needs, and that were not on the disk when it became ready.
+	prerequisites []*jobRun
+}
+
+func (b *ninjaBuild) classifyJob(job *ninjabuild.Job) commandclassifier.Command {
+	command := b.classifier.ClassifyCommand(commandclassifier.Request{
+		Command: job.Command, ResponseFile: job.ResponseFile, ResponseContent: job.ResponseFileContent,
+		HasPrecompiledInput: slices.ContainsFunc(job.Inputs, commandclassifier.IsPrecompiledFile),
+	})
+	switch {
+	case job.UsesConsole:
+		return commandclassifier.Command{LocalReason: "it is in the console pool", Program: command.Program}
+	case job.Edge.HasVariable("generator"):
+		return commandclassifier.Command{LocalReason: "it is a generator", Program: command.Program}
+	case command.IsRemote() && (len(job.Command) >= maxCommandSize || !utf8.ValidString(job.Command)):
+		return commandclassifier.Command{LocalReason: "its command is too long, or not UTF-8", Program: command.Program}
+	}
+	return command
+}
+
+func (b *ninjaBuild) ChooseQueue(job *ninjabuild.Job) ninjabuild.Queue {
+	r := &jobRun{build: b, job: job, queue: ninjabuild.RemoteQueue}
+	r.Task = b.NewTask(job.Edge.GetName(), r.listEdgeVariables)
+	r.index, r.planned = b.targets.getEdge(job.Edge)
+	prerequisites := job.ListPrerequisites()
+	b.runMutex.Lock()
+	for _, prerequisite := range prerequisites {
+		if other := b.runs[prerequisite]; other != nil {
+			r.prerequisites = append(r.prerequisites, other)
+		}
+	}
+	b.runs[job] = r
+	b.runMutex.Unlock()
+	if r.localReason = r.findLocalReason(); r.localReason != "" {
+		r.queue = ninjabuild.LocalQueue
+		r.expeditePrerequisites()
+	}
+	return r.queue
+}
+
+func (b *ninjaBuild) RunJob(ctx context.Context, job *ninjabuild.Job) (*ninjabuild.Result, error) {
+	b.runMutex.Lock()
+	r := b.runs[job]
+	b.runMutex.Unlock()
+	defer r.forgetJob(ctx)
+	b.omission.changeBusyCount(1)
+	defer b.omission.changeBusyCount(-1)
+	r.command, r.startTime = b.classifyJob(job), b.Clock.ReadTime()
+	result, err := r.runWithThread(ctx)
+	if _, isLost := errors.AsType[*poolsession.PoolLossError](err); isLost && b.Config.Options.GetDebugSession() == "" && ctx.Err() == nil {
+		b.lossNotice.Do(func() {
+			b.PrintNotice(ctx, "allstop: %s. The remaining edges run on this machine.", strings.Join(strings.Fields(err.Error()), " "))
+		})
+		r.localReason, r.isLocalByChoice = "the pool is lost", true
+		result, err = r.runInLocalSlot(ctx, func() (*ninjabuild.Result, error) { return b.local.RunJob(ctx, job) })
+	}
+	if err == nil {
+		b.statistics.addResult(r, result)
+	}
+	return result, err
+}
+
+func (r *jobRun) forgetJob(ctx context.Context) {
+	r.CloseTask(ctx)
+	r.mutex.Lock()
+	r.prerequisites = nil
+	r.mutex.Unlock()
+	r.build.runMutex.Lock()
+	defer r.build.runMutex.Unlock()
+	delete(r.build.runs, r.job)
+}
+
+// runWithThread returns once the outputs are on the disk, or the thread has failed and ended.
+func (r *jobRun) runWithThread(ctx context.Context) (result *ninjabuild.Result, err error) {
+	if err := r.build.failures.admitCommand(ctx); err != nil {
+		return nil, err
+	}
+	if r.localReason = cmp.Or(r.localReason, r.command.LocalReason); r.localReason == "" {
+		isLookupOnly := r.hasCloserInputs()
+		if result, err = r.runRemotely(ctx, isLookupOnly); isLookupOnly && r.localReason != "" {
+			r.localReason, r.isLocalByChoice = "its large inputs arrive here first", true
+		}
+	}
+	if r.localReason != "" {
+		result, err = r.runInLocalSlot(ctx, func() (*ninjabuild.Result, error) { return r.runLocally(ctx) })
+	}
+	if err == nil && result.ExitCode == 0 {
+		r.FinishThread(r.formatLog(result.Output))
+	}
+	return result, err
+}
+
+func (r *jobRun) formatLog(output []byte) string {
+	if !r.build.options.LogsOutput || len(output) == 0 {
+		return ""
+	}
+	const noticeSize = 64
+	text := interpreter.ShortenText(strings.TrimRight(string(output), "\n"), limits.LogLineSize-noticeSize)
+	if r.build.logSize.Add(int64(len(text))) > maxLogSize {
+		return ""
+	}
+	return text
+}
+
+// listEdgeVariables returns the arguments of run_edge.
+func (r *jobRun) listEdgeVariables() (starlark.Tuple, int) {
+	job, command := r.job, r.job.Command[:min(len(r.job.Command), maxCommandSize)]
+	variables, size := starlark.Tuple{starlark.MakeInt(r.index), starlark.String(job.Edge.Rule.Name), starlark.String(command)}, len(command)
+	explicitCount := min(len(job.Edge.Inputs), len(job.Inputs))
+	for _, paths := range [][]string{job.Inputs[:explicitCount], job.Inputs[explicitCount:], job.OrderOnlyInputs, job.Outputs} {
+		list, listSize := poolsession.NewShownList(paths)
+		variables, size = append(variables, list), size+listSize
+	}
+	return append(variables, starlark.String(job.Reason)), size
+}
+
+// runInLocalSlot calls run once the job may use the client's disk and CPUs.
+func (r *jobRun) runInLocalSlot(ctx context.Context, run func() (*ninjabuild.Result, error)) (*ninjabuild.Result, error) {
+	if r.queue == ninjabuild.RemoteQueue {
+		r.queue = ninjabuild.LocalQueue
+		r.expeditePrerequisites()
+		if err := r.job.SwitchToLocal(ctx); err != nil {
+			return nil, err
+		}
+		if err := r.build.failures.admitCommand(ctx); err != nil {
+			return nil, err
+		}
+	}
+	r.ExplainRun(ctx, "it runs on this machine, because %s", r.localReason)
+	result, err := run()
+	r.node, r.endTime = ids.ClientNode, r.Clock.ReadTime()
+	for _, output := range r.job.Outputs {
+		r.Files.MarkInstalled(r.ResolvePath(output))
+	}
+	if r.isReleased {
+		r.outputTime.Store(r.Writes.AdvanceClock())
+	}
+	return result, err
+}
+
+// runLocally runs the command on the client, and again whenever a debugger restarts its thread.
+func (r *jobRun) runLocally(ctx context.Context) (*ninjabuild.Result, error) {
+	process := command.Process{
+		Argv: []string{"/bin/sh", "-c", r.job.Command}, Env: r.build.plan.Environment, WorkPath: r.Directory,
+		IsConsole: r.job.UsesConsole && !r.build.options.CapturesConsole,
+	}
+	for {
+		result := &ninjabuild.Result{}
+		run, err := r.RunOnClient(ctx, process, 0, func() { result.InputTime = r.build.plan.ReadFileClock() })
+		if err != nil {
+			return nil, err
+		}
+		if result.ExitCode, result.Output, result.Duration = convertExit(run.Exit), run.Output, run.Duration; result.ExitCode == 0 {
+			return result, nil
+		}
+		r.build.failures.addPendingFailure()
+		isFinal, err := r.FailThread(ctx, r.describeFailure(result))
+		if r.build.failures.resolveFailure(isFinal); isFinal || err != nil {
+			return result, err
+		}
+	}
+}
+
+func (r *jobRun) describeFailure(result *ninjabuild.Result) poolsession.Step {
+	heading := fmt.Sprintf("the command exited with code %d\n%s", result.ExitCode, interpreter.ShortenText(r.job.Command, limits.DiagnosticSize/4))
+	return poolsession.NewFailureStep(heading, formatChain(r.planned), result.ExitCode, false, result.Output)
+}
+
+// expeditePrerequisites moves the downloads that the job needs on the disk ahead of others.
+func (r *jobRun) expeditePrerequisites() {
+	for _, prerequisite := range r.listPrerequisites() {
+		if prerequisite.Downloads.ExpediteDownloads() {
+			prerequisite.expeditePrerequisites()
+		}
+	}
+}
+
+func (r *jobRun) listPrerequisites() []*jobRun {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.prerequisites
+}

@@ -1,0 +1,77 @@
+package remotecompile
+
+import (
+	"os"
+	"runtime"
+	"time"
+
+	"allstop/internal/build/ninjabuild"
+	"allstop/internal/language/ninja"
+)
+
+const (
+	// remoteDelay is about what the pool adds to a chain of edges whose files no node has yet.
+	remoteDelay = 500 * time.Millisecond
+	// largeInputSize takes a node about remoteDelay to fetch.
+	largeInputSize = 64 << 20
+	// trustedRunLength is the number of consecutive understood commands after which a rule is expected to have no others.
+	trustedRunLength = 16
+)
+
+// isSmallRebuild reports whether the client's cores end plan as soon as any number of nodes would.
+func isSmallRebuild(plan *ninjabuild.Plan) bool {
+	var total, criticalPath time.Duration
+	for _, edge := range plan.Edges {
+		if edge.HasCommand {
+			total, criticalPath = total+edge.Duration, max(criticalPath, edge.CriticalPath)
+		}
+	}
+	return total/time.Duration(runtime.GOMAXPROCS(0)) <= criticalPath+remoteDelay
+}
+
+// ruleHistory counts, for each rule, the understood commands since its last other one. It belongs to the engine's goroutine.
+type ruleHistory map[*ninja.Rule]int
+
+// findLocalReason returns "" if the job is expected to run on the pool. It runs on the engine's goroutine, which would take seconds
+// to parse the commands of a large plan. It therefore leaves most to RunJob, which can still run a job on the client.
+func (r *jobRun) findLocalReason() string {
+	rule := r.job.Edge.Rule
+	if r.job.UsesConsole || r.build.ruleHistory[rule] < trustedRunLength {
+		if reason := r.build.classifyJob(r.job).LocalReason; reason != "" {
+			r.build.ruleHistory[rule] = 0
+			return reason
+		}
+		r.build.ruleHistory[rule]++
+	}
+	switch {
+	case r.build.options.IsLocalOnly:
+		r.isLocalByChoice = true
+		return "the build has no pool for it"
+	case r.build.prefersClient && r.planned.HasOutputs && r.planned.HasHistory:
+		// The pool's cache is unlikely to have the result of an edit.
+		r.isLocalByChoice = true
+		return "a small rebuild ends sooner here"
+	}
+	return ""
+}
+
+// hasCloserInputs reports whether the job is among the last, and its inputs reach the client sooner than they would reach a node.
+// That is typical of the final link, since the client downloads all outputs in any case.
+func (r *jobRun) hasCloserInputs() bool {
+	if r.command.IsCompilation || r.command.HasAddedProgram || len(r.Config.Labels) > 0 || r.build.stragglers.countRuns() >= runtime.GOMAXPROCS(0) {
+		return false
+	}
+	var inputSize int64
+	pendingPaths := map[string]bool{}
+	for _, prerequisite := range r.listPrerequisites() {
+		if size := prerequisite.outputSize.Load(); size > 0 {
+			inputSize, pendingPaths[prerequisite.job.Outputs[0]] = inputSize+size, true
+		}
+	}
+	for _, input := range r.job.Inputs {
+		if info, err := os.Stat(r.ResolvePath(input)); err == nil && !pendingPaths[input] {
+			inputSize += info.Size()
+		}
+	}
+	return inputSize >= max(largeInputSize, r.Writes.GetPendingSize())
+}

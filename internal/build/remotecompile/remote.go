@@ -1,0 +1,189 @@
+package remotecompile
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"path"
+	"slices"
+
+	"go.starlark.net/starlark"
+
+	"allstop/internal/base/filetree"
+	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
+	"allstop/internal/build/ninjabuild"
+	"allstop/internal/build/poolsession"
+	"allstop/internal/client/userfiles"
+	"allstop/internal/language/interpreter/value"
+)
+
+// runRemotely sets localReason instead of returning a result if the job must run on the client.
+func (r *jobRun) runRemotely(ctx context.Context, isLookupOnly bool) (result *ninjabuild.Result, err error) {
+	run := &poolsession.NodeRun{Task: r.Task, FileConfig: r.describeFiles(), ReadFileClock: r.build.plan.ReadFileClock, CPUCount: 1, Fields: starlark.StringDict{
+		"priority": poolsession.NewPriority(r.job.CriticalPath), "cache": starlark.Bool(r.command.UncachedReason == ""),
+	}}
+	run.FileConfig.IsLookupOnly = isLookupOnly
+	if r.command.Text != r.job.Command {
+		run.Fields["argv"] = value.NewStringList([]string{"/bin/sh", "-c", r.command.Text})
+	}
+	if r.build.options.IgnoresCache {
+		run.ForceReason = "--no-cache is set"
+	}
+	r.localReason, err = run.RepeatAttempt(ctx, func() (err error) {
+		result, err = r.runAndInstall(ctx, run)
+		return err
+	})
+	return result, err
+}
+
+func (r *jobRun) describeFiles() userfiles.JobConfig {
+	job, command := r.job, r.command
+	config := userfiles.JobConfig{
+		Directory: r.Directory, Env: r.build.environment, Programs: command.Programs, Arguments: command.Arguments, Inputs: job.Inputs,
+		UsesFileTimes: command.UsesFileTimes, IsRelocatable: !command.HasAddedProgram,
+	}
+	if job.ResponseFile != "" {
+		config.Inputs = append(slices.Clip(job.Inputs), job.ResponseFile)
+	}
+	outputs := job.Outputs
+	if job.Depfile != "" && job.Edge.HasVariable("deps") {
+		config.Depfile = job.Depfile
+	} else if job.Depfile != "" && !slices.Contains(outputs, job.Depfile) {
+		outputs = append(slices.Clip(outputs), job.Depfile)
+	}
+	for _, output := range outputs {
+		if slices.Contains(command.ReplacedPaths, r.ResolvePath(output)) {
+			config.ReplacedOutputs = append(config.ReplacedOutputs, output)
+		} else {
+			config.Outputs = append(config.Outputs, output)
+		}
+	}
+	if config.IsRelocatable && command.IsCompilation {
+		config.PreprocessorArgv = []string{"/bin/sh", "-c", command.Text + " -E -P -w"}
+	}
+	return config
+}
+
+// runAndInstall is one attempt.
+func (r *jobRun) runAndInstall(ctx context.Context, run *poolsession.NodeRun) (*ninjabuild.Result, error) {
+	result, verification, err := r.runSuccessfully(ctx, run)
+	if err != nil {
+		return nil, err
+	}
+	isNew, err := run.AcceptChanges(verification, r.isReleased)
+	if err != nil {
+		return nil, err
+	}
+	if r.job.HoldsDependents && r.Downloads.ExpediteDownloads() {
+		r.expeditePrerequisites()
+	}
+	if r.outputSize.Store(run.Accepted.Size); !r.isReleased {
+		r.isReleased = true
+		r.job.ReleaseDependents()
+	} else if isNew {
+		r.outputTime.Store(run.Accepted.Time)
+	}
+	verification = run.Accepted.Verification
+	if err := r.installOutputs(ctx, run, result); err != nil {
+		return nil, err
+	}
+	result.InputTime = verification.Time
+	result.UsedPaths, result.ListedPaths, result.MissedPaths = listInputs(verification), verification.ListedPaths, verification.MissedPaths
+	return result, nil
+}
+
+// installOutputs sets result.IsOmitted instead if nothing needs them.
+func (r *jobRun) installOutputs(ctx context.Context, run *poolsession.NodeRun, result *ninjabuild.Result) error {
+	isOutput := map[string]bool{}
+	for _, output := range append([]string{cmp.Or(r.job.Depfile, r.job.Outputs[0])}, r.job.Outputs...) {
+		isOutput[r.ResolvePath(output)] = true
+	}
+	if o := r.build.omission; o != nil && !wakeup.IsClosed(r.Downloads.GetUrgentChannel()) {
+		isRequested := o.isRequested[r.planned]
+		if isRequested {
+			// Its prerequisites may never be installed.
+			if err := run.InstallAcceptedChanges(ctx, isOutput, func(context.Context) error { return nil }); err != nil {
+				return err
+			}
+		}
+		r.FinishThread(r.formatLog(result.Output))
+		isNeeded, err := r.waitForDemand(ctx)
+		if result.IsOmitted = !isRequested && !isNeeded; err != nil || isRequested || !isNeeded {
+			return cmp.Or(err, r.job.WaitForPrerequisites(ctx))
+		}
+	}
+	return run.InstallAcceptedChanges(ctx, isOutput, func(ctx context.Context) error { return r.waitForInstalledInputs(ctx, run) })
+}
+
+// waitForInstalledInputs returns nil once the prerequisites of the accepted run are on the disk.
+func (r *jobRun) waitForInstalledInputs(ctx context.Context, run *poolsession.NodeRun) error {
+	if err := r.job.WaitForPrerequisites(ctx); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(r.listPrerequisites(), func(other *jobRun) bool { return other.outputTime.Load() > run.BeginTime }) {
+		return run.RestartRuns("an edge that it needs has run again")
+	}
+	return nil
+}
+
+// runSuccessfully returns a run whose result is that of the user's machine, and has the exit code 0.
+func (r *jobRun) runSuccessfully(ctx context.Context, run *poolsession.NodeRun) (*ninjabuild.Result, *userfiles.Verification, error) {
+	endRun := r.build.stragglers.watchRun(r, r.Clock.ReadTime())
+	call, verification, err := run.RunAndVerify(ctx, func(ctx context.Context) error {
+		r.expeditePrerequisites()
+		return r.job.WaitForPrerequisites(ctx)
+	})
+	if endRun(); err != nil {
+		return nil, nil, err
+	}
+	if exitCode := call.GetInteger("exit_code"); exitCode != 0 {
+		// Only the user's machine can tell whether the node was the cause, and leave the files that Ninja would.
+		return nil, nil, poolsession.NewFallbackError("it exited with code %d on %s", exitCode, call.Node)
+	}
+	for _, output := range run.FileConfig.ReplacedOutputs {
+		// A program that truncates the old file keeps its mode, which the node has not seen.
+		if old, err := os.Lstat(r.ResolvePath(output)); err == nil && findChange(verification.Changes, r.ResolvePath(output)).GetPermissions() != uint32(old.Mode().Perm()) {
+			return nil, nil, poolsession.NewFallbackError("it has not written %s with its present mode", output)
+		}
+	}
+	result := &ninjabuild.Result{Output: []byte(call.GetText("stdout")), IsRemote: true, IsCached: call.GetField("cached") == starlark.True, Duration: call.GetDuration()}
+	r.node, r.endTime = call.Node, r.Clock.ReadTime()
+	r.Capacity.RecordRun(result.IsCached)
+	r.build.stragglers.addSample(r.job.Edge.Rule, result.Duration)
+	if result.IsCached {
+		r.ExplainRun(ctx, "cache hit")
+	} else {
+		r.ExplainRun(ctx, "it ran on %s, because %s", call.Node, cmp.Or(r.command.UncachedReason, call.GetText("reason")))
+	}
+	return result, verification, nil
+}
+
+// listInputs returns the paths that a run has used, and has neither written nor removed.
+func listInputs(verification *userfiles.Verification) []string {
+	isChanged, replacedPaths := make(map[string]bool, len(verification.Changes)), []string{}
+	for _, change := range verification.Changes {
+		if isChanged[change.Path] = true; change.Kind != pb.FileKind_FILE_KIND_DIRECTORY {
+			replacedPaths = append(replacedPaths, change.Path)
+		}
+	}
+	return slices.DeleteFunc(verification.UsedPaths, func(used string) bool {
+		return isChanged[used] || slices.ContainsFunc(replacedPaths, func(replaced string) bool { return filetree.IsWithin(used, replaced) })
+	})
+}
+
+// findChange returns nil if changes lack filePath, which may have links among its ancestors.
+func findChange(changes []*pb.FileFact, filePath string) *pb.FileFact {
+	for _, change := range changes {
+		if change.Path == filePath || path.Base(change.Path) == path.Base(filePath) && isSameFile(change.Path, filePath) {
+			return change
+		}
+	}
+	return nil
+}
+
+func isSameFile(firstPath, secondPath string) bool {
+	first, firstErr := os.Lstat(firstPath)
+	second, secondErr := os.Lstat(secondPath)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
+}

@@ -1,0 +1,293 @@
+// Package remotesuite runs the tests of a suite on the pool. It implements testsuite.Executor with a poolsession.Session.
+package remotesuite
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"go.starlark.net/starlark"
+	"golang.org/x/sync/semaphore"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/build/commandclassifier"
+	"allstop/internal/build/poolsession"
+	"allstop/internal/build/testsuite"
+	"allstop/internal/client"
+	"allstop/internal/client/userfiles"
+	"allstop/internal/exec/command"
+	"allstop/internal/language/interpreter/value"
+)
+
+const (
+	// testListName is the file that debuggers show for the tests whose definition is unknown.
+	testListName = "tests"
+	// The exit codes of a shell, which a node also gives a command that it cannot start.
+	exitNotExecutable, exitNotFound = 126, 127
+)
+
+var (
+	// accountVariables reach the tests on nodes, in addition to those that reach compilers.
+	accountVariables = []string{"HOME", "USER", "LOGNAME", "SHELL"}
+	// nodeVariables have a default on a node.
+	nodeVariables = []string{"PATH", "HOME", "TMPDIR"}
+)
+
+// Executor implements testsuite.Executor for one suite.
+type Executor struct {
+	config poolsession.Config
+	*poolsession.Session
+	// nodeEnvironment is the part of the client's that reaches nodes. The caller has added Config.Variables to the latter.
+	nodeEnvironment []string
+	// environmentProblem, if set, keeps all tests on the client.
+	environmentProblem string
+	// localSlots bounds the tests that run on the client, and reservedSlots those that a node may return for their speed alone.
+	localSlots, reservedSlots *semaphore.Weighted
+	localSlotCount            int
+	testCount, failureCount   atomic.Int64
+}
+
+// NewExecutor returns an executor that has not connected to anything.
+func NewExecutor(config poolsession.Config) *Executor {
+	slotCount := runtime.GOMAXPROCS(0)
+	return &Executor{
+		config: config, localSlots: semaphore.NewWeighted(int64(slotCount)), reservedSlots: semaphore.NewWeighted(int64(slotCount)), localSlotCount: slotCount,
+	}
+}
+
+// BeginSuite submits the build. Its error wraps ninjabuild.ErrUnavailable if the tests should run without the pool.
+func (e *Executor) BeginSuite(ctx context.Context, suite *testsuite.Suite) error {
+	directories := map[string]bool{}
+	for _, test := range suite.Tests {
+		directories[test.Directory], directories[path.Dir(cmp.Or(test.File, "."))] = false, false
+	}
+	if source := suite.SourceDirectory; source != "" {
+		directories[source] = true
+	}
+	roots, err := poolsession.FindRoots(suite.Directory, directories, e.config.Workspaces)
+	if err != nil {
+		return &client.ProgramError{Err: err}
+	}
+	variables, problem := commandclassifier.SelectVariables(commandclassifier.Config{Environment: os.Environ(), AddedVariables: e.config.Variables})
+	for _, name := range accountVariables {
+		if value, isSet := os.LookupEnv(name); isSet && variables[name] == "" {
+			variables[name] = value
+		}
+	}
+	e.nodeEnvironment, e.environmentProblem = poolsession.FormatVariables(variables), problem
+	s := poolsession.New(e.config, suite.Directory)
+	if err := s.StartBuild(ctx, poolsession.BuildDescription{
+		Roots: roots, Variables: map[string]string{}, EntryFunction: "run_test",
+		DescribeTargets: func(workspace *poolsession.Upload) (*pb.TargetTable, error) {
+			return describeTests(suite, workspace), nil
+		},
+	}); err != nil {
+		return err
+	}
+	e.Session = s
+	return nil
+}
+
+// describeTests gives all tests the rule "test".
+func describeTests(suite *testsuite.Suite, workspace *poolsession.Upload) *pb.TargetTable {
+	table, texts := &pb.TargetTable{}, map[string][]byte{}
+	for _, test := range suite.Tests {
+		file, err := filepath.Rel(suite.Directory, test.File)
+		if _, isRead := texts[file]; err == nil && !isRead {
+			texts[file], err = os.ReadFile(test.File)
+		}
+		line := test.Line
+		if err != nil || len(texts[file]) == 0 {
+			file, texts[testListName] = testListName, append(texts[testListName], poolsession.FormatName(test.Name)+"\n"...)
+			line = bytes.Count(texts[file], []byte("\n"))
+		}
+		table.Targets = append(table.Targets, &pb.Target{EndLine: uint32(line), Rule: 1})
+		table.Functions = append(table.Functions, &pb.Function{Name: poolsession.FormatName(test.Name), File: poolsession.FormatName(file), Line: uint32(line)})
+	}
+	for _, file := range slices.Sorted(maps.Keys(texts)) {
+		if len(texts[file]) > 0 {
+			workspace.AddTargetFile(table, file, texts[file])
+		}
+	}
+	table.Rules = []*pb.Rule{{Name: "test", File: table.Files[0].Path}}
+	return table
+}
+
+// GetStatus returns the last known status of the build on the pool, or nil if there was none. The suite must have ended.
+func (e *Executor) GetStatus() *pb.BuildStatus {
+	if e.Session == nil {
+		return nil
+	}
+	return e.Status
+}
+
+// GetCapacity implements testsuite.Executor.
+func (e *Executor) GetCapacity() (slotCount, queuedCount int) {
+	slotCount = e.Capacity.GetSize().SlotCount
+	return slotCount, max(e.Capacity.GetJobCount()-slotCount, 0)
+}
+
+// EndSuite implements testsuite.Executor.
+func (e *Executor) EndSuite(ctx context.Context, outcome error) error {
+	var end *poolsession.BuildOutcome
+	if _, isFailure := errors.AsType[*testsuite.FailureError](outcome); outcome == nil || isFailure {
+		if end = (&poolsession.BuildOutcome{Result: map[string]int{"tests": int(e.testCount.Load())}}); isFailure && e.failureCount.Load() == 0 {
+			end.Failure = outcome.Error()
+		}
+	}
+	return e.EndBuild(ctx, end)
+}
+
+// testRun is the task of a test.
+type testRun struct {
+	*poolsession.Task
+	executor *Executor
+	test     *testsuite.Test
+	// localReason says why the test runs on the client, once that is so.
+	localReason string
+}
+
+// RunTest implements testsuite.Executor. After a debugger has restarted a thread at its failure, it calls decide again.
+func (e *Executor) RunTest(ctx context.Context, test *testsuite.Test, decide func(*testsuite.Run) testsuite.Decision) error {
+	r := &testRun{executor: e, test: test, localReason: e.environmentProblem}
+	r.Task = e.NewTask(test.Name, r.listTestVariables)
+	defer r.CloseTask(ctx)
+	e.testCount.Add(1)
+	switch {
+	case test.IsSetup:
+		r.localReason = "it is a fixture, which may start or end a process"
+	case slices.ContainsFunc(test.UnsetNames, func(name string) bool { return slices.Contains(nodeVariables, name) }):
+		r.localReason = "it removes a variable that a node always sets"
+	case !poolsession.IsText(slices.Concat(test.Argv, test.ApplyEnvironment(e.nodeEnvironment), []string{test.Directory})):
+		r.localReason = "its command is not UTF-8"
+	}
+	for {
+		run, err := r.runOnce(ctx)
+		if err != nil {
+			return err
+		}
+		decision := decide(run)
+		if decision.Repeats {
+			continue
+		} else if decision.Failure == "" {
+			r.FinishThread("")
+			return nil
+		}
+		isFinal, err := r.FailThread(ctx, poolsession.NewFailureStep(decision.Failure, "", run.ExitCode, run.TimedOut, run.Output))
+		if isFinal || err != nil {
+			e.failureCount.Add(1)
+			return err
+		}
+	}
+}
+
+// listTestVariables returns the arguments of run_test.
+func (r *testRun) listTestVariables() (starlark.Tuple, int) {
+	env, size := poolsession.NewShownList(r.test.Env)
+	return starlark.Tuple{
+		starlark.MakeInt(r.test.Index), starlark.String(r.test.Name), value.NewStringList(r.test.Argv), starlark.String(r.test.Directory), env, r.getTimeout(),
+	}, size + len(strings.Join(r.test.Argv, " "))
+}
+
+func (r *testRun) getTimeout() starlark.Value {
+	if r.test.Timeout == 0 {
+		return starlark.None
+	}
+	return starlark.MakeInt64(max(r.test.Timeout.Milliseconds(), 1))
+}
+
+func (r *testRun) runOnce(ctx context.Context) (run *testsuite.Run, err error) {
+	if r.localReason == "" {
+		attempts := r.newNodeRun()
+		// Labels ask for certain nodes. Without a free core, a slow run on a node ends before one that waits on the client.
+		if slotCount := int64(max(r.test.CPUCount, 1)); len(r.Config.Labels) == 0 && r.executor.reservedSlots.TryAcquire(slotCount) {
+			attempts.FileConfig.HasClientSlot = true
+			defer r.executor.reservedSlots.Release(slotCount)
+		}
+		r.localReason, err = attempts.RepeatAttempt(ctx, func() (err error) {
+			run, err = r.runAndInstall(ctx, attempts)
+			return err
+		})
+	}
+	if r.localReason != "" {
+		return r.runLocally(ctx)
+	}
+	return run, err
+}
+
+func (r *testRun) newNodeRun() *poolsession.NodeRun {
+	test := r.test
+	environment, variables := test.ApplyEnvironment(r.executor.nodeEnvironment), starlark.NewDict(0)
+	for _, entry := range environment {
+		name, value, _ := strings.Cut(entry, "=")
+		_ = variables.SetKey(starlark.String(name), starlark.String(value)) // A string is hashable.
+	}
+	// The server would reveal a directory that a variable names, so it gets only those of the test.
+	files := userfiles.JobConfig{
+		Directory: test.Directory, Programs: test.Argv[:1], Arguments: test.Argv[1:], IsTest: true, UsesFileTimes: true,
+		Env: slices.DeleteFunc(environment, func(entry string) bool { return strings.HasPrefix(entry, "HOME=") && !slices.Contains(test.Env, entry) }),
+	}
+	return &poolsession.NodeRun{
+		Task: r.Task, FileConfig: files, ReadFileClock: r.Staging.ReadFileClock, CPUCount: min(max(test.CPUCount, 1), r.Capacity.GetSize().MaxSlotCount),
+		Fields: starlark.StringDict{"env": variables, "timeout_ms": r.getTimeout(), "priority": poolsession.NewPriority(test.Duration), "cache": starlark.False},
+	}
+}
+
+// runAndInstall is one attempt on a node.
+func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeRun) (*testsuite.Run, error) {
+	proceed := func(context.Context) error { return nil }
+	call, verification, err := attempts.RunAndVerify(ctx, proceed)
+	if err != nil {
+		return nil, err
+	}
+	run := &testsuite.Run{
+		ExitCode: call.GetInteger("exit_code"), IsSignaled: verification.IsSignaled, TimedOut: call.GetField("timed_out") == starlark.True,
+		Output: []byte(call.GetText("stdout")), Duration: call.GetDuration(), Node: call.Node, Thread: uint32(call.Thread),
+	}
+	switch {
+	case run.ExitCode == exitNotExecutable || run.ExitCode == exitNotFound:
+		return nil, poolsession.NewFallbackError("%s could not start it, or a program that it runs", call.Node)
+	case run.ExitCode != 0 && verification.UsedNetwork:
+		return nil, poolsession.NewFallbackError("it failed on %s, whose network it used", call.Node)
+	case run.ExitCode != 0 && r.test.NeedsFixture():
+		return nil, poolsession.NewFallbackError("it failed on %s, which lacks the processes of its fixtures", call.Node)
+	}
+	if _, err := attempts.AcceptChanges(verification, false); err != nil {
+		return nil, err
+	}
+	if err := attempts.InstallAcceptedChanges(ctx, nil, proceed); err != nil {
+		return nil, err
+	}
+	r.ExplainRun(ctx, "it ran on %s", call.Node)
+	return run, nil
+}
+
+func (r *testRun) runLocally(ctx context.Context) (*testsuite.Run, error) {
+	test, slots := r.test, r.executor.localSlots
+	slotCount := int64(min(max(test.CPUCount, 1), r.executor.localSlotCount))
+	if err := slots.Acquire(ctx, slotCount); err != nil {
+		return nil, err
+	}
+	defer slots.Release(slotCount)
+	r.ExplainRun(ctx, "it runs on this machine, because %s", r.localReason)
+	process := command.Process{Argv: test.Argv, Env: test.ApplyEnvironment(os.Environ()), WorkPath: test.Directory}
+	result, err := r.RunOnClient(ctx, process, test.Timeout, func() {})
+	if failure, isStartError := errors.AsType[*poolsession.StartError](err); isStartError {
+		return &testsuite.Run{StartError: failure.Cause.Error(), Thread: uint32(r.GetThreadID())}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return &testsuite.Run{
+		ExitCode: result.Code, IsSignaled: result.Signal != 0, TimedOut: result.TimedOut, Output: result.Output, Duration: result.Duration,
+		Thread: uint32(r.GetThreadID()),
+	}, nil
+}
