@@ -223,7 +223,8 @@ func testSummary(t *testing.T, cluster *harness.Cluster) {
 	require.NotContains(t, p.requireRuns(map[string]string{"a": "node"}, "--remote", "generate"), ".allstopremote")
 }
 
-const hangingManifest = "build a: run\n  script = ../hang.tool\nbuild b: run\n  script = trap 'touch trapped; exit 1' INT; touch b; sleep 600\n"
+// The child of the shell creates b, because a signal that arrives just before the fork would reach only the shell, which defers its trap.
+const hangingManifest = "build a: run\n  script = ../hang.tool\nbuild b: run\n  script = trap 'touch trapped; exit 1' INT; sh -c ': >b; exec sleep 600'\n"
 
 func startHangingBuild(t *testing.T, cluster *harness.Cluster) (p *project, running *runningBuild, build string) {
 	p = newProject(t, cluster, hangingManifest, map[string]string{"hang.tool": "sleep 600"})

@@ -89,15 +89,16 @@ func (b *build) runPlan(ctx context.Context, s *scan, isRegeneration bool) error
 	} else if err != nil {
 		return err
 	}
-	jobContext, cancelJobs := context.WithCancel(ctx)
-	defer cancelJobs()
+	jobContext, cancelJobs := context.WithCancelCause(ctx)
+	defer cancelJobs(nil)
 	r := &scheduler{scan: s, isRegeneration: isRegeneration, clock: clock, jobContext: jobContext, events: make(chan event, 3*len(b.graph.Edges)), switching: map[*task]bool{}}
 	r.unreleased, r.drained = map[*task]bool{}, drained
 	r.queues = queues{pools: map[*ninja.Pool]*poolState{}, local: b.openLocalSlots(), jobLimit: b.JobCount, getRemoteCapacity: b.executor.GetRemoteCapacity}
 	defer r.local.Close()
 	r.followsNinjaOrder = b.runsLocally()
 	outcome := r.runTasks(ctx)
-	cancelJobs()
+	// ctx is done before its children are, and the cause selects the signal for the commands.
+	cancelJobs(context.Cause(ctx))
 	for r.activeCount > 0 {
 		if e := <-r.events; e.kind == eventReturned {
 			r.activeCount, r.unhandled = r.activeCount-1, append(r.unhandled, e.task)
