@@ -17,6 +17,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -145,7 +146,7 @@ func (p *Pool) GetCoordinator(build string) *Daemon {
 func (p *Pool) WaitUntilHealthy() {
 	nodes := p.ListRunningNodes()
 	for _, daemon := range slices.Concat(p.Controllers, nodes) {
-		WaitUntil(p.t, daemon.Name+" is healthy", func() bool { return daemon.fetchPage("/healthz") != "" })
+		WaitUntil(p.t, daemon.Name+" is healthy", func() bool { return daemon.fetchPage("/healthz", Timeout) != "" })
 	}
 	for _, controller := range p.Controllers {
 		WaitUntil(p.t, controller.Name+" has heard all nodes", func() bool {
@@ -205,7 +206,13 @@ func (p *Pool) newDaemon(role, name string, flags []string) *Daemon {
 		role, "--listen", d.host + daemonPort, "--metrics", d.host + metricsPort,
 		"--credentials", p.issueCredentials(role, name, permissions...), "--data-directory", d.DataDirectory,
 	}, flags...)
-	p.t.Cleanup(d.KillProcess)
+	p.t.Cleanup(func() {
+		if p.t.Failed() && d.command != nil && d.fetchPage("/metrics", DiagnosisTimeout) == "" {
+			DiagnoseDaemon(p.t, d.command, d.logPath)
+			return
+		}
+		d.KillProcess()
+	})
 	return d
 }
 
@@ -236,19 +243,19 @@ func (d *Daemon) KillProcess() {
 
 // ReadMetric returns the value of series, or 0 if it is absent.
 func (d *Daemon) ReadMetric(series string) float64 {
-	_, rest, _ := strings.Cut(d.fetchPage("/metrics"), "\n"+series+" ")
+	_, rest, _ := strings.Cut(d.fetchPage("/metrics", Timeout), "\n"+series+" ")
 	text, _, _ := strings.Cut(rest, "\n")
 	value, _ := strconv.ParseFloat(text, 64)
 	return value
 }
 
 // fetchPage returns "" unless the status code is 200.
-func (d *Daemon) fetchPage(path string) string {
+func (d *Daemon) fetchPage(path string, timeout time.Duration) string {
 	transport := &http.Transport{DisableKeepAlives: true}
 	if d.networkHost != nil { // The request comes from the daemon's own host, so no fault affects it.
 		transport.DialContext = func(_ context.Context, _, address string) (net.Conn, error) { return d.networkHost.Dial(address) }
 	}
-	client := http.Client{Transport: transport, Timeout: Timeout}
+	client := http.Client{Transport: transport, Timeout: timeout}
 	response, err := client.Get("http://" + d.host + metricsPort + path)
 	if err != nil {
 		return ""

@@ -100,7 +100,11 @@ func (p *pool) newDaemon(role, name string, flags []string) *daemon {
 	host := fmt.Sprint(p.subnet, ".", p.addressCount)
 	d := &daemon{pool: p, role: role, name: name, address: host + ":17400", metricsAddress: host + ":17401", binary: harness.GetBinary(), flags: flags}
 	p.t.Cleanup(func() {
-		if d.command != nil {
+		switch {
+		case d.command == nil:
+		case p.t.Failed() && !d.servesMetrics():
+			harness.DiagnoseDaemon(p.t, d.command, p.getPath(name+".log"))
+		default:
 			d.killProcess()
 		}
 		if log := d.readLog(); p.t.Failed() {
@@ -298,6 +302,11 @@ func (d *daemon) killProcess() {
 func (d *daemon) readLog() string {
 	content, _ := os.ReadFile(d.pool.getPath(d.name + ".log"))
 	return string(content)
+}
+
+func (d *daemon) servesMetrics() bool {
+	response, err := (&http.Client{Timeout: harness.DiagnosisTimeout}).Get("http://" + d.metricsAddress + "/metrics")
+	return err == nil && response.Body.Close() == nil
 }
 
 // fetchPage returns status code 0 if the daemon does not answer.
