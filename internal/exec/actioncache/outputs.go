@@ -87,7 +87,7 @@ func (a *SharedAction) inspectOutput(outputs *Outputs, content *io.SectionReader
 		return nil
 	}
 	if outputs.mayDependOnRoots = !view.IsObjectCode(content) || hasCompressedSection(content); !outputs.mayDependOnRoots {
-		texts := slices.Concat(a.relocation.GetRoots(), encodedPathMarkers)
+		texts := slices.Concat(a.relocation.GetRoots(), a.relocation.ListMapTexts(), encodedPathMarkers)
 		for _, root := range a.relocation.GetRoots() {
 			texts = append(texts, symbolReplacer.Replace(root))
 		}

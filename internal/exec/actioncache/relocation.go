@@ -24,7 +24,7 @@ var (
 	// relativeSystemPattern matches a relative directory of system headers. GCC makes their paths absolute if that is shorter.
 	relativeSystemPattern = regexp.MustCompile(`(-isystem|-idirafter|-iwithprefix|sysroot=?|INCLUDE_PATH=) *[^/ =\x00]`)
 	// opaqueFlagPattern matches the flags that hash, shorten or match paths, and those behind which any flag may hide.
-	opaqueFlagPattern = regexp.MustCompile(`-gsplit-dwarf|-f(lto|profile|sanitize|instrument|xray)|-f[\w-]*(path|coverage|plugin)|--coverage|` +
+	opaqueFlagPattern = regexp.MustCompile(`-gsplit-dwarf|-f(canon|lto|profile|sanitize|instrument|xray)|-f[\w-]*(path|coverage|plugin)|--coverage|` +
 		`--warning-suppression|-Xclang|-mllvm|-specs|--config|[ ,"']@`)
 	// unrelocatableLinkPattern matches a root, and the flags for debug information.
 	unrelocatableLinkPattern = regexp.MustCompile(`\x00|[ ,"']-?-g([^c]|$)`)
@@ -35,7 +35,7 @@ var (
 // inspectRun reports whether a run in other roots would have had the same result. If needsConfirmation is set, that holds only
 // if the preprocessor expands no root.
 func (a *SharedAction) inspectRun(session *view.Session, outputs *Outputs, result *pb.CommandResult) (isRelocatable, needsConfirmation bool) {
-	commandLine := a.relocation.MarkRoots(strings.Join(slices.Concat(a.request.Argv, a.listVariables(false)), " "))
+	commandLine := a.relocation.MarkCommand(a.formatCommandLine())
 	if a.relocation.GetRoots() == nil || a.expandsRoots || outputs.mayDependOnRoots || opaqueFlagPattern.MatchString(commandLine) ||
 		relativeSystemPattern.MatchString(commandLine) && !session.HasRead(clangPattern) {
 		return false, false
@@ -61,7 +61,7 @@ func (a *SharedAction) inspectRun(session *view.Session, outputs *Outputs, resul
 			return false, false
 		}
 	}
-	return session.IsIndependentOfRoots(), strings.Contains(commandLine, "\x00")
+	return session.IsIndependentOfRoots(a.relocation), strings.Contains(commandLine, "\x00")
 }
 
 var (

@@ -45,10 +45,7 @@ type SharedAction struct {
 func (c *Cache) NewSharedAction(build ids.Build, request *pb.CommandRequest, files *view.UserFiles) *SharedAction {
 	a := &SharedAction{cache: c, build: build, request: request, files: files}
 	if files.Hints.IsRelocatable {
-		a.relocation = view.NewRelocation(files.Hints.Roots)
-	}
-	if a.relocation.NamesAncestor(a.relocation.MarkRoots(strings.Join(slices.Concat(request.Argv, a.listVariables(false)), " "))) {
-		a.relocation = view.Relocation{}
+		a.relocation = view.NewRelocation(files.Hints.Roots, a.formatCommandLine())
 	}
 	a.key, a.tiedKey = a.computeKey(a.relocation), a.computeKey(view.Relocation{})
 	copy(a.tiedKey[:ownerPrefixSize], a.key[:])
@@ -60,7 +57,7 @@ func (a *SharedAction) computeKey(relocation view.Relocation) Key {
 	hints, hash := a.files.Hints, sha256.New()
 	fmt.Fprintf(hash, "%s shared %q %t %d %d", formatVersion, hints.Platform, hints.UsesFileTimes, len(relocation.GetRoots()), len(a.request.Argv))
 	for _, text := range slices.Concat([]string{a.request.Cwd, hints.Depfile}, a.request.Argv, hints.PreprocessorArgv) {
-		text = relocation.MarkRoots(text)
+		text = relocation.MarkCommand(text)
 		fmt.Fprintf(hash, " %d %s", len(text), text)
 	}
 	return Key(hash.Sum(nil))
@@ -80,6 +77,11 @@ func (a *SharedAction) listVariables(hasSearchPath bool) []string {
 	return slices.DeleteFunc(slices.Clone(a.request.Env), func(entry string) bool { return !hasSearchPath && strings.HasPrefix(entry, "PATH=") })
 }
 
+// formatCommandLine returns the arguments, and the variables other than PATH.
+func (a *SharedAction) formatCommandLine() string {
+	return strings.Join(slices.Concat(a.request.Argv, a.listVariables(false)), " ")
+}
+
 // umaskName stands for the umask among the variables. No variable has an empty name.
 const umaskName = ""
 
@@ -94,7 +96,7 @@ func (a *SharedAction) hashVariables(relocation view.Relocation, hasSearchPath, 
 	}
 	for index, entry := range variables {
 		name, value, _ := strings.Cut(entry, "=")
-		variables[index] = fmt.Sprintf("%s=%s", name, sha256.Sum256([]byte(relocation.MarkRoots(value))))
+		variables[index] = fmt.Sprintf("%s=%s", name, sha256.Sum256([]byte(relocation.MarkCommand(value))))
 	}
 	return variables
 }

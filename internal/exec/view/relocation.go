@@ -15,7 +15,11 @@ import (
 )
 
 // Relocation replaces a user's roots with markers that stand for any user's. The zero value replaces nothing.
-type Relocation struct{ roots []string }
+type Relocation struct {
+	roots []string
+	// mappedPrefixes are those of the command's prefix maps with which a root begins.
+	mappedPrefixes []string
+}
 
 const (
 	// maxRootCount makes the index of a root one digit.
@@ -27,8 +31,8 @@ const (
 // plainRootPattern matches the roots that no shell, depfile or compiler quotes.
 var plainRootPattern = regexp.MustCompile(`^(/[\w.+@-]+)+$`)
 
-// NewRelocation returns the zero value if a result cannot move to other roots than these.
-func NewRelocation(roots []string) Relocation {
+// NewRelocation returns the zero value if the result of commandLine, which includes its variables, cannot move to other roots than these.
+func NewRelocation(roots []string, commandLine string) Relocation {
 	for index, root := range roots {
 		overlaps := func(other string) bool { return filetree.IsWithin(root, other) || filetree.IsWithin(other, root) }
 		// Programs find the system's directories without being told, so no other directory can stand for one.
@@ -37,7 +41,11 @@ func NewRelocation(roots []string) Relocation {
 			return Relocation{}
 		}
 	}
-	return Relocation{roots}
+	relocation := Relocation{roots, listMappedPrefixes(roots, commandLine)}
+	if marked := relocation.MarkCommand(commandLine); relocation.namesAncestor(marked) || relocation.namesMappedPath(marked) {
+		return Relocation{}
+	}
+	return relocation
 }
 
 // GetRoots returns nil for the zero value.
@@ -53,6 +61,11 @@ func (r Relocation) MarkRoots(text string) string {
 	return text
 }
 
+// isPathStart reports whether a path can begin at that offset of text. A flag such as -I may precede it, but no other path.
+func isPathStart(text string, offset int) bool {
+	return !strings.ContainsAny(text[strings.LastIndexAny(text[:offset], pathDelimiters)+1:offset], "/.\x00")
+}
+
 func replacePath(text, old, replacement string) string {
 	var result strings.Builder
 	copiedSize := 0
@@ -63,9 +76,7 @@ func replacePath(text, old, replacement string) string {
 		}
 		start += offset
 		end := start + len(old)
-		// A flag such as -I may precede the path, but no other path.
-		word := text[strings.LastIndexAny(text[:start], pathDelimiters)+1 : start]
-		if !strings.ContainsAny(word, "/.\x00") && (end == len(text) || strings.IndexByte(pathDelimiters+"/", text[end]) >= 0) {
+		if isPathStart(text, start) && (end == len(text) || strings.IndexByte(pathDelimiters+"/", text[end]) >= 0) {
 			result.WriteString(text[copiedSize:start] + replacement)
 			copiedSize, start = end, end-1
 		}
@@ -84,8 +95,8 @@ func (r Relocation) ExpandRoots(text string) string {
 	return text
 }
 
-// NamesAncestor reports whether text, in which the roots are marked, has the path of a directory above one of them.
-func (r Relocation) NamesAncestor(text string) bool {
+// namesAncestor reports whether text, in which the roots are marked, has the path of a directory above one of them.
+func (r Relocation) namesAncestor(text string) bool {
 	for _, root := range r.roots {
 		for ancestor := path.Dir(root); ancestor != "/"; ancestor = path.Dir(ancestor) {
 			for rest := range strings.SplitSeq(replacePath(text, ancestor, "\x00a"), "\x00") {
@@ -134,13 +145,13 @@ func (e *entry) mentionsText(texts []string) bool {
 	return isFound || err != nil
 }
 
-// IsIndependentOfRoots reports whether the ended command would have found the same files in other roots.
-func (s *Session) IsIndependentOfRoots() bool {
+// IsIndependentOfRoots reports whether the ended command would have found the same files in other roots, and mapped the same paths.
+func (s *Session) IsIndependentOfRoots(relocation Relocation) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	roots := s.tracer.roots
 	for _, e := range s.entries {
-		if e.rootNumber > 0 && !e.isDirectory || e.isAboveRoot && e.hasContent {
+		if e.rootNumber > 0 && !e.isDirectory || e.isAboveRoot && e.hasContent || e.isTraced && relocation.isMappedOutsideRoots(e.fact) {
 			return false
 		}
 		if !e.isFile() || !e.hasContent {
@@ -151,7 +162,7 @@ func (s *Session) IsIndependentOfRoots() bool {
 			slices.ContainsFunc(roots, func(root string) bool { return filetree.IsWithin(root, prefix) }) {
 			return false
 		}
-		if e.isInRoot && e.mentionsText(roots) {
+		if e.isInRoot && e.mentionsText(roots) || relocation.mappedPrefixes != nil && e.hasAbsoluteDirective() {
 			return false
 		}
 	}
@@ -201,5 +212,5 @@ func (s *Session) NamesOnlyFiles(text string, relocation Relocation) bool {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(relocation.roots, func(root string) bool { return strings.Contains(text, root) })
+	return !relocation.namesMappedPath(text) && !slices.ContainsFunc(relocation.roots, func(root string) bool { return strings.Contains(text, root) })
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func TestRootsAreMarkedOnlyWherePathsBegin(t *testing.T) {
-	relocation := NewRelocation([]string{"/home/a/build", "/home/a/src"})
+	relocation := NewRelocation([]string{"/home/a/build", "/home/a/src"}, "")
 	for text, expected := range map[string]string{
 		"cc -I/home/a/src/include -isystem/home/a/build -c /home/a/src/a.c": "cc -I<1/include -isystem<0 -c <1/a.c",
 		`-Wl,-rpath,/home/a/build:/home/a/build/lib -DS="/home/a/src"`:      `-Wl,-rpath,<0:<0/lib -DS="<1"`,
@@ -20,15 +20,15 @@ func TestRootsAreMarkedOnlyWherePathsBegin(t *testing.T) {
 		require.Equal(t, text, relocation.ExpandRoots(marked))
 	}
 	for text, expected := range map[string]bool{"-I/home/a": true, "-I/home/a/ -c": true, "-I/home/a/src -I/home/a/tools": false} {
-		require.Equal(t, expected, relocation.NamesAncestor(relocation.MarkRoots(text)), text)
+		require.Equal(t, expected, NewRelocation(relocation.roots, text).roots == nil, text)
 	}
 }
 
 func TestRootsThatCannotMove(t *testing.T) {
 	for _, roots := range [][]string{{"/my project"}, {"/thé"}, {"/usr/local/include"}, {"/a", "/a/b"}, {"/a/../b"}, {"/"}} {
-		require.Nil(t, NewRelocation(roots).GetRoots(), roots)
+		require.Nil(t, NewRelocation(roots, "").GetRoots(), roots)
 	}
-	require.NotNil(t, NewRelocation([]string{"/usr/src/app", "/opt/ci/build"}).GetRoots())
+	require.NotNil(t, NewRelocation([]string{"/usr/src/app", "/opt/ci/build"}, "").GetRoots())
 }
 
 func TestTextIsFoundAcrossChunks(t *testing.T) {

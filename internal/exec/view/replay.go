@@ -105,6 +105,8 @@ func (r *replay) replayLookup(parent *pb.FileFact, name, state string) (*pb.File
 		return nil, fmt.Errorf("%q was added", fact.Path)
 	case !r.hasState(fact, state):
 		return nil, errors.New(describeDifference(&pb.Dependency{Path: []byte(parent.Path + "/" + name), State: []byte(state)}, string(r.appendState(nil, fact))))
+	case r.Relocation.isMappedOutsideRoots(fact):
+		return nil, fmt.Errorf("a prefix map also matches %q, which is outside the project", fact.Path)
 	}
 	addUse(r.uses, parent, name, fact)
 	return fact, nil
