@@ -3,10 +3,14 @@
 package ninjaparity_test
 
 import (
+	"os"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness"
 )
 
 // The header is a side output in the source directory. Something else builds version 2 of it, and the user reverts the input.
@@ -190,6 +194,75 @@ func TestRemoteEdgeRunsWhenAnUndeclaredInputChanges(t *testing.T) {
 		p.runShell(edit)
 		p.requireBuild()
 		p.requireFile("out/summary", p.runShell("cd out; set +e; "+script))
+		p.requireNoWork()
+	})
+}
+
+func TestRemoteEdgeRunsAfterAnEditThatKeepsSizeAndTime(t *testing.T) {
+	type inputFile struct {
+		path string
+		size int
+	}
+	runCases(t, []mode{withRemoteScripts}, map[string]inputFile{
+		"smallSource": {"data", 10}, "largeSource": {"data", 1 << 20}, "smallBuildFile": {"out/data", 10}, "largeBuildFile": {"out/data", 1 << 20},
+	}, func(_ *testing.T, p *project, file inputFile) {
+		p.writeFile(file.path, "old"+strings.Repeat(" ", file.size))
+		p.addEdge("start:", "head -c 3 ../"+file.path+" > start")
+		p.requireBuild()
+		p.runShell("ln " + file.path + " link")
+		p.requireNoWork()
+		p.runShell("cp -p link time; printf new | dd of=link conv=notrunc; touch -r time link")
+		p.requireBuild()
+		p.requireFile("out/start", "new")
+		p.requireNoWork()
+	})
+}
+
+// With --targets-only, the accepted output "copy" stays on the pool until the local edge "last" needs it.
+func TestOlderFileThatArrivesBeforeTheDownloadIsNotHidden(t *testing.T) {
+	runInModes(t, []mode{withRemoteScripts}, func(t *testing.T, p *project) {
+		p.runShell("echo old > data; echo replaced > replacement; touch -d 2020-01-01 data replacement")
+		p.addEdge("copy:", "cat ../data > copy")
+		p.addEdge("accepted: copy", "cat copy > accepted")
+		p.addStatements(formatEdge("slow:", waitAtGate+" && touch slow") + formatEdge("last: copy slow", "cp copy last"))
+		build := p.startUntilGate("--targets-only", "accepted", "last")
+		harness.WaitUntil(t, "the result of copy is accepted", func() bool {
+			_, err := os.Stat(p.getPath("out/accepted"))
+			return err == nil
+		})
+		p.runShell("mv replacement data")
+		p.gate.openGate()
+		build.requireSuccess()
+		p.requireBuild()
+		p.requireFile("out/last", "replaced\n")
+		p.requireNoWork()
+	})
+}
+
+// Cargo lists the files that a build script has generated in its depfile.
+func TestInputThatTheCommandGeneratesCausesNoRebuild(t *testing.T) {
+	runInModes(t, allModes, func(_ *testing.T, p *project) {
+		// The loop lets the file system's clock advance.
+		const script = "touch start; until touch now && test now -nt start; do :; done; mkdir -p target; cp ../source target/generated; " +
+			"cp target/generated library; echo library: ../source target/generated > library.d"
+		p.addEdge("library:", script, "depfile = library.d", "deps = gcc", "restat = 1")
+		for _, content := range []string{"first", "second", "third"} {
+			p.writeFile("source", content)
+			p.requireBuild()
+			p.requireFile("out/library", content)
+			p.requireNoWork()
+		}
+	})
+}
+
+func TestEditDuringACommandThatGeneratesAnInputIsNotHidden(t *testing.T) {
+	runCases(t, []mode{withoutPool, withPool}, map[string]string{"source": "source", "sourceInBuildDirectory": "out/include/source"}, func(_ *testing.T, p *project, source string) {
+		p.writeFile(source, "old")
+		p.addEdge("library:", "cp ../"+source+" library && "+waitAtGate+" && mkdir -p target && touch target/generated library && "+
+			"echo library: target/generated "+strings.TrimPrefix("../"+source, "../out/")+" > library.d", "depfile = library.d", "deps = gcc", "restat = 1")
+		p.buildWithEdit("printf new > " + source)
+		p.requireBuild()
+		p.requireFile("out/library", "new")
 		p.requireNoWork()
 	})
 }

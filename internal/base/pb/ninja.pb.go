@@ -227,7 +227,7 @@ func (x *NinjaRun) GetIsObserved() bool {
 	return false
 }
 
-// NinjaOutput is a declared output, or a file in one that is a directory.
+// NinjaOutput is a declared output, a file in one that is a directory, or a discovered input that the command has written.
 type NinjaOutput struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for the first output.

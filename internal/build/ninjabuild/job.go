@@ -27,6 +27,10 @@ type jobRun struct {
 	isWatched []bool
 	// inheritedPaths are those that an earlier run on the pool has used or missed, for a run that is not observed.
 	inheritedPaths []string
+	// generatedInputs has the absolute paths of the declared inputs that edges produce, if the run records versions.
+	generatedInputs map[string]bool
+	// createdInputs are the discovered inputs that the last run has written itself.
+	createdInputs []string
 
 	// The goroutine of the job sets the rest before it sends eventReturned.
 	result *Result
@@ -36,6 +40,8 @@ type jobRun struct {
 	discovered []string
 	outputs    []*pb.NinjaOutput
 	versions   []pathVersion
+	// createdInputTime is the latest modification time of the discovered inputs that the command writes itself, or 0.
+	createdInputTime int64
 }
 
 func (r *jobRun) markPrerequisitesFinished() {
@@ -99,6 +105,9 @@ func (r *scheduler) startJob(t *task) error {
 	if t.queue == LocalQueue {
 		run.inheritedPaths = r.listObservedPaths(t.Edge)
 	}
+	if t.queue == RemoteQueue || len(run.inheritedPaths) > 0 {
+		run.generatedInputs = r.listGeneratedInputs(t.Edge)
+	}
 	if run.startTime = time.Now(); r.switching[t] {
 		delete(r.switching, t)
 		run.switched <- nil
@@ -112,7 +121,7 @@ func (r *scheduler) startJob(t *task) error {
 		if err := r.prepareFiles(job); err != nil {
 			return err
 		}
-		job.StartTime, run.isWatched = r.clock.readTime(), r.selectWatchedOutputs(t.Edge)
+		job.StartTime, run.isWatched, run.createdInputs = r.clock.readTime(), r.selectWatchedOutputs(t.Edge), r.listCreatedInputs(t.Edge)
 	}
 	if r.runsLocally() {
 		r.lastTurn = r.lastTurn.newSuccessor()
@@ -179,6 +188,7 @@ func (r *scheduler) examineResult(run *jobRun) {
 		}
 		run.statuses = append(run.statuses, status)
 	}
+	run.outputs = r.files.appendCreatedInputs(run.outputs, run)
 	run.versions = r.versions.listVersions(r.files, run)
 }
 
@@ -243,7 +253,8 @@ func (r *scheduler) finishJob(t *task) error {
 
 // discardResult frees the memory that only the logs and the printer needed.
 func (r *jobRun) discardResult() {
-	r.result, r.discovered, r.outputs, r.versions, r.inheritedPaths = &Result{ExitCode: r.result.ExitCode}, nil, nil, nil, nil
+	r.result, r.discovered, r.outputs, r.versions = &Result{ExitCode: r.result.ExitCode}, nil, nil, nil
+	r.inheritedPaths, r.generatedInputs = nil, nil
 }
 
 // logJob writes .ninja_log last, so that the edge is out of date if the process is killed before all is written.
@@ -282,8 +293,11 @@ func (r *scheduler) computeLogTime(t *task, isUnchanged bool) (timeNs int64) {
 	usesStartTime := r.logs.build.Version > ninja.OldestLogVersion || run.result.IsRemote
 	if usesStartTime {
 		timeNs = run.getInputTime()
-		if isUnchanged || run.result.IsRemote || !run.job.IsRestat && !t.HasVariable("generator") {
+		if isUnchanged || r.logs.build.Version > ninja.OldestLogVersion && !run.job.IsRestat && !t.HasVariable("generator") {
 			return timeNs
+		}
+		if run.result.IsRemote {
+			return max(timeNs, run.createdInputTime)
 		}
 	}
 	if !isUnchanged {

@@ -38,6 +38,7 @@ type migration struct {
 	indexes   map[string]int
 	// spellings has the path in the manifest for an absolute one.
 	spellings map[string]string
+	versions  versionCache
 	startTime int64
 	encoded   []byte
 }
@@ -203,7 +204,11 @@ func (m *migration) migrateEdge(edge *ninja.Edge, record *pb.NinjaRecordV1, hasS
 			continue
 		}
 		status := m.files.statLink(name)
-		versions = append(versions, pathVersion{path: name, fingerprint: m.files.computeFingerprint(name, status)})
+		if m.isGenerated(name) {
+			versions = append(versions, pathVersion{path: name, fingerprint: m.files.computeFingerprint(name, status)})
+		} else {
+			versions = append(versions, m.versions.computeVersion(m.files, name, status))
+		}
 		if spelling := cmp.Or(m.spellings[name], name); status.kind == kindRegular && !slices.Contains(edge.Outputs, m.graph.FindNode(spelling)) {
 			discovered = append(discovered, spelling)
 		}

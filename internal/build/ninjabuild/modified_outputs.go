@@ -56,6 +56,37 @@ func (d *directory) appendWatchedFiles(outputs []*pb.NinjaOutput, name string, s
 	return outputs
 }
 
+// appendCreatedInputs appends the discovered inputs that the command of run has written, as Cargo does for a build script.
+// An input is the command's own if its directory did not exist when this run, or the first that wrote it, began.
+func (d *directory) appendCreatedInputs(outputs []*pb.NinjaOutput, run *jobRun) []*pb.NinjaOutput {
+	isNewDirectory := map[string]bool{}
+	for _, name := range run.discovered {
+		if !d.containsPath(name) {
+			continue
+		}
+		directory := path.Dir(name)
+		if _, isKnown := isNewDirectory[directory]; !isKnown {
+			isNewDirectory[directory] = readBirthTime(d.descriptor, directory) > run.job.StartTime.UnixNano()
+		}
+		if wasCreated := slices.Contains(run.createdInputs, name); wasCreated || isNewDirectory[directory] {
+			if status := d.statLink(name); status.kind == kindRegular && (wasCreated || status.time > run.getInputTime()) {
+				outputs, run.createdInputTime = d.appendWatchedFiles(outputs, name, status), max(run.createdInputTime, status.time)
+			}
+		}
+	}
+	return outputs
+}
+
+// listCreatedInputs returns the discovered inputs of edge that are among the watched files of its last run.
+func (s *scan) listCreatedInputs(edge *ninja.Edge) (paths []string) {
+	for _, output := range s.state.runs[edge.GetName()].GetOutputs() {
+		if node := s.graph.FindNode(convertToString(output.Path)); node != nil && node.Producer == nil && slices.Contains(s.edges[edge.Index].discovered, node) {
+			paths = append(paths, node.Path)
+		}
+	}
+	return paths
+}
+
 // acceptOutputChanges brings the outputs of run up to date with those changes that isAccepted approves, and returns the first other
 // modified output, or "". getStatus returns the present status of an output.
 func (s *scan) acceptOutputChanges(edge *ninja.Edge, run *pb.NinjaRun, getStatus func(*ninja.Node) fileStatus, isAccepted func(name string, status fileStatus) bool) (modified string) {

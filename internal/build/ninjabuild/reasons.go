@@ -68,8 +68,8 @@ func (s *scan) examineVersions() {
 	})
 }
 
-// findAdditionalReason returns why edge, which Ninja would not run, is out of date, or "". newestInput may be nil.
-func (s *scan) findAdditionalReason(edge *ninja.Edge, newestInput *ninja.Node) string {
+// findAdditionalReason returns why edge, which Ninja would not run, is out of date, or "".
+func (s *scan) findAdditionalReason(edge *ninja.Edge, newestInputTime int64) string {
 	run := s.edges[edge.Index].history.run
 	if run == nil {
 		return ""
@@ -77,9 +77,9 @@ func (s *scan) findAdditionalReason(edge *ninja.Edge, newestInput *ninja.Node) s
 	if run.EnvironmentHash != s.environmentHash {
 		return "--env changed for " + edge.GetName()
 	}
-	if newestInput != nil && newestInput.Producer == nil && run.InputTimeNs != 0 {
-		if status := s.getNode(newestInput).status; status.kind == kindRegular && status.time > run.InputTimeNs {
-			return newestInput.Path + changedDuringRun
+	if run.InputTimeNs != 0 && newestInputTime > run.InputTimeNs {
+		if source := s.findSourceEditedDuringRun(edge, run); source != nil {
+			return source.Path + changedDuringRun
 		}
 	}
 	mayBeShadowed := false
@@ -97,6 +97,17 @@ func (s *scan) findAdditionalReason(edge *ninja.Edge, newestInput *ninja.Node) s
 		}
 	}
 	return s.findModifiedOutput(edge, run)
+}
+
+// findSourceEditedDuringRun returns nil unless a source that the command has not written is newer than the start of run.
+func (s *scan) findSourceEditedDuringRun(edge *ninja.Edge, run *pb.NinjaRun) *ninja.Node {
+	lists, createdInputs := s.listInputs(edge), s.listCreatedInputs(edge)
+	for _, input := range slices.Concat(lists[:orderOnlyIndex]...) {
+		if status := s.getNode(input).status; input.Producer == nil && status.kind == kindRegular && status.time > run.InputTimeNs && !slices.Contains(createdInputs, input.Path) {
+			return input
+		}
+	}
+	return nil
 }
 
 func (s *scan) findVersionReason(index uint32, edge *ninja.Edge, run *pb.NinjaRun) string {

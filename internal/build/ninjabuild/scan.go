@@ -340,5 +340,5 @@ func (s *scan) findOutputReason(edge *ninja.Edge) string {
 	if isGenerator {
 		return ""
 	}
-	return s.findAdditionalReason(edge, newest)
+	return s.findAdditionalReason(edge, inputTime)
 }

@@ -1,6 +1,7 @@
 package ninjabuild
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -10,10 +11,6 @@ import (
 
 // changedFingerprint matches no file. It stands for a version that a command has used, and that is gone.
 const changedFingerprint = 1
-
-// maxHashedBuildFileSize avoids reading objects and libraries again. Nearly all larger files of
-// a build directory are outputs of edges, whose changes findVersionReason ignores.
-const maxHashedBuildFileSize = 64 << 10
 
 // versionCache shares the results of lstat among jobs that overlap in time, and those of hashContent among all. It is safe for concurrent use.
 type versionCache struct {
@@ -75,21 +72,52 @@ func (c *versionCache) listVersions(files *directory, run *jobRun) (versions []p
 // readVersion returns the version of a path that run has used.
 func (c *versionCache) readVersion(files *directory, name string, run *jobRun) pathVersion {
 	status := c.statLink(files, name, run)
-	isPlainDirectory := status.kind == kindDirectory && !strings.HasSuffix(name, "/")
-	if !status.exists() || !isPlainDirectory && min(status.time, status.changeTime) > run.getInputTime() {
+	switch {
+	case run.generatedInputs[name]:
+		// findVersionReason ignores its changes, so objects and libraries need not be read again.
+		return pathVersion{path: name, fingerprint: files.computeFingerprint(name, status)}
+	case run.hasMissedChange(name, status):
 		return pathVersion{path: name, fingerprint: changedFingerprint}
 	}
-	if files.containsPath(name) && status.size > maxHashedBuildFileSize {
-		return pathVersion{path: name, fingerprint: files.computeFingerprint(name, status)}
-	}
 	return c.computeVersion(files, name, status)
+}
+
+// hasMissedChange reports whether status is that of a later version of name than the one that the command has used.
+func (r *jobRun) hasMissedChange(name string, status fileStatus) bool {
+	switch {
+	case !status.exists():
+		return true
+	case status.changeTime <= r.getInputTime(), status.kind == kindDirectory && !strings.HasSuffix(name, "/"):
+		return false
+	case status.time > r.getInputTime():
+		return true
+	}
+	// A new ctime with an old modification time is that of a download, or of a file that mv or cp -p has replaced.
+	return r.result.HasChanged != nil && status.kind != kindDirectory && r.result.HasChanged(name)
+}
+
+// listGeneratedInputs returns jobRun.generatedInputs.
+func (s *scan) listGeneratedInputs(edge *ninja.Edge) map[string]bool {
+	generated := map[string]bool{}
+	for _, input := range slices.Concat(edge.Inputs, edge.ImplicitInputs) {
+		if input.Producer != nil && !input.Producer.IsPhony() {
+			generated[ninja.ResolvePath(s.files.path, input.Path)] = true
+		}
+	}
+	return generated
 }
 
 // computeVersion returns a version that also reveals an edit that keeps the size and modification time of a file.
 func (c *versionCache) computeVersion(files *directory, name string, status fileStatus) pathVersion {
 	version := pathVersion{path: name, fingerprint: files.computeFingerprint(name, status)}
 	if status.kind == kindRegular {
-		getHash, _ := c.contentHashes.LoadOrStore(status, sync.OnceValue(func() uint64 { return files.hashContent(name, status) }))
+		getHash, _ := c.contentHashes.LoadOrStore(status, sync.OnceValue(func() uint64 {
+			// The hash of a later content would hide that edit.
+			if hash := files.hashContent(name, status); files.statLink(name) == status {
+				return hash
+			}
+			return 0
+		}))
 		version.changeTime, version.contentHash = status.changeTime, getHash.(func() uint64)()
 	}
 	return version

@@ -177,6 +177,14 @@ type Verification struct {
 	UsedPaths, ListedPaths, MissedPaths []string
 	// IsSignaled and UsedNetwork are as in pb.FileReport.
 	IsSignaled, UsedNetwork bool
+
+	server  *Server
+	factIDs []uint32
+}
+
+// HasChanged reports whether one of UsedPaths now differs from what the command has found.
+func (v *Verification) HasChanged(path string) bool {
+	return !slices.Contains(v.factIDs, v.server.observeNode(v.server.findNode(path), readClock()).Id)
 }
 
 // VerifyReport compares the field report of a result of run_on_user_files with the user's machine. It fails for a malformed report.
@@ -203,6 +211,7 @@ func (j *Job) VerifyReport(encoded []byte) (*Verification, error) {
 		}
 	}
 	v.Time, v.IsSignaled, v.UsedNetwork = time.Unix(0, j.outputTimeNs), report.IsSignaled, report.UsedNetwork
+	v.server, v.factIDs = j.server, report.FactIds
 	return v, nil
 }
 
