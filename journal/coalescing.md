@@ -67,3 +67,30 @@ Epochs for 30 storms of `TestCongestedStorms/message`, on a shared 32-core host:
 | 235 to 320 | | 30, 32, 30, 30, 30 |
 
 The test allows 32, so two runs with the change failed. I attribute them to nodes that got no processor for 50 ms, but did not trace them. The cost on hundreds of machines was not measured.
+
+## One timeout did two jobs
+
+`TestCongestedStorms/message` still failed on a loaded host. I logged each phase of every gate, with the pool and four busy loops on two cores. In each of the four splits that I read, a node's
+50 ms ended while the marker was on its way, and the marker came 0 to 26 ms later. In one, the waker had itself stalled for 40 ms in its loop of sends.
+Its timeout equalled that of the receivers, so they had all closed when its marker arrived.
+
+The 50 ms bounded both threads that never pause, which should cost a stop little, and a stall or a lost marker, for which the stop has 230 ms.
+
+| Option | Verdict |
+|---|---|
+| 150 ms for both | Not built. Every stop beside a sender that never pauses would take three times as long. |
+| Count ticks of a timer, so that a stall is one tick | Not built. The waker would still give up after 50 ms if its backup stalls. |
+| 50 ms of run time for each phase, and 150 ms on the clock for both | **Chosen.** Run time is the sum of the gaps between the gate's events, each capped at 5 ms, so it needs no timer. |
+
+Epochs for 90 storms of each kind. Both versions ran at the same time, each with two busy loops on two cores, and swapped cores after each of six runs. The load average was 130 to 190.
+
+| Released by | Before | After |
+|---|---|---|
+| Messages | 100 | 90 |
+| A deadline | 90 | 90 |
+| Relative sleeps | 93 | 95 |
+
+With five busy loops and a load average of 230, 25 storms of messages took 36 epochs before and 28 after. In the four remaining splits that I traced, a process had stalled for 110 to 250 ms, and three of those stops were partial.
+No rule covers that while a stop must be published within 300 ms.
+
+The cost is that a stop whose marker is lost, or whose waker's backup has failed, now takes 150 ms instead of 50. It was not measured on many machines.

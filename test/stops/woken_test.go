@@ -38,7 +38,7 @@ def main():
 	e2e.RequireResult(t, "null", s.RequireEnd())
 	slices.Sort(durations)
 	t.Logf("from the opening of an epoch to its publication: least %v, median %v, most %v", durations[0], durations[stopCount/2], durations[stopCount-1])
-	// Load on the host can delay any stop, but only the coalescing timeout of 75 ms delays all.
+	// Load on the host can delay any stop, but only the coalescing timeout delays all.
 	require.Positive(t, durations[0])
 	require.Less(t, durations[0], 40*time.Millisecond)
 }

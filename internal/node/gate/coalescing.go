@@ -16,13 +16,21 @@ import (
 const (
 	// coalescingWindow is on the build clock. It covers one millisecond, and a program's rounding of times to milliseconds.
 	coalescingWindow = 2 * time.Millisecond
-	// coalescingTimeout bounds each of the two phases. Only overload or a failure makes a phase last that long.
-	coalescingTimeout = 50 * time.Millisecond
+	// maxRunTime bounds the time for which threads run in each of the two phases, since they may never all pause.
+	maxRunTime = 50 * time.Millisecond
+	// maxEventGap is the most that the time between two calls of AdvanceStop adds to the run time. Threads that run
+	// cause a call in every time slice, so a longer gap is a stall of the process or a wait for a commit.
+	maxEventGap = 5 * time.Millisecond
+	// coalescingTimeout bounds both phases together, except that Closing always gets maxRunTime. Only overload or a failure
+	// reaches it. It leaves a node 80 ms of epoch.StopTimeout to report.
+	coalescingTimeout = 150 * time.Millisecond
 )
 
 // coalescing is the state of a gate in Coalescing and Closing.
 type coalescing struct {
-	windowEnd, phaseDeadline time.Time
+	windowEnd, deadline, lastEventTime time.Time
+	// runTime is that of the present phase.
+	runTime time.Duration
 	// hasWaker is set if Coalescing waits for the waker's marker, which follows its last envelope.
 	// isWaker is set if this node is to send that marker.
 	hasWaker, isWaker bool
@@ -35,8 +43,8 @@ func (g *Gate) beginCoalescing(hitClockNs int64) {
 	g.config.Clock.AdvanceTo(hitClockNs)
 	now := time.Now()
 	g.coalescing = coalescing{
-		windowEnd:     now.Add(time.Duration(hitClockNs-g.config.Clock.ReadNs()) + coalescingWindow),
-		phaseDeadline: now.Add(coalescingTimeout), receivedMarker: g.coalescing.receivedMarker,
+		windowEnd: now.Add(time.Duration(hitClockNs-g.config.Clock.ReadNs()) + coalescingWindow),
+		deadline:  now.Add(coalescingTimeout), lastEventTime: now, receivedMarker: g.coalescing.receivedMarker,
 	}
 	g.setPhase(Coalescing)
 }
@@ -57,14 +65,15 @@ func (g *Gate) HandleMarker(marker uint64) {
 // advanceCoalescing moves from Coalescing through Closing to Closed, as far as the rule allows.
 func (g *Gate) advanceCoalescing(now time.Time) {
 	c := &g.coalescing
+	c.runTime, c.lastEventTime = c.runTime+min(now.Sub(c.lastEventTime), maxEventGap), now
 	if g.phase == Coalescing {
 		if now.Before(c.windowEnd) {
 			g.setTimer(c.windowEnd)
 			return
 		}
-		if !g.isWakerSending() || !now.Before(c.phaseDeadline) {
+		if !g.isWakerSending() || !now.Before(c.deadline) {
 			g.config.Clock.FireAlarms()
-			c.phaseDeadline = now.Add(coalescingTimeout)
+			c.runTime, c.deadline = 0, now.Add(max(c.deadline.Sub(now), maxRunTime))
 			g.setPhase(Closing)
 		}
 	}
@@ -72,11 +81,11 @@ func (g *Gate) advanceCoalescing(now time.Time) {
 		c.isWaker = false
 		g.config.Host.BroadcastMarker(c.expectedMarker)
 	}
-	if g.phase == Closing && (g.config.Scheduler.CountFreshTasks() == 0 || !now.Before(c.phaseDeadline)) {
+	if g.phase == Closing && (g.config.Scheduler.CountFreshTasks() == 0 || c.runTime >= maxRunTime || !now.Before(c.deadline)) {
 		g.setPhase(Closed)
 	}
 	if g.phase != Closed {
-		g.setTimer(c.phaseDeadline)
+		g.setTimer(c.deadline)
 	}
 }
 
@@ -84,7 +93,7 @@ func (g *Gate) advanceCoalescing(now time.Time) {
 func (g *Gate) isWakerSending() bool {
 	c := &g.coalescing
 	if c.isWaker {
-		return g.config.Scheduler.CountFreshTasks() > 0 || g.config.Host.HasUnreleasedEnvelopes()
+		return c.runTime < maxRunTime && (g.config.Scheduler.CountFreshTasks() > 0 || g.config.Host.HasUnreleasedEnvelopes())
 	}
 	return c.hasWaker && (c.expectedMarker == 0 || c.receivedMarker != c.expectedMarker)
 }

@@ -38,7 +38,7 @@ func TestWokenThreadGetsItsTimeSliceUntilTheTimeout(t *testing.T) {
 			task.LeaveSafePoint(true)
 			f.requirePhaseAfter(t, coalescingWindow, Closing)
 			if isStarved {
-				f.requirePhaseAfter(t, coalescingTimeout, Closed)
+				f.requirePhaseAfter(t, coalescingTimeout-coalescingWindow, Closed)
 			}
 			task.EnterSafePoint(scheduler.Parked)
 			f.gate.AdvanceStop()
@@ -69,5 +69,46 @@ func TestWakerSendsOneMarkerAfterItsLastEnvelope(t *testing.T) {
 			f.gate.AdvanceStop()
 			require.Equal(t, []uint64{f.sequence}, f.sentMarkers)
 		}
+	})
+}
+
+func TestStallsDoNotCountAsRunTime(t *testing.T) {
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		task := f.scheduler.NewTask(nil, nil)
+		task.LeaveSafePoint(true)
+		f.stopForHit(new(uint32(0)))
+		for range 2 {
+			f.passTime(maxRunTime)
+			f.gate.AdvanceStop()
+			require.Equal(t, Coalescing, f.gate.GetPhase())
+		}
+		task.EnterSafePoint(scheduler.Parked)
+		f.gate.AdvanceStop()
+		require.Equal(t, Closed, f.gate.GetPhase())
+	})
+}
+
+func TestThreadsThatNeverPauseGetMaxRunTimeInEachPhase(t *testing.T) {
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		f.scheduler.NewTask(nil, nil).LeaveSafePoint(true)
+		f.stopForHit(new(uint32(0)))
+		for _, phase := range []Phase{Coalescing, Closing} {
+			for range maxRunTime / time.Millisecond {
+				require.Equal(t, phase, f.gate.GetPhase())
+				f.passTime(time.Millisecond)
+				f.gate.AdvanceStop()
+			}
+			require.Len(t, f.sentMarkers, 1)
+		}
+		require.Equal(t, Closed, f.gate.GetPhase())
+	})
+}
+
+func TestWokenThreadGetsItsTimeSliceAfterALostMarker(t *testing.T) {
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		f.scheduler.NewTask(nil, nil).LeaveSafePoint(true)
+		f.stopForHit(new(uint32(1)))
+		f.requirePhaseAfter(t, coalescingTimeout, Closing)
+		f.requirePhaseAfter(t, maxRunTime, Closed)
 	})
 }
