@@ -10,7 +10,7 @@ The code that vtprotobuf generates had 102,745 lines.
 | Option | Result |
 |---|---|
 | Convert wherever code reads or writes a protobuf field, as for threads and shards | Applied to builds, terms and epochs, and discarded. Hundreds of lines gained a conversion such as `ids.Build(request.Build)`, and `ids.Term(request.Build)` compiles as well. |
-| Generate the fields with the types (chosen) | 37 lines with a conversion, most of them in tests. `proto/typedids` rewrites the output of the two Go plugins. |
+| Generate the fields with the types (chosen) | 37 lines with a conversion, most of them in tests. `proto/goplugin` rewrites the output of the two Go plugins. |
 
 The protobuf runtime selects a field's coder by its `reflect.Kind`, so a named integer or string works. `internal/base/ids` has a test of that. Descriptors and encodings are unchanged.
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/s2"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/limits"
@@ -60,15 +61,15 @@ func (b *build) newNodeDump(selected ids.Thread) *pb.NodeDump {
 // storeNodeDump encodes dump, and stores it without the lock. It then calls send with the lock held.
 func (b *build) storeNodeDump(dump *pb.NodeDump, maxInlineSize int, send func(*pb.NodeResponse)) {
 	// The build may have failed for its memory, so the check precedes any copy.
-	if size := dump.SizeVT(); size > limits.NodeDumpSize {
+	if size := proto.Size(dump); size > limits.NodeDumpSize {
 		send(&pb.NodeResponse{Error: fmt.Sprintf("the node's part of the dump has %d bytes, which exceeds the limit of %d", size, limits.NodeDumpSize)})
 		return
 	}
-	encoded, err := dump.MarshalVT()
+	encoded, err := proto.Marshal(dump)
 	go func() {
 		var commands, compressed []byte
 		if dump.Report != nil && err == nil {
-			commands, err = (&pb.NodeDump{Commands: b.node.shared.Debugger.InspectForCut(b.ctx, b.id)}).MarshalVT()
+			commands, err = proto.Marshal(&pb.NodeDump{Commands: b.node.shared.Debugger.InspectForCut(b.ctx, b.id)})
 		}
 		if err == nil {
 			compressed, err = compressConcatenation(encoded, commands)

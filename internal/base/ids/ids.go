@@ -1,5 +1,5 @@
 // Package ids gives identifiers types of their own, so that the compiler tells them apart.
-// Protocol messages have fields of the types Build, Term, Epoch and Node, which proto/typedids generates.
+// Protocol messages have fields of the types Build, Term, Epoch and Node, which proto/goplugin generates.
 // They carry threads and shards as uint32; code converts those where it reads or writes a message.
 package ids
 

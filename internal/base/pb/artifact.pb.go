@@ -127,11 +127,11 @@ func (PersistPurpose) EnumDescriptor() ([]byte, []int) {
 
 type LocateRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Digests [][]byte               `protobuf:"bytes,2,rep,name=digests,proto3" json:"digests,omitempty"`
+	Digests [][]byte               `protobuf:"bytes,2,rep,name=digests" json:"digests,omitempty"`
 	// If not 0, each location lists at most this many builds, the newest ones.
-	BuildLimit uint32 `protobuf:"varint,3,opt,name=build_limit,json=buildLimit,proto3" json:"build_limit,omitempty"`
+	BuildLimit uint32 `protobuf:"varint,3,opt,name=build_limit,json=buildLimit" json:"build_limit,omitempty"`
 	// If not 0, only copies that this build pins are reported, and only this build is listed.
-	Build         ids.Build `protobuf:"varint,4,opt,name=build,proto3" json:"build,omitempty"`
+	Build         ids.Build `protobuf:"varint,4,opt,name=build" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,7 +189,7 @@ func (x *LocateRequest) GetBuild() ids.Build {
 
 type LocateResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Locations     []*ArtifactLocation    `protobuf:"bytes,1,rep,name=locations,proto3" json:"locations,omitempty"`
+	Locations     []*ArtifactLocation    `protobuf:"bytes,1,rep,name=locations" json:"locations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,10 +235,10 @@ func (x *LocateResponse) GetLocations() []*ArtifactLocation {
 type ArtifactLocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Into LocateRequest.digests.
-	Index uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Size  int64  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Index uint32 `protobuf:"varint,1,opt,name=index" json:"index,omitempty"`
+	Size  int64  `protobuf:"varint,2,opt,name=size" json:"size,omitempty"`
 	// The builds that pin the copy.
-	Builds        []ids.Build `protobuf:"varint,3,rep,packed,name=builds,proto3" json:"builds,omitempty"`
+	Builds        []ids.Build `protobuf:"varint,3,rep,packed,name=builds" json:"builds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,15 +297,15 @@ func (x *ArtifactLocation) GetBuilds() []ids.Build {
 // ReadArtifactRequest is a call on a transport.Stream, which is faster than gRPC.
 type ReadArtifactRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Digest []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	Size   int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
-	Offset int64                  `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	Digest []byte                 `protobuf:"bytes,2,opt,name=digest" json:"digest,omitempty"`
+	Size   int64                  `protobuf:"varint,3,opt,name=size" json:"size,omitempty"`
+	Offset int64                  `protobuf:"varint,4,opt,name=offset" json:"offset,omitempty"`
 	// The node hashes its copy before it sends a byte. Otherwise only the reader verifies.
-	VerifyFirst bool `protobuf:"varint,5,opt,name=verify_first,json=verifyFirst,proto3" json:"verify_first,omitempty"`
+	VerifyFirst bool `protobuf:"varint,5,opt,name=verify_first,json=verifyFirst" json:"verify_first,omitempty"`
 	// If set, the name of a node that accepts a redirect and serves later readers in turn.
-	Reader ids.Node `protobuf:"bytes,6,opt,name=reader,proto3" json:"reader,omitempty"`
+	Reader ids.Node `protobuf:"bytes,6,opt,name=reader" json:"reader,omitempty"`
 	// The reader was redirected here, so the node may serve from a fetch in progress.
-	IsRedirected  bool `protobuf:"varint,7,opt,name=is_redirected,json=isRedirected,proto3" json:"is_redirected,omitempty"`
+	IsRedirected  bool `protobuf:"varint,7,opt,name=is_redirected,json=isRedirected" json:"is_redirected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,16 +387,16 @@ func (x *ReadArtifactRequest) GetIsRedirected() bool {
 type ReadArtifactResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The size of an ArtifactChunk with the default codec, and that of its content, which follows this message.
-	ChunkSize   uint32 `protobuf:"varint,7,opt,name=chunk_size,json=chunkSize,proto3" json:"chunk_size,omitempty"`
-	ContentSize uint32 `protobuf:"varint,1,opt,name=content_size,json=contentSize,proto3" json:"content_size,omitempty"`
-	IsEnd       bool   `protobuf:"varint,2,opt,name=is_end,json=isEnd,proto3" json:"is_end,omitempty"`
+	ChunkSize   uint32 `protobuf:"varint,7,opt,name=chunk_size,json=chunkSize" json:"chunk_size,omitempty"`
+	ContentSize uint32 `protobuf:"varint,1,opt,name=content_size,json=contentSize" json:"content_size,omitempty"`
+	IsEnd       bool   `protobuf:"varint,2,opt,name=is_end,json=isEnd" json:"is_end,omitempty"`
 	// The node to read from instead.
-	Redirect ids.Node `protobuf:"bytes,3,opt,name=redirect,proto3" json:"redirect,omitempty"`
-	Error    string   `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	Redirect ids.Node `protobuf:"bytes,3,opt,name=redirect" json:"redirect,omitempty"`
+	Error    string   `protobuf:"bytes,4,opt,name=error" json:"error,omitempty"`
 	// The error is that the node has no copy.
-	IsAbsent bool `protobuf:"varint,5,opt,name=is_absent,json=isAbsent,proto3" json:"is_absent,omitempty"`
+	IsAbsent bool `protobuf:"varint,5,opt,name=is_absent,json=isAbsent" json:"is_absent,omitempty"`
 	// In a keepalive: 1 if the read waits for a transfer permit, and otherwise one more than the fetch that it follows.
-	QueueDepth    uint32 `protobuf:"varint,6,opt,name=queue_depth,json=queueDepth,proto3" json:"queue_depth,omitempty"`
+	QueueDepth    uint32 `protobuf:"varint,6,opt,name=queue_depth,json=queueDepth" json:"queue_depth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,9 +484,9 @@ func (x *ReadArtifactResponse) GetQueueDepth() uint32 {
 type ArtifactChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The bytes themselves if there are size of them, zeros if it is empty, and otherwise compressed with codec.
-	Content       []byte     `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
-	Size          uint32     `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	Codec         ChunkCodec `protobuf:"varint,3,opt,name=codec,proto3,enum=allstop.v1.ChunkCodec" json:"codec,omitempty"`
+	Content       []byte     `protobuf:"bytes,1,opt,name=content" json:"content,omitempty"`
+	Size          uint32     `protobuf:"varint,2,opt,name=size" json:"size,omitempty"`
+	Codec         ChunkCodec `protobuf:"varint,3,opt,name=codec,enum=allstop.v1.ChunkCodec" json:"codec,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,12 +546,12 @@ func (x *ArtifactChunk) GetCodec() ChunkCodec {
 type WriteArtifactRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// UploadStream takes only one.
-	Artifacts []*ArtifactRef `protobuf:"bytes,1,rep,name=artifacts,proto3" json:"artifacts,omitempty"`
+	Artifacts []*ArtifactRef `protobuf:"bytes,1,rep,name=artifacts" json:"artifacts,omitempty"`
 	// For Write and UploadInputs.
-	Build ids.Build `protobuf:"varint,2,opt,name=build,proto3" json:"build,omitempty"`
+	Build ids.Build `protobuf:"varint,2,opt,name=build" json:"build,omitempty"`
 	// For UploadStream.
-	UploadId      string         `protobuf:"bytes,3,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	Chunk         *ArtifactChunk `protobuf:"bytes,4,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	UploadId      string         `protobuf:"bytes,3,opt,name=upload_id,json=uploadId" json:"upload_id,omitempty"`
+	Chunk         *ArtifactChunk `protobuf:"bytes,4,opt,name=chunk" json:"chunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -616,8 +616,8 @@ func (x *WriteArtifactRequest) GetChunk() *ArtifactChunk {
 
 type PinRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Artifacts     []*ArtifactRef         `protobuf:"bytes,2,rep,name=artifacts,proto3" json:"artifacts,omitempty"`
+	Build         ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	Artifacts     []*ArtifactRef         `protobuf:"bytes,2,rep,name=artifacts" json:"artifacts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -669,14 +669,14 @@ func (x *PinRequest) GetArtifacts() []*ArtifactRef {
 // ReadRangesRequest reads artifacts that build pins at holder. Any other node passes it on.
 type ReadRangesRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Build  ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Holder ids.Node               `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
-	Ranges []*ArtifactRange       `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	Build  ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	Holder ids.Node               `protobuf:"bytes,2,opt,name=holder" json:"holder,omitempty"`
+	Ranges []*ArtifactRange       `protobuf:"bytes,3,rep,name=ranges" json:"ranges,omitempty"`
 	// If it is an input group, a node that passes the request on keeps the artifacts.
-	ReplicaGroup uint64 `protobuf:"fixed64,4,opt,name=replica_group,json=replicaGroup,proto3" json:"replica_group,omitempty"`
+	ReplicaGroup uint64 `protobuf:"fixed64,4,opt,name=replica_group,json=replicaGroup" json:"replica_group,omitempty"`
 	// As in ReadArtifactRequest. A reader that would be redirected gets no chunks.
-	Reader        ids.Node   `protobuf:"bytes,5,opt,name=reader,proto3" json:"reader,omitempty"`
-	Codec         ChunkCodec `protobuf:"varint,6,opt,name=codec,proto3,enum=allstop.v1.ChunkCodec" json:"codec,omitempty"`
+	Reader        ids.Node   `protobuf:"bytes,5,opt,name=reader" json:"reader,omitempty"`
+	Codec         ChunkCodec `protobuf:"varint,6,opt,name=codec,enum=allstop.v1.ChunkCodec" json:"codec,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -756,10 +756,10 @@ func (x *ReadRangesRequest) GetCodec() ChunkCodec {
 // ArtifactRange with the length 0 only asks whether the build pins the artifact.
 type ArtifactRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	Offset        int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length        uint32                 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest" json:"digest,omitempty"`
+	Size          int64                  `protobuf:"varint,2,opt,name=size" json:"size,omitempty"`
+	Offset        int64                  `protobuf:"varint,3,opt,name=offset" json:"offset,omitempty"`
+	Length        uint32                 `protobuf:"varint,4,opt,name=length" json:"length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -825,7 +825,7 @@ func (x *ArtifactRange) GetLength() uint32 {
 type ReadRangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Parallel to the request's ranges.
-	Ranges        []*RangeContent `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	Ranges        []*RangeContent `protobuf:"bytes,1,rep,name=ranges" json:"ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -870,8 +870,8 @@ func (x *ReadRangesResponse) GetRanges() []*RangeContent {
 type RangeContent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The holder has no intact copy that the build pins.
-	IsLost        bool             `protobuf:"varint,1,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
-	Chunks        []*ArtifactChunk `protobuf:"bytes,2,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	IsLost        bool             `protobuf:"varint,1,opt,name=is_lost,json=isLost" json:"is_lost,omitempty"`
+	Chunks        []*ArtifactChunk `protobuf:"bytes,2,rep,name=chunks" json:"chunks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -922,11 +922,11 @@ func (x *RangeContent) GetChunks() []*ArtifactChunk {
 
 type PlaceInputsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Build ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
 	// A node that one names is asked first.
-	Artifacts []*ArtifactRef `protobuf:"bytes,2,rep,name=artifacts,proto3" json:"artifacts,omitempty"`
+	Artifacts []*ArtifactRef `protobuf:"bytes,2,rep,name=artifacts" json:"artifacts,omitempty"`
 	// Nodes to which an upload has failed.
-	AvoidedNodes  []ids.Node `protobuf:"bytes,3,rep,name=avoided_nodes,json=avoidedNodes,proto3" json:"avoided_nodes,omitempty"`
+	AvoidedNodes  []ids.Node `protobuf:"bytes,3,rep,name=avoided_nodes,json=avoidedNodes" json:"avoided_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -985,9 +985,9 @@ func (x *PlaceInputsRequest) GetAvoidedNodes() []ids.Node {
 type PlaceInputsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Parallel to the request's artifacts.
-	Handles []*ArtifactRef `protobuf:"bytes,1,rep,name=handles,proto3" json:"handles,omitempty"`
+	Handles []*ArtifactRef `protobuf:"bytes,1,rep,name=handles" json:"handles,omitempty"`
 	// Those that must be uploaded.
-	MissingIndexes []uint32 `protobuf:"varint,2,rep,packed,name=missing_indexes,json=missingIndexes,proto3" json:"missing_indexes,omitempty"`
+	MissingIndexes []uint32 `protobuf:"varint,2,rep,packed,name=missing_indexes,json=missingIndexes" json:"missing_indexes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1038,8 +1038,8 @@ func (x *PlaceInputsResponse) GetMissingIndexes() []uint32 {
 
 type PersistRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replicas      []*ArtifactReplica     `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	Purpose       PersistPurpose         `protobuf:"varint,3,opt,name=purpose,proto3,enum=allstop.v1.PersistPurpose" json:"purpose,omitempty"`
+	Replicas      []*ArtifactReplica     `protobuf:"bytes,2,rep,name=replicas" json:"replicas,omitempty"`
+	Purpose       PersistPurpose         `protobuf:"varint,3,opt,name=purpose,enum=allstop.v1.PersistPurpose" json:"purpose,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1090,15 +1090,15 @@ func (x *PersistRequest) GetPurpose() PersistPurpose {
 
 type ArtifactReplica struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	Artifact *ArtifactRef           `protobuf:"bytes,1,opt,name=artifact,proto3" json:"artifact,omitempty"`
+	Artifact *ArtifactRef           `protobuf:"bytes,1,opt,name=artifact" json:"artifact,omitempty"`
 	// The builds to pin the artifact for: by ascending index, pairs of an index and a bitmap that is not 0, each
 	// 8 little-endian bytes. Bit k stands for the build 64 * index + k.
-	BuildSet []byte `protobuf:"bytes,2,opt,name=build_set,json=buildSet,proto3" json:"build_set,omitempty"`
+	BuildSet []byte `protobuf:"bytes,2,opt,name=build_set,json=buildSet" json:"build_set,omitempty"`
 	// If absent, a node without a copy fetches one.
-	Content []byte `protobuf:"bytes,3,opt,name=content,proto3,oneof" json:"content,omitempty"`
+	Content []byte `protobuf:"bytes,3,opt,name=content" json:"content,omitempty"`
 	// If not 0, the fingerprint of the nodes where the replicas belong. The sender is one of them, and
 	// repeats its requests until all have confirmed.
-	CommittedPlacement uint64 `protobuf:"fixed64,4,opt,name=committed_placement,json=committedPlacement,proto3" json:"committed_placement,omitempty"`
+	CommittedPlacement uint64 `protobuf:"fixed64,4,opt,name=committed_placement,json=committedPlacement" json:"committed_placement,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1163,7 +1163,7 @@ func (x *ArtifactReplica) GetCommittedPlacement() uint64 {
 
 type PersistResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Failures      []*PersistFailure      `protobuf:"bytes,1,rep,name=failures,proto3" json:"failures,omitempty"`
+	Failures      []*PersistFailure      `protobuf:"bytes,1,rep,name=failures" json:"failures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1208,12 +1208,12 @@ func (x *PersistResponse) GetFailures() []*PersistFailure {
 type PersistFailure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Into PersistRequest.replicas.
-	Index uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint32 `protobuf:"varint,1,opt,name=index" json:"index,omitempty"`
 	// No node has the artifact. Otherwise the answering node's disk failed.
-	Lost    bool   `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`
-	Message string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	Lost    bool   `protobuf:"varint,2,opt,name=lost" json:"lost,omitempty"`
+	Message string `protobuf:"bytes,3,opt,name=message" json:"message,omitempty"`
 	// The node has not attempted the copy, because its PersistPurpose leaves too little space.
-	LacksSpace    bool `protobuf:"varint,4,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
+	LacksSpace    bool `protobuf:"varint,4,opt,name=lacks_space,json=lacksSpace" json:"lacks_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1278,8 +1278,8 @@ func (x *PersistFailure) GetLacksSpace() bool {
 
 type UploadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	UploadId      string                 `protobuf:"bytes,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	Artifacts     []*UploadedArtifact    `protobuf:"bytes,2,rep,name=artifacts,proto3" json:"artifacts,omitempty"`
+	UploadId      string                 `protobuf:"bytes,1,opt,name=upload_id,json=uploadId" json:"upload_id,omitempty"`
+	Artifacts     []*UploadedArtifact    `protobuf:"bytes,2,rep,name=artifacts" json:"artifacts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1330,8 +1330,8 @@ func (x *UploadRequest) GetArtifacts() []*UploadedArtifact {
 
 type UploadedArtifact struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Artifact      *ArtifactRef           `protobuf:"bytes,1,opt,name=artifact,proto3" json:"artifact,omitempty"`
-	Chunks        []*ArtifactChunk       `protobuf:"bytes,2,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	Artifact      *ArtifactRef           `protobuf:"bytes,1,opt,name=artifact" json:"artifact,omitempty"`
+	Chunks        []*ArtifactChunk       `protobuf:"bytes,2,rep,name=chunks" json:"chunks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1383,7 +1383,7 @@ func (x *UploadedArtifact) GetChunks() []*ArtifactChunk {
 type ReuseResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Into the request's artifacts, ascending: those that must be uploaded.
-	MissingIndexes []uint32 `protobuf:"varint,1,rep,packed,name=missing_indexes,json=missingIndexes,proto3" json:"missing_indexes,omitempty"`
+	MissingIndexes []uint32 `protobuf:"varint,1,rep,packed,name=missing_indexes,json=missingIndexes" json:"missing_indexes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1427,9 +1427,9 @@ func (x *ReuseResponse) GetMissingIndexes() []uint32 {
 
 type DownloadRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Digest []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte                 `protobuf:"bytes,1,opt,name=digest" json:"digest,omitempty"`
 	// As in ArtifactRef. If it is wrong, all nodes are asked.
-	ReplicaGroup  uint64 `protobuf:"fixed64,2,opt,name=replica_group,json=replicaGroup,proto3" json:"replica_group,omitempty"`
+	ReplicaGroup  uint64 `protobuf:"fixed64,2,opt,name=replica_group,json=replicaGroup" json:"replica_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1481,10 +1481,10 @@ func (x *DownloadRequest) GetReplicaGroup() uint64 {
 // ArtifactReferral asks the holder of an artifact which node to read it from, or answers that.
 type ArtifactReferral struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	Artifact *ArtifactRef           `protobuf:"bytes,1,opt,name=artifact,proto3" json:"artifact,omitempty"`
-	IsAnswer bool                   `protobuf:"varint,2,opt,name=is_answer,json=isAnswer,proto3" json:"is_answer,omitempty"`
+	Artifact *ArtifactRef           `protobuf:"bytes,1,opt,name=artifact" json:"artifact,omitempty"`
+	IsAnswer bool                   `protobuf:"varint,2,opt,name=is_answer,json=isAnswer" json:"is_answer,omitempty"`
 	// Empty for the holder itself.
-	Parent        ids.Node `protobuf:"bytes,3,opt,name=parent,proto3" json:"parent,omitempty"`
+	Parent        ids.Node `protobuf:"bytes,3,opt,name=parent" json:"parent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1613,14 +1613,12 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\x0fmissing_indexes\x18\x02 \x03(\rR\x0emissingIndexes\"\x7f\n" +
 	"\x0ePersistRequest\x127\n" +
 	"\breplicas\x18\x02 \x03(\v2\x1b.allstop.v1.ArtifactReplicaR\breplicas\x124\n" +
-	"\apurpose\x18\x03 \x01(\x0e2\x1a.allstop.v1.PersistPurposeR\apurpose\"\xbf\x01\n" +
+	"\apurpose\x18\x03 \x01(\x0e2\x1a.allstop.v1.PersistPurposeR\apurpose\"\xb5\x01\n" +
 	"\x0fArtifactReplica\x123\n" +
 	"\bartifact\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12\x1b\n" +
-	"\tbuild_set\x18\x02 \x01(\fR\bbuildSet\x12\x1d\n" +
-	"\acontent\x18\x03 \x01(\fH\x00R\acontent\x88\x01\x01\x12/\n" +
-	"\x13committed_placement\x18\x04 \x01(\x06R\x12committedPlacementB\n" +
-	"\n" +
-	"\b_content\"I\n" +
+	"\tbuild_set\x18\x02 \x01(\fR\bbuildSet\x12\x1f\n" +
+	"\acontent\x18\x03 \x01(\fB\x05\xaa\x01\x02\b\x01R\acontent\x12/\n" +
+	"\x13committed_placement\x18\x04 \x01(\x06R\x12committedPlacement\"I\n" +
 	"\x0fPersistResponse\x126\n" +
 	"\bfailures\x18\x01 \x03(\v2\x1a.allstop.v1.PersistFailureR\bfailures\"u\n" +
 	"\x0ePersistFailure\x12\x14\n" +
@@ -1666,7 +1664,7 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\bDownload\x12\x1b.allstop.v1.DownloadRequest\x1a\x19.allstop.v1.ArtifactChunk0\x01\x12N\n" +
 	"\vPlaceInputs\x12\x1e.allstop.v1.PlaceInputsRequest\x1a\x1f.allstop.v1.PlaceInputsResponse\x12E\n" +
 	"\fUploadInputs\x12 .allstop.v1.WriteArtifactRequest\x1a\x11.allstop.v1.Empty(\x01\x12O\n" +
-	"\x0eDownloadRanges\x12\x1d.allstop.v1.ReadRangesRequest\x1a\x1e.allstop.v1.ReadRangesResponseB\x1aZ\x18allstop/internal/base/pbb\x06proto3"
+	"\x0eDownloadRanges\x12\x1d.allstop.v1.ReadRangesRequest\x1a\x1e.allstop.v1.ReadRangesResponseB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_artifact_proto_rawDescOnce sync.Once
@@ -1769,7 +1767,6 @@ func file_allstop_v1_artifact_proto_init() {
 	}
 	file_allstop_v1_build_api_proto_init()
 	file_allstop_v1_interpreter_proto_init()
-	file_allstop_v1_artifact_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -62,7 +62,7 @@ func (*Empty) Descriptor() ([]byte, []int) {
 
 type BuildRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build         ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -106,31 +106,31 @@ func (x *BuildRequest) GetBuild() ids.Build {
 
 type BuildStatus struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
-	Build              ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Name               string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Owner              string                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
-	State              BuildState             `protobuf:"varint,4,opt,name=state,proto3,enum=allstop.v1.BuildState" json:"state,omitempty"`
-	SubmitTimeUnixMs   int64                  `protobuf:"varint,5,opt,name=submit_time_unix_ms,json=submitTimeUnixMs,proto3" json:"submit_time_unix_ms,omitempty"`
-	Coordinator        string                 `protobuf:"bytes,6,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
-	CoordinatorAddress string                 `protobuf:"bytes,7,opt,name=coordinator_address,json=coordinatorAddress,proto3" json:"coordinator_address,omitempty"`
+	Build              ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	Name               string                 `protobuf:"bytes,2,opt,name=name" json:"name,omitempty"`
+	Owner              string                 `protobuf:"bytes,3,opt,name=owner" json:"owner,omitempty"`
+	State              BuildState             `protobuf:"varint,4,opt,name=state,enum=allstop.v1.BuildState" json:"state,omitempty"`
+	SubmitTimeUnixMs   int64                  `protobuf:"varint,5,opt,name=submit_time_unix_ms,json=submitTimeUnixMs" json:"submit_time_unix_ms,omitempty"`
+	Coordinator        string                 `protobuf:"bytes,6,opt,name=coordinator" json:"coordinator,omitempty"`
+	CoordinatorAddress string                 `protobuf:"bytes,7,opt,name=coordinator_address,json=coordinatorAddress" json:"coordinator_address,omitempty"`
 	// Present once the build has ended.
-	End               *BuildEnd `protobuf:"bytes,8,opt,name=end,proto3" json:"end,omitempty"`
-	LiveThreadCount   uint32    `protobuf:"varint,9,opt,name=live_thread_count,json=liveThreadCount,proto3" json:"live_thread_count,omitempty"`
-	EndedThreadCount  uint64    `protobuf:"varint,10,opt,name=ended_thread_count,json=endedThreadCount,proto3" json:"ended_thread_count,omitempty"`
-	FailedThreadCount uint32    `protobuf:"varint,11,opt,name=failed_thread_count,json=failedThreadCount,proto3" json:"failed_thread_count,omitempty"`
-	NodeCount         uint32    `protobuf:"varint,12,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
+	End               *BuildEnd `protobuf:"bytes,8,opt,name=end" json:"end,omitempty"`
+	LiveThreadCount   uint32    `protobuf:"varint,9,opt,name=live_thread_count,json=liveThreadCount" json:"live_thread_count,omitempty"`
+	EndedThreadCount  uint64    `protobuf:"varint,10,opt,name=ended_thread_count,json=endedThreadCount" json:"ended_thread_count,omitempty"`
+	FailedThreadCount uint32    `protobuf:"varint,11,opt,name=failed_thread_count,json=failedThreadCount" json:"failed_thread_count,omitempty"`
+	NodeCount         uint32    `protobuf:"varint,12,opt,name=node_count,json=nodeCount" json:"node_count,omitempty"`
 	// Why the build, or a part of it, cannot proceed.
-	WaitingReason string `protobuf:"bytes,13,opt,name=waiting_reason,json=waitingReason,proto3" json:"waiting_reason,omitempty"`
+	WaitingReason string `protobuf:"bytes,13,opt,name=waiting_reason,json=waitingReason" json:"waiting_reason,omitempty"`
 	// While stopped.
-	Epoch          ids.Epoch `protobuf:"varint,14,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	StoppedBy      string    `protobuf:"bytes,15,opt,name=stopped_by,json=stoppedBy,proto3" json:"stopped_by,omitempty"`
-	StopTimeUnixMs int64     `protobuf:"varint,16,opt,name=stop_time_unix_ms,json=stopTimeUnixMs,proto3" json:"stop_time_unix_ms,omitempty"`
+	Epoch          ids.Epoch `protobuf:"varint,14,opt,name=epoch" json:"epoch,omitempty"`
+	StoppedBy      string    `protobuf:"bytes,15,opt,name=stopped_by,json=stoppedBy" json:"stopped_by,omitempty"`
+	StopTimeUnixMs int64     `protobuf:"varint,16,opt,name=stop_time_unix_ms,json=stopTimeUnixMs" json:"stop_time_unix_ms,omitempty"`
 	// The users with a debug session.
-	Debuggers []string `protobuf:"bytes,17,rep,name=debuggers,proto3" json:"debuggers,omitempty"`
+	Debuggers []string `protobuf:"bytes,17,rep,name=debuggers" json:"debuggers,omitempty"`
 	// Set while the build waits for others to end.
-	Queued bool `protobuf:"varint,18,opt,name=queued,proto3" json:"queued,omitempty"`
+	Queued bool `protobuf:"varint,18,opt,name=queued" json:"queued,omitempty"`
 	// That of BuildOptions. It also names the local socket of the client agent.
-	ClientKeyDigest []byte `protobuf:"bytes,30,opt,name=client_key_digest,json=clientKeyDigest,proto3" json:"client_key_digest,omitempty"`
+	ClientKeyDigest []byte `protobuf:"bytes,30,opt,name=client_key_digest,json=clientKeyDigest" json:"client_key_digest,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -300,14 +300,14 @@ func (x *BuildStatus) GetClientKeyDigest() []byte {
 
 type WatchBuildRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Build ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Logs  bool                   `protobuf:"varint,2,opt,name=logs,proto3" json:"logs,omitempty"`
+	Build ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	Logs  bool                   `protobuf:"varint,2,opt,name=logs" json:"logs,omitempty"`
 	// If unset, the stream ends after the present status and log lines.
-	Follow bool `protobuf:"varint,3,opt,name=follow,proto3" json:"follow,omitempty"`
+	Follow bool `protobuf:"varint,3,opt,name=follow" json:"follow,omitempty"`
 	// For each shard, the sequence of the last line that the client already has.
-	ReceivedLineCounts map[uint32]uint64 `protobuf:"bytes,4,rep,name=received_line_counts,json=receivedLineCounts,proto3" json:"received_line_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	ReceivedLineCounts map[uint32]uint64 `protobuf:"bytes,4,rep,name=received_line_counts,json=receivedLineCounts" json:"received_line_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// If set, the stream carries the build's trace from its start.
-	Spans         bool `protobuf:"varint,5,opt,name=spans,proto3" json:"spans,omitempty"`
+	Spans         bool `protobuf:"varint,5,opt,name=spans" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,11 +379,11 @@ func (x *WatchBuildRequest) GetSpans() bool {
 
 type BuildProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Lines []*LogLine             `protobuf:"bytes,1,rep,name=lines,proto3" json:"lines,omitempty"`
+	Lines []*LogLine             `protobuf:"bytes,1,rep,name=lines" json:"lines,omitempty"`
 	// Absent if unchanged. A status with an end follows the last line.
-	Status *BuildStatus `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	Status *BuildStatus `protobuf:"bytes,2,opt,name=status" json:"status,omitempty"`
 	// Records may be repeated. A span of kind TRUNCATION replaces those that cannot be read.
-	Spans         []*SpanBatch `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
+	Spans         []*SpanBatch `protobuf:"bytes,3,rep,name=spans" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -441,9 +441,9 @@ func (x *BuildProgress) GetSpans() []*SpanBatch {
 
 type SessionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Build ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
 	// A random identifier that the client chooses.
-	Session       string `protobuf:"bytes,2,opt,name=session,proto3" json:"session,omitempty"`
+	Session       string `protobuf:"bytes,2,opt,name=session" json:"session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,10 +494,10 @@ func (x *SessionRequest) GetSession() string {
 
 type AttachRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Build   ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Session string                 `protobuf:"bytes,2,opt,name=session,proto3" json:"session,omitempty"`
+	Build   ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	Session string                 `protobuf:"bytes,2,opt,name=session" json:"session,omitempty"`
 	// If set, the stream carries the build's log lines from now on.
-	Logs          bool `protobuf:"varint,3,opt,name=logs,proto3" json:"logs,omitempty"`
+	Logs          bool `protobuf:"varint,3,opt,name=logs" json:"logs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -555,10 +555,10 @@ func (x *AttachRequest) GetLogs() bool {
 
 type DetachRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Build   ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Session string                 `protobuf:"bytes,2,opt,name=session,proto3" json:"session,omitempty"`
+	Build   ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	Session string                 `protobuf:"bytes,2,opt,name=session" json:"session,omitempty"`
 	// Holds a stopped build as the pause command does.
-	StayStopped   bool `protobuf:"varint,3,opt,name=stay_stopped,json=stayStopped,proto3" json:"stay_stopped,omitempty"`
+	StayStopped   bool `protobuf:"varint,3,opt,name=stay_stopped,json=stayStopped" json:"stay_stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -726,30 +726,30 @@ type isDebugEvent_Kind interface {
 
 type DebugEvent_Stopped struct {
 	// A new epoch or a new revision, or the summary that precedes a new epoch.
-	Stopped *Snapshot `protobuf:"bytes,1,opt,name=stopped,proto3,oneof"`
+	Stopped *Snapshot `protobuf:"bytes,1,opt,name=stopped,oneof"`
 }
 
 type DebugEvent_Running struct {
 	// The build runs, or one thread steps. The value is the last epoch that ended.
-	Running ids.Epoch `protobuf:"varint,2,opt,name=running,proto3,oneof"`
+	Running ids.Epoch `protobuf:"varint,2,opt,name=running,oneof"`
 }
 
 type DebugEvent_Logs struct {
-	Logs *LogSegment `protobuf:"bytes,3,opt,name=logs,proto3,oneof"`
+	Logs *LogSegment `protobuf:"bytes,3,opt,name=logs,oneof"`
 }
 
 type DebugEvent_LogpointOutput struct {
-	LogpointOutput *LogpointOutput `protobuf:"bytes,4,opt,name=logpoint_output,json=logpointOutput,proto3,oneof"`
+	LogpointOutput *LogpointOutput `protobuf:"bytes,4,opt,name=logpoint_output,json=logpointOutput,oneof"`
 }
 
 type DebugEvent_Notice struct {
 	// For the debug console: late confirmations, a cancelled step, another user's resume.
-	Notice string `protobuf:"bytes,5,opt,name=notice,proto3,oneof"`
+	Notice string `protobuf:"bytes,5,opt,name=notice,oneof"`
 }
 
 type DebugEvent_Ended struct {
 	// The last event.
-	Ended *BuildStatus `protobuf:"bytes,6,opt,name=ended,proto3,oneof"`
+	Ended *BuildStatus `protobuf:"bytes,6,opt,name=ended,oneof"`
 }
 
 func (*DebugEvent_Stopped) isDebugEvent_Kind() {}
@@ -766,12 +766,12 @@ func (*DebugEvent_Ended) isDebugEvent_Kind() {}
 
 type SetBreakpointsRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Build   ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Session string                 `protobuf:"bytes,2,opt,name=session,proto3" json:"session,omitempty"`
+	Build   ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	Session string                 `protobuf:"bytes,2,opt,name=session" json:"session,omitempty"`
 	// The client has resolved each line to a statement. Ids are the client's own.
-	Breakpoints   []*Breakpoint `protobuf:"bytes,3,rep,name=breakpoints,proto3" json:"breakpoints,omitempty"`
-	StopOnFailure bool          `protobuf:"varint,4,opt,name=stop_on_failure,json=stopOnFailure,proto3" json:"stop_on_failure,omitempty"`
-	StopOnEntry   bool          `protobuf:"varint,5,opt,name=stop_on_entry,json=stopOnEntry,proto3" json:"stop_on_entry,omitempty"`
+	Breakpoints   []*Breakpoint `protobuf:"bytes,3,rep,name=breakpoints" json:"breakpoints,omitempty"`
+	StopOnFailure bool          `protobuf:"varint,4,opt,name=stop_on_failure,json=stopOnFailure" json:"stop_on_failure,omitempty"`
+	StopOnEntry   bool          `protobuf:"varint,5,opt,name=stop_on_entry,json=stopOnEntry" json:"stop_on_entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -844,7 +844,7 @@ func (x *SetBreakpointsRequest) GetStopOnEntry() bool {
 type SetBreakpointsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For each requested breakpoint, its id in Hit.breakpoint_ids and LogpointOutput.
-	Ids           []uint32 `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Ids           []uint32 `protobuf:"varint,1,rep,packed,name=ids" json:"ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -888,13 +888,13 @@ func (x *SetBreakpointsResponse) GetIds() []uint32 {
 
 type ResumeRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Build   ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Session string                 `protobuf:"bytes,2,opt,name=session,proto3" json:"session,omitempty"`
+	Build   ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	Session string                 `protobuf:"bytes,2,opt,name=session" json:"session,omitempty"`
 	// 0 for whichever epoch is open.
-	Epoch ids.Epoch `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch ids.Epoch `protobuf:"varint,3,opt,name=epoch" json:"epoch,omitempty"`
 	// If set, steps this thread instead.
-	StepThread    uint32   `protobuf:"varint,4,opt,name=step_thread,json=stepThread,proto3" json:"step_thread,omitempty"`
-	StepKind      StepKind `protobuf:"varint,5,opt,name=step_kind,json=stepKind,proto3,enum=allstop.v1.StepKind" json:"step_kind,omitempty"`
+	StepThread    uint32   `protobuf:"varint,4,opt,name=step_thread,json=stepThread" json:"step_thread,omitempty"`
+	StepKind      StepKind `protobuf:"varint,5,opt,name=step_kind,json=stepKind,enum=allstop.v1.StepKind" json:"step_kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -966,11 +966,11 @@ func (x *ResumeRequest) GetStepKind() StepKind {
 
 type ListMessagesRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	Build    ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Epoch    ids.Epoch              `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Revision uint32                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	Build    ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	Epoch    ids.Epoch              `protobuf:"varint,2,opt,name=epoch" json:"epoch,omitempty"`
+	Revision uint32                 `protobuf:"varint,3,opt,name=revision" json:"revision,omitempty"`
 	// Messages to or from this thread; 0 for all.
-	Thread        uint32 `protobuf:"varint,4,opt,name=thread,proto3" json:"thread,omitempty"`
+	Thread        uint32 `protobuf:"varint,4,opt,name=thread" json:"thread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1036,7 +1036,7 @@ func (x *ListMessagesRequest) GetThread() uint32 {
 // MessageList is a part of the list, which is sorted by receiver, sender and sequence.
 type MessageList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Messages      []*PendingMessage      `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
+	Messages      []*PendingMessage      `protobuf:"bytes,1,rep,name=messages" json:"messages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1080,9 +1080,9 @@ func (x *MessageList) GetMessages() []*PendingMessage {
 
 type QueryThreadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Epoch         ids.Epoch              `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Query         *Query                 `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
+	Build         ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	Epoch         ids.Epoch              `protobuf:"varint,2,opt,name=epoch" json:"epoch,omitempty"`
+	Query         *Query                 `protobuf:"bytes,3,opt,name=query" json:"query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1140,8 +1140,8 @@ func (x *QueryThreadRequest) GetQuery() *Query {
 
 type RestartThreadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Thread        uint32                 `protobuf:"varint,2,opt,name=thread,proto3" json:"thread,omitempty"`
+	Build         ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	Thread        uint32                 `protobuf:"varint,2,opt,name=thread" json:"thread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1192,7 +1192,7 @@ func (x *RestartThreadRequest) GetThread() uint32 {
 
 type ThreadList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Threads       []*ThreadInfo          `protobuf:"bytes,1,rep,name=threads,proto3" json:"threads,omitempty"`
+	Threads       []*ThreadInfo          `protobuf:"bytes,1,rep,name=threads" json:"threads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1350,7 +1350,7 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\rRestartThread\x12 .allstop.v1.RestartThreadRequest\x1a\x11.allstop.v1.Empty\x12?\n" +
 	"\vListThreads\x12\x18.allstop.v1.BuildRequest\x1a\x16.allstop.v1.ThreadList\x12;\n" +
 	"\n" +
-	"GetProgram\x12\x18.allstop.v1.BuildRequest\x1a\x13.allstop.v1.ProgramB\x1aZ\x18allstop/internal/base/pbb\x06proto3"
+	"GetProgram\x12\x18.allstop.v1.BuildRequest\x1a\x13.allstop.v1.ProgramB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_build_api_proto_rawDescOnce sync.Once

@@ -91,11 +91,11 @@ func (TraceStepKind) EnumDescriptor() ([]byte, []int) {
 // Dependency is what a command could learn about one path, none of whose ancestors was a link.
 type Dependency struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Path  []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Path  []byte                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
 	// The content of the file, or the entries of the directory, are part of the state.
-	HasContent bool `protobuf:"varint,2,opt,name=has_content,json=hasContent,proto3" json:"has_content,omitempty"`
+	HasContent bool `protobuf:"varint,2,opt,name=has_content,json=hasContent" json:"has_content,omitempty"`
 	// Empty for an absent path. Otherwise it has the kind, and the permissions, size, target or digest.
-	State         []byte `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	State         []byte `protobuf:"bytes,3,opt,name=state" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,11 +155,11 @@ func (x *Dependency) GetState() []byte {
 type CacheEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Parents come before their children.
-	Dependencies []*Dependency `protobuf:"bytes,1,rep,name=dependencies,proto3" json:"dependencies,omitempty"`
+	Dependencies []*Dependency `protobuf:"bytes,1,rep,name=dependencies" json:"dependencies,omitempty"`
 	// Its node holds the outputs.
-	Result *CommandResult `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	Result *CommandResult `protobuf:"bytes,2,opt,name=result" json:"result,omitempty"`
 	// A run on a user's files has this instead of dependencies.
-	SharedRun     *SharedRun `protobuf:"bytes,3,opt,name=shared_run,json=sharedRun,proto3" json:"shared_run,omitempty"`
+	SharedRun     *SharedRun `protobuf:"bytes,3,opt,name=shared_run,json=sharedRun" json:"shared_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,16 +219,16 @@ func (x *CacheEntry) GetSharedRun() *SharedRun {
 type SharedRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// NAME=hash for each variable, and for the umask if that matters.
-	Variables []string `protobuf:"bytes,1,rep,name=variables,proto3" json:"variables,omitempty"`
-	Trace     *Trace   `protobuf:"bytes,2,opt,name=trace,proto3" json:"trace,omitempty"`
+	Variables []string `protobuf:"bytes,1,rep,name=variables" json:"variables,omitempty"`
+	Trace     *Trace   `protobuf:"bytes,2,opt,name=trace" json:"trace,omitempty"`
 	// As in a FileReport. The artifacts are in CacheEntry.result, and each proof is the secret from which proofs derive.
-	Changes []*FileFact `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
+	Changes []*FileFact `protobuf:"bytes,3,rep,name=changes" json:"changes,omitempty"`
 	// The new files have all permissions that the umask of the run allowed.
-	FollowsUmask bool `protobuf:"varint,4,opt,name=follows_umask,json=followsUmask,proto3" json:"follows_umask,omitempty"`
+	FollowsUmask bool `protobuf:"varint,4,opt,name=follows_umask,json=followsUmask" json:"follows_umask,omitempty"`
 	// The strings have the roots themselves.
-	IsTiedToRoots bool `protobuf:"varint,5,opt,name=is_tied_to_roots,json=isTiedToRoots,proto3" json:"is_tied_to_roots,omitempty"`
+	IsTiedToRoots bool `protobuf:"varint,5,opt,name=is_tied_to_roots,json=isTiedToRoots" json:"is_tied_to_roots,omitempty"`
 	// Unless empty, the hash of the run's roots. For other roots, the preprocessor must first show that it does not expand one.
-	UnconfirmedRoots []byte `protobuf:"bytes,6,opt,name=unconfirmed_roots,json=unconfirmedRoots,proto3" json:"unconfirmed_roots,omitempty"`
+	UnconfirmedRoots []byte `protobuf:"bytes,6,opt,name=unconfirmed_roots,json=unconfirmedRoots" json:"unconfirmed_roots,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -309,10 +309,10 @@ func (x *SharedRun) GetUnconfirmedRoots() []byte {
 // parent of a step is 1 plus the index of an earlier step, or 0 for "/".
 type Trace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kinds         []TraceStepKind        `protobuf:"varint,1,rep,packed,name=kinds,proto3,enum=allstop.v1.TraceStepKind" json:"kinds,omitempty"`
-	Parents       []uint32               `protobuf:"varint,2,rep,packed,name=parents,proto3" json:"parents,omitempty"`
-	Names         []string               `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`
-	States        []string               `protobuf:"bytes,4,rep,name=states,proto3" json:"states,omitempty"`
+	Kinds         []TraceStepKind        `protobuf:"varint,1,rep,packed,name=kinds,enum=allstop.v1.TraceStepKind" json:"kinds,omitempty"`
+	Parents       []uint32               `protobuf:"varint,2,rep,packed,name=parents" json:"parents,omitempty"`
+	Names         []string               `protobuf:"bytes,3,rep,name=names" json:"names,omitempty"`
+	States        []string               `protobuf:"bytes,4,rep,name=states" json:"states,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,7 +379,7 @@ func (x *Trace) GetStates() []string {
 type CacheRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Newest first.
-	Entries       []*PackedEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries       []*PackedEntry `protobuf:"bytes,1,rep,name=entries" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -424,11 +424,11 @@ func (x *CacheRecord) GetEntries() []*PackedEntry {
 type PackedEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of the dependencies. An entry replaces one with the same digest.
-	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,1,opt,name=digest" json:"digest,omitempty"`
 	// A CacheEntry as a Zstandard frame with a checksum.
-	Content []byte `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	Content []byte `protobuf:"bytes,2,opt,name=content" json:"content,omitempty"`
 	// A hash of what a request knows about its inputs, which rules most entries out. 0 without a SharedRun.
-	Selector      uint64 `protobuf:"fixed64,3,opt,name=selector,proto3" json:"selector,omitempty"`
+	Selector      uint64 `protobuf:"fixed64,3,opt,name=selector" json:"selector,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -487,10 +487,10 @@ func (x *PackedEntry) GetSelector() uint64 {
 // The response has the entries of both keys that have the selector, or else the newest one.
 type ListEntriesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key" json:"key,omitempty"`
 	// May be empty. The same node holds its record.
-	SecondKey     []byte `protobuf:"bytes,2,opt,name=second_key,json=secondKey,proto3" json:"second_key,omitempty"`
-	Selector      uint64 `protobuf:"fixed64,3,opt,name=selector,proto3" json:"selector,omitempty"`
+	SecondKey     []byte `protobuf:"bytes,2,opt,name=second_key,json=secondKey" json:"second_key,omitempty"`
+	Selector      uint64 `protobuf:"fixed64,3,opt,name=selector" json:"selector,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -548,8 +548,8 @@ func (x *ListEntriesRequest) GetSelector() uint64 {
 
 type AddEntryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Entry         *PackedEntry           `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key" json:"key,omitempty"`
+	Entry         *PackedEntry           `protobuf:"bytes,2,opt,name=entry" json:"entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -600,8 +600,8 @@ func (x *AddEntryRequest) GetEntry() *PackedEntry {
 
 type OutputClaim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Artifacts     []*ArtifactRef         `protobuf:"bytes,2,rep,name=artifacts,proto3" json:"artifacts,omitempty"`
+	Build         ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	Artifacts     []*ArtifactRef         `protobuf:"bytes,2,rep,name=artifacts" json:"artifacts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -653,7 +653,7 @@ func (x *OutputClaim) GetArtifacts() []*ArtifactRef {
 // CacheCall is a request to ActionCacheService, or its response, as a frame that routers carry.
 type CacheCall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id" json:"id,omitempty"`
 	// Absent in a response.
 	//
 	// Types that are valid to be assigned to Request:
@@ -662,12 +662,12 @@ type CacheCall struct {
 	//	*CacheCall_AddEntry
 	//	*CacheCall_ClaimOutputs
 	Request  isCacheCall_Request `protobuf_oneof:"request"`
-	Response []byte              `protobuf:"bytes,5,opt,name=response,proto3" json:"response,omitempty"`
+	Response []byte              `protobuf:"bytes,5,opt,name=response" json:"response,omitempty"`
 	// The gRPC status of a call that has failed.
-	Code  uint32 `protobuf:"varint,6,opt,name=code,proto3" json:"code,omitempty"`
-	Error string `protobuf:"bytes,7,opt,name=error,proto3" json:"error,omitempty"`
+	Code  uint32 `protobuf:"varint,6,opt,name=code" json:"code,omitempty"`
+	Error string `protobuf:"bytes,7,opt,name=error" json:"error,omitempty"`
 	// The caller must repeat the call directly.
-	IsTooLarge    bool `protobuf:"varint,8,opt,name=is_too_large,json=isTooLarge,proto3" json:"is_too_large,omitempty"`
+	IsTooLarge    bool `protobuf:"varint,8,opt,name=is_too_large,json=isTooLarge" json:"is_too_large,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -776,15 +776,15 @@ type isCacheCall_Request interface {
 }
 
 type CacheCall_ListEntries struct {
-	ListEntries *ListEntriesRequest `protobuf:"bytes,2,opt,name=list_entries,json=listEntries,proto3,oneof"`
+	ListEntries *ListEntriesRequest `protobuf:"bytes,2,opt,name=list_entries,json=listEntries,oneof"`
 }
 
 type CacheCall_AddEntry struct {
-	AddEntry *AddEntryRequest `protobuf:"bytes,3,opt,name=add_entry,json=addEntry,proto3,oneof"`
+	AddEntry *AddEntryRequest `protobuf:"bytes,3,opt,name=add_entry,json=addEntry,oneof"`
 }
 
 type CacheCall_ClaimOutputs struct {
-	ClaimOutputs *OutputClaim `protobuf:"bytes,4,opt,name=claim_outputs,json=claimOutputs,proto3,oneof"`
+	ClaimOutputs *OutputClaim `protobuf:"bytes,4,opt,name=claim_outputs,json=claimOutputs,oneof"`
 }
 
 func (*CacheCall_ListEntries) isCacheCall_Request() {}
@@ -861,7 +861,7 @@ const file_allstop_v1_cache_proto_rawDesc = "" +
 	"\x12ActionCacheService\x12F\n" +
 	"\vListEntries\x12\x1e.allstop.v1.ListEntriesRequest\x1a\x17.allstop.v1.CacheRecord\x12:\n" +
 	"\bAddEntry\x12\x1b.allstop.v1.AddEntryRequest\x1a\x11.allstop.v1.Empty\x12@\n" +
-	"\fClaimOutputs\x12\x17.allstop.v1.OutputClaim\x1a\x17.allstop.v1.OutputClaimB\x1aZ\x18allstop/internal/base/pbb\x06proto3"
+	"\fClaimOutputs\x12\x17.allstop.v1.OutputClaim\x1a\x17.allstop.v1.OutputClaimB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_cache_proto_rawDescOnce sync.Once

@@ -28,8 +28,8 @@ const (
 type ClientFrameBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only in the first message of a stream.
-	Hello         *ClientHello `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
-	Frames        []*NodeFrame `protobuf:"bytes,2,rep,name=frames,proto3" json:"frames,omitempty"`
+	Hello         *ClientHello `protobuf:"bytes,1,opt,name=hello" json:"hello,omitempty"`
+	Frames        []*NodeFrame `protobuf:"bytes,2,rep,name=frames" json:"frames,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -80,10 +80,10 @@ func (x *ClientFrameBatch) GetFrames() []*NodeFrame {
 
 type ClientHello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Build ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
 	// The secret whose SHA-256 digest is BuildOptions.client_key_digest.
-	Key           []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	IsControl     bool   `protobuf:"varint,3,opt,name=is_control,json=isControl,proto3" json:"is_control,omitempty"`
+	Key           []byte `protobuf:"bytes,2,opt,name=key" json:"key,omitempty"`
+	IsControl     bool   `protobuf:"varint,3,opt,name=is_control,json=isControl" json:"is_control,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,7 +141,7 @@ func (x *ClientHello) GetIsControl() bool {
 
 type ControllerFrameBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Frames        []*ControllerFrame     `protobuf:"bytes,1,rep,name=frames,proto3" json:"frames,omitempty"`
+	Frames        []*ControllerFrame     `protobuf:"bytes,1,rep,name=frames" json:"frames,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,7 +200,7 @@ const file_allstop_v1_client_agent_proto_rawDesc = "" +
 	"\x14ControllerFrameBatch\x123\n" +
 	"\x06frames\x18\x01 \x03(\v2\x1b.allstop.v1.ControllerFrameR\x06frames2e\n" +
 	"\x12ClientAgentService\x12O\n" +
-	"\tJoinBuild\x12\x1c.allstop.v1.ClientFrameBatch\x1a .allstop.v1.ControllerFrameBatch(\x010\x01B\x1aZ\x18allstop/internal/base/pbb\x06proto3"
+	"\tJoinBuild\x12\x1c.allstop.v1.ClientFrameBatch\x1a .allstop.v1.ControllerFrameBatch(\x010\x01B!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_client_agent_proto_rawDescOnce sync.Once

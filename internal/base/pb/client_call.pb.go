@@ -28,7 +28,7 @@ const (
 // its unanswered requests after a reconnect. The result does not depend on the order or number of deliveries.
 type ClientRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*ClientRequest_Call
@@ -125,22 +125,22 @@ type isClientRequest_Kind interface {
 }
 
 type ClientRequest_Call struct {
-	Call *ClientCall `protobuf:"bytes,2,opt,name=call,proto3,oneof"`
+	Call *ClientCall `protobuf:"bytes,2,opt,name=call,oneof"`
 }
 
 type ClientRequest_Cancellation struct {
 	// The thread has abandoned this call. Only thread and sequence are set.
-	Cancellation *ClientCall `protobuf:"bytes,3,opt,name=cancellation,proto3,oneof"`
+	Cancellation *ClientCall `protobuf:"bytes,3,opt,name=cancellation,oneof"`
 }
 
 type ClientRequest_Query struct {
 	// Belongs to no thread, has no effect, and is answered during a stop too.
-	Query []byte `protobuf:"bytes,4,opt,name=query,proto3,oneof"`
+	Query []byte `protobuf:"bytes,4,opt,name=query,oneof"`
 }
 
 type ClientRequest_Inspection struct {
 	// From a debugger, through a controller.
-	Inspection *InspectCommandsRequest `protobuf:"bytes,5,opt,name=inspection,proto3,oneof"`
+	Inspection *InspectCommandsRequest `protobuf:"bytes,5,opt,name=inspection,oneof"`
 }
 
 func (*ClientRequest_Call) isClientRequest_Kind() {}
@@ -154,14 +154,14 @@ func (*ClientRequest_Inspection) isClientRequest_Kind() {}
 // ClientCall is one call of call_client or run_on_client. thread and sequence identify it.
 type ClientCall struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Thread uint32                 `protobuf:"varint,1,opt,name=thread,proto3" json:"thread,omitempty"`
+	Thread uint32                 `protobuf:"varint,1,opt,name=thread" json:"thread,omitempty"`
 	// ThreadImage.client_call_count.
-	Sequence   uint64   `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	ThreadName string   `protobuf:"bytes,3,opt,name=thread_name,json=threadName,proto3" json:"thread_name,omitempty"`
-	Node       ids.Node `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
+	Sequence   uint64   `protobuf:"varint,2,opt,name=sequence" json:"sequence,omitempty"`
+	ThreadName string   `protobuf:"bytes,3,opt,name=thread_name,json=threadName" json:"thread_name,omitempty"`
+	Node       ids.Node `protobuf:"bytes,4,opt,name=node" json:"node,omitempty"`
 	// Set for run_on_client.
-	IsCommand     bool   `protobuf:"varint,5,opt,name=is_command,json=isCommand,proto3" json:"is_command,omitempty"`
-	Payload       []byte `protobuf:"bytes,6,opt,name=payload,proto3" json:"payload,omitempty"`
+	IsCommand     bool   `protobuf:"varint,5,opt,name=is_command,json=isCommand" json:"is_command,omitempty"`
+	Payload       []byte `protobuf:"bytes,6,opt,name=payload" json:"payload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,14 +240,14 @@ func (x *ClientCall) GetPayload() []byte {
 
 type ClientAnswer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Payload []byte                 `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
+	Id      uint64                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
+	Payload []byte                 `protobuf:"bytes,2,opt,name=payload" json:"payload,omitempty"`
 	// If set, the call or query fails with this message.
-	Error string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,3,opt,name=error" json:"error,omitempty"`
 	// The last command of a call, if it has failed.
-	FailedCommand *RecordedCommand `protobuf:"bytes,4,opt,name=failed_command,json=failedCommand,proto3" json:"failed_command,omitempty"`
+	FailedCommand *RecordedCommand `protobuf:"bytes,4,opt,name=failed_command,json=failedCommand" json:"failed_command,omitempty"`
 	// Answers an inspection.
-	Commands      []*NativeCommand `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
+	Commands      []*NativeCommand `protobuf:"bytes,5,rep,name=commands" json:"commands,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,12 +321,12 @@ func (x *ClientAnswer) GetCommands() []*NativeCommand {
 type SavedFailure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1.
-	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	WorkPath      []byte `protobuf:"bytes,2,opt,name=work_path,json=workPath,proto3" json:"work_path,omitempty"`
+	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion" json:"format_version,omitempty"`
+	WorkPath      []byte `protobuf:"bytes,2,opt,name=work_path,json=workPath" json:"work_path,omitempty"`
 	// The NAME=value entries that the command had and the client did not.
-	AddedEnv [][]byte `protobuf:"bytes,3,rep,name=added_env,json=addedEnv,proto3" json:"added_env,omitempty"`
+	AddedEnv [][]byte `protobuf:"bytes,3,rep,name=added_env,json=addedEnv" json:"added_env,omitempty"`
 	// The processes that have a core file beside this message, which is named after their pid. The innermost is first.
-	Pids          []uint32 `protobuf:"varint,4,rep,packed,name=pids,proto3" json:"pids,omitempty"`
+	Pids          []uint32 `protobuf:"varint,4,rep,packed,name=pids" json:"pids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -424,7 +424,7 @@ const file_allstop_v1_client_call_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1b\n" +
 	"\twork_path\x18\x02 \x01(\fR\bworkPath\x12\x1b\n" +
 	"\tadded_env\x18\x03 \x03(\fR\baddedEnv\x12\x12\n" +
-	"\x04pids\x18\x04 \x03(\rR\x04pidsB\x1aZ\x18allstop/internal/base/pbb\x06proto3"
+	"\x04pids\x18\x04 \x03(\rR\x04pidsB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_client_call_proto_rawDescOnce sync.Once

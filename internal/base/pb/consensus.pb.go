@@ -96,12 +96,12 @@ type isRaftRequest_Kind interface {
 
 type RaftRequest_Message struct {
 	// An encoded raftpb.Message.
-	Message []byte `protobuf:"bytes,1,opt,name=message,proto3,oneof"`
+	Message []byte `protobuf:"bytes,1,opt,name=message,oneof"`
 }
 
 type RaftRequest_FenceTerm struct {
 	// The receiver raises its term to this one, then sends its status.
-	FenceTerm uint64 `protobuf:"varint,2,opt,name=fence_term,json=fenceTerm,proto3,oneof"`
+	FenceTerm uint64 `protobuf:"varint,2,opt,name=fence_term,json=fenceTerm,oneof"`
 }
 
 func (*RaftRequest_Message) isRaftRequest_Kind() {}
@@ -111,14 +111,14 @@ func (*RaftRequest_FenceTerm) isRaftRequest_Kind() {}
 // RaftStatus goes from the accepting member to the dialling one, periodically. It describes synced state.
 type RaftStatus struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
-	Term         uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	LastLogTerm  uint64                 `protobuf:"varint,2,opt,name=last_log_term,json=lastLogTerm,proto3" json:"last_log_term,omitempty"`
-	LastLogIndex uint64                 `protobuf:"varint,3,opt,name=last_log_index,json=lastLogIndex,proto3" json:"last_log_index,omitempty"`
+	Term         uint64                 `protobuf:"varint,1,opt,name=term" json:"term,omitempty"`
+	LastLogTerm  uint64                 `protobuf:"varint,2,opt,name=last_log_term,json=lastLogTerm" json:"last_log_term,omitempty"`
+	LastLogIndex uint64                 `protobuf:"varint,3,opt,name=last_log_index,json=lastLogIndex" json:"last_log_index,omitempty"`
 	// The log is known to hold every committed entry that the member ever acknowledged.
-	Recovered bool `protobuf:"varint,4,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	Recovered bool `protobuf:"varint,4,opt,name=recovered" json:"recovered,omitempty"`
 	// The member is in contact with a quorum and has applied its entries.
-	Ready         bool               `protobuf:"varint,5,opt,name=ready,proto3" json:"ready,omitempty"`
-	Configuration *RaftConfiguration `protobuf:"bytes,6,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	Ready         bool               `protobuf:"varint,5,opt,name=ready" json:"ready,omitempty"`
+	Configuration *RaftConfiguration `protobuf:"bytes,6,opt,name=configuration" json:"configuration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,9 +198,9 @@ func (x *RaftStatus) GetConfiguration() *RaftConfiguration {
 type RaftConfiguration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index of the entry that made this configuration; 0 on an empty disk.
-	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,1,opt,name=index" json:"index,omitempty"`
 	// Sorted by name.
-	Members       []*RaftMember `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	Members       []*RaftMember `protobuf:"bytes,2,rep,name=members" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,10 +251,10 @@ func (x *RaftConfiguration) GetMembers() []*RaftMember {
 
 type RaftMember struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address" json:"address,omitempty"`
 	// A learner receives the log, but does not count towards a quorum.
-	Learner       bool `protobuf:"varint,3,opt,name=learner,proto3" json:"learner,omitempty"`
+	Learner       bool `protobuf:"varint,3,opt,name=learner" json:"learner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,8 +314,8 @@ func (x *RaftMember) GetLearner() bool {
 type RaftConfigurationChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The change is ignored unless this is the index of the current configuration.
-	PreviousIndex uint64        `protobuf:"varint,1,opt,name=previous_index,json=previousIndex,proto3" json:"previous_index,omitempty"`
-	Members       []*RaftMember `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	PreviousIndex uint64        `protobuf:"varint,1,opt,name=previous_index,json=previousIndex" json:"previous_index,omitempty"`
+	Members       []*RaftMember `protobuf:"bytes,2,rep,name=members" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,9 +367,9 @@ func (x *RaftConfigurationChange) GetMembers() []*RaftMember {
 // RaftBatch is the data of a log entry. It is applied only if its id exceeds the member's last applied id.
 type RaftBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Member        string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
-	Id            *RaftBatchID           `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Commands      [][]byte               `protobuf:"bytes,3,rep,name=commands,proto3" json:"commands,omitempty"`
+	Member        string                 `protobuf:"bytes,1,opt,name=member" json:"member,omitempty"`
+	Id            *RaftBatchID           `protobuf:"bytes,2,opt,name=id" json:"id,omitempty"`
+	Commands      [][]byte               `protobuf:"bytes,3,rep,name=commands" json:"commands,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,8 +428,8 @@ func (x *RaftBatch) GetCommands() [][]byte {
 type RaftBatchID struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The term of the first proposal of the member's process, which rises with every restart.
-	FirstTerm     uint64 `protobuf:"varint,1,opt,name=first_term,json=firstTerm,proto3" json:"first_term,omitempty"`
-	Sequence      uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	FirstTerm     uint64 `protobuf:"varint,1,opt,name=first_term,json=firstTerm" json:"first_term,omitempty"`
+	Sequence      uint64 `protobuf:"varint,2,opt,name=sequence" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,9 +481,9 @@ func (x *RaftBatchID) GetSequence() uint64 {
 // RaftSnapshot is the data of a raftpb.Snapshot.
 type RaftSnapshot struct {
 	state          protoimpl.MessageState  `protogen:"open.v1"`
-	Configuration  *RaftConfiguration      `protobuf:"bytes,1,opt,name=configuration,proto3" json:"configuration,omitempty"`
-	AppliedBatches map[string]*RaftBatchID `protobuf:"bytes,2,rep,name=applied_batches,json=appliedBatches,proto3" json:"applied_batches,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	State          []byte                  `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	Configuration  *RaftConfiguration      `protobuf:"bytes,1,opt,name=configuration" json:"configuration,omitempty"`
+	AppliedBatches map[string]*RaftBatchID `protobuf:"bytes,2,rep,name=applied_batches,json=appliedBatches" json:"applied_batches,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	State          []byte                  `protobuf:"bytes,3,opt,name=state" json:"state,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -583,7 +583,7 @@ const file_allstop_v1_consensus_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\fR\x05state\x1aZ\n" +
 	"\x13AppliedBatchesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.allstop.v1.RaftBatchIDR\x05value:\x028\x01B\x1aZ\x18allstop/internal/base/pbb\x06proto3"
+	"\x05value\x18\x02 \x01(\v2\x17.allstop.v1.RaftBatchIDR\x05value:\x028\x01B!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_consensus_proto_rawDescOnce sync.Once

@@ -27,11 +27,11 @@ const (
 // NodeFrame goes from a node to a build's coordinator. Fields 3 to 9 use the control link, the others the bulk link.
 type NodeFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Build ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
 	// The highest term that the node has seen. A node answers a frame of a lower term with no kind.
-	Term ids.Term `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Term ids.Term `protobuf:"varint,2,opt,name=term" json:"term,omitempty"`
 	// Accompanies ended, and describes killed processes that have not exited.
-	Survivors []string `protobuf:"bytes,40,rep,name=survivors,proto3" json:"survivors,omitempty"`
+	Survivors []string `protobuf:"bytes,40,rep,name=survivors" json:"survivors,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*NodeFrame_GateStatus
@@ -232,58 +232,58 @@ type isNodeFrame_Kind interface {
 }
 
 type NodeFrame_GateStatus struct {
-	GateStatus *GateStatus `protobuf:"bytes,3,opt,name=gate_status,json=gateStatus,proto3,oneof"`
+	GateStatus *GateStatus `protobuf:"bytes,3,opt,name=gate_status,json=gateStatus,oneof"`
 }
 
 type NodeFrame_StopRequest struct {
-	StopRequest *StopRequest `protobuf:"bytes,4,opt,name=stop_request,json=stopRequest,proto3,oneof"`
+	StopRequest *StopRequest `protobuf:"bytes,4,opt,name=stop_request,json=stopRequest,oneof"`
 }
 
 type NodeFrame_StepBlocked struct {
-	StepBlocked *StepBlocked `protobuf:"bytes,5,opt,name=step_blocked,json=stepBlocked,proto3,oneof"`
+	StepBlocked *StepBlocked `protobuf:"bytes,5,opt,name=step_blocked,json=stepBlocked,oneof"`
 }
 
 type NodeFrame_Report struct {
-	Report *Report `protobuf:"bytes,6,opt,name=report,proto3,oneof"`
+	Report *Report `protobuf:"bytes,6,opt,name=report,oneof"`
 }
 
 type NodeFrame_Events struct {
-	Events *BuildEvents `protobuf:"bytes,10,opt,name=events,proto3,oneof"`
+	Events *BuildEvents `protobuf:"bytes,10,opt,name=events,oneof"`
 }
 
 type NodeFrame_LeaseRequest struct {
-	LeaseRequest *LeaseRequest `protobuf:"bytes,11,opt,name=lease_request,json=leaseRequest,proto3,oneof"`
+	LeaseRequest *LeaseRequest `protobuf:"bytes,11,opt,name=lease_request,json=leaseRequest,oneof"`
 }
 
 type NodeFrame_Response struct {
-	Response *NodeResponse `protobuf:"bytes,12,opt,name=response,proto3,oneof"`
+	Response *NodeResponse `protobuf:"bytes,12,opt,name=response,oneof"`
 }
 
 type NodeFrame_HitCountRequest struct {
-	HitCountRequest *HitCountRequest `protobuf:"bytes,13,opt,name=hit_count_request,json=hitCountRequest,proto3,oneof"`
+	HitCountRequest *HitCountRequest `protobuf:"bytes,13,opt,name=hit_count_request,json=hitCountRequest,oneof"`
 }
 
 type NodeFrame_Ended struct {
 	// The node has killed the build's commands after an end frame.
-	Ended bool `protobuf:"varint,15,opt,name=ended,proto3,oneof"`
+	Ended bool `protobuf:"varint,15,opt,name=ended,oneof"`
 }
 
 type NodeFrame_SlotStatus struct {
-	SlotStatus *SlotStatus `protobuf:"bytes,16,opt,name=slot_status,json=slotStatus,proto3,oneof"`
+	SlotStatus *SlotStatus `protobuf:"bytes,16,opt,name=slot_status,json=slotStatus,oneof"`
 }
 
 type NodeFrame_Cut struct {
 	// Answers take_cut with a NodeDump. It is empty if the node cannot store one.
-	Cut *StoredPart `protobuf:"bytes,25,opt,name=cut,proto3,oneof"`
+	Cut *StoredPart `protobuf:"bytes,25,opt,name=cut,oneof"`
 }
 
 type NodeFrame_ClientRequest struct {
-	ClientRequest *ClientRequest `protobuf:"bytes,50,opt,name=client_request,json=clientRequest,proto3,oneof"`
+	ClientRequest *ClientRequest `protobuf:"bytes,50,opt,name=client_request,json=clientRequest,oneof"`
 }
 
 type NodeFrame_ClientAnswer struct {
 	// From a client agent.
-	ClientAnswer *ClientAnswer `protobuf:"bytes,51,opt,name=client_answer,json=clientAnswer,proto3,oneof"`
+	ClientAnswer *ClientAnswer `protobuf:"bytes,51,opt,name=client_answer,json=clientAnswer,oneof"`
 }
 
 func (*NodeFrame_GateStatus) isNodeFrame_Kind() {}
@@ -315,8 +315,8 @@ func (*NodeFrame_ClientAnswer) isNodeFrame_Kind() {}
 // ControllerFrame goes from a build's coordinator to a node. Fields 3 and 4 use the control link, the others the bulk link.
 type ControllerFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Build ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Term  ids.Term               `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Build ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	Term  ids.Term               `protobuf:"varint,2,opt,name=term" json:"term,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*ControllerFrame_Directive
@@ -520,64 +520,64 @@ type isControllerFrame_Kind interface {
 }
 
 type ControllerFrame_Directive struct {
-	Directive *Directive `protobuf:"bytes,3,opt,name=directive,proto3,oneof"`
+	Directive *Directive `protobuf:"bytes,3,opt,name=directive,oneof"`
 }
 
 type ControllerFrame_MissedStop struct {
 	// The node has missed the deadline of a stop that nearly all others have met.
-	MissedStop bool `protobuf:"varint,4,opt,name=missed_stop,json=missedStop,proto3,oneof"`
+	MissedStop bool `protobuf:"varint,4,opt,name=missed_stop,json=missedStop,oneof"`
 }
 
 type ControllerFrame_Assignment struct {
-	Assignment *Assignment `protobuf:"bytes,10,opt,name=assignment,proto3,oneof"`
+	Assignment *Assignment `protobuf:"bytes,10,opt,name=assignment,oneof"`
 }
 
 type ControllerFrame_Lease struct {
-	Lease *Lease `protobuf:"bytes,11,opt,name=lease,proto3,oneof"`
+	Lease *Lease `protobuf:"bytes,11,opt,name=lease,oneof"`
 }
 
 type ControllerFrame_Request struct {
-	Request *NodeRequest `protobuf:"bytes,12,opt,name=request,proto3,oneof"`
+	Request *NodeRequest `protobuf:"bytes,12,opt,name=request,oneof"`
 }
 
 type ControllerFrame_HitCountResponse struct {
-	HitCountResponse *HitCountResponse `protobuf:"bytes,13,opt,name=hit_count_response,json=hitCountResponse,proto3,oneof"`
+	HitCountResponse *HitCountResponse `protobuf:"bytes,13,opt,name=hit_count_response,json=hitCountResponse,oneof"`
 }
 
 type ControllerFrame_LogAcknowledgement struct {
-	LogAcknowledgement *LogAcknowledgement `protobuf:"bytes,14,opt,name=log_acknowledgement,json=logAcknowledgement,proto3,oneof"`
+	LogAcknowledgement *LogAcknowledgement `protobuf:"bytes,14,opt,name=log_acknowledgement,json=logAcknowledgement,oneof"`
 }
 
 type ControllerFrame_End struct {
 	// The build has ended: the node cancels its threads and kills its commands.
-	End bool `protobuf:"varint,15,opt,name=end,proto3,oneof"`
+	End bool `protobuf:"varint,15,opt,name=end,oneof"`
 }
 
 type ControllerFrame_Move struct {
-	Move *MoveOrder `protobuf:"bytes,16,opt,name=move,proto3,oneof"`
+	Move *MoveOrder `protobuf:"bytes,16,opt,name=move,oneof"`
 }
 
 type ControllerFrame_TakeCut struct {
 	// The build has failed: the node closes its gate for the rest of the term, and answers with its part of the cut.
-	TakeCut bool `protobuf:"varint,25,opt,name=take_cut,json=takeCut,proto3,oneof"`
+	TakeCut bool `protobuf:"varint,25,opt,name=take_cut,json=takeCut,oneof"`
 }
 
 type ControllerFrame_TunnelOffer struct {
 	// Belongs to no build.
-	TunnelOffer *TunnelOffer `protobuf:"bytes,30,opt,name=tunnel_offer,json=tunnelOffer,proto3,oneof"`
+	TunnelOffer *TunnelOffer `protobuf:"bytes,30,opt,name=tunnel_offer,json=tunnelOffer,oneof"`
 }
 
 type ControllerFrame_ClientAnswer struct {
-	ClientAnswer *ClientAnswer `protobuf:"bytes,50,opt,name=client_answer,json=clientAnswer,proto3,oneof"`
+	ClientAnswer *ClientAnswer `protobuf:"bytes,50,opt,name=client_answer,json=clientAnswer,oneof"`
 }
 
 type ControllerFrame_ClientRequest struct {
 	// The following go to a client agent.
-	ClientRequest *ClientRequest `protobuf:"bytes,51,opt,name=client_request,json=clientRequest,proto3,oneof"`
+	ClientRequest *ClientRequest `protobuf:"bytes,51,opt,name=client_request,json=clientRequest,oneof"`
 }
 
 type ControllerFrame_EndedThreads struct {
-	EndedThreads *EndedThreads `protobuf:"bytes,52,opt,name=ended_threads,json=endedThreads,proto3,oneof"`
+	EndedThreads *EndedThreads `protobuf:"bytes,52,opt,name=ended_threads,json=endedThreads,oneof"`
 }
 
 func (*ControllerFrame_Directive) isControllerFrame_Kind() {}
@@ -611,7 +611,7 @@ func (*ControllerFrame_EndedThreads) isControllerFrame_Kind() {}
 // EndedThreads lets a client agent discard the answers that it keeps for these threads.
 type EndedThreads struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Threads       []uint32               `protobuf:"varint,1,rep,packed,name=threads,proto3" json:"threads,omitempty"`
+	Threads       []uint32               `protobuf:"varint,1,rep,packed,name=threads" json:"threads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -656,8 +656,8 @@ func (x *EndedThreads) GetThreads() []uint32 {
 // TunnelOffer asks a node to dial a controller, where a member waits that cannot dial the node.
 type TunnelOffer struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
-	ControllerAddress string                 `protobuf:"bytes,1,opt,name=controller_address,json=controllerAddress,proto3" json:"controller_address,omitempty"`
-	Token             string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	ControllerAddress string                 `protobuf:"bytes,1,opt,name=controller_address,json=controllerAddress" json:"controller_address,omitempty"`
+	Token             string                 `protobuf:"bytes,2,opt,name=token" json:"token,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -712,12 +712,12 @@ type Assignment struct {
 	// Present in the first assignment of a node session, which lists all shards and makes the node
 	// send its whole state again. Later assignments list the changed shards.
 	// Of a shard on another node, only the id and the current owner are given.
-	Program *Program `protobuf:"bytes,1,opt,name=program,proto3" json:"program,omitempty"`
-	Shards  []*Shard `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	Program *Program `protobuf:"bytes,1,opt,name=program" json:"program,omitempty"`
+	Shards  []*Shard `protobuf:"bytes,2,rep,name=shards" json:"shards,omitempty"`
 	// Instead of a table: the node owns no shard, and closes any that it still runs.
-	RevokeShards bool `protobuf:"varint,3,opt,name=revoke_shards,json=revokeShards,proto3" json:"revoke_shards,omitempty"`
+	RevokeShards bool `protobuf:"varint,3,opt,name=revoke_shards,json=revokeShards" json:"revoke_shards,omitempty"`
 	// The receiver is to start or activate another generation of a shard, whose threads wait for that.
-	IsUrgent      bool `protobuf:"varint,4,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	IsUrgent      bool `protobuf:"varint,4,opt,name=is_urgent,json=isUrgent" json:"is_urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -783,11 +783,11 @@ func (x *Assignment) GetIsUrgent() bool {
 // LeaseRequest asks for thread ids and placements, so that a spawn needs no round trip.
 type LeaseRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Selector map[string]string      `protobuf:"bytes,2,rep,name=selector,proto3" json:"selector,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Count    uint32                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	Id       uint64                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
+	Selector map[string]string      `protobuf:"bytes,2,rep,name=selector" json:"selector,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Count    uint32                 `protobuf:"varint,3,opt,name=count" json:"count,omitempty"`
 	// Instead of count: asks for no thread id, but for a shard on this node to move to. The answer has none unless the node has a free CPU slot.
-	Node          ids.Node `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
+	Node          ids.Node `protobuf:"bytes,4,opt,name=node" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -853,13 +853,13 @@ func (x *LeaseRequest) GetNode() ids.Node {
 // Lease places the thread with id first_thread_id + i on shards[i].
 type Lease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	FirstThreadId uint32                 `protobuf:"varint,2,opt,name=first_thread_id,json=firstThreadId,proto3" json:"first_thread_id,omitempty"`
-	Shards        []uint32               `protobuf:"varint,3,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
+	FirstThreadId uint32                 `protobuf:"varint,2,opt,name=first_thread_id,json=firstThreadId" json:"first_thread_id,omitempty"`
+	Shards        []uint32               `protobuf:"varint,3,rep,packed,name=shards" json:"shards,omitempty"`
 	// If set, there is one thread id and no shard, and the spawned thread fails with this error.
-	Error string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,4,opt,name=error" json:"error,omitempty"`
 	// If set, there is no thread id, and each spawn_thread that waits for the lease fails with this error.
-	Refusal       string `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal       string `protobuf:"bytes,5,opt,name=refusal" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -932,11 +932,11 @@ func (x *Lease) GetRefusal() string {
 // SlotStatus lets the coordinator move threads that wait for a CPU slot to a node that has one.
 type SlotStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	FreeSlots *FreeSlots             `protobuf:"bytes,1,opt,name=free_slots,json=freeSlots,proto3" json:"free_slots,omitempty"`
+	FreeSlots *FreeSlots             `protobuf:"bytes,1,opt,name=free_slots,json=freeSlots" json:"free_slots,omitempty"`
 	// For each shard, the number of its threads that wait for a slot and can move.
-	MovableCounts map[uint32]uint32 `protobuf:"bytes,2,rep,name=movable_counts,json=movableCounts,proto3" json:"movable_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	MovableCounts map[uint32]uint32 `protobuf:"bytes,2,rep,name=movable_counts,json=movableCounts" json:"movable_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The highest CommandView.priority among those threads.
-	MaxPriority   uint32 `protobuf:"varint,3,opt,name=max_priority,json=maxPriority,proto3" json:"max_priority,omitempty"`
+	MaxPriority   uint32 `protobuf:"varint,3,opt,name=max_priority,json=maxPriority" json:"max_priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -995,8 +995,8 @@ func (x *SlotStatus) GetMaxPriority() uint32 {
 // MoveOrder moves the movable thread of from_shard that is next in line for a slot, if there still is one.
 type MoveOrder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	FromShard     uint32                 `protobuf:"varint,1,opt,name=from_shard,json=fromShard,proto3" json:"from_shard,omitempty"`
-	ToShard       uint32                 `protobuf:"varint,2,opt,name=to_shard,json=toShard,proto3" json:"to_shard,omitempty"`
+	FromShard     uint32                 `protobuf:"varint,1,opt,name=from_shard,json=fromShard" json:"from_shard,omitempty"`
+	ToShard       uint32                 `protobuf:"varint,2,opt,name=to_shard,json=toShard" json:"to_shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1048,9 +1048,9 @@ func (x *MoveOrder) GetToShard() uint32 {
 // LogAcknowledgement lets a shard discard the log lines or spans that the coordinator has saved.
 type LogAcknowledgement struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	Shard          uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	SavedLineCount uint64                 `protobuf:"varint,2,opt,name=saved_line_count,json=savedLineCount,proto3" json:"saved_line_count,omitempty"`
-	SavedSpanCount uint64                 `protobuf:"varint,3,opt,name=saved_span_count,json=savedSpanCount,proto3" json:"saved_span_count,omitempty"`
+	Shard          uint32                 `protobuf:"varint,1,opt,name=shard" json:"shard,omitempty"`
+	SavedLineCount uint64                 `protobuf:"varint,2,opt,name=saved_line_count,json=savedLineCount" json:"saved_line_count,omitempty"`
+	SavedSpanCount uint64                 `protobuf:"varint,3,opt,name=saved_span_count,json=savedSpanCount" json:"saved_span_count,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1110,12 +1110,12 @@ func (x *LogAcknowledgement) GetSavedSpanCount() uint64 {
 type BuildEvents struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rises on each node, like Hit.id.
-	Sequence uint64         `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Shards   []*ShardEvents `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	Sequence uint64         `protobuf:"varint,1,opt,name=sequence" json:"sequence,omitempty"`
+	Shards   []*ShardEvents `protobuf:"bytes,2,rep,name=shards" json:"shards,omitempty"`
 	// If set, the build fails with this error, unless shards names a generation that has been replaced.
-	FatalError string `protobuf:"bytes,3,opt,name=fatal_error,json=fatalError,proto3" json:"fatal_error,omitempty"`
+	FatalError string `protobuf:"bytes,3,opt,name=fatal_error,json=fatalError" json:"fatal_error,omitempty"`
 	// Sent once the event log has committed what precedes it.
-	LogpointOutput *LogpointOutput `protobuf:"bytes,4,opt,name=logpoint_output,json=logpointOutput,proto3" json:"logpoint_output,omitempty"`
+	LogpointOutput *LogpointOutput `protobuf:"bytes,4,opt,name=logpoint_output,json=logpointOutput" json:"logpoint_output,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1181,34 +1181,34 @@ func (x *BuildEvents) GetLogpointOutput() *LogpointOutput {
 // ShardEvents holds changes that the shard's event log has committed.
 type ShardEvents struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
-	Shard      uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Generation uint32                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Shard      uint32                 `protobuf:"varint,1,opt,name=shard" json:"shard,omitempty"`
+	Generation uint32                 `protobuf:"varint,2,opt,name=generation" json:"generation,omitempty"`
 	// The backups of this generation hold the shard's state, so the coordinator may activate it.
-	Ready bool `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
+	Ready bool `protobuf:"varint,3,opt,name=ready" json:"ready,omitempty"`
 	// If set, the following fields hold the shard's whole state instead of changes.
-	Full bool `protobuf:"varint,4,opt,name=full,proto3" json:"full,omitempty"`
+	Full bool `protobuf:"varint,4,opt,name=full" json:"full,omitempty"`
 	// Threads that this shard spawned, on any shard.
-	Spawned []*ThreadInfo `protobuf:"bytes,5,rep,name=spawned,proto3" json:"spawned,omitempty"`
+	Spawned []*ThreadInfo `protobuf:"bytes,5,rep,name=spawned" json:"spawned,omitempty"`
 	// Threads that arrived at this shard.
-	Started []*ThreadInfo `protobuf:"bytes,6,rep,name=started,proto3" json:"started,omitempty"`
-	Ended   []uint32      `protobuf:"varint,7,rep,packed,name=ended,proto3" json:"ended,omitempty"`
+	Started []*ThreadInfo `protobuf:"bytes,6,rep,name=started" json:"started,omitempty"`
+	Ended   []uint32      `protobuf:"varint,7,rep,packed,name=ended" json:"ended,omitempty"`
 	// The results of main and of failed threads.
-	Results []*ThreadResult `protobuf:"bytes,8,rep,name=results,proto3" json:"results,omitempty"`
+	Results []*ThreadResult `protobuf:"bytes,8,rep,name=results" json:"results,omitempty"`
 	// Failed threads that a thread of this shard has joined.
-	Collected []uint32      `protobuf:"varint,9,rep,packed,name=collected,proto3" json:"collected,omitempty"`
-	Lines     []*LogLine    `protobuf:"bytes,10,rep,name=lines,proto3" json:"lines,omitempty"`
-	Passive   *PassiveState `protobuf:"bytes,11,opt,name=passive,proto3" json:"passive,omitempty"`
+	Collected []uint32      `protobuf:"varint,9,rep,packed,name=collected" json:"collected,omitempty"`
+	Lines     []*LogLine    `protobuf:"bytes,10,rep,name=lines" json:"lines,omitempty"`
+	Passive   *PassiveState `protobuf:"bytes,11,opt,name=passive" json:"passive,omitempty"`
 	// The number of messages that the shard has dropped so far.
-	DroppedMessageCount uint64 `protobuf:"varint,12,opt,name=dropped_message_count,json=droppedMessageCount,proto3" json:"dropped_message_count,omitempty"`
+	DroppedMessageCount uint64 `protobuf:"varint,12,opt,name=dropped_message_count,json=droppedMessageCount" json:"dropped_message_count,omitempty"`
 	// Withdraws the last passive state, because something other than an envelope has woken a thread.
-	Woken bool `protobuf:"varint,13,opt,name=woken,proto3" json:"woken,omitempty"`
+	Woken bool `protobuf:"varint,13,opt,name=woken" json:"woken,omitempty"`
 	// Why the owner of this generation could not read the active log.
-	RecoveryError string `protobuf:"bytes,14,opt,name=recovery_error,json=recoveryError,proto3" json:"recovery_error,omitempty"`
+	RecoveryError string `protobuf:"bytes,14,opt,name=recovery_error,json=recoveryError" json:"recovery_error,omitempty"`
 	// Threads that this shard handed to another. A stop must list them even if that shard is silent.
-	Moved []*MovedThread `protobuf:"bytes,15,rep,name=moved,proto3" json:"moved,omitempty"`
-	Spans []*SpanBatch   `protobuf:"bytes,16,rep,name=spans,proto3" json:"spans,omitempty"`
+	Moved []*MovedThread `protobuf:"bytes,15,rep,name=moved" json:"moved,omitempty"`
+	Spans []*SpanBatch   `protobuf:"bytes,16,rep,name=spans" json:"spans,omitempty"`
 	// With full: the number of earlier spans, which are left out because a coordinator has saved them.
-	SavedSpanCount uint64 `protobuf:"varint,17,opt,name=saved_span_count,json=savedSpanCount,proto3" json:"saved_span_count,omitempty"`
+	SavedSpanCount uint64 `protobuf:"varint,17,opt,name=saved_span_count,json=savedSpanCount" json:"saved_span_count,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1365,8 +1365,8 @@ func (x *ShardEvents) GetSavedSpanCount() uint64 {
 // MovedThread is a thread that has left the shard of its address.
 type MovedThread struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Info          *ThreadInfo            `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
-	ToShard       uint32                 `protobuf:"varint,2,opt,name=to_shard,json=toShard,proto3" json:"to_shard,omitempty"`
+	Info          *ThreadInfo            `protobuf:"bytes,1,opt,name=info" json:"info,omitempty"`
+	ToShard       uint32                 `protobuf:"varint,2,opt,name=to_shard,json=toShard" json:"to_shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1418,11 +1418,11 @@ func (x *MovedThread) GetToShard() uint32 {
 // PassiveState describes a moment at which only an envelope could wake a thread of the shard.
 type PassiveState struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
-	ThreadCount uint32                 `protobuf:"varint,1,opt,name=thread_count,json=threadCount,proto3" json:"thread_count,omitempty"`
+	ThreadCount uint32                 `protobuf:"varint,1,opt,name=thread_count,json=threadCount" json:"thread_count,omitempty"`
 	// Envelopes sent, indexed by receiving shard.
-	Sent []uint64 `protobuf:"varint,2,rep,packed,name=sent,proto3" json:"sent,omitempty"`
+	Sent []uint64 `protobuf:"varint,2,rep,packed,name=sent" json:"sent,omitempty"`
 	// Envelopes accepted from all shards.
-	Accepted      uint64 `protobuf:"varint,3,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	Accepted      uint64 `protobuf:"varint,3,opt,name=accepted" json:"accepted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1480,11 +1480,11 @@ func (x *PassiveState) GetAccepted() uint64 {
 
 type ThreadResult struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Thread uint32                 `protobuf:"varint,1,opt,name=thread,proto3" json:"thread,omitempty"`
-	Value  *Value                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Thread uint32                 `protobuf:"varint,1,opt,name=thread" json:"thread,omitempty"`
+	Value  *Value                 `protobuf:"bytes,2,opt,name=value" json:"value,omitempty"`
 	// The formatted failure.
-	Error         string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
-	Cancelled     bool   `protobuf:"varint,4,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	Error         string `protobuf:"bytes,3,opt,name=error" json:"error,omitempty"`
+	Cancelled     bool   `protobuf:"varint,4,opt,name=cancelled" json:"cancelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1676,7 +1676,7 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x05value\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12\x1c\n" +
-	"\tcancelled\x18\x04 \x01(\bR\tcancelledB\x1aZ\x18allstop/internal/base/pbb\x06proto3"
+	"\tcancelled\x18\x04 \x01(\bR\tcancelledB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_coordination_proto_rawDescOnce sync.Once

@@ -27,18 +27,18 @@ const (
 // DebugState is the content of BuildRecord.debug_state.
 type DebugState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion" json:"format_version,omitempty"`
 	// Sorted by id.
-	Sessions         []*DebugSession `protobuf:"bytes,2,rep,name=sessions,proto3" json:"sessions,omitempty"`
-	LastBreakpointId uint32          `protobuf:"varint,3,opt,name=last_breakpoint_id,json=lastBreakpointId,proto3" json:"last_breakpoint_id,omitempty"`
+	Sessions         []*DebugSession `protobuf:"bytes,2,rep,name=sessions" json:"sessions,omitempty"`
+	LastBreakpointId uint32          `protobuf:"varint,3,opt,name=last_breakpoint_id,json=lastBreakpointId" json:"last_breakpoint_id,omitempty"`
 	// The passes so far of each breakpoint with a hit condition.
-	PassCounts map[uint32]uint64 `protobuf:"bytes,4,rep,name=pass_counts,json=passCounts,proto3" json:"pass_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Epoch      *EpochState       `protobuf:"bytes,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	PassCounts map[uint32]uint64 `protobuf:"bytes,4,rep,name=pass_counts,json=passCounts" json:"pass_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Epoch      *EpochState       `protobuf:"bytes,5,opt,name=epoch" json:"epoch,omitempty"`
 	// While stopped: for each shard, the sequence of the last log line that was published.
-	PublishedLineCounts map[uint32]uint64 `protobuf:"bytes,6,rep,name=published_line_counts,json=publishedLineCounts,proto3" json:"published_line_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	PublishedLineCounts map[uint32]uint64 `protobuf:"bytes,6,rep,name=published_line_counts,json=publishedLineCounts" json:"published_line_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Orders the states of a build. version rises within a term.
-	Term          ids.Term `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
-	Version       uint64   `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
+	Term          ids.Term `protobuf:"varint,7,opt,name=term" json:"term,omitempty"`
+	Version       uint64   `protobuf:"varint,8,opt,name=version" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -132,10 +132,10 @@ func (x *DebugState) GetVersion() uint64 {
 // DebugStateCopy is what a majority of the controllers keep in memory while Raft cannot commit.
 type DebugStateCopy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Build ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
 	// Of the coordinator that makes the request.
-	Term          ids.Term    `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	State         *DebugState `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	Term          ids.Term    `protobuf:"varint,2,opt,name=term" json:"term,omitempty"`
+	State         *DebugState `protobuf:"bytes,3,opt,name=state" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,12 +193,12 @@ func (x *DebugStateCopy) GetState() *DebugState {
 
 type DebugSession struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	User  string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id" json:"id,omitempty"`
+	User  string                 `protobuf:"bytes,2,opt,name=user" json:"user,omitempty"`
 	// With their ids in the build.
-	Breakpoints   []*Breakpoint `protobuf:"bytes,3,rep,name=breakpoints,proto3" json:"breakpoints,omitempty"`
-	StopOnFailure bool          `protobuf:"varint,4,opt,name=stop_on_failure,json=stopOnFailure,proto3" json:"stop_on_failure,omitempty"`
-	StopOnEntry   bool          `protobuf:"varint,5,opt,name=stop_on_entry,json=stopOnEntry,proto3" json:"stop_on_entry,omitempty"`
+	Breakpoints   []*Breakpoint `protobuf:"bytes,3,rep,name=breakpoints" json:"breakpoints,omitempty"`
+	StopOnFailure bool          `protobuf:"varint,4,opt,name=stop_on_failure,json=stopOnFailure" json:"stop_on_failure,omitempty"`
+	StopOnEntry   bool          `protobuf:"varint,5,opt,name=stop_on_entry,json=stopOnEntry" json:"stop_on_entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,17 +272,17 @@ func (x *DebugSession) GetStopOnEntry() bool {
 type EpochState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set once main may start.
-	Started bool `protobuf:"varint,1,opt,name=started,proto3" json:"started,omitempty"`
+	Started bool `protobuf:"varint,1,opt,name=started" json:"started,omitempty"`
 	// The user who holds the build stopped without a session, if any.
-	HeldBy string `protobuf:"bytes,2,opt,name=held_by,json=heldBy,proto3" json:"held_by,omitempty"`
+	HeldBy string `protobuf:"bytes,2,opt,name=held_by,json=heldBy" json:"held_by,omitempty"`
 	// The last epoch after which all nodes were told to run.
-	ResumedEpoch ids.Epoch    `protobuf:"varint,3,opt,name=resumed_epoch,json=resumedEpoch,proto3" json:"resumed_epoch,omitempty"`
-	ConsumedHits []*HitCursor `protobuf:"bytes,4,rep,name=consumed_hits,json=consumedHits,proto3" json:"consumed_hits,omitempty"`
+	ResumedEpoch ids.Epoch    `protobuf:"varint,3,opt,name=resumed_epoch,json=resumedEpoch" json:"resumed_epoch,omitempty"`
+	ConsumedHits []*HitCursor `protobuf:"bytes,4,rep,name=consumed_hits,json=consumedHits" json:"consumed_hits,omitempty"`
 	// Present while a stop is published.
-	Stop *StopRecord `protobuf:"bytes,5,opt,name=stop,proto3" json:"stop,omitempty"`
+	Stop *StopRecord `protobuf:"bytes,5,opt,name=stop" json:"stop,omitempty"`
 	// The build clock, and the wall clock at which it had that value; 0 if it does not advance.
-	ClockNs       int64 `protobuf:"varint,6,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
-	ClockUnixNs   int64 `protobuf:"varint,7,opt,name=clock_unix_ns,json=clockUnixNs,proto3" json:"clock_unix_ns,omitempty"`
+	ClockNs       int64 `protobuf:"varint,6,opt,name=clock_ns,json=clockNs" json:"clock_ns,omitempty"`
+	ClockUnixNs   int64 `protobuf:"varint,7,opt,name=clock_unix_ns,json=clockUnixNs" json:"clock_unix_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,9 +369,9 @@ func (x *EpochState) GetClockUnixNs() int64 {
 // HitCursor names the hits of one run of a node with an id up to hit_id.
 type HitCursor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          ids.Node               `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	HitId         uint64                 `protobuf:"varint,3,opt,name=hit_id,json=hitId,proto3" json:"hit_id,omitempty"`
+	Node          ids.Node               `protobuf:"bytes,1,opt,name=node" json:"node,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation" json:"incarnation,omitempty"`
+	HitId         uint64                 `protobuf:"varint,3,opt,name=hit_id,json=hitId" json:"hit_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,18 +430,18 @@ func (x *HitCursor) GetHitId() uint64 {
 // StopRecord lets a successor prove that it sees the published revision, and publish it again.
 type StopRecord struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	Epoch    ids.Epoch              `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Revision uint32                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Epoch    ids.Epoch              `protobuf:"varint,1,opt,name=epoch" json:"epoch,omitempty"`
+	Revision uint32                 `protobuf:"varint,2,opt,name=revision" json:"revision,omitempty"`
 	// Covers the threads, stacks and hits, and each confirmed node's incarnation and run count.
-	Digest []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,3,opt,name=digest" json:"digest,omitempty"`
 	// The hits that a resume consumes.
-	PublishedHits []*HitCursor `protobuf:"bytes,4,rep,name=published_hits,json=publishedHits,proto3" json:"published_hits,omitempty"`
+	PublishedHits []*HitCursor `protobuf:"bytes,4,rep,name=published_hits,json=publishedHits" json:"published_hits,omitempty"`
 	// The step that the stop completed or cancelled.
-	StepId        uint64      `protobuf:"varint,5,opt,name=step_id,json=stepId,proto3" json:"step_id,omitempty"`
-	StepCancelled bool        `protobuf:"varint,6,opt,name=step_cancelled,json=stepCancelled,proto3" json:"step_cancelled,omitempty"`
-	PausedBy      string      `protobuf:"bytes,7,opt,name=paused_by,json=pausedBy,proto3" json:"paused_by,omitempty"`
-	ClockNs       int64       `protobuf:"varint,8,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
-	Timing        *StopTiming `protobuf:"bytes,9,opt,name=timing,proto3" json:"timing,omitempty"`
+	StepId        uint64      `protobuf:"varint,5,opt,name=step_id,json=stepId" json:"step_id,omitempty"`
+	StepCancelled bool        `protobuf:"varint,6,opt,name=step_cancelled,json=stepCancelled" json:"step_cancelled,omitempty"`
+	PausedBy      string      `protobuf:"bytes,7,opt,name=paused_by,json=pausedBy" json:"paused_by,omitempty"`
+	ClockNs       int64       `protobuf:"varint,8,opt,name=clock_ns,json=clockNs" json:"clock_ns,omitempty"`
+	Timing        *StopTiming `protobuf:"bytes,9,opt,name=timing" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,7 +595,7 @@ const file_allstop_v1_debug_state_proto_rawDesc = "" +
 	"\x0estep_cancelled\x18\x06 \x01(\bR\rstepCancelled\x12\x1b\n" +
 	"\tpaused_by\x18\a \x01(\tR\bpausedBy\x12\x19\n" +
 	"\bclock_ns\x18\b \x01(\x03R\aclockNs\x12.\n" +
-	"\x06timing\x18\t \x01(\v2\x16.allstop.v1.StopTimingR\x06timingB\x1aZ\x18allstop/internal/base/pbb\x06proto3"
+	"\x06timing\x18\t \x01(\v2\x16.allstop.v1.StopTimingR\x06timingB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_debug_state_proto_rawDescOnce sync.Once

@@ -26,11 +26,11 @@ const (
 
 type GetNodeDumpRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Build ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Epoch ids.Epoch              `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Node  ids.Node               `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	Build ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	Epoch ids.Epoch              `protobuf:"varint,2,opt,name=epoch" json:"epoch,omitempty"`
+	Node  ids.Node               `protobuf:"bytes,3,opt,name=node" json:"node,omitempty"`
 	// As in DumpRequest.
-	Thread        uint32 `protobuf:"varint,4,opt,name=thread,proto3" json:"thread,omitempty"`
+	Thread        uint32 `protobuf:"varint,4,opt,name=thread" json:"thread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -96,14 +96,14 @@ func (x *GetNodeDumpRequest) GetThread() uint32 {
 // NodeDump is one node's part of a stop.
 type NodeDump struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	Threads  []*ThreadRecording     `protobuf:"bytes,1,rep,name=threads,proto3" json:"threads,omitempty"`
-	Archives []*RecordingArchive    `protobuf:"bytes,2,rep,name=archives,proto3" json:"archives,omitempty"`
+	Threads  []*ThreadRecording     `protobuf:"bytes,1,rep,name=threads" json:"threads,omitempty"`
+	Archives []*RecordingArchive    `protobuf:"bytes,2,rep,name=archives" json:"archives,omitempty"`
 	// Only in a FailureCut, whose reader merges the reports and the messages as a coordinator does.
-	Report   *Report           `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
-	Messages []*PendingMessage `protobuf:"bytes,4,rep,name=messages,proto3" json:"messages,omitempty"`
-	Commands []*NativeCommand  `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
+	Report   *Report           `protobuf:"bytes,3,opt,name=report" json:"report,omitempty"`
+	Messages []*PendingMessage `protobuf:"bytes,4,rep,name=messages" json:"messages,omitempty"`
+	Commands []*NativeCommand  `protobuf:"bytes,5,rep,name=commands" json:"commands,omitempty"`
 	// From a client agent: ThreadRecording.command of the threads in run_on_client.
-	ClientCommands map[uint32]*RecordedCommand `protobuf:"bytes,20,rep,name=client_commands,json=clientCommands,proto3" json:"client_commands,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	ClientCommands map[uint32]*RecordedCommand `protobuf:"bytes,20,rep,name=client_commands,json=clientCommands" json:"client_commands,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -183,15 +183,15 @@ func (x *NodeDump) GetClientCommands() map[uint32]*RecordedCommand {
 // FailureCut is the state of a failed build just before its threads were cancelled.
 type FailureCut struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	Program       *Program               `protobuf:"bytes,2,opt,name=program,proto3" json:"program,omitempty"`
-	Nodes         []*CutNode             `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion" json:"format_version,omitempty"`
+	Program       *Program               `protobuf:"bytes,2,opt,name=program" json:"program,omitempty"`
+	Nodes         []*CutNode             `protobuf:"bytes,3,rep,name=nodes" json:"nodes,omitempty"`
 	// Indexed by shard id.
-	Shards []*CutShard `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
+	Shards []*CutShard `protobuf:"bytes,4,rep,name=shards" json:"shards,omitempty"`
 	// The threads that had failed, with the cause of the build's error first.
-	FailedThreads []uint32 `protobuf:"varint,5,rep,packed,name=failed_threads,json=failedThreads,proto3" json:"failed_threads,omitempty"`
+	FailedThreads []uint32 `protobuf:"varint,5,rep,packed,name=failed_threads,json=failedThreads" json:"failed_threads,omitempty"`
 	// For a failed thread whose node is lost with its recording: the start of its error, and its info if the coordinator has it.
-	FailureSummaries map[uint32]*ThreadRecording `protobuf:"bytes,6,rep,name=failure_summaries,json=failureSummaries,proto3" json:"failure_summaries,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	FailureSummaries map[uint32]*ThreadRecording `protobuf:"bytes,6,rep,name=failure_summaries,json=failureSummaries" json:"failure_summaries,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -270,9 +270,9 @@ func (x *FailureCut) GetFailureSummaries() map[uint32]*ThreadRecording {
 
 type CutNode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Node  *SnapshotNode          `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Node  *SnapshotNode          `protobuf:"bytes,1,opt,name=node" json:"node,omitempty"`
 	// A NodeDump. Absent if the node has given none.
-	Dump          *StoredPart `protobuf:"bytes,2,opt,name=dump,proto3" json:"dump,omitempty"`
+	Dump          *StoredPart `protobuf:"bytes,2,opt,name=dump" json:"dump,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,10 +324,10 @@ func (x *CutNode) GetDump() *StoredPart {
 type CutShard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An index into FailureCut.nodes.
-	Node       uint32 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Generation uint32 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Node       uint32 `protobuf:"varint,1,opt,name=node" json:"node,omitempty"`
+	Generation uint32 `protobuf:"varint,2,opt,name=generation" json:"generation,omitempty"`
 	// The threads that the coordinator knew of.
-	Threads       []*ThreadInfo `protobuf:"bytes,3,rep,name=threads,proto3" json:"threads,omitempty"`
+	Threads       []*ThreadInfo `protobuf:"bytes,3,rep,name=threads" json:"threads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,16 +386,16 @@ func (x *CutShard) GetThreads() []*ThreadInfo {
 // Dump is the entry "dump" of a dump file, which is a ZIP archive. The entry "artifacts/DIGEST" holds each artifact that replay reads.
 type Dump struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	Status        *BuildStatus           `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
-	Program       *Program               `protobuf:"bytes,3,opt,name=program,proto3" json:"program,omitempty"`
-	Snapshot      *Snapshot              `protobuf:"bytes,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion" json:"format_version,omitempty"`
+	Status        *BuildStatus           `protobuf:"bytes,2,opt,name=status" json:"status,omitempty"`
+	Program       *Program               `protobuf:"bytes,3,opt,name=program" json:"program,omitempty"`
+	Snapshot      *Snapshot              `protobuf:"bytes,4,opt,name=snapshot" json:"snapshot,omitempty"`
 	// Sorted by receiver, sender and sequence.
-	Messages []*PendingMessage   `protobuf:"bytes,5,rep,name=messages,proto3" json:"messages,omitempty"`
-	Threads  []*ThreadRecording  `protobuf:"bytes,6,rep,name=threads,proto3" json:"threads,omitempty"`
-	Archives []*RecordingArchive `protobuf:"bytes,7,rep,name=archives,proto3" json:"archives,omitempty"`
+	Messages []*PendingMessage   `protobuf:"bytes,5,rep,name=messages" json:"messages,omitempty"`
+	Threads  []*ThreadRecording  `protobuf:"bytes,6,rep,name=threads" json:"threads,omitempty"`
+	Archives []*RecordingArchive `protobuf:"bytes,7,rep,name=archives" json:"archives,omitempty"`
 	// The frozen and failed commands.
-	Commands      []*NativeCommand `protobuf:"bytes,8,rep,name=commands,proto3" json:"commands,omitempty"`
+	Commands      []*NativeCommand `protobuf:"bytes,8,rep,name=commands" json:"commands,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,7 +538,7 @@ const file_allstop_v1_dump_proto_rawDesc = "" +
 	"\bcommands\x18\b \x03(\v2\x19.allstop.v1.NativeCommandR\bcommands2\x98\x01\n" +
 	"\vDumpService\x12E\n" +
 	"\vGetNodeDump\x12\x1e.allstop.v1.GetNodeDumpRequest\x1a\x16.allstop.v1.StoredPart\x12B\n" +
-	"\rGetFailureCut\x12\x18.allstop.v1.BuildRequest\x1a\x17.allstop.v1.ArtifactRefB\x1aZ\x18allstop/internal/base/pbb\x06proto3"
+	"\rGetFailureCut\x12\x18.allstop.v1.BuildRequest\x1a\x17.allstop.v1.ArtifactRefB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_dump_proto_rawDescOnce sync.Once

@@ -277,22 +277,22 @@ func (ThreadState) EnumDescriptor() ([]byte, []int) {
 type Directive struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rises within a term.
-	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Mode     Mode   `protobuf:"varint,2,opt,name=mode,proto3,enum=allstop.v1.Mode" json:"mode,omitempty"`
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence" json:"sequence,omitempty"`
+	Mode     Mode   `protobuf:"varint,2,opt,name=mode,enum=allstop.v1.Mode" json:"mode,omitempty"`
 	// MODE_STOP: the epoch to stop in. Otherwise the last epoch that ended.
-	Epoch ids.Epoch `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch ids.Epoch `protobuf:"varint,3,opt,name=epoch" json:"epoch,omitempty"`
 	// The build clock. A node that is to run advances its own to at least this value, and one without threads also sets it back.
-	ClockNs int64 `protobuf:"varint,4,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
+	ClockNs int64 `protobuf:"varint,4,opt,name=clock_ns,json=clockNs" json:"clock_ns,omitempty"`
 	// This node's hits with an id up to this value are consumed.
-	ConsumedHitId uint64 `protobuf:"varint,5,opt,name=consumed_hit_id,json=consumedHitId,proto3" json:"consumed_hit_id,omitempty"`
+	ConsumedHitId uint64 `protobuf:"varint,5,opt,name=consumed_hit_id,json=consumedHitId" json:"consumed_hit_id,omitempty"`
 	// The step in progress, also in MODE_RUN once it has blocked. Its absence cancels the step.
-	Step *Step `protobuf:"bytes,6,opt,name=step,proto3" json:"step,omitempty"`
+	Step *Step `protobuf:"bytes,6,opt,name=step" json:"step,omitempty"`
 	// Absent if unchanged since the last directive of this node session.
-	Breakpoints *BreakpointSet `protobuf:"bytes,7,opt,name=breakpoints,proto3" json:"breakpoints,omitempty"`
+	Breakpoints *BreakpointSet `protobuf:"bytes,7,opt,name=breakpoints" json:"breakpoints,omitempty"`
 	// MODE_STOP: a hit at clock_ns opened the epoch, so the node first lets concurrent hits happen.
-	Coalesce bool `protobuf:"varint,8,opt,name=coalesce,proto3" json:"coalesce,omitempty"`
+	Coalesce bool `protobuf:"varint,8,opt,name=coalesce" json:"coalesce,omitempty"`
 	// With coalesce: that of the StopRequest.
-	WakerShard    *uint32 `protobuf:"varint,10,opt,name=waker_shard,json=wakerShard,proto3,oneof" json:"waker_shard,omitempty"`
+	WakerShard    *uint32 `protobuf:"varint,10,opt,name=waker_shard,json=wakerShard" json:"waker_shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,9 +393,9 @@ func (x *Directive) GetWakerShard() uint32 {
 type Step struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unique in the build and not 0.
-	Id            uint64   `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Thread        uint32   `protobuf:"varint,2,opt,name=thread,proto3" json:"thread,omitempty"`
-	Kind          StepKind `protobuf:"varint,3,opt,name=kind,proto3,enum=allstop.v1.StepKind" json:"kind,omitempty"`
+	Id            uint64   `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
+	Thread        uint32   `protobuf:"varint,2,opt,name=thread" json:"thread,omitempty"`
+	Kind          StepKind `protobuf:"varint,3,opt,name=kind,enum=allstop.v1.StepKind" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -454,15 +454,15 @@ func (x *Step) GetKind() StepKind {
 // GateStatus answers a probe, and acknowledges each directive that carries breakpoints.
 type GateStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence" json:"sequence,omitempty"`
 	// Of the last directive other than a probe, in any term; MODE_UNSPECIFIED if there was none.
-	Mode  Mode      `protobuf:"varint,2,opt,name=mode,proto3,enum=allstop.v1.Mode" json:"mode,omitempty"`
-	Epoch ids.Epoch `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Mode  Mode      `protobuf:"varint,2,opt,name=mode,enum=allstop.v1.Mode" json:"mode,omitempty"`
+	Epoch ids.Epoch `protobuf:"varint,3,opt,name=epoch" json:"epoch,omitempty"`
 	// The number of times that the gate has opened, for all threads or for one.
-	RunCount      uint64 `protobuf:"varint,4,opt,name=run_count,json=runCount,proto3" json:"run_count,omitempty"`
-	ClockNs       int64  `protobuf:"varint,5,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
-	HasHits       bool   `protobuf:"varint,6,opt,name=has_hits,json=hasHits,proto3" json:"has_hits,omitempty"`
-	HasStep       bool   `protobuf:"varint,7,opt,name=has_step,json=hasStep,proto3" json:"has_step,omitempty"`
+	RunCount      uint64 `protobuf:"varint,4,opt,name=run_count,json=runCount" json:"run_count,omitempty"`
+	ClockNs       int64  `protobuf:"varint,5,opt,name=clock_ns,json=clockNs" json:"clock_ns,omitempty"`
+	HasHits       bool   `protobuf:"varint,6,opt,name=has_hits,json=hasHits" json:"has_hits,omitempty"`
+	HasStep       bool   `protobuf:"varint,7,opt,name=has_step,json=hasStep" json:"has_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,13 +551,13 @@ func (x *GateStatus) GetHasStep() bool {
 type StopRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of the last directive that the node applied.
-	Sequence uint64    `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Epoch    ids.Epoch `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Sequence uint64    `protobuf:"varint,1,opt,name=sequence" json:"sequence,omitempty"`
+	Epoch    ids.Epoch `protobuf:"varint,2,opt,name=epoch" json:"epoch,omitempty"`
 	// The build clock at the first unconsumed hit.
-	ClockNs int64 `protobuf:"varint,3,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
+	ClockNs int64 `protobuf:"varint,3,opt,name=clock_ns,json=clockNs" json:"clock_ns,omitempty"`
 	// The shard whose message or result had just woken the thread that hit, if any. It may be waking other
 	// threads too, so the nodes coalesce until they have its EnvelopeBatch.marker.
-	WakerShard    *uint32 `protobuf:"varint,5,opt,name=waker_shard,json=wakerShard,proto3,oneof" json:"waker_shard,omitempty"`
+	WakerShard    *uint32 `protobuf:"varint,5,opt,name=waker_shard,json=wakerShard" json:"waker_shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,7 +623,7 @@ func (x *StopRequest) GetWakerShard() uint32 {
 // StepBlocked asks the coordinator to resume the whole build, because the stepping thread must wait.
 type StepBlocked struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	StepId        uint64                 `protobuf:"varint,1,opt,name=step_id,json=stepId,proto3" json:"step_id,omitempty"`
+	StepId        uint64                 `protobuf:"varint,1,opt,name=step_id,json=stepId" json:"step_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -668,15 +668,15 @@ func (x *StepBlocked) GetStepId() uint64 {
 type Hit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rises on each node. Starts from the wall clock, so it also rises across restarts of the node.
-	Id            uint64    `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Thread        uint32    `protobuf:"varint,2,opt,name=thread,proto3" json:"thread,omitempty"`
-	Reason        HitReason `protobuf:"varint,3,opt,name=reason,proto3,enum=allstop.v1.HitReason" json:"reason,omitempty"`
-	BreakpointIds []uint32  `protobuf:"varint,4,rep,packed,name=breakpoint_ids,json=breakpointIds,proto3" json:"breakpoint_ids,omitempty"`
+	Id            uint64    `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
+	Thread        uint32    `protobuf:"varint,2,opt,name=thread" json:"thread,omitempty"`
+	Reason        HitReason `protobuf:"varint,3,opt,name=reason,enum=allstop.v1.HitReason" json:"reason,omitempty"`
+	BreakpointIds []uint32  `protobuf:"varint,4,rep,packed,name=breakpoint_ids,json=breakpointIds" json:"breakpoint_ids,omitempty"`
 	// The failure, or the error in a breakpoint's condition.
-	Text string `protobuf:"bytes,5,opt,name=text,proto3" json:"text,omitempty"`
+	Text string `protobuf:"bytes,5,opt,name=text" json:"text,omitempty"`
 	// Set if this hit completes that step.
-	StepId        uint64 `protobuf:"varint,6,opt,name=step_id,json=stepId,proto3" json:"step_id,omitempty"`
-	TimeUnixNs    int64  `protobuf:"varint,7,opt,name=time_unix_ns,json=timeUnixNs,proto3" json:"time_unix_ns,omitempty"`
+	StepId        uint64 `protobuf:"varint,6,opt,name=step_id,json=stepId" json:"step_id,omitempty"`
+	TimeUnixNs    int64  `protobuf:"varint,7,opt,name=time_unix_ns,json=timeUnixNs" json:"time_unix_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,15 +763,15 @@ func (x *Hit) GetTimeUnixNs() int64 {
 // ThreadInfo is the part of a thread that is fixed at its spawn.
 type ThreadInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Id    uint32                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
 	// The shard of the thread's address.
-	Shard uint32 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	Name  string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Shard uint32 `protobuf:"varint,2,opt,name=shard" json:"shard,omitempty"`
+	Name  string `protobuf:"bytes,3,opt,name=name" json:"name,omitempty"`
 	// 0 for main.
-	Parent uint32 `protobuf:"varint,4,opt,name=parent,proto3" json:"parent,omitempty"`
+	Parent uint32 `protobuf:"varint,4,opt,name=parent" json:"parent,omitempty"`
 	// The spawn_thread call: an index into Program.functions, and a line.
-	SpawnFunction uint32 `protobuf:"varint,5,opt,name=spawn_function,json=spawnFunction,proto3" json:"spawn_function,omitempty"`
-	SpawnLine     uint32 `protobuf:"varint,6,opt,name=spawn_line,json=spawnLine,proto3" json:"spawn_line,omitempty"`
+	SpawnFunction uint32 `protobuf:"varint,5,opt,name=spawn_function,json=spawnFunction" json:"spawn_function,omitempty"`
+	SpawnLine     uint32 `protobuf:"varint,6,opt,name=spawn_line,json=spawnLine" json:"spawn_line,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -850,22 +850,22 @@ func (x *ThreadInfo) GetSpawnLine() uint32 {
 
 type ThreadReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Info  *ThreadInfo            `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
+	Info  *ThreadInfo            `protobuf:"bytes,1,opt,name=info" json:"info,omitempty"`
 	// From a node: STOPPED; UNCONFIRMED if the thread or its command is slow to stop; LOST until its replay has finished.
-	State    ThreadState `protobuf:"varint,2,opt,name=state,proto3,enum=allstop.v1.ThreadState" json:"state,omitempty"`
-	Activity Activity    `protobuf:"varint,3,opt,name=activity,proto3,enum=allstop.v1.Activity" json:"activity,omitempty"`
-	Attempt  uint32      `protobuf:"varint,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	State    ThreadState `protobuf:"varint,2,opt,name=state,enum=allstop.v1.ThreadState" json:"state,omitempty"`
+	Activity Activity    `protobuf:"varint,3,opt,name=activity,enum=allstop.v1.Activity" json:"activity,omitempty"`
+	Attempt  uint32      `protobuf:"varint,4,opt,name=attempt" json:"attempt,omitempty"`
 	// Pairs of an index into Program.functions and a line, innermost first. Empty unless STOPPED.
-	Frames       []uint32 `protobuf:"varint,5,rep,packed,name=frames,proto3" json:"frames,omitempty"`
-	MailboxCount uint32   `protobuf:"varint,6,opt,name=mailbox_count,json=mailboxCount,proto3" json:"mailbox_count,omitempty"`
+	Frames       []uint32 `protobuf:"varint,5,rep,packed,name=frames" json:"frames,omitempty"`
+	MailboxCount uint32   `protobuf:"varint,6,opt,name=mailbox_count,json=mailboxCount" json:"mailbox_count,omitempty"`
 	// ACTIVITY_JOIN: any one of these threads wakes it. ACTIVITY_SEND: the receiver. Empty if it can proceed already.
-	WaitsFor []uint32 `protobuf:"varint,7,rep,packed,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
+	WaitsFor []uint32 `protobuf:"varint,7,rep,packed,name=waits_for,json=waitsFor" json:"waits_for,omitempty"`
 	// Set if the thread is blocked and only another thread can wake it.
-	Blocked bool `protobuf:"varint,8,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	Blocked bool `protobuf:"varint,8,opt,name=blocked" json:"blocked,omitempty"`
 	// ACTIVITY_COMMAND: the command has not started, because it lacks its inputs or CPU slots.
-	WaitsForSlot bool `protobuf:"varint,9,opt,name=waits_for_slot,json=waitsForSlot,proto3" json:"waits_for_slot,omitempty"`
+	WaitsForSlot bool `protobuf:"varint,9,opt,name=waits_for_slot,json=waitsForSlot" json:"waits_for_slot,omitempty"`
 	// Set while the thread is in run_on_client. It is then stopped only if the client agent has confirmed too.
-	IsOnClient    bool `protobuf:"varint,20,opt,name=is_on_client,json=isOnClient,proto3" json:"is_on_client,omitempty"`
+	IsOnClient    bool `protobuf:"varint,20,opt,name=is_on_client,json=isOnClient" json:"is_on_client,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -973,16 +973,16 @@ func (x *ThreadReport) GetIsOnClient() bool {
 // EnvelopeHeader describes an envelope that its receiving shard has not acknowledged.
 type EnvelopeHeader struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	ToShard uint32                 `protobuf:"varint,1,opt,name=to_shard,json=toShard,proto3" json:"to_shard,omitempty"`
+	ToShard uint32                 `protobuf:"varint,1,opt,name=to_shard,json=toShard" json:"to_shard,omitempty"`
 	// The envelope is in flight if this is above the receiver's accepted counter.
-	LinkSequence uint64 `protobuf:"varint,2,opt,name=link_sequence,json=linkSequence,proto3" json:"link_sequence,omitempty"`
+	LinkSequence uint64 `protobuf:"varint,2,opt,name=link_sequence,json=linkSequence" json:"link_sequence,omitempty"`
 	// For a message.
-	ToThread        uint32 `protobuf:"varint,4,opt,name=to_thread,json=toThread,proto3" json:"to_thread,omitempty"`
-	MessageSequence uint64 `protobuf:"varint,5,opt,name=message_sequence,json=messageSequence,proto3" json:"message_sequence,omitempty"`
+	ToThread        uint32 `protobuf:"varint,4,opt,name=to_thread,json=toThread" json:"to_thread,omitempty"`
+	MessageSequence uint64 `protobuf:"varint,5,opt,name=message_sequence,json=messageSequence" json:"message_sequence,omitempty"`
 	// For a spawn. Neither is set for results, cancellations and credit.
-	Spawn *ThreadInfo `protobuf:"bytes,6,opt,name=spawn,proto3" json:"spawn,omitempty"`
+	Spawn *ThreadInfo `protobuf:"bytes,6,opt,name=spawn" json:"spawn,omitempty"`
 	// For a spawn: the messages that travel in its mailbox.
-	MailboxCount  uint32 `protobuf:"varint,7,opt,name=mailbox_count,json=mailboxCount,proto3" json:"mailbox_count,omitempty"`
+	MailboxCount  uint32 `protobuf:"varint,7,opt,name=mailbox_count,json=mailboxCount" json:"mailbox_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1061,15 +1061,15 @@ func (x *EnvelopeHeader) GetMailboxCount() uint32 {
 
 type ShardReport struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
-	Shard      uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Generation uint32                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Threads    []*ThreadReport        `protobuf:"bytes,3,rep,name=threads,proto3" json:"threads,omitempty"`
+	Shard      uint32                 `protobuf:"varint,1,opt,name=shard" json:"shard,omitempty"`
+	Generation uint32                 `protobuf:"varint,2,opt,name=generation" json:"generation,omitempty"`
+	Threads    []*ThreadReport        `protobuf:"bytes,3,rep,name=threads" json:"threads,omitempty"`
 	// Envelope counters, indexed by the other shard's id. Missing elements are 0.
-	Sent           []uint64          `protobuf:"varint,4,rep,packed,name=sent,proto3" json:"sent,omitempty"`
-	Accepted       []uint64          `protobuf:"varint,5,rep,packed,name=accepted,proto3" json:"accepted,omitempty"`
-	Unacknowledged []*EnvelopeHeader `protobuf:"bytes,6,rep,name=unacknowledged,proto3" json:"unacknowledged,omitempty"`
+	Sent           []uint64          `protobuf:"varint,4,rep,packed,name=sent" json:"sent,omitempty"`
+	Accepted       []uint64          `protobuf:"varint,5,rep,packed,name=accepted" json:"accepted,omitempty"`
+	Unacknowledged []*EnvelopeHeader `protobuf:"bytes,6,rep,name=unacknowledged" json:"unacknowledged,omitempty"`
 	// The number of log lines that the shard has printed. The report counts once the coordinator has them all.
-	LineCount     uint64 `protobuf:"varint,7,opt,name=line_count,json=lineCount,proto3" json:"line_count,omitempty"`
+	LineCount     uint64 `protobuf:"varint,7,opt,name=line_count,json=lineCount" json:"line_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1157,21 +1157,21 @@ func (x *ShardReport) GetLineCount() uint64 {
 // report once everything has stopped. A shard that the node has not yet opened or recovered is absent.
 type Report struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Epoch    ids.Epoch              `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	RunCount uint64                 `protobuf:"varint,3,opt,name=run_count,json=runCount,proto3" json:"run_count,omitempty"`
-	ClockNs  int64                  `protobuf:"varint,4,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
+	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence" json:"sequence,omitempty"`
+	Epoch    ids.Epoch              `protobuf:"varint,2,opt,name=epoch" json:"epoch,omitempty"`
+	RunCount uint64                 `protobuf:"varint,3,opt,name=run_count,json=runCount" json:"run_count,omitempty"`
+	ClockNs  int64                  `protobuf:"varint,4,opt,name=clock_ns,json=clockNs" json:"clock_ns,omitempty"`
 	// All unconsumed hits.
-	Hits   []*Hit         `protobuf:"bytes,5,rep,name=hits,proto3" json:"hits,omitempty"`
-	Shards []*ShardReport `protobuf:"bytes,6,rep,name=shards,proto3" json:"shards,omitempty"`
+	Hits   []*Hit         `protobuf:"bytes,5,rep,name=hits" json:"hits,omitempty"`
+	Shards []*ShardReport `protobuf:"bytes,6,rep,name=shards" json:"shards,omitempty"`
 	// The sequence of the last BuildEvents with a logpoint output, which the coordinator applies first.
-	LogpointSequence uint64 `protobuf:"varint,7,opt,name=logpoint_sequence,json=logpointSequence,proto3" json:"logpoint_sequence,omitempty"`
+	LogpointSequence uint64 `protobuf:"varint,7,opt,name=logpoint_sequence,json=logpointSequence" json:"logpoint_sequence,omitempty"`
 	// Durations from the receipt of the directive until the threads had parked, the commands had frozen and the report was sent.
-	ParkNs   int64 `protobuf:"varint,8,opt,name=park_ns,json=parkNs,proto3" json:"park_ns,omitempty"`
-	FreezeNs int64 `protobuf:"varint,9,opt,name=freeze_ns,json=freezeNs,proto3" json:"freeze_ns,omitempty"`
-	TotalNs  int64 `protobuf:"varint,10,opt,name=total_ns,json=totalNs,proto3" json:"total_ns,omitempty"`
+	ParkNs   int64 `protobuf:"varint,8,opt,name=park_ns,json=parkNs" json:"park_ns,omitempty"`
+	FreezeNs int64 `protobuf:"varint,9,opt,name=freeze_ns,json=freezeNs" json:"freeze_ns,omitempty"`
+	TotalNs  int64 `protobuf:"varint,10,opt,name=total_ns,json=totalNs" json:"total_ns,omitempty"`
 	// From a client agent, which has no shards: the threads whose commands have not frozen.
-	UnconfirmedThreads []uint32 `protobuf:"varint,20,rep,packed,name=unconfirmed_threads,json=unconfirmedThreads,proto3" json:"unconfirmed_threads,omitempty"`
+	UnconfirmedThreads []uint32 `protobuf:"varint,20,rep,packed,name=unconfirmed_threads,json=unconfirmedThreads" json:"unconfirmed_threads,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1286,15 +1286,15 @@ func (x *Report) GetUnconfirmedThreads() []uint32 {
 // PendingMessage is a message that was sent and not yet returned by receive_message.
 type PendingMessage struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	From     uint32                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	To       uint32                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
-	Sequence uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	InFlight bool                   `protobuf:"varint,4,opt,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"`
-	Value    *Value                 `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
+	From     uint32                 `protobuf:"varint,1,opt,name=from" json:"from,omitempty"`
+	To       uint32                 `protobuf:"varint,2,opt,name=to" json:"to,omitempty"`
+	Sequence uint64                 `protobuf:"varint,3,opt,name=sequence" json:"sequence,omitempty"`
+	InFlight bool                   `protobuf:"varint,4,opt,name=in_flight,json=inFlight" json:"in_flight,omitempty"`
+	Value    *Value                 `protobuf:"bytes,5,opt,name=value" json:"value,omitempty"`
 	// For an unacknowledged envelope, as in EnvelopeHeader.
-	FromShard     uint32 `protobuf:"varint,6,opt,name=from_shard,json=fromShard,proto3" json:"from_shard,omitempty"`
-	ToShard       uint32 `protobuf:"varint,7,opt,name=to_shard,json=toShard,proto3" json:"to_shard,omitempty"`
-	LinkSequence  uint64 `protobuf:"varint,8,opt,name=link_sequence,json=linkSequence,proto3" json:"link_sequence,omitempty"`
+	FromShard     uint32 `protobuf:"varint,6,opt,name=from_shard,json=fromShard" json:"from_shard,omitempty"`
+	ToShard       uint32 `protobuf:"varint,7,opt,name=to_shard,json=toShard" json:"to_shard,omitempty"`
+	LinkSequence  uint64 `protobuf:"varint,8,opt,name=link_sequence,json=linkSequence" json:"link_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1388,8 +1388,8 @@ func (x *PendingMessage) GetLinkSequence() uint64 {
 // NodeRequest is a debugger's request to a node. The node refuses it if run_count is not its own.
 type NodeRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	RunCount uint64                 `protobuf:"varint,2,opt,name=run_count,json=runCount,proto3" json:"run_count,omitempty"`
+	Id       uint64                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
+	RunCount uint64                 `protobuf:"varint,2,opt,name=run_count,json=runCount" json:"run_count,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*NodeRequest_Query
@@ -1493,20 +1493,20 @@ type isNodeRequest_Kind interface {
 }
 
 type NodeRequest_Query struct {
-	Query *Query `protobuf:"bytes,3,opt,name=query,proto3,oneof"`
+	Query *Query `protobuf:"bytes,3,opt,name=query,oneof"`
 }
 
 type NodeRequest_Messages struct {
-	Messages *MessageFilter `protobuf:"bytes,4,opt,name=messages,proto3,oneof"`
+	Messages *MessageFilter `protobuf:"bytes,4,opt,name=messages,oneof"`
 }
 
 type NodeRequest_RestartThread struct {
 	// Restarts this thread from its checkpoint when the gate next opens.
-	RestartThread uint32 `protobuf:"varint,5,opt,name=restart_thread,json=restartThread,proto3,oneof"`
+	RestartThread uint32 `protobuf:"varint,5,opt,name=restart_thread,json=restartThread,oneof"`
 }
 
 type NodeRequest_Dump struct {
-	Dump *DumpRequest `protobuf:"bytes,20,opt,name=dump,proto3,oneof"`
+	Dump *DumpRequest `protobuf:"bytes,20,opt,name=dump,oneof"`
 }
 
 func (*NodeRequest_Query) isNodeRequest_Kind() {}
@@ -1521,7 +1521,7 @@ func (*NodeRequest_Dump) isNodeRequest_Kind() {}
 type DumpRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If not 0, the answer need only have the recording of this thread, which may have ended.
-	Thread        uint32 `protobuf:"varint,1,opt,name=thread,proto3" json:"thread,omitempty"`
+	Thread        uint32 `protobuf:"varint,1,opt,name=thread" json:"thread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1566,8 +1566,8 @@ func (x *DumpRequest) GetThread() uint32 {
 // StoredPart is an S2-compressed message, in content or, if it is large, in a synced artifact.
 type StoredPart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Content       []byte                 `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
-	Artifact      *ArtifactRef           `protobuf:"bytes,2,opt,name=artifact,proto3" json:"artifact,omitempty"`
+	Content       []byte                 `protobuf:"bytes,1,opt,name=content" json:"content,omitempty"`
+	Artifact      *ArtifactRef           `protobuf:"bytes,2,opt,name=artifact" json:"artifact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1620,11 +1620,11 @@ func (x *StoredPart) GetArtifact() *ArtifactRef {
 type MessageFilter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Messages to or from this thread; 0 for all.
-	Thread uint32 `protobuf:"varint,1,opt,name=thread,proto3" json:"thread,omitempty"`
+	Thread uint32 `protobuf:"varint,1,opt,name=thread" json:"thread,omitempty"`
 	// If set, selects only later messages in the order of to, from and sequence. Its other fields are absent.
-	After *PendingMessage `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	After *PendingMessage `protobuf:"bytes,2,opt,name=after" json:"after,omitempty"`
 	// If not 0, the page also ends once its messages take this many bytes of the receiver's memory.
-	PageMemorySize uint32 `protobuf:"varint,3,opt,name=page_memory_size,json=pageMemorySize,proto3" json:"page_memory_size,omitempty"`
+	PageMemorySize uint32 `protobuf:"varint,3,opt,name=page_memory_size,json=pageMemorySize" json:"page_memory_size,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1682,13 +1682,13 @@ func (x *MessageFilter) GetPageMemorySize() uint32 {
 
 type NodeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Error string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	Query *QueryResult           `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
+	Error string                 `protobuf:"bytes,2,opt,name=error" json:"error,omitempty"`
+	Query *QueryResult           `protobuf:"bytes,3,opt,name=query" json:"query,omitempty"`
 	// One page of the selected messages, in order. more is set if later ones exist.
-	Messages      []*PendingMessage `protobuf:"bytes,4,rep,name=messages,proto3" json:"messages,omitempty"`
-	More          bool              `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
-	Dump          *StoredPart       `protobuf:"bytes,20,opt,name=dump,proto3" json:"dump,omitempty"`
+	Messages      []*PendingMessage `protobuf:"bytes,4,rep,name=messages" json:"messages,omitempty"`
+	More          bool              `protobuf:"varint,5,opt,name=more" json:"more,omitempty"`
+	Dump          *StoredPart       `protobuf:"bytes,20,opt,name=dump" json:"dump,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1768,8 +1768,8 @@ func (x *NodeResponse) GetDump() *StoredPart {
 // HitCountRequest asks whether a pass of a breakpoint satisfies its hit condition.
 type HitCountRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	BreakpointId  uint32                 `protobuf:"varint,2,opt,name=breakpoint_id,json=breakpointId,proto3" json:"breakpoint_id,omitempty"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
+	BreakpointId  uint32                 `protobuf:"varint,2,opt,name=breakpoint_id,json=breakpointId" json:"breakpoint_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1820,8 +1820,8 @@ func (x *HitCountRequest) GetBreakpointId() uint32 {
 
 type HitCountResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Satisfied     bool                   `protobuf:"varint,2,opt,name=satisfied,proto3" json:"satisfied,omitempty"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
+	Satisfied     bool                   `protobuf:"varint,2,opt,name=satisfied" json:"satisfied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1873,9 +1873,9 @@ func (x *HitCountResponse) GetSatisfied() bool {
 // LogpointOutput is the interpolated message of a logpoint.
 type LogpointOutput struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	BreakpointId  uint32                 `protobuf:"varint,1,opt,name=breakpoint_id,json=breakpointId,proto3" json:"breakpoint_id,omitempty"`
-	Thread        uint32                 `protobuf:"varint,2,opt,name=thread,proto3" json:"thread,omitempty"`
-	Text          string                 `protobuf:"bytes,3,opt,name=text,proto3" json:"text,omitempty"`
+	BreakpointId  uint32                 `protobuf:"varint,1,opt,name=breakpoint_id,json=breakpointId" json:"breakpoint_id,omitempty"`
+	Thread        uint32                 `protobuf:"varint,2,opt,name=thread" json:"thread,omitempty"`
+	Text          string                 `protobuf:"bytes,3,opt,name=text" json:"text,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1936,7 +1936,7 @@ var File_allstop_v1_epoch_proto protoreflect.FileDescriptor
 const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/epoch.proto\x12\n" +
-	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\xe1\x02\n" +
+	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\xd3\x02\n" +
 	"\tDirective\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12$\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x10.allstop.v1.ModeR\x04mode\x12\x14\n" +
@@ -1945,11 +1945,10 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\x0fconsumed_hit_id\x18\x05 \x01(\x04R\rconsumedHitId\x12$\n" +
 	"\x04step\x18\x06 \x01(\v2\x10.allstop.v1.StepR\x04step\x12;\n" +
 	"\vbreakpoints\x18\a \x01(\v2\x19.allstop.v1.BreakpointSetR\vbreakpoints\x12\x1a\n" +
-	"\bcoalesce\x18\b \x01(\bR\bcoalesce\x12$\n" +
+	"\bcoalesce\x18\b \x01(\bR\bcoalesce\x12&\n" +
 	"\vwaker_shard\x18\n" +
-	" \x01(\rH\x00R\n" +
-	"wakerShard\x88\x01\x01B\x0e\n" +
-	"\f_waker_shardJ\x04\b\t\x10\n" +
+	" \x01(\rB\x05\xaa\x01\x02\b\x01R\n" +
+	"wakerShardJ\x04\b\t\x10\n" +
 	"\"X\n" +
 	"\x04Step\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
@@ -1963,14 +1962,13 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\trun_count\x18\x04 \x01(\x04R\brunCount\x12\x19\n" +
 	"\bclock_ns\x18\x05 \x01(\x03R\aclockNs\x12\x19\n" +
 	"\bhas_hits\x18\x06 \x01(\bR\ahasHits\x12\x19\n" +
-	"\bhas_step\x18\a \x01(\bR\ahasStep\"\x96\x01\n" +
+	"\bhas_step\x18\a \x01(\bR\ahasStep\"\x88\x01\n" +
 	"\vStopRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +
-	"\bclock_ns\x18\x03 \x01(\x03R\aclockNs\x12$\n" +
-	"\vwaker_shard\x18\x05 \x01(\rH\x00R\n" +
-	"wakerShard\x88\x01\x01B\x0e\n" +
-	"\f_waker_shardJ\x04\b\x04\x10\x05\"&\n" +
+	"\bclock_ns\x18\x03 \x01(\x03R\aclockNs\x12&\n" +
+	"\vwaker_shard\x18\x05 \x01(\rB\x05\xaa\x01\x02\b\x01R\n" +
+	"wakerShardJ\x04\b\x04\x10\x05\"&\n" +
 	"\vStepBlocked\x12\x17\n" +
 	"\astep_id\x18\x01 \x01(\x04R\x06stepId\"\xd2\x01\n" +
 	"\x03Hit\x12\x0e\n" +
@@ -2110,7 +2108,7 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\x14THREAD_STATE_STOPPED\x10\x01\x12\x1c\n" +
 	"\x18THREAD_STATE_UNCONFIRMED\x10\x02\x12\x1c\n" +
 	"\x18THREAD_STATE_UNREACHABLE\x10\x03\x12\x15\n" +
-	"\x11THREAD_STATE_LOST\x10\x04B\x1aZ\x18allstop/internal/base/pbb\x06proto3"
+	"\x11THREAD_STATE_LOST\x10\x04B!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_epoch_proto_rawDescOnce sync.Once
@@ -2195,8 +2193,6 @@ func file_allstop_v1_epoch_proto_init() {
 		return
 	}
 	file_allstop_v1_interpreter_proto_init()
-	file_allstop_v1_epoch_proto_msgTypes[0].OneofWrappers = []any{}
-	file_allstop_v1_epoch_proto_msgTypes[3].OneofWrappers = []any{}
 	file_allstop_v1_epoch_proto_msgTypes[12].OneofWrappers = []any{
 		(*NodeRequest_Query)(nil),
 		(*NodeRequest_Messages)(nil),

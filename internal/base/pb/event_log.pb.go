@@ -128,24 +128,24 @@ type isEventLogFrame_Kind interface {
 }
 
 type EventLogFrame_Write struct {
-	Write *EventLogWrite `protobuf:"bytes,1,opt,name=write,proto3,oneof"`
+	Write *EventLogWrite `protobuf:"bytes,1,opt,name=write,oneof"`
 }
 
 type EventLogFrame_Acknowledgement struct {
-	Acknowledgement *EventLogWriteAcknowledgement `protobuf:"bytes,2,opt,name=acknowledgement,proto3,oneof"`
+	Acknowledgement *EventLogWriteAcknowledgement `protobuf:"bytes,2,opt,name=acknowledgement,oneof"`
 }
 
 type EventLogFrame_Seal struct {
-	Seal *EventLogSeal `protobuf:"bytes,3,opt,name=seal,proto3,oneof"`
+	Seal *EventLogSeal `protobuf:"bytes,3,opt,name=seal,oneof"`
 }
 
 type EventLogFrame_SealResponse struct {
-	SealResponse *EventLogSealResponse `protobuf:"bytes,4,opt,name=seal_response,json=sealResponse,proto3,oneof"`
+	SealResponse *EventLogSealResponse `protobuf:"bytes,4,opt,name=seal_response,json=sealResponse,oneof"`
 }
 
 type EventLogFrame_Drop struct {
 	// The backup discards its copy and never accepts the log again. It does not answer.
-	Drop *EventLogAddress `protobuf:"bytes,5,opt,name=drop,proto3,oneof"`
+	Drop *EventLogAddress `protobuf:"bytes,5,opt,name=drop,oneof"`
 }
 
 func (*EventLogFrame_Write) isEventLogFrame_Kind() {}
@@ -161,10 +161,10 @@ func (*EventLogFrame_Drop) isEventLogFrame_Kind() {}
 // EventLogAddress names the copy of one log on one incarnation of a backup.
 type EventLogAddress struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
-	Build             ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Shard             uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	Generation        uint32                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
-	BackupIncarnation uint64                 `protobuf:"fixed64,4,opt,name=backup_incarnation,json=backupIncarnation,proto3" json:"backup_incarnation,omitempty"`
+	Build             ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	Shard             uint32                 `protobuf:"varint,2,opt,name=shard" json:"shard,omitempty"`
+	Generation        uint32                 `protobuf:"varint,3,opt,name=generation" json:"generation,omitempty"`
+	BackupIncarnation uint64                 `protobuf:"fixed64,4,opt,name=backup_incarnation,json=backupIncarnation" json:"backup_incarnation,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -230,9 +230,9 @@ func (x *EventLogAddress) GetBackupIncarnation() uint64 {
 type EventLogImage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Counts from 1 in the log.
-	Number        uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	BaseOffset    uint64 `protobuf:"varint,2,opt,name=base_offset,json=baseOffset,proto3" json:"base_offset,omitempty"`
-	Size          uint64 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	Number        uint64 `protobuf:"varint,1,opt,name=number" json:"number,omitempty"`
+	BaseOffset    uint64 `protobuf:"varint,2,opt,name=base_offset,json=baseOffset" json:"base_offset,omitempty"`
+	Size          uint64 `protobuf:"varint,3,opt,name=size" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,13 +291,13 @@ func (x *EventLogImage) GetSize() uint64 {
 // EventLogWrite is a chunk of the entry stream or of an image.
 type EventLogWrite struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Address *EventLogAddress       `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Address *EventLogAddress       `protobuf:"bytes,1,opt,name=address" json:"address,omitempty"`
 	// Random. A copy accepts only its first writer.
-	WriterId uint64 `protobuf:"fixed64,2,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
+	WriterId uint64 `protobuf:"fixed64,2,opt,name=writer_id,json=writerId" json:"writer_id,omitempty"`
 	// Absent for a chunk of the entry stream.
-	Image         *EventLogImage `protobuf:"bytes,3,opt,name=image,proto3" json:"image,omitempty"`
-	Offset        uint64         `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
-	Data          []byte         `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	Image         *EventLogImage `protobuf:"bytes,3,opt,name=image" json:"image,omitempty"`
+	Offset        uint64         `protobuf:"varint,4,opt,name=offset" json:"offset,omitempty"`
+	Data          []byte         `protobuf:"bytes,5,opt,name=data" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,13 +370,13 @@ func (x *EventLogWrite) GetData() []byte {
 // EventLogWriteAcknowledgement states everything that a backup holds.
 type EventLogWriteAcknowledgement struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	WriterId  uint64                 `protobuf:"fixed64,1,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
-	EndOffset uint64                 `protobuf:"varint,2,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	WriterId  uint64                 `protobuf:"fixed64,1,opt,name=writer_id,json=writerId" json:"writer_id,omitempty"`
+	EndOffset uint64                 `protobuf:"varint,2,opt,name=end_offset,json=endOffset" json:"end_offset,omitempty"`
 	// The newest complete image; 0 for none.
-	ImageNumber uint64 `protobuf:"varint,3,opt,name=image_number,json=imageNumber,proto3" json:"image_number,omitempty"`
+	ImageNumber uint64 `protobuf:"varint,3,opt,name=image_number,json=imageNumber" json:"image_number,omitempty"`
 	// The image that is being received, and how many of its bytes have arrived.
-	PartialNumber uint64 `protobuf:"varint,4,opt,name=partial_number,json=partialNumber,proto3" json:"partial_number,omitempty"`
-	PartialSize   uint64 `protobuf:"varint,5,opt,name=partial_size,json=partialSize,proto3" json:"partial_size,omitempty"`
+	PartialNumber uint64 `protobuf:"varint,4,opt,name=partial_number,json=partialNumber" json:"partial_number,omitempty"`
+	PartialSize   uint64 `protobuf:"varint,5,opt,name=partial_size,json=partialSize" json:"partial_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -450,11 +450,11 @@ func (x *EventLogWriteAcknowledgement) GetPartialSize() uint64 {
 // the entry stream from the image's base offset.
 type EventLogSeal struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Address *EventLogAddress       `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Address *EventLogAddress       `protobuf:"bytes,1,opt,name=address" json:"address,omitempty"`
 	// Random.
-	RecoveryId    uint64 `protobuf:"fixed64,2,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
-	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	Size          uint64 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	RecoveryId    uint64 `protobuf:"fixed64,2,opt,name=recovery_id,json=recoveryId" json:"recovery_id,omitempty"`
+	Offset        uint64 `protobuf:"varint,3,opt,name=offset" json:"offset,omitempty"`
+	Size          uint64 `protobuf:"varint,4,opt,name=size" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -519,13 +519,13 @@ func (x *EventLogSeal) GetSize() uint64 {
 
 type EventLogSealResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
-	RecoveryId uint64                 `protobuf:"fixed64,1,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
+	RecoveryId uint64                 `protobuf:"fixed64,1,opt,name=recovery_id,json=recoveryId" json:"recovery_id,omitempty"`
 	// If set, the reason why the backup can never supply its copy.
-	Error         string         `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	Image         *EventLogImage `protobuf:"bytes,3,opt,name=image,proto3" json:"image,omitempty"`
-	EndOffset     uint64         `protobuf:"varint,4,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
-	Offset        uint64         `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
-	Data          []byte         `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
+	Error         string         `protobuf:"bytes,2,opt,name=error" json:"error,omitempty"`
+	Image         *EventLogImage `protobuf:"bytes,3,opt,name=image" json:"image,omitempty"`
+	EndOffset     uint64         `protobuf:"varint,4,opt,name=end_offset,json=endOffset" json:"end_offset,omitempty"`
+	Offset        uint64         `protobuf:"varint,5,opt,name=offset" json:"offset,omitempty"`
+	Data          []byte         `protobuf:"bytes,6,opt,name=data" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -654,7 +654,7 @@ const file_allstop_v1_event_log_proto_rawDesc = "" +
 	"\n" +
 	"end_offset\x18\x04 \x01(\x04R\tendOffset\x12\x16\n" +
 	"\x06offset\x18\x05 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04data\x18\x06 \x01(\fR\x04dataB\x1aZ\x18allstop/internal/base/pbb\x06proto3"
+	"\x04data\x18\x06 \x01(\fR\x04dataB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_event_log_proto_rawDescOnce sync.Once

@@ -137,20 +137,20 @@ func (StepKind) EnumDescriptor() ([]byte, []int) {
 type Program struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Workspace-relative path with forward slashes.
-	MainFile string `protobuf:"bytes,1,opt,name=main_file,json=mainFile,proto3" json:"main_file,omitempty"`
+	MainFile string `protobuf:"bytes,1,opt,name=main_file,json=mainFile" json:"main_file,omitempty"`
 	// The user whose cached results the build uses. The controller sets it.
-	Owner string `protobuf:"bytes,15,opt,name=owner,proto3" json:"owner,omitempty"`
+	Owner string `protobuf:"bytes,15,opt,name=owner" json:"owner,omitempty"`
 	// The main file and every file that it loads, sorted by path.
-	Modules []*Module `protobuf:"bytes,2,rep,name=modules,proto3" json:"modules,omitempty"`
+	Modules []*Module `protobuf:"bytes,2,rep,name=modules" json:"modules,omitempty"`
 	// Every function, lambda and top level of the modules. Stack frames index this table.
-	Functions []*Function       `protobuf:"bytes,3,rep,name=functions,proto3" json:"functions,omitempty"`
-	Params    map[string]string `protobuf:"bytes,4,rep,name=params,proto3" json:"params,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Functions []*Function       `protobuf:"bytes,3,rep,name=functions" json:"functions,omitempty"`
+	Params    map[string]string `protobuf:"bytes,4,rep,name=params" json:"params,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The encoded WorkspaceManifest.
-	Workspace *ArtifactRef `protobuf:"bytes,5,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	Workspace *ArtifactRef `protobuf:"bytes,5,opt,name=workspace" json:"workspace,omitempty"`
 	// Set if the program runs the edges of a Ninja file.
-	TargetMap *TargetMap `protobuf:"bytes,6,opt,name=target_map,json=targetMap,proto3" json:"target_map,omitempty"`
+	TargetMap *TargetMap `protobuf:"bytes,6,opt,name=target_map,json=targetMap" json:"target_map,omitempty"`
 	// What the processor-dependent math functions returned to the client's run of the top-level code, in order.
-	TopLevelNumbers []float64 `protobuf:"fixed64,14,rep,packed,name=top_level_numbers,json=topLevelNumbers,proto3" json:"top_level_numbers,omitempty"`
+	TopLevelNumbers []float64 `protobuf:"fixed64,14,rep,packed,name=top_level_numbers,json=topLevelNumbers" json:"top_level_numbers,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -246,16 +246,16 @@ func (x *Program) GetTopLevelNumbers() []float64 {
 type TargetMap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The absolute directory that the files of targets and rules are relative to.
-	Directory string `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	Directory string `protobuf:"bytes,1,opt,name=directory" json:"directory,omitempty"`
 	// Target i is the function len(functions) - len(targets) + i of the program, which has its name, file and line.
-	Targets []*Target `protobuf:"bytes,2,rep,name=targets,proto3" json:"targets,omitempty"`
-	Rules   []*Rule   `protobuf:"bytes,3,rep,name=rules,proto3" json:"rules,omitempty"`
+	Targets []*Target `protobuf:"bytes,2,rep,name=targets" json:"targets,omitempty"`
+	Rules   []*Rule   `protobuf:"bytes,3,rep,name=rules" json:"rules,omitempty"`
 	// The function with which the thread of a target starts. Its first argument is the index of the target.
-	EntryFunction string `protobuf:"bytes,4,opt,name=entry_function,json=entryFunction,proto3" json:"entry_function,omitempty"`
+	EntryFunction string `protobuf:"bytes,4,opt,name=entry_function,json=entryFunction" json:"entry_function,omitempty"`
 	// The manifest, and then the other files of the targets and rules.
-	Files []*WorkspaceFile `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
+	Files []*WorkspaceFile `protobuf:"bytes,5,rep,name=files" json:"files,omitempty"`
 	// An encoded TargetTable, which is in the workspace.
-	Table         *ArtifactRef `protobuf:"bytes,6,opt,name=table,proto3" json:"table,omitempty"`
+	Table         *ArtifactRef `protobuf:"bytes,6,opt,name=table" json:"table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,12 +336,12 @@ func (x *TargetMap) GetTable() *ArtifactRef {
 type TargetTable struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1.
-	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion" json:"format_version,omitempty"`
 	// The targets of one rule are adjacent, so that a breakpoint on it has one range.
-	Targets       []*Target        `protobuf:"bytes,2,rep,name=targets,proto3" json:"targets,omitempty"`
-	Rules         []*Rule          `protobuf:"bytes,3,rep,name=rules,proto3" json:"rules,omitempty"`
-	Functions     []*Function      `protobuf:"bytes,4,rep,name=functions,proto3" json:"functions,omitempty"`
-	Files         []*WorkspaceFile `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
+	Targets       []*Target        `protobuf:"bytes,2,rep,name=targets" json:"targets,omitempty"`
+	Rules         []*Rule          `protobuf:"bytes,3,rep,name=rules" json:"rules,omitempty"`
+	Functions     []*Function      `protobuf:"bytes,4,rep,name=functions" json:"functions,omitempty"`
+	Files         []*WorkspaceFile `protobuf:"bytes,5,rep,name=files" json:"files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,13 +414,13 @@ func (x *TargetTable) GetFiles() []*WorkspaceFile {
 type Target struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last line of the statement.
-	EndLine uint32 `protobuf:"varint,1,opt,name=end_line,json=endLine,proto3" json:"end_line,omitempty"`
+	EndLine uint32 `protobuf:"varint,1,opt,name=end_line,json=endLine" json:"end_line,omitempty"`
 	// One more than the index of the target that needs this one; 0 if the user asked for it.
-	Parent uint32 `protobuf:"varint,2,opt,name=parent,proto3" json:"parent,omitempty"`
+	Parent uint32 `protobuf:"varint,2,opt,name=parent" json:"parent,omitempty"`
 	// One more than an index into TargetMap.rules; 0 for a target without a command in this build.
-	Rule uint32 `protobuf:"varint,3,opt,name=rule,proto3" json:"rule,omitempty"`
+	Rule uint32 `protobuf:"varint,3,opt,name=rule" json:"rule,omitempty"`
 	// The outputs in addition to the one that names the target.
-	OtherOutputs  []string `protobuf:"bytes,4,rep,name=other_outputs,json=otherOutputs,proto3" json:"other_outputs,omitempty"`
+	OtherOutputs  []string `protobuf:"bytes,4,rep,name=other_outputs,json=otherOutputs" json:"other_outputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -485,10 +485,10 @@ func (x *Target) GetOtherOutputs() []string {
 
 type Rule struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	File          string                 `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
-	Line          uint32                 `protobuf:"varint,3,opt,name=line,proto3" json:"line,omitempty"`
-	EndLine       uint32                 `protobuf:"varint,4,opt,name=end_line,json=endLine,proto3" json:"end_line,omitempty"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
+	File          string                 `protobuf:"bytes,2,opt,name=file" json:"file,omitempty"`
+	Line          uint32                 `protobuf:"varint,3,opt,name=line" json:"line,omitempty"`
+	EndLine       uint32                 `protobuf:"varint,4,opt,name=end_line,json=endLine" json:"end_line,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,10 +553,10 @@ func (x *Rule) GetEndLine() uint32 {
 
 type Module struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Path   string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	Source []byte                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	Path   string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
+	Source []byte                 `protobuf:"bytes,2,opt,name=source" json:"source,omitempty"`
 	// Set for one of TargetMap.files, which a debugger adds to its copy of the program.
-	IsTargetFile  bool `protobuf:"varint,3,opt,name=is_target_file,json=isTargetFile,proto3" json:"is_target_file,omitempty"`
+	IsTargetFile  bool `protobuf:"varint,3,opt,name=is_target_file,json=isTargetFile" json:"is_target_file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -614,9 +614,9 @@ func (x *Module) GetIsTargetFile() bool {
 
 type Function struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	File          string                 `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
-	Line          uint32                 `protobuf:"varint,3,opt,name=line,proto3" json:"line,omitempty"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
+	File          string                 `protobuf:"bytes,2,opt,name=file" json:"file,omitempty"`
+	Line          uint32                 `protobuf:"varint,3,opt,name=line" json:"line,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -675,9 +675,9 @@ func (x *Function) GetLine() uint32 {
 // WorkspaceManifest lists the files of a workspace.
 type WorkspaceManifest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion" json:"format_version,omitempty"`
 	// Sorted by path.
-	Files         []*WorkspaceFile `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
+	Files         []*WorkspaceFile `protobuf:"bytes,2,rep,name=files" json:"files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -728,8 +728,8 @@ func (x *WorkspaceManifest) GetFiles() []*WorkspaceFile {
 
 type WorkspaceFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	Artifact      *ArtifactRef           `protobuf:"bytes,2,opt,name=artifact,proto3" json:"artifact,omitempty"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
+	Artifact      *ArtifactRef           `protobuf:"bytes,2,opt,name=artifact" json:"artifact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -781,8 +781,8 @@ func (x *WorkspaceFile) GetArtifact() *ArtifactRef {
 // ThreadRef addresses a thread. Both fields are fixed for the whole build.
 type ThreadRef struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Id            uint32                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
+	Shard         uint32                 `protobuf:"varint,2,opt,name=shard" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -834,18 +834,18 @@ func (x *ThreadRef) GetShard() uint32 {
 // ArtifactRef is an artifact handle. Its identity is digest, size, executable, kind and permissions.
 type ArtifactRef struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
-	Digest     []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	Size       int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	Executable bool                   `protobuf:"varint,3,opt,name=executable,proto3" json:"executable,omitempty"`
+	Digest     []byte                 `protobuf:"bytes,1,opt,name=digest" json:"digest,omitempty"`
+	Size       int64                  `protobuf:"varint,2,opt,name=size" json:"size,omitempty"`
+	Executable bool                   `protobuf:"varint,3,opt,name=executable" json:"executable,omitempty"`
 	// The thread whose shard holds the lineage record. Absent for a workspace file.
-	Producer *ThreadRef `protobuf:"bytes,4,opt,name=producer,proto3" json:"producer,omitempty"`
+	Producer *ThreadRef `protobuf:"bytes,4,opt,name=producer" json:"producer,omitempty"`
 	// The node that stored the first copy: a hint for readers.
-	Node ids.Node `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`
+	Node ids.Node `protobuf:"bytes,5,opt,name=node" json:"node,omitempty"`
 	// Selects the nodes that hold the replicas. If 0, the digest does.
-	ReplicaGroup uint64       `protobuf:"fixed64,6,opt,name=replica_group,json=replicaGroup,proto3" json:"replica_group,omitempty"`
-	Kind         ArtifactKind `protobuf:"varint,7,opt,name=kind,proto3,enum=allstop.v1.ArtifactKind" json:"kind,omitempty"`
+	ReplicaGroup uint64       `protobuf:"fixed64,6,opt,name=replica_group,json=replicaGroup" json:"replica_group,omitempty"`
+	Kind         ArtifactKind `protobuf:"varint,7,opt,name=kind,enum=allstop.v1.ArtifactKind" json:"kind,omitempty"`
 	// The permission bits of a file in a tree. If 0, they are 644, or 755 for an executable.
-	Permissions   uint32 `protobuf:"varint,8,opt,name=permissions,proto3" json:"permissions,omitempty"`
+	Permissions   uint32 `protobuf:"varint,8,opt,name=permissions" json:"permissions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -939,9 +939,9 @@ func (x *ArtifactRef) GetPermissions() uint32 {
 // Value is a copy of a Starlark value. Equal values have equal data.
 type Value struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data" json:"data,omitempty"`
 	// The handles that data refers to by index.
-	Artifacts     []*ArtifactRef `protobuf:"bytes,2,rep,name=artifacts,proto3" json:"artifacts,omitempty"`
+	Artifacts     []*ArtifactRef `protobuf:"bytes,2,rep,name=artifacts" json:"artifacts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -994,9 +994,9 @@ func (x *Value) GetArtifacts() []*ArtifactRef {
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Index into Program.functions.
-	Function uint32 `protobuf:"varint,1,opt,name=function,proto3" json:"function,omitempty"`
+	Function uint32 `protobuf:"varint,1,opt,name=function" json:"function,omitempty"`
 	// A tuple; absent for no arguments.
-	Arguments     *Value `protobuf:"bytes,2,opt,name=arguments,proto3" json:"arguments,omitempty"`
+	Arguments     *Value `protobuf:"bytes,2,opt,name=arguments" json:"arguments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1072,7 +1072,7 @@ type Request struct {
 	//	*Request_ClientCall
 	Kind isRequest_Kind `protobuf_oneof:"kind"`
 	// Goes with print.
-	Attachment    *Value `protobuf:"bytes,40,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	Attachment    *Value `protobuf:"bytes,40,opt,name=attachment" json:"attachment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1307,94 +1307,94 @@ type isRequest_Kind interface {
 
 type Request_Spawn struct {
 	// thread.
-	Spawn *SpawnRequest `protobuf:"bytes,1,opt,name=spawn,proto3,oneof"`
+	Spawn *SpawnRequest `protobuf:"bytes,1,opt,name=spawn,oneof"`
 }
 
 type Request_Join struct {
 	// value, or thread_error.
-	Join *JoinRequest `protobuf:"bytes,2,opt,name=join,proto3,oneof"`
+	Join *JoinRequest `protobuf:"bytes,2,opt,name=join,oneof"`
 }
 
 type Request_WaitAny struct {
 	// thread.
-	WaitAny *WaitAnyRequest `protobuf:"bytes,3,opt,name=wait_any,json=waitAny,proto3,oneof"`
+	WaitAny *WaitAnyRequest `protobuf:"bytes,3,opt,name=wait_any,json=waitAny,oneof"`
 }
 
 type Request_Cancel struct {
-	Cancel *ThreadRef `protobuf:"bytes,4,opt,name=cancel,proto3,oneof"`
+	Cancel *ThreadRef `protobuf:"bytes,4,opt,name=cancel,oneof"`
 }
 
 type Request_Send struct {
-	Send *SendRequest `protobuf:"bytes,5,opt,name=send,proto3,oneof"`
+	Send *SendRequest `protobuf:"bytes,5,opt,name=send,oneof"`
 }
 
 type Request_Receive struct {
 	// value, absent after a timeout.
-	Receive *ReceiveRequest `protobuf:"bytes,6,opt,name=receive,proto3,oneof"`
+	Receive *ReceiveRequest `protobuf:"bytes,6,opt,name=receive,oneof"`
 }
 
 type Request_Command struct {
 	// command.
-	Command *CommandRequest `protobuf:"bytes,7,opt,name=command,proto3,oneof"`
+	Command *CommandRequest `protobuf:"bytes,7,opt,name=command,oneof"`
 }
 
 type Request_WriteArtifact struct {
 	// artifact.
-	WriteArtifact []byte `protobuf:"bytes,8,opt,name=write_artifact,json=writeArtifact,proto3,oneof"`
+	WriteArtifact []byte `protobuf:"bytes,8,opt,name=write_artifact,json=writeArtifact,oneof"`
 }
 
 type Request_FlushArtifact struct {
-	FlushArtifact *ArtifactRef `protobuf:"bytes,9,opt,name=flush_artifact,json=flushArtifact,proto3,oneof"`
+	FlushArtifact *ArtifactRef `protobuf:"bytes,9,opt,name=flush_artifact,json=flushArtifact,oneof"`
 }
 
 type Request_SyncArtifact struct {
-	SyncArtifact *ArtifactRef `protobuf:"bytes,10,opt,name=sync_artifact,json=syncArtifact,proto3,oneof"`
+	SyncArtifact *ArtifactRef `protobuf:"bytes,10,opt,name=sync_artifact,json=syncArtifact,oneof"`
 }
 
 type Request_ReadArtifact struct {
 	// content; or lost together with error.
-	ReadArtifact *ArtifactRef `protobuf:"bytes,11,opt,name=read_artifact,json=readArtifact,proto3,oneof"`
+	ReadArtifact *ArtifactRef `protobuf:"bytes,11,opt,name=read_artifact,json=readArtifact,oneof"`
 }
 
 type Request_SaveCheckpoint struct {
-	SaveCheckpoint bool `protobuf:"varint,12,opt,name=save_checkpoint,json=saveCheckpoint,proto3,oneof"`
+	SaveCheckpoint bool `protobuf:"varint,12,opt,name=save_checkpoint,json=saveCheckpoint,oneof"`
 }
 
 type Request_ContinueAs struct {
-	ContinueAs *Entry `protobuf:"bytes,13,opt,name=continue_as,json=continueAs,proto3,oneof"`
+	ContinueAs *Entry `protobuf:"bytes,13,opt,name=continue_as,json=continueAs,oneof"`
 }
 
 type Request_SleepNs struct {
-	SleepNs int64 `protobuf:"varint,14,opt,name=sleep_ns,json=sleepNs,proto3,oneof"`
+	SleepNs int64 `protobuf:"varint,14,opt,name=sleep_ns,json=sleepNs,oneof"`
 }
 
 type Request_GetTime struct {
 	// number: the build clock in nanoseconds.
-	GetTime bool `protobuf:"varint,15,opt,name=get_time,json=getTime,proto3,oneof"`
+	GetTime bool `protobuf:"varint,15,opt,name=get_time,json=getTime,oneof"`
 }
 
 type Request_GetNode struct {
 	// node_name and node_labels.
-	GetNode bool `protobuf:"varint,16,opt,name=get_node,json=getNode,proto3,oneof"`
+	GetNode bool `protobuf:"varint,16,opt,name=get_node,json=getNode,oneof"`
 }
 
 type Request_Print struct {
-	Print []byte `protobuf:"bytes,17,opt,name=print,proto3,oneof"`
+	Print []byte `protobuf:"bytes,17,opt,name=print,oneof"`
 }
 
 type Request_RecordNumber struct {
 	// number. Carries the bits of a result that differs between processors; replay returns the recorded bits.
-	RecordNumber uint64 `protobuf:"varint,18,opt,name=record_number,json=recordNumber,proto3,oneof"`
+	RecordNumber uint64 `protobuf:"varint,18,opt,name=record_number,json=recordNumber,oneof"`
 }
 
 type Request_SleepUntilNs struct {
 	// A reading of the build clock.
-	SleepUntilNs int64 `protobuf:"varint,19,opt,name=sleep_until_ns,json=sleepUntilNs,proto3,oneof"`
+	SleepUntilNs int64 `protobuf:"varint,19,opt,name=sleep_until_ns,json=sleepUntilNs,oneof"`
 }
 
 type Request_ClientCall struct {
 	// client_answer.
-	ClientCall *ClientCallRequest `protobuf:"bytes,30,opt,name=client_call,json=clientCall,proto3,oneof"`
+	ClientCall *ClientCallRequest `protobuf:"bytes,30,opt,name=client_call,json=clientCall,oneof"`
 }
 
 func (*Request_Spawn) isRequest_Kind() {}
@@ -1440,11 +1440,11 @@ func (*Request_ClientCall) isRequest_Kind() {}
 type ClientCallRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Like Outcome.client_answer, the data of a Value without handles.
-	Payload []byte `protobuf:"bytes,1,opt,name=payload,proto3" json:"payload,omitempty"`
+	Payload []byte `protobuf:"bytes,1,opt,name=payload" json:"payload,omitempty"`
 	// Set for run_on_client.
-	IsCommand bool `protobuf:"varint,2,opt,name=is_command,json=isCommand,proto3" json:"is_command,omitempty"`
+	IsCommand bool `protobuf:"varint,2,opt,name=is_command,json=isCommand" json:"is_command,omitempty"`
 	// If set, the waiting thread has the activity artifact instead of receive.
-	AwaitsArtifacts bool `protobuf:"varint,3,opt,name=awaits_artifacts,json=awaitsArtifacts,proto3" json:"awaits_artifacts,omitempty"`
+	AwaitsArtifacts bool `protobuf:"varint,3,opt,name=awaits_artifacts,json=awaitsArtifacts" json:"awaits_artifacts,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1502,10 +1502,10 @@ func (x *ClientCallRequest) GetAwaitsArtifacts() bool {
 
 type SpawnRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entry         *Entry                 `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Labels        map[string]string      `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Retries       uint32                 `protobuf:"varint,4,opt,name=retries,proto3" json:"retries,omitempty"`
+	Entry         *Entry                 `protobuf:"bytes,1,opt,name=entry" json:"entry,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name" json:"name,omitempty"`
+	Labels        map[string]string      `protobuf:"bytes,3,rep,name=labels" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Retries       uint32                 `protobuf:"varint,4,opt,name=retries" json:"retries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1570,7 +1570,7 @@ func (x *SpawnRequest) GetRetries() uint32 {
 
 type JoinRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Thread        *ThreadRef             `protobuf:"bytes,1,opt,name=thread,proto3" json:"thread,omitempty"`
+	Thread        *ThreadRef             `protobuf:"bytes,1,opt,name=thread" json:"thread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1614,10 +1614,10 @@ func (x *JoinRequest) GetThread() *ThreadRef {
 
 type WaitAnyRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Threads []*ThreadRef           `protobuf:"bytes,1,rep,name=threads,proto3" json:"threads,omitempty"`
+	Threads []*ThreadRef           `protobuf:"bytes,1,rep,name=threads" json:"threads,omitempty"`
 	// If set, the argument is that of the previous request of this run, plus threads, minus removed_ids.
-	IsChange      bool     `protobuf:"varint,2,opt,name=is_change,json=isChange,proto3" json:"is_change,omitempty"`
-	RemovedIds    []uint32 `protobuf:"varint,3,rep,packed,name=removed_ids,json=removedIds,proto3" json:"removed_ids,omitempty"`
+	IsChange      bool     `protobuf:"varint,2,opt,name=is_change,json=isChange" json:"is_change,omitempty"`
+	RemovedIds    []uint32 `protobuf:"varint,3,rep,packed,name=removed_ids,json=removedIds" json:"removed_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1675,8 +1675,8 @@ func (x *WaitAnyRequest) GetRemovedIds() []uint32 {
 
 type SendRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	To            *ThreadRef             `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
-	Value         *Value                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	To            *ThreadRef             `protobuf:"bytes,1,opt,name=to" json:"to,omitempty"`
+	Value         *Value                 `protobuf:"bytes,2,opt,name=value" json:"value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1728,7 +1728,7 @@ func (x *SendRequest) GetValue() *Value {
 type ReceiveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Negative for no timeout.
-	TimeoutNs     int64 `protobuf:"varint,1,opt,name=timeout_ns,json=timeoutNs,proto3" json:"timeout_ns,omitempty"`
+	TimeoutNs     int64 `protobuf:"varint,1,opt,name=timeout_ns,json=timeoutNs" json:"timeout_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1772,26 +1772,26 @@ func (x *ReceiveRequest) GetTimeoutNs() int64 {
 
 type CommandRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Argv  []string               `protobuf:"bytes,1,rep,name=argv,proto3" json:"argv,omitempty"`
+	Argv  []string               `protobuf:"bytes,1,rep,name=argv" json:"argv,omitempty"`
 	// Sorted by path. Paths are clean, relative and local.
-	Inputs  []*CommandFile `protobuf:"bytes,2,rep,name=inputs,proto3" json:"inputs,omitempty"`
-	Outputs []string       `protobuf:"bytes,3,rep,name=outputs,proto3" json:"outputs,omitempty"`
+	Inputs  []*CommandFile `protobuf:"bytes,2,rep,name=inputs" json:"inputs,omitempty"`
+	Outputs []string       `protobuf:"bytes,3,rep,name=outputs" json:"outputs,omitempty"`
 	// NAME=value, sorted.
-	Env  []string `protobuf:"bytes,4,rep,name=env,proto3" json:"env,omitempty"`
-	Cpus uint32   `protobuf:"varint,5,opt,name=cpus,proto3" json:"cpus,omitempty"`
+	Env  []string `protobuf:"bytes,4,rep,name=env" json:"env,omitempty"`
+	Cpus uint32   `protobuf:"varint,5,opt,name=cpus" json:"cpus,omitempty"`
 	// Negative for no timeout.
-	TimeoutNs int64 `protobuf:"varint,6,opt,name=timeout_ns,json=timeoutNs,proto3" json:"timeout_ns,omitempty"`
+	TimeoutNs int64 `protobuf:"varint,6,opt,name=timeout_ns,json=timeoutNs" json:"timeout_ns,omitempty"`
 	// 0 for the share of the node's memory that belongs to the command's CPU slots.
-	MemoryMib uint32 `protobuf:"varint,7,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
+	MemoryMib uint32 `protobuf:"varint,7,opt,name=memory_mib,json=memoryMib" json:"memory_mib,omitempty"`
 	// Clean. Absolute with a view, and otherwise relative and local, or empty.
-	Cwd string `protobuf:"bytes,8,opt,name=cwd,proto3" json:"cwd,omitempty"`
+	Cwd string `protobuf:"bytes,8,opt,name=cwd" json:"cwd,omitempty"`
 	// Set by run_in_tree, which has no inputs and outputs.
-	View  *CommandView `protobuf:"bytes,9,opt,name=view,proto3" json:"view,omitempty"`
-	Cache bool         `protobuf:"varint,10,opt,name=cache,proto3" json:"cache,omitempty"`
+	View  *CommandView `protobuf:"bytes,9,opt,name=view" json:"view,omitempty"`
+	Cache bool         `protobuf:"varint,10,opt,name=cache" json:"cache,omitempty"`
 	// If not empty, why the command runs whatever the cache holds.
-	ForceReason string `protobuf:"bytes,11,opt,name=force_reason,json=forceReason,proto3" json:"force_reason,omitempty"`
+	ForceReason string `protobuf:"bytes,11,opt,name=force_reason,json=forceReason" json:"force_reason,omitempty"`
 	// If set, the stderr of a successful command goes into the trace.
-	ReportsStderr bool `protobuf:"varint,12,opt,name=reports_stderr,json=reportsStderr,proto3" json:"reports_stderr,omitempty"`
+	ReportsStderr bool `protobuf:"varint,12,opt,name=reports_stderr,json=reportsStderr" json:"reports_stderr,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1914,18 +1914,18 @@ func (x *CommandRequest) GetReportsStderr() bool {
 type CommandView struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded TreeManifest.
-	Tree *ArtifactRef `protobuf:"bytes,1,opt,name=tree,proto3" json:"tree,omitempty"`
+	Tree *ArtifactRef `protobuf:"bytes,1,opt,name=tree" json:"tree,omitempty"`
 	// Applied to the tree in order.
-	Changes []*TreeEntry `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	Changes []*TreeEntry `protobuf:"bytes,2,rep,name=changes" json:"changes,omitempty"`
 	// Paths that the command is expected to read, absolute or relative to its cwd.
-	Prefetch      []string `protobuf:"bytes,3,rep,name=prefetch,proto3" json:"prefetch,omitempty"`
-	ListsAccesses bool     `protobuf:"varint,4,opt,name=lists_accesses,json=listsAccesses,proto3" json:"lists_accesses,omitempty"`
+	Prefetch      []string `protobuf:"bytes,3,rep,name=prefetch" json:"prefetch,omitempty"`
+	ListsAccesses bool     `protobuf:"varint,4,opt,name=lists_accesses,json=listsAccesses" json:"lists_accesses,omitempty"`
 	// Among the waiting commands of a build, one with a higher priority gets its CPU slots first.
-	Priority uint32 `protobuf:"varint,5,opt,name=priority,proto3" json:"priority,omitempty"`
+	Priority uint32 `protobuf:"varint,5,opt,name=priority" json:"priority,omitempty"`
 	// Absolute paths that later commands are expected to read. The command does not wait for them.
-	Tools []string `protobuf:"bytes,6,rep,name=tools,proto3" json:"tools,omitempty"`
+	Tools []string `protobuf:"bytes,6,rep,name=tools" json:"tools,omitempty"`
 	// Set by run_on_user_files instead of all but priority: compressed FileHints.
-	Hints         []byte `protobuf:"bytes,7,opt,name=hints,proto3" json:"hints,omitempty"`
+	Hints         []byte `protobuf:"bytes,7,opt,name=hints" json:"hints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2011,8 +2011,8 @@ func (x *CommandView) GetHints() []byte {
 
 type CommandFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	Artifact      *ArtifactRef           `protobuf:"bytes,2,opt,name=artifact,proto3" json:"artifact,omitempty"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
+	Artifact      *ArtifactRef           `protobuf:"bytes,2,opt,name=artifact" json:"artifact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2064,7 +2064,7 @@ func (x *CommandFile) GetArtifact() *ArtifactRef {
 // TreeEntry is the state of one absolute path in a view.
 type TreeEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*TreeEntry_File
@@ -2073,12 +2073,12 @@ type TreeEntry struct {
 	//	*TreeEntry_Deleted
 	Kind isTreeEntry_Kind `protobuf_oneof:"kind"`
 	// The modification time in Unix nanoseconds. Only a TreeManifest without a parent has it.
-	ModifiedNs int64 `protobuf:"varint,6,opt,name=modified_ns,json=modifiedNs,proto3" json:"modified_ns,omitempty"`
+	ModifiedNs int64 `protobuf:"varint,6,opt,name=modified_ns,json=modifiedNs" json:"modified_ns,omitempty"`
 	// Unless 0, the file is no artifact of its own. Its content is at pack_offset in TreeManifest.packs[pack_number - 1].
-	PackNumber uint32 `protobuf:"varint,7,opt,name=pack_number,json=packNumber,proto3" json:"pack_number,omitempty"`
-	PackOffset uint32 `protobuf:"varint,8,opt,name=pack_offset,json=packOffset,proto3" json:"pack_offset,omitempty"`
+	PackNumber uint32 `protobuf:"varint,7,opt,name=pack_number,json=packNumber" json:"pack_number,omitempty"`
+	PackOffset uint32 `protobuf:"varint,8,opt,name=pack_offset,json=packOffset" json:"pack_offset,omitempty"`
 	// If 0, a directory keeps its permission bits, and a new one has 755.
-	DirectoryPermissions uint32 `protobuf:"varint,9,opt,name=directory_permissions,json=directoryPermissions,proto3" json:"directory_permissions,omitempty"`
+	DirectoryPermissions uint32 `protobuf:"varint,9,opt,name=directory_permissions,json=directoryPermissions" json:"directory_permissions,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -2196,21 +2196,21 @@ type isTreeEntry_Kind interface {
 }
 
 type TreeEntry_File struct {
-	File *ArtifactRef `protobuf:"bytes,2,opt,name=file,proto3,oneof"`
+	File *ArtifactRef `protobuf:"bytes,2,opt,name=file,oneof"`
 }
 
 type TreeEntry_Link struct {
 	// The target of a symbolic link.
-	Link string `protobuf:"bytes,3,opt,name=link,proto3,oneof"`
+	Link string `protobuf:"bytes,3,opt,name=link,oneof"`
 }
 
 type TreeEntry_Directory struct {
-	Directory bool `protobuf:"varint,4,opt,name=directory,proto3,oneof"`
+	Directory bool `protobuf:"varint,4,opt,name=directory,oneof"`
 }
 
 type TreeEntry_Deleted struct {
 	// Hides the path and everything below it.
-	Deleted bool `protobuf:"varint,5,opt,name=deleted,proto3,oneof"`
+	Deleted bool `protobuf:"varint,5,opt,name=deleted,oneof"`
 }
 
 func (*TreeEntry_File) isTreeEntry_Kind() {}
@@ -2224,28 +2224,28 @@ func (*TreeEntry_Deleted) isTreeEntry_Kind() {}
 type CommandResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 128 plus the signal number if a signal ended the command.
-	ExitCode int32  `protobuf:"varint,1,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
-	TimedOut bool   `protobuf:"varint,2,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"`
-	Stdout   []byte `protobuf:"bytes,3,opt,name=stdout,proto3" json:"stdout,omitempty"`
-	Stderr   []byte `protobuf:"bytes,4,opt,name=stderr,proto3" json:"stderr,omitempty"`
+	ExitCode int32  `protobuf:"varint,1,opt,name=exit_code,json=exitCode" json:"exit_code,omitempty"`
+	TimedOut bool   `protobuf:"varint,2,opt,name=timed_out,json=timedOut" json:"timed_out,omitempty"`
+	Stdout   []byte `protobuf:"bytes,3,opt,name=stdout" json:"stdout,omitempty"`
+	Stderr   []byte `protobuf:"bytes,4,opt,name=stderr" json:"stderr,omitempty"`
 	// The declared outputs that exist. With a view, every file that the command wrote in it, by its absolute path,
 	// and the encoded AccessList with an empty path.
-	Outputs        []*CommandFile `protobuf:"bytes,5,rep,name=outputs,proto3" json:"outputs,omitempty"`
-	Node           ids.Node       `protobuf:"bytes,6,opt,name=node,proto3" json:"node,omitempty"`
-	OutOfMemory    bool           `protobuf:"varint,7,opt,name=out_of_memory,json=outOfMemory,proto3" json:"out_of_memory,omitempty"`
-	MemoryLimitMib uint32         `protobuf:"varint,8,opt,name=memory_limit_mib,json=memoryLimitMib,proto3" json:"memory_limit_mib,omitempty"`
+	Outputs        []*CommandFile `protobuf:"bytes,5,rep,name=outputs" json:"outputs,omitempty"`
+	Node           ids.Node       `protobuf:"bytes,6,opt,name=node" json:"node,omitempty"`
+	OutOfMemory    bool           `protobuf:"varint,7,opt,name=out_of_memory,json=outOfMemory" json:"out_of_memory,omitempty"`
+	MemoryLimitMib uint32         `protobuf:"varint,8,opt,name=memory_limit_mib,json=memoryLimitMib" json:"memory_limit_mib,omitempty"`
 	// The directories and links that the command made in its view, and what it removed there. Parents come first.
-	Changes []*TreeEntry `protobuf:"bytes,16,rep,name=changes,proto3" json:"changes,omitempty"`
-	Cached  bool         `protobuf:"varint,18,opt,name=cached,proto3" json:"cached,omitempty"`
+	Changes []*TreeEntry `protobuf:"bytes,16,rep,name=changes" json:"changes,omitempty"`
+	Cached  bool         `protobuf:"varint,18,opt,name=cached" json:"cached,omitempty"`
 	// Why the cache did not answer a request that allowed it.
-	RunReason string `protobuf:"bytes,19,opt,name=run_reason,json=runReason,proto3" json:"run_reason,omitempty"`
+	RunReason string `protobuf:"bytes,19,opt,name=run_reason,json=runReason" json:"run_reason,omitempty"`
 	// The large programs and shared libraries that the command read in the first layer of its view. Empty if cached.
-	Tools   []string      `protobuf:"bytes,24,rep,name=tools,proto3" json:"tools,omitempty"`
-	Updates []*FileUpdate `protobuf:"bytes,25,rep,name=updates,proto3" json:"updates,omitempty"`
+	Tools   []string      `protobuf:"bytes,24,rep,name=tools" json:"tools,omitempty"`
+	Updates []*FileUpdate `protobuf:"bytes,25,rep,name=updates" json:"updates,omitempty"`
 	// For run_on_user_files: a compressed FileReport. stdout then includes stderr, and there are no outputs or changes.
-	Report []byte `protobuf:"bytes,26,opt,name=report,proto3" json:"report,omitempty"`
+	Report []byte `protobuf:"bytes,26,opt,name=report" json:"report,omitempty"`
 	// For run_on_user_files: how long the process took, also in the run that the cache has kept.
-	DurationMs    uint32 `protobuf:"varint,27,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	DurationMs    uint32 `protobuf:"varint,27,opt,name=duration_ms,json=durationMs" json:"duration_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2388,9 +2388,9 @@ func (x *CommandResult) GetDurationMs() uint32 {
 // FileUpdate is a path in a view whose new state derives from its previous content or absence.
 type FileUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
 	// Set to the previous size if the command has only appended to a file with the permissions 644.
-	AppendOffset  *int64 `protobuf:"varint,2,opt,name=append_offset,json=appendOffset,proto3,oneof" json:"append_offset,omitempty"`
+	AppendOffset  *int64 `protobuf:"varint,2,opt,name=append_offset,json=appendOffset" json:"append_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2443,19 +2443,19 @@ func (x *FileUpdate) GetAppendOffset() int64 {
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, the builtin fails with this message.
-	Error  string     `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
-	Value  *Value     `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	Thread *ThreadRef `protobuf:"bytes,3,opt,name=thread,proto3" json:"thread,omitempty"`
+	Error  string     `protobuf:"bytes,1,opt,name=error" json:"error,omitempty"`
+	Value  *Value     `protobuf:"bytes,2,opt,name=value" json:"value,omitempty"`
+	Thread *ThreadRef `protobuf:"bytes,3,opt,name=thread" json:"thread,omitempty"`
 	// The formatted failure of a joined thread.
-	ThreadError   string            `protobuf:"bytes,4,opt,name=thread_error,json=threadError,proto3" json:"thread_error,omitempty"`
-	Number        uint64            `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
-	Artifact      *ArtifactRef      `protobuf:"bytes,6,opt,name=artifact,proto3" json:"artifact,omitempty"`
-	Content       []byte            `protobuf:"bytes,7,opt,name=content,proto3" json:"content,omitempty"`
-	Lost          bool              `protobuf:"varint,8,opt,name=lost,proto3" json:"lost,omitempty"`
-	Command       *CommandResult    `protobuf:"bytes,9,opt,name=command,proto3" json:"command,omitempty"`
-	NodeName      ids.Node          `protobuf:"bytes,10,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
-	NodeLabels    map[string]string `protobuf:"bytes,11,rep,name=node_labels,json=nodeLabels,proto3" json:"node_labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	ClientAnswer  []byte            `protobuf:"bytes,30,opt,name=client_answer,json=clientAnswer,proto3" json:"client_answer,omitempty"`
+	ThreadError   string            `protobuf:"bytes,4,opt,name=thread_error,json=threadError" json:"thread_error,omitempty"`
+	Number        uint64            `protobuf:"varint,5,opt,name=number" json:"number,omitempty"`
+	Artifact      *ArtifactRef      `protobuf:"bytes,6,opt,name=artifact" json:"artifact,omitempty"`
+	Content       []byte            `protobuf:"bytes,7,opt,name=content" json:"content,omitempty"`
+	Lost          bool              `protobuf:"varint,8,opt,name=lost" json:"lost,omitempty"`
+	Command       *CommandResult    `protobuf:"bytes,9,opt,name=command" json:"command,omitempty"`
+	NodeName      ids.Node          `protobuf:"bytes,10,opt,name=node_name,json=nodeName" json:"node_name,omitempty"`
+	NodeLabels    map[string]string `protobuf:"bytes,11,rep,name=node_labels,json=nodeLabels" json:"node_labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	ClientAnswer  []byte            `protobuf:"bytes,30,opt,name=client_answer,json=clientAnswer" json:"client_answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2578,11 +2578,11 @@ func (x *Outcome) GetClientAnswer() []byte {
 type BreakpointSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, breakpoint() stops.
-	Attached      bool `protobuf:"varint,1,opt,name=attached,proto3" json:"attached,omitempty"`
-	StopOnFailure bool `protobuf:"varint,2,opt,name=stop_on_failure,json=stopOnFailure,proto3" json:"stop_on_failure,omitempty"`
+	Attached      bool `protobuf:"varint,1,opt,name=attached" json:"attached,omitempty"`
+	StopOnFailure bool `protobuf:"varint,2,opt,name=stop_on_failure,json=stopOnFailure" json:"stop_on_failure,omitempty"`
 	// If set, main stops before its first statement.
-	StopOnEntry   bool          `protobuf:"varint,3,opt,name=stop_on_entry,json=stopOnEntry,proto3" json:"stop_on_entry,omitempty"`
-	Breakpoints   []*Breakpoint `protobuf:"bytes,4,rep,name=breakpoints,proto3" json:"breakpoints,omitempty"`
+	StopOnEntry   bool          `protobuf:"varint,3,opt,name=stop_on_entry,json=stopOnEntry" json:"stop_on_entry,omitempty"`
+	Breakpoints   []*Breakpoint `protobuf:"bytes,4,rep,name=breakpoints" json:"breakpoints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2648,18 +2648,18 @@ func (x *BreakpointSet) GetBreakpoints() []*Breakpoint {
 type Breakpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unique in the build.
-	Id uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Id uint32 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
 	// Either file and line, or function.
-	File      string `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
-	Line      uint32 `protobuf:"varint,3,opt,name=line,proto3" json:"line,omitempty"`
-	Function  string `protobuf:"bytes,4,opt,name=function,proto3" json:"function,omitempty"`
-	Condition string `protobuf:"bytes,5,opt,name=condition,proto3" json:"condition,omitempty"`
+	File      string `protobuf:"bytes,2,opt,name=file" json:"file,omitempty"`
+	Line      uint32 `protobuf:"varint,3,opt,name=line" json:"line,omitempty"`
+	Function  string `protobuf:"bytes,4,opt,name=function" json:"function,omitempty"`
+	Condition string `protobuf:"bytes,5,opt,name=condition" json:"condition,omitempty"`
 	// Evaluated by the coordinator, which counts the hits of all threads.
-	HitCondition string `protobuf:"bytes,6,opt,name=hit_condition,json=hitCondition,proto3" json:"hit_condition,omitempty"`
+	HitCondition string `protobuf:"bytes,6,opt,name=hit_condition,json=hitCondition" json:"hit_condition,omitempty"`
 	// Makes this a logpoint. Expressions in braces are interpolated.
-	LogMessage string `protobuf:"bytes,7,opt,name=log_message,json=logMessage,proto3" json:"log_message,omitempty"`
+	LogMessage string `protobuf:"bytes,7,opt,name=log_message,json=logMessage" json:"log_message,omitempty"`
 	// Pairs of a first index of TargetMap.targets and one past the last. If set, the breakpoint stops at the start of those targets.
-	TargetRanges  []uint32 `protobuf:"varint,8,rep,packed,name=target_ranges,json=targetRanges,proto3" json:"target_ranges,omitempty"`
+	TargetRanges  []uint32 `protobuf:"varint,8,rep,packed,name=target_ranges,json=targetRanges" json:"target_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2753,9 +2753,9 @@ func (x *Breakpoint) GetTargetRanges() []uint32 {
 // Query reads values of a stopped thread. It is stateless: a root and a path of child indexes name a value.
 type Query struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Thread uint32                 `protobuf:"varint,1,opt,name=thread,proto3" json:"thread,omitempty"`
+	Thread uint32                 `protobuf:"varint,1,opt,name=thread" json:"thread,omitempty"`
 	// 0 is the innermost frame.
-	Frame uint32 `protobuf:"varint,2,opt,name=frame,proto3" json:"frame,omitempty"`
+	Frame uint32 `protobuf:"varint,2,opt,name=frame" json:"frame,omitempty"`
 	// Types that are valid to be assigned to Root:
 	//
 	//	*Query_Locals
@@ -2765,12 +2765,12 @@ type Query struct {
 	//	*Query_Command
 	//	*Query_Complete
 	Root isQuery_Root `protobuf_oneof:"root"`
-	Path []uint32     `protobuf:"varint,9,rep,packed,name=path,proto3" json:"path,omitempty"`
+	Path []uint32     `protobuf:"varint,9,rep,packed,name=path" json:"path,omitempty"`
 	// The range of children to return. count 0 returns none.
-	Start uint32 `protobuf:"varint,10,opt,name=start,proto3" json:"start,omitempty"`
-	Count uint32 `protobuf:"varint,11,opt,name=count,proto3" json:"count,omitempty"`
+	Start uint32 `protobuf:"varint,10,opt,name=start" json:"start,omitempty"`
+	Count uint32 `protobuf:"varint,11,opt,name=count" json:"count,omitempty"`
 	// If set, the repr of the named value is abbreviated only beyond the size limit of a value.
-	WholeText     bool `protobuf:"varint,12,opt,name=whole_text,json=wholeText,proto3" json:"whole_text,omitempty"`
+	WholeText     bool `protobuf:"varint,12,opt,name=whole_text,json=wholeText" json:"whole_text,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2913,30 +2913,30 @@ type isQuery_Root interface {
 }
 
 type Query_Locals struct {
-	Locals bool `protobuf:"varint,3,opt,name=locals,proto3,oneof"`
+	Locals bool `protobuf:"varint,3,opt,name=locals,oneof"`
 }
 
 type Query_Globals struct {
-	Globals bool `protobuf:"varint,4,opt,name=globals,proto3,oneof"`
+	Globals bool `protobuf:"varint,4,opt,name=globals,oneof"`
 }
 
 type Query_Expression struct {
-	Expression string `protobuf:"bytes,5,opt,name=expression,proto3,oneof"`
+	Expression string `protobuf:"bytes,5,opt,name=expression,oneof"`
 }
 
 type Query_Artifacts struct {
 	// The artifacts that the thread's frames refer to.
-	Artifacts bool `protobuf:"varint,6,opt,name=artifacts,proto3,oneof"`
+	Artifacts bool `protobuf:"varint,6,opt,name=artifacts,oneof"`
 }
 
 type Query_Command struct {
 	// The thread's native command: argv, node and output until the stop. The node answers it.
-	Command bool `protobuf:"varint,7,opt,name=command,proto3,oneof"`
+	Command bool `protobuf:"varint,7,opt,name=command,oneof"`
 }
 
 type Query_Complete struct {
 	// Completion candidates for the text before the cursor, as the names of the children.
-	Complete string `protobuf:"bytes,8,opt,name=complete,proto3,oneof"`
+	Complete string `protobuf:"bytes,8,opt,name=complete,oneof"`
 }
 
 func (*Query_Locals) isQuery_Root() {}
@@ -2953,10 +2953,10 @@ func (*Query_Complete) isQuery_Root() {}
 
 type QueryResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Error string                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	Error string                 `protobuf:"bytes,1,opt,name=error" json:"error,omitempty"`
 	// The value that the root and path name.
-	Variable      *Variable   `protobuf:"bytes,2,opt,name=variable,proto3" json:"variable,omitempty"`
-	Children      []*Variable `protobuf:"bytes,3,rep,name=children,proto3" json:"children,omitempty"`
+	Variable      *Variable   `protobuf:"bytes,2,opt,name=variable" json:"variable,omitempty"`
+	Children      []*Variable `protobuf:"bytes,3,rep,name=children" json:"children,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3014,17 +3014,17 @@ func (x *QueryResult) GetChildren() []*Variable {
 
 type Variable struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
 	// The Starlark repr, truncated if long.
-	Value      string `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	Type       string `protobuf:"bytes,3,opt,name=type,proto3" json:"type,omitempty"`
-	ChildCount uint32 `protobuf:"varint,4,opt,name=child_count,json=childCount,proto3" json:"child_count,omitempty"`
+	Value      string `protobuf:"bytes,2,opt,name=value" json:"value,omitempty"`
+	Type       string `protobuf:"bytes,3,opt,name=type" json:"type,omitempty"`
+	ChildCount uint32 `protobuf:"varint,4,opt,name=child_count,json=childCount" json:"child_count,omitempty"`
 	// Set if the children are elements rather than named fields.
-	Indexed bool `protobuf:"varint,5,opt,name=indexed,proto3" json:"indexed,omitempty"`
+	Indexed bool `protobuf:"varint,5,opt,name=indexed" json:"indexed,omitempty"`
 	// An expression that evaluates to this value, if there is one.
-	Expression string `protobuf:"bytes,6,opt,name=expression,proto3" json:"expression,omitempty"`
+	Expression string `protobuf:"bytes,6,opt,name=expression" json:"expression,omitempty"`
 	// Set if value is only a part of the repr. The children then hold the rest.
-	Abbreviated   bool `protobuf:"varint,7,opt,name=abbreviated,proto3" json:"abbreviated,omitempty"`
+	Abbreviated   bool `protobuf:"varint,7,opt,name=abbreviated" json:"abbreviated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3296,12 +3296,11 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\aupdates\x18\x19 \x03(\v2\x16.allstop.v1.FileUpdateR\aupdates\x12\x16\n" +
 	"\x06report\x18\x1a \x01(\fR\x06report\x12\x1f\n" +
 	"\vduration_ms\x18\x1b \x01(\rR\n" +
-	"durationMs\"\\\n" +
+	"durationMs\"L\n" +
 	"\n" +
 	"FileUpdate\x12\x12\n" +
-	"\x04path\x18\x01 \x01(\tR\x04path\x12(\n" +
-	"\rappend_offset\x18\x02 \x01(\x03H\x00R\fappendOffset\x88\x01\x01B\x10\n" +
-	"\x0e_append_offset\"\x91\x04\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12*\n" +
+	"\rappend_offset\x18\x02 \x01(\x03B\x05\xaa\x01\x02\b\x01R\fappendOffset\"\x91\x04\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x05value\x12-\n" +
@@ -3378,7 +3377,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\x15STEP_KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSTEP_KIND_OVER\x10\x01\x12\x10\n" +
 	"\fSTEP_KIND_IN\x10\x02\x12\x11\n" +
-	"\rSTEP_KIND_OUT\x10\x03B\x1aZ\x18allstop/internal/base/pbb\x06proto3"
+	"\rSTEP_KIND_OUT\x10\x03B!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_interpreter_proto_rawDescOnce sync.Once
@@ -3529,7 +3528,6 @@ func file_allstop_v1_interpreter_proto_init() {
 		(*TreeEntry_Directory)(nil),
 		(*TreeEntry_Deleted)(nil),
 	}
-	file_allstop_v1_interpreter_proto_msgTypes[25].OneofWrappers = []any{}
 	file_allstop_v1_interpreter_proto_msgTypes[29].OneofWrappers = []any{
 		(*Query_Locals)(nil),
 		(*Query_Globals)(nil),

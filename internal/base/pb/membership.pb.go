@@ -117,19 +117,19 @@ type isNodeSessionFrame_Kind interface {
 
 type NodeSessionFrame_Hello struct {
 	// The first frame of each link. The node dials the bulk link after the controller's first heartbeat.
-	Hello *SessionHello `protobuf:"bytes,1,opt,name=hello,proto3,oneof"`
+	Hello *SessionHello `protobuf:"bytes,1,opt,name=hello,oneof"`
 }
 
 type NodeSessionFrame_Heartbeat struct {
-	Heartbeat *NodeLoad `protobuf:"bytes,2,opt,name=heartbeat,proto3,oneof"`
+	Heartbeat *NodeLoad `protobuf:"bytes,2,opt,name=heartbeat,oneof"`
 }
 
 type NodeSessionFrame_Subscription struct {
-	Subscription *ViewSubscription `protobuf:"bytes,3,opt,name=subscription,proto3,oneof"`
+	Subscription *ViewSubscription `protobuf:"bytes,3,opt,name=subscription,oneof"`
 }
 
 type NodeSessionFrame_Build struct {
-	Build *NodeFrame `protobuf:"bytes,4,opt,name=build,proto3,oneof"`
+	Build *NodeFrame `protobuf:"bytes,4,opt,name=build,oneof"`
 }
 
 func (*NodeSessionFrame_Hello) isNodeSessionFrame_Kind() {}
@@ -222,15 +222,15 @@ type isControllerSessionFrame_Kind interface {
 }
 
 type ControllerSessionFrame_Heartbeat struct {
-	Heartbeat *ControllerHeartbeat `protobuf:"bytes,1,opt,name=heartbeat,proto3,oneof"`
+	Heartbeat *ControllerHeartbeat `protobuf:"bytes,1,opt,name=heartbeat,oneof"`
 }
 
 type ControllerSessionFrame_View struct {
-	View *PoolView `protobuf:"bytes,2,opt,name=view,proto3,oneof"`
+	View *PoolView `protobuf:"bytes,2,opt,name=view,oneof"`
 }
 
 type ControllerSessionFrame_Build struct {
-	Build *ControllerFrame `protobuf:"bytes,3,opt,name=build,proto3,oneof"`
+	Build *ControllerFrame `protobuf:"bytes,3,opt,name=build,oneof"`
 }
 
 func (*ControllerSessionFrame_Heartbeat) isControllerSessionFrame_Kind() {}
@@ -242,9 +242,9 @@ func (*ControllerSessionFrame_Build) isControllerSessionFrame_Kind() {}
 type SessionHello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random; pairs the two links.
-	Session uint64 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Session uint64 `protobuf:"varint,1,opt,name=session" json:"session,omitempty"`
 	// On the control link only.
-	Record        *NodeRecord `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	Record        *NodeRecord `protobuf:"bytes,2,opt,name=record" json:"record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,7 +296,7 @@ func (x *SessionHello) GetRecord() *NodeRecord {
 type ControllerHeartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The controller is in contact with a quorum, so its view is current.
-	Ready         bool `protobuf:"varint,1,opt,name=ready,proto3" json:"ready,omitempty"`
+	Ready         bool `protobuf:"varint,1,opt,name=ready" json:"ready,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,9 +341,9 @@ func (x *ControllerHeartbeat) GetReady() bool {
 // ViewSubscription starts or ends the stream of views: a full view, then deltas.
 type ViewSubscription struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Enabled bool                   `protobuf:"varint,1,opt,name=enabled,proto3" json:"enabled,omitempty"`
+	Enabled bool                   `protobuf:"varint,1,opt,name=enabled" json:"enabled,omitempty"`
 	// The stream starts once the controller's view has this index.
-	MinimumIndex  uint64 `protobuf:"varint,2,opt,name=minimum_index,json=minimumIndex,proto3" json:"minimum_index,omitempty"`
+	MinimumIndex  uint64 `protobuf:"varint,2,opt,name=minimum_index,json=minimumIndex" json:"minimum_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,9 +395,9 @@ func (x *ViewSubscription) GetMinimumIndex() uint64 {
 // Revocation refuses the credential with this serial number or, without one, all credentials of the name.
 type Revocation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Role          string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Serial        string                 `protobuf:"bytes,3,opt,name=serial,proto3" json:"serial,omitempty"`
+	Role          string                 `protobuf:"bytes,1,opt,name=role" json:"role,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name" json:"name,omitempty"`
+	Serial        string                 `protobuf:"bytes,3,opt,name=serial" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,21 +457,21 @@ func (x *Revocation) GetSerial() string {
 type PoolView struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Raft index of the last change. Health changes without it.
-	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Delta bool   `protobuf:"varint,2,opt,name=delta,proto3" json:"delta,omitempty"`
+	Index uint64 `protobuf:"varint,1,opt,name=index" json:"index,omitempty"`
+	Delta bool   `protobuf:"varint,2,opt,name=delta" json:"delta,omitempty"`
 	// Sorted by name, without loads.
-	Nodes        []*NodeStatus `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	RemovedNodes []ids.Node    `protobuf:"bytes,4,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	Nodes        []*NodeStatus `protobuf:"bytes,3,rep,name=nodes" json:"nodes,omitempty"`
+	RemovedNodes []ids.Node    `protobuf:"bytes,4,rep,name=removed_nodes,json=removedNodes" json:"removed_nodes,omitempty"`
 	// The highest allocated build id. A build up to it that is neither unended nor retained has expired.
-	LastBuild ids.Build `protobuf:"varint,5,opt,name=last_build,json=lastBuild,proto3" json:"last_build,omitempty"`
+	LastBuild ids.Build `protobuf:"varint,5,opt,name=last_build,json=lastBuild" json:"last_build,omitempty"`
 	// Reserved, queued or running. Sorted, like the following lists.
-	UnendedBuilds []ids.Build `protobuf:"varint,6,rep,packed,name=unended_builds,json=unendedBuilds,proto3" json:"unended_builds,omitempty"`
+	UnendedBuilds []ids.Build `protobuf:"varint,6,rep,packed,name=unended_builds,json=unendedBuilds" json:"unended_builds,omitempty"`
 	// Ended, within the retention time.
-	RetainedBuilds []ids.Build `protobuf:"varint,7,rep,packed,name=retained_builds,json=retainedBuilds,proto3" json:"retained_builds,omitempty"`
-	ExpiredBuilds  []ids.Build `protobuf:"varint,8,rep,packed,name=expired_builds,json=expiredBuilds,proto3" json:"expired_builds,omitempty"`
+	RetainedBuilds []ids.Build `protobuf:"varint,7,rep,packed,name=retained_builds,json=retainedBuilds" json:"retained_builds,omitempty"`
+	ExpiredBuilds  []ids.Build `protobuf:"varint,8,rep,packed,name=expired_builds,json=expiredBuilds" json:"expired_builds,omitempty"`
 	// Only ever appended to; a delta lists the new ones.
-	Revocations         []*Revocation `protobuf:"bytes,9,rep,name=revocations,proto3" json:"revocations,omitempty"`
-	ControllerAddresses []string      `protobuf:"bytes,10,rep,name=controller_addresses,json=controllerAddresses,proto3" json:"controller_addresses,omitempty"`
+	Revocations         []*Revocation `protobuf:"bytes,9,rep,name=revocations" json:"revocations,omitempty"`
+	ControllerAddresses []string      `protobuf:"bytes,10,rep,name=controller_addresses,json=controllerAddresses" json:"controller_addresses,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -618,7 +618,7 @@ const file_allstop_v1_membership_proto_rawDesc = "" +
 	"\x0eexpired_builds\x18\b \x03(\x04R\rexpiredBuilds\x128\n" +
 	"\vrevocations\x18\t \x03(\v2\x16.allstop.v1.RevocationR\vrevocations\x121\n" +
 	"\x14controller_addresses\x18\n" +
-	" \x03(\tR\x13controllerAddressesB\x1aZ\x18allstop/internal/base/pbb\x06proto3"
+	" \x03(\tR\x13controllerAddressesB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_membership_proto_rawDescOnce sync.Once

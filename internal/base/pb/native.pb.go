@@ -135,9 +135,9 @@ func (SessionKind) EnumDescriptor() ([]byte, []int) {
 
 type CommandTarget struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Thread uint32                 `protobuf:"varint,1,opt,name=thread,proto3" json:"thread,omitempty"`
+	Thread uint32                 `protobuf:"varint,1,opt,name=thread" json:"thread,omitempty"`
 	// If it is empty, the controller asks all nodes.
-	Node          ids.Node `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	Node          ids.Node `protobuf:"bytes,2,opt,name=node" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,9 +188,9 @@ func (x *CommandTarget) GetNode() ids.Node {
 
 type InspectCommandsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Targets       []*CommandTarget       `protobuf:"bytes,2,rep,name=targets,proto3" json:"targets,omitempty"`
-	Detail        NativeDetail           `protobuf:"varint,3,opt,name=detail,proto3,enum=allstop.v1.NativeDetail" json:"detail,omitempty"`
+	Build         ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	Targets       []*CommandTarget       `protobuf:"bytes,2,rep,name=targets" json:"targets,omitempty"`
+	Detail        NativeDetail           `protobuf:"varint,3,opt,name=detail,enum=allstop.v1.NativeDetail" json:"detail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,18 +249,18 @@ func (x *InspectCommandsRequest) GetDetail() NativeDetail {
 // NativeCommand does not change during a stop. Its texts come from the command, and may hold control characters.
 type NativeCommand struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Thread uint32                 `protobuf:"varint,1,opt,name=thread,proto3" json:"thread,omitempty"`
-	Node   ids.Node               `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	Thread uint32                 `protobuf:"varint,1,opt,name=thread" json:"thread,omitempty"`
+	Node   ids.Node               `protobuf:"bytes,2,opt,name=node" json:"node,omitempty"`
 	// If set, the remaining fields are empty.
-	Error string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,3,opt,name=error" json:"error,omitempty"`
 	// Such as "timed out" or "failed with exit code 1". It is empty for a command that has not ended.
-	Failure string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	Failure string `protobuf:"bytes,4,opt,name=failure" json:"failure,omitempty"`
 	// Parents precede their children. A command that has ended has only the processes that left a core file.
-	Processes []*NativeProcess `protobuf:"bytes,5,rep,name=processes,proto3" json:"processes,omitempty"`
+	Processes []*NativeProcess `protobuf:"bytes,5,rep,name=processes" json:"processes,omitempty"`
 	// Explains what is missing, such as the stack of a crash.
-	Notice string `protobuf:"bytes,6,opt,name=notice,proto3" json:"notice,omitempty"`
+	Notice string `protobuf:"bytes,6,opt,name=notice" json:"notice,omitempty"`
 	// The content of the frames' files, where the command's view has them.
-	Sources       map[string][]byte `protobuf:"bytes,7,rep,name=sources,proto3" json:"sources,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Sources       map[string][]byte `protobuf:"bytes,7,rep,name=sources" json:"sources,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -347,18 +347,18 @@ func (x *NativeCommand) GetSources() map[string][]byte {
 type NativeProcess struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Ids are those that the command sees. parent_pid is 0 unless the parent is listed.
-	Pid       uint32 `protobuf:"varint,1,opt,name=pid,proto3" json:"pid,omitempty"`
-	ParentPid uint32 `protobuf:"varint,2,opt,name=parent_pid,json=parentPid,proto3" json:"parent_pid,omitempty"`
+	Pid       uint32 `protobuf:"varint,1,opt,name=pid" json:"pid,omitempty"`
+	ParentPid uint32 `protobuf:"varint,2,opt,name=parent_pid,json=parentPid" json:"parent_pid,omitempty"`
 	// The pid on the node. It is 0 for a process that has exited.
-	HostPid uint32   `protobuf:"varint,3,opt,name=host_pid,json=hostPid,proto3" json:"host_pid,omitempty"`
-	Argv    []string `protobuf:"bytes,4,rep,name=argv,proto3" json:"argv,omitempty"`
+	HostPid uint32   `protobuf:"varint,3,opt,name=host_pid,json=hostPid" json:"host_pid,omitempty"`
+	Argv    []string `protobuf:"bytes,4,rep,name=argv" json:"argv,omitempty"`
 	// Without the time in stops. This and the next two are 0 for a process that has crashed.
-	ElapsedNs    int64  `protobuf:"varint,5,opt,name=elapsed_ns,json=elapsedNs,proto3" json:"elapsed_ns,omitempty"`
-	CpuNs        int64  `protobuf:"varint,6,opt,name=cpu_ns,json=cpuNs,proto3" json:"cpu_ns,omitempty"`
-	ResidentSize uint64 `protobuf:"varint,7,opt,name=resident_size,json=residentSize,proto3" json:"resident_size,omitempty"`
+	ElapsedNs    int64  `protobuf:"varint,5,opt,name=elapsed_ns,json=elapsedNs" json:"elapsed_ns,omitempty"`
+	CpuNs        int64  `protobuf:"varint,6,opt,name=cpu_ns,json=cpuNs" json:"cpu_ns,omitempty"`
+	ResidentSize uint64 `protobuf:"varint,7,opt,name=resident_size,json=residentSize" json:"resident_size,omitempty"`
 	// The name of the signal that ended the process. Its first thread received it.
-	Signal        string          `protobuf:"bytes,8,opt,name=signal,proto3" json:"signal,omitempty"`
-	Threads       []*NativeThread `protobuf:"bytes,9,rep,name=threads,proto3" json:"threads,omitempty"`
+	Signal        string          `protobuf:"bytes,8,opt,name=signal" json:"signal,omitempty"`
+	Threads       []*NativeThread `protobuf:"bytes,9,rep,name=threads" json:"threads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -458,12 +458,12 @@ func (x *NativeProcess) GetThreads() []*NativeThread {
 
 type NativeThread struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Tid   uint32                 `protobuf:"varint,1,opt,name=tid,proto3" json:"tid,omitempty"`
-	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Tid   uint32                 `protobuf:"varint,1,opt,name=tid" json:"tid,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name" json:"name,omitempty"`
 	// Innermost first.
-	Frames []*NativeFrame `protobuf:"bytes,3,rep,name=frames,proto3" json:"frames,omitempty"`
+	Frames []*NativeFrame `protobuf:"bytes,3,rep,name=frames" json:"frames,omitempty"`
 	// Why frames is empty or incomplete.
-	Error         string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	Error         string `protobuf:"bytes,4,opt,name=error" json:"error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,13 +529,13 @@ func (x *NativeThread) GetError() string {
 type NativeFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty without a symbol.
-	Function string `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
+	Function string `protobuf:"bytes,1,opt,name=function" json:"function,omitempty"`
 	// As the debug information names it. Empty without any.
-	File string `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
-	Line uint32 `protobuf:"varint,3,opt,name=line,proto3" json:"line,omitempty"`
+	File string `protobuf:"bytes,2,opt,name=file" json:"file,omitempty"`
+	Line uint32 `protobuf:"varint,3,opt,name=line" json:"line,omitempty"`
 	// The path of the executable or library, and the address as its ELF file counts it. Without a module, that of the process.
-	Module        string `protobuf:"bytes,4,opt,name=module,proto3" json:"module,omitempty"`
-	Address       uint64 `protobuf:"varint,5,opt,name=address,proto3" json:"address,omitempty"`
+	Module        string `protobuf:"bytes,4,opt,name=module" json:"module,omitempty"`
+	Address       uint64 `protobuf:"varint,5,opt,name=address" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -607,18 +607,18 @@ func (x *NativeFrame) GetAddress() uint64 {
 
 type SessionStart struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Build  ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Target *CommandTarget         `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
-	Kind   SessionKind            `protobuf:"varint,3,opt,name=kind,proto3,enum=allstop.v1.SessionKind" json:"kind,omitempty"`
-	Argv   []string               `protobuf:"bytes,4,rep,name=argv,proto3" json:"argv,omitempty"`
+	Build  ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	Target *CommandTarget         `protobuf:"bytes,2,opt,name=target" json:"target,omitempty"`
+	Kind   SessionKind            `protobuf:"varint,3,opt,name=kind,enum=allstop.v1.SessionKind" json:"kind,omitempty"`
+	Argv   []string               `protobuf:"bytes,4,rep,name=argv" json:"argv,omitempty"`
 	// The process for GDB, or 0 for the innermost one.
-	Pid uint32 `protobuf:"varint,5,opt,name=pid,proto3" json:"pid,omitempty"`
+	Pid uint32 `protobuf:"varint,5,opt,name=pid" json:"pid,omitempty"`
 	// If set, the program gets a terminal of this size, whose output is stdout.
-	TerminalSize *TerminalSize `protobuf:"bytes,6,opt,name=terminal_size,json=terminalSize,proto3" json:"terminal_size,omitempty"`
+	TerminalSize *TerminalSize `protobuf:"bytes,6,opt,name=terminal_size,json=terminalSize" json:"terminal_size,omitempty"`
 	// The value of TERM.
-	TerminalType string `protobuf:"bytes,7,opt,name=terminal_type,json=terminalType,proto3" json:"terminal_type,omitempty"`
+	TerminalType string `protobuf:"bytes,7,opt,name=terminal_type,json=terminalType" json:"terminal_type,omitempty"`
 	// Source files for GDB, by their paths in the working directory.
-	Sources       map[string][]byte `protobuf:"bytes,8,rep,name=sources,proto3" json:"sources,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Sources       map[string][]byte `protobuf:"bytes,8,rep,name=sources" json:"sources,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -711,8 +711,8 @@ func (x *SessionStart) GetSources() map[string][]byte {
 
 type TerminalSize struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	RowCount      uint32                 `protobuf:"varint,1,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
-	ColumnCount   uint32                 `protobuf:"varint,2,opt,name=column_count,json=columnCount,proto3" json:"column_count,omitempty"`
+	RowCount      uint32                 `protobuf:"varint,1,opt,name=row_count,json=rowCount" json:"row_count,omitempty"`
+	ColumnCount   uint32                 `protobuf:"varint,2,opt,name=column_count,json=columnCount" json:"column_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,9 +764,9 @@ func (x *TerminalSize) GetColumnCount() uint32 {
 // The first message has start. The end of the stream is the end of stdin.
 type SessionInput struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         *SessionStart          `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
-	Stdin         []byte                 `protobuf:"bytes,2,opt,name=stdin,proto3" json:"stdin,omitempty"`
-	TerminalSize  *TerminalSize          `protobuf:"bytes,3,opt,name=terminal_size,json=terminalSize,proto3" json:"terminal_size,omitempty"`
+	Start         *SessionStart          `protobuf:"bytes,1,opt,name=start" json:"start,omitempty"`
+	Stdin         []byte                 `protobuf:"bytes,2,opt,name=stdin" json:"stdin,omitempty"`
+	TerminalSize  *TerminalSize          `protobuf:"bytes,3,opt,name=terminal_size,json=terminalSize" json:"terminal_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -825,10 +825,10 @@ func (x *SessionInput) GetTerminalSize() *TerminalSize {
 // The first message is empty, and confirms the start.
 type SessionOutput struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Stdout []byte                 `protobuf:"bytes,1,opt,name=stdout,proto3" json:"stdout,omitempty"`
-	Stderr []byte                 `protobuf:"bytes,2,opt,name=stderr,proto3" json:"stderr,omitempty"`
+	Stdout []byte                 `protobuf:"bytes,1,opt,name=stdout" json:"stdout,omitempty"`
+	Stderr []byte                 `protobuf:"bytes,2,opt,name=stderr" json:"stderr,omitempty"`
 	// Set in the last message.
-	ExitCode      *int32 `protobuf:"varint,3,opt,name=exit_code,json=exitCode,proto3,oneof" json:"exit_code,omitempty"`
+	ExitCode      *int32 `protobuf:"varint,3,opt,name=exit_code,json=exitCode" json:"exit_code,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -949,13 +949,11 @@ const file_allstop_v1_native_proto_rawDesc = "" +
 	"\fSessionInput\x12.\n" +
 	"\x05start\x18\x01 \x01(\v2\x18.allstop.v1.SessionStartR\x05start\x12\x14\n" +
 	"\x05stdin\x18\x02 \x01(\fR\x05stdin\x12=\n" +
-	"\rterminal_size\x18\x03 \x01(\v2\x18.allstop.v1.TerminalSizeR\fterminalSize\"o\n" +
+	"\rterminal_size\x18\x03 \x01(\v2\x18.allstop.v1.TerminalSizeR\fterminalSize\"c\n" +
 	"\rSessionOutput\x12\x16\n" +
 	"\x06stdout\x18\x01 \x01(\fR\x06stdout\x12\x16\n" +
-	"\x06stderr\x18\x02 \x01(\fR\x06stderr\x12 \n" +
-	"\texit_code\x18\x03 \x01(\x05H\x00R\bexitCode\x88\x01\x01B\f\n" +
-	"\n" +
-	"_exit_code*\x7f\n" +
+	"\x06stderr\x18\x02 \x01(\fR\x06stderr\x12\"\n" +
+	"\texit_code\x18\x03 \x01(\x05B\x05\xaa\x01\x02\b\x01R\bexitCode*\x7f\n" +
 	"\fNativeDetail\x12\x1d\n" +
 	"\x19NATIVE_DETAIL_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17NATIVE_DETAIL_PROCESSES\x10\x01\x12\x18\n" +
@@ -969,7 +967,7 @@ const file_allstop_v1_native_proto_rawDesc = "" +
 	"\rNativeService\x12R\n" +
 	"\x0fInspectCommands\x12\".allstop.v1.InspectCommandsRequest\x1a\x19.allstop.v1.NativeCommand0\x01\x12E\n" +
 	"\n" +
-	"RunSession\x12\x18.allstop.v1.SessionInput\x1a\x19.allstop.v1.SessionOutput(\x010\x01B\x1aZ\x18allstop/internal/base/pbb\x06proto3"
+	"RunSession\x12\x18.allstop.v1.SessionInput\x1a\x19.allstop.v1.SessionOutput(\x010\x01B!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_native_proto_rawDescOnce sync.Once
@@ -1030,7 +1028,6 @@ func file_allstop_v1_native_proto_init() {
 	if File_allstop_v1_native_proto != nil {
 		return
 	}
-	file_allstop_v1_native_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -88,27 +88,27 @@ func (NinjaFileKind) EnumDescriptor() ([]byte, []int) {
 type NinjaRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first output of the edge.
-	Name []byte `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Name []byte `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
 	// The fields of the line in .ninja_log.
-	StartMs     int32  `protobuf:"varint,2,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
-	EndMs       int32  `protobuf:"varint,3,opt,name=end_ms,json=endMs,proto3" json:"end_ms,omitempty"`
-	LogTimeNs   int64  `protobuf:"fixed64,4,opt,name=log_time_ns,json=logTimeNs,proto3" json:"log_time_ns,omitempty"`
-	CommandHash uint64 `protobuf:"fixed64,5,opt,name=command_hash,json=commandHash,proto3" json:"command_hash,omitempty"`
+	StartMs     int32  `protobuf:"varint,2,opt,name=start_ms,json=startMs" json:"start_ms,omitempty"`
+	EndMs       int32  `protobuf:"varint,3,opt,name=end_ms,json=endMs" json:"end_ms,omitempty"`
+	LogTimeNs   int64  `protobuf:"fixed64,4,opt,name=log_time_ns,json=logTimeNs" json:"log_time_ns,omitempty"`
+	CommandHash uint64 `protobuf:"fixed64,5,opt,name=command_hash,json=commandHash" json:"command_hash,omitempty"`
 	// The modification time of the first output, which `ninja -t restat` puts in place of log_time_ns.
-	OutputTimeNs int64 `protobuf:"fixed64,6,opt,name=output_time_ns,json=outputTimeNs,proto3" json:"output_time_ns,omitempty"`
+	OutputTimeNs int64 `protobuf:"fixed64,6,opt,name=output_time_ns,json=outputTimeNs" json:"output_time_ns,omitempty"`
 	// The outputs reflect the changes of inputs until this time. It is 0 if the run answered a change during the run
 	// before, which the command itself may have made.
-	InputTimeNs int64 `protobuf:"fixed64,7,opt,name=input_time_ns,json=inputTimeNs,proto3" json:"input_time_ns,omitempty"`
+	InputTimeNs int64 `protobuf:"fixed64,7,opt,name=input_time_ns,json=inputTimeNs" json:"input_time_ns,omitempty"`
 	// Of the values of --env; 0 without any.
-	EnvironmentHash uint64 `protobuf:"fixed64,8,opt,name=environment_hash,json=environmentHash,proto3" json:"environment_hash,omitempty"`
+	EnvironmentHash uint64 `protobuf:"fixed64,8,opt,name=environment_hash,json=environmentHash" json:"environment_hash,omitempty"`
 	// The regular files that the edge has created in the build directory.
-	Outputs []*NinjaOutput `protobuf:"bytes,9,rep,name=outputs,proto3" json:"outputs,omitempty"`
+	Outputs []*NinjaOutput `protobuf:"bytes,9,rep,name=outputs" json:"outputs,omitempty"`
 	// These extend the list of versions, to which all records of the file contribute.
-	NewVersions []*NinjaPathVersion `protobuf:"bytes,10,rep,name=new_versions,json=newVersions,proto3" json:"new_versions,omitempty"`
+	NewVersions []*NinjaPathVersion `protobuf:"bytes,10,rep,name=new_versions,json=newVersions" json:"new_versions,omitempty"`
 	// The paths that the command used or missed, as the differences between ascending indexes into that list.
-	VersionDeltas []uint32 `protobuf:"varint,11,rep,packed,name=version_deltas,json=versionDeltas,proto3" json:"version_deltas,omitempty"`
+	VersionDeltas []uint32 `protobuf:"varint,11,rep,packed,name=version_deltas,json=versionDeltas" json:"version_deltas,omitempty"`
 	// Set if those paths come from a run of this command on the pool, and not only from a depfile.
-	IsObserved    bool `protobuf:"varint,12,opt,name=is_observed,json=isObserved,proto3" json:"is_observed,omitempty"`
+	IsObserved    bool `protobuf:"varint,12,opt,name=is_observed,json=isObserved" json:"is_observed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,12 +231,12 @@ func (x *NinjaRun) GetIsObserved() bool {
 type NinjaOutput struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for the first output.
-	Path   []byte `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	Size   int64  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	TimeNs int64  `protobuf:"fixed64,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	Path   []byte `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
+	Size   int64  `protobuf:"varint,2,opt,name=size" json:"size,omitempty"`
+	TimeNs int64  `protobuf:"fixed64,3,opt,name=time_ns,json=timeNs" json:"time_ns,omitempty"`
 	// XXH64, or 0 if the content was not read.
-	ContentHash   uint64 `protobuf:"fixed64,4,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
-	ChangeTimeNs  int64  `protobuf:"fixed64,5,opt,name=change_time_ns,json=changeTimeNs,proto3" json:"change_time_ns,omitempty"`
+	ContentHash   uint64 `protobuf:"fixed64,4,opt,name=content_hash,json=contentHash" json:"content_hash,omitempty"`
+	ChangeTimeNs  int64  `protobuf:"fixed64,5,opt,name=change_time_ns,json=changeTimeNs" json:"change_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,13 +311,13 @@ type NinjaPathVersion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absolute, or relative to the build directory. With a final "/" it stands for the names in a directory,
 	// and with "/." for a directory in which a local compilation has searched for headers.
-	Path []byte `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Path []byte `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
 	// 0 for a missing path, 2 for a directory, and otherwise a hash of the names, or of the type, permissions, size and modification time.
-	Fingerprint uint64 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Fingerprint uint64 `protobuf:"fixed64,2,opt,name=fingerprint" json:"fingerprint,omitempty"`
 	// The ctime of a regular file, or 0 if only the fingerprint counts. A file with another ctime must still have content_hash.
-	ChangeTimeNs int64 `protobuf:"fixed64,3,opt,name=change_time_ns,json=changeTimeNs,proto3" json:"change_time_ns,omitempty"`
+	ChangeTimeNs int64 `protobuf:"fixed64,3,opt,name=change_time_ns,json=changeTimeNs" json:"change_time_ns,omitempty"`
 	// XXH64, or 0 for a file that was not read.
-	ContentHash   uint64 `protobuf:"fixed64,4,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
+	ContentHash   uint64 `protobuf:"fixed64,4,opt,name=content_hash,json=contentHash" json:"content_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,10 +384,10 @@ func (x *NinjaPathVersion) GetContentHash() uint64 {
 type NinjaStateV1 struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1.
-	FormatVersion uint32         `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	Files         []*NinjaFileV1 `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
+	FormatVersion uint32         `protobuf:"varint,1,opt,name=format_version,json=formatVersion" json:"format_version,omitempty"`
+	Files         []*NinjaFileV1 `protobuf:"bytes,3,rep,name=files" json:"files,omitempty"`
 	// By the first output of the edge.
-	Records       map[string]*NinjaRecordV1 `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Records       map[string]*NinjaRecordV1 `protobuf:"bytes,4,rep,name=records" json:"records,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,18 +447,18 @@ func (x *NinjaStateV1) GetRecords() map[string]*NinjaRecordV1 {
 type NinjaFileV1 struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absolute. With a final slash it stands for the names in a directory, and with "//interface" for what a linker takes from a library.
-	Path string        `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	Kind NinjaFileKind `protobuf:"varint,2,opt,name=kind,proto3,enum=allstop.v1.NinjaFileKind" json:"kind,omitempty"`
+	Path string        `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
+	Kind NinjaFileKind `protobuf:"varint,2,opt,name=kind,enum=allstop.v1.NinjaFileKind" json:"kind,omitempty"`
 	// A hash of the result of lstat, or 0 if an equal result would not prove equal content.
-	Signature uint64 `protobuf:"fixed64,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	Signature uint64 `protobuf:"fixed64,3,opt,name=signature" json:"signature,omitempty"`
 	// The SHA-256 of a file or of a directory's names, or the target of a link. Empty for a file that was never read.
-	Content []byte `protobuf:"bytes,4,opt,name=content,proto3" json:"content,omitempty"`
+	Content []byte `protobuf:"bytes,4,opt,name=content" json:"content,omitempty"`
 	// The logical time at which kind or content last changed.
-	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,5,opt,name=generation" json:"generation,omitempty"`
 	// Set if an edge declares or has written the path.
-	IsGenerated bool `protobuf:"varint,7,opt,name=is_generated,json=isGenerated,proto3" json:"is_generated,omitempty"`
+	IsGenerated bool `protobuf:"varint,7,opt,name=is_generated,json=isGenerated" json:"is_generated,omitempty"`
 	// The generation in which kind last changed.
-	KindGeneration uint64 `protobuf:"varint,10,opt,name=kind_generation,json=kindGeneration,proto3" json:"kind_generation,omitempty"`
+	KindGeneration uint64 `protobuf:"varint,10,opt,name=kind_generation,json=kindGeneration" json:"kind_generation,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -546,14 +546,14 @@ func (x *NinjaFileV1) GetKindGeneration() uint64 {
 type NinjaRecordV1 struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Covers the command, the response file and the names of the declared inputs.
-	CommandHash []byte `protobuf:"bytes,1,opt,name=command_hash,json=commandHash,proto3" json:"command_hash,omitempty"`
+	CommandHash []byte `protobuf:"bytes,1,opt,name=command_hash,json=commandHash" json:"command_hash,omitempty"`
 	// The edge is up to date while none of its files has a later generation.
-	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,2,opt,name=generation" json:"generation,omitempty"`
 	// The files that it read or examined, as varints: the differences between ascending indexes into NinjaStateV1.files.
-	Dependencies []byte `protobuf:"bytes,3,opt,name=dependencies,proto3" json:"dependencies,omitempty"`
-	DurationMs   uint32 `protobuf:"varint,5,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	Dependencies []byte `protobuf:"bytes,3,opt,name=dependencies" json:"dependencies,omitempty"`
+	DurationMs   uint32 `protobuf:"varint,5,opt,name=duration_ms,json=durationMs" json:"duration_ms,omitempty"`
 	// The paths at which its lookups failed, encoded like dependencies. Only their kind_generation counts.
-	FailedLookups []byte `protobuf:"bytes,9,opt,name=failed_lookups,json=failedLookups,proto3" json:"failed_lookups,omitempty"`
+	FailedLookups []byte `protobuf:"bytes,9,opt,name=failed_lookups,json=failedLookups" json:"failed_lookups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -688,7 +688,7 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\x1aNINJA_FILE_KIND_EXECUTABLE\x10\x02\x12\x18\n" +
 	"\x14NINJA_FILE_KIND_LINK\x10\x03\x12\x1d\n" +
 	"\x19NINJA_FILE_KIND_DIRECTORY\x10\x04\x12\x19\n" +
-	"\x15NINJA_FILE_KIND_OTHER\x10\x05B\x1aZ\x18allstop/internal/base/pbb\x06proto3"
+	"\x15NINJA_FILE_KIND_OTHER\x10\x05B!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_ninja_proto_rawDescOnce sync.Once

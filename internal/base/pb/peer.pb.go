@@ -26,7 +26,7 @@ const (
 type PingRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The callee pings the caller directly before it answers.
-	CallsBack     bool `protobuf:"varint,1,opt,name=calls_back,json=callsBack,proto3" json:"calls_back,omitempty"`
+	CallsBack     bool `protobuf:"varint,1,opt,name=calls_back,json=callsBack" json:"calls_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -78,7 +78,7 @@ const file_allstop_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"calls_back\x18\x01 \x01(\bR\tcallsBack2A\n" +
 	"\vPeerService\x122\n" +
-	"\x04Ping\x12\x17.allstop.v1.PingRequest\x1a\x11.allstop.v1.EmptyB\x1aZ\x18allstop/internal/base/pbb\x06proto3"
+	"\x04Ping\x12\x17.allstop.v1.PingRequest\x1a\x11.allstop.v1.EmptyB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_peer_proto_rawDescOnce sync.Once

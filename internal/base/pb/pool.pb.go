@@ -200,10 +200,10 @@ func (BuildState) EnumDescriptor() ([]byte, []int) {
 // Peer is one run of a node agent.
 type Peer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Name    ids.Node               `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Name    ids.Node               `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address" json:"address,omitempty"`
 	// Random; changes at every start of the agent.
-	Incarnation   uint64 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation   uint64 `protobuf:"varint,3,opt,name=incarnation" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,17 +261,17 @@ func (x *Peer) GetIncarnation() uint64 {
 
 type NodeRecord struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Peer   *Peer                  `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
-	Labels map[string]string      `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Slots  uint32                 `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
+	Peer   *Peer                  `protobuf:"bytes,1,opt,name=peer" json:"peer,omitempty"`
+	Labels map[string]string      `protobuf:"bytes,2,rep,name=labels" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Slots  uint32                 `protobuf:"varint,3,opt,name=slots" json:"slots,omitempty"`
 	// A draining node receives no new shards, backups or replicas, and its present ones move away.
-	Draining bool `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
+	Draining bool `protobuf:"varint,4,opt,name=draining" json:"draining,omitempty"`
 	// The memory that the node divides between commands.
-	MemoryMib uint32 `protobuf:"varint,10,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
+	MemoryMib uint32 `protobuf:"varint,10,opt,name=memory_mib,json=memoryMib" json:"memory_mib,omitempty"`
 	// The node only routes messages. It is always draining.
-	Router bool `protobuf:"varint,11,opt,name=router,proto3" json:"router,omitempty"`
+	Router bool `protobuf:"varint,11,opt,name=router" json:"router,omitempty"`
 	// How often a second one processor runs a fixed computation, as measured at the agent's start.
-	Speed         uint32 `protobuf:"varint,12,opt,name=speed,proto3" json:"speed,omitempty"`
+	Speed         uint32 `protobuf:"varint,12,opt,name=speed" json:"speed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,14 +359,14 @@ func (x *NodeRecord) GetSpeed() uint32 {
 type NodeLoad struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// CPU slots in use or waited for.
-	SlotDemand  uint32 `protobuf:"varint,1,opt,name=slot_demand,json=slotDemand,proto3" json:"slot_demand,omitempty"`
-	ThreadCount uint32 `protobuf:"varint,2,opt,name=thread_count,json=threadCount,proto3" json:"thread_count,omitempty"`
-	BuildCount  uint32 `protobuf:"varint,3,opt,name=build_count,json=buildCount,proto3" json:"build_count,omitempty"`
+	SlotDemand  uint32 `protobuf:"varint,1,opt,name=slot_demand,json=slotDemand" json:"slot_demand,omitempty"`
+	ThreadCount uint32 `protobuf:"varint,2,opt,name=thread_count,json=threadCount" json:"thread_count,omitempty"`
+	BuildCount  uint32 `protobuf:"varint,3,opt,name=build_count,json=buildCount" json:"build_count,omitempty"`
 	// The node is draining, and other nodes have copies of all its artifacts.
-	ArtifactsDrained bool `protobuf:"varint,4,opt,name=artifacts_drained,json=artifactsDrained,proto3" json:"artifacts_drained,omitempty"`
+	ArtifactsDrained bool `protobuf:"varint,4,opt,name=artifacts_drained,json=artifactsDrained" json:"artifacts_drained,omitempty"`
 	// Absent while the node takes work.
-	Impairment    *Impairment `protobuf:"bytes,5,opt,name=impairment,proto3" json:"impairment,omitempty"`
-	FreeSlots     *FreeSlots  `protobuf:"bytes,20,opt,name=free_slots,json=freeSlots,proto3" json:"free_slots,omitempty"`
+	Impairment    *Impairment `protobuf:"bytes,5,opt,name=impairment" json:"impairment,omitempty"`
+	FreeSlots     *FreeSlots  `protobuf:"bytes,20,opt,name=free_slots,json=freeSlots" json:"free_slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,9 +446,9 @@ func (x *NodeLoad) GetFreeSlots() *FreeSlots {
 // FreeSlots counts the CPU slots of a node that no command of any build uses or is about to use.
 type FreeSlots struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Count uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Count uint32                 `protobuf:"varint,1,opt,name=count" json:"count,omitempty"`
 	// Orders the counts of one node, which travel on several links.
-	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Version       uint64 `protobuf:"varint,2,opt,name=version" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,9 +501,9 @@ func (x *FreeSlots) GetVersion() uint64 {
 // replicas only if no other node can take them.
 type Impairment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Kind  ImpairmentKind         `protobuf:"varint,1,opt,name=kind,proto3,enum=allstop.v1.ImpairmentKind" json:"kind,omitempty"`
+	Kind  ImpairmentKind         `protobuf:"varint,1,opt,name=kind,enum=allstop.v1.ImpairmentKind" json:"kind,omitempty"`
 	// For operators. It stays the same while the cause lasts, since every change is sent to all nodes.
-	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason        string `protobuf:"bytes,2,opt,name=reason" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -554,14 +554,14 @@ func (x *Impairment) GetReason() string {
 
 type NodeStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Record *NodeRecord            `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
-	Health NodeHealth             `protobuf:"varint,2,opt,name=health,proto3,enum=allstop.v1.NodeHealth" json:"health,omitempty"`
-	Load   *NodeLoad              `protobuf:"bytes,3,opt,name=load,proto3" json:"load,omitempty"`
+	Record *NodeRecord            `protobuf:"bytes,1,opt,name=record" json:"record,omitempty"`
+	Health NodeHealth             `protobuf:"varint,2,opt,name=health,enum=allstop.v1.NodeHealth" json:"health,omitempty"`
+	Load   *NodeLoad              `protobuf:"bytes,3,opt,name=load" json:"load,omitempty"`
 	// Rises while the node is unreachable or dead, and then falls to 0 within two minutes. Like load, it
 	// is not in pool views.
-	Instability uint32 `protobuf:"varint,4,opt,name=instability,proto3" json:"instability,omitempty"`
+	Instability uint32 `protobuf:"varint,4,opt,name=instability" json:"instability,omitempty"`
 	// From the node's last heartbeat. Unlike load, it is in pool views.
-	Impairment    *Impairment `protobuf:"bytes,5,opt,name=impairment,proto3" json:"impairment,omitempty"`
+	Impairment    *Impairment `protobuf:"bytes,5,opt,name=impairment" json:"impairment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -636,13 +636,13 @@ func (x *NodeStatus) GetImpairment() *Impairment {
 type Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Dense, from 0. Shard 0 holds main.
-	Id       uint32            `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Selector map[string]string `protobuf:"bytes,2,rep,name=selector,proto3" json:"selector,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Id       uint32            `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
+	Selector map[string]string `protobuf:"bytes,2,rep,name=selector" json:"selector,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The newest configuration. The owner is absent while no node can take the shard.
-	Current *LogConfiguration `protobuf:"bytes,3,opt,name=current,proto3" json:"current,omitempty"`
+	Current *LogConfiguration `protobuf:"bytes,3,opt,name=current" json:"current,omitempty"`
 	// The newest configuration under which effects may have been released, which recovery reads.
 	// Absent if there was none. The owner releases effects only while its generation equals current's.
-	Active        *LogConfiguration `protobuf:"bytes,4,opt,name=active,proto3" json:"active,omitempty"`
+	Active        *LogConfiguration `protobuf:"bytes,4,opt,name=active" json:"active,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -708,11 +708,11 @@ func (x *Shard) GetActive() *LogConfiguration {
 // LogConfiguration names the writer and the backups of one generation of a shard's event log.
 type LogConfiguration struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
-	Generation uint32                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	Owner      *Peer                  `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
-	Backups    []*Peer                `protobuf:"bytes,3,rep,name=backups,proto3" json:"backups,omitempty"`
+	Generation uint32                 `protobuf:"varint,1,opt,name=generation" json:"generation,omitempty"`
+	Owner      *Peer                  `protobuf:"bytes,2,opt,name=owner" json:"owner,omitempty"`
+	Backups    []*Peer                `protobuf:"bytes,3,rep,name=backups" json:"backups,omitempty"`
 	// Set if the active generation's owner was dead when this one was planned, as opposed to draining.
-	FollowsCrash  bool `protobuf:"varint,4,opt,name=follows_crash,json=followsCrash,proto3" json:"follows_crash,omitempty"`
+	FollowsCrash  bool `protobuf:"varint,4,opt,name=follows_crash,json=followsCrash" json:"follows_crash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,37 +778,37 @@ func (x *LogConfiguration) GetFollowsCrash() bool {
 // BuildRecord is immutable once the state machine has returned it: an update replaces the record.
 type BuildRecord struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
-	Id         ids.Build              `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Owner      string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
-	SharedWith []string               `protobuf:"bytes,3,rep,name=shared_with,json=sharedWith,proto3" json:"shared_with,omitempty"`
+	Id         ids.Build              `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
+	Owner      string                 `protobuf:"bytes,2,opt,name=owner" json:"owner,omitempty"`
+	SharedWith []string               `protobuf:"bytes,3,rep,name=shared_with,json=sharedWith" json:"shared_with,omitempty"`
 	// The main file.
-	Name string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,4,opt,name=name" json:"name,omitempty"`
 	// Dropped when the build ends.
-	Program          *Program      `protobuf:"bytes,5,opt,name=program,proto3" json:"program,omitempty"`
-	Options          *BuildOptions `protobuf:"bytes,6,opt,name=options,proto3" json:"options,omitempty"`
-	SubmitTimeUnixMs int64         `protobuf:"varint,7,opt,name=submit_time_unix_ms,json=submitTimeUnixMs,proto3" json:"submit_time_unix_ms,omitempty"`
-	Coordinator      string        `protobuf:"bytes,8,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
+	Program          *Program      `protobuf:"bytes,5,opt,name=program" json:"program,omitempty"`
+	Options          *BuildOptions `protobuf:"bytes,6,opt,name=options" json:"options,omitempty"`
+	SubmitTimeUnixMs int64         `protobuf:"varint,7,opt,name=submit_time_unix_ms,json=submitTimeUnixMs" json:"submit_time_unix_ms,omitempty"`
+	Coordinator      string        `protobuf:"bytes,8,opt,name=coordinator" json:"coordinator,omitempty"`
 	// Rises with every assignment of a coordinator; 1 for the first.
-	Term ids.Term `protobuf:"varint,9,opt,name=term,proto3" json:"term,omitempty"`
+	Term ids.Term `protobuf:"varint,9,opt,name=term" json:"term,omitempty"`
 	// Indexed by id. Dropped when the build ends.
-	Shards []*Shard `protobuf:"bytes,10,rep,name=shards,proto3" json:"shards,omitempty"`
+	Shards []*Shard `protobuf:"bytes,10,rep,name=shards" json:"shards,omitempty"`
 	// Thread ids and epochs up to these limits may have been used.
-	ThreadIdLimit uint32    `protobuf:"varint,11,opt,name=thread_id_limit,json=threadIdLimit,proto3" json:"thread_id_limit,omitempty"`
-	EpochLimit    ids.Epoch `protobuf:"varint,12,opt,name=epoch_limit,json=epochLimit,proto3" json:"epoch_limit,omitempty"`
+	ThreadIdLimit uint32    `protobuf:"varint,11,opt,name=thread_id_limit,json=threadIdLimit" json:"thread_id_limit,omitempty"`
+	EpochLimit    ids.Epoch `protobuf:"varint,12,opt,name=epoch_limit,json=epochLimit" json:"epoch_limit,omitempty"`
 	// Synced artifacts, each an encoded LogSegment, in order.
-	LogSegments []*ArtifactRef `protobuf:"bytes,13,rep,name=log_segments,json=logSegments,proto3" json:"log_segments,omitempty"`
+	LogSegments []*ArtifactRef `protobuf:"bytes,13,rep,name=log_segments,json=logSegments" json:"log_segments,omitempty"`
 	// The lines that follow those of log_segments.
-	LogTail *LogSegment `protobuf:"bytes,30,opt,name=log_tail,json=logTail,proto3" json:"log_tail,omitempty"`
+	LogTail *LogSegment `protobuf:"bytes,30,opt,name=log_tail,json=logTail" json:"log_tail,omitempty"`
 	// For each shard, the number of its log lines that log_segments and log_tail hold.
-	SavedLineCounts map[uint32]uint64 `protobuf:"bytes,14,rep,name=saved_line_counts,json=savedLineCounts,proto3" json:"saved_line_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	SavedLineCounts map[uint32]uint64 `protobuf:"bytes,14,rep,name=saved_line_counts,json=savedLineCounts" json:"saved_line_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// An encoded DebugState.
-	DebugState []byte `protobuf:"bytes,15,opt,name=debug_state,json=debugState,proto3" json:"debug_state,omitempty"`
+	DebugState []byte `protobuf:"bytes,15,opt,name=debug_state,json=debugState" json:"debug_state,omitempty"`
 	// Present once the build has ended.
-	End *BuildEnd `protobuf:"bytes,16,opt,name=end,proto3" json:"end,omitempty"`
+	End *BuildEnd `protobuf:"bytes,16,opt,name=end" json:"end,omitempty"`
 	// The pool is at its limit of running builds, so the coordinator has not started.
-	Queued bool `protobuf:"varint,17,opt,name=queued,proto3" json:"queued,omitempty"`
+	Queued bool `protobuf:"varint,17,opt,name=queued" json:"queued,omitempty"`
 	// Synced artifacts, each an encoded TraceSegment, in order.
-	TraceSegments []*ArtifactRef `protobuf:"bytes,18,rep,name=trace_segments,json=traceSegments,proto3" json:"trace_segments,omitempty"`
+	TraceSegments []*ArtifactRef `protobuf:"bytes,18,rep,name=trace_segments,json=traceSegments" json:"trace_segments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -979,17 +979,17 @@ func (x *BuildRecord) GetTraceSegments() []*ArtifactRef {
 type BuildOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, main starts only once this debug session has set its breakpoints and called Start.
-	DebugSession string `protobuf:"bytes,1,opt,name=debug_session,json=debugSession,proto3" json:"debug_session,omitempty"`
+	DebugSession string `protobuf:"bytes,1,opt,name=debug_session,json=debugSession" json:"debug_session,omitempty"`
 	// The largest number of nodes to use. If it is 0, spawns spread over a default number, and the build adds idle nodes while threads wait for CPU slots.
-	MaxNodes uint32 `protobuf:"varint,2,opt,name=max_nodes,json=maxNodes,proto3" json:"max_nodes,omitempty"`
+	MaxNodes uint32 `protobuf:"varint,2,opt,name=max_nodes,json=maxNodes" json:"max_nodes,omitempty"`
 	// If set, the build is cancelled when debug_session expires.
-	CancelOnSessionExpiry bool `protobuf:"varint,3,opt,name=cancel_on_session_expiry,json=cancelOnSessionExpiry,proto3" json:"cancel_on_session_expiry,omitempty"`
+	CancelOnSessionExpiry bool `protobuf:"varint,3,opt,name=cancel_on_session_expiry,json=cancelOnSessionExpiry" json:"cancel_on_session_expiry,omitempty"`
 	// If set, debug_session only observes the build: it does not count as an attached debugger.
-	NoDebug bool `protobuf:"varint,4,opt,name=no_debug,json=noDebug,proto3" json:"no_debug,omitempty"`
+	NoDebug bool `protobuf:"varint,4,opt,name=no_debug,json=noDebug" json:"no_debug,omitempty"`
 	// If set, a failure of main ends the build only once no other thread can proceed.
-	KeepGoing bool `protobuf:"varint,5,opt,name=keep_going,json=keepGoing,proto3" json:"keep_going,omitempty"`
+	KeepGoing bool `protobuf:"varint,5,opt,name=keep_going,json=keepGoing" json:"keep_going,omitempty"`
 	// If set, the build has a client agent: the process that holds the secret with this SHA-256 digest.
-	ClientKeyDigest []byte `protobuf:"bytes,20,opt,name=client_key_digest,json=clientKeyDigest,proto3" json:"client_key_digest,omitempty"`
+	ClientKeyDigest []byte `protobuf:"bytes,20,opt,name=client_key_digest,json=clientKeyDigest" json:"client_key_digest,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1068,21 +1068,21 @@ func (x *BuildOptions) GetClientKeyDigest() []byte {
 
 type BuildEnd struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
-	State               BuildState             `protobuf:"varint,1,opt,name=state,proto3,enum=allstop.v1.BuildState" json:"state,omitempty"`
-	Result              *Value                 `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
-	Error               string                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
-	EndTimeUnixMs       int64                  `protobuf:"varint,4,opt,name=end_time_unix_ms,json=endTimeUnixMs,proto3" json:"end_time_unix_ms,omitempty"`
-	ThreadCount         uint64                 `protobuf:"varint,5,opt,name=thread_count,json=threadCount,proto3" json:"thread_count,omitempty"`
-	DroppedMessageCount uint64                 `protobuf:"varint,6,opt,name=dropped_message_count,json=droppedMessageCount,proto3" json:"dropped_message_count,omitempty"`
+	State               BuildState             `protobuf:"varint,1,opt,name=state,enum=allstop.v1.BuildState" json:"state,omitempty"`
+	Result              *Value                 `protobuf:"bytes,2,opt,name=result" json:"result,omitempty"`
+	Error               string                 `protobuf:"bytes,3,opt,name=error" json:"error,omitempty"`
+	EndTimeUnixMs       int64                  `protobuf:"varint,4,opt,name=end_time_unix_ms,json=endTimeUnixMs" json:"end_time_unix_ms,omitempty"`
+	ThreadCount         uint64                 `protobuf:"varint,5,opt,name=thread_count,json=threadCount" json:"thread_count,omitempty"`
+	DroppedMessageCount uint64                 `protobuf:"varint,6,opt,name=dropped_message_count,json=droppedMessageCount" json:"dropped_message_count,omitempty"`
 	// A StoredOutcome, if result and error are too large for a BuildRecord. result is then absent and
 	// error is shortened. WatchBuild returns both in full.
-	StoredOutcome *ArtifactRef `protobuf:"bytes,7,opt,name=stored_outcome,json=storedOutcome,proto3" json:"stored_outcome,omitempty"`
+	StoredOutcome *ArtifactRef `protobuf:"bytes,7,opt,name=stored_outcome,json=storedOutcome" json:"stored_outcome,omitempty"`
 	// The size in bytes of the suffix of the full error that describes other failed threads.
-	OtherFailuresSize uint32 `protobuf:"varint,8,opt,name=other_failures_size,json=otherFailuresSize,proto3" json:"other_failures_size,omitempty"`
+	OtherFailuresSize uint32 `protobuf:"varint,8,opt,name=other_failures_size,json=otherFailuresSize" json:"other_failures_size,omitempty"`
 	// A FailureCut, if the build has failed and the pool could store one.
-	FailureCut *ArtifactRef `protobuf:"bytes,15,opt,name=failure_cut,json=failureCut,proto3" json:"failure_cut,omitempty"`
+	FailureCut *ArtifactRef `protobuf:"bytes,15,opt,name=failure_cut,json=failureCut" json:"failure_cut,omitempty"`
 	// The pool could not store the last segment of the trace.
-	HasUnsavedSpans bool `protobuf:"varint,16,opt,name=has_unsaved_spans,json=hasUnsavedSpans,proto3" json:"has_unsaved_spans,omitempty"`
+	HasUnsavedSpans bool `protobuf:"varint,16,opt,name=has_unsaved_spans,json=hasUnsavedSpans" json:"has_unsaved_spans,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1190,9 +1190,9 @@ func (x *BuildEnd) GetHasUnsavedSpans() bool {
 // StoredOutcome is the content of the artifact BuildEnd.stored_outcome.
 type StoredOutcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	Result        *Value                 `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
-	Error         string                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion" json:"format_version,omitempty"`
+	Result        *Value                 `protobuf:"bytes,2,opt,name=result" json:"result,omitempty"`
+	Error         string                 `protobuf:"bytes,3,opt,name=error" json:"error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1252,25 +1252,25 @@ func (x *StoredOutcome) GetError() string {
 // and the build has not ended. Absent fields change nothing.
 type BuildUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Build ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Term  ids.Term               `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Build ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	Term  ids.Term               `protobuf:"varint,2,opt,name=term" json:"term,omitempty"`
 	// Each replaces the shard with its id, or appends it.
-	Shards []*Shard `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	Shards []*Shard `protobuf:"bytes,3,rep,name=shards" json:"shards,omitempty"`
 	// Only raise the limits.
-	ThreadIdLimit uint32    `protobuf:"varint,4,opt,name=thread_id_limit,json=threadIdLimit,proto3" json:"thread_id_limit,omitempty"`
-	EpochLimit    ids.Epoch `protobuf:"varint,5,opt,name=epoch_limit,json=epochLimit,proto3" json:"epoch_limit,omitempty"`
+	ThreadIdLimit uint32    `protobuf:"varint,4,opt,name=thread_id_limit,json=threadIdLimit" json:"thread_id_limit,omitempty"`
+	EpochLimit    ids.Epoch `protobuf:"varint,5,opt,name=epoch_limit,json=epochLimit" json:"epoch_limit,omitempty"`
 	// Truncates log_segments to log_segment_index, then appends log_segment, which replaces the record's log_tail.
-	LogSegment      *ArtifactRef `protobuf:"bytes,6,opt,name=log_segment,json=logSegment,proto3" json:"log_segment,omitempty"`
-	LogSegmentIndex uint32       `protobuf:"varint,7,opt,name=log_segment_index,json=logSegmentIndex,proto3" json:"log_segment_index,omitempty"`
+	LogSegment      *ArtifactRef `protobuf:"bytes,6,opt,name=log_segment,json=logSegment" json:"log_segment,omitempty"`
+	LogSegmentIndex uint32       `protobuf:"varint,7,opt,name=log_segment_index,json=logSegmentIndex" json:"log_segment_index,omitempty"`
 	// Appended to the record's log_tail.
-	LogTail *LogSegment `protobuf:"bytes,30,opt,name=log_tail,json=logTail,proto3" json:"log_tail,omitempty"`
+	LogTail *LogSegment `protobuf:"bytes,30,opt,name=log_tail,json=logTail" json:"log_tail,omitempty"`
 	// Merged into the record's map.
-	SavedLineCounts map[uint32]uint64 `protobuf:"bytes,8,rep,name=saved_line_counts,json=savedLineCounts,proto3" json:"saved_line_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	DebugState      []byte            `protobuf:"bytes,9,opt,name=debug_state,json=debugState,proto3,oneof" json:"debug_state,omitempty"`
-	End             *BuildEnd         `protobuf:"bytes,10,opt,name=end,proto3" json:"end,omitempty"`
+	SavedLineCounts map[uint32]uint64 `protobuf:"bytes,8,rep,name=saved_line_counts,json=savedLineCounts" json:"saved_line_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	DebugState      []byte            `protobuf:"bytes,9,opt,name=debug_state,json=debugState" json:"debug_state,omitempty"`
+	End             *BuildEnd         `protobuf:"bytes,10,opt,name=end" json:"end,omitempty"`
 	// Truncates trace_segments to trace_segment_index, then appends trace_segment.
-	TraceSegment      *ArtifactRef `protobuf:"bytes,11,opt,name=trace_segment,json=traceSegment,proto3" json:"trace_segment,omitempty"`
-	TraceSegmentIndex uint32       `protobuf:"varint,12,opt,name=trace_segment_index,json=traceSegmentIndex,proto3" json:"trace_segment_index,omitempty"`
+	TraceSegment      *ArtifactRef `protobuf:"bytes,11,opt,name=trace_segment,json=traceSegment" json:"trace_segment,omitempty"`
+	TraceSegmentIndex uint32       `protobuf:"varint,12,opt,name=trace_segment_index,json=traceSegmentIndex" json:"trace_segment_index,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1399,16 +1399,16 @@ func (x *BuildUpdate) GetTraceSegmentIndex() uint32 {
 // LogLine is one call of print. Shard and sequence identify it.
 type LogLine struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard" json:"shard,omitempty"`
 	// Counts from 1 in the shard.
-	Sequence   uint64   `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Thread     uint32   `protobuf:"varint,3,opt,name=thread,proto3" json:"thread,omitempty"`
-	ThreadName string   `protobuf:"bytes,4,opt,name=thread_name,json=threadName,proto3" json:"thread_name,omitempty"`
-	Node       ids.Node `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`
-	ClockNs    int64    `protobuf:"varint,6,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
-	Text       []byte   `protobuf:"bytes,7,opt,name=text,proto3" json:"text,omitempty"`
+	Sequence   uint64   `protobuf:"varint,2,opt,name=sequence" json:"sequence,omitempty"`
+	Thread     uint32   `protobuf:"varint,3,opt,name=thread" json:"thread,omitempty"`
+	ThreadName string   `protobuf:"bytes,4,opt,name=thread_name,json=threadName" json:"thread_name,omitempty"`
+	Node       ids.Node `protobuf:"bytes,5,opt,name=node" json:"node,omitempty"`
+	ClockNs    int64    `protobuf:"varint,6,opt,name=clock_ns,json=clockNs" json:"clock_ns,omitempty"`
+	Text       []byte   `protobuf:"bytes,7,opt,name=text" json:"text,omitempty"`
 	// Data for the client that submitted the build.
-	Attachment    *Value `protobuf:"bytes,20,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	Attachment    *Value `protobuf:"bytes,20,opt,name=attachment" json:"attachment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1501,8 +1501,8 @@ func (x *LogLine) GetAttachment() *Value {
 
 type LogSegment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	Lines         []*LogLine             `protobuf:"bytes,2,rep,name=lines,proto3" json:"lines,omitempty"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion" json:"format_version,omitempty"`
+	Lines         []*LogLine             `protobuf:"bytes,2,rep,name=lines" json:"lines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1668,7 +1668,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\rStoredOutcome\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
 	"\x06result\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x06result\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\"\xae\x05\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"\xa0\x05\n" +
 	"\vBuildUpdate\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
@@ -1680,17 +1680,16 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"logSegment\x12*\n" +
 	"\x11log_segment_index\x18\a \x01(\rR\x0flogSegmentIndex\x121\n" +
 	"\blog_tail\x18\x1e \x01(\v2\x16.allstop.v1.LogSegmentR\alogTail\x12X\n" +
-	"\x11saved_line_counts\x18\b \x03(\v2,.allstop.v1.BuildUpdate.SavedLineCountsEntryR\x0fsavedLineCounts\x12$\n" +
-	"\vdebug_state\x18\t \x01(\fH\x00R\n" +
-	"debugState\x88\x01\x01\x12&\n" +
+	"\x11saved_line_counts\x18\b \x03(\v2,.allstop.v1.BuildUpdate.SavedLineCountsEntryR\x0fsavedLineCounts\x12&\n" +
+	"\vdebug_state\x18\t \x01(\fB\x05\xaa\x01\x02\b\x01R\n" +
+	"debugState\x12&\n" +
 	"\x03end\x18\n" +
 	" \x01(\v2\x14.allstop.v1.BuildEndR\x03end\x12<\n" +
 	"\rtrace_segment\x18\v \x01(\v2\x17.allstop.v1.ArtifactRefR\ftraceSegment\x12.\n" +
 	"\x13trace_segment_index\x18\f \x01(\rR\x11traceSegmentIndex\x1aB\n" +
 	"\x14SavedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x0e\n" +
-	"\f_debug_state\"\xea\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xea\x01\n" +
 	"\aLogLine\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
@@ -1726,7 +1725,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x13BUILD_STATE_STOPPED\x10\x02\x12\x19\n" +
 	"\x15BUILD_STATE_SUCCEEDED\x10\x03\x12\x16\n" +
 	"\x12BUILD_STATE_FAILED\x10\x04\x12\x19\n" +
-	"\x15BUILD_STATE_CANCELLED\x10\x05B\x1aZ\x18allstop/internal/base/pbb\x06proto3"
+	"\x15BUILD_STATE_CANCELLED\x10\x05B!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_pool_proto_rawDescOnce sync.Once
@@ -1818,7 +1817,6 @@ func file_allstop_v1_pool_proto_init() {
 		return
 	}
 	file_allstop_v1_interpreter_proto_init()
-	file_allstop_v1_pool_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

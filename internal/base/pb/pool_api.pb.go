@@ -27,9 +27,9 @@ const (
 type NodeSessionList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The names of the nodes that have a session with the controller.
-	Nodes []ids.Node `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes []ids.Node `protobuf:"bytes,1,rep,name=nodes" json:"nodes,omitempty"`
 	// The health of the nodes that the controller does not consider alive, by name.
-	HealthStates  map[string]NodeHealth `protobuf:"bytes,2,rep,name=health_states,json=healthStates,proto3" json:"health_states,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=allstop.v1.NodeHealth"`
+	HealthStates  map[string]NodeHealth `protobuf:"bytes,2,rep,name=health_states,json=healthStates" json:"health_states,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=allstop.v1.NodeHealth"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -80,7 +80,7 @@ func (x *NodeSessionList) GetHealthStates() map[string]NodeHealth {
 
 type CoordinatedBuildsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Builds        []ids.Build            `protobuf:"varint,1,rep,packed,name=builds,proto3" json:"builds,omitempty"`
+	Builds        []ids.Build            `protobuf:"varint,1,rep,packed,name=builds" json:"builds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,9 +125,9 @@ func (x *CoordinatedBuildsRequest) GetBuilds() []ids.Build {
 type SubmitBuildRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A random identifier. Repeating a request with the same one returns the same build.
-	UploadId      string        `protobuf:"bytes,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	Program       *Program      `protobuf:"bytes,2,opt,name=program,proto3" json:"program,omitempty"`
-	Options       *BuildOptions `protobuf:"bytes,3,opt,name=options,proto3" json:"options,omitempty"`
+	UploadId      string        `protobuf:"bytes,1,opt,name=upload_id,json=uploadId" json:"upload_id,omitempty"`
+	Program       *Program      `protobuf:"bytes,2,opt,name=program" json:"program,omitempty"`
+	Options       *BuildOptions `protobuf:"bytes,3,opt,name=options" json:"options,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,7 +185,7 @@ func (x *SubmitBuildRequest) GetOptions() *BuildOptions {
 
 type BuildList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Builds        []*BuildStatus         `protobuf:"bytes,1,rep,name=builds,proto3" json:"builds,omitempty"`
+	Builds        []*BuildStatus         `protobuf:"bytes,1,rep,name=builds" json:"builds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,7 +229,7 @@ func (x *BuildList) GetBuilds() []*BuildStatus {
 
 type NodeList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nodes         []*NodeStatus          `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes         []*NodeStatus          `protobuf:"bytes,1,rep,name=nodes" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,7 +273,7 @@ func (x *NodeList) GetNodes() []*NodeStatus {
 
 type ControllerList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Controllers   []*ControllerStatus    `protobuf:"bytes,1,rep,name=controllers,proto3" json:"controllers,omitempty"`
+	Controllers   []*ControllerStatus    `protobuf:"bytes,1,rep,name=controllers" json:"controllers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,15 +318,15 @@ func (x *ControllerList) GetControllers() []*ControllerStatus {
 // ControllerStatus is the state of a controller, as the answering controller sees it.
 type ControllerStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Leader  bool                   `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address" json:"address,omitempty"`
+	Leader  bool                   `protobuf:"varint,3,opt,name=leader" json:"leader,omitempty"`
 	// In contact with a quorum and caught up.
-	Ready bool `protobuf:"varint,4,opt,name=ready,proto3" json:"ready,omitempty"`
+	Ready bool `protobuf:"varint,4,opt,name=ready" json:"ready,omitempty"`
 	// Added, but not voting until it has caught up.
-	Learner bool `protobuf:"varint,5,opt,name=learner,proto3" json:"learner,omitempty"`
+	Learner bool `protobuf:"varint,5,opt,name=learner" json:"learner,omitempty"`
 	// The unended builds that it coordinates.
-	BuildCount    uint32 `protobuf:"varint,6,opt,name=build_count,json=buildCount,proto3" json:"build_count,omitempty"`
+	BuildCount    uint32 `protobuf:"varint,6,opt,name=build_count,json=buildCount" json:"build_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,9 +407,9 @@ func (x *ControllerStatus) GetBuildCount() uint32 {
 type ControllerReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset while the controller has no recent result of its check.
-	Checked bool `protobuf:"varint,1,opt,name=checked,proto3" json:"checked,omitempty"`
+	Checked bool `protobuf:"varint,1,opt,name=checked" json:"checked,omitempty"`
 	// Why it cannot; empty if it can.
-	NodeProblem   string `protobuf:"bytes,2,opt,name=node_problem,json=nodeProblem,proto3" json:"node_problem,omitempty"`
+	NodeProblem   string `protobuf:"bytes,2,opt,name=node_problem,json=nodeProblem" json:"node_problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -460,9 +460,9 @@ func (x *ControllerReport) GetNodeProblem() string {
 
 type ShareBuildRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	AddedUsers    []string               `protobuf:"bytes,2,rep,name=added_users,json=addedUsers,proto3" json:"added_users,omitempty"`
-	RemovedUsers  []string               `protobuf:"bytes,3,rep,name=removed_users,json=removedUsers,proto3" json:"removed_users,omitempty"`
+	Build         ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	AddedUsers    []string               `protobuf:"bytes,2,rep,name=added_users,json=addedUsers" json:"added_users,omitempty"`
+	RemovedUsers  []string               `protobuf:"bytes,3,rep,name=removed_users,json=removedUsers" json:"removed_users,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,7 +520,7 @@ func (x *ShareBuildRequest) GetRemovedUsers() []string {
 
 type ShareBuildResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	SharedWith    []string               `protobuf:"bytes,1,rep,name=shared_with,json=sharedWith,proto3" json:"shared_with,omitempty"`
+	SharedWith    []string               `protobuf:"bytes,1,rep,name=shared_with,json=sharedWith" json:"shared_with,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,13 +564,13 @@ func (x *ShareBuildResponse) GetSharedWith() []string {
 
 type AuditRecord struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
-	TimeUnixMs int64                  `protobuf:"varint,1,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
-	User       string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	TimeUnixMs int64                  `protobuf:"varint,1,opt,name=time_unix_ms,json=timeUnixMs" json:"time_unix_ms,omitempty"`
+	User       string                 `protobuf:"bytes,2,opt,name=user" json:"user,omitempty"`
 	// For example pause, resume, step, restart or kill.
-	Action string `protobuf:"bytes,3,opt,name=action,proto3" json:"action,omitempty"`
+	Action string `protobuf:"bytes,3,opt,name=action" json:"action,omitempty"`
 	// 0 for an action on the pool.
-	Build         ids.Build `protobuf:"varint,4,opt,name=build,proto3" json:"build,omitempty"`
-	Detail        string    `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
+	Build         ids.Build `protobuf:"varint,4,opt,name=build" json:"build,omitempty"`
+	Detail        string    `protobuf:"bytes,5,opt,name=detail" json:"detail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -642,7 +642,7 @@ func (x *AuditRecord) GetDetail() string {
 
 type AuditRecordList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Records       []*AuditRecord         `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	Records       []*AuditRecord         `protobuf:"bytes,1,rep,name=records" json:"records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,9 +686,9 @@ func (x *AuditRecordList) GetRecords() []*AuditRecord {
 
 type DrainNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Node  ids.Node               `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Node  ids.Node               `protobuf:"bytes,1,opt,name=node" json:"node,omitempty"`
 	// False returns the node to service.
-	Draining      bool `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
+	Draining      bool `protobuf:"varint,2,opt,name=draining" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -740,9 +740,9 @@ func (x *DrainNodeRequest) GetDraining() bool {
 type DrainNodeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The unended builds that have a shard or a backup on the node.
-	Builds []ids.Build `protobuf:"varint,1,rep,packed,name=builds,proto3" json:"builds,omitempty"`
+	Builds []ids.Build `protobuf:"varint,1,rep,packed,name=builds" json:"builds,omitempty"`
 	// No build uses the node, and it is dead or other nodes have copies of all its artifacts.
-	Drained       bool `protobuf:"varint,2,opt,name=drained,proto3" json:"drained,omitempty"`
+	Drained       bool `protobuf:"varint,2,opt,name=drained" json:"drained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -793,7 +793,7 @@ func (x *DrainNodeResponse) GetDrained() bool {
 
 type RemoveNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          ids.Node               `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Node          ids.Node               `protobuf:"bytes,1,opt,name=node" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -837,8 +837,8 @@ func (x *RemoveNodeRequest) GetNode() ids.Node {
 
 type AddControllerRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -889,7 +889,7 @@ func (x *AddControllerRequest) GetAddress() string {
 
 type RemoveControllerRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1018,7 +1018,7 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\x15ListCoordinatedBuilds\x12$.allstop.v1.CoordinatedBuildsRequest\x1a\x15.allstop.v1.BuildList\x12A\n" +
 	"\x12WaitForCoordinator\x12\x18.allstop.v1.BuildRequest\x1a\x11.allstop.v1.Empty\x12B\n" +
 	"\x10ListNodeSessions\x12\x11.allstop.v1.Empty\x1a\x1b.allstop.v1.NodeSessionList\x12L\n" +
-	"\x12ExchangeDebugState\x12\x1a.allstop.v1.DebugStateCopy\x1a\x1a.allstop.v1.DebugStateCopyB\x1aZ\x18allstop/internal/base/pbb\x06proto3"
+	"\x12ExchangeDebugState\x12\x1a.allstop.v1.DebugStateCopy\x1a\x1a.allstop.v1.DebugStateCopyB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_pool_api_proto_rawDescOnce sync.Once

@@ -29,7 +29,7 @@ const (
 type PoolCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The proposer's clock.
-	TimeUnixMs int64 `protobuf:"varint,1,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	TimeUnixMs int64 `protobuf:"varint,1,opt,name=time_unix_ms,json=timeUnixMs" json:"time_unix_ms,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*PoolCommand_RegisterNode
@@ -47,7 +47,7 @@ type PoolCommand struct {
 	//	*PoolCommand_WithdrawAuditRecord
 	Kind isPoolCommand_Kind `protobuf_oneof:"kind"`
 	// Kept if the command succeeds. The state machine sets its build.
-	AuditRecord   *AuditRecord `protobuf:"bytes,14,opt,name=audit_record,json=auditRecord,proto3" json:"audit_record,omitempty"`
+	AuditRecord   *AuditRecord `protobuf:"bytes,14,opt,name=audit_record,json=auditRecord" json:"audit_record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,56 +226,56 @@ type isPoolCommand_Kind interface {
 
 type PoolCommand_RegisterNode struct {
 	// Keeps the node's draining flag.
-	RegisterNode *NodeRecord `protobuf:"bytes,2,opt,name=register_node,json=registerNode,proto3,oneof"`
+	RegisterNode *NodeRecord `protobuf:"bytes,2,opt,name=register_node,json=registerNode,oneof"`
 }
 
 type PoolCommand_DrainNode struct {
-	DrainNode *DrainNodeRequest `protobuf:"bytes,3,opt,name=drain_node,json=drainNode,proto3,oneof"`
+	DrainNode *DrainNodeRequest `protobuf:"bytes,3,opt,name=drain_node,json=drainNode,oneof"`
 }
 
 type PoolCommand_RemoveNode struct {
-	RemoveNode *RemoveNodeRequest `protobuf:"bytes,4,opt,name=remove_node,json=removeNode,proto3,oneof"`
+	RemoveNode *RemoveNodeRequest `protobuf:"bytes,4,opt,name=remove_node,json=removeNode,oneof"`
 }
 
 type PoolCommand_ReserveBuild struct {
-	ReserveBuild *BuildReservation `protobuf:"bytes,5,opt,name=reserve_build,json=reserveBuild,proto3,oneof"`
+	ReserveBuild *BuildReservation `protobuf:"bytes,5,opt,name=reserve_build,json=reserveBuild,oneof"`
 }
 
 type PoolCommand_SubmitBuild struct {
-	SubmitBuild *BuildSubmission `protobuf:"bytes,6,opt,name=submit_build,json=submitBuild,proto3,oneof"`
+	SubmitBuild *BuildSubmission `protobuf:"bytes,6,opt,name=submit_build,json=submitBuild,oneof"`
 }
 
 type PoolCommand_AssignCoordinator struct {
-	AssignCoordinator *CoordinatorAssignment `protobuf:"bytes,7,opt,name=assign_coordinator,json=assignCoordinator,proto3,oneof"`
+	AssignCoordinator *CoordinatorAssignment `protobuf:"bytes,7,opt,name=assign_coordinator,json=assignCoordinator,oneof"`
 }
 
 type PoolCommand_UpdateBuild struct {
-	UpdateBuild *BuildUpdate `protobuf:"bytes,8,opt,name=update_build,json=updateBuild,proto3,oneof"`
+	UpdateBuild *BuildUpdate `protobuf:"bytes,8,opt,name=update_build,json=updateBuild,oneof"`
 }
 
 type PoolCommand_CancelQueuedBuild struct {
-	CancelQueuedBuild *QueuedBuildCancellation `protobuf:"bytes,9,opt,name=cancel_queued_build,json=cancelQueuedBuild,proto3,oneof"`
+	CancelQueuedBuild *QueuedBuildCancellation `protobuf:"bytes,9,opt,name=cancel_queued_build,json=cancelQueuedBuild,oneof"`
 }
 
 type PoolCommand_ShareBuild struct {
-	ShareBuild *ShareBuildRequest `protobuf:"bytes,10,opt,name=share_build,json=shareBuild,proto3,oneof"`
+	ShareBuild *ShareBuildRequest `protobuf:"bytes,10,opt,name=share_build,json=shareBuild,oneof"`
 }
 
 type PoolCommand_ExpireBuilds struct {
-	ExpireBuilds *BuildExpiry `protobuf:"bytes,11,opt,name=expire_builds,json=expireBuilds,proto3,oneof"`
+	ExpireBuilds *BuildExpiry `protobuf:"bytes,11,opt,name=expire_builds,json=expireBuilds,oneof"`
 }
 
 type PoolCommand_Revoke struct {
-	Revoke *Revocation `protobuf:"bytes,12,opt,name=revoke,proto3,oneof"`
+	Revoke *Revocation `protobuf:"bytes,12,opt,name=revoke,oneof"`
 }
 
 type PoolCommand_Audit struct {
-	Audit *AuditRecordList `protobuf:"bytes,13,opt,name=audit,proto3,oneof"`
+	Audit *AuditRecordList `protobuf:"bytes,13,opt,name=audit,oneof"`
 }
 
 type PoolCommand_WithdrawAuditRecord struct {
 	// The record of a request that was refused after the record had been saved.
-	WithdrawAuditRecord *AuditRecord `protobuf:"bytes,15,opt,name=withdraw_audit_record,json=withdrawAuditRecord,proto3,oneof"`
+	WithdrawAuditRecord *AuditRecord `protobuf:"bytes,15,opt,name=withdraw_audit_record,json=withdrawAuditRecord,oneof"`
 }
 
 func (*PoolCommand_RegisterNode) isPoolCommand_Kind() {}
@@ -307,11 +307,11 @@ func (*PoolCommand_WithdrawAuditRecord) isPoolCommand_Kind() {}
 // BuildReservation ties a build id to an upload, so that artifacts can be pinned before the submission.
 type BuildReservation struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	Owner    string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
-	UploadId string                 `protobuf:"bytes,2,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	Owner    string                 `protobuf:"bytes,1,opt,name=owner" json:"owner,omitempty"`
+	UploadId string                 `protobuf:"bytes,2,opt,name=upload_id,json=uploadId" json:"upload_id,omitempty"`
 	// The state machine sets the following fields.
-	Build         ids.Build `protobuf:"varint,3,opt,name=build,proto3" json:"build,omitempty"`
-	TimeUnixMs    int64     `protobuf:"varint,4,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	Build         ids.Build `protobuf:"varint,3,opt,name=build" json:"build,omitempty"`
+	TimeUnixMs    int64     `protobuf:"varint,4,opt,name=time_unix_ms,json=timeUnixMs" json:"time_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,12 +376,12 @@ func (x *BuildReservation) GetTimeUnixMs() int64 {
 
 type BuildSubmission struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Owner   string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
-	Request *SubmitBuildRequest    `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	Owner   string                 `protobuf:"bytes,1,opt,name=owner" json:"owner,omitempty"`
+	Request *SubmitBuildRequest    `protobuf:"bytes,2,opt,name=request" json:"request,omitempty"`
 	// Coordinator candidates. The one with the fewest unended builds is chosen; the first among equals.
-	Controllers []string `protobuf:"bytes,3,rep,name=controllers,proto3" json:"controllers,omitempty"`
+	Controllers []string `protobuf:"bytes,3,rep,name=controllers" json:"controllers,omitempty"`
 	// Replaces the pool's limit.
-	MaxRunningBuilds uint32 `protobuf:"varint,4,opt,name=max_running_builds,json=maxRunningBuilds,proto3" json:"max_running_builds,omitempty"`
+	MaxRunningBuilds uint32 `protobuf:"varint,4,opt,name=max_running_builds,json=maxRunningBuilds" json:"max_running_builds,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -447,10 +447,10 @@ func (x *BuildSubmission) GetMaxRunningBuilds() uint32 {
 // CoordinatorAssignment starts the build's next term, unless its term differs from previous_term.
 type CoordinatorAssignment struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
-	Build        ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	PreviousTerm ids.Term               `protobuf:"varint,2,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
+	Build        ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	PreviousTerm ids.Term               `protobuf:"varint,2,opt,name=previous_term,json=previousTerm" json:"previous_term,omitempty"`
 	// As in BuildSubmission.
-	Controllers   []string `protobuf:"bytes,3,rep,name=controllers,proto3" json:"controllers,omitempty"`
+	Controllers   []string `protobuf:"bytes,3,rep,name=controllers" json:"controllers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -509,8 +509,8 @@ func (x *CoordinatorAssignment) GetControllers() []string {
 // QueuedBuildCancellation changes nothing if the build has left the queue.
 type QueuedBuildCancellation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	User          string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	Build         ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	User          string                 `protobuf:"bytes,2,opt,name=user" json:"user,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,9 +561,9 @@ func (x *QueuedBuildCancellation) GetUser() string {
 
 type BuildExpiry struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
-	EndedBeforeUnixMs int64                  `protobuf:"varint,1,opt,name=ended_before_unix_ms,json=endedBeforeUnixMs,proto3" json:"ended_before_unix_ms,omitempty"`
+	EndedBeforeUnixMs int64                  `protobuf:"varint,1,opt,name=ended_before_unix_ms,json=endedBeforeUnixMs" json:"ended_before_unix_ms,omitempty"`
 	// For reservations that were never submitted.
-	ReservedBeforeUnixMs int64 `protobuf:"varint,2,opt,name=reserved_before_unix_ms,json=reservedBeforeUnixMs,proto3" json:"reserved_before_unix_ms,omitempty"`
+	ReservedBeforeUnixMs int64 `protobuf:"varint,2,opt,name=reserved_before_unix_ms,json=reservedBeforeUnixMs" json:"reserved_before_unix_ms,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -614,15 +614,15 @@ func (x *BuildExpiry) GetReservedBeforeUnixMs() int64 {
 
 type PoolSnapshot struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion    uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	ViewIndex        uint64                 `protobuf:"varint,2,opt,name=view_index,json=viewIndex,proto3" json:"view_index,omitempty"`
-	LastBuild        ids.Build              `protobuf:"varint,3,opt,name=last_build,json=lastBuild,proto3" json:"last_build,omitempty"`
-	MaxRunningBuilds uint32                 `protobuf:"varint,4,opt,name=max_running_builds,json=maxRunningBuilds,proto3" json:"max_running_builds,omitempty"`
-	Nodes            []*NodeRecord          `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Reservations     []*BuildReservation    `protobuf:"bytes,6,rep,name=reservations,proto3" json:"reservations,omitempty"`
-	Builds           []*BuildRecord         `protobuf:"bytes,7,rep,name=builds,proto3" json:"builds,omitempty"`
-	Revocations      []*Revocation          `protobuf:"bytes,8,rep,name=revocations,proto3" json:"revocations,omitempty"`
-	AuditRecords     []*AuditRecord         `protobuf:"bytes,9,rep,name=audit_records,json=auditRecords,proto3" json:"audit_records,omitempty"`
+	FormatVersion    uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion" json:"format_version,omitempty"`
+	ViewIndex        uint64                 `protobuf:"varint,2,opt,name=view_index,json=viewIndex" json:"view_index,omitempty"`
+	LastBuild        ids.Build              `protobuf:"varint,3,opt,name=last_build,json=lastBuild" json:"last_build,omitempty"`
+	MaxRunningBuilds uint32                 `protobuf:"varint,4,opt,name=max_running_builds,json=maxRunningBuilds" json:"max_running_builds,omitempty"`
+	Nodes            []*NodeRecord          `protobuf:"bytes,5,rep,name=nodes" json:"nodes,omitempty"`
+	Reservations     []*BuildReservation    `protobuf:"bytes,6,rep,name=reservations" json:"reservations,omitempty"`
+	Builds           []*BuildRecord         `protobuf:"bytes,7,rep,name=builds" json:"builds,omitempty"`
+	Revocations      []*Revocation          `protobuf:"bytes,8,rep,name=revocations" json:"revocations,omitempty"`
+	AuditRecords     []*AuditRecord         `protobuf:"bytes,9,rep,name=audit_records,json=auditRecords" json:"audit_records,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -780,7 +780,7 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\freservations\x18\x06 \x03(\v2\x1c.allstop.v1.BuildReservationR\freservations\x12/\n" +
 	"\x06builds\x18\a \x03(\v2\x17.allstop.v1.BuildRecordR\x06builds\x128\n" +
 	"\vrevocations\x18\b \x03(\v2\x16.allstop.v1.RevocationR\vrevocations\x12<\n" +
-	"\raudit_records\x18\t \x03(\v2\x17.allstop.v1.AuditRecordR\fauditRecordsB\x1aZ\x18allstop/internal/base/pbb\x06proto3"
+	"\raudit_records\x18\t \x03(\v2\x17.allstop.v1.AuditRecordR\fauditRecordsB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_pool_state_proto_rawDescOnce sync.Once

@@ -25,10 +25,10 @@ const (
 
 type MemberProfileRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Member string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	Member string                 `protobuf:"bytes,1,opt,name=member" json:"member,omitempty"`
 	// "node" or "controller". It may be empty unless both roles have a member of this name.
-	Role          string          `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
-	Profile       *ProfileRequest `protobuf:"bytes,3,opt,name=profile,proto3" json:"profile,omitempty"`
+	Role          string          `protobuf:"bytes,2,opt,name=role" json:"role,omitempty"`
+	Profile       *ProfileRequest `protobuf:"bytes,3,opt,name=profile" json:"profile,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -87,9 +87,9 @@ func (x *MemberProfileRequest) GetProfile() *ProfileRequest {
 type ProfileRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of profile.Kinds.
-	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Kind string `protobuf:"bytes,1,opt,name=kind" json:"kind,omitempty"`
 	// Ignored for the kinds that show one instant.
-	Seconds       uint32 `protobuf:"varint,2,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	Seconds       uint32 `protobuf:"varint,2,opt,name=seconds" json:"seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,7 +140,7 @@ func (x *ProfileRequest) GetSeconds() uint32 {
 
 type ProfileChunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Content       []byte                 `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	Content       []byte                 `protobuf:"bytes,1,opt,name=content" json:"content,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,7 +200,7 @@ const file_allstop_v1_profile_proto_rawDesc = "" +
 	"\x15ProfileGatewayService\x12M\n" +
 	"\rProfileMember\x12 .allstop.v1.MemberProfileRequest\x1a\x18.allstop.v1.ProfileChunk0\x012Y\n" +
 	"\x0eProfileService\x12G\n" +
-	"\rRecordProfile\x12\x1a.allstop.v1.ProfileRequest\x1a\x18.allstop.v1.ProfileChunk0\x01B\x1aZ\x18allstop/internal/base/pbb\x06proto3"
+	"\rRecordProfile\x12\x1a.allstop.v1.ProfileRequest\x1a\x18.allstop.v1.ProfileChunk0\x01B!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_profile_proto_rawDescOnce sync.Once

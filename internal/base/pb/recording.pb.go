@@ -84,28 +84,28 @@ func (ExecutionPoint_Kind) EnumDescriptor() ([]byte, []int) {
 // ThreadRecording determines every state of a thread, from its entry to a stop or to its end.
 type ThreadRecording struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Info  *ThreadInfo            `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
+	Info  *ThreadInfo            `protobuf:"bytes,1,opt,name=info" json:"info,omitempty"`
 	// Absent for main.
-	Entry *Entry `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	Entry *Entry `protobuf:"bytes,2,opt,name=entry" json:"entry,omitempty"`
 	// The HistoryStep values since entry.
-	History *TieredLog `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	History *TieredLog `protobuf:"bytes,3,opt,name=history" json:"history,omitempty"`
 	// Absent if the thread has not run.
-	Point *ExecutionPoint `protobuf:"bytes,4,opt,name=point,proto3" json:"point,omitempty"`
+	Point *ExecutionPoint `protobuf:"bytes,4,opt,name=point" json:"point,omitempty"`
 	// The threads to which any attempt has sent messages, in ascending order, and the sequence of the last message to each.
-	Receivers  []uint32 `protobuf:"varint,13,rep,packed,name=receivers,proto3" json:"receivers,omitempty"`
-	SentCounts []uint64 `protobuf:"varint,5,rep,packed,name=sent_counts,json=sentCounts,proto3" json:"sent_counts,omitempty"`
+	Receivers  []uint32 `protobuf:"varint,13,rep,packed,name=receivers" json:"receivers,omitempty"`
+	SentCounts []uint64 `protobuf:"varint,5,rep,packed,name=sent_counts,json=sentCounts" json:"sent_counts,omitempty"`
 	// The steps of earlier attempts that the thread has yet to repeat, whose messages sent_counts includes.
-	Redo    *LogEntryRef `protobuf:"bytes,6,opt,name=redo,proto3" json:"redo,omitempty"`
-	Node    ids.Node     `protobuf:"bytes,7,opt,name=node,proto3" json:"node,omitempty"`
-	Attempt uint32       `protobuf:"varint,8,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Redo    *LogEntryRef `protobuf:"bytes,6,opt,name=redo" json:"redo,omitempty"`
+	Node    ids.Node     `protobuf:"bytes,7,opt,name=node" json:"node,omitempty"`
+	Attempt uint32       `protobuf:"varint,8,opt,name=attempt" json:"attempt,omitempty"`
 	// For a thread that has failed or was cancelled.
-	Error string `protobuf:"bytes,9,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,9,opt,name=error" json:"error,omitempty"`
 	// For a thread that has failed: the messages that it had not received.
-	Mailbox []*PendingMessage `protobuf:"bytes,10,rep,name=mailbox,proto3" json:"mailbox,omitempty"`
+	Mailbox []*PendingMessage `protobuf:"bytes,10,rep,name=mailbox" json:"mailbox,omitempty"`
 	// The command that the thread is in, or that has made it fail.
-	Command *RecordedCommand `protobuf:"bytes,11,opt,name=command,proto3" json:"command,omitempty"`
+	Command *RecordedCommand `protobuf:"bytes,11,opt,name=command" json:"command,omitempty"`
 	// Set if entry is that of a continue_as, and not that of the spawn.
-	HasContinued  bool `protobuf:"varint,12,opt,name=has_continued,json=hasContinued,proto3" json:"has_continued,omitempty"`
+	HasContinued  bool `protobuf:"varint,12,opt,name=has_continued,json=hasContinued" json:"has_continued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,12 +234,12 @@ func (x *ThreadRecording) GetHasContinued() bool {
 // ExecutionPoint locates a moment in one run of the interpreter.
 type ExecutionPoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Kind  ExecutionPoint_Kind    `protobuf:"varint,1,opt,name=kind,proto3,enum=allstop.v1.ExecutionPoint_Kind" json:"kind,omitempty"`
+	Kind  ExecutionPoint_Kind    `protobuf:"varint,1,opt,name=kind,enum=allstop.v1.ExecutionPoint_Kind" json:"kind,omitempty"`
 	// The number of sites, which are about one for each statement, that the run has reached.
-	SiteCount        uint64 `protobuf:"varint,2,opt,name=site_count,json=siteCount,proto3" json:"site_count,omitempty"`
-	InstructionCount uint64 `protobuf:"varint,3,opt,name=instruction_count,json=instructionCount,proto3" json:"instruction_count,omitempty"`
+	SiteCount        uint64 `protobuf:"varint,2,opt,name=site_count,json=siteCount" json:"site_count,omitempty"`
+	InstructionCount uint64 `protobuf:"varint,3,opt,name=instruction_count,json=instructionCount" json:"instruction_count,omitempty"`
 	// As ThreadReport.frames. Empty for KIND_RETURN, and for a thread that was cancelled.
-	Frames        []uint32 `protobuf:"varint,4,rep,packed,name=frames,proto3" json:"frames,omitempty"`
+	Frames        []uint32 `protobuf:"varint,4,rep,packed,name=frames" json:"frames,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,10 +305,10 @@ func (x *ExecutionPoint) GetFrames() []uint32 {
 // RecordedCommand is a native command with its output until a stop.
 type RecordedCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Argv          []string               `protobuf:"bytes,1,rep,name=argv,proto3" json:"argv,omitempty"`
-	Node          ids.Node               `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
-	Stdout        []byte                 `protobuf:"bytes,3,opt,name=stdout,proto3" json:"stdout,omitempty"`
-	Stderr        []byte                 `protobuf:"bytes,4,opt,name=stderr,proto3" json:"stderr,omitempty"`
+	Argv          []string               `protobuf:"bytes,1,rep,name=argv" json:"argv,omitempty"`
+	Node          ids.Node               `protobuf:"bytes,2,opt,name=node" json:"node,omitempty"`
+	Stdout        []byte                 `protobuf:"bytes,3,opt,name=stdout" json:"stdout,omitempty"`
+	Stderr        []byte                 `protobuf:"bytes,4,opt,name=stderr" json:"stderr,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -375,10 +375,10 @@ func (x *RecordedCommand) GetStderr() []byte {
 type RecordingArchive struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// ThreadRecording values.
-	Log *TieredLog `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	Log *TieredLog `protobuf:"bytes,1,opt,name=log" json:"log,omitempty"`
 	// For each entry of log, its thread and its offset.
-	Threads       []uint32 `protobuf:"varint,2,rep,packed,name=threads,proto3" json:"threads,omitempty"`
-	Offsets       []uint64 `protobuf:"varint,3,rep,packed,name=offsets,proto3" json:"offsets,omitempty"`
+	Threads       []uint32 `protobuf:"varint,2,rep,packed,name=threads" json:"threads,omitempty"`
+	Offsets       []uint64 `protobuf:"varint,3,rep,packed,name=offsets" json:"offsets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -476,7 +476,7 @@ const file_allstop_v1_recording_proto_rawDesc = "" +
 	"\x10RecordingArchive\x12'\n" +
 	"\x03log\x18\x01 \x01(\v2\x15.allstop.v1.TieredLogR\x03log\x12\x18\n" +
 	"\athreads\x18\x02 \x03(\rR\athreads\x12\x18\n" +
-	"\aoffsets\x18\x03 \x03(\x04R\aoffsetsB\x1aZ\x18allstop/internal/base/pbb\x06proto3"
+	"\aoffsets\x18\x03 \x03(\x04R\aoffsetsB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_recording_proto_rawDescOnce sync.Once

@@ -190,8 +190,8 @@ func (SpillRecord_Log) EnumDescriptor() ([]byte, []int) {
 
 type RegenerateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Artifact      *ArtifactRef           `protobuf:"bytes,2,opt,name=artifact,proto3" json:"artifact,omitempty"`
+	Build         ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	Artifact      *ArtifactRef           `protobuf:"bytes,2,opt,name=artifact" json:"artifact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,20 +243,20 @@ func (x *RegenerateRequest) GetArtifact() *ArtifactRef {
 // EnvelopeBatch carries consecutive envelopes of one link, and acknowledges the opposite link.
 type EnvelopeBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	FromShard     uint32                 `protobuf:"varint,2,opt,name=from_shard,json=fromShard,proto3" json:"from_shard,omitempty"`
-	ToShard       uint32                 `protobuf:"varint,3,opt,name=to_shard,json=toShard,proto3" json:"to_shard,omitempty"`
-	FirstSequence uint64                 `protobuf:"varint,4,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
-	Envelopes     []*Envelope            `protobuf:"bytes,5,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
-	Acknowledged  uint64                 `protobuf:"varint,6,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	Build         ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	FromShard     uint32                 `protobuf:"varint,2,opt,name=from_shard,json=fromShard" json:"from_shard,omitempty"`
+	ToShard       uint32                 `protobuf:"varint,3,opt,name=to_shard,json=toShard" json:"to_shard,omitempty"`
+	FirstSequence uint64                 `protobuf:"varint,4,opt,name=first_sequence,json=firstSequence" json:"first_sequence,omitempty"`
+	Envelopes     []*Envelope            `protobuf:"bytes,5,rep,name=envelopes" json:"envelopes,omitempty"`
+	Acknowledged  uint64                 `protobuf:"varint,6,opt,name=acknowledged" json:"acknowledged,omitempty"`
 	// The sender's build clock, so that no message arrives before it was sent.
-	ClockNs int64 `protobuf:"varint,7,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
+	ClockNs int64 `protobuf:"varint,7,opt,name=clock_ns,json=clockNs" json:"clock_ns,omitempty"`
 	// Asks for an answer at once, which has reports_gap if an envelope before first_sequence has not arrived.
-	IsProbe    bool `protobuf:"varint,8,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
-	ReportsGap bool `protobuf:"varint,9,opt,name=reports_gap,json=reportsGap,proto3" json:"reports_gap,omitempty"`
+	IsProbe    bool `protobuf:"varint,8,opt,name=is_probe,json=isProbe" json:"is_probe,omitempty"`
+	ReportsGap bool `protobuf:"varint,9,opt,name=reports_gap,json=reportsGap" json:"reports_gap,omitempty"`
 	// If not 0, the batch is only a marker: the node that hosts the waker_shard of the Directive with
 	// this sequence sends no more envelopes before that stop.
-	Marker        uint64 `protobuf:"varint,15,opt,name=marker,proto3" json:"marker,omitempty"`
+	Marker        uint64 `protobuf:"varint,15,opt,name=marker" json:"marker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,7 +364,7 @@ func (x *EnvelopeBatch) GetMarker() uint64 {
 type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The thread that a message, watch, cancel or credit is for.
-	Thread uint32 `protobuf:"varint,1,opt,name=thread,proto3" json:"thread,omitempty"`
+	Thread uint32 `protobuf:"varint,1,opt,name=thread" json:"thread,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Envelope_Message
@@ -481,29 +481,29 @@ type isEnvelope_Kind interface {
 }
 
 type Envelope_Message struct {
-	Message *ThreadMessage `protobuf:"bytes,2,opt,name=message,proto3,oneof"`
+	Message *ThreadMessage `protobuf:"bytes,2,opt,name=message,oneof"`
 }
 
 type Envelope_Spawn struct {
 	// A new thread, or one that moves.
-	Spawn *ThreadImage `protobuf:"bytes,3,opt,name=spawn,proto3,oneof"`
+	Spawn *ThreadImage `protobuf:"bytes,3,opt,name=spawn,oneof"`
 }
 
 type Envelope_Watch struct {
 	// This shard asks for the thread's result.
-	Watch uint32 `protobuf:"varint,4,opt,name=watch,proto3,oneof"`
+	Watch uint32 `protobuf:"varint,4,opt,name=watch,oneof"`
 }
 
 type Envelope_Result struct {
-	Result *ResultEntry `protobuf:"bytes,5,opt,name=result,proto3,oneof"`
+	Result *ResultEntry `protobuf:"bytes,5,opt,name=result,oneof"`
 }
 
 type Envelope_Cancel struct {
-	Cancel bool `protobuf:"varint,6,opt,name=cancel,proto3,oneof"`
+	Cancel bool `protobuf:"varint,6,opt,name=cancel,oneof"`
 }
 
 type Envelope_Credit struct {
-	Credit *Credit `protobuf:"bytes,7,opt,name=credit,proto3,oneof"`
+	Credit *Credit `protobuf:"bytes,7,opt,name=credit,oneof"`
 }
 
 func (*Envelope_Message) isEnvelope_Kind() {}
@@ -520,11 +520,11 @@ func (*Envelope_Credit) isEnvelope_Kind() {}
 
 type ThreadMessage struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	From     *ThreadRef             `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Value    *Value                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	From     *ThreadRef             `protobuf:"bytes,1,opt,name=from" json:"from,omitempty"`
+	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence" json:"sequence,omitempty"`
+	Value    *Value                 `protobuf:"bytes,3,opt,name=value" json:"value,omitempty"`
 	// Set once the sender's window no longer counts this message.
-	Credited      bool `protobuf:"varint,4,opt,name=credited,proto3" json:"credited,omitempty"`
+	Credited      bool `protobuf:"varint,4,opt,name=credited" json:"credited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -590,9 +590,9 @@ func (x *ThreadMessage) GetCredited() bool {
 // ResultEntry has the result of a thread, or else a reference to an entry that has it.
 type ResultEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Thread        uint32                 `protobuf:"varint,1,opt,name=thread,proto3" json:"thread,omitempty"`
-	Result        *ThreadResult          `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
-	Ref           *LogEntryRef           `protobuf:"bytes,3,opt,name=ref,proto3" json:"ref,omitempty"`
+	Thread        uint32                 `protobuf:"varint,1,opt,name=thread" json:"thread,omitempty"`
+	Result        *ThreadResult          `protobuf:"bytes,2,opt,name=result" json:"result,omitempty"`
+	Ref           *LogEntryRef           `protobuf:"bytes,3,opt,name=ref" json:"ref,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -651,8 +651,8 @@ func (x *ResultEntry) GetRef() *LogEntryRef {
 // Credit returns a part of a sender's window.
 type Credit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Receiver      uint32                 `protobuf:"varint,1,opt,name=receiver,proto3" json:"receiver,omitempty"`
-	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Receiver      uint32                 `protobuf:"varint,1,opt,name=receiver" json:"receiver,omitempty"`
+	Size          uint64                 `protobuf:"varint,2,opt,name=size" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -704,48 +704,48 @@ func (x *Credit) GetSize() uint64 {
 // ThreadImage is all that is needed to run a thread on any node.
 type ThreadImage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Info  *ThreadInfo            `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
-	Entry *Entry                 `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	Info  *ThreadInfo            `protobuf:"bytes,1,opt,name=info" json:"info,omitempty"`
+	Entry *Entry                 `protobuf:"bytes,2,opt,name=entry" json:"entry,omitempty"`
 	// Set once a continue_as has replaced entry.
-	HasContinued bool `protobuf:"varint,25,opt,name=has_continued,json=hasContinued,proto3" json:"has_continued,omitempty"`
+	HasContinued bool `protobuf:"varint,25,opt,name=has_continued,json=hasContinued" json:"has_continued,omitempty"`
 	// If set, the thread fails with this error instead of running.
-	StartError string `protobuf:"bytes,3,opt,name=start_error,json=startError,proto3" json:"start_error,omitempty"`
+	StartError string `protobuf:"bytes,3,opt,name=start_error,json=startError" json:"start_error,omitempty"`
 	// The debugger step that completes at the thread's first statement.
-	EntryStepId uint64 `protobuf:"varint,4,opt,name=entry_step_id,json=entryStepId,proto3" json:"entry_step_id,omitempty"`
-	RetriesLeft uint32 `protobuf:"varint,5,opt,name=retries_left,json=retriesLeft,proto3" json:"retries_left,omitempty"`
+	EntryStepId uint64 `protobuf:"varint,4,opt,name=entry_step_id,json=entryStepId" json:"entry_step_id,omitempty"`
+	RetriesLeft uint32 `protobuf:"varint,5,opt,name=retries_left,json=retriesLeft" json:"retries_left,omitempty"`
 	// From 1.
-	Attempt   uint32 `protobuf:"varint,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Cancelled bool   `protobuf:"varint,7,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	Attempt   uint32 `protobuf:"varint,6,opt,name=attempt" json:"attempt,omitempty"`
+	Cancelled bool   `protobuf:"varint,7,opt,name=cancelled" json:"cancelled,omitempty"`
 	// The HistoryStep values since entry.
-	History *TieredLog `protobuf:"bytes,8,opt,name=history,proto3" json:"history,omitempty"`
+	History *TieredLog `protobuf:"bytes,8,opt,name=history" json:"history,omitempty"`
 	// Offsets in history: the restart point, and the end of the last step that another thread can observe.
-	CheckpointOffset uint64 `protobuf:"varint,9,opt,name=checkpoint_offset,json=checkpointOffset,proto3" json:"checkpoint_offset,omitempty"`
-	EffectOffset     uint64 `protobuf:"varint,10,opt,name=effect_offset,json=effectOffset,proto3" json:"effect_offset,omitempty"`
+	CheckpointOffset uint64 `protobuf:"varint,9,opt,name=checkpoint_offset,json=checkpointOffset" json:"checkpoint_offset,omitempty"`
+	EffectOffset     uint64 `protobuf:"varint,10,opt,name=effect_offset,json=effectOffset" json:"effect_offset,omitempty"`
 	// After a restart: what remains of earlier attempts, if anything, and the hashes of the lines and warnings that they have printed.
-	Redo    *Redo    `protobuf:"bytes,11,opt,name=redo,proto3" json:"redo,omitempty"`
-	Printed []uint64 `protobuf:"fixed64,12,rep,packed,name=printed,proto3" json:"printed,omitempty"`
+	Redo    *Redo    `protobuf:"bytes,11,opt,name=redo" json:"redo,omitempty"`
+	Printed []uint64 `protobuf:"fixed64,12,rep,packed,name=printed" json:"printed,omitempty"`
 	// ExecutionPoint.site_count of the last hit that the node has reported since the thread's last step, or 0.
-	TrapSiteCount uint64 `protobuf:"varint,13,opt,name=trap_site_count,json=trapSiteCount,proto3" json:"trap_site_count,omitempty"`
+	TrapSiteCount uint64 `protobuf:"varint,13,opt,name=trap_site_count,json=trapSiteCount" json:"trap_site_count,omitempty"`
 	// Set if the thread has moved since its last step, and so has passed the breakpoints before its command once already.
-	PassedBreakpoints bool `protobuf:"varint,40,opt,name=passed_breakpoints,json=passedBreakpoints,proto3" json:"passed_breakpoints,omitempty"`
+	PassedBreakpoints bool `protobuf:"varint,40,opt,name=passed_breakpoints,json=passedBreakpoints" json:"passed_breakpoints,omitempty"`
 	// The number of recoveries since the thread last made progress or waited.
-	CrashCount uint32 `protobuf:"varint,14,opt,name=crash_count,json=crashCount,proto3" json:"crash_count,omitempty"`
-	LogSize    uint64 `protobuf:"varint,15,opt,name=log_size,json=logSize,proto3" json:"log_size,omitempty"`
+	CrashCount uint32 `protobuf:"varint,14,opt,name=crash_count,json=crashCount" json:"crash_count,omitempty"`
+	LogSize    uint64 `protobuf:"varint,15,opt,name=log_size,json=logSize" json:"log_size,omitempty"`
 	// The sequence of the thread's last log line in its shard.
-	LastLineSequence uint64           `protobuf:"varint,20,opt,name=last_line_sequence,json=lastLineSequence,proto3" json:"last_line_sequence,omitempty"`
-	Mailbox          []*ThreadMessage `protobuf:"bytes,16,rep,name=mailbox,proto3" json:"mailbox,omitempty"`
+	LastLineSequence uint64           `protobuf:"varint,20,opt,name=last_line_sequence,json=lastLineSequence" json:"last_line_sequence,omitempty"`
+	Mailbox          []*ThreadMessage `protobuf:"bytes,16,rep,name=mailbox" json:"mailbox,omitempty"`
 	// By receiver.
-	Channels map[uint32]*Channel `protobuf:"bytes,17,rep,name=channels,proto3" json:"channels,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Channels map[uint32]*Channel `protobuf:"bytes,17,rep,name=channels" json:"channels,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// By sender: the size of the received messages that have not been credited.
-	Uncredited map[uint32]uint64 `protobuf:"bytes,18,rep,name=uncredited,proto3" json:"uncredited,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Uncredited map[uint32]uint64 `protobuf:"bytes,18,rep,name=uncredited" json:"uncredited,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The shards that get the result.
-	Watchers []uint32 `protobuf:"varint,19,rep,packed,name=watchers,proto3" json:"watchers,omitempty"`
+	Watchers []uint32 `protobuf:"varint,19,rep,packed,name=watchers" json:"watchers,omitempty"`
 	// The number of calls of the client that the thread has begun, in all attempts.
-	ClientCallCount uint64 `protobuf:"varint,41,opt,name=client_call_count,json=clientCallCount,proto3" json:"client_call_count,omitempty"`
+	ClientCallCount uint64 `protobuf:"varint,41,opt,name=client_call_count,json=clientCallCount" json:"client_call_count,omitempty"`
 	// The operation of the last one, until history has its outcome or is truncated.
-	OpenClientCall Operation `protobuf:"varint,42,opt,name=open_client_call,json=openClientCall,proto3,enum=allstop.v1.Operation" json:"open_client_call,omitempty"`
+	OpenClientCall Operation `protobuf:"varint,42,opt,name=open_client_call,json=openClientCall,enum=allstop.v1.Operation" json:"open_client_call,omitempty"`
 	// The offset in history of the last one. The client may have seen what the earlier steps produced.
-	ClientCallOffset uint64 `protobuf:"varint,43,opt,name=client_call_offset,json=clientCallOffset,proto3" json:"client_call_offset,omitempty"`
+	ClientCallOffset uint64 `protobuf:"varint,43,opt,name=client_call_offset,json=clientCallOffset" json:"client_call_offset,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -960,10 +960,10 @@ type Redo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// HistoryStep values. Those from offset to effect_offset must be repeated in order. Of the later ones only
 	// the message_count received messages matter, which precede those in the mailbox.
-	Steps         *TieredLog `protobuf:"bytes,1,opt,name=steps,proto3" json:"steps,omitempty"`
-	Offset        uint64     `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	EffectOffset  uint64     `protobuf:"varint,3,opt,name=effect_offset,json=effectOffset,proto3" json:"effect_offset,omitempty"`
-	MessageCount  uint64     `protobuf:"varint,4,opt,name=message_count,json=messageCount,proto3" json:"message_count,omitempty"`
+	Steps         *TieredLog `protobuf:"bytes,1,opt,name=steps" json:"steps,omitempty"`
+	Offset        uint64     `protobuf:"varint,2,opt,name=offset" json:"offset,omitempty"`
+	EffectOffset  uint64     `protobuf:"varint,3,opt,name=effect_offset,json=effectOffset" json:"effect_offset,omitempty"`
+	MessageCount  uint64     `protobuf:"varint,4,opt,name=message_count,json=messageCount" json:"message_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1029,8 +1029,8 @@ func (x *Redo) GetMessageCount() uint64 {
 // Channel is a sender's state for one receiver.
 type Channel struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
-	Sequence        uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	OutstandingSize uint64                 `protobuf:"varint,2,opt,name=outstanding_size,json=outstandingSize,proto3" json:"outstanding_size,omitempty"`
+	Sequence        uint64                 `protobuf:"varint,1,opt,name=sequence" json:"sequence,omitempty"`
+	OutstandingSize uint64                 `protobuf:"varint,2,opt,name=outstanding_size,json=outstandingSize" json:"outstanding_size,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1082,14 +1082,14 @@ func (x *Channel) GetOutstandingSize() uint64 {
 // HistoryStep is one completed call of an impure builtin.
 type HistoryStep struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	Operation Operation              `protobuf:"varint,1,opt,name=operation,proto3,enum=allstop.v1.Operation" json:"operation,omitempty"`
+	Operation Operation              `protobuf:"varint,1,opt,name=operation,enum=allstop.v1.Operation" json:"operation,omitempty"`
 	// For a spawn, cancel or send, which a restarted thread must repeat exactly.
-	Request *Request `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	Outcome *Outcome `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Request *Request `protobuf:"bytes,2,opt,name=request" json:"request,omitempty"`
+	Outcome *Outcome `protobuf:"bytes,3,opt,name=outcome" json:"outcome,omitempty"`
 	// For a receive, instead of outcome.value.
-	Message *ThreadMessage `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
+	Message *ThreadMessage `protobuf:"bytes,4,opt,name=message" json:"message,omitempty"`
 	// For a print, and for a command with a warning.
-	TextHash      uint64 `protobuf:"fixed64,5,opt,name=text_hash,json=textHash,proto3" json:"text_hash,omitempty"`
+	TextHash      uint64 `protobuf:"fixed64,5,opt,name=text_hash,json=textHash" json:"text_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1162,7 +1162,7 @@ func (x *HistoryStep) GetTextHash() uint64 {
 // Record is one entry of a shard's event log.
 type Record struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Thread uint32                 `protobuf:"varint,1,opt,name=thread,proto3" json:"thread,omitempty"`
+	Thread uint32                 `protobuf:"varint,1,opt,name=thread" json:"thread,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Record_Call
@@ -1182,13 +1182,13 @@ type Record struct {
 	//	*Record_ClientCall
 	Kind isRecord_Kind `protobuf_oneof:"kind"`
 	// Set in the first record of a log, which may have no image.
-	FormatVersion uint32 `protobuf:"varint,15,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	FormatVersion uint32 `protobuf:"varint,15,opt,name=format_version,json=formatVersion" json:"format_version,omitempty"`
 	// With end: the fields of the thread's recording that its image does not have.
-	Recording *ThreadRecording `protobuf:"bytes,25,opt,name=recording,proto3" json:"recording,omitempty"`
+	Recording *ThreadRecording `protobuf:"bytes,25,opt,name=recording" json:"recording,omitempty"`
 	// Spans that are committed together with this record. A record without a kind has only these.
-	Spans *SpanBatch `protobuf:"bytes,17,opt,name=spans,proto3" json:"spans,omitempty"`
+	Spans *SpanBatch `protobuf:"bytes,17,opt,name=spans" json:"spans,omitempty"`
 	// With spans: the coordinator has saved this many earlier ones.
-	SavedSpanCount uint64 `protobuf:"varint,18,opt,name=saved_span_count,json=savedSpanCount,proto3" json:"saved_span_count,omitempty"`
+	SavedSpanCount uint64 `protobuf:"varint,18,opt,name=saved_span_count,json=savedSpanCount" json:"saved_span_count,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1405,72 +1405,72 @@ type isRecord_Kind interface {
 }
 
 type Record_Call struct {
-	Call *CallRecord `protobuf:"bytes,2,opt,name=call,proto3,oneof"`
+	Call *CallRecord `protobuf:"bytes,2,opt,name=call,oneof"`
 }
 
 type Record_Redo struct {
-	Redo *RedoRecord `protobuf:"bytes,3,opt,name=redo,proto3,oneof"`
+	Redo *RedoRecord `protobuf:"bytes,3,opt,name=redo,oneof"`
 }
 
 type Record_Accept struct {
-	Accept *AcceptRecord `protobuf:"bytes,4,opt,name=accept,proto3,oneof"`
+	Accept *AcceptRecord `protobuf:"bytes,4,opt,name=accept,oneof"`
 }
 
 type Record_Acknowledge struct {
-	Acknowledge *AcknowledgeRecord `protobuf:"bytes,5,opt,name=acknowledge,proto3,oneof"`
+	Acknowledge *AcknowledgeRecord `protobuf:"bytes,5,opt,name=acknowledge,oneof"`
 }
 
 type Record_End struct {
-	End *ThreadResult `protobuf:"bytes,6,opt,name=end,proto3,oneof"`
+	End *ThreadResult `protobuf:"bytes,6,opt,name=end,oneof"`
 }
 
 type Record_Rewind struct {
-	Rewind *RewindRecord `protobuf:"bytes,7,opt,name=rewind,proto3,oneof"`
+	Rewind *RewindRecord `protobuf:"bytes,7,opt,name=rewind,oneof"`
 }
 
 type Record_Watch struct {
 	// Asks for the result of this thread.
-	Watch *ThreadRef `protobuf:"bytes,8,opt,name=watch,proto3,oneof"`
+	Watch *ThreadRef `protobuf:"bytes,8,opt,name=watch,oneof"`
 }
 
 type Record_SavedLineCount struct {
 	// The coordinator has saved this many log lines.
-	SavedLineCount uint64 `protobuf:"varint,9,opt,name=saved_line_count,json=savedLineCount,proto3,oneof"`
+	SavedLineCount uint64 `protobuf:"varint,9,opt,name=saved_line_count,json=savedLineCount,oneof"`
 }
 
 type Record_Start struct {
 	// Creates main.
-	Start *ThreadImage `protobuf:"bytes,10,opt,name=start,proto3,oneof"`
+	Start *ThreadImage `protobuf:"bytes,10,opt,name=start,oneof"`
 }
 
 type Record_Recover struct {
 	// The shard was recovered, which counts against each of its threads.
-	Recover bool `protobuf:"varint,11,opt,name=recover,proto3,oneof"`
+	Recover bool `protobuf:"varint,11,opt,name=recover,oneof"`
 }
 
 type Record_Settle struct {
 	// The thread has reached a wait, so it did not cause the crash.
-	Settle bool `protobuf:"varint,12,opt,name=settle,proto3,oneof"`
+	Settle bool `protobuf:"varint,12,opt,name=settle,oneof"`
 }
 
 type Record_Trap struct {
 	// The thread has hit a breakpoint.
 	// The new ThreadImage.trap_site_count.
-	Trap uint64 `protobuf:"varint,13,opt,name=trap,proto3,oneof"`
+	Trap uint64 `protobuf:"varint,13,opt,name=trap,oneof"`
 }
 
 type Record_Move struct {
 	// The thread moves to this shard.
-	Move uint32 `protobuf:"varint,14,opt,name=move,proto3,oneof"`
+	Move uint32 `protobuf:"varint,14,opt,name=move,oneof"`
 }
 
 type Record_Spill struct {
-	Spill *SpillRecord `protobuf:"bytes,16,opt,name=spill,proto3,oneof"`
+	Spill *SpillRecord `protobuf:"bytes,16,opt,name=spill,oneof"`
 }
 
 type Record_ClientCall struct {
 	// The thread begins a call of the client.
-	ClientCall Operation `protobuf:"varint,30,opt,name=client_call,json=clientCall,proto3,enum=allstop.v1.Operation,oneof"`
+	ClientCall Operation `protobuf:"varint,30,opt,name=client_call,json=clientCall,enum=allstop.v1.Operation,oneof"`
 }
 
 func (*Record_Call) isRecord_Kind() {}
@@ -1505,23 +1505,23 @@ func (*Record_ClientCall) isRecord_Kind() {}
 
 type CallRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	Operation Operation              `protobuf:"varint,1,opt,name=operation,proto3,enum=allstop.v1.Operation" json:"operation,omitempty"`
+	Operation Operation              `protobuf:"varint,1,opt,name=operation,enum=allstop.v1.Operation" json:"operation,omitempty"`
 	// Present if the call has an effect or produces an artifact.
-	Request *Request `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	Request *Request `protobuf:"bytes,2,opt,name=request" json:"request,omitempty"`
 	// Without a received message, which the mailbox holds.
-	Outcome *Outcome `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Outcome *Outcome `protobuf:"bytes,3,opt,name=outcome" json:"outcome,omitempty"`
 	// For a receive that did not time out.
-	TakesMessage bool `protobuf:"varint,4,opt,name=takes_message,json=takesMessage,proto3" json:"takes_message,omitempty"`
+	TakesMessage bool `protobuf:"varint,4,opt,name=takes_message,json=takesMessage" json:"takes_message,omitempty"`
 	// For a spawn.
-	Child *ThreadImage `protobuf:"bytes,5,opt,name=child,proto3" json:"child,omitempty"`
+	Child *ThreadImage `protobuf:"bytes,5,opt,name=child" json:"child,omitempty"`
 	// For a print, instead of request.
-	Line *LogLine `protobuf:"bytes,6,opt,name=line,proto3" json:"line,omitempty"`
+	Line *LogLine `protobuf:"bytes,6,opt,name=line" json:"line,omitempty"`
 	// For a join of a thread that has failed.
-	CollectsFailure bool `protobuf:"varint,7,opt,name=collects_failure,json=collectsFailure,proto3" json:"collects_failure,omitempty"`
+	CollectsFailure bool `protobuf:"varint,7,opt,name=collects_failure,json=collectsFailure" json:"collects_failure,omitempty"`
 	// For a checkpoint: the synced artifacts that have a lineage record.
-	SyncedDigests [][]byte `protobuf:"bytes,8,rep,name=synced_digests,json=syncedDigests,proto3" json:"synced_digests,omitempty"`
+	SyncedDigests [][]byte `protobuf:"bytes,8,rep,name=synced_digests,json=syncedDigests" json:"synced_digests,omitempty"`
 	// For a command whose stderr is a warning.
-	WarningHash   uint64 `protobuf:"fixed64,9,opt,name=warning_hash,json=warningHash,proto3" json:"warning_hash,omitempty"`
+	WarningHash   uint64 `protobuf:"fixed64,9,opt,name=warning_hash,json=warningHash" json:"warning_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1622,9 +1622,9 @@ func (x *CallRecord) GetWarningHash() uint64 {
 // RedoRecord moves a redo step back into the history.
 type RedoRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Step  *HistoryStep           `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
+	Step  *HistoryStep           `protobuf:"bytes,1,opt,name=step" json:"step,omitempty"`
 	// The offset in Redo.steps after that step.
-	NextOffset    uint64 `protobuf:"varint,2,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
+	NextOffset    uint64 `protobuf:"varint,2,opt,name=next_offset,json=nextOffset" json:"next_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1676,9 +1676,9 @@ func (x *RedoRecord) GetNextOffset() uint64 {
 // SpillRecord declares that the start of the tail of a tiered log is in a synced segment.
 type SpillRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Log   SpillRecord_Log        `protobuf:"varint,1,opt,name=log,proto3,enum=allstop.v1.SpillRecord_Log" json:"log,omitempty"`
+	Log   SpillRecord_Log        `protobuf:"varint,1,opt,name=log,enum=allstop.v1.SpillRecord_Log" json:"log,omitempty"`
 	// The new chunks and tail_offset, without a tail.
-	Stored        *TieredLog `protobuf:"bytes,2,opt,name=stored,proto3" json:"stored,omitempty"`
+	Stored        *TieredLog `protobuf:"bytes,2,opt,name=stored" json:"stored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1729,9 +1729,9 @@ func (x *SpillRecord) GetStored() *TieredLog {
 
 type AcceptRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	FromShard uint32                 `protobuf:"varint,1,opt,name=from_shard,json=fromShard,proto3" json:"from_shard,omitempty"`
+	FromShard uint32                 `protobuf:"varint,1,opt,name=from_shard,json=fromShard" json:"from_shard,omitempty"`
 	// Absent if from_shard is this shard, whose outbox has it.
-	Envelope      *Envelope `protobuf:"bytes,2,opt,name=envelope,proto3" json:"envelope,omitempty"`
+	Envelope      *Envelope `protobuf:"bytes,2,opt,name=envelope" json:"envelope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1782,8 +1782,8 @@ func (x *AcceptRecord) GetEnvelope() *Envelope {
 
 type AcknowledgeRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	ToShard       uint32                 `protobuf:"varint,1,opt,name=to_shard,json=toShard,proto3" json:"to_shard,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	ToShard       uint32                 `protobuf:"varint,1,opt,name=to_shard,json=toShard" json:"to_shard,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1835,16 +1835,16 @@ func (x *AcknowledgeRecord) GetSequence() uint64 {
 // RewindRecord truncates a thread's history.
 type RewindRecord struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Offset uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Offset uint64                 `protobuf:"varint,1,opt,name=offset" json:"offset,omitempty"`
 	// Set for a restart.
-	NewAttempt bool `protobuf:"varint,2,opt,name=new_attempt,json=newAttempt,proto3" json:"new_attempt,omitempty"`
-	UsesRetry  bool `protobuf:"varint,3,opt,name=uses_retry,json=usesRetry,proto3" json:"uses_retry,omitempty"`
+	NewAttempt bool `protobuf:"varint,2,opt,name=new_attempt,json=newAttempt" json:"new_attempt,omitempty"`
+	UsesRetry  bool `protobuf:"varint,3,opt,name=uses_retry,json=usesRetry" json:"uses_retry,omitempty"`
 	// Replaces the thread's redo.
-	Redo *Redo `protobuf:"bytes,4,opt,name=redo,proto3" json:"redo,omitempty"`
+	Redo *Redo `protobuf:"bytes,4,opt,name=redo" json:"redo,omitempty"`
 	// The messages that return to the front of the mailbox.
-	Returned []*ThreadMessage `protobuf:"bytes,5,rep,name=returned,proto3" json:"returned,omitempty"`
+	Returned []*ThreadMessage `protobuf:"bytes,5,rep,name=returned" json:"returned,omitempty"`
 	// The hashes of the lines and warnings that the truncated steps have printed.
-	Printed       []uint64 `protobuf:"fixed64,6,rep,packed,name=printed,proto3" json:"printed,omitempty"`
+	Printed       []uint64 `protobuf:"fixed64,6,rep,packed,name=printed" json:"printed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1924,34 +1924,34 @@ func (x *RewindRecord) GetPrinted() []uint64 {
 // ShardImage is the whole state of a shard. It does not outlive the node processes of its build.
 type ShardImage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	Threads       []*ThreadImage         `protobuf:"bytes,2,rep,name=threads,proto3" json:"threads,omitempty"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion" json:"format_version,omitempty"`
+	Threads       []*ThreadImage         `protobuf:"bytes,2,rep,name=threads" json:"threads,omitempty"`
 	// The ResultEntry values of this shard's threads and of watched ones, in the order in which they became known.
-	Results *TieredLog `protobuf:"bytes,3,opt,name=results,proto3" json:"results,omitempty"`
+	Results *TieredLog `protobuf:"bytes,3,opt,name=results" json:"results,omitempty"`
 	// For each entry of results, its thread and its offset.
-	ResultThreads []uint32 `protobuf:"varint,13,rep,packed,name=result_threads,json=resultThreads,proto3" json:"result_threads,omitempty"`
-	ResultOffsets []uint64 `protobuf:"varint,14,rep,packed,name=result_offsets,json=resultOffsets,proto3" json:"result_offsets,omitempty"`
+	ResultThreads []uint32 `protobuf:"varint,13,rep,packed,name=result_threads,json=resultThreads" json:"result_threads,omitempty"`
+	ResultOffsets []uint64 `protobuf:"varint,14,rep,packed,name=result_offsets,json=resultOffsets" json:"result_offsets,omitempty"`
 	// The results of this shard's threads that the coordinator needs.
-	ReportedResults []*ThreadResult `protobuf:"bytes,15,rep,name=reported_results,json=reportedResults,proto3" json:"reported_results,omitempty"`
-	Ended           []uint32        `protobuf:"varint,4,rep,packed,name=ended,proto3" json:"ended,omitempty"`
+	ReportedResults []*ThreadResult `protobuf:"bytes,15,rep,name=reported_results,json=reportedResults" json:"reported_results,omitempty"`
+	Ended           []uint32        `protobuf:"varint,4,rep,packed,name=ended" json:"ended,omitempty"`
 	// Threads whose result has been asked for.
-	Watched   []uint32 `protobuf:"varint,5,rep,packed,name=watched,proto3" json:"watched,omitempty"`
-	Collected []uint32 `protobuf:"varint,6,rep,packed,name=collected,proto3" json:"collected,omitempty"`
+	Watched   []uint32 `protobuf:"varint,5,rep,packed,name=watched" json:"watched,omitempty"`
+	Collected []uint32 `protobuf:"varint,6,rep,packed,name=collected" json:"collected,omitempty"`
 	// Indexed by the other shard's id.
-	Links []*LinkImage `protobuf:"bytes,7,rep,name=links,proto3" json:"links,omitempty"`
+	Links []*LinkImage `protobuf:"bytes,7,rep,name=links" json:"links,omitempty"`
 	// The lines that the coordinator has not saved, and the number of all lines.
-	Lines     []*LogLine `protobuf:"bytes,8,rep,name=lines,proto3" json:"lines,omitempty"`
-	LineCount uint64     `protobuf:"varint,9,opt,name=line_count,json=lineCount,proto3" json:"line_count,omitempty"`
+	Lines     []*LogLine `protobuf:"bytes,8,rep,name=lines" json:"lines,omitempty"`
+	LineCount uint64     `protobuf:"varint,9,opt,name=line_count,json=lineCount" json:"line_count,omitempty"`
 	// The same for spans.
-	Spans     []*SpanBatch `protobuf:"bytes,17,rep,name=spans,proto3" json:"spans,omitempty"`
-	SpanCount uint64       `protobuf:"varint,18,opt,name=span_count,json=spanCount,proto3" json:"span_count,omitempty"`
+	Spans     []*SpanBatch `protobuf:"bytes,17,rep,name=spans" json:"spans,omitempty"`
+	SpanCount uint64       `protobuf:"varint,18,opt,name=span_count,json=spanCount" json:"span_count,omitempty"`
 	// Request values: commands and writes.
-	Lineage             *TieredLog        `protobuf:"bytes,10,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	LineageOffsets      []*LineageOffset  `protobuf:"bytes,16,rep,name=lineage_offsets,json=lineageOffsets,proto3" json:"lineage_offsets,omitempty"`
-	Archive             *RecordingArchive `protobuf:"bytes,25,opt,name=archive,proto3" json:"archive,omitempty"`
-	DroppedMessageCount uint64            `protobuf:"varint,11,opt,name=dropped_message_count,json=droppedMessageCount,proto3" json:"dropped_message_count,omitempty"`
+	Lineage             *TieredLog        `protobuf:"bytes,10,opt,name=lineage" json:"lineage,omitempty"`
+	LineageOffsets      []*LineageOffset  `protobuf:"bytes,16,rep,name=lineage_offsets,json=lineageOffsets" json:"lineage_offsets,omitempty"`
+	Archive             *RecordingArchive `protobuf:"bytes,25,opt,name=archive" json:"archive,omitempty"`
+	DroppedMessageCount uint64            `protobuf:"varint,11,opt,name=dropped_message_count,json=droppedMessageCount" json:"dropped_message_count,omitempty"`
 	// For each thread that has moved away, the shard that its envelopes are forwarded to.
-	Forwards      map[uint32]uint32 `protobuf:"bytes,12,rep,name=forwards,proto3" json:"forwards,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Forwards      map[uint32]uint32 `protobuf:"bytes,12,rep,name=forwards" json:"forwards,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2121,10 +2121,10 @@ func (x *ShardImage) GetForwards() map[uint32]uint32 {
 
 type LinkImage struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
-	Acknowledged uint64                 `protobuf:"varint,1,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	Acknowledged uint64                 `protobuf:"varint,1,opt,name=acknowledged" json:"acknowledged,omitempty"`
 	// The envelopes after the acknowledged ones.
-	Outbox        []*Envelope `protobuf:"bytes,2,rep,name=outbox,proto3" json:"outbox,omitempty"`
-	Accepted      uint64      `protobuf:"varint,3,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	Outbox        []*Envelope `protobuf:"bytes,2,rep,name=outbox" json:"outbox,omitempty"`
+	Accepted      uint64      `protobuf:"varint,3,opt,name=accepted" json:"accepted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2183,8 +2183,8 @@ func (x *LinkImage) GetAccepted() uint64 {
 // LineageOffset locates the lineage record of an artifact that is not known to be synced.
 type LineageOffset struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest" json:"digest,omitempty"`
+	Offset        uint64                 `protobuf:"varint,2,opt,name=offset" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2452,7 +2452,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x17OPERATION_RUN_ON_CLIENT\x10\x1f2[\n" +
 	"\x13RegenerationService\x12D\n" +
 	"\n" +
-	"Regenerate\x12\x1d.allstop.v1.RegenerateRequest\x1a\x17.allstop.v1.ArtifactRefB\x1aZ\x18allstop/internal/base/pbb\x06proto3"
+	"Regenerate\x12\x1d.allstop.v1.RegenerateRequest\x1a\x17.allstop.v1.ArtifactRefB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_shard_proto_rawDescOnce sync.Once

@@ -27,34 +27,34 @@ const (
 // Snapshot is one immutable revision of an epoch. Message values are fetched separately.
 type Snapshot struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	Build    ids.Build              `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Epoch    ids.Epoch              `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Revision uint32                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
-	Complete bool                   `protobuf:"varint,4,opt,name=complete,proto3" json:"complete,omitempty"`
+	Build    ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	Epoch    ids.Epoch              `protobuf:"varint,2,opt,name=epoch" json:"epoch,omitempty"`
+	Revision uint32                 `protobuf:"varint,3,opt,name=revision" json:"revision,omitempty"`
+	Complete bool                   `protobuf:"varint,4,opt,name=complete" json:"complete,omitempty"`
 	// Sorted by id.
-	Threads []*SnapshotThread `protobuf:"bytes,5,rep,name=threads,proto3" json:"threads,omitempty"`
-	Nodes   []*SnapshotNode   `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Threads []*SnapshotThread `protobuf:"bytes,5,rep,name=threads" json:"threads,omitempty"`
+	Nodes   []*SnapshotNode   `protobuf:"bytes,6,rep,name=nodes" json:"nodes,omitempty"`
 	// The distinct stacks. Index 0 is the empty stack.
-	Stacks []*Stack `protobuf:"bytes,7,rep,name=stacks,proto3" json:"stacks,omitempty"`
+	Stacks []*Stack `protobuf:"bytes,7,rep,name=stacks" json:"stacks,omitempty"`
 	// Sorted by thread.
-	Hits []*Hit `protobuf:"bytes,8,rep,name=hits,proto3" json:"hits,omitempty"`
+	Hits []*Hit `protobuf:"bytes,8,rep,name=hits" json:"hits,omitempty"`
 	// The stopped thread to show first: the stepping one, else one that hit, else the lowest id. 0 if none is stopped.
-	FocusThread uint32 `protobuf:"varint,9,opt,name=focus_thread,json=focusThread,proto3" json:"focus_thread,omitempty"`
+	FocusThread uint32 `protobuf:"varint,9,opt,name=focus_thread,json=focusThread" json:"focus_thread,omitempty"`
 	// The user whose pause opened the epoch, if any.
-	PausedBy string `protobuf:"bytes,10,opt,name=paused_by,json=pausedBy,proto3" json:"paused_by,omitempty"`
+	PausedBy string `protobuf:"bytes,10,opt,name=paused_by,json=pausedBy" json:"paused_by,omitempty"`
 	// Set if this stop cancelled a step.
-	StepCancelled bool `protobuf:"varint,11,opt,name=step_cancelled,json=stepCancelled,proto3" json:"step_cancelled,omitempty"`
+	StepCancelled bool `protobuf:"varint,11,opt,name=step_cancelled,json=stepCancelled" json:"step_cancelled,omitempty"`
 	// The number of envelopes of any kind in flight; each may wake a blocked thread.
-	InFlightCount uint32 `protobuf:"varint,12,opt,name=in_flight_count,json=inFlightCount,proto3" json:"in_flight_count,omitempty"`
+	InFlightCount uint32 `protobuf:"varint,12,opt,name=in_flight_count,json=inFlightCount" json:"in_flight_count,omitempty"`
 	// Links on which a shard accepted more envelopes than its peer sent. Always a defect.
-	CutViolations []string    `protobuf:"bytes,13,rep,name=cut_violations,json=cutViolations,proto3" json:"cut_violations,omitempty"`
-	Timing        *StopTiming `protobuf:"bytes,14,opt,name=timing,proto3" json:"timing,omitempty"`
-	ClockNs       int64       `protobuf:"varint,15,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
+	CutViolations []string    `protobuf:"bytes,13,rep,name=cut_violations,json=cutViolations" json:"cut_violations,omitempty"`
+	Timing        *StopTiming `protobuf:"bytes,14,opt,name=timing" json:"timing,omitempty"`
+	ClockNs       int64       `protobuf:"varint,15,opt,name=clock_ns,json=clockNs" json:"clock_ns,omitempty"`
 	// Set if threads, nodes and stacks are omitted. Only a complete stop has a summary, and only in the
 	// event stream, where the whole snapshot follows it.
-	IsSummary bool `protobuf:"varint,16,opt,name=is_summary,json=isSummary,proto3" json:"is_summary,omitempty"`
+	IsSummary bool `protobuf:"varint,16,opt,name=is_summary,json=isSummary" json:"is_summary,omitempty"`
 	// Covers each node's name, incarnation and run count. If two complete stops have the same, no thread ran between them.
-	RunDigest     []byte `protobuf:"bytes,17,opt,name=run_digest,json=runDigest,proto3" json:"run_digest,omitempty"`
+	RunDigest     []byte `protobuf:"bytes,17,opt,name=run_digest,json=runDigest" json:"run_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,19 +210,19 @@ func (x *Snapshot) GetRunDigest() []byte {
 
 type SnapshotThread struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Info  *ThreadInfo            `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
+	Info  *ThreadInfo            `protobuf:"bytes,1,opt,name=info" json:"info,omitempty"`
 	// Index into Snapshot.nodes.
-	Node         uint32      `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
-	State        ThreadState `protobuf:"varint,3,opt,name=state,proto3,enum=allstop.v1.ThreadState" json:"state,omitempty"`
-	Activity     Activity    `protobuf:"varint,4,opt,name=activity,proto3,enum=allstop.v1.Activity" json:"activity,omitempty"`
-	Hit          bool        `protobuf:"varint,5,opt,name=hit,proto3" json:"hit,omitempty"`
-	Attempt      uint32      `protobuf:"varint,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	PendingCount uint32      `protobuf:"varint,7,opt,name=pending_count,json=pendingCount,proto3" json:"pending_count,omitempty"`
+	Node         uint32      `protobuf:"varint,2,opt,name=node" json:"node,omitempty"`
+	State        ThreadState `protobuf:"varint,3,opt,name=state,enum=allstop.v1.ThreadState" json:"state,omitempty"`
+	Activity     Activity    `protobuf:"varint,4,opt,name=activity,enum=allstop.v1.Activity" json:"activity,omitempty"`
+	Hit          bool        `protobuf:"varint,5,opt,name=hit" json:"hit,omitempty"`
+	Attempt      uint32      `protobuf:"varint,6,opt,name=attempt" json:"attempt,omitempty"`
+	PendingCount uint32      `protobuf:"varint,7,opt,name=pending_count,json=pendingCount" json:"pending_count,omitempty"`
 	// Index into Snapshot.stacks.
-	Stack         uint32   `protobuf:"varint,8,opt,name=stack,proto3" json:"stack,omitempty"`
-	WaitsFor      []uint32 `protobuf:"varint,9,rep,packed,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
-	Blocked       bool     `protobuf:"varint,10,opt,name=blocked,proto3" json:"blocked,omitempty"`
-	WaitsForSlot  bool     `protobuf:"varint,11,opt,name=waits_for_slot,json=waitsForSlot,proto3" json:"waits_for_slot,omitempty"`
+	Stack         uint32   `protobuf:"varint,8,opt,name=stack" json:"stack,omitempty"`
+	WaitsFor      []uint32 `protobuf:"varint,9,rep,packed,name=waits_for,json=waitsFor" json:"waits_for,omitempty"`
+	Blocked       bool     `protobuf:"varint,10,opt,name=blocked" json:"blocked,omitempty"`
+	WaitsForSlot  bool     `protobuf:"varint,11,opt,name=waits_for_slot,json=waitsForSlot" json:"waits_for_slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,9 +336,9 @@ func (x *SnapshotThread) GetWaitsForSlot() bool {
 
 type SnapshotNode struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          ids.Node               `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Labels        map[string]string      `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	State         ThreadState            `protobuf:"varint,3,opt,name=state,proto3,enum=allstop.v1.ThreadState" json:"state,omitempty"`
+	Name          ids.Node               `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
+	Labels        map[string]string      `protobuf:"bytes,2,rep,name=labels" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	State         ThreadState            `protobuf:"varint,3,opt,name=state,enum=allstop.v1.ThreadState" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,7 +397,7 @@ func (x *SnapshotNode) GetState() ThreadState {
 type Stack struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As ThreadReport.frames.
-	Frames        []uint32 `protobuf:"varint,1,rep,packed,name=frames,proto3" json:"frames,omitempty"`
+	Frames        []uint32 `protobuf:"varint,1,rep,packed,name=frames" json:"frames,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,17 +443,17 @@ func (x *Stack) GetFrames() []uint32 {
 type StopTiming struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The wall clock of the node with the first hit, and of the coordinator.
-	FirstHitUnixNs int64 `protobuf:"varint,1,opt,name=first_hit_unix_ns,json=firstHitUnixNs,proto3" json:"first_hit_unix_ns,omitempty"`
-	OpenUnixNs     int64 `protobuf:"varint,2,opt,name=open_unix_ns,json=openUnixNs,proto3" json:"open_unix_ns,omitempty"`
-	BroadcastNs    int64 `protobuf:"varint,3,opt,name=broadcast_ns,json=broadcastNs,proto3" json:"broadcast_ns,omitempty"`
-	MedianReportNs int64 `protobuf:"varint,4,opt,name=median_report_ns,json=medianReportNs,proto3" json:"median_report_ns,omitempty"`
-	LastReportNs   int64 `protobuf:"varint,5,opt,name=last_report_ns,json=lastReportNs,proto3" json:"last_report_ns,omitempty"`
-	PublishNs      int64 `protobuf:"varint,6,opt,name=publish_ns,json=publishNs,proto3" json:"publish_ns,omitempty"`
+	FirstHitUnixNs int64 `protobuf:"varint,1,opt,name=first_hit_unix_ns,json=firstHitUnixNs" json:"first_hit_unix_ns,omitempty"`
+	OpenUnixNs     int64 `protobuf:"varint,2,opt,name=open_unix_ns,json=openUnixNs" json:"open_unix_ns,omitempty"`
+	BroadcastNs    int64 `protobuf:"varint,3,opt,name=broadcast_ns,json=broadcastNs" json:"broadcast_ns,omitempty"`
+	MedianReportNs int64 `protobuf:"varint,4,opt,name=median_report_ns,json=medianReportNs" json:"median_report_ns,omitempty"`
+	LastReportNs   int64 `protobuf:"varint,5,opt,name=last_report_ns,json=lastReportNs" json:"last_report_ns,omitempty"`
+	PublishNs      int64 `protobuf:"varint,6,opt,name=publish_ns,json=publishNs" json:"publish_ns,omitempty"`
 	// The last node to report, with the durations from its Report.
-	SlowestNode     ids.Node `protobuf:"bytes,7,opt,name=slowest_node,json=slowestNode,proto3" json:"slowest_node,omitempty"`
-	SlowestParkNs   int64    `protobuf:"varint,8,opt,name=slowest_park_ns,json=slowestParkNs,proto3" json:"slowest_park_ns,omitempty"`
-	SlowestFreezeNs int64    `protobuf:"varint,9,opt,name=slowest_freeze_ns,json=slowestFreezeNs,proto3" json:"slowest_freeze_ns,omitempty"`
-	SlowestTotalNs  int64    `protobuf:"varint,10,opt,name=slowest_total_ns,json=slowestTotalNs,proto3" json:"slowest_total_ns,omitempty"`
+	SlowestNode     ids.Node `protobuf:"bytes,7,opt,name=slowest_node,json=slowestNode" json:"slowest_node,omitempty"`
+	SlowestParkNs   int64    `protobuf:"varint,8,opt,name=slowest_park_ns,json=slowestParkNs" json:"slowest_park_ns,omitempty"`
+	SlowestFreezeNs int64    `protobuf:"varint,9,opt,name=slowest_freeze_ns,json=slowestFreezeNs" json:"slowest_freeze_ns,omitempty"`
+	SlowestTotalNs  int64    `protobuf:"varint,10,opt,name=slowest_total_ns,json=slowestTotalNs" json:"slowest_total_ns,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -621,7 +621,7 @@ const file_allstop_v1_snapshot_proto_rawDesc = "" +
 	"\x0fslowest_park_ns\x18\b \x01(\x03R\rslowestParkNs\x12*\n" +
 	"\x11slowest_freeze_ns\x18\t \x01(\x03R\x0fslowestFreezeNs\x12(\n" +
 	"\x10slowest_total_ns\x18\n" +
-	" \x01(\x03R\x0eslowestTotalNsB\x1aZ\x18allstop/internal/base/pbb\x06proto3"
+	" \x01(\x03R\x0eslowestTotalNsB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_snapshot_proto_rawDescOnce sync.Once

@@ -27,9 +27,9 @@ const (
 type TieredLog struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The stream before tail_offset, by ascending start. Each chunk ends where the next begins.
-	Chunks        []*LogChunk `protobuf:"bytes,1,rep,name=chunks,proto3" json:"chunks,omitempty"`
-	TailOffset    uint64      `protobuf:"varint,2,opt,name=tail_offset,json=tailOffset,proto3" json:"tail_offset,omitempty"`
-	Tail          []byte      `protobuf:"bytes,3,opt,name=tail,proto3" json:"tail,omitempty"`
+	Chunks        []*LogChunk `protobuf:"bytes,1,rep,name=chunks" json:"chunks,omitempty"`
+	TailOffset    uint64      `protobuf:"varint,2,opt,name=tail_offset,json=tailOffset" json:"tail_offset,omitempty"`
+	Tail          []byte      `protobuf:"bytes,3,opt,name=tail" json:"tail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -89,14 +89,14 @@ func (x *TieredLog) GetTail() []byte {
 type LogChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The offset of the part in its log.
-	Start uint64 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	Start uint64 `protobuf:"varint,1,opt,name=start" json:"start,omitempty"`
 	// At level 0 the content is whole entries. At any other it is a TieredLog with the chunks of the level below.
-	Level   uint32       `protobuf:"varint,2,opt,name=level,proto3" json:"level,omitempty"`
-	Segment *ArtifactRef `protobuf:"bytes,3,opt,name=segment,proto3" json:"segment,omitempty"`
+	Level   uint32       `protobuf:"varint,2,opt,name=level" json:"level,omitempty"`
+	Segment *ArtifactRef `protobuf:"bytes,3,opt,name=segment" json:"segment,omitempty"`
 	// The range in the segment, and its CRC-32.
-	Offset        uint32 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
-	Size          uint32 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
-	Checksum      uint32 `protobuf:"fixed32,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Offset        uint32 `protobuf:"varint,4,opt,name=offset" json:"offset,omitempty"`
+	Size          uint32 `protobuf:"varint,5,opt,name=size" json:"size,omitempty"`
+	Checksum      uint32 `protobuf:"fixed32,6,opt,name=checksum" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,8 +177,8 @@ func (x *LogChunk) GetChecksum() uint32 {
 type LogEntryRef struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The part of the log that has the entry.
-	Log           *TieredLog `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
-	Offset        uint64     `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Log           *TieredLog `protobuf:"bytes,1,opt,name=log" json:"log,omitempty"`
+	Offset        uint64     `protobuf:"varint,2,opt,name=offset" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,7 +247,7 @@ const file_allstop_v1_tiered_log_proto_rawDesc = "" +
 	"\bchecksum\x18\x06 \x01(\aR\bchecksum\"N\n" +
 	"\vLogEntryRef\x12'\n" +
 	"\x03log\x18\x01 \x01(\v2\x15.allstop.v1.TieredLogR\x03log\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offsetB\x1aZ\x18allstop/internal/base/pbb\x06proto3"
+	"\x06offset\x18\x02 \x01(\x04R\x06offsetB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_tiered_log_proto_rawDescOnce sync.Once

@@ -119,19 +119,19 @@ func (SpanKind) EnumDescriptor() ([]byte, []int) {
 // Span is the start of a span, its end, or both. Records with the same node and id merge, so a repetition is harmless.
 type Span struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Id     uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Kind   SpanKind               `protobuf:"varint,2,opt,name=kind,proto3,enum=allstop.v1.SpanKind" json:"kind,omitempty"`
-	Thread uint32                 `protobuf:"varint,3,opt,name=thread,proto3" json:"thread,omitempty"`
-	Name   string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	Id     uint64                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
+	Kind   SpanKind               `protobuf:"varint,2,opt,name=kind,enum=allstop.v1.SpanKind" json:"kind,omitempty"`
+	Thread uint32                 `protobuf:"varint,3,opt,name=thread" json:"thread,omitempty"`
+	Name   string                 `protobuf:"bytes,4,opt,name=name" json:"name,omitempty"`
 	// The wall clock of the machine that made the record.
-	StartUnixUs int64 `protobuf:"varint,5,opt,name=start_unix_us,json=startUnixUs,proto3" json:"start_unix_us,omitempty"`
+	StartUnixUs int64 `protobuf:"varint,5,opt,name=start_unix_us,json=startUnixUs" json:"start_unix_us,omitempty"`
 	// 0 while the span is open.
-	EndUnixUs int64  `protobuf:"varint,6,opt,name=end_unix_us,json=endUnixUs,proto3" json:"end_unix_us,omitempty"`
-	Detail    string `protobuf:"bytes,7,opt,name=detail,proto3" json:"detail,omitempty"`
+	EndUnixUs int64  `protobuf:"varint,6,opt,name=end_unix_us,json=endUnixUs" json:"end_unix_us,omitempty"`
+	Detail    string `protobuf:"bytes,7,opt,name=detail" json:"detail,omitempty"`
 	// THREAD: the parent. WAKEUP: the thread that ended or sent.
-	SourceThread uint32 `protobuf:"varint,8,opt,name=source_thread,json=sourceThread,proto3" json:"source_thread,omitempty"`
+	SourceThread uint32 `protobuf:"varint,8,opt,name=source_thread,json=sourceThread" json:"source_thread,omitempty"`
 	// FAILURE and RETRY: the attempt that failed, from 1.
-	Attempt       uint32 `protobuf:"varint,9,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Attempt       uint32 `protobuf:"varint,9,opt,name=attempt" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,12 +233,12 @@ func (x *Span) GetAttempt() uint32 {
 type SpanBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node that made the records. Empty for the coordinator, whose records have no shard.
-	Node ids.Node `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Node ids.Node `protobuf:"bytes,1,opt,name=node" json:"node,omitempty"`
 	// The number of earlier records of the shard.
-	FirstSequence uint64  `protobuf:"varint,2,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
-	Spans         []*Span `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
+	FirstSequence uint64  `protobuf:"varint,2,opt,name=first_sequence,json=firstSequence" json:"first_sequence,omitempty"`
+	Spans         []*Span `protobuf:"bytes,3,rep,name=spans" json:"spans,omitempty"`
 	// The coordinator sets it.
-	Shard         uint32 `protobuf:"varint,4,opt,name=shard,proto3" json:"shard,omitempty"`
+	Shard         uint32 `protobuf:"varint,4,opt,name=shard" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,8 +303,8 @@ func (x *SpanBatch) GetShard() uint32 {
 
 type TraceSegment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	Batches       []*SpanBatch           `protobuf:"bytes,2,rep,name=batches,proto3" json:"batches,omitempty"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion" json:"format_version,omitempty"`
+	Batches       []*SpanBatch           `protobuf:"bytes,2,rep,name=batches" json:"batches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,7 +391,7 @@ const file_allstop_v1_trace_proto_rawDesc = "" +
 	"\x10SPAN_KIND_WAKEUP\x10\n" +
 	"\x12\x17\n" +
 	"\x13SPAN_KIND_NODE_LOSS\x10\v\x12\x1a\n" +
-	"\x16SPAN_KIND_REGENERATION\x10\fB\x1aZ\x18allstop/internal/base/pbb\x06proto3"
+	"\x16SPAN_KIND_REGENERATION\x10\fB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_trace_proto_rawDescOnce sync.Once

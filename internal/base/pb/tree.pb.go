@@ -27,15 +27,15 @@ const (
 type TreeManifest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1.
-	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion" json:"format_version,omitempty"`
 	// Absolute, clean and disjoint directories. Only the first layer has them.
-	Roots []string `protobuf:"bytes,2,rep,name=roots,proto3" json:"roots,omitempty"`
+	Roots []string `protobuf:"bytes,2,rep,name=roots" json:"roots,omitempty"`
 	// Applied in order. Each implies its parent directories.
-	Entries []*TreeEntry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*TreeEntry `protobuf:"bytes,3,rep,name=entries" json:"entries,omitempty"`
 	// The previous layer; absent in the first one.
-	Parent *ArtifactRef `protobuf:"bytes,4,opt,name=parent,proto3" json:"parent,omitempty"`
+	Parent *ArtifactRef `protobuf:"bytes,4,opt,name=parent" json:"parent,omitempty"`
 	// Each holds the content of several small files that are not executable. Only the first layer has them.
-	Packs         []*ArtifactRef `protobuf:"bytes,5,rep,name=packs,proto3" json:"packs,omitempty"`
+	Packs         []*ArtifactRef `protobuf:"bytes,5,rep,name=packs" json:"packs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,15 +109,15 @@ func (x *TreeManifest) GetPacks() []*ArtifactRef {
 type AccessList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Files, links and directories that it opened, executed or examined.
-	Found []string `protobuf:"bytes,1,rep,name=found,proto3" json:"found,omitempty"`
+	Found []string `protobuf:"bytes,1,rep,name=found" json:"found,omitempty"`
 	// Directories whose entries it listed.
-	Listed []string `protobuf:"bytes,2,rep,name=listed,proto3" json:"listed,omitempty"`
+	Listed []string `protobuf:"bytes,2,rep,name=listed" json:"listed,omitempty"`
 	// Lookups that failed.
-	Missing []string `protobuf:"bytes,3,rep,name=missing,proto3" json:"missing,omitempty"`
+	Missing []string `protobuf:"bytes,3,rep,name=missing" json:"missing,omitempty"`
 	// Files that only made a lookup fail, because they are not directories.
-	NonDirectories []string `protobuf:"bytes,4,rep,name=non_directories,json=nonDirectories,proto3" json:"non_directories,omitempty"`
+	NonDirectories []string `protobuf:"bytes,4,rep,name=non_directories,json=nonDirectories" json:"non_directories,omitempty"`
 	// Absent paths in the tree that it tried to create, write or remove.
-	AbsentTargets []string `protobuf:"bytes,6,rep,name=absent_targets,json=absentTargets,proto3" json:"absent_targets,omitempty"`
+	AbsentTargets []string `protobuf:"bytes,6,rep,name=absent_targets,json=absentTargets" json:"absent_targets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,7 +205,7 @@ const file_allstop_v1_tree_proto_rawDesc = "" +
 	"\x06listed\x18\x02 \x03(\tR\x06listed\x12\x18\n" +
 	"\amissing\x18\x03 \x03(\tR\amissing\x12'\n" +
 	"\x0fnon_directories\x18\x04 \x03(\tR\x0enonDirectories\x12%\n" +
-	"\x0eabsent_targets\x18\x06 \x03(\tR\rabsentTargetsJ\x04\b\x05\x10\x06J\x04\b\a\x10\bJ\x04\b\b\x10\tB\x1aZ\x18allstop/internal/base/pbb\x06proto3"
+	"\x0eabsent_targets\x18\x06 \x03(\tR\rabsentTargetsJ\x04\b\x05\x10\x06J\x04\b\a\x10\bJ\x04\b\b\x10\tB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_tree_proto_rawDescOnce sync.Once

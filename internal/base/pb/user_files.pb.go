@@ -142,28 +142,28 @@ func (FileQueryKind) EnumDescriptor() ([]byte, []int) {
 type FileFact struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The client assigns it. It is 0 for an absent path and for "/".
-	Id          uint32   `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Path        string   `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	Kind        FileKind `protobuf:"varint,3,opt,name=kind,proto3,enum=allstop.v1.FileKind" json:"kind,omitempty"`
-	Permissions uint32   `protobuf:"varint,4,opt,name=permissions,proto3" json:"permissions,omitempty"`
+	Id          uint32   `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
+	Path        string   `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`
+	Kind        FileKind `protobuf:"varint,3,opt,name=kind,enum=allstop.v1.FileKind" json:"kind,omitempty"`
+	Permissions uint32   `protobuf:"varint,4,opt,name=permissions" json:"permissions,omitempty"`
 	// The next three describe a regular file.
-	Size       int64 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
-	ModifiedNs int64 `protobuf:"varint,6,opt,name=modified_ns,json=modifiedNs,proto3" json:"modified_ns,omitempty"`
+	Size       int64 `protobuf:"varint,5,opt,name=size" json:"size,omitempty"`
+	ModifiedNs int64 `protobuf:"varint,6,opt,name=modified_ns,json=modifiedNs" json:"modified_ns,omitempty"`
 	// Identifies the content, and shows that the build's owner has it. See package facts.
-	Proof []byte `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof []byte `protobuf:"bytes,8,opt,name=proof" json:"proof,omitempty"`
 	// The target of a link, or why the path is withheld.
-	Text string `protobuf:"bytes,9,opt,name=text,proto3" json:"text,omitempty"`
+	Text string `protobuf:"bytes,9,opt,name=text" json:"text,omitempty"`
 	// Those of a listing, by ascending name.
-	Entries []*DirectoryEntry `protobuf:"bytes,10,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*DirectoryEntry `protobuf:"bytes,10,rep,name=entries" json:"entries,omitempty"`
 	// If set, this artifact has the content at artifact_offset.
-	Artifact       *ArtifactRef `protobuf:"bytes,11,opt,name=artifact,proto3" json:"artifact,omitempty"`
-	ArtifactOffset uint32       `protobuf:"varint,12,opt,name=artifact_offset,json=artifactOffset,proto3" json:"artifact_offset,omitempty"`
+	Artifact       *ArtifactRef `protobuf:"bytes,11,opt,name=artifact" json:"artifact,omitempty"`
+	ArtifactOffset uint32       `protobuf:"varint,12,opt,name=artifact_offset,json=artifactOffset" json:"artifact_offset,omitempty"`
 	// If set, the content itself.
-	Content []byte `protobuf:"bytes,13,opt,name=content,proto3,oneof" json:"content,omitempty"`
+	Content []byte `protobuf:"bytes,13,opt,name=content" json:"content,omitempty"`
 	// The next two describe a change. is_update is set if the command has read the path or appended to it before it replaced it.
-	IsUpdate bool `protobuf:"varint,14,opt,name=is_update,json=isUpdate,proto3" json:"is_update,omitempty"`
+	IsUpdate bool `protobuf:"varint,14,opt,name=is_update,json=isUpdate" json:"is_update,omitempty"`
 	// For a regular file, the number of distinct earlier modification times among the files that the command has written.
-	TimeRank      uint32 `protobuf:"varint,15,opt,name=time_rank,json=timeRank,proto3" json:"time_rank,omitempty"`
+	TimeRank      uint32 `protobuf:"varint,15,opt,name=time_rank,json=timeRank" json:"time_rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,8 +298,8 @@ func (x *FileFact) GetTimeRank() uint32 {
 
 type DirectoryEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Kind          FileKind               `protobuf:"varint,2,opt,name=kind,proto3,enum=allstop.v1.FileKind" json:"kind,omitempty"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
+	Kind          FileKind               `protobuf:"varint,2,opt,name=kind,enum=allstop.v1.FileKind" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,9 +351,9 @@ func (x *DirectoryEntry) GetKind() FileKind {
 // NameFilter lets a node predict that a name is absent from a directory, without a query.
 type NameFilter struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	Directory string                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	Directory string                 `protobuf:"bytes,1,opt,name=directory" json:"directory,omitempty"`
 	// Ascending hashes of the names that exist, or that the build is expected to create.
-	Hashes        []uint32 `protobuf:"fixed32,2,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	Hashes        []uint32 `protobuf:"fixed32,2,rep,packed,name=hashes" json:"hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -405,9 +405,9 @@ func (x *NameFilter) GetHashes() []uint32 {
 // Invalidations counts the paths whose facts have changed since the client gave them to a cache.
 type Invalidations struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Count uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Count uint32                 `protobuf:"varint,1,opt,name=count" json:"count,omitempty"`
 	// The last of those paths, oldest first.
-	RecentPaths   []string `protobuf:"bytes,2,rep,name=recent_paths,json=recentPaths,proto3" json:"recent_paths,omitempty"`
+	RecentPaths   []string `protobuf:"bytes,2,rep,name=recent_paths,json=recentPaths" json:"recent_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -460,26 +460,26 @@ func (x *Invalidations) GetRecentPaths() []string {
 type FileHints struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// GOOS/GOARCH of the client.
-	Platform string `protobuf:"bytes,1,opt,name=platform,proto3" json:"platform,omitempty"`
-	Umask    uint32 `protobuf:"varint,2,opt,name=umask,proto3" json:"umask,omitempty"`
+	Platform string `protobuf:"bytes,1,opt,name=platform" json:"platform,omitempty"`
+	Umask    uint32 `protobuf:"varint,2,opt,name=umask" json:"umask,omitempty"`
 	// They override what a node has cached, for this command alone.
-	Facts         []*FileFact    `protobuf:"bytes,3,rep,name=facts,proto3" json:"facts,omitempty"`
-	Invalidations *Invalidations `protobuf:"bytes,4,opt,name=invalidations,proto3" json:"invalidations,omitempty"`
+	Facts         []*FileFact    `protobuf:"bytes,3,rep,name=facts" json:"facts,omitempty"`
+	Invalidations *Invalidations `protobuf:"bytes,4,opt,name=invalidations" json:"invalidations,omitempty"`
 	// The disjoint directories of the project, which may differ between the users of one cache entry.
-	Roots []string `protobuf:"bytes,5,rep,name=roots,proto3" json:"roots,omitempty"`
+	Roots []string `protobuf:"bytes,5,rep,name=roots" json:"roots,omitempty"`
 	// The next four are as in userfiles.JobConfig.
-	Depfile          string   `protobuf:"bytes,6,opt,name=depfile,proto3" json:"depfile,omitempty"`
-	UsesFileTimes    bool     `protobuf:"varint,7,opt,name=uses_file_times,json=usesFileTimes,proto3" json:"uses_file_times,omitempty"`
-	IsRelocatable    bool     `protobuf:"varint,8,opt,name=is_relocatable,json=isRelocatable,proto3" json:"is_relocatable,omitempty"`
-	PreprocessorArgv []string `protobuf:"bytes,9,rep,name=preprocessor_argv,json=preprocessorArgv,proto3" json:"preprocessor_argv,omitempty"`
+	Depfile          string   `protobuf:"bytes,6,opt,name=depfile" json:"depfile,omitempty"`
+	UsesFileTimes    bool     `protobuf:"varint,7,opt,name=uses_file_times,json=usesFileTimes" json:"uses_file_times,omitempty"`
+	IsRelocatable    bool     `protobuf:"varint,8,opt,name=is_relocatable,json=isRelocatable" json:"is_relocatable,omitempty"`
+	PreprocessorArgv []string `protobuf:"bytes,9,rep,name=preprocessor_argv,json=preprocessorArgv" json:"preprocessor_argv,omitempty"`
 	// A hash of the content of the declared inputs, which selects among the entries of the cache.
-	InputHash uint64 `protobuf:"fixed64,10,opt,name=input_hash,json=inputHash,proto3" json:"input_hash,omitempty"`
+	InputHash uint64 `protobuf:"fixed64,10,opt,name=input_hash,json=inputHash" json:"input_hash,omitempty"`
 	// As in userfiles.JobConfig.
-	IsTest        bool `protobuf:"varint,20,opt,name=is_test,json=isTest,proto3" json:"is_test,omitempty"`
-	IsLookupOnly  bool `protobuf:"varint,21,opt,name=is_lookup_only,json=isLookupOnly,proto3" json:"is_lookup_only,omitempty"`
-	HasClientSlot bool `protobuf:"varint,22,opt,name=has_client_slot,json=hasClientSlot,proto3" json:"has_client_slot,omitempty"`
+	IsTest        bool `protobuf:"varint,20,opt,name=is_test,json=isTest" json:"is_test,omitempty"`
+	IsLookupOnly  bool `protobuf:"varint,21,opt,name=is_lookup_only,json=isLookupOnly" json:"is_lookup_only,omitempty"`
+	HasClientSlot bool `protobuf:"varint,22,opt,name=has_client_slot,json=hasClientSlot" json:"has_client_slot,omitempty"`
 	// That of the directory of a compilation's source, in which the compiler looks first.
-	Filters       []*NameFilter `protobuf:"bytes,11,rep,name=filters,proto3" json:"filters,omitempty"`
+	Filters       []*NameFilter `protobuf:"bytes,11,rep,name=filters" json:"filters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,20 +615,20 @@ func (x *FileHints) GetFilters() []*NameFilter {
 // FileQuery goes from a node to the coordinator, and on to the client unless the coordinator has the answer.
 type FileQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Kind  FileQueryKind          `protobuf:"varint,1,opt,name=kind,proto3,enum=allstop.v1.FileQueryKind" json:"kind,omitempty"`
-	Path  string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Kind  FileQueryKind          `protobuf:"varint,1,opt,name=kind,enum=allstop.v1.FileQueryKind" json:"kind,omitempty"`
+	Path  string                 `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`
 	// For a lookup, the relative path that the command will look up below path.
-	RemainingPath string `protobuf:"bytes,3,opt,name=remaining_path,json=remainingPath,proto3" json:"remaining_path,omitempty"`
+	RemainingPath string `protobuf:"bytes,3,opt,name=remaining_path,json=remainingPath" json:"remaining_path,omitempty"`
 	// For content, its fact, and the artifact that the node has found lost, if any.
-	FactId       uint32       `protobuf:"varint,4,opt,name=fact_id,json=factId,proto3" json:"fact_id,omitempty"`
-	LostArtifact *ArtifactRef `protobuf:"bytes,5,opt,name=lost_artifact,json=lostArtifact,proto3" json:"lost_artifact,omitempty"`
+	FactId       uint32       `protobuf:"varint,4,opt,name=fact_id,json=factId" json:"fact_id,omitempty"`
+	LostArtifact *ArtifactRef `protobuf:"bytes,5,opt,name=lost_artifact,json=lostArtifact" json:"lost_artifact,omitempty"`
 	// The newest Invalidations.count that the node knows.
-	InvalidationCount uint32 `protobuf:"varint,6,opt,name=invalidation_count,json=invalidationCount,proto3" json:"invalidation_count,omitempty"`
+	InvalidationCount uint32 `protobuf:"varint,6,opt,name=invalidation_count,json=invalidationCount" json:"invalidation_count,omitempty"`
 	// From the last FileAnswerBatch that the node has received.
-	LogId     uint64 `protobuf:"fixed64,7,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
-	LogLength uint32 `protobuf:"varint,8,opt,name=log_length,json=logLength,proto3" json:"log_length,omitempty"`
+	LogId     uint64 `protobuf:"fixed64,7,opt,name=log_id,json=logId" json:"log_id,omitempty"`
+	LogLength uint32 `protobuf:"varint,8,opt,name=log_length,json=logLength" json:"log_length,omitempty"`
 	// Set for the content of a declared input, which other commands are unlikely to need.
-	IsPrivate     bool `protobuf:"varint,9,opt,name=is_private,json=isPrivate,proto3" json:"is_private,omitempty"`
+	IsPrivate     bool `protobuf:"varint,9,opt,name=is_private,json=isPrivate" json:"is_private,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -730,9 +730,9 @@ func (x *FileQuery) GetIsPrivate() bool {
 // that the client does not have is empty.
 type FileAnswer struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
-	Facts             []*FileFact            `protobuf:"bytes,1,rep,name=facts,proto3" json:"facts,omitempty"`
-	Filters           []*NameFilter          `protobuf:"bytes,2,rep,name=filters,proto3" json:"filters,omitempty"`
-	InvalidationCount uint32                 `protobuf:"varint,3,opt,name=invalidation_count,json=invalidationCount,proto3" json:"invalidation_count,omitempty"`
+	Facts             []*FileFact            `protobuf:"bytes,1,rep,name=facts" json:"facts,omitempty"`
+	Filters           []*NameFilter          `protobuf:"bytes,2,rep,name=filters" json:"filters,omitempty"`
+	InvalidationCount uint32                 `protobuf:"varint,3,opt,name=invalidation_count,json=invalidationCount" json:"invalidation_count,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -792,9 +792,9 @@ func (x *FileAnswer) GetInvalidationCount() uint32 {
 type FileAnswerBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Compressed FileAnswers: the logged ones that the node lacks, and last the one to its query.
-	Answers       [][]byte `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
-	LogId         uint64   `protobuf:"fixed64,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
-	LogLength     uint32   `protobuf:"varint,3,opt,name=log_length,json=logLength,proto3" json:"log_length,omitempty"`
+	Answers       [][]byte `protobuf:"bytes,1,rep,name=answers" json:"answers,omitempty"`
+	LogId         uint64   `protobuf:"fixed64,2,opt,name=log_id,json=logId" json:"log_id,omitempty"`
+	LogLength     uint32   `protobuf:"varint,3,opt,name=log_length,json=logLength" json:"log_length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -854,19 +854,19 @@ func (x *FileAnswerBatch) GetLogLength() uint32 {
 type FileReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If not empty, why the command cannot run on a node.
-	FallbackReason string `protobuf:"bytes,1,opt,name=fallback_reason,json=fallbackReason,proto3" json:"fallback_reason,omitempty"`
+	FallbackReason string `protobuf:"bytes,1,opt,name=fallback_reason,json=fallbackReason" json:"fallback_reason,omitempty"`
 	// If not empty, an input whose content neither the pool nor the client had.
-	LostPath string   `protobuf:"bytes,2,opt,name=lost_path,json=lostPath,proto3" json:"lost_path,omitempty"`
-	FactIds  []uint32 `protobuf:"varint,3,rep,packed,name=fact_ids,json=factIds,proto3" json:"fact_ids,omitempty"`
+	LostPath string   `protobuf:"bytes,2,opt,name=lost_path,json=lostPath" json:"lost_path,omitempty"`
+	FactIds  []uint32 `protobuf:"varint,3,rep,packed,name=fact_ids,json=factIds" json:"fact_ids,omitempty"`
 	// The absent paths that it looked up: the id of a directory's fact, and in parallel a name in that directory.
 	// A name ends with a slash if the command has only looked below it, so that a regular file is as good as nothing.
-	MissedDirectoryIds []uint32 `protobuf:"varint,4,rep,packed,name=missed_directory_ids,json=missedDirectoryIds,proto3" json:"missed_directory_ids,omitempty"`
-	MissedNames        []string `protobuf:"bytes,5,rep,name=missed_names,json=missedNames,proto3" json:"missed_names,omitempty"`
+	MissedDirectoryIds []uint32 `protobuf:"varint,4,rep,packed,name=missed_directory_ids,json=missedDirectoryIds" json:"missed_directory_ids,omitempty"`
+	MissedNames        []string `protobuf:"bytes,5,rep,name=missed_names,json=missedNames" json:"missed_names,omitempty"`
 	// What it has written or removed, parents first. A regular file has an artifact, except for the depfile, which has content.
-	Changes []*FileFact `protobuf:"bytes,6,rep,name=changes,proto3" json:"changes,omitempty"`
+	Changes []*FileFact `protobuf:"bytes,6,rep,name=changes" json:"changes,omitempty"`
 	// Set if a signal has ended the command, and if it has opened a network socket.
-	IsSignaled    bool `protobuf:"varint,20,opt,name=is_signaled,json=isSignaled,proto3" json:"is_signaled,omitempty"`
-	UsedNetwork   bool `protobuf:"varint,21,opt,name=used_network,json=usedNetwork,proto3" json:"used_network,omitempty"`
+	IsSignaled    bool `protobuf:"varint,20,opt,name=is_signaled,json=isSignaled" json:"is_signaled,omitempty"`
+	UsedNetwork   bool `protobuf:"varint,21,opt,name=used_network,json=usedNetwork" json:"used_network,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -961,12 +961,12 @@ func (x *FileReport) GetUsedNetwork() bool {
 type FileState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1.
-	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion" json:"format_version,omitempty"`
 	// Whose proofs these are.
-	User  string        `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
-	Files []*HashedFile `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
+	User  string        `protobuf:"bytes,2,opt,name=user" json:"user,omitempty"`
+	Files []*HashedFile `protobuf:"bytes,3,rep,name=files" json:"files,omitempty"`
 	// The paths that nodes have asked for, newest first.
-	QueriedPaths  []string `protobuf:"bytes,4,rep,name=queried_paths,json=queriedPaths,proto3" json:"queried_paths,omitempty"`
+	QueriedPaths  []string `protobuf:"bytes,4,rep,name=queried_paths,json=queriedPaths" json:"queried_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1032,14 +1032,14 @@ func (x *FileState) GetQueriedPaths() []string {
 // HashedFile describes the content that a regular file has while its status stays the same.
 type HashedFile struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
-	Path       string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	Device     uint64                 `protobuf:"varint,2,opt,name=device,proto3" json:"device,omitempty"`
-	Inode      uint64                 `protobuf:"varint,3,opt,name=inode,proto3" json:"inode,omitempty"`
-	ModifiedNs int64                  `protobuf:"varint,4,opt,name=modified_ns,json=modifiedNs,proto3" json:"modified_ns,omitempty"`
-	ChangedNs  int64                  `protobuf:"varint,5,opt,name=changed_ns,json=changedNs,proto3" json:"changed_ns,omitempty"`
-	Proof      []byte                 `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
+	Path       string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
+	Device     uint64                 `protobuf:"varint,2,opt,name=device" json:"device,omitempty"`
+	Inode      uint64                 `protobuf:"varint,3,opt,name=inode" json:"inode,omitempty"`
+	ModifiedNs int64                  `protobuf:"varint,4,opt,name=modified_ns,json=modifiedNs" json:"modified_ns,omitempty"`
+	ChangedNs  int64                  `protobuf:"varint,5,opt,name=changed_ns,json=changedNs" json:"changed_ns,omitempty"`
+	Proof      []byte                 `protobuf:"bytes,6,opt,name=proof" json:"proof,omitempty"`
 	// Its digest and size, and where the pool last had a copy.
-	Artifact      *ArtifactRef `protobuf:"bytes,7,opt,name=artifact,proto3" json:"artifact,omitempty"`
+	Artifact      *ArtifactRef `protobuf:"bytes,7,opt,name=artifact" json:"artifact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1128,7 +1128,7 @@ var File_allstop_v1_user_files_proto protoreflect.FileDescriptor
 const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\n" +
 	"\x1ballstop/v1/user_files.proto\x12\n" +
-	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\xd2\x03\n" +
+	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\xc8\x03\n" +
 	"\bFileFact\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12(\n" +
@@ -1142,12 +1142,10 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\aentries\x18\n" +
 	" \x03(\v2\x1a.allstop.v1.DirectoryEntryR\aentries\x123\n" +
 	"\bartifact\x18\v \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12'\n" +
-	"\x0fartifact_offset\x18\f \x01(\rR\x0eartifactOffset\x12\x1d\n" +
-	"\acontent\x18\r \x01(\fH\x00R\acontent\x88\x01\x01\x12\x1b\n" +
+	"\x0fartifact_offset\x18\f \x01(\rR\x0eartifactOffset\x12\x1f\n" +
+	"\acontent\x18\r \x01(\fB\x05\xaa\x01\x02\b\x01R\acontent\x12\x1b\n" +
 	"\tis_update\x18\x0e \x01(\bR\bisUpdate\x12\x1b\n" +
-	"\ttime_rank\x18\x0f \x01(\rR\btimeRankB\n" +
-	"\n" +
-	"\b_content\"N\n" +
+	"\ttime_rank\x18\x0f \x01(\rR\btimeRank\"N\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.allstop.v1.FileKindR\x04kind\"B\n" +
@@ -1235,7 +1233,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x1bFILE_QUERY_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16FILE_QUERY_KIND_LOOKUP\x10\x01\x12\x1b\n" +
 	"\x17FILE_QUERY_KIND_LISTING\x10\x02\x12\x1b\n" +
-	"\x17FILE_QUERY_KIND_CONTENT\x10\x03B\x1aZ\x18allstop/internal/base/pbb\x06proto3"
+	"\x17FILE_QUERY_KIND_CONTENT\x10\x03B!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_user_files_proto_rawDescOnce sync.Once
@@ -1295,7 +1293,6 @@ func file_allstop_v1_user_files_proto_init() {
 		return
 	}
 	file_allstop_v1_interpreter_proto_init()
-	file_allstop_v1_user_files_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"allstop/internal/base/pb"
 	"allstop/internal/language/ninja"
 )
@@ -24,7 +26,7 @@ import (
 // parseStateV1 returns nil unless content is an encoded pb.NinjaStateV1 followed by its CRC-32.
 func parseStateV1(content []byte) *pb.NinjaStateV1 {
 	size, previous := len(content)-crc32.Size, &pb.NinjaStateV1{}
-	if size < 0 || crc32.ChecksumIEEE(content[:size]) != binary.LittleEndian.Uint32(content[size:]) || previous.UnmarshalVT(content[:size]) != nil || previous.FormatVersion != 1 {
+	if size < 0 || crc32.ChecksumIEEE(content[:size]) != binary.LittleEndian.Uint32(content[size:]) || proto.Unmarshal(content[:size], previous) != nil || previous.FormatVersion != 1 {
 		return nil
 	}
 	return previous

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/s2"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
@@ -58,9 +59,9 @@ func (a *Agent) confirmStop(s sender, ordered *stop, receiveTime time.Time) {
 
 // encodeDump leaves out the native stacks of the last commands, as far as limits.ClientDumpSize requires.
 func encodeDump(dump *pb.NodeDump) *pb.StoredPart {
-	for size := dump.SizeVT(); size > limits.ClientDumpSize && len(dump.Commands) > 0; dump.Commands = dump.Commands[:len(dump.Commands)-1] {
+	for size := proto.Size(dump); size > limits.ClientDumpSize && len(dump.Commands) > 0; dump.Commands = dump.Commands[:len(dump.Commands)-1] {
 		size -= dump.Commands[len(dump.Commands)-1].SizeVT()
 	}
-	encoded, _ := dump.MarshalVT() // The generated encoder has no failure path.
+	encoded, _ := proto.Marshal(dump) // It fails only for required fields and validated strings, and no schema has either.
 	return &pb.StoredPart{Content: s2.Encode(nil, encoded)}
 }

@@ -88,7 +88,7 @@ func saveFailure(directory string, failed *command.Command, process command.Proc
 		}
 		saved.Pids = append(saved.Pids, uint32(core.PID))
 	}
-	encoded, err := saved.MarshalVT()
+	encoded, err := proto.Marshal(saved)
 	return cmp.Or(err, os.WriteFile(filepath.Join(directory, savedFailureName), encoded, 0o600))
 }
 
@@ -110,7 +110,7 @@ func findSavedFailure(keyDigest []byte, thread uint32) *savedFailure {
 	directory, err := getFailuresDirectory()
 	saved := &savedFailure{&pb.SavedFailure{}, getFailurePath(directory, keyDigest, thread)}
 	encoded, readErr := os.ReadFile(filepath.Join(saved.directory, savedFailureName))
-	if cmp.Or(err, readErr, saved.UnmarshalVT(encoded)) != nil || saved.FormatVersion != savedFailureVersion {
+	if cmp.Or(err, readErr, proto.Unmarshal(encoded, saved)) != nil || saved.FormatVersion != savedFailureVersion {
 		return nil
 	}
 	return saved

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/base/pb"
 )
@@ -48,7 +49,7 @@ func (n *Node) applyEntry(entry *raftpb.Entry) error {
 
 func (n *Node) applyBatch(entry *raftpb.Entry) error {
 	batch := &pb.RaftBatch{}
-	if err := batch.UnmarshalVT(entry.Data); err != nil {
+	if err := proto.Unmarshal(entry.Data, batch); err != nil {
 		return err
 	}
 	if compareBatchIDs(batch.Id, n.applied.batches[batch.Member]) <= 0 {
@@ -71,7 +72,7 @@ func (n *Node) applyBatch(entry *raftpb.Entry) error {
 
 func (n *Node) restoreSnapshot(snapshot *raftpb.Snapshot) error {
 	metadata, content := snapshot.GetMetadata(), &pb.RaftSnapshot{}
-	if err := content.UnmarshalVT(snapshot.Data); err != nil {
+	if err := proto.Unmarshal(snapshot.Data, content); err != nil {
 		return fmt.Errorf("decode snapshot %d: %w", metadata.GetIndex(), err)
 	}
 	if err := n.config.StateMachine.RestoreSnapshot(content.State); err != nil {
@@ -97,7 +98,7 @@ func (n *Node) encodeSnapshot(configuration *pb.RaftConfiguration) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
-	return (&pb.RaftSnapshot{Configuration: configuration, AppliedBatches: n.applied.batches, State: state}).MarshalVT()
+	return proto.Marshal(&pb.RaftSnapshot{Configuration: configuration, AppliedBatches: n.applied.batches, State: state})
 }
 
 // compactLog replaces the applied entries with a snapshot once they are many or large. It also does

@@ -109,7 +109,7 @@ func (n *Node) proposeMemberChange(ctx context.Context, status *Status, change *
 		next.Members = append(next.Members, change.member)
 	}
 	slices.SortFunc(next.Members, func(first, second *pb.RaftMember) int { return cmp.Compare(first.Name, second.Name) })
-	data, err := next.MarshalVT()
+	data, err := proto.Marshal(next)
 	if err != nil {
 		return err
 	}
@@ -123,7 +123,7 @@ func (n *Node) applyConfigurationChange(entry *raftpb.Entry) error {
 	if err := proto.Unmarshal(entry.Data, confChange); err != nil {
 		return err
 	}
-	if err := change.UnmarshalVT(confChange.Context); err != nil {
+	if err := proto.Unmarshal(confChange.Context, change); err != nil {
 		return err
 	}
 	if change.PreviousIndex != n.applied.configuration.Index {

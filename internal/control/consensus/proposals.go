@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/base/pb"
 )
@@ -60,7 +61,7 @@ func (n *Node) sendProposals() {
 		batch.Commands = append(batch.Commands, proposal.command)
 	}
 	queue.sentTerm, queue.sentTick = status.GetTerm(), n.tickCount
-	if data, err := batch.MarshalVT(); err == nil {
+	if data, err := proto.Marshal(batch); err == nil {
 		_ = n.raft.Propose(data) // A dropped batch is repeated like a lost one.
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
@@ -33,7 +34,7 @@ const (
 // applyCommand returns the result of command once this controller has applied it, or its refusal.
 func (c *controller) applyCommand(ctx context.Context, command *pb.PoolCommand) (poolstate.Result, error) {
 	command.TimeUnixMs = time.Now().UnixMilli()
-	data, err := command.MarshalVT()
+	data, err := proto.Marshal(command)
 	if err != nil {
 		return poolstate.Result{}, err
 	}

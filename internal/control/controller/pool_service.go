@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
@@ -52,7 +53,7 @@ func (s *poolService) checkSubmission(ctx context.Context, user identity.Identit
 	if len(request.Program.GetModules()) == 0 {
 		return status.Error(codes.InvalidArgument, "the program has no modules")
 	}
-	if size := request.SizeVT(); size > limits.SubmissionSize {
+	if size := proto.Size(request); size > limits.SubmissionSize {
 		return status.Errorf(codes.InvalidArgument, "the program and its parameters have %d bytes, and the limit is %d", size, limits.SubmissionSize)
 	}
 	if request.Program.Workspace == nil {

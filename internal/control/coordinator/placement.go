@@ -9,6 +9,8 @@ import (
 	"math"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"allstop/internal/base/ids"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
@@ -121,7 +123,7 @@ func (p *placer) commitPlan(ctx context.Context, plan *plan) error {
 	if p.lastThreadID > p.threadIDLimit {
 		update.ThreadIdLimit = uint32(p.lastThreadID + threadIDBlockSize)
 	}
-	if update.SizeVT() == 0 {
+	if proto.Size(update) == 0 {
 		return nil
 	}
 	if err := p.c.updateBuild(ctx, update); err != nil {

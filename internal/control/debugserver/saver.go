@@ -6,6 +6,8 @@ import (
 	"maps"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/base/wakeup"
@@ -37,7 +39,7 @@ type saver struct {
 func loadState(record *pb.BuildRecord) (*pb.DebugState, error) {
 	state := &pb.DebugState{}
 	if len(record.DebugState) > 0 {
-		if err := state.UnmarshalVT(record.DebugState); err != nil {
+		if err := proto.Unmarshal(record.DebugState, state); err != nil {
 			return nil, fmt.Errorf("the build's debug state is corrupt: %w", err)
 		}
 		if state.FormatVersion != stateFormatVersion || state.Epoch == nil {
@@ -88,7 +90,7 @@ func (s *Server) RunStateSaver(ctx context.Context, updateBuild func(context.Con
 		if computeState == nil || ctx.Err() != nil {
 			continue
 		}
-		encoded, _ := computeState().MarshalVT() // The generated encoder has no failure path.
+		encoded, _ := proto.Marshal(computeState()) // It fails only for required fields and validated strings, and no schema has either.
 		if err := updateBuild(ctx, &pb.BuildUpdate{EpochLimit: epochLimit, DebugState: encoded}); err != nil {
 			return err
 		}

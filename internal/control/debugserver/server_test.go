@@ -331,7 +331,7 @@ func TestUnknownStateFormatIsRefused(t *testing.T) {
 	runTest(t, nil, func(t *testing.T, h *harness) {
 		h.pauseBuild()
 		time.Sleep(time.Second)
-		h.modifyState(func() { h.record.DebugState, _ = (&pb.DebugState{FormatVersion: 2}).MarshalVT() })
+		h.modifyState(func() { h.record.DebugState, _ = proto.Marshal(&pb.DebugState{FormatVersion: 2}) })
 		h.startNextTerm()
 		require.ErrorContains(t, h.server.Resume(t.Context(), "ada", &pb.ResumeRequest{}), "format version 2")
 		require.Contains(t, h.getState().WaitingReason, "format version 2")

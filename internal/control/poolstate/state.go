@@ -81,7 +81,7 @@ func (s *State) GetChanges() <-chan struct{} {
 // version of the program does not know.
 func (s *State) ApplyCommand(index uint64, data []byte) (any, error) {
 	command := &pb.PoolCommand{}
-	if err := command.UnmarshalVT(data); err != nil {
+	if err := proto.Unmarshal(data, command); err != nil {
 		return nil, fmt.Errorf("decode pool command: %w", err)
 	}
 	defer s.changed.NotifyReceiver()
@@ -196,7 +196,7 @@ func (s *State) ListAuditRecords(build ids.Build) []*pb.AuditRecord {
 func (s *State) EncodeSnapshot() ([]byte, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return (&pb.PoolSnapshot{
+	return proto.Marshal(&pb.PoolSnapshot{
 		FormatVersion:    snapshotFormatVersion,
 		ViewIndex:        s.viewIndex,
 		LastBuild:        s.lastBuild,
@@ -206,13 +206,13 @@ func (s *State) EncodeSnapshot() ([]byte, error) {
 		Builds:           listValues(s.builds),
 		Revocations:      s.revocations,
 		AuditRecords:     s.auditRecords,
-	}).MarshalVT()
+	})
 }
 
 // RestoreSnapshot replaces the state with the result of EncodeSnapshot.
 func (s *State) RestoreSnapshot(data []byte) error {
 	snapshot := &pb.PoolSnapshot{}
-	if err := snapshot.UnmarshalVT(data); err != nil {
+	if err := proto.Unmarshal(data, snapshot); err != nil {
 		return fmt.Errorf("decode pool snapshot: %w", err)
 	}
 	if snapshot.FormatVersion != snapshotFormatVersion {

@@ -27,7 +27,7 @@ func newTestState(t require.TestingT) *testState {
 func (s *testState) applyCommand(command *pb.PoolCommand) Result {
 	s.index++
 	command.TimeUnixMs = int64(s.index)
-	data, err := command.MarshalVT()
+	data, err := proto.Marshal(command)
 	require.NoError(s.t, err)
 	result, err := s.ApplyCommand(s.index, data)
 	require.NoError(s.t, err)
@@ -42,7 +42,7 @@ func (s *testState) encodeSnapshot() []byte {
 
 func (s *testState) decodeSnapshot() *pb.PoolSnapshot {
 	snapshot := &pb.PoolSnapshot{}
-	require.NoError(s.t, snapshot.UnmarshalVT(s.encodeSnapshot()))
+	require.NoError(s.t, proto.Unmarshal(s.encodeSnapshot(), snapshot))
 	return snapshot
 }
 
@@ -221,7 +221,7 @@ func TestNodeKeepsDrainingFlagAndIsRemovedOnlyWhenUnused(t *testing.T) {
 func TestUnknownFormatsAreRefused(t *testing.T) {
 	_, err := New().ApplyCommand(1, nil)
 	require.ErrorContains(t, err, "unknown pool command")
-	data, err := (&pb.PoolSnapshot{FormatVersion: 2}).MarshalVT()
+	data, err := proto.Marshal(&pb.PoolSnapshot{FormatVersion: 2})
 	require.NoError(t, err)
 	require.ErrorContains(t, New().RestoreSnapshot(data), "format version 2, but this program reads version 1")
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
@@ -33,7 +34,7 @@ func decodeContent(source io.Reader, compressedSize uint64, content *pb.Dump) er
 		}
 		// A later format version, which follows the other fields, can have more of them.
 		if number, _ := protowire.DecodeTag(tag); knownFields.ByNumber(number) != nil {
-			if err := content.UnmarshalVT(field); err != nil {
+			if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(field, content); err != nil {
 				return err
 			}
 		}

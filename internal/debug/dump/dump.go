@@ -9,6 +9,7 @@ import (
 	"fmt"
 
 	"github.com/klauspost/compress/s2"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/base/pb"
 	"allstop/internal/debug/replay"
@@ -95,7 +96,7 @@ func DecodeNodeDump(ctx context.Context, part *pb.StoredPart, readArtifact repla
 		return nil, err
 	}
 	decoded := &pb.NodeDump{}
-	return decoded, decoded.UnmarshalVT(encoded)
+	return decoded, proto.Unmarshal(encoded, decoded)
 }
 
 // AddNodeDumps appends the recordings and commands of parts, whose elements may be nil, to content.

@@ -10,6 +10,8 @@ import (
 	"io/fs"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"allstop/internal/base/durablefile"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
@@ -33,8 +35,8 @@ func (d *Dump) WriteFile(ctx context.Context, path string, otherArtifacts ...*pb
 	return durablefile.ReplaceFileWith(path, 0o600, func(file io.Writer) error {
 		w := &fileWriter{dump: d, archive: zip.NewWriter(file), isWritten: map[string]bool{}}
 		// Concatenation merges messages, which avoids a copy of the content.
-		encoded, err := d.Content.MarshalVT()
-		version, _ := (&pb.Dump{FormatVersion: fileVersion}).MarshalVT()
+		encoded, err := proto.Marshal(d.Content)
+		version, _ := proto.Marshal(&pb.Dump{FormatVersion: fileVersion})
 		if encoded = append(encoded, version...); len(encoded) > maxContentSize {
 			err = fmt.Errorf("the threads and messages have %d bytes, which exceeds the limit of %d", len(encoded), maxContentSize)
 		}

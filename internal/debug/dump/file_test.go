@@ -68,7 +68,7 @@ func TestForeignContentIsRefused(t *testing.T) {
 	} {
 		content, path := newContent(t), filepath.Join(t.TempDir(), "dump")
 		change(content)
-		encoded, err := content.MarshalVT()
+		encoded, err := proto.Marshal(content)
 		require.NoError(t, err)
 		var file bytes.Buffer
 		w := &fileWriter{archive: zip.NewWriter(&file), isWritten: map[string]bool{}}
@@ -103,7 +103,7 @@ func writeExpandingFile(t *testing.T, name string, prefix, pattern []byte, size 
 
 func TestExpandingEntryIsRefusedEarly(t *testing.T) {
 	const size = 1536 << 20
-	valid, err := newContent(t).MarshalVT()
+	valid, err := proto.Marshal(newContent(t))
 	require.NoError(t, err)
 	const threadsTag, versionTag = 6<<3 | 2, 1 << 3
 	hugeRecording := protowire.AppendVarint(append(slices.Clone(valid), threadsTag), size)

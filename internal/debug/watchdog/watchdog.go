@@ -15,6 +15,8 @@ import (
 	"os/exec"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/client"
@@ -75,7 +77,7 @@ func (w *watchdog) updateTasks(change func(*tasks)) {
 
 func (w *watchdog) recordCleanup(cleanup client.Cleanup) {
 	w.updateTasks(func(t *tasks) {
-		t.Submission, _ = cleanup.Submission.MarshalVT() // The generated encoder has no failure path.
+		t.Submission, _ = proto.Marshal(cleanup.Submission) // It fails only for required fields and validated strings, and no schema has either.
 		t.Build, t.Detach = cleanup.Build, cleanup.Detach
 	})
 }
@@ -120,7 +122,7 @@ func releaseBuild(ctx context.Context, last tasks) error {
 	// The client's request may still be in flight. Only its repetition is certain to name the build.
 	if last.Submission != nil {
 		request := &pb.SubmitBuildRequest{}
-		if err := request.UnmarshalVT(last.Submission); err != nil {
+		if err := proto.Unmarshal(last.Submission, request); err != nil {
 			return err
 		}
 		status, err := pool.SendSubmission(ctx, request)

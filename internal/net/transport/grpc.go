@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"slices"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/net/identity"
 )
@@ -102,7 +102,8 @@ type callerInfo struct {
 
 func (callerInfo) AuthType() string { return "allstop" }
 
-// messageCodec encodes with the methods that vtprotobuf generates, into pooled buffers.
+// messageCodec encodes into pooled buffers with the methods that vtprotobuf generates for the services in buf.gen.yaml.
+// The protobuf runtime encodes the messages of the other services.
 type messageCodec struct{}
 
 func (messageCodec) Name() string { return "proto" }
@@ -110,7 +111,8 @@ func (messageCodec) Name() string { return "proto" }
 func (messageCodec) Marshal(value any) (mem.BufferSlice, error) {
 	message, isMessage := value.(Message)
 	if !isMessage {
-		return nil, fmt.Errorf("type %T has no vtprotobuf encoder", value)
+		encoded, err := proto.Marshal(value.(proto.Message))
+		return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
 	}
 	buffer := codecBuffers.Get(message.SizeVT())
 	if _, err := message.MarshalToSizedBufferVT(*buffer); err != nil {
@@ -121,11 +123,10 @@ func (messageCodec) Marshal(value any) (mem.BufferSlice, error) {
 }
 
 func (messageCodec) Unmarshal(data mem.BufferSlice, value any) error {
-	message, isMessage := value.(DecodableMessage)
-	if !isMessage {
-		return fmt.Errorf("type %T has no vtprotobuf decoder", value)
-	}
 	buffer := data.MaterializeToBuffer(&codecBuffers)
 	defer buffer.Free()
-	return message.UnmarshalVT(buffer.ReadOnlyData())
+	if message, isDecodable := value.(DecodableMessage); isDecodable {
+		return message.UnmarshalVT(buffer.ReadOnlyData())
+	}
+	return proto.Unmarshal(buffer.ReadOnlyData(), value.(proto.Message))
 }

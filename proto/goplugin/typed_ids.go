@@ -1,19 +1,12 @@
-// Command typedids is a protoc plugin that runs the Go plugin named by its argument, and changes the generated fields
-// that hold builds, terms, epochs and node names to the types of package ids. Descriptors and encodings do not change.
-// A second argument is inserted into the names of the generated files, so that one plugin can run twice.
 package main
 
 import (
 	"cmp"
 	"fmt"
 	"go/format"
-	"log"
-	"os"
-	"os/exec"
 	"regexp"
 	"strings"
 
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/pluginpb"
 )
 
@@ -63,7 +56,8 @@ func rewriteDeclaration(declaration string) string {
 	return declaration
 }
 
-func rewriteFile(file *pluginpb.CodeGeneratorResponse_File) error {
+// applyIDTypes changes the generated fields that hold builds, terms, epochs and node names to the types of package ids.
+func applyIDTypes(file *pluginpb.CodeGeneratorResponse_File) error {
 	var rewritten strings.Builder
 	for declaration := range strings.SplitAfterSeq(file.GetContent(), "\n}\n") {
 		rewritten.WriteString(rewriteDeclaration(declaration))
@@ -75,39 +69,4 @@ func rewriteFile(file *pluginpb.CodeGeneratorResponse_File) error {
 	source, err := format.Source([]byte(strings.Replace(rewritten.String(), "import (\n", "import (\nids \"allstop/internal/base/ids\"\n", 1)))
 	file.Content = new(string(source))
 	return err
-}
-
-func runPlugin(name string, fileSuffixes []string) error {
-	plugin := exec.Command(name)
-	plugin.Stdin, plugin.Stderr = os.Stdin, os.Stderr
-	encoded, err := plugin.Output()
-	if err != nil {
-		return err
-	}
-	response := &pluginpb.CodeGeneratorResponse{}
-	if err := proto.Unmarshal(encoded, response); err != nil {
-		return err
-	}
-	for _, file := range response.File {
-		for _, suffix := range fileSuffixes {
-			file.Name = new(strings.Replace(file.GetName(), ".pb.go", "_"+suffix+".pb.go", 1))
-		}
-		if err := rewriteFile(file); err != nil {
-			return fmt.Errorf("rewrite %s: %w", file.GetName(), err)
-		}
-	}
-	if encoded, err = proto.Marshal(response); err != nil {
-		return err
-	}
-	_, err = os.Stdout.Write(encoded)
-	return err
-}
-
-func main() {
-	if len(os.Args) < 2 {
-		log.Fatal("usage: typedids PLUGIN [FILE_SUFFIX]")
-	}
-	if err := runPlugin(os.Args[1], os.Args[2:]); err != nil {
-		log.Fatalf("%s: %v", os.Args[1], err)
-	}
 }
