@@ -22,7 +22,7 @@ A prediction only fills the node's artifact store. Layers and dependencies still
 
 ## Gains
 
-**Siblings.** `BenchmarkColdNode` in `internal/exec/view` preprocesses files of `llvm-tblgen`, with a round trip of 3 ms, 10 ms for the first contact with each of 100 peers, and 20 MB/s.
+**Siblings.** `BenchmarkColdNode` in `internal/exec/fileview` preprocesses files of `llvm-tblgen`, with a round trip of 3 ms, 10 ms for the first contact with each of 100 peers, and 20 MB/s.
 It does not simulate the CPU time of a transfer.
 
 | On an empty node | Wait for files, before | After | Fetched before | After |

@@ -11,7 +11,7 @@ They show ratios at best, and should be repeated on an idle machine.
 
 ## Options
 
-`BenchmarkCompile` in `internal/exec/view` runs each compiler command of a real project in every variant in turn. These are 30 commands of libgit2 with gcc,
+`BenchmarkCompile` in `internal/exec/fileview` runs each compiler command of a real project in every variant in turn. These are 30 commands of libgit2 with gcc,
 in ms for each, from three concurrent runs. Commit 904e09f has the FUSE variants, which use hanwen/go-fuse. They are lower bounds: they have no sandbox, and neither record nor fetch.
 
 | Variant | ms | Records the node's files |

@@ -9,8 +9,8 @@ import (
 	"allstop/internal/base/durablefile"
 	"allstop/internal/base/pb"
 	"allstop/internal/client"
+	"allstop/internal/net/goprofile"
 	"allstop/internal/net/identity"
-	"allstop/internal/net/profile"
 )
 
 func (app *application) newProfileCommand() *cobra.Command {
@@ -35,9 +35,9 @@ kind trace, and "go tool pprof FILE" the others. heap and goroutine show one ins
 			return nil
 		}),
 	}
-	addChoiceFlag(command, "kind", &request.Profile.Kind, "what to record", profile.Kinds...)
+	addChoiceFlag(command, "kind", &request.Profile.Kind, "what to record", goprofile.Kinds...)
 	addChoiceFlag(command, "role", &request.Role, "the role of MEMBER, if a node and a controller have its name", string(identity.RoleNode), string(identity.RoleController))
-	command.Flags().Uint32Var(&request.Profile.Seconds, "seconds", 10, fmt.Sprintf("record cpu, mutex or trace for `N` seconds, at most %d", profile.MaxSeconds))
+	command.Flags().Uint32Var(&request.Profile.Seconds, "seconds", 10, fmt.Sprintf("record cpu, mutex or trace for `N` seconds, at most %d", goprofile.MaxSeconds))
 	command.Flags().StringVarP(&outputPath, "output", "o", "", "`FILE` to write")
 	markRequired(command, "output")
 	return command

@@ -28,12 +28,12 @@ import (
 	"allstop/internal/exec/actioncache"
 	"allstop/internal/exec/command"
 	"allstop/internal/exec/commanddebug"
-	"allstop/internal/exec/view"
+	"allstop/internal/exec/fileview"
 	"allstop/internal/language/interpreter/guard"
+	"allstop/internal/net/goprofile"
 	"allstop/internal/net/identity"
 	"allstop/internal/net/membership"
 	"allstop/internal/net/mesh"
-	"allstop/internal/net/profile"
 	"allstop/internal/net/transport"
 	"allstop/internal/node/executor"
 	"allstop/internal/node/health"
@@ -169,7 +169,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	defer n.runner.Close()
 	n.shared = &executor.Shared{Peers: peers}
 	cacheLimit := health.ComputeCacheLimit(config.DataDirectory)
-	n.shared.Views, err = view.OpenService(view.ServiceConfig{
+	n.shared.Views, err = fileview.OpenService(fileview.ServiceConfig{
 		Directory: filepath.Join(config.DataDirectory, "views"), Capacity: min(limits.ViewCacheSize, cacheLimit), Sandbox: n.runner.DescribeSandbox(), Artifacts: n.artifacts,
 	})
 	if err != nil {
@@ -198,7 +198,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	})
 	pb.RegisterNativeServiceServer(n.server.GetRegistrar(), n.shared.Debugger)
 	pb.RegisterRegenerationServiceServer(n.server.GetRegistrar(), n)
-	profile.RegisterService(n.server)
+	goprofile.RegisterService(n.server)
 
 	slog.Info("node started", "name", peer.Name, "address", peer.Address, "incarnation", peer.Incarnation, "slots", config.Slots)
 	group.Go(func() error { return n.server.ServeConnections(ctx) })

@@ -15,7 +15,7 @@ import (
 
 	"allstop/internal/base/pb"
 	"allstop/internal/client/userfiles"
-	"allstop/internal/exec/facts"
+	"allstop/internal/exec/userfilecache"
 )
 
 var sharedFiles = files{
@@ -176,7 +176,7 @@ func (p *project) runWithFact(script string, fact *pb.FileFact) outcome {
 }
 
 func newFileFact(t *testing.T, user, path string, content []byte) *pb.FileFact {
-	secret, size, err := facts.ComputeSecret(bytes.NewReader(content))
+	secret, size, err := userfilecache.ComputeSecret(bytes.NewReader(content))
 	require.NoError(t, err)
 	return &pb.FileFact{Path: path, Kind: pb.FileKind_FILE_KIND_REGULAR, Permissions: 0o644, Size: size, Proof: secret.ComputeProof(user), Content: content}
 }
@@ -223,7 +223,7 @@ func TestUserWithoutAnInputNeitherReadsNorPoisons(t *testing.T) {
 	require.Contains(t, mallory.runWithFact(script, forged).FallbackReason, "does not match the client's proof")
 	require.False(t, alice.requireLocalResult(script).isCached)
 
-	for _, proof := range [][]byte{digest[:20], facts.Secret(digest).ComputeProof("mallory"), newFileFact(t, "alice", path, []byte(secretHeader)).Proof} {
+	for _, proof := range [][]byte{digest[:20], userfilecache.Secret(digest).ComputeProof("mallory"), newFileFact(t, "alice", path, []byte(secretHeader)).Proof} {
 		guessed := newFileFact(t, "mallory", path, []byte(secretHeader))
 		guessed.Proof, guessed.Content, guessed.Artifact = proof, nil, &pb.ArtifactRef{Digest: digest[:], Size: guessed.Size, Node: "node-2"}
 		o := mallory.runWithFact(script, guessed)

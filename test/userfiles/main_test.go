@@ -22,7 +22,7 @@ import (
 	"allstop/internal/client/clientagent"
 	"allstop/internal/client/userfiles"
 	"allstop/internal/exec/command"
-	"allstop/internal/exec/facts"
+	"allstop/internal/exec/userfilecache"
 	"allstop/internal/store/artifact"
 	"allstop/test/harness"
 )
@@ -197,9 +197,9 @@ func (j *job) startRun() {
 	require.NoError(p, err)
 	if j.editHints != nil {
 		decoded := &pb.FileHints{}
-		require.NoError(p, facts.DecodeMessage(hints, decoded))
+		require.NoError(p, userfilecache.DecodeMessage(hints, decoded))
 		j.editHints(decoded)
-		hints = facts.EncodeMessage(decoded)
+		hints = userfilecache.EncodeMessage(decoded)
 	}
 	env, labels := starlark.NewDict(0), starlark.NewDict(0)
 	for _, entry := range p.env {

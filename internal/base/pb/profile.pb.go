@@ -86,7 +86,7 @@ func (x *MemberProfileRequest) GetProfile() *ProfileRequest {
 
 type ProfileRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One of profile.Kinds.
+	// One of goprofile.Kinds.
 	Kind string `protobuf:"bytes,1,opt,name=kind" json:"kind,omitempty"`
 	// Ignored for the kinds that show one instant.
 	Seconds       uint32 `protobuf:"varint,2,opt,name=seconds" json:"seconds,omitempty"`

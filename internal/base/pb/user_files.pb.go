@@ -149,7 +149,7 @@ type FileFact struct {
 	// The next three describe a regular file.
 	Size       int64 `protobuf:"varint,5,opt,name=size" json:"size,omitempty"`
 	ModifiedNs int64 `protobuf:"varint,6,opt,name=modified_ns,json=modifiedNs" json:"modified_ns,omitempty"`
-	// Identifies the content, and shows that the build's owner has it. See package facts.
+	// Identifies the content, and shows that the build's owner has it. See package userfilecache.
 	Proof []byte `protobuf:"bytes,8,opt,name=proof" json:"proof,omitempty"`
 	// The target of a link, or why the path is withheld.
 	Text string `protobuf:"bytes,9,opt,name=text" json:"text,omitempty"`

@@ -17,9 +17,9 @@ import (
 	"allstop/internal/base/pb"
 	"allstop/internal/base/sparse"
 	"allstop/internal/client"
+	"allstop/internal/exec/backtrace"
 	"allstop/internal/exec/command"
 	"allstop/internal/exec/commanddebug"
-	"allstop/internal/exec/native"
 )
 
 // A node keeps its failed commands for a day. The agent ends with its build, so it leaves them in the user's cache directory:
@@ -130,7 +130,7 @@ func (f *savedFailure) listDebuggerArguments(start *pb.SessionStart) ([]string, 
 		return nil, err
 	}
 	defer core.Close()
-	image, err := native.ReadCore(core)
+	image, err := backtrace.ReadCore(core)
 	if err != nil {
 		return nil, err
 	}

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"allstop/internal/base/pb"
-	"allstop/internal/exec/facts"
+	"allstop/internal/exec/userfilecache"
 )
 
 // A command looks up its files one after another, and would wait a round trip for each. An answer therefore also has the
@@ -60,7 +60,7 @@ func (s *Server) AnswerQuery(ctx context.Context, encoded []byte) ([]byte, error
 			return nil, err
 		}
 	}
-	return facts.EncodeMessage(&a.message), nil
+	return userfilecache.EncodeMessage(&a.message), nil
 }
 
 // addRememberedFacts adds what the first jobs have named, and what the nodes of earlier builds have asked for.
@@ -181,12 +181,12 @@ func (n *pathNode) createFilter(maxNameCount int) *pb.NameFilter {
 	}
 	filter := &pb.NameFilter{Directory: n.path}
 	for _, entry := range names.entries {
-		filter.Hashes = append(filter.Hashes, facts.HashName(entry.Name()))
+		filter.Hashes = append(filter.Hashes, userfilecache.HashName(entry.Name()))
 	}
 	if n.outputCount.Load() > 0 {
 		for _, child := range n.children.Range {
 			if child := child.(*pathNode); child.isExpected.Load() || child.isOutput.Load() {
-				filter.Hashes = append(filter.Hashes, facts.HashName(child.getName()))
+				filter.Hashes = append(filter.Hashes, userfilecache.HashName(child.getName()))
 			}
 		}
 	}

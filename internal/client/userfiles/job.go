@@ -13,7 +13,7 @@ import (
 
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
-	"allstop/internal/exec/facts"
+	"allstop/internal/exec/userfilecache"
 )
 
 // maxHintedNameCount bounds the filter in the hints of a job, which go into event logs.
@@ -130,7 +130,7 @@ func (j *Job) EncodeHints() ([]byte, error) {
 		}
 	}
 	hints.InputHash, hints.Invalidations = inputHash.Sum64(), s.getInvalidations()
-	encoded := facts.EncodeMessage(hints)
+	encoded := userfilecache.EncodeMessage(hints)
 	if len(encoded) > limits.ValueSize/2 {
 		return nil, fmt.Errorf("the facts about its inputs take %d bytes, which exceeds the limit of %d", len(encoded), limits.ValueSize/2)
 	}
@@ -190,7 +190,7 @@ func (v *Verification) HasChanged(path string) bool {
 // VerifyReport compares the field report of a result of run_on_user_files with the user's machine. It fails for a malformed report.
 func (j *Job) VerifyReport(encoded []byte) (*Verification, error) {
 	report := &pb.FileReport{}
-	if err := facts.DecodeMessage(encoded, report); err != nil {
+	if err := userfilecache.DecodeMessage(encoded, report); err != nil {
 		return nil, err
 	}
 	v := &Verification{Changes: report.Changes, UsedPaths: make([]string, 0, len(report.FactIds)), MissedPaths: make([]string, 0, len(report.MissedNames))}
@@ -274,7 +274,7 @@ func (j *Job) verifyAbsences(report *pb.FileReport, v *Verification) error {
 // checkChange keeps the pool from writing where the command's node could not even have looked.
 func (j *Job) checkChange(change *pb.FileFact) (fallbackReason string, err error) {
 	s := j.server
-	directory, name := facts.SplitPath(change.Path)
+	directory, name := userfilecache.SplitPath(change.Path)
 	isFile := change.Kind == pb.FileKind_FILE_KIND_REGULAR
 	if !path.IsAbs(change.Path) || path.Clean(change.Path) != change.Path || !isValidName(name) || change.Kind > pb.FileKind_FILE_KIND_LINK ||
 		isFile && change.Artifact == nil && change.Content == nil || change.Permissions > 0o777 {

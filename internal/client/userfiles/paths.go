@@ -15,7 +15,7 @@ import (
 	"allstop/internal/base/filestamp"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
-	"allstop/internal/exec/facts"
+	"allstop/internal/exec/userfilecache"
 	"allstop/internal/store/workspace"
 )
 
@@ -312,7 +312,7 @@ func (s *Server) hashFile(node *pathNode, fact *pb.FileFact) *pb.FileFact {
 		return newWithheldFact(err.Error())
 	}
 	defer file.Close()
-	head, hasher := make([]byte, min(fact.Size, credentialHeadSize)), facts.NewHasher()
+	head, hasher := make([]byte, min(fact.Size, credentialHeadSize)), userfilecache.NewHasher()
 	if _, err = io.ReadFull(io.TeeReader(file, hasher), head); err == nil && fact.Size > credentialHeadSize {
 		_, err = hasher.AddContent(file)
 	}

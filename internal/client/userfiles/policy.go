@@ -11,7 +11,7 @@ import (
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/command"
-	"allstop/internal/exec/facts"
+	"allstop/internal/exec/userfilecache"
 	"allstop/internal/store/workspace"
 )
 
@@ -58,7 +58,7 @@ func (p *policy) revealNamedPath(name string, isProgram bool) {
 	info, err := os.Stat(name)
 	isFile := err == nil && !info.IsDir()
 	// The system's files are public or not by their modes.
-	if name == "" || facts.IsSystemPath(name) && !strings.HasPrefix(name, "/opt/") || !isFile && p.isTooBroad(name) {
+	if name == "" || userfilecache.IsSystemPath(name) && !strings.HasPrefix(name, "/opt/") || !isFile && p.isTooBroad(name) {
 		return
 	}
 	if directory := path.Dir(name); isFile && !p.isTooBroad(directory) {
@@ -171,7 +171,7 @@ func (s *Server) computeAccess(node *pathNode, parent *directoryAccess) *directo
 		parent = &directoryAccess{}
 	}
 	isRevealed := parent.isRevealed || s.policy.isRevealed(node.getSystemPath())
-	isPublic := (parent.isPublic || node.parent == s.top && facts.IsSystemPath(node.path)) && node.stamp.Mode&0o005 == 0o005
+	isPublic := (parent.isPublic || node.parent == s.top && userfilecache.IsSystemPath(node.path)) && node.stamp.Mode&0o005 == 0o005
 	previous := node.getAccess()
 	if previous != nil && previous.isRevealed == isRevealed && previous.isPublic == isPublic {
 		return previous

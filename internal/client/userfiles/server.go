@@ -18,7 +18,7 @@ import (
 	"allstop/internal/base/filestamp"
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
-	"allstop/internal/exec/facts"
+	"allstop/internal/exec/userfilecache"
 	"allstop/internal/store/artifact"
 )
 
@@ -125,7 +125,7 @@ func (s *Server) getInvalidations() *pb.Invalidations {
 func (s *Server) ExpectOutputs(paths []string) {
 	directories := map[string]*pathNode{}
 	for _, output := range paths {
-		directory, name := facts.SplitPath(path.Clean(output))
+		directory, name := userfilecache.SplitPath(path.Clean(output))
 		if directories[directory] == nil {
 			directories[directory] = s.findNode(resolveDirectory(directory))
 		}
@@ -142,7 +142,7 @@ func resolveDirectory(directory string) string {
 	}
 	resolved, err := filepath.EvalSymlinks(directory)
 	if err != nil {
-		parent, name := facts.SplitPath(directory)
+		parent, name := userfilecache.SplitPath(directory)
 		return resolveDirectory(parent) + "/" + name
 	}
 	if resolved == "/" {
@@ -159,7 +159,7 @@ func (s *Server) AddPendingOutputs(verification *Verification) {
 			fact.ModifiedNs = cmp.Or(fact.ModifiedNs, verification.Time.UnixNano())
 		}
 		if fact.Content != nil {
-			hasher := facts.NewHasher()
+			hasher := userfilecache.NewHasher()
 			hasher.Write(fact.Content)
 			_, secret := hasher.FinishContent()
 			fact.Proof = secret.ComputeProof(s.config.User)
@@ -212,6 +212,6 @@ func (s *Server) findOutput(name string) *pathNode {
 	if node := s.findNode(path.Clean(name)); node.isOutput.Load() || node.isExpected.Load() {
 		return node
 	}
-	directory, name := facts.SplitPath(path.Clean(name))
+	directory, name := userfilecache.SplitPath(path.Clean(name))
 	return s.findNode(resolveDirectory(directory)).getChild(name)
 }

@@ -10,7 +10,7 @@ import (
 
 	"allstop/internal/base/filestamp"
 	"allstop/internal/base/pb"
-	"allstop/internal/exec/facts"
+	"allstop/internal/exec/userfilecache"
 )
 
 func newTestConfig(t *testing.T) Config {
@@ -25,7 +25,7 @@ func queryFact(t *testing.T, server *Server, path string) *pb.FileFact {
 	encoded, err := server.AnswerQuery(t.Context(), query)
 	require.NoError(t, err)
 	answer := &pb.FileAnswer{}
-	require.NoError(t, facts.DecodeMessage(encoded, answer))
+	require.NoError(t, userfilecache.DecodeMessage(encoded, answer))
 	return answer.Facts[0]
 }
 
@@ -128,7 +128,7 @@ func TestMalformedReportsAreRefused(t *testing.T) {
 		"clean absolute path":    {Changes: []*pb.FileFact{{Path: config.Roots[0] + "/../x"}}},
 		"to a FILE_KIND_REGULAR": {Changes: []*pb.FileFact{{Path: config.Roots[0] + "/x", Kind: pb.FileKind_FILE_KIND_REGULAR}}},
 	} {
-		_, err := job.VerifyReport(facts.EncodeMessage(report))
+		_, err := job.VerifyReport(userfilecache.EncodeMessage(report))
 		require.ErrorContains(t, err, expected)
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"allstop/internal/base/filestamp"
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
-	"allstop/internal/exec/facts"
+	"allstop/internal/exec/userfilecache"
 )
 
 const (
@@ -70,7 +70,7 @@ func (f *stateFile) lockContent() *stateFile {
 		f.files, f.usedPaths, f.queriedPaths = map[string]*pb.HashedFile{}, map[string]bool{}, map[string]bool{}
 		state := &pb.FileState{}
 		content, err := os.ReadFile(f.path)
-		if err != nil || facts.DecodeMessage(content, state) != nil || state.FormatVersion != stateFormatVersion || state.User != f.user {
+		if err != nil || userfilecache.DecodeMessage(content, state) != nil || state.FormatVersion != stateFormatVersion || state.User != f.user {
 			return
 		}
 		for _, file := range state.Files {
@@ -106,7 +106,7 @@ func (s *stateFiles) rememberFile(path string, stamp filestamp.Stamp, proof []by
 func (s *stateFiles) noteQuery(path string) {
 	// Other directories belong to one project.
 	f := s.project.lockContent()
-	if facts.IsSystemPath(path) {
+	if userfilecache.IsSystemPath(path) {
 		f.mutex.Unlock()
 		f = s.lockFile(path)
 	}
@@ -152,5 +152,5 @@ func (f *stateFile) saveContent() error {
 		return err
 	}
 	f.isModified = false
-	return durablefile.ReplaceFile(f.path, facts.EncodeMessage(state), 0o600)
+	return durablefile.ReplaceFile(f.path, userfilecache.EncodeMessage(state), 0o600)
 }

@@ -13,8 +13,8 @@ import (
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
+	"allstop/internal/net/goprofile"
 	"allstop/internal/net/identity"
-	"allstop/internal/net/profile"
 	"allstop/internal/net/transport"
 )
 
@@ -28,7 +28,7 @@ type profileGateway struct {
 }
 
 func registerProfileServices(server *transport.Server, c *controller) {
-	profile.RegisterService(server)
+	goprofile.RegisterService(server)
 	pb.RegisterProfileGatewayServiceServer(server.GetRegistrar(), &profileGateway{controller: c})
 }
 
@@ -37,7 +37,7 @@ func (g *profileGateway) ProfileMember(request *pb.MemberProfileRequest, stream 
 	if err != nil {
 		return err
 	}
-	if err := profile.CheckRequest(request.Profile); err != nil {
+	if err := goprofile.CheckRequest(request.Profile); err != nil {
 		return err
 	}
 	target, err := g.findMember(request.Member, identity.Role(request.Role))

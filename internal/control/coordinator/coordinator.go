@@ -21,7 +21,7 @@ import (
 	"allstop/internal/base/wakeup"
 	"allstop/internal/control/debugserver"
 	"allstop/internal/control/eventloop"
-	"allstop/internal/exec/facts"
+	"allstop/internal/exec/userfilecache"
 	"allstop/internal/net/transport"
 	"allstop/internal/stop/snapshot"
 	"allstop/internal/store/artifact"
@@ -66,7 +66,7 @@ type Coordinator struct {
 	loop             *eventloop.Loop
 	// client is nil unless the build has a client agent.
 	client      *clientLink
-	fileQueries *facts.Relay
+	fileQueries *userfilecache.Relay
 
 	// done ends when RunBuild returns or a node reveals a higher term.
 	done context.Context
@@ -123,7 +123,7 @@ func New(config Config) *Coordinator {
 	}
 	// A stop may come before any node has received main, in any term. If main has ended, the state of its shard says so.
 	c.threads.PlaceThread(shard.NewMainInfo(), ids.MainShard)
-	c.client, c.fileQueries = newClientLink(config.Record), facts.NewRelay()
+	c.client, c.fileQueries = newClientLink(config.Record), userfilecache.NewRelay()
 	c.done, c.stop = context.WithCancel(context.Background())
 	c.running, c.stopRunning = context.WithCancel(c.done)
 	c.debug = debugserver.New(debugserver.Config{Record: config.Record, Loop: c.loop, Threads: c.threads, MaxStopDuration: config.MaxStopDuration})

@@ -11,7 +11,7 @@ import (
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
-	"allstop/internal/exec/native"
+	"allstop/internal/exec/backtrace"
 )
 
 // commandLineWidth bounds the characters of a command line in a frame or a report.
@@ -49,7 +49,7 @@ func newNativeFrame(frame *pb.NativeFrame) NativeFrame {
 	if frame.Module != "" {
 		name = path.Base(frame.Module) + "+" + name
 	}
-	return NativeFrame{Frame: Frame{cmp.Or(frame.Function, name), native.TrimWorkDirectory(frame.File), frame.Line}, Module: frame.Module, Address: frame.Address}
+	return NativeFrame{Frame: Frame{cmp.Or(frame.Function, name), backtrace.TrimWorkDirectory(frame.File), frame.Line}, Module: frame.Module, Address: frame.Address}
 }
 
 func newLabelFrame(text string) NativeFrame {
@@ -124,7 +124,7 @@ func (s *Stop) ListNativeFrames(ctx context.Context, thread *Thread, others ...*
 // joinStacks orders the stacks of command like one chain of calls: children above their parents, and the main thread of a
 // process below its other threads. Threads of one process with equal stacks appear once.
 func (s *Stop) joinStacks(ctx context.Context, command *pb.NativeCommand) (frames []NativeFrame) {
-	for _, process := range native.ListInnermostFirst(command.Processes) {
+	for _, process := range backtrace.ListInnermostFirst(command.Processes) {
 		threads := process.Threads
 		if process.Signal == "" && len(threads) > 0 {
 			threads = append(slices.Clone(threads[1:]), threads[0])

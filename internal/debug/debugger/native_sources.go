@@ -8,7 +8,7 @@ import (
 
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
-	"allstop/internal/exec/native"
+	"allstop/internal/exec/backtrace"
 	"allstop/internal/store/workspace"
 )
 
@@ -35,7 +35,7 @@ func (s *Stop) findNativeSource(ctx context.Context, command *pb.NativeCommand, 
 	if isKnown {
 		return content
 	}
-	if name := native.TrimWorkDirectory(file); !path.IsAbs(name) {
+	if name := backtrace.TrimWorkDirectory(file); !path.IsAbs(name) {
 		content = s.readSubmittedFile(ctx, name)
 	} else if info, err := os.Stat(name); err == nil && s.program.TargetMap != nil && info.Mode().IsRegular() && info.Size() <= limits.NativeSourceSize {
 		// The commands of a Ninja build see the checkout at its own path.

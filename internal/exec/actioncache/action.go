@@ -10,18 +10,18 @@ import (
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
-	"allstop/internal/exec/view"
+	"allstop/internal/exec/fileview"
 )
 
 // Action is one command's use of the cache. It is not safe for concurrent use.
 type Action struct {
 	Cache *Cache
-	Views *view.Store
+	Views *fileview.Store
 	Build ids.Build
 	// Nothing is cached if User is empty.
 	User    string
 	Request *pb.CommandRequest
-	// RequestTime is as for view.Store.FindDifference.
+	// RequestTime is as for fileview.Store.FindDifference.
 	RequestTime time.Time
 
 	key *Key
@@ -62,7 +62,7 @@ func (a *Action) FindResult(ctx context.Context, tree *filetree.Tree, forceReaso
 }
 
 // AddResult caches the result of a successful run in session, or adds to its reason why it cannot.
-func (a *Action) AddResult(ctx context.Context, session *view.Session, result *pb.CommandResult) {
+func (a *Action) AddResult(ctx context.Context, session *fileview.Session, result *pb.CommandResult) {
 	if a.key == nil || result.ExitCode != 0 || len(result.Outputs) < len(a.Request.Outputs) {
 		return
 	}

@@ -22,7 +22,7 @@ import (
 	"allstop/internal/base/ids"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
-	"allstop/internal/exec/facts"
+	"allstop/internal/exec/userfilecache"
 	"allstop/internal/net/membership"
 	"allstop/internal/net/mesh"
 	"allstop/internal/net/transport"
@@ -115,7 +115,7 @@ func (c *Cache) findEntry(ctx context.Context, request *pb.ListEntriesRequest, b
 
 func unpackEntry(packed *pb.PackedEntry) (*pb.CacheEntry, error) {
 	entry := pb.CacheEntryFromVTPool()
-	err := facts.DecodeMessage(packed.Content, entry)
+	err := userfilecache.DecodeMessage(packed.Content, entry)
 	if err == nil && entry.Result == nil {
 		err = errors.New("the entry has no result")
 	}
@@ -179,7 +179,7 @@ func (c *Cache) sendEntry(ctx context.Context, key Key, selector uint64, entry *
 	if err != nil {
 		return err
 	}
-	packed := &pb.PackedEntry{Digest: new(sha256.Sum256(encoded))[:], Content: facts.EncodeMessage(entry), Selector: selector}
+	packed := &pb.PackedEntry{Digest: new(sha256.Sum256(encoded))[:], Content: userfilecache.EncodeMessage(entry), Selector: selector}
 	if size := len(packed.Content); size > limits.CacheEntrySize {
 		return fmt.Errorf("its entry takes %d bytes, which exceeds the limit of %d", size, limits.CacheEntrySize)
 	}

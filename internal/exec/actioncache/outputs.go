@@ -13,8 +13,8 @@ import (
 
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
-	"allstop/internal/exec/facts"
-	"allstop/internal/exec/view"
+	"allstop/internal/exec/fileview"
+	"allstop/internal/exec/userfilecache"
 )
 
 // encodedPathMarkers occur in object code that holds paths in a form which a search does not find: the compressed or
@@ -36,7 +36,7 @@ var errSearchPathInOutput = errors.New("it contains the value of PATH, which dif
 type Outputs struct {
 	Changes []*pb.FileFact
 	// secrets holds that of each file, by its path.
-	secrets map[string]facts.Secret
+	secrets map[string]userfilecache.Secret
 	// mayDependOnRoots is set if a file other than the depfile names a root, or could hide one.
 	mayDependOnRoots bool
 }
@@ -46,8 +46,8 @@ func newSectionReader(change *pb.FileFact, file *os.File) *io.SectionReader {
 }
 
 // StoreOutputs returns the changes of the command that has ended in session with output. It passes each file but the depfile to storeFile.
-func (a *SharedAction) StoreOutputs(session *view.Session, output []byte, storeFile func(*os.File) (*pb.ArtifactRef, error)) (*Outputs, error) {
-	if bytes.Contains(output, []byte(view.SearchMarker)) {
+func (a *SharedAction) StoreOutputs(session *fileview.Session, output []byte, storeFile func(*os.File) (*pb.ArtifactRef, error)) (*Outputs, error) {
+	if bytes.Contains(output, []byte(fileview.SearchMarker)) {
 		return nil, fmt.Errorf("the command's output: %w", errSearchPathInOutput)
 	}
 	if a.isCompilation() {
@@ -55,10 +55,10 @@ func (a *SharedAction) StoreOutputs(session *view.Session, output []byte, storeF
 			return nil, fmt.Errorf("it read %q and a file with equal content, which #pragma once tells apart by their times or inodes", path)
 		}
 	}
-	outputs := &Outputs{secrets: map[string]facts.Secret{}}
+	outputs := &Outputs{secrets: map[string]userfilecache.Secret{}}
 	var err error
 	outputs.Changes, err = session.ScanChanges(func(change *pb.FileFact, file *os.File) error {
-		secret, _, err := facts.ComputeSecret(newSectionReader(change, file))
+		secret, _, err := userfilecache.ComputeSecret(newSectionReader(change, file))
 		if err != nil {
 			return err
 		}
@@ -79,19 +79,19 @@ func (a *SharedAction) StoreOutputs(session *view.Session, output []byte, storeF
 func (a *SharedAction) inspectOutput(outputs *Outputs, content *io.SectionReader) (err error) {
 	if !a.files.Hints.IsRelocatable && !a.files.Hints.IsTest {
 		// No known tool writes PATH.
-		if hasMarker, err := view.ContainsText(content, []string{view.SearchMarker}); hasMarker || err != nil {
+		if hasMarker, err := fileview.ContainsText(content, []string{fileview.SearchMarker}); hasMarker || err != nil {
 			return cmp.Or(err, errSearchPathInOutput)
 		}
 	}
 	if !a.request.Cache || a.relocation.GetRoots() == nil || outputs.mayDependOnRoots || content.Size() == 0 {
 		return nil
 	}
-	if outputs.mayDependOnRoots = !view.IsObjectCode(content) || hasCompressedSection(content); !outputs.mayDependOnRoots {
+	if outputs.mayDependOnRoots = !fileview.IsObjectCode(content) || hasCompressedSection(content); !outputs.mayDependOnRoots {
 		texts := slices.Concat(a.relocation.GetRoots(), a.relocation.ListMapTexts(), encodedPathMarkers)
 		for _, root := range a.relocation.GetRoots() {
 			texts = append(texts, symbolReplacer.Replace(root))
 		}
-		outputs.mayDependOnRoots, err = view.ContainsText(content, texts)
+		outputs.mayDependOnRoots, err = fileview.ContainsText(content, texts)
 	}
 	return err
 }
@@ -109,14 +109,14 @@ func hasCompressedSection(content *io.SectionReader) (isCompressed bool) {
 }
 
 // findExpansion reports whether the text that the preprocessor has written in session may lead the compiler to a root.
-func (a *SharedAction) findExpansion(session *view.Session) (isFound bool) {
+func (a *SharedAction) findExpansion(session *fileview.Session) (isFound bool) {
 	texts, fileCount := a.listRootSources(session), 0
 	_, err := session.ScanChanges(func(change *pb.FileFact, file *os.File) (err error) {
 		if change.Path != a.files.Hints.Depfile && !isFound {
 			fileCount++
 			var source []byte
 			source, err = io.ReadAll(io.LimitReader(file, maxPreprocessedSize))
-			isFound = len(source) == maxPreprocessedSize || view.IsObjectCode(file) || compilesText(strings.Join(a.request.Argv, " "), source, texts)
+			isFound = len(source) == maxPreprocessedSize || fileview.IsObjectCode(file) || compilesText(strings.Join(a.request.Argv, " "), source, texts)
 		}
 		return err
 	})

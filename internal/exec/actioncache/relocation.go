@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"allstop/internal/base/pb"
-	"allstop/internal/exec/view"
+	"allstop/internal/exec/fileview"
 )
 
 // An output that does not contain a root may still depend on it, through a length, a hash or a mangled name. A result
@@ -34,7 +34,7 @@ var (
 
 // inspectRun reports whether a run in other roots would have had the same result. If needsConfirmation is set, that holds only
 // if the preprocessor expands no root.
-func (a *SharedAction) inspectRun(session *view.Session, outputs *Outputs, result *pb.CommandResult) (isRelocatable, needsConfirmation bool) {
+func (a *SharedAction) inspectRun(session *fileview.Session, outputs *Outputs, result *pb.CommandResult) (isRelocatable, needsConfirmation bool) {
 	commandLine := a.relocation.MarkCommand(a.formatCommandLine())
 	if a.relocation.GetRoots() == nil || a.expandsRoots || outputs.mayDependOnRoots || opaqueFlagPattern.MatchString(commandLine) ||
 		relativeSystemPattern.MatchString(commandLine) && !session.HasRead(clangPattern) {
@@ -73,7 +73,7 @@ var (
 )
 
 // listRootSources returns the texts through which preprocessed code can give a root to the compiler of session.
-func (a *SharedAction) listRootSources(session *view.Session) []string {
+func (a *SharedAction) listRootSources(session *fileview.Session) []string {
 	texts := slices.Concat(a.relocation.GetRoots(), pathBuiltins)
 	if session.HasRead(clangPattern) {
 		texts = append(texts, signatureBuiltins...)

@@ -14,8 +14,8 @@ import (
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/command"
-	"allstop/internal/exec/facts"
-	"allstop/internal/exec/view"
+	"allstop/internal/exec/fileview"
+	"allstop/internal/exec/userfilecache"
 )
 
 // The entries of run_on_user_files are shared by all users. A node writes one from the files that it has shown the
@@ -30,9 +30,9 @@ type SharedAction struct {
 	cache   *Cache
 	build   ids.Build
 	request *pb.CommandRequest
-	files   *view.UserFiles
+	files   *fileview.UserFiles
 	// relocation is the zero value if the result cannot be used for other roots.
-	relocation view.Relocation
+	relocation fileview.Relocation
 	// tiedKey is that of the runs which depend on their roots, and key that of all others.
 	key, tiedKey Key
 	// unconfirmed is nil unless FindResult has returned a result that needs ConfirmResult.
@@ -42,18 +42,18 @@ type SharedAction struct {
 }
 
 // NewSharedAction returns the action of request, which runs on files for build.
-func (c *Cache) NewSharedAction(build ids.Build, request *pb.CommandRequest, files *view.UserFiles) *SharedAction {
+func (c *Cache) NewSharedAction(build ids.Build, request *pb.CommandRequest, files *fileview.UserFiles) *SharedAction {
 	a := &SharedAction{cache: c, build: build, request: request, files: files}
 	if files.Hints.IsRelocatable {
-		a.relocation = view.NewRelocation(files.Hints.Roots, a.formatCommandLine())
+		a.relocation = fileview.NewRelocation(files.Hints.Roots, a.formatCommandLine())
 	}
-	a.key, a.tiedKey = a.computeKey(a.relocation), a.computeKey(view.Relocation{})
+	a.key, a.tiedKey = a.computeKey(a.relocation), a.computeKey(fileview.Relocation{})
 	copy(a.tiedKey[:ownerPrefixSize], a.key[:])
 	return a
 }
 
 // computeKey covers all hints that affect what an entry means.
-func (a *SharedAction) computeKey(relocation view.Relocation) Key {
+func (a *SharedAction) computeKey(relocation fileview.Relocation) Key {
 	hints, hash := a.files.Hints, sha256.New()
 	fmt.Fprintf(hash, "%s shared %q %t %d %d", formatVersion, hints.Platform, hints.UsesFileTimes, len(relocation.GetRoots()), len(a.request.Argv))
 	for _, text := range slices.Concat([]string{a.request.Cwd, hints.Depfile}, a.request.Argv, hints.PreprocessorArgv) {
@@ -65,8 +65,8 @@ func (a *SharedAction) computeKey(relocation view.Relocation) Key {
 
 func (a *SharedAction) isCompilation() bool { return len(a.files.Hints.PreprocessorArgv) > 0 }
 
-func (a *SharedAction) getOptions(isTiedToRoots bool) view.TraceOptions {
-	options := view.TraceOptions{ComparesTimes: a.files.Hints.UsesFileTimes, ComparesPermissions: !a.isCompilation()}
+func (a *SharedAction) getOptions(isTiedToRoots bool) fileview.TraceOptions {
+	options := fileview.TraceOptions{ComparesTimes: a.files.Hints.UsesFileTimes, ComparesPermissions: !a.isCompilation()}
 	if !isTiedToRoots {
 		options.Relocation = a.relocation
 	}
@@ -86,7 +86,7 @@ func (a *SharedAction) formatCommandLine() string {
 const umaskName = ""
 
 // hashVariables returns pb.SharedRun.Variables. A value may be a secret of its user.
-func (a *SharedAction) hashVariables(relocation view.Relocation, hasSearchPath, hasUmask bool) []string {
+func (a *SharedAction) hashVariables(relocation fileview.Relocation, hasSearchPath, hasUmask bool) []string {
 	variables := a.listVariables(false)
 	if hasSearchPath {
 		variables = append(variables, "PATH="+strings.Join(a.listSearchPath(), ":"))
@@ -105,7 +105,7 @@ func (a *SharedAction) listSearchPath() []string {
 	return (&command.Process{Env: a.request.Env}).ListSearchPath()
 }
 
-func (a *SharedAction) compareVariables(run *pb.SharedRun, relocation view.Relocation) (difference string) {
+func (a *SharedAction) compareVariables(run *pb.SharedRun, relocation fileview.Relocation) (difference string) {
 	hasSearchPath := slices.ContainsFunc(run.Variables, func(entry string) bool { return strings.HasPrefix(entry, "PATH=") })
 	variables := a.hashVariables(relocation, hasSearchPath, !run.FollowsUmask)
 	for _, entry := range slices.Concat(variables, run.Variables) {
@@ -168,12 +168,12 @@ func (a *SharedAction) restoreResult(entry *pb.CacheEntry, report *pb.FileReport
 			change.Content = []byte(relocation.ExpandRoots(string(change.Content)))
 			change.Size, change.Proof = int64(len(change.Content)), nil
 		} else if change.Kind == pb.FileKind_FILE_KIND_REGULAR {
-			change.Artifact, change.Proof, outputs = outputs[0].Artifact, a.files.ComputeProof(facts.Secret(change.Proof)), outputs[1:]
+			change.Artifact, change.Proof, outputs = outputs[0].Artifact, a.files.ComputeProof(userfilecache.Secret(change.Proof)), outputs[1:]
 		}
 		report.Changes = append(report.Changes, change)
 	}
 	return &pb.CommandResult{
-		Stdout: []byte(relocation.ExpandRoots(string(entry.Result.Stdout))), Report: facts.EncodeMessage(report),
+		Stdout: []byte(relocation.ExpandRoots(string(entry.Result.Stdout))), Report: userfilecache.EncodeMessage(report),
 		Node: entry.Result.Node, DurationMs: entry.Result.DurationMs, Cached: true,
 	}
 }
@@ -185,7 +185,7 @@ func (a *SharedAction) NeedsConfirmation() bool { return a.unconfirmed != nil }
 
 // ConfirmResult reports whether the result of FindResult is valid, given that the preprocessor has succeeded in session.
 // Later users then need no confirmation.
-func (a *SharedAction) ConfirmResult(ctx context.Context, session *view.Session) bool {
+func (a *SharedAction) ConfirmResult(ctx context.Context, session *fileview.Session) bool {
 	if a.expandsRoots = a.findExpansion(session); a.expandsRoots {
 		return false
 	}
@@ -195,7 +195,7 @@ func (a *SharedAction) ConfirmResult(ctx context.Context, session *view.Session)
 }
 
 // AddResult caches a successful run in session, or adds to the reason of result why it cannot.
-func (a *SharedAction) AddResult(ctx context.Context, session *view.Session, outputs *Outputs, result *pb.CommandResult) {
+func (a *SharedAction) AddResult(ctx context.Context, session *fileview.Session, outputs *Outputs, result *pb.CommandResult) {
 	if !a.request.Cache {
 		return
 	}
@@ -211,7 +211,7 @@ func (a *SharedAction) AddResult(ctx context.Context, session *view.Session, out
 	noteUncacheableReason(result, uncacheableReason)
 }
 
-func (a *SharedAction) storeRun(ctx context.Context, session *view.Session, outputs *Outputs, result *pb.CommandResult) error {
+func (a *SharedAction) storeRun(ctx context.Context, session *fileview.Session, outputs *Outputs, result *pb.CommandResult) error {
 	run, key := &pb.SharedRun{IsTiedToRoots: true}, a.tiedKey
 	if isRelocatable, needsConfirmation := a.inspectRun(session, outputs, result); isRelocatable {
 		if run.IsTiedToRoots, key = false, a.key; needsConfirmation {

@@ -14,10 +14,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"allstop/internal/exec/backtrace"
 	"allstop/internal/exec/command/inspector"
 	"allstop/internal/exec/command/kernel"
 	"allstop/internal/exec/command/supervisor"
-	"allstop/internal/exec/native"
 )
 
 func getCorePath(workPath string) string { return kernel.ReadCorePattern().GetPath(workPath) }
@@ -83,7 +83,7 @@ func (p *linuxPlatform) findCoreFiles(ctx context.Context, c *Command, state *st
 
 // restoreMappedPaths corrects the mappings of a core file, in which the kernel names a file of the overlay by its path in a layer.
 // o may be nil.
-func restoreMappedPaths(o *Overlay, image *native.Image) {
+func restoreMappedPaths(o *Overlay, image *backtrace.Image) {
 	for index, mapping := range image.Mappings {
 		for rootIndex, root := range cmp.Or(o, &Overlay{}).Roots {
 			if rest, found := strings.CutPrefix(mapping.Path, fmt.Sprintf("/%d/", rootIndex)); found {
@@ -94,13 +94,13 @@ func restoreMappedPaths(o *Overlay, image *native.Image) {
 }
 
 // readCore returns nil unless path is a core file of the command.
-func (p *linuxPlatform) readCore(root *os.Root, path string) *native.Image {
+func (p *linuxPlatform) readCore(root *os.Root, path string) *backtrace.Image {
 	file, err := p.openCore(root, path)
 	if err != nil {
 		return nil
 	}
 	defer file.Close()
-	image, _ := native.ReadCore(file)
+	image, _ := backtrace.ReadCore(file)
 	return image
 }
 

@@ -12,8 +12,8 @@ import (
 
 	"allstop/internal/base/pb"
 	"allstop/internal/base/wakeup"
+	"allstop/internal/exec/backtrace"
 	"allstop/internal/exec/command/inspector"
-	"allstop/internal/exec/native"
 )
 
 // holdTimeout bounds the wait for the freeze of HoldProcesses, which a process in uninterruptible sleep delays.
@@ -200,7 +200,7 @@ func (c *Command) ListSavedCores() (cores []SavedCore) {
 	for _, process := range c.ended.saved {
 		summaries, paths[process.Summary] = append(summaries, process.Summary), filepath.Join(string(c.directory), process.CorePath)
 	}
-	for _, summary := range native.ListInnermostFirst(summaries) {
+	for _, summary := range backtrace.ListInnermostFirst(summaries) {
 		cores = append(cores, SavedCore{int(summary.Pid), paths[summary]})
 	}
 	return cores

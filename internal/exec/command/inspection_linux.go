@@ -15,11 +15,11 @@ import (
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
+	"allstop/internal/exec/backtrace"
 	"allstop/internal/exec/command/inspector"
 	"allstop/internal/exec/command/kernel"
 	"allstop/internal/exec/command/supervisor"
 	"allstop/internal/exec/command/tracing"
-	"allstop/internal/exec/native"
 )
 
 // capture is the processes of a command during one stableState, parents first.
@@ -46,7 +46,7 @@ func (p *linuxPlatform) captureProcesses(ctx context.Context, c *Command, state 
 		result.notice = fmt.Sprintf("only the first %d of the command's %d threads are shown", limits.NativeThreadCount, len(threads))
 		threads = threads[:limits.NativeThreadCount]
 	}
-	registers := map[int]native.Thread{}
+	registers := map[int]backtrace.Thread{}
 	if mappingsName != "" {
 		if err := state.runOperation(ctx, func() { registers = tracing.ReadRegisters(tracer, threads, c.killed) }); err != nil {
 			return nil, err
@@ -118,7 +118,7 @@ func (c *capture) selectProcess(pid int) (*inspector.CapturedProcess, error) {
 	for _, process := range c.processes {
 		summaries, pids = append(summaries, process.Summary), append(pids, process.Image.PID)
 	}
-	index := slices.Index(pids, cmp.Or(pid, int(native.ListInnermostFirst(summaries)[0].Pid)))
+	index := slices.Index(pids, cmp.Or(pid, int(backtrace.ListInnermostFirst(summaries)[0].Pid)))
 	if index < 0 {
 		return nil, NoProcessError{fmt.Errorf("the command has no process with pid %d; its processes are %v", pid, pids)}
 	}

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"allstop/internal/exec/native"
+	"allstop/internal/exec/backtrace"
 )
 
 // Three quarters of GCC's lookups repeat an earlier one, or end at a directory that is known to be absent. Reporting them
@@ -138,7 +138,7 @@ type lookupMemo struct {
 	// mappingSite is the return address of the call that maps the table, or 0.
 	mappingSite uint64
 	// mapping holds the last patched call.
-	mapping native.Mapping
+	mapping backtrace.Mapping
 	// usedPaddingSize is the size of the routines so far.
 	usedPaddingSize    int
 	checkedDirectories map[string]bool
@@ -234,8 +234,8 @@ func (m *lookupMemo) patchCall(c *call, r *routine) (isPatched bool, err error) 
 	}
 	if c.returnAddress < m.mapping.Start || c.returnAddress >= m.mapping.End {
 		listing, err := os.ReadFile("/proc/" + strconv.Itoa(m.tid) + "/maps")
-		mappings := native.ParseMappings(string(listing))
-		index := slices.IndexFunc(mappings, func(mapping native.Mapping) bool { return mapping.End > c.returnAddress })
+		mappings := backtrace.ParseMappings(string(listing))
+		index := slices.IndexFunc(mappings, func(mapping backtrace.Mapping) bool { return mapping.End > c.returnAddress })
 		if index < 0 {
 			return false, err
 		}

@@ -9,14 +9,14 @@ import (
 	"allstop/internal/base/wakeup"
 	"allstop/internal/exec/command"
 	"allstop/internal/exec/commanddebug"
-	"allstop/internal/exec/view"
+	"allstop/internal/exec/fileview"
 )
 
 // The command of a job that has failed outlives RunJob, so that a stop at the failure finds its files, and after a timeout
 // its frozen processes. The job's thread ends that with ReleaseJob.
 
 // exposeCommand lets debuggers find the command of job, unless it has no thread.
-func (e *Executor) exposeCommand(job *Job, process *command.Command, session *view.Session) {
+func (e *Executor) exposeCommand(job *Job, process *command.Command, session *fileview.Session) {
 	if job.regeneratedArtifact != nil {
 		return
 	}

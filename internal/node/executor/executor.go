@@ -16,7 +16,7 @@ import (
 	"allstop/internal/exec/actioncache"
 	"allstop/internal/exec/command"
 	"allstop/internal/exec/commanddebug"
-	"allstop/internal/exec/view"
+	"allstop/internal/exec/fileview"
 	"allstop/internal/net/transport"
 	"allstop/internal/node/health"
 	"allstop/internal/store/artifact"
@@ -42,7 +42,7 @@ type Host interface {
 // Shared holds what the executors of one node have in common.
 type Shared struct {
 	Peers    *transport.Peers
-	Views    *view.Service
+	Views    *fileview.Service
 	Cache    *actioncache.Cache
 	Debugger *commanddebug.Service
 	Health   *health.Monitor
@@ -63,7 +63,7 @@ type Executor struct {
 	Config
 	staging       stagingQueue
 	regenerations singleflight.Group
-	views         *view.Store
+	views         *fileview.Store
 	submission    atomic.Pointer[submission]
 }
 

@@ -8,7 +8,7 @@ import (
 
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/command"
-	"allstop/internal/exec/view"
+	"allstop/internal/exec/fileview"
 )
 
 // exporter writes the files of `allstop export` for one command that is frozen or has ended.
@@ -17,7 +17,7 @@ type exporter struct {
 	request *pb.CommandRequest
 	process *command.Command
 	// session is needed if request has a view.
-	session *view.Session
+	session *fileview.Session
 }
 
 // writeExport takes the inputs from the store, because the command may have changed its copies.

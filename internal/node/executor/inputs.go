@@ -2,7 +2,7 @@ package executor
 
 import (
 	"allstop/internal/base/pb"
-	"allstop/internal/exec/facts"
+	"allstop/internal/exec/userfilecache"
 )
 
 // ListInputArtifacts returns the artifacts that the command of request is known to read, as far as request itself names them.
@@ -11,7 +11,7 @@ func ListInputArtifacts(request *pb.CommandRequest) (inputs []*pb.ArtifactRef) {
 		inputs = append(inputs, input.Artifact)
 	}
 	hints := &pb.FileHints{}
-	if encoded := request.View.GetHints(); len(encoded) > 0 && facts.DecodeMessage(encoded, hints) == nil {
+	if encoded := request.View.GetHints(); len(encoded) > 0 && userfilecache.DecodeMessage(encoded, hints) == nil {
 		for _, fact := range hints.Facts {
 			if fact.Artifact != nil {
 				inputs = append(inputs, fact.Artifact)

@@ -11,7 +11,7 @@ import (
 
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/command"
-	"allstop/internal/exec/view"
+	"allstop/internal/exec/fileview"
 )
 
 func TestJobsRankByPriorityAndThenBySpawnOrder(t *testing.T) {
@@ -39,7 +39,7 @@ func TestJobWithSlowInputsCountsUntilItIsStaged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		host := &slotChangeCounter{}
 		e := &Executor{Config: Config{Host: host}, staging: stagingQueue{capacity: 1}}
-		e.views = (&view.Service{Sandbox: command.Sandbox{IsIsolated: true}}).NewStore(view.Config{
+		e.views = (&fileview.Service{Sandbox: command.Sandbox{IsIsolated: true}}).NewStore(fileview.Config{
 			ReadManifest: func(context.Context, *pb.ArtifactRef) ([]byte, error) {
 				time.Sleep(2 * stagingTimeout)
 				require.Equal(t, 1, e.CountStagingJobs())

@@ -11,20 +11,20 @@ import (
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/actioncache"
 	"allstop/internal/exec/command"
-	"allstop/internal/exec/facts"
-	"allstop/internal/exec/view"
+	"allstop/internal/exec/fileview"
+	"allstop/internal/exec/userfilecache"
 	"allstop/internal/store/artifact"
 )
 
 // userRun is the state of a call of run_on_user_files.
 type userRun struct {
-	files  *view.UserFiles
+	files  *fileview.UserFiles
 	action *actioncache.SharedAction
 	// unconfirmed, unless nil, is a cached result for which the job runs the preprocessor instead of its command.
 	unconfirmed *pb.CommandResult
 	// session and isSignaled are those of the last process, and outputs is nil unless its changes count.
 	isSignaled bool
-	session    *view.Session
+	session    *fileview.Session
 	outputs    *actioncache.Outputs
 }
 
@@ -53,14 +53,14 @@ func (e *Executor) runOnUserFiles(ctx context.Context, job *Job) (*pb.CommandRes
 	}
 	if err != nil {
 		result = &pb.CommandResult{ExitCode: 1, Node: e.Node.Peer.Name}
-		if input, isInput := errors.AsType[*view.InputError](err); isInput && (errors.Is(err, facts.ErrNoContent) || errors.Is(err, artifact.ErrLost)) {
+		if input, isInput := errors.AsType[*fileview.InputError](err); isInput && (errors.Is(err, userfilecache.ErrNoContent) || errors.Is(err, artifact.ErrLost)) {
 			report.LostPath = input.Path
 		}
 		report.FallbackReason = err.Error()
 	} else if report.IsSignaled = run.isSignaled; run.outputs != nil && (result.ExitCode == 0 || run.files.Hints.IsTest) {
 		report.Changes = run.outputs.Changes
 	}
-	result.Stdout, result.Stderr, result.Report = append(result.Stdout, result.Stderr...), nil, facts.EncodeMessage(report)
+	result.Stdout, result.Stderr, result.Report = append(result.Stdout, result.Stderr...), nil, userfilecache.EncodeMessage(report)
 	return result, nil
 }
 
@@ -98,7 +98,7 @@ func (e *Executor) confirmResult(ctx context.Context, job *Job) (*pb.CommandResu
 	return result, nil
 }
 
-func (r *userRun) startSession(ctx context.Context, process *command.Command, description *command.Process) (_ *view.Session, err error) {
+func (r *userRun) startSession(ctx context.Context, process *command.Command, description *command.Process) (_ *fileview.Session, err error) {
 	if description.MergesOutput, r.outputs = true, nil; r.unconfirmed != nil {
 		description.Argv = r.files.Hints.PreprocessorArgv
 	}

@@ -11,7 +11,7 @@ import (
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/command"
-	"allstop/internal/exec/view"
+	"allstop/internal/exec/fileview"
 	"allstop/internal/store/workspace"
 )
 
@@ -26,8 +26,8 @@ func (e *Executor) SetSubmission(owner string, index *workspace.Index) {
 	e.submission.Store(&submission{owner, index})
 }
 
-func (e *Executor) newViewStore() *view.Store {
-	return e.Shared.Views.NewStore(view.Config{
+func (e *Executor) newViewStore() *fileview.Store {
+	return e.Shared.Views.NewStore(fileview.Config{
 		Build: e.Build, QueryClient: e.Host.QueryClient,
 		GetOwner:    func() string { return e.submission.Load().owner },
 		ListUploads: func() ([]*pb.WorkspaceFile, error) { return e.submission.Load().index.ListFiles() },
@@ -46,7 +46,7 @@ func (e *Executor) RemoveViews() { e.views.Close() }
 
 // fetchPredictedFiles brings the files that a job with a tree is known to need into the node's store.
 func (e *Executor) fetchPredictedFiles(ctx context.Context, job *Job) error {
-	inputs := view.ListInputs(job.tree, job.Request.Cwd, slices.Concat(job.Request.View.Prefetch, job.lostPaths))
+	inputs := fileview.ListInputs(job.tree, job.Request.Cwd, slices.Concat(job.Request.View.Prefetch, job.lostPaths))
 	return forEachInput(ctx, inputs, func(ctx context.Context, input *pb.CommandFile) error {
 		ref, target := input.Artifact, job.regeneratedArtifact
 		if bytes.Equal(ref.Digest, target.GetDigest()) && ref.Producer.GetShard() == target.Producer.GetShard() {
@@ -59,7 +59,7 @@ func (e *Executor) fetchPredictedFiles(ctx context.Context, job *Job) error {
 
 // noteLostInput reports whether err names a file of the tree that the job has not found lost before.
 func (j *Job) noteLostInput(err error) bool {
-	input, found := errors.AsType[*view.InputError](err)
+	input, found := errors.AsType[*fileview.InputError](err)
 	if !found || slices.Contains(j.lostPaths, input.Path) {
 		return false
 	}
@@ -68,19 +68,19 @@ func (j *Job) noteLostInput(err error) bool {
 }
 
 // startSession returns nil for a job that has no tree and is not cached.
-func (e *Executor) startSession(ctx context.Context, job *Job, process *command.Command, description *command.Process) (*view.Session, error) {
+func (e *Executor) startSession(ctx context.Context, job *Job, process *command.Command, description *command.Process) (*fileview.Session, error) {
 	if job.userRun != nil {
 		return job.userRun.startSession(ctx, process, description)
 	}
 	if job.tree == nil && !job.action.IsCacheable() {
 		return nil, nil
 	}
-	inputs := view.ListInputs(job.tree, job.Request.Cwd, job.Request.View.GetPrefetch())
+	inputs := fileview.ListInputs(job.tree, job.Request.Cwd, job.Request.View.GetPrefetch())
 	return e.views.StartSession(ctx, job.tree, description, process.KillProcesses, inputs...)
 }
 
 // storeChanges adds to result what the ended command of job has done in its tree.
-func (e *Executor) storeChanges(job *Job, session *view.Session, result *pb.CommandResult) error {
+func (e *Executor) storeChanges(job *Job, session *fileview.Session, result *pb.CommandResult) error {
 	changes, err := session.ListChanges(e.storeFile)
 	if err != nil {
 		return err

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"allstop/internal/base/pb"
+	"allstop/internal/exec/backtrace"
 	"allstop/internal/exec/command/kernel"
-	"allstop/internal/exec/native"
 )
 
 const (
@@ -35,7 +35,7 @@ type CapturedProcess struct {
 }
 
 // CaptureThreads groups threads, which cannot run, into their processes.
-func CaptureThreads(threads []kernel.ThreadStatus, registers map[int]native.Thread, computeElapsedTime func(startUptime time.Duration) time.Duration, mappingsName string) (captured []*CapturedProcess, err error) {
+func CaptureThreads(threads []kernel.ThreadStatus, registers map[int]backtrace.Thread, computeElapsedTime func(startUptime time.Duration) time.Duration, mappingsName string) (captured []*CapturedProcess, err error) {
 	processes := map[int]*CapturedProcess{}
 	for _, thread := range threads {
 		status, err := kernel.ReadFile(thread.GetPath() + "status")
@@ -80,11 +80,11 @@ func readProcess(thread kernel.ThreadStatus, status []byte, computeElapsedTime f
 	if len(arguments) > maxArgumentsSize {
 		arguments = append(arguments[:maxArgumentsSize], "..."...)
 	}
-	image := &native.Image{PID: kernel.ParseInnerID(status, "NStgid:"), Argv: strings.Split(strings.TrimSuffix(string(arguments), "\x00"), "\x00")}
+	image := &backtrace.Image{PID: kernel.ParseInnerID(status, "NStgid:"), Argv: strings.Split(strings.TrimSuffix(string(arguments), "\x00"), "\x00")}
 	if mappingsName != "" {
 		// A process that forbids tracing has no registers either, which explains the missing stack.
 		mappings, _ := kernel.ReadFile(thread.GetPath() + mappingsName)
-		image.Mappings = native.ParseMappings(string(mappings))
+		image.Mappings = backtrace.ParseMappings(string(mappings))
 		image.AuxiliaryVector, _ = kernel.ReadFile(thread.GetPath() + "auxv")
 	}
 	summary := SummarizeImage(image)
@@ -94,7 +94,7 @@ func readProcess(thread kernel.ThreadStatus, status []byte, computeElapsedTime f
 }
 
 // SummarizeImage returns the pid, signal and arguments of image.
-func SummarizeImage(image *native.Image) *pb.NativeProcess {
+func SummarizeImage(image *backtrace.Image) *pb.NativeProcess {
 	summary := &pb.NativeProcess{Pid: uint32(image.PID), Signal: unix.SignalName(unix.Signal(image.Signal))}
 	for _, argument := range image.Argv {
 		summary.Argv = append(summary.Argv, strings.ToValidUTF8(argument, "\uFFFD"))
@@ -122,7 +122,7 @@ func (p *CapturedProcess) WriteCore(ctx context.Context, directory string) error
 		return err
 	}
 	p.CorePath = path
-	p.Image.Segments, err = native.WriteCore(ctx, core, p.Image, memory, pageMap)
+	p.Image.Segments, err = backtrace.WriteCore(ctx, core, p.Image, memory, pageMap)
 	// The agent's umask must not hide the file from the command's account.
 	return errors.Join(err, root.Chmod(CoreDirectory, 0o755), core.Chmod(0o644), core.Close())
 }

@@ -4,12 +4,12 @@ package inspector
 
 import (
 	"allstop/internal/base/pb"
-	"allstop/internal/exec/native"
+	"allstop/internal/exec/backtrace"
 )
 
 // SavedProcess is a process with a core file, whose path is relative to the command's directory.
 type SavedProcess struct {
 	Summary  *pb.NativeProcess
-	Image    *native.Image
+	Image    *backtrace.Image
 	CorePath string
 }

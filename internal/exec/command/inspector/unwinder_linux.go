@@ -16,8 +16,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"allstop/internal/base/pb"
+	"allstop/internal/exec/backtrace"
 	"allstop/internal/exec/command/kernel"
-	"allstop/internal/exec/native"
 )
 
 // ProcessName is argv[0] of an unwinder. It parses what commands have written, and opens the files that their
@@ -32,7 +32,7 @@ type unwinderConfig struct {
 
 // UnwinderRequest asks for the stacks of one process.
 type UnwinderRequest struct {
-	Image *native.Image
+	Image *backtrace.Image
 	// SourceSizeLimit bounds the total size of the sources in the reply, which leaves out KnownSources.
 	SourceSizeLimit int
 	KnownSources    map[string]bool
@@ -120,7 +120,7 @@ func RunProcess() error {
 	if err := kernel.LowerPriority(unix.Gettid(), false); err != nil {
 		return err
 	}
-	for unwinder := native.NewUnwinder(); ; {
+	for unwinder := backtrace.NewUnwinder(); ; {
 		var request UnwinderRequest
 		if socket.ReceiveMessage(&request) != nil {
 			return nil //nolint:nilerr // The agent has no further request.
@@ -141,11 +141,11 @@ func (r UnwinderRequest) readSources(threads []*pb.NativeThread, root *os.File) 
 				continue
 			}
 			isTried[frame.File] = true
-			path := native.TrimWorkDirectory(frame.File)
+			path := backtrace.TrimWorkDirectory(frame.File)
 			if !filepath.IsAbs(path) {
 				path = filepath.Join(r.WorkPath, path)
 			}
-			file, info, err := native.OpenFile(root, path)
+			file, info, err := backtrace.OpenFile(root, path)
 			if err == nil && info.Size() <= int64(r.SourceSizeLimit) {
 				content := make([]byte, info.Size())
 				if _, err := io.ReadFull(file, content); err == nil {

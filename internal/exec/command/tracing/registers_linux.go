@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"allstop/internal/base/wakeup"
+	"allstop/internal/exec/backtrace"
 	"allstop/internal/exec/command/kernel"
-	"allstop/internal/exec/native"
 )
 
 // traceStopTimeout bounds the wait for frozen threads to get the processor and enter a ptrace stop.
@@ -24,12 +24,12 @@ const traceStopTimeout = 2 * time.Second
 // The signal freezer's tracer holds them already. Under the cgroup freezer, PTRACE_INTERRUPT moves a thread from the freezer
 // into a ptrace stop, within the kernel. PTRACE_ATTACH, which debuggers
 // use, would wait for a SIGSTOP that a frozen thread never takes.
-func ReadRegisters(t *Tracer, threads []kernel.ThreadStatus, killed <-chan struct{}) map[int]native.Thread {
-	registers := map[int]native.Thread{}
+func ReadRegisters(t *Tracer, threads []kernel.ThreadStatus, killed <-chan struct{}) map[int]backtrace.Thread {
+	registers := map[int]backtrace.Thread{}
 	isRead := func(thread kernel.ThreadStatus) bool {
 		general := readRegisterSet(thread.TID, elf.NT_PRSTATUS)
 		if general != nil {
-			registers[thread.TID] = native.Thread{Registers: general, FloatRegisters: readRegisterSet(thread.TID, elf.NT_FPREGSET)}
+			registers[thread.TID] = backtrace.Thread{Registers: general, FloatRegisters: readRegisterSet(thread.TID, elf.NT_FPREGSET)}
 		}
 		return general != nil
 	}
@@ -67,7 +67,7 @@ func readRegisterSet(tid int, kind elf.NType) []byte {
 
 // readSystemCallRegisters serves a thread that waits in vfork or has another tracer. Its stack ends at the first
 // function that needs a frame pointer.
-func readSystemCallRegisters(thread kernel.ThreadStatus) native.Thread {
+func readSystemCallRegisters(thread kernel.ThreadStatus) backtrace.Thread {
 	content, err := kernel.ReadFile(thread.GetPath() + "syscall")
 	var words []uint64
 	for _, field := range strings.Fields(string(content)) {
@@ -76,11 +76,11 @@ func readSystemCallRegisters(thread kernel.ThreadStatus) native.Thread {
 	}
 	// The words are the number of the call, its arguments if there is one, the stack pointer and the program counter.
 	if err != nil || len(words) < 3 {
-		return native.Thread{Error: "the node may not trace this process"}
+		return backtrace.Thread{Error: "the node may not trace this process"}
 	}
 	count := len(words)
-	return native.Thread{
-		Registers: native.BuildRegisters(words[1:count-2], words[count-2], words[count-1]),
+	return backtrace.Thread{
+		Registers: backtrace.BuildRegisters(words[1:count-2], words[count-2], words[count-1]),
 		Error:     "the other frames need registers that cannot be read, because the thread is in vfork or has a tracer",
 	}
 }

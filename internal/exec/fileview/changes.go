@@ -1,0 +1,223 @@
+package fileview
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"unicode/utf8"
+
+	"allstop/internal/base/filetree"
+	"allstop/internal/base/limits"
+	"allstop/internal/base/pb"
+)
+
+// FileHandler gets a regular file that a command has written. It sets the proof of change, which for a tree is the digest.
+type FileHandler func(change *pb.FileFact, file *os.File) error
+
+// changeScanner compares the upper layer with what the command found. The command has looked up every existing path that it changed.
+type changeScanner struct {
+	// upper keeps a command that still runs from redirecting the scan with a link.
+	upper      *os.Root
+	handleFile FileHandler
+	changes    []*pb.FileFact
+}
+
+// ScanChanges returns what the command has written and removed so far, parents first. Sockets and FIFOs are left out.
+func (s *Session) ScanChanges(handleFile FileHandler) ([]*pb.FileFact, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	upper, err := os.OpenRoot(s.getUpperLayer())
+	if err != nil {
+		return nil, err
+	}
+	defer upper.Close()
+	scanner := &changeScanner{upper: upper, handleFile: handleFile}
+	if s.tree == nil {
+		err := scanner.scanDirectory(".", "", s.top, false)
+		return scanner.changes, cmp.Or(err, s.describeWrites(scanner.changes))
+	}
+	for index, root := range s.tree.Roots {
+		if _, err := upper.Lstat(strconv.Itoa(index)); errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err := scanner.scanDirectory(strconv.Itoa(index), root, s.findEntry(root), false); err != nil {
+			return nil, err
+		}
+	}
+	return scanner.changes, nil
+}
+
+// findChild returns nil unless e, which may be nil, is a directory in which the command has found name.
+func (e *entry) findChild(name string) *entry {
+	if e == nil || e.children[name] == nil || e.children[name].fact == nil {
+		return nil
+	}
+	return e.children[name]
+}
+
+// scanDirectory compares the directory at layerPath with previous, which may be nil. isOpaque is set if an ancestor hides the lower layer.
+func (c *changeScanner) scanDirectory(layerPath, path string, previous *entry, isOpaque bool) error {
+	directory, err := c.upper.OpenFile(layerPath, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return fmt.Errorf("output %q: %w", path, err)
+	}
+	isOpaque = isOpaque || hasOpaqueAttribute(directory)
+	children, err := directory.ReadDir(-1)
+	if directory.Close(); err != nil {
+		return fmt.Errorf("output %q: %w", path, err)
+	}
+	compareName := func(child fs.DirEntry, name string) int { return strings.Compare(child.Name(), name) }
+	slices.SortFunc(children, func(a, b fs.DirEntry) int { return compareName(a, b.Name()) })
+	if isOpaque && previous != nil {
+		for _, listed := range previous.listing {
+			if _, found := slices.BinarySearchFunc(children, listed.Name, compareName); !found {
+				c.changes = append(c.changes, &pb.FileFact{Path: path + "/" + listed.Name})
+			}
+		}
+	}
+	for _, child := range children {
+		childLayerPath, childPath, found := layerPath+"/"+child.Name(), path+"/"+child.Name(), previous.findChild(child.Name())
+		var fact *pb.FileFact
+		if found != nil {
+			fact = found.fact
+		}
+		if err := c.addChange(childLayerPath, childPath, child, fact); err != nil {
+			return fmt.Errorf("output %q: %w", childPath, err)
+		}
+		if child.IsDir() {
+			if err := c.scanDirectory(childLayerPath, childPath, found, isOpaque); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *changeScanner) addChange(layerPath, path string, child fs.DirEntry, previous *pb.FileFact) error {
+	if len(c.changes) >= limits.TreeChangeCount {
+		return fmt.Errorf("the command changed more than %d paths, which is the limit", limits.TreeChangeCount)
+	}
+	info, err := child.Info()
+	if err != nil {
+		return err
+	}
+	change := &pb.FileFact{Path: path, Permissions: uint32(info.Mode().Perm())}
+	switch mode := child.Type(); {
+	case mode.IsDir():
+		if change.Kind = pb.FileKind_FILE_KIND_DIRECTORY; previous.GetKind() == change.Kind && getPermissions(previous) == getPermissions(change) {
+			return nil
+		}
+	case mode.IsRegular():
+		file, err := c.upper.OpenFile(layerPath, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		change.Kind, change.Size, change.ModifiedNs = pb.FileKind_FILE_KIND_REGULAR, info.Size(), info.ModTime().UnixNano()
+		if err := c.handleFile(change, file); err != nil || isUnmodifiedCopy(previous, change, info) {
+			return err
+		}
+	case mode == fs.ModeSymlink:
+		change.Kind, change.Permissions = pb.FileKind_FILE_KIND_LINK, 0
+		if change.Text, err = c.upper.Readlink(layerPath); err != nil {
+			return err
+		}
+	case previous == nil:
+		return nil
+	default:
+		// A whiteout is a character device.
+		change.Permissions = 0
+	}
+	c.changes = append(c.changes, change)
+	return nil
+}
+
+// isUnmodifiedCopy reports whether the kernel has only copied previous to the upper layer, as it does for O_RDWR and for a hard link.
+func isUnmodifiedCopy(previous, change *pb.FileFact, info fs.FileInfo) bool {
+	return isRegular(previous) && bytes.HasPrefix(previous.Proof, change.Proof) && getPermissions(previous) == info.Mode().Perm() &&
+		previous.ModifiedNs == info.ModTime().UnixNano()
+}
+
+// ListChanges is ScanChanges for a session with a tree. It passes each written file to storeFile.
+func (s *Session) ListChanges(storeFile func(*os.File) (*pb.ArtifactRef, error)) (entries []*pb.TreeEntry, _ error) {
+	changes, err := s.ScanChanges(func(change *pb.FileFact, file *os.File) (err error) {
+		change.Artifact, err = storeFile(file)
+		change.Proof = change.Artifact.GetDigest()
+		return err
+	})
+	for _, change := range changes {
+		if !utf8.ValidString(change.Path+change.Text) || !filetree.IsValidPath(change.Path) {
+			return nil, fmt.Errorf("output %q: its path or link target is not UTF-8 text, or is too long", change.Path)
+		}
+		entry := &pb.TreeEntry{Path: change.Path, Kind: &pb.TreeEntry_Deleted{Deleted: true}}
+		switch change.Kind {
+		case pb.FileKind_FILE_KIND_REGULAR:
+			change.Artifact.Permissions = filetree.EncodeFilePermissions(fs.FileMode(change.Permissions))
+			entry.Kind = &pb.TreeEntry_File{File: change.Artifact}
+		case pb.FileKind_FILE_KIND_LINK:
+			entry.Kind = &pb.TreeEntry_Link{Link: change.Text}
+		case pb.FileKind_FILE_KIND_DIRECTORY:
+			entry.Kind = &pb.TreeEntry_Directory{Directory: true}
+			if permissions := getPermissions(change); permissions != filetree.DefaultDirectoryPermissions || s.tree.FindNode(change.Path).IsDirectory() {
+				entry.DirectoryPermissions = uint32(permissions)
+			}
+		}
+		entries = append(entries, entry)
+	}
+	return entries, err
+}
+
+// GetRoots returns the roots of the tree, or the directories of the user's project.
+func (s *Session) GetRoots() []string {
+	if s.tree != nil {
+		return s.tree.Roots
+	}
+	return s.userFiles.Hints.Roots
+}
+
+// ExportFiles writes what the command has looked up in its roots below inputs, and what it has written below
+// outputs, both under their absolute paths.
+func (s *Session) ExportFiles(inputs, outputs string) error {
+	// No path is below a link.
+	exportFact := func(fact *pb.FileFact, directory string, writeFile func(path string) error) error {
+		path := filepath.Join(directory, fact.Path)
+		err := os.MkdirAll(filepath.Dir(path), 0o755)
+		switch {
+		case err != nil:
+		case fact.Kind == pb.FileKind_FILE_KIND_DIRECTORY:
+			err = os.MkdirAll(path, 0o755)
+		case fact.Kind == pb.FileKind_FILE_KIND_LINK:
+			err = os.Symlink(fact.Text, path)
+		case writeFile != nil:
+			err = writeFile(path)
+		}
+		return err
+	}
+	changes, err := s.ScanChanges(func(change *pb.FileFact, file *os.File) error {
+		return exportFact(change, outputs, func(path string) error { return writeCopy(file, path) })
+	})
+	for _, change := range changes {
+		if change.Kind != pb.FileKind_FILE_KIND_UNSPECIFIED {
+			err = errors.Join(err, exportFact(change, outputs, nil))
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, e := range s.entries {
+		if e.layerNode != nil && slices.ContainsFunc(s.GetRoots(), func(root string) bool { return filetree.IsWithin(e.path, root) }) {
+			err = errors.Join(err, exportFact(&pb.FileFact{Path: e.path, Kind: e.fact.Kind, Text: e.link}, inputs, func(path string) error { return copyFile(e.diskPath, path) }))
+		}
+	}
+	for _, root := range s.GetRoots() {
+		err = errors.Join(err, os.MkdirAll(filepath.Join(inputs, filepath.Clean("/"+root)), 0o755))
+	}
+	return err
+}

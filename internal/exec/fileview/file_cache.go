@@ -1,0 +1,206 @@
+package fileview
+
+import (
+	"context"
+	"errors"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"allstop/internal/base/filestamp"
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/userfilecache"
+)
+
+const (
+	// blockSize is what a file takes in addition to its content, at most.
+	blockSize = 4 << 10
+	// maxCachedFileCount bounds the memory of a fileCache to about 100 MB.
+	maxCachedFileCount = 200_000
+)
+
+// fileKey identifies an inode that layers link to. Two paths never share one, because compilers identify headers by it.
+type fileKey struct {
+	path             string
+	permissions      fs.FileMode
+	size, modifiedNs int64
+	// owner and content are empty for a file that any user gets for a proof of possession.
+	owner, content string
+}
+
+func newFileKey(fact *pb.FileFact) fileKey {
+	return fileKey{path: fact.Path, permissions: getPermissions(fact), size: fact.Size, modifiedNs: fact.ModifiedNs}
+}
+
+// getPermissions returns the bits that commands see. The owner can always read a file and fill a directory, because
+// an agent that is not root has to.
+func getPermissions(fact *pb.FileFact) fs.FileMode {
+	if isRegular(fact) {
+		return fs.FileMode(fact.Permissions).Perm() | 0o400
+	}
+	return fs.FileMode(fact.Permissions).Perm() | 0o700
+}
+
+// cachedFile is immutable, apart from its results.
+type cachedFile struct {
+	key fileKey
+	// path is removed at the eviction. The links in layers remain.
+	path string
+	// secret is zero unless key.owner is empty.
+	secret userfilecache.Secret
+	// checksum shows later builds whether the disk has damaged the file.
+	checksum uint32
+	// results holds what has been derived from the content.
+	results sync.Map
+}
+
+// deriveResult returns the result of derive for the content of f, which is readable at path. name identifies derive.
+func deriveResult[T any](f *cachedFile, path, name string, derive func(*os.File) (T, error)) (result T, err error) {
+	if found, exists := f.results.Load(name); exists {
+		return found.(T), nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return result, err
+	}
+	defer file.Close()
+	if result, err = derive(file); err == nil {
+		f.results.Store(name, result)
+	}
+	return result, err
+}
+
+// fileCache holds the files of all layers of a node. The zero value is ready for concurrent use.
+type fileCache struct {
+	// slots maps a fileKey to its *fileSlot.
+	slots           sync.Map
+	size, fileCount atomic.Int64
+}
+
+type fileSlot struct {
+	lock *semaphore.Weighted
+	// file is nil until an attempt has succeeded.
+	file      *cachedFile
+	isRemoved bool
+}
+
+// fileRequest asks for a cached file.
+type fileRequest struct {
+	key fileKey
+	// accepts is nil if key identifies the content.
+	accepts func(*cachedFile) bool
+	// writeContent creates file.path, and may set file.secret.
+	writeContent func(file *cachedFile) error
+	// linkPath, unless empty, becomes a hard link to the file.
+	linkPath string
+}
+
+// provideFile creates the requested file unless it is cached. Concurrent calls for one key create it once.
+func (s *Store) provideFile(ctx context.Context, request fileRequest) (*cachedFile, error) {
+	if s.files.size.Load() > s.capacity || s.files.fileCount.Load() > maxCachedFileCount {
+		// The layers would keep any file that is evicted alone.
+		s.ReclaimSpace()
+	}
+	slot, err := s.files.lockSlot(ctx, request.key)
+	if err != nil {
+		return nil, err
+	}
+	defer slot.lock.Release(1)
+	if slot.file == nil || request.accepts != nil && !request.accepts(slot.file) || !s.isIntact(slot.file, slot.file.path) {
+		file := &cachedFile{key: request.key, path: s.newPath("file")}
+		if err = request.writeContent(file); err == nil {
+			file.checksum, err = computeChecksum(file.path)
+			err = errors.Join(err, os.Chmod(file.path, file.key.permissions), filestamp.SetModificationTime(file.path, file.key.modifiedNs), s.setOwner(file.path))
+		}
+		if err != nil {
+			_ = os.Remove(file.path) // It may be absent.
+			return nil, err
+		}
+		s.files.emptySlot(slot)
+		slot.file = file
+		s.intactFiles.Store(file, nil)
+		s.files.size.Add(file.key.size + blockSize)
+		s.files.fileCount.Add(1)
+	}
+	if request.linkPath != "" {
+		err = os.Link(slot.file.path, request.linkPath)
+	}
+	return slot.file, err
+}
+
+// isIntact reads file, which has a link at path, unless the build has done so.
+func (s *Store) isIntact(file *cachedFile, path string) bool {
+	if _, isVerified := s.intactFiles.Load(file); isVerified {
+		return true
+	}
+	checksum, err := computeChecksum(path)
+	if err != nil || checksum != file.checksum {
+		return false
+	}
+	s.intactFiles.Store(file, nil)
+	return true
+}
+
+var checksumTable = sync.OnceValue(func() *crc32.Table { return crc32.MakeTable(crc32.Castagnoli) })
+
+func computeChecksum(path string) (uint32, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	hash := crc32.New(checksumTable())
+	_, err = userfilecache.Hasher{Hash: hash}.AddContent(file)
+	return hash.Sum32(), err
+}
+
+func (s *Service) setOwner(path string) error {
+	if !s.Sandbox.HasOwnAccount {
+		return nil
+	}
+	return os.Lchown(path, s.Sandbox.UID, s.Sandbox.GID)
+}
+
+func (c *fileCache) lockSlot(ctx context.Context, key fileKey) (*fileSlot, error) {
+	for {
+		found, exists := c.slots.Load(key)
+		if !exists {
+			found, _ = c.slots.LoadOrStore(key, &fileSlot{lock: semaphore.NewWeighted(1)})
+		}
+		slot := found.(*fileSlot)
+		if err := slot.lock.Acquire(ctx, 1); err != nil || !slot.isRemoved {
+			return slot, err
+		}
+		slot.lock.Release(1)
+	}
+}
+
+func (c *fileCache) emptySlot(slot *fileSlot) {
+	if slot.file != nil {
+		_ = os.Remove(slot.file.path) // The next agent removes what is left.
+		c.size.Add(-slot.file.key.size - blockSize)
+		c.fileCount.Add(-1)
+		slot.file = nil
+	}
+}
+
+// removeFile evicts the file with key, unless it is in use.
+func (c *fileCache) removeFile(key fileKey) {
+	found, _ := c.slots.Load(key)
+	if slot, exists := found.(*fileSlot); exists && slot.lock.TryAcquire(1) {
+		defer slot.lock.Release(1)
+		c.emptySlot(slot)
+		slot.isRemoved = true
+		c.slots.CompareAndDelete(key, slot)
+	}
+}
+
+func (c *fileCache) removeFiles() {
+	for key := range c.slots.Range {
+		c.removeFile(key.(fileKey))
+	}
+}

@@ -1,0 +1,172 @@
+package fileview
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"debug/elf"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"allstop/internal/base/filestamp"
+)
+
+const (
+	// maxDigestCount bounds the memory of hostFiles to about 100 MB.
+	maxDigestCount = 500_000
+)
+
+// hostFiles remembers the digests of a node's own files, such as its compilers. The zero value is ready for concurrent use.
+type hostFiles struct {
+	mutex   sync.RWMutex
+	digests map[filestamp.Stamp]func() (string, error)
+}
+
+// isDenied reports whether commands cannot execute or search the path name on this node, although the agent can.
+func (s *Service) isDenied(name string, stamp filestamp.Stamp) bool {
+	return s.Sandbox.HasOwnAccount && stamp.Mode&0o001 == 0 && !s.Sandbox.CanExecute(name)
+}
+
+// computeHostState returns pb.Dependency.State for the path name on this node, which has stamp.
+func (s *Service) computeHostState(name string, stamp filestamp.Stamp, hasContent bool) string {
+	if stamp.IsDirectory() && s.isDenied(name, stamp) {
+		return deniedState
+	}
+	return s.hostFiles.computeState(name, stamp, hasContent)
+}
+
+func (h *hostFiles) computeState(name string, stamp filestamp.Stamp, hasContent bool) string {
+	state := directoryState
+	switch stamp.Mode & filestamp.TypeMask {
+	case 0:
+		return ""
+	case filestamp.TypeLink:
+		target, _ := os.Readlink(name)
+		return linkState + target
+	case filestamp.TypeRegular:
+		if state = string(appendFileState(nil, stamp.Mode&^filestamp.TypeMask, stamp.Size)); !hasContent {
+			// The time stands for the content, which ls -l /usr/lib must not have hashed.
+			return state + strconv.FormatInt(stamp.ModifiedNs, 10)
+		}
+	case filestamp.TypeDirectory:
+	default:
+		return specialState
+	}
+	if !hasContent {
+		return state
+	}
+	digest, err := h.findDigest(name, stamp)()
+	if err == nil {
+		return state + digest
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if delete(h.digests, stamp); os.IsPermission(err) {
+		// The command cannot read it either, but it may be able to execute it.
+		return fmt.Sprint(state, stamp)
+	}
+	// This state equals no other.
+	return state + strconv.FormatInt(time.Now().UnixNano(), 10)
+}
+
+// findDigest returns a function that concurrent callers share.
+func (h *hostFiles) findDigest(name string, stamp filestamp.Stamp) func() (string, error) {
+	h.mutex.RLock()
+	getDigest := h.digests[stamp]
+	h.mutex.RUnlock()
+	if getDigest != nil {
+		return getDigest
+	}
+	getDigest = sync.OnceValues(func() (string, error) { return computeDigest(name, stamp) })
+	if time.Since(stamp.GetChangeTime()) > filestamp.CoarseResolution {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		if h.digests == nil || len(h.digests) == maxDigestCount {
+			h.digests = map[filestamp.Stamp]func() (string, error){}
+		}
+		h.digests[stamp] = getDigest
+	}
+	return getDigest
+}
+
+func computeDigest(name string, stamp filestamp.Stamp) (digest string, err error) {
+	hash := sha256.New()
+	if stamp.IsDirectory() {
+		var entries []fs.DirEntry
+		entries, err = os.ReadDir(name)
+		for _, entry := range entries {
+			fmt.Fprintf(hash, "%s/%d/", entry.Name(), entry.Type())
+		}
+	} else {
+		var file *os.File
+		if file, err = openRegularFile(name); err == nil {
+			defer file.Close()
+			_, err = io.Copy(hash, file)
+		}
+	}
+	if err == nil && filestamp.ReadStamp(name) != stamp {
+		err = fmt.Errorf("%s changed while it was read", name)
+	}
+	return string(hash.Sum(nil)), err
+}
+
+// openRegularFile does not open a device or FIFO, for which that has effects.
+func openRegularFile(name string) (*os.File, error) {
+	if !filestamp.ReadStamp(name).IsRegular() {
+		return nil, fmt.Errorf("%s is not a regular file", name)
+	}
+	return filestamp.OpenFile(name)
+}
+
+// readInterpreter returns the interpreter of a script or the dynamic linker of a program, and otherwise "".
+func readInterpreter(file io.ReaderAt) string {
+	// The kernel reads headerSize bytes of a script's first line.
+	const headerSize, maxPathSize = 256, 4096
+	header := make([]byte, headerSize)
+	_, _ = file.ReadAt(header, 0) // The rest of a short file stays zero.
+	if line, isScript := strings.CutPrefix(string(header), "#!"); isScript {
+		words := strings.TrimLeft(line, " \t") + " "
+		return words[:strings.IndexAny(words, " \t\n\x00")]
+	}
+	for _, segment := range readSegments(file, header) {
+		if segment.Type == uint32(elf.PT_INTERP) {
+			content := make([]byte, min(segment.Filesz, maxPathSize))
+			_, _ = file.ReadAt(content, int64(segment.Off))
+			interpreter, _, _ := strings.Cut(string(content), "\x00")
+			return interpreter
+		}
+	}
+	return ""
+}
+
+// readSegments returns nil unless file, which begins with header, is an ELF file. elf.NewFile would also read
+// all sections, and is not meant for untrusted files.
+func readSegments(file io.ReaderAt, header []byte) (segments []elf.Prog64) {
+	// A segment that cannot be read stays zero, and header is long enough for both classes.
+	readTable := func(offset uint64, table any) {
+		_ = binary.Read(io.NewSectionReader(file, int64(offset), int64(binary.Size(table))), binary.NativeEndian, table)
+	}
+	switch {
+	case !bytes.HasPrefix(header, []byte(elf.ELFMAG)):
+	case elf.Class(header[elf.EI_CLASS]) == elf.ELFCLASS32:
+		var program elf.Header32
+		_, _ = binary.Decode(header, binary.NativeEndian, &program)
+		narrowSegments := make([]elf.Prog32, program.Phnum)
+		readTable(uint64(program.Phoff), narrowSegments)
+		for _, segment := range narrowSegments {
+			segments = append(segments, elf.Prog64{Type: segment.Type, Off: uint64(segment.Off), Filesz: uint64(segment.Filesz)})
+		}
+	default:
+		var program elf.Header64
+		_, _ = binary.Decode(header, binary.NativeEndian, &program)
+		segments = make([]elf.Prog64, program.Phnum)
+		readTable(program.Phoff, segments)
+	}
+	return segments
+}

@@ -1,0 +1,328 @@
+package fileview
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"allstop/internal/base/filestamp"
+	"allstop/internal/base/pb"
+	"allstop/internal/base/removal"
+	"allstop/internal/exec/command"
+)
+
+// A command's overlay has one lower layer, which no other command uses at the same time, and which later commands of the
+// same user inherit. The kernel does not notice a change to it at a path that it has already looked up. A session
+// therefore corrects each path just before its first lookup, and the entries of a directory before its first listing.
+// For most paths there is nothing to correct. What the command never looks up may be stale.
+
+const (
+	maxIdleLayerCount = 64
+	// maxIdleNodeCount bounds the memory of the layers that are kept to about 100 MB.
+	maxIdleNodeCount = 250_000
+)
+
+// reservedPaths are mount points in a user's file system. /sys stays empty.
+var reservedPaths = append([]string{command.SandboxPath, "/sys"}, command.KernelDirectories...)
+
+type layerKey struct {
+	owner string
+	// isRoot is set for a user's file system. The layer of a tree has a subdirectory for each root, named by its index.
+	isRoot bool
+}
+
+type layer struct {
+	key        layerKey
+	top        *layerNode
+	nodeCount  int
+	generation int
+}
+
+// layerNode mirrors a path of a layer.
+type layerNode struct {
+	diskPath string
+	kind     pb.FileKind
+	// fact is nil for a placeholder, which has only the name and kind that a listing shows.
+	fact     *pb.FileFact
+	file     *cachedFile
+	children map[string]*layerNode
+}
+
+// layerPool holds the layers that no command is using. The zero value is ready for concurrent use.
+type layerPool struct {
+	mutex sync.Mutex
+	// idleLayers has the least recently used one first.
+	idleLayers []*layer
+	// generation counts the calls of removeLayers.
+	generation int
+}
+
+func (s *Service) acquireLayer(key layerKey) (*layer, error) {
+	p := &s.layers
+	p.mutex.Lock()
+	generation := p.generation
+	for index, idle := range slices.Backward(p.idleLayers) {
+		if idle.key == key {
+			p.idleLayers = slices.Delete(p.idleLayers, index, index+1)
+			p.mutex.Unlock()
+			return idle, nil
+		}
+	}
+	p.mutex.Unlock()
+	created := &layer{key: key, generation: generation, top: &layerNode{diskPath: s.newPath("layer"), children: map[string]*layerNode{}}}
+	err := createDirectory(created.top.diskPath, 0o755)
+	for index := 0; index < len(reservedPaths) && key.isRoot && err == nil; index++ {
+		err = createDirectory(created.top.diskPath+reservedPaths[index], 0o755)
+	}
+	return created, err
+}
+
+// createDirectory ignores the agent's umask.
+func createDirectory(path string, permissions os.FileMode) error {
+	if err := os.Mkdir(path, permissions); err != nil {
+		return err
+	}
+	return os.Chmod(path, permissions)
+}
+
+// releaseLayer keeps released for a later command if isIntact is set.
+func (p *layerPool) releaseLayer(released *layer, isIntact bool) {
+	p.mutex.Lock()
+	removed := []*layer{released}
+	if isIntact && released.generation == p.generation {
+		p.idleLayers = append(p.idleLayers, released)
+		firstIndex := len(p.idleLayers)
+		for nodeCount := 0; firstIndex > max(len(p.idleLayers)-maxIdleLayerCount, 0); firstIndex-- {
+			if nodeCount += p.idleLayers[firstIndex-1].nodeCount; nodeCount > maxIdleNodeCount {
+				break
+			}
+		}
+		removed = slices.Clone(p.idleLayers[:firstIndex])
+		p.idleLayers = slices.Delete(p.idleLayers, 0, firstIndex)
+	}
+	p.mutex.Unlock()
+	for _, old := range removed {
+		removeDirectory(old.top.diskPath)
+	}
+}
+
+func (p *layerPool) removeLayers() {
+	p.mutex.Lock()
+	removed := p.idleLayers
+	p.idleLayers, p.generation = nil, p.generation+1
+	p.mutex.Unlock()
+	for _, idle := range removed {
+		removeDirectory(idle.top.diskPath)
+	}
+}
+
+func removeDirectory(path string) {
+	if err := removal.RemoveTree(path); err != nil {
+		slog.Warn("cannot remove the view of a command", "error", err)
+	}
+}
+
+// createOverlay gives a session that has a source its layers.
+func (s *Session) createOverlay() (_ *command.Overlay, err error) {
+	if s.layer, err = s.store.acquireLayer(layerKey{s.owner, s.tree == nil}); err != nil {
+		s.isLayerDamaged = true
+		return nil, err
+	}
+	s.directory = s.store.newPath("command")
+	overlay := &command.Overlay{LowerDirectories: []string{s.layer.top.diskPath}, UpperDirectory: s.getUpperLayer(), WorkDirectory: s.directory + "/work"}
+	if err := errors.Join(os.Mkdir(s.directory, 0o700), createDirectory(overlay.UpperDirectory, 0o755), os.Mkdir(overlay.WorkDirectory, 0o700)); err != nil {
+		return nil, err
+	}
+	if s.tree == nil {
+		s.top.layerNode, overlay.IsRoot, overlay.Umask = s.layer.top, true, int(s.userFiles.Hints.Umask)
+		return overlay, nil
+	}
+	overlay.Roots = s.tree.Roots
+	for _, root := range s.tree.Roots {
+		if _, err := s.resolvePath(0, root, false); err != nil {
+			return nil, err
+		}
+	}
+	return overlay, nil
+}
+
+func (s *Session) getUpperLayer() string { return s.directory + "/upper" }
+
+// materializeEntry makes the lower layer show e, whose parent it shows.
+func (s *Session) materializeEntry(e *entry) error {
+	if e.fact.GetKind() == pb.FileKind_FILE_KIND_WITHHELD {
+		return &InputError{Path: e.path, cause: errors.New(e.fact.Text)}
+	}
+	if e.zone != zoneProvided || s.layer == nil || e.layerNode != nil {
+		return nil
+	}
+	parent, name := e.parent.layerNode, e.getName()
+	if e.parent.zone == zoneAncestor {
+		parent, name = s.layer.top, strconv.Itoa(slices.Index(s.tree.Roots, e.path))
+	} else if !e.parent.isDirectory || parent == nil {
+		return nil
+	}
+	node, err := s.correctNode(parent, name, e.fact)
+	if err != nil {
+		return &InputError{Path: e.path, cause: err}
+	}
+	if e.layerNode = node; node != nil {
+		e.diskPath = node.diskPath
+	}
+	return nil
+}
+
+func showsSameFile(a, b *pb.FileFact) bool {
+	return a == b || a != nil && a.Kind == b.Kind && a.Permissions == b.Permissions && a.ModifiedNs == b.ModifiedNs &&
+		a.Size == b.Size && a.Text == b.Text && bytes.Equal(a.Proof, b.Proof)
+}
+
+// correctNode makes the entry name of parent show fact, which is nil for an absent path.
+func (s *Session) correctNode(parent *layerNode, name string, fact *pb.FileFact) (node *layerNode, err error) {
+	switch node = parent.children[name]; {
+	case fact == nil:
+		return nil, s.removeNode(parent, name)
+	case node != nil && showsSameFile(node.fact, fact) && (node.file == nil || s.store.isIntact(node.file, node.diskPath)):
+		return node, nil
+	case node == nil || node.kind != pb.FileKind_FILE_KIND_DIRECTORY || fact.Kind != node.kind:
+		if node != nil && node.file != nil {
+			// A later command is unlikely to need the old version.
+			s.store.files.removeFile(node.file.key)
+		}
+		if err := s.removeNode(parent, name); err != nil {
+			return nil, err
+		}
+		if node, err = s.createNode(parent, name, fact.Kind, fact); err != nil {
+			return nil, err
+		}
+	}
+	switch fact.Kind {
+	case pb.FileKind_FILE_KIND_DIRECTORY:
+		err = errors.Join(os.Chmod(node.diskPath, getPermissions(fact)), s.store.setOwner(node.diskPath))
+	case pb.FileKind_FILE_KIND_LINK:
+		err = errors.Join(filestamp.SetModificationTime(node.diskPath, fact.ModifiedNs), s.store.setOwner(node.diskPath))
+	}
+	if err == nil {
+		// The location of the content belongs to one build.
+		node.fact = &pb.FileFact{Kind: fact.Kind, Permissions: fact.Permissions, ModifiedNs: fact.ModifiedNs, Size: fact.Size, Text: fact.Text, Proof: fact.Proof}
+	}
+	return node, err
+}
+
+// createNode creates a placeholder if fact is nil.
+func (s *Session) createNode(parent *layerNode, name string, kind pb.FileKind, fact *pb.FileFact) (node *layerNode, err error) {
+	node = &layerNode{diskPath: parent.diskPath + "/" + name, kind: kind}
+	switch {
+	case kind == pb.FileKind_FILE_KIND_DIRECTORY:
+		node.children, err = map[string]*layerNode{}, os.Mkdir(node.diskPath, 0o700)
+	case kind == pb.FileKind_FILE_KIND_LINK && fact == nil:
+		err = os.Symlink(name, node.diskPath)
+	case kind == pb.FileKind_FILE_KIND_LINK:
+		err = os.Symlink(fact.Text, node.diskPath)
+	case kind != pb.FileKind_FILE_KIND_REGULAR:
+		err = fmt.Errorf("its kind is %v, expected a file, directory or link", kind)
+	case fact == nil:
+		err = createEmptyFile(node.diskPath)
+	default:
+		node.file, err = s.source.provideFile(s.ctx, fact, node.diskPath)
+	}
+	if err != nil {
+		return nil, err
+	}
+	parent.children[name] = node
+	s.layer.nodeCount++
+	return node, nil
+}
+
+func (s *Session) removeNode(parent *layerNode, name string) error {
+	node := parent.children[name]
+	if node == nil {
+		return nil
+	}
+	delete(parent.children, name)
+	err := os.RemoveAll(node.diskPath)
+	s.isLayerDamaged = s.isLayerDamaged || err != nil
+	return err
+}
+
+// materializeListing makes the lower layer list the entries of directory. It fetches none, and the command depends on none.
+func (s *Session) materializeListing(directory *entry) (err error) {
+	if directory.listing, err = s.source.listDirectory(s.ctx, directory); err == nil && s.layer != nil {
+		err = s.correctListing(directory, directory.listing)
+	}
+	if err != nil {
+		return &InputError{Path: directory.path + "/", cause: err}
+	}
+	s.tracer.addStep(pb.TraceStepKind_TRACE_STEP_KIND_LISTING, directory, "", "")
+	return nil
+}
+
+// materializeChildren completes a directory of a tree that the command opens, so that its times stay the same afterwards, as
+// tar expects. The command does not depend on the children for that.
+func (s *Session) materializeChildren(directory *entry) error {
+	if directory.isComplete {
+		return nil
+	}
+	directory.isComplete = true
+	listing, err := s.source.listDirectory(s.ctx, directory)
+	var children []*entry
+	var files []*pb.FileFact
+	for index := 0; index < len(listing) && err == nil; index++ {
+		child := directory.children[listing[index].Name]
+		if child == nil {
+			child, err = s.addChild(directory, listing[index].Name, "")
+		}
+		if children = append(children, child); err == nil && child.isFile() && child.layerNode == nil {
+			files = append(files, child.fact)
+		}
+	}
+	if err == nil {
+		err = fetchFiles(s.ctx, s.source, files)
+	}
+	for index := 0; index < len(children) && err == nil; index++ {
+		err = s.materializeEntry(children[index])
+	}
+	return cmp.Or(err, s.correctListing(directory, listing))
+}
+
+func (s *Session) correctListing(directory *entry, listing []*pb.DirectoryEntry) (err error) {
+	parent, kinds := directory.layerNode, make(map[string]pb.FileKind, len(listing))
+	for _, child := range listing {
+		if child.Name == "" || child.Name == "." || child.Name == ".." || strings.Contains(child.Name, "/") {
+			return fmt.Errorf("it lists %q, expected a file name", child.Name)
+		}
+		kinds[child.Name] = child.Kind
+	}
+	// The kernel may have looked up the entries that the session knows.
+	isFixed := func(name string) bool {
+		known := directory.children[name]
+		return known != nil && (known.isUsed || known.layerNode != nil) || directory == s.top && slices.Contains(reservedPaths, "/"+name)
+	}
+	for name, node := range parent.children {
+		if kinds[name] != node.kind && !isFixed(name) {
+			err = errors.Join(err, s.removeNode(parent, name))
+		}
+	}
+	for name, kind := range kinds {
+		if err == nil && parent.children[name] == nil && !isFixed(name) {
+			_, err = s.createNode(parent, name, kind, nil)
+		}
+	}
+	return err
+}
+
+// InputError reports that a path could not be provided.
+type InputError struct {
+	Path  string
+	cause error
+}
+
+func (e *InputError) Error() string { return fmt.Sprintf("input %q: %v", e.Path, e.cause) }
+func (e *InputError) Unwrap() error { return e.cause }

@@ -1,0 +1,340 @@
+package fileview
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"allstop/internal/base/filestamp"
+	"allstop/internal/base/filetree"
+	"allstop/internal/base/limits"
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/intercept"
+)
+
+const (
+	// maxLinkCount is the number of links after which the kernel fails a lookup.
+	maxLinkCount = 40
+	// maxDirectoryCount bounds Session.directories.
+	maxDirectoryCount = 4096
+	// maxTransferCount bounds the concurrent transfers of one command's inputs.
+	maxTransferCount = 32
+)
+
+// zone says where the content of a path comes from.
+type zone uint8
+
+const (
+	// zoneAncestor is "/" or another ancestor of a root, and is a directory on every node.
+	zoneAncestor zone = iota
+	// zoneProvided is a tree or a user's file system, which the session's source provides.
+	zoneProvided
+	zoneHost
+	// zonePrivate is not recorded: the command's own directories, hidden paths, and the kernel's file systems.
+	zonePrivate
+)
+
+// entry is a path without links, as it was before the command changed anything.
+type entry struct {
+	// path is empty for "/".
+	path     string
+	parent   *entry
+	children map[string]*entry
+	zone     zone
+
+	isDirectory bool
+	link        string
+	// fact is nil unless the source has something at path, and listing unless the command has listed that.
+	fact    *pb.FileFact
+	listing []*pb.DirectoryEntry
+	// node is what the tree has at path.
+	node *filetree.Node
+	// layerNode shows fact in the lower layer.
+	layerNode *layerNode
+	// diskPath is where the agent can read a file.
+	diskPath string
+	traceState
+	// stamp and hostState describe a path on the node.
+	stamp     filestamp.Stamp
+	hostState string
+
+	// isUsed is set once the entry is among the session's entries.
+	isUsed bool
+	// hasContent is set once the command has read the file, or listed the directory.
+	hasContent bool
+	// isComplete is set once the lower layer has all children of a directory of a tree.
+	isComplete bool
+	isExecuted bool
+	isWritten  bool
+	// isRelinked is set if the command may have put something else at path, so that only the kernel knows what is there.
+	isRelinked bool
+	// mayBeRemoved is set if a call may have removed or renamed the path or an ancestor. Until then, what the command has
+	// created there stays, and isKnownNonLink spares it the question to the kernel.
+	mayBeRemoved, isKnownNonLink bool
+	// isResolved is set once a lookup has ended at the entry.
+	isResolved bool
+	contentUse contentUse
+}
+
+func (e *entry) getName() string { return e.path[len(e.parent.path)+1:] }
+func (e *entry) exists() bool    { return e.isDirectory || e.fact != nil || e.stamp.Exists() }
+func (e *entry) isFile() bool    { return isRegular(e.fact) || e.stamp.IsRegular() }
+
+func isRegular(fact *pb.FileFact) bool { return fact.GetKind() == pb.FileKind_FILE_KIND_REGULAR }
+
+func (e *entry) isExecutable() bool {
+	return e != nil && e.isFile() && (e.stamp.Mode|e.fact.GetPermissions())&0o111 != 0
+}
+
+// usePath records and provides all that a system call of thread tid needs. It returns the result of resolvePath.
+func (s *Session) usePath(tid int, name string, effect intercept.Effect) (*entry, error) {
+	e, err := s.resolvePath(tid, name, effect&intercept.FollowsLink != 0)
+	if e == nil || err != nil {
+		return nil, err
+	}
+	e.contentUse = e.contentUse.addEffect(effect)
+	e.isWritten = e.isWritten || effect&intercept.Writes != 0
+	e.mayBeRemoved = e.mayBeRemoved || effect&intercept.Relinks != 0
+	if !e.isRelinked && (effect&intercept.Relinks != 0 || effect&intercept.Creates != 0 && !e.exists()) {
+		e.isRelinked = true
+		clear(s.directories)
+	}
+	if e.zone == zoneHost && e.exists() {
+		if effect&intercept.Writes != 0 {
+			s.noteSideEffect("it wrote to " + strconv.Quote(e.path))
+		} else if effect&intercept.Reads != 0 && e.hostState == specialState {
+			s.noteSideEffect("it read the special file " + strconv.Quote(e.path))
+		}
+	}
+	if e.isDirectory && e.node != nil && e.layerNode != nil && effect&intercept.Reads != 0 {
+		if err := s.materializeChildren(e); err != nil {
+			return nil, err
+		}
+	}
+	if !e.hasContent && (e.isDirectory && effect&intercept.Lists != 0 || e.isFile() && effect&intercept.Reads != 0) {
+		err = s.useContent(e)
+	}
+	if err == nil && effect&intercept.Executes != 0 {
+		err = s.useInterpreter(tid, e)
+	}
+	return e, err
+}
+
+func (s *Session) useContent(e *entry) error {
+	e.hasContent = true
+	switch e.zone {
+	case zoneProvided:
+		if e.isDirectory {
+			return s.materializeListing(e)
+		}
+	case zoneAncestor:
+		if e != s.top && !s.isHostPath(e.path) {
+			// The command has a directory of its own here, such as /tmp.
+			return nil
+		}
+		e.stamp = filestamp.ReadStamp(cmp.Or(e.path, "/"))
+		s.entries = append(s.entries, e)
+		fallthrough
+	case zoneHost:
+		e.hostState = s.store.computeHostState(cmp.Or(e.path, "/"), e.stamp, true)
+	case zonePrivate:
+	}
+	return nil
+}
+
+// useInterpreter uses the program that the kernel opens, without a system call, in order to execute e.
+func (s *Session) useInterpreter(tid int, e *entry) error {
+	if e.isExecuted || e.stamp.Exists() && s.store.isDenied(e.path, e.stamp) {
+		return nil
+	}
+	program := e.diskPath
+	if e.isExecuted = true; e.isRelinked || e.isWritten || e.zone == zonePrivate || tid == 0 {
+		// The next execution may have another interpreter. Until then the flag ends a cycle of scripts.
+		defer func() { e.isExecuted = false }()
+		program = cmp.Or(getSandboxPath(tid, e.path), program)
+	}
+	var interpreter string
+	if program == e.diskPath && e.layerNode != nil && e.layerNode.file != nil {
+		// A file that cannot be opened has none.
+		interpreter, _ = deriveResult(e.layerNode.file, program, "interpreter", func(file *os.File) (string, error) { return readInterpreter(file), nil })
+	} else if file, err := openRegularFile(program); err == nil {
+		interpreter = readInterpreter(file)
+		file.Close()
+	}
+	if interpreter == "" {
+		return nil
+	}
+	if interpreter[0] != '/' {
+		interpreter = "/proc/self/cwd/" + interpreter
+	}
+	_, err := s.usePath(tid, interpreter, intercept.FollowsLink|intercept.Reads|intercept.Executes)
+	return err
+}
+
+// resolvePath looks up the absolute path name as the kernel is about to, and uses each entry on the way. It returns
+// nil if the lookup fails before the last component. tid is 0 before the command has a process.
+func (s *Session) resolvePath(tid int, name string, followsLink bool) (*entry, error) {
+	defer s.tracer.endExternalPath()
+	// A compiler names the same few directories in thousands of calls.
+	slash := strings.LastIndexByte(name, '/') + 1
+	directory := s.directories[name[:slash]]
+	if directory == nil {
+		s.isWalkRepeatable = true
+		var err error
+		if directory, err = s.walkPath(tid, s.top, name[:slash], name[slash:], true); directory == nil {
+			return nil, err
+		}
+		if s.isWalkRepeatable && s.tracer.isIdle() && len(s.directories) < maxDirectoryCount {
+			s.directories[name[:slash]] = directory
+		}
+	}
+	e, err := s.walkPath(tid, directory, name[slash:], "", followsLink)
+	if e != nil {
+		e.isResolved = true
+	}
+	return e, err
+}
+
+// walkPath is resolvePath from the entry current. nextName will be looked up below the result.
+func (s *Session) walkPath(tid int, current *entry, name, nextName string, followsLink bool) (*entry, error) {
+	for linkCount := 0; name != ""; {
+		component, rest, hasSlash := strings.Cut(name, "/")
+		if name = rest; component == "" || component == "." {
+			continue
+		}
+		if !current.isDirectory && !current.isRelinked {
+			return nil, nil
+		}
+		if component == ".." {
+			s.tracer.leaveDirectory(current)
+			current = current.parent
+			continue
+		}
+		child, err := s.useChild(current, component, rest, nextName)
+		if err != nil {
+			return nil, err
+		}
+		s.isWalkRepeatable = s.isWalkRepeatable && !child.isRelinked && child.zone != zonePrivate
+		var target string
+		if hasSlash || followsLink {
+			target = readLink(tid, child)
+		}
+		if target == "" {
+			current = child
+			continue
+		}
+		if linkCount++; linkCount > maxLinkCount {
+			return nil, nil
+		}
+		if name = target; hasSlash {
+			name += "/" + rest
+		}
+		if target[0] == '/' {
+			current = s.top
+		}
+	}
+	return current, nil
+}
+
+// findEntry returns nil unless the command has looked up the clean path name, which has no link among its directories.
+func (s *Session) findEntry(name string) *entry {
+	e := s.top
+	for component := range strings.SplitSeq(name[1:], "/") {
+		if e = e.children[component]; e == nil {
+			break
+		}
+	}
+	return e
+}
+
+// readLink returns "" unless e is a link now.
+func readLink(tid int, e *entry) string {
+	if !e.isRelinked && e.zone != zonePrivate {
+		return e.link
+	}
+	if e.isKnownNonLink && !e.mayBeRemoved {
+		return ""
+	}
+	target, err := os.Readlink(getSandboxPath(tid, e.path))
+	e.isKnownNonLink = e.zone != zonePrivate && errors.Is(err, syscall.EINVAL)
+	return target
+}
+
+// getSandboxPath returns the agent's path for what thread tid sees at name, or "" if tid is 0.
+func getSandboxPath(tid int, name string) string {
+	if tid == 0 {
+		return ""
+	}
+	for _, self := range []string{"/proc/self", "/proc/thread-self"} {
+		if filetree.IsWithin(name, self) {
+			return "/proc/" + strconv.Itoa(tid) + name[len(self):]
+		}
+	}
+	return "/proc/" + strconv.Itoa(tid) + "/root" + name
+}
+
+// useChild returns the entry name of parent, below which the command is about to look up remainingPath and then nextName.
+func (s *Session) useChild(parent *entry, name, remainingPath, nextName string) (*entry, error) {
+	e := parent.children[name]
+	if e == nil {
+		if s.pathCount++; s.pathCount > limits.ObservedPathCount {
+			return nil, fmt.Errorf("the command used more than %d paths, which is the limit", limits.ObservedPathCount)
+		}
+		var err error
+		if e, err = s.addChild(parent, name, remainingPath+nextName); err != nil {
+			return nil, err
+		}
+	}
+	if !e.isUsed && (e.zone == zoneProvided || e.zone == zoneHost) {
+		e.isUsed, s.entries = true, append(s.entries, e)
+		if err := s.materializeEntry(e); err != nil {
+			return nil, err
+		}
+	}
+	s.tracer.enterChild(e)
+	e.isRelinked, e.mayBeRemoved = e.isRelinked || parent.isRelinked, e.mayBeRemoved || parent.mayBeRemoved
+	return e, nil
+}
+
+// addChild creates an entry that is neither used nor in the lower layer.
+func (s *Session) addChild(parent *entry, name, remainingPath string) (e *entry, err error) {
+	e = &entry{path: parent.path + "/" + name, parent: parent, node: parent.node.FindChild(name)}
+	switch {
+	case parent.zone == zoneProvided && (parent != s.top || !slices.Contains(reservedPaths, e.path)):
+		e.zone = zoneProvided
+	case e.node != nil:
+		if e.isDirectory = true; slices.Contains(s.tree.Roots, e.path) {
+			e.zone = zoneProvided
+		}
+	case s.top.zone != zoneProvided && s.isHostPath(e.path):
+		e.zone, e.diskPath, e.stamp = zoneHost, e.path, filestamp.ReadStamp(e.path)
+		e.hostState = s.store.computeHostState(e.path, e.stamp, false)
+		e.isDirectory = e.hostState == directoryState
+		if target, isLink := strings.CutPrefix(e.hostState, linkState); isLink {
+			e.link = target
+		}
+	case s.tracer != nil && parent.path == "/dev/shm":
+		return nil, &InputError{Path: e.path, cause: errors.New("a node has its own /dev/shm, in which the user's files would seem absent")}
+	default:
+		e.zone, e.isDirectory = zonePrivate, true
+	}
+	if e.zone == zoneProvided && parent.isDirectory {
+		if e.fact, err = s.source.findFile(s.ctx, e, remainingPath); err != nil {
+			return nil, &InputError{Path: e.path, cause: err}
+		}
+		if e.isDirectory = e.fact.GetKind() == pb.FileKind_FILE_KIND_DIRECTORY; e.fact.GetKind() == pb.FileKind_FILE_KIND_LINK {
+			e.link = e.fact.Text
+		}
+	}
+	if parent.children == nil {
+		parent.children = map[string]*entry{}
+	}
+	parent.children[e.getName()] = e
+	s.tracer.classifyEntry(e)
+	return e, nil
+}

@@ -1,0 +1,297 @@
+package fileview
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"allstop/internal/base/filetree"
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/command"
+	"allstop/internal/exec/intercept"
+)
+
+// A reported call takes about 20 µs longer. A command that reaches fallbackCallCount within fallbackPeriod consists mostly of
+// such calls, and ends sooner on its client. The period also bounds the work that is lost.
+const (
+	fallbackCallCount = 100_000
+	fallbackPeriod    = 20 * time.Second
+)
+
+// source provides the paths of zoneProvided.
+type source interface {
+	// findFile returns nil if the path of e, whose parent is a directory, is absent. remainingPath will be looked up below it.
+	findFile(ctx context.Context, e *entry, remainingPath string) (*pb.FileFact, error)
+	listDirectory(ctx context.Context, e *entry) ([]*pb.DirectoryEntry, error)
+	// provideFile caches the regular file of fact. linkPath is as in fileRequest. It is safe for concurrent use.
+	provideFile(ctx context.Context, fact *pb.FileFact, linkPath string) (*cachedFile, error)
+}
+
+// Session serves and observes one run of a command. It is safe for concurrent use.
+type Session struct {
+	store *Store
+	owner string
+	// source provides tree or userFiles. All three are nil for a command that has a private working directory instead.
+	source    source
+	tree      *filetree.Tree
+	userFiles *UserFiles
+	// ctx bounds the transfers of files.
+	ctx           context.Context
+	cancel        context.CancelFunc
+	killProcesses func()
+	isHostPath    func(path string) bool
+	// directory holds the upper layer. It is empty without a source.
+	directory string
+	isClosed  atomic.Bool
+	startTime time.Time
+
+	mutex sync.Mutex
+	// layer is nil without a source, and if the session only replays a trace.
+	layer *layer
+	// isLayerDamaged is set if the nodes of layer may not mirror its files.
+	isLayerDamaged bool
+	top            *entry
+	// entries lists all that the command has used.
+	entries              []*entry
+	pathCount, callCount int
+	// directories holds the results of walks, by the path with its final slash. isWalkRepeatable is set while the current walk
+	// has met nothing that only the kernel knows.
+	directories      map[string]*entry
+	isWalkRepeatable bool
+	// tracer is nil unless the command runs on userFiles.
+	tracer *tracer
+	// failure is why the command was killed.
+	failure error
+	// sideEffect describes the first thing that the command did which its dependencies and outputs do not cover.
+	sideEffect  string
+	usedNetwork bool
+}
+
+func (s *Store) newSession(ctx context.Context) *Session {
+	session := &Session{store: s, startTime: time.Now(), directories: map[string]*entry{}, top: &entry{zone: zoneAncestor, isDirectory: true}}
+	session.ctx, session.cancel = context.WithCancel(ctx)
+	session.top.parent = session.top
+	return session
+}
+
+func (s *Store) newTreeSession(ctx context.Context, owner string, tree *filetree.Tree) *Session {
+	session := s.newSession(ctx)
+	session.owner, session.tree, session.top.node = owner, tree, tree.Top
+	session.source = &treeSource{store: s, owner: owner, tree: tree, groupUseCounts: map[siblingGroup]int{}}
+	return session
+}
+
+func (u *UserFiles) newSession(ctx context.Context) *Session {
+	session := u.store.newSession(ctx)
+	session.owner, session.userFiles, session.source = u.owner, u, u
+	session.top.zone, session.top.fact = zoneProvided, &pb.FileFact{Kind: pb.FileKind_FILE_KIND_DIRECTORY}
+	return session
+}
+
+// StartSession adds to process what shows it tree, which may be nil, and observes it. killProcesses must kill
+// the command. The command closes the session once StartProcess has got process. inputs come from ListInputs.
+func (s *Store) StartSession(ctx context.Context, tree *filetree.Tree, process *command.Process, killProcesses func(), inputs ...*pb.CommandFile) (*Session, error) {
+	config, err := s.getConfig()
+	if err != nil {
+		return nil, err
+	}
+	if tree == nil {
+		session := s.newSession(ctx)
+		return session, session.attachProcess(process, killProcesses)
+	}
+	session, files := s.newTreeSession(ctx, config.GetOwner(), tree), make([]*pb.FileFact, len(inputs))
+	for index, input := range inputs {
+		files[index] = describeNode(input.Path, tree.FindNode(input.Path))
+	}
+	if err := fetchFiles(ctx, session.source, files); err != nil {
+		session.Close()
+		return nil, err
+	}
+	return session, session.attachProcess(process, killProcesses)
+}
+
+// StartSession is Store.StartSession for u. The session is also returned with an error, for ListUses.
+func (u *UserFiles) StartSession(ctx context.Context, process *command.Process, killProcesses func()) (*Session, error) {
+	session := u.newSession(ctx)
+	session.tracer = newTracer(u.Hints.Roots, process.ListSearchPath())
+	if !u.Hints.IsTest {
+		process.Env = setVariable(process.Env, "PATH", SearchMarker+":"+strings.Join(session.tracer.searchPath, ":"))
+	}
+	if !hasVariable(process.Env, "TMPDIR") {
+		// /tmp is the user's.
+		process.Env = append(process.Env, "TMPDIR="+command.SandboxPath+"/tmp")
+	}
+	return session, session.attachProcess(process, killProcesses)
+}
+
+// fetchFiles caches files concurrently, and uses none.
+func fetchFiles(ctx context.Context, from source, files []*pb.FileFact) error {
+	var transfers errgroup.Group
+	transfers.SetLimit(maxTransferCount)
+	for _, fact := range files {
+		transfers.Go(func() error {
+			if _, err := from.provideFile(ctx, fact, ""); err != nil {
+				return &InputError{Path: fact.Path, cause: err}
+			}
+			return nil
+		})
+	}
+	return transfers.Wait()
+}
+
+// attachProcess closes the session if it fails.
+func (s *Session) attachProcess(process *command.Process, killProcesses func()) (err error) {
+	s.killProcesses, s.isHostPath = killProcesses, s.store.Sandbox.NewHostFilter(process.Argv, process.Env)
+	process.Observer, process.HandleClose = s, s.Close
+	if s.source == nil {
+		return nil
+	}
+	process.CopyOverlay = s.startCopy
+	if process.Overlay, err = s.createOverlay(); err == nil {
+		err = s.materializeProgram(process)
+	}
+	if err != nil {
+		s.Close()
+	}
+	return err
+}
+
+// materializeProgram fetches what the first execve needs, because a freeze waits for that call.
+func (s *Session) materializeProgram(process *command.Process) error {
+	directory, err := s.resolvePath(0, process.WorkPath, true)
+	if err != nil {
+		return err
+	} else if directory == nil || !directory.isDirectory {
+		return fmt.Errorf("cwd %q is not a directory", process.WorkPath)
+	}
+	if err := s.materializeCorePath(directory); err != nil {
+		return err
+	}
+	candidates := []string{process.Argv[0]}
+	if !strings.Contains(process.Argv[0], "/") {
+		candidates = nil
+		for _, directory := range process.ListSearchPath() {
+			candidates = append(candidates, cmp.Or(directory, ".")+"/"+process.Argv[0])
+		}
+	}
+	for _, candidate := range candidates {
+		if !path.IsAbs(candidate) {
+			candidate = process.WorkPath + "/" + candidate
+		}
+		if program, err := s.observePath(0, candidate, intercept.FollowsLink|intercept.Reads|intercept.Executes); err != nil || program.isExecutable() {
+			return err
+		}
+	}
+	return nil
+}
+
+// materializeCorePath precedes the supervisor's lookup of a core file, on which the command does not depend.
+func (s *Session) materializeCorePath(directory *entry) error {
+	name, _, _ := strings.Cut(strings.TrimPrefix(s.store.Sandbox.GetCorePath("/"), "/"), "/")
+	if name == "" || directory.zone != zoneProvided || directory.children[name] != nil {
+		return nil
+	}
+	e, err := s.addChild(directory, name, "")
+	if err != nil || e.fact.GetKind() == pb.FileKind_FILE_KIND_WITHHELD {
+		return err
+	}
+	return s.materializeEntry(e)
+}
+
+// HandlePath implements intercept.Handler.
+func (s *Session) HandlePath(tid int, name string, effect intercept.Effect) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// After the end of its transfers, the session may have passed its layer to another command.
+	if err := cmp.Or(s.failure, s.ctx.Err()); err != nil {
+		return err
+	}
+	_, err := s.observePath(tid, name, effect)
+	if err = cmp.Or(err, s.countCall()); err != nil && s.ctx.Err() == nil {
+		s.failCommand(err)
+	}
+	return err
+}
+
+// countCall returns an error if the command should run on its client instead. Only one that has not used the network can be
+// ended without any effect.
+func (s *Session) countCall() error {
+	if s.callCount++; s.callCount != fallbackCallCount || s.userFiles == nil || !s.userFiles.Hints.HasClientSlot || s.usedNetwork {
+		return nil
+	}
+	if elapsed := time.Since(s.startTime); elapsed < fallbackPeriod {
+		return fmt.Errorf("it made %d file system calls in %v, and a node intercepts each", s.callCount, elapsed.Round(time.Millisecond))
+	}
+	return nil
+}
+
+// observePath is usePath for a path that the command itself has spelled.
+func (s *Session) observePath(tid int, name string, effect intercept.Effect) (*entry, error) {
+	// Reading the clock takes no system call. But a program that formats a date, as for __DATE__, __TIME__ or
+	// __TIMESTAMP__, first looks up the time zone.
+	if s.source != nil && (name == "/etc/localtime" || strings.Contains(name, "/zoneinfo/")) {
+		s.noteSideEffect("it looked up the time zone, and so may have written a date")
+	}
+	if s.tracer == nil {
+		return s.usePath(tid, name, effect)
+	}
+	return s.tracePath(tid, name, effect)
+}
+
+// HandleNetwork implements intercept.Handler.
+func (s *Session) HandleNetwork() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.usedNetwork = true
+	s.noteSideEffect("it opened a network socket")
+}
+
+// HandleUnobservable implements intercept.Handler.
+func (s *Session) HandleUnobservable(cause error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.noteSideEffect(cause.Error()); s.source != nil {
+		s.failCommand(fmt.Errorf("the command cannot be shown its source and build directories, because %w", cause))
+	}
+	return s.failure
+}
+
+func (s *Session) noteSideEffect(description string) {
+	s.sideEffect = cmp.Or(s.sideEffect, description)
+}
+
+func (s *Session) failCommand(err error) {
+	s.failure = cmp.Or(s.failure, err)
+	s.killProcesses()
+}
+
+// EndTransfers must follow the end of the command. It returns why the session has killed it, if it has.
+func (s *Session) EndTransfers() error {
+	s.cancel()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.failure
+}
+
+// Close removes the command's upper layer, and passes its lower one on. It may be repeated.
+func (s *Session) Close() {
+	s.cancel()
+	if s.isClosed.Swap(true) {
+		return
+	}
+	s.mutex.Lock()
+	released, isIntact := s.layer, !s.isLayerDamaged
+	s.layer = nil
+	s.mutex.Unlock()
+	if released != nil {
+		s.store.layers.releaseLayer(released, isIntact)
+		removeDirectory(s.directory)
+	}
+}

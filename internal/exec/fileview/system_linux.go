@@ -1,0 +1,18 @@
+package fileview
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// hasOpaqueAttribute reports whether a directory of an upper layer has replaced that of the lower ones.
+func hasOpaqueAttribute(directory *os.File) bool {
+	var value [1]byte
+	_, err := unix.Fgetxattr(int(directory.Fd()), "user.overlay.opaque", value[:])
+	return err == nil && value[0] == 'y'
+}
+
+func createEmptyFile(name string) error {
+	return os.NewSyscallError("mknod", unix.Mknod(name, unix.S_IFREG|0o600, 0))
+}

@@ -1,0 +1,13 @@
+//go:build !linux
+
+package fileview
+
+import (
+	"errors"
+	"os"
+)
+
+// Nodes run on Linux only, so nothing calls these functions.
+
+func createEmptyFile(string) error     { return errors.ErrUnsupported }
+func hasOpaqueAttribute(*os.File) bool { return false }

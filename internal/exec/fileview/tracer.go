@@ -1,0 +1,204 @@
+package fileview
+
+import (
+	"path"
+	"slices"
+	"strings"
+
+	"allstop/internal/base/filetree"
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/command"
+	"allstop/internal/exec/intercept"
+)
+
+// SearchMarker is an absent directory that comes first in PATH, so that a search for a program differs from other lookups.
+const SearchMarker = command.SandboxPath + "/search"
+
+// traceState is the part of an entry that belongs to a trace.
+type traceState struct {
+	// rootNumber is 1 plus the index of the root that the entry is, or else 0.
+	rootNumber            int
+	isInRoot, isAboveRoot bool
+	isTraced              bool
+	// isReadAsData is set if a program other than the dynamic linker has used the cache of the latter.
+	isReadAsData bool
+	listingID    uint32
+}
+
+// tracer records, for the action cache, what a command learns about its user's files, and in which order. Its methods do nothing for nil.
+type tracer struct {
+	roots, searchPath []string
+	steps             []traceStep
+	// isPaused is set for the lookups that a step of kind PROGRAM stands for.
+	isPaused bool
+	// searches holds the search of PATH that each thread is in, and programNames all that were searched.
+	searches     map[int]*programSearch
+	programNames map[string]bool
+	// usesSearchPath is set if PATH has mattered beyond the first match of each search.
+	usesSearchPath bool
+	// externalPath is the path of the current lookup since it has left a root through "..", or empty.
+	externalPath string
+	// externalPaths holds those that have ended at a root. hasLeftRoots is set if one has not.
+	externalPaths map[string]bool
+	hasLeftRoots  bool
+	libraryTracer
+}
+
+type traceStep struct {
+	kind        pb.TraceStepKind
+	entry       *entry
+	name, state string
+}
+
+// programSearch follows a thread through the directories of PATH.
+type programSearch struct {
+	name string
+	// index is that of the last directory that the thread has tried, and matchIndex that of the first with name.
+	index, matchIndex int
+}
+
+func newTracer(roots, searchPath []string) *tracer {
+	return &tracer{
+		roots: roots, searchPath: searchPath, searches: map[int]*programSearch{}, programNames: map[string]bool{}, externalPaths: map[string]bool{},
+		usesSearchPath: slices.ContainsFunc(searchPath, func(directory string) bool { return !path.IsAbs(directory) }),
+		libraryTracer:  libraryTracer{startingThreads: map[int]bool{}, libraryNames: map[string]bool{}},
+	}
+}
+
+func (t *tracer) addStep(kind pb.TraceStepKind, e *entry, name, state string) {
+	if t != nil {
+		t.steps = append(t.steps, traceStep{kind, e, name, state})
+	}
+}
+
+// classifyEntry sets the position of a new entry relative to the roots.
+func (t *tracer) classifyEntry(e *entry) {
+	if t == nil {
+		return
+	}
+	if e.isInRoot = e.parent.isInRoot; e.parent.isAboveRoot || e.parent.path == "" {
+		e.rootNumber = slices.Index(t.roots, e.path) + 1
+		e.isInRoot = e.rootNumber > 0
+		e.isAboveRoot = !e.isInRoot && slices.ContainsFunc(t.roots, func(root string) bool { return filetree.IsWithin(root, e.path) })
+	}
+}
+
+func (t *tracer) enterChild(e *entry) {
+	if t == nil || t.isPaused {
+		return
+	}
+	if t.externalPath != "" {
+		t.extendExternalPath(e)
+	}
+	if !e.isTraced && e.zone == zoneProvided {
+		e.isTraced = true
+		t.addStep(pb.TraceStepKind_TRACE_STEP_KIND_UNSPECIFIED, e, "", "")
+	}
+}
+
+func (t *tracer) leaveDirectory(e *entry) {
+	switch {
+	case t == nil || t.isPaused:
+	case t.externalPath != "":
+		t.externalPath += "/.."
+	case e.rootNumber > 0:
+		t.externalPath = e.path + "/.."
+	}
+}
+
+func (t *tracer) extendExternalPath(e *entry) {
+	if t.externalPath += e.path[len(e.parent.path):]; e.isAboveRoot {
+		return
+	}
+	if e.rootNumber == 0 {
+		t.hasLeftRoots = true
+	} else if !t.externalPaths[t.externalPath] {
+		t.externalPaths[t.externalPath] = true
+		t.addStep(pb.TraceStepKind_TRACE_STEP_KIND_LAYOUT, nil, t.externalPath, e.path)
+	}
+	t.externalPath = ""
+}
+
+// isIdle reports whether the trace has all that the walk so far has met.
+func (t *tracer) isIdle() bool { return t == nil || !t.isPaused && t.externalPath == "" }
+
+func (t *tracer) endExternalPath() {
+	if t != nil && t.externalPath != "" {
+		t.externalPath, t.hasLeftRoots = "", true
+	}
+}
+
+// tracePath is usePath. It records a search for a program or a library as one step, which does not depend on how the user's
+// PATH or the dynamic linker's cache lead to the match.
+func (s *Session) tracePath(tid int, name string, effect intercept.Effect) (*entry, error) {
+	t := s.tracer
+	if program, isSearch := strings.CutPrefix(name, SearchMarker+"/"); isSearch {
+		index, err := s.findProgram(program)
+		if t.searches[tid] = (&programSearch{program, -1, index}); err == nil && !t.programNames[program] {
+			t.programNames[program] = true
+			t.addStep(pb.TraceStepKind_TRACE_STEP_KIND_PROGRAM, nil, program, t.getCandidate(index, program))
+		}
+		return nil, err
+	}
+	t.isPaused = t.continueSearch(tid, name)
+	defer func() { t.isPaused = false }()
+	t.traceLibrary(name)
+	e, err := s.usePath(tid, name, effect)
+	if err == nil {
+		t.traceLibraryCache(tid, name, e)
+	}
+	return e, err
+}
+
+// getCandidate returns "" if index is not that of a directory of PATH.
+func (t *tracer) getCandidate(index int, program string) string {
+	if index < 0 || index >= len(t.searchPath) {
+		return ""
+	}
+	return t.searchPath[index] + "/" + program
+}
+
+// findProgram returns the index of the first directory of PATH that has program, or their number.
+func (s *Session) findProgram(program string) (int, error) {
+	t := s.tracer
+	t.isPaused = true
+	defer func() { t.isPaused = false }()
+	for index := range t.searchPath {
+		candidate := t.getCandidate(index, program)
+		// Where a relative directory leads depends on the process.
+		if !path.IsAbs(candidate) {
+			return index, nil
+		}
+		if e, err := s.resolvePath(0, candidate, true); err != nil || e != nil && e.exists() {
+			return index, err
+		}
+	}
+	return len(t.searchPath), nil
+}
+
+// continueSearch reports whether name is a candidate before the first match in the search of thread tid.
+func (t *tracer) continueSearch(tid int, name string) bool {
+	search := t.searches[tid]
+	if search == nil {
+		return false
+	}
+	switch path.Clean(name) {
+	case path.Clean(t.getCandidate(search.index, search.name)):
+	case path.Clean(t.getCandidate(search.index+1, search.name)):
+		search.index++
+	default:
+		delete(t.searches, tid)
+		return false
+	}
+	t.usesSearchPath = t.usesSearchPath || search.index > search.matchIndex
+	return search.index < search.matchIndex
+}
+
+func hasVariable(env []string, name string) bool {
+	return slices.ContainsFunc(env, func(entry string) bool { return strings.HasPrefix(entry, name+"=") })
+}
+
+// setVariable returns a modified copy of env.
+func setVariable(env []string, name, value string) []string {
+	return append(slices.DeleteFunc(slices.Clone(env), func(entry string) bool { return strings.HasPrefix(entry, name+"=") }), name+"="+value)
+}

@@ -1,0 +1,81 @@
+package fileview
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/intercept"
+)
+
+// contentUse says how the content that a command leaves at a path relates to the previous one.
+type contentUse uint8
+
+const (
+	contentUnused contentUse = iota
+	contentAppended
+	// The next two are final. contentRead includes an attempt to read an absent file.
+	contentRead
+	contentReplaced
+)
+
+func (use contentUse) addEffect(effect intercept.Effect) contentUse {
+	switch {
+	case use >= contentRead:
+	case effect&intercept.Appends != 0:
+		return contentAppended
+	case effect&intercept.Reads != 0:
+		return contentRead
+	case effect&intercept.Writes != 0:
+		return contentReplaced
+	}
+	return use
+}
+
+// ListUpdates returns those of changes that would undo the write of a concurrent command to the same path.
+func (s *Session) ListUpdates(changes []*pb.TreeEntry) (updates []*pb.FileUpdate) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, change := range changes {
+		e := s.findEntry(change.Path)
+		if e == nil || change.GetDirectory() || e.contentUse != contentAppended && e.contentUse != contentRead {
+			continue
+		}
+		update := &pb.FileUpdate{Path: change.Path}
+		if file := change.GetFile(); file != nil && !file.Executable && file.Permissions == 0 && e.contentUse == contentAppended && !e.isRelinked {
+			update.AppendOffset = new(int64)
+			if e.isFile() {
+				*update.AppendOffset = e.fact.Size
+			}
+		}
+		updates = append(updates, update)
+	}
+	return updates
+}
+
+// describeWrites sets the fields that let a client merge changes with those of others, and replaces their times by ranks. It fails
+// if the command has set a time, which may derive from that of an input and so cannot be cached. It needs the lock of s.
+func (s *Session) describeWrites(changes []*pb.FileFact) (err error) {
+	// The times of files lag behind the clock by up to a tick.
+	const tick = 20 * time.Millisecond
+	var times []int64
+	for _, change := range changes {
+		e := s.findEntry(change.Path)
+		change.IsUpdate = e != nil && (e.contentUse == contentAppended || e.contentUse == contentRead)
+		if change.Kind != pb.FileKind_FILE_KIND_REGULAR {
+			continue
+		}
+		times = append(times, change.ModifiedNs)
+		if modified := time.Unix(0, change.ModifiedNs); modified.Before(s.startTime.Add(-tick)) || modified.After(time.Now()) {
+			err = fmt.Errorf("it has given %q a modification time other than the present", change.Path)
+		}
+	}
+	slices.Sort(times)
+	times = slices.Compact(times)
+	for _, change := range changes {
+		rank, _ := slices.BinarySearch(times, change.ModifiedNs)
+		change.ModifiedNs, change.TimeRank = 0, uint32(rank)
+	}
+	return err
+}
