@@ -687,7 +687,7 @@ const (
 type ControllerServiceClient interface {
 	// Omits the builds that have not ended and whose coordinator does not run on this controller.
 	ListCoordinatedBuilds(ctx context.Context, in *CoordinatedBuildsRequest, opts ...grpc.CallOption) (*BuildList, error)
-	// Returns once no coordinator of the build runs on this controller.
+	// Returns once the live nodes have killed the commands of an ended build that this controller has coordinated.
 	WaitForCoordinator(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (*Empty, error)
 	ListNodeSessions(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*NodeSessionList, error)
 	// Keeps the request's state, if that is newer than the present copy, and returns the latter if the request has none.
@@ -751,7 +751,7 @@ func (c *controllerServiceClient) ExchangeDebugState(ctx context.Context, in *De
 type ControllerServiceServer interface {
 	// Omits the builds that have not ended and whose coordinator does not run on this controller.
 	ListCoordinatedBuilds(context.Context, *CoordinatedBuildsRequest) (*BuildList, error)
-	// Returns once no coordinator of the build runs on this controller.
+	// Returns once the live nodes have killed the commands of an ended build that this controller has coordinated.
 	WaitForCoordinator(context.Context, *BuildRequest) (*Empty, error)
 	ListNodeSessions(context.Context, *Empty) (*NodeSessionList, error)
 	// Keeps the request's state, if that is newer than the present copy, and returns the latter if the request has none.

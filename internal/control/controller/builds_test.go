@@ -11,11 +11,9 @@ import (
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
 	"allstop/internal/net/identity"
-	"allstop/test/harness"
 )
 
 func TestEveryControllerSeesSubmissionAndEndAtOnce(t *testing.T) {
-	harness.SkipUnlessLong(t) // Without nodes, each of its six builds waits 8 s to store its log.
 	t.Parallel()
 	pool, ctx := startPool(t, 3, Config{}), t.Context()
 	coordinators := map[string]bool{}

@@ -73,6 +73,7 @@ type controller struct {
 	peers       *transport.Peers
 	debugCopies debugCopies
 	artifacts   *artifact.Remote
+	ends        *endConfirmations
 	// coordinators is updated only under reconcileMu.
 	coordinators      *coordinatorSet
 	maintenanceNeeded wakeup.Signal
@@ -167,11 +168,12 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 		return nil, err
 	}
 	credentials.SetRevocationCheck(func(peer identity.Identity) bool { return membership.IsRevoked(c.state.ListRevocations(), peer) })
+	c.ends = newEndConfirmations()
 	c.coordinators = newCoordinatorSet(ctx, name, c.newCoordinator, c.requestMaintenance)
 	server.HandleTunnels(c.offerTunnel)
 	c.registry = membership.NewRegistry(server, membership.RegistryConfig{
 		HandleSessionStart: c.coordinators.handleSessionStart,
-		HandleFrame:        c.coordinators.handleFrame,
+		HandleFrame:        c.handleFrame,
 		HandleNodeChange: func() {
 			c.coordinators.handleNodeChange()
 			c.requestMaintenance()

@@ -54,7 +54,7 @@ func newCoordinatorSet(ctx context.Context, controllerName string, create func(*
 func (c *controller) newCoordinator(record *pb.BuildRecord) *coordinator.Coordinator {
 	return coordinator.New(coordinator.Config{
 		Record: record, Pool: c, Artifacts: c.artifacts, MaxStopDuration: c.config.MaxStopDuration,
-		DebugCopies: debugCopyStore{c, record.Id, record.Term},
+		DebugCopies: debugCopyStore{c, record.Id, record.Term}, HandleConfirmedEnd: func() { c.markEndConfirmed(record.Id) },
 		RecordStopExpiry: func() error {
 			detail := fmt.Sprintf("automatic, at the maximum stop duration of %v", c.config.MaxStopDuration)
 			return c.saveAuditRecord(c.coordinators.ctx, newAuditRecord(identity.Identity{Name: c.name}, "resume", record.Id, detail))

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -171,6 +172,8 @@ type testNode struct {
 	stop        func()
 	// terms maps a build to the term of its last frame.
 	terms sync.Map
+	// ignoredEndCount is how many orders to end a build the node loses, and endCount how many it has been sent.
+	ignoredEndCount, endCount atomic.Int64
 }
 
 // startNodes starts nodes that know only the first controller.
@@ -203,7 +206,7 @@ func (p *testPool) newNode(name ids.Node) *testNode {
 		HandleViewChange: func() {},
 		HandleFrame: func(session *membership.Session, frame *pb.ControllerFrame) {
 			node.terms.Store(frame.Build, frame.Term)
-			if frame.GetEnd() {
+			if frame.GetEnd() && node.endCount.Add(1) > node.ignoredEndCount.Load() {
 				session.SendFrame(&pb.NodeFrame{Build: frame.Build, Term: frame.Term, Kind: &pb.NodeFrame_Ended{Ended: true}})
 			}
 		},

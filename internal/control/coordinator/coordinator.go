@@ -53,17 +53,20 @@ type Config struct {
 	DebugCopies     debugserver.CopyStore
 	// RecordStopExpiry runs when a stop reaches MaxStopDuration. The build resumes once it has succeeded.
 	RecordStopExpiry func() error
+	// HandleConfirmedEnd runs once the live members have confirmed that the commands of the ended build are dead.
+	HandleConfirmedEnd func()
 }
 
 // Coordinator coordinates one build for one term.
 type Coordinator struct {
 	// record is the build as of the start of the term.
-	record           *pb.BuildRecord
-	pool             Pool
-	store            messageStore
-	debugCopies      debugserver.CopyStore
-	recordStopExpiry func() error
-	loop             *eventloop.Loop
+	record             *pb.BuildRecord
+	pool               Pool
+	store              messageStore
+	debugCopies        debugserver.CopyStore
+	recordStopExpiry   func() error
+	handleConfirmedEnd func()
+	loop               *eventloop.Loop
 	// client is nil unless the build has a client agent.
 	client      *clientLink
 	fileQueries *userfilecache.Relay
@@ -110,7 +113,7 @@ type Coordinator struct {
 func New(config Config) *Coordinator {
 	c := &Coordinator{
 		record: config.Record, pool: config.Pool, store: messageStore{config.Artifacts, config.Record.Id}, recordStopExpiry: config.RecordStopExpiry, loop: eventloop.New(),
-		debugCopies:     config.DebugCopies,
+		debugCopies: config.DebugCopies, handleConfirmedEnd: config.HandleConfirmedEnd,
 		placementSignal: wakeup.NewSignal(), logSignal: wakeup.NewSignal(), traceSignal: wakeup.NewSignal(), logFlushSignal: wakeup.NewSignal(),
 		members:          map[ids.Node]*member{},
 		awaitedShards:    map[ids.Shard]bool{},

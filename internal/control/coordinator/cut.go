@@ -33,8 +33,8 @@ func (c *Coordinator) requestMissingCutPart(name ids.Node, m *member) {
 }
 
 // writeFailureCut stores the cut whose parts were requested at requestTime. It returns nil if that fails.
-func (c *Coordinator) writeFailureCut(requestTime time.Time) *pb.ArtifactRef {
-	ctx, cancel := context.WithDeadline(c.done, requestTime.Add(failedLogTimeout))
+func (c *Coordinator) writeFailureCut(ctx context.Context, requestTime time.Time) *pb.ArtifactRef {
+	ctx, cancel := context.WithDeadline(ctx, requestTime.Add(failedLogTimeout))
 	defer cancel()
 	c.waitForOwners(cutTimeout-time.Since(requestTime), func(_ *pb.Shard, owner *member) bool { return owner.cut != nil })
 	c.waitForClientCut(cutTimeout - time.Since(requestTime))

@@ -95,11 +95,15 @@ func (c *Coordinator) finishBuild() {
 		pendingEnd, c.abandonLog = c.pendingEnd.CloneVT(), abandonLog
 	})
 
+	if pendingEnd.State == pb.BuildState_BUILD_STATE_CANCELLED && !slices.ContainsFunc(c.pool.ListNodes(), mayStoreArtifacts) {
+		abandonLog()
+	}
+
 	var writers sync.WaitGroup
 	var update *pb.BuildUpdate
-	writers.Go(func() { update = c.writeLastTraceSegment(pendingEnd) })
+	writers.Go(func() { update = c.writeLastTraceSegment(logContext, pendingEnd) })
 	if pendingEnd.State != pb.BuildState_BUILD_STATE_SUCCEEDED {
-		writers.Go(func() { pendingEnd.FailureCut = c.writeFailureCut(requestTime) })
+		writers.Go(func() { pendingEnd.FailureCut = c.writeFailureCut(logContext, requestTime) })
 		defer time.AfterFunc(failedLogTimeout, abandonLog).Stop()
 	}
 	if err := c.saveAllLines(logContext); err != nil {
@@ -118,12 +122,19 @@ func (c *Coordinator) finishBuild() {
 	}
 	getEndedBuildCounter(pendingEnd.State).Inc()
 	slog.Info("build ended", "build", c.record.Id, "state", pendingEnd.State.String(), "thread_count", pendingEnd.ThreadCount)
-	c.endMembers()
+	// The watchers of a coordinator that has lost its quorum turn to another controller, which waits for the nodes.
+	if c.endMembers(); c.done.Err() != nil {
+		return
+	}
 	c.loop.RunEvent(func() {
 		c.end = pendingEnd
 		c.progressVersion++
 		c.debug.FinishSessions(c.describeStatus())
 	})
+}
+
+func mayStoreArtifacts(node *pb.NodeStatus) bool {
+	return node.Health != pb.NodeHealth_NODE_HEALTH_DEAD
 }
 
 // requestLastState asks the nodes for the log lines and spans that are still on their way, and for their parts of a failure cut.
@@ -180,12 +191,15 @@ func (c *Coordinator) endMembers() {
 		}
 	})
 	// describeSurvivors names the nodes that have not confirmed by the timeout.
-	_ = c.loop.WaitUntil(c.done, eventloop.Condition{Timeout: EndTimeout, IsMet: func() bool {
+	err := c.loop.WaitUntil(c.done, eventloop.Condition{Timeout: EndTimeout, IsMet: func() bool {
 		for len(pending) > 0 && pending[0].ended {
 			pending = pending[1:]
 		}
 		return len(pending) == 0
 	}})
+	if err == nil {
+		c.handleConfirmedEnd()
+	}
 }
 
 // KillBuild cancels the build, and returns once it has ended and its commands are dead.

@@ -4,11 +4,15 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
+	"allstop/internal/net/transport"
+	"allstop/internal/store/artifact"
 )
 
 func TestErrorOfAFailedBuildEndsWithTheOtherFailures(t *testing.T) {
@@ -78,4 +82,33 @@ func TestSummaryGivesEachCauseOnce(t *testing.T) {
 	require.Contains(t, summary, fmt.Sprintf("\n%d other threads failed:", maxListedFailures+7))
 	require.Equal(t, []int{maxListedFailures + 1, maxDetailedFailures + 1}, []int{strings.Count(summary, "cause"), strings.Count(summary, "stack")})
 	require.True(t, strings.HasSuffix(summary, "... and 7 more"))
+}
+
+// storagePool has nodes that an artifact.Remote cannot reach.
+type storagePool struct{ *encodingPool }
+
+func (storagePool) IsPinExpired(ids.Build) bool       { return false }
+func (storagePool) ListControllerAddresses() []string { return nil }
+
+func TestOnlyAFailedBuildWaitsForNodesToReturn(t *testing.T) {
+	for state, expectedDuration := range map[pb.BuildState]time.Duration{pb.BuildState_BUILD_STATE_CANCELLED: 0, pb.BuildState_BUILD_STATE_FAILED: failedLogTimeout} {
+		for _, deadNodeCount := range []int{0, 3} {
+			synctest.Test(t, func(t *testing.T) {
+				pool := storagePool{newEncodingPool(deadNodeCount)}
+				for _, node := range pool.nodes {
+					node.Health = pb.NodeHealth_NODE_HEALTH_DEAD
+				}
+				artifacts := artifact.NewRemote(transport.NewPeers(nil, pool), pool)
+				c := New(Config{Record: &pb.BuildRecord{Id: 1, Term: 1, Program: &pb.Program{}}, Pool: pool, Artifacts: artifacts, HandleConfirmedEnd: func() {}})
+				defer c.stop()
+				go c.loop.ServeEvents(c.done, c)
+				c.loop.RunEvent(func() { c.decideEnd(&pb.BuildEnd{State: state}) })
+
+				startTime := time.Now()
+				c.finishBuild()
+				require.Equal(t, state, c.end.GetState())
+				require.Equal(t, expectedDuration, time.Since(startTime), "%v with %d dead nodes", state, deadNodeCount)
+			})
+		}
+	}
 }

@@ -99,12 +99,12 @@ func (c *Coordinator) writeTraceSegment(ctx context.Context, index int, segment 
 
 // writeLastTraceSegment returns the update that completes the trace, and notes a failure in end. The build's end joins
 // that update, so the trace adds no write to Raft.
-func (c *Coordinator) writeLastTraceSegment(end *pb.BuildEnd) *pb.BuildUpdate {
+func (c *Coordinator) writeLastTraceSegment(ctx context.Context, end *pb.BuildEnd) *pb.BuildUpdate {
 	timeout := failedLogTimeout
 	if end.State == pb.BuildState_BUILD_STATE_CANCELLED {
 		timeout = cancelledTraceTimeout
 	}
-	ctx, cancel := context.WithTimeout(c.done, timeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	segments, tail := c.getTraceContent()
 	update, err := c.writeTraceSegment(ctx, len(segments), tail)
