@@ -11,6 +11,7 @@ import (
 	"github.com/google/go-dap"
 	"github.com/stretchr/testify/require"
 
+	"allstop/test/dapclient"
 	"allstop/test/harness"
 )
 
@@ -58,6 +59,16 @@ func TestMergeReportsFailedBuildsAndOtherVersions(t *testing.T) {
 	builds := []buildRecord{{Rows: []row{{"stop", samples{time.Second}}}}, {Error: "wrong result", StormCount: 7}}
 	require.EqualError(t, runScenario(mergeCommand, writeRecords(poolRecords{poolRecordsVersion, builds})), "build 1, after 7 storms: wrong result")
 	require.ErrorContains(t, runScenario(mergeCommand, writeRecords(poolRecords{2, builds})), "has version 2, expected 1")
+}
+
+func TestStormsCountANodeOnceForEachEpochThatLacksIt(t *testing.T) {
+	var run stormRun
+	hit := dapclient.Thread{Node: "n1", State: "stopped", Hit: true, Frames: []dapclient.Frame{{Line: 7}}}
+	late, lost := dapclient.Thread{Node: "n2", State: "unconfirmed"}, dapclient.Thread{Node: "n3", State: "lost"}
+	require.Equal(t, map[int]int{7: 1}, run.countThreads([]dapclient.Thread{hit, late, late}))
+	run.countThreads([]dapclient.Thread{late, lost})
+	require.Equal(t, "2; n2 2 times; n3 1 times", run.unconfirmedNodes.formatLargest())
+	require.Equal(t, 4, run.notStoppedCount)
 }
 
 func TestStackWithoutFramesIsAnError(t *testing.T) {

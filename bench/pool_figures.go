@@ -195,7 +195,7 @@ func (f *poolFigures) printStops() error {
 	} {
 		f.samples[label].printRow(label)
 	}
-	fmt.Printf("   nodes unconfirmed in a stop: %s\n", f.unconfirmedNodes.formatLargest())
+	f.unconfirmedNodes.printUnconfirmedNodes()
 	fmt.Printf("   nodes slowest in a complete stop: %s\n", f.slowestNodes.formatLargest())
 	if len(f.sessionErrors) > 0 {
 		return fmt.Errorf("%d session errors; distinct ones: %s", f.sessionErrors.sumCounts(), f.sessionErrors.formatLargest())
@@ -215,6 +215,20 @@ func (f *poolFigures) getDeliveryQuantile(quantile float64) (delayMs int) {
 		}
 	}
 	return delayMs
+}
+
+// addCounts also works on a nil counter.
+func (c *counter) addCounts(added counter) {
+	if *c == nil {
+		*c = counter{}
+	}
+	for name, count := range added {
+		(*c)[name] += count
+	}
+}
+
+func (c counter) printUnconfirmedNodes() {
+	fmt.Printf("   nodes unconfirmed in a stop: %s\n", c.formatLargest())
 }
 
 func (c counter) sumCounts() (sum int) {

@@ -25,17 +25,18 @@ type poolRecords struct {
 
 // buildRecord holds the raw figures of one typical build, up to its failure if it has one.
 type buildRecord struct {
-	Error           string        `json:"error,omitempty"`
-	StartTime       time.Time     `json:"start_time"`
-	EndTime         time.Time     `json:"end_time"`
-	ThreadCount     int           `json:"thread_count"`
-	StormCount      int           `json:"storm_count"`
-	SplitCount      int           `json:"split_count"`
-	EpochCount      int           `json:"epoch_count"`
-	IncompleteCount int           `json:"incomplete_count"`
-	NotStoppedCount int           `json:"not_stopped_count"`
-	Rows            []row         `json:"rows"`
-	Result          typicalResult `json:"result"`
+	Error            string        `json:"error,omitempty"`
+	StartTime        time.Time     `json:"start_time"`
+	EndTime          time.Time     `json:"end_time"`
+	ThreadCount      int           `json:"thread_count"`
+	StormCount       int           `json:"storm_count"`
+	SplitCount       int           `json:"split_count"`
+	EpochCount       int           `json:"epoch_count"`
+	IncompleteCount  int           `json:"incomplete_count"`
+	NotStoppedCount  int           `json:"not_stopped_count"`
+	UnconfirmedNodes counter       `json:"unconfirmed_nodes,omitempty"`
+	Rows             []row         `json:"rows"`
+	Result           typicalResult `json:"result"`
 }
 
 // definePoolStorms runs many typical builds at once, each under its own debug session.
@@ -71,7 +72,7 @@ func recordBuild(ctx context.Context, run *stormRun) buildRecord {
 	record := buildRecord{
 		StartTime: run.startTime, EndTime: time.Now(), ThreadCount: run.threadCount, StormCount: len(run.hitToStopped),
 		SplitCount: run.splitCount, EpochCount: run.epochCount, IncompleteCount: run.incompleteCount, NotStoppedCount: run.notStoppedCount,
-		Rows: slices.Concat(run.listStopRows(), run.listInspectionRows()), Result: run.result,
+		UnconfirmedNodes: run.unconfirmedNodes, Rows: slices.Concat(run.listStopRows(), run.listInspectionRows()), Result: run.result,
 	}
 	if err != nil {
 		record.Error = err.Error()
@@ -113,6 +114,7 @@ func printPoolFigures(builds []buildRecord) error {
 		total.EpochCount += build.EpochCount
 		total.IncompleteCount += build.IncompleteCount
 		total.NotStoppedCount += build.NotStoppedCount
+		total.UnconfirmedNodes.addCounts(build.UnconfirmedNodes)
 		total.Rows = mergeRows(total.Rows, build.Rows)
 		if build.Error == "" {
 			succeeded = append(succeeded, build)
@@ -122,7 +124,7 @@ func printPoolFigures(builds []buildRecord) error {
 	}
 	fmt.Printf("%d builds and sessions: %d with the right result, %d failed\n", len(builds), len(succeeded), len(failures))
 	printRows(total.Rows)
-	printStopCounts(total.StormCount, total.SplitCount, total.EpochCount, total.IncompleteCount, total.NotStoppedCount)
+	printStopCounts(total.StormCount, total.SplitCount, total.EpochCount, total.IncompleteCount, total.NotStoppedCount, total.UnconfirmedNodes)
 	if len(succeeded) > 0 {
 		printPoolRates(succeeded)
 	}

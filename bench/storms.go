@@ -56,7 +56,9 @@ type stormRun struct {
 	hitToOpen, broadcasts, medianReports, lastReports, publications, deliveries samples
 	slowestParks, slowestFreezes, slowestTotals                                 samples
 	epochCount, splitCount, incompleteCount, notStoppedCount                    int
-	result                                                                      typicalResult
+	// unconfirmedNodes counts, for each node, the epochs in which it had a thread that was not stopped.
+	unconfirmedNodes counter
+	result           typicalResult
 }
 
 type typicalResult struct {
@@ -83,7 +85,7 @@ func defineStorms(flags *flag.FlagSet) func(context.Context, *environment) error
 		if err := run.driveBuild(ctx); err != nil {
 			fmt.Println("the run did not finish, so its result is unchecked")
 			printRows(run.listStopRows())
-			printStopCounts(len(run.hitToStopped), run.splitCount, run.epochCount, run.incompleteCount, run.notStoppedCount)
+			printStopCounts(len(run.hitToStopped), run.splitCount, run.epochCount, run.incompleteCount, run.notStoppedCount, run.unconfirmedNodes)
 			return err
 		}
 		run.printFigures()
@@ -192,15 +194,22 @@ func (r *stormRun) countHits(ctx context.Context, stopped dapclient.Stopped) (ma
 		}
 	}
 	snapshot, err := getCheckedSnapshot(ctx, r.client, stopped, r.threadCount)
-	lineCounts := map[int]int{}
-	for _, thread := range snapshot.Threads {
+	return r.countThreads(snapshot.Threads), err
+}
+
+// countThreads returns the hits of one epoch by line, and records the threads that are not stopped and their nodes.
+func (r *stormRun) countThreads(threads []dapclient.Thread) map[int]int {
+	lineCounts, nodes := map[int]int{}, counter{}
+	for _, thread := range threads {
 		if thread.State != "stopped" {
 			r.notStoppedCount++
+			nodes[thread.Node] = 1
 		} else if thread.Hit {
 			lineCounts[thread.Frames[0].Line]++
 		}
 	}
-	return lineCounts, err
+	r.unconfirmedNodes.addCounts(nodes)
+	return lineCounts
 }
 
 // isMultiple reports whether count is a multiple of interval. An interval of 0 has no multiples.
@@ -271,9 +280,10 @@ func (r *stormRun) listInspectionRows() []row {
 	}
 }
 
-func printStopCounts(stormCount, splitCount, epochCount, incompleteCount, notStoppedCount int) {
+func printStopCounts(stormCount, splitCount, epochCount, incompleteCount, notStoppedCount int, unconfirmedNodes counter) {
 	fmt.Printf("1  %d storms; %d epochs checked, %d with part of a storm, %d incomplete, with %d threads not stopped\n",
 		stormCount, epochCount, splitCount, incompleteCount, notStoppedCount)
+	unconfirmedNodes.printUnconfirmedNodes()
 }
 
 func (r *stormRun) printFigures() {
@@ -281,7 +291,7 @@ func (r *stormRun) printFigures() {
 	fmt.Printf("%d threads on %d nodes, %d compilers; storms of %d threads on %d nodes; the result is right\n",
 		r.threadCount, result.NodeCount, r.compilerCount, r.stormThreadCount, result.StormNodeCount)
 	printRows(r.listStopRows())
-	printStopCounts(r.stormCount, r.splitCount, r.epochCount, r.incompleteCount, r.notStoppedCount)
+	printStopCounts(r.stormCount, r.splitCount, r.epochCount, r.incompleteCount, r.notStoppedCount, r.unconfirmedNodes)
 	printRows(r.listInspectionRows())
 	result.DeliveryMs.listSamples().printRow(deliveryLabel)
 	fmt.Printf("7  %d messages, %.0f a second of build time\n", result.ReceivedCount, result.getMessageRate())
