@@ -52,6 +52,17 @@ func TestInPlaceConsoleCommandOwnsTerminal(t *testing.T) {
 	})
 }
 
+func TestInPlaceConsoleCommandDoesNotHangUpOrphanedGroup(t *testing.T) {
+	const launch = `sleep 600 >/dev/null 2>&1 & kill -STOP $!
+		until grep -q 'T (stopped)' /proc/$!/status; do sleep 0.01; done
+		"$@"; grep State /proc/$!/status; kill -KILL $!`
+	client := newClient(t, launch, FreezerAuto, "console", "true")
+	client.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	output, err := client.Output()
+	require.NoError(t, err)
+	require.Contains(t, string(output), "T (stopped)")
+}
+
 func TestInPlaceCommandsOfOrdinaryUser(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("the other tests run as an ordinary user already")

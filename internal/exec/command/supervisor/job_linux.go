@@ -106,7 +106,7 @@ func (j *job) superviseCommand() {
 		reply = j.awaitEnd()
 	}
 	reply.HasEnded = true
-	reply.IsUnusable = reply.HasSurvivors || reply.HasDaemons || j.limits.applyLimits() != nil
+	reply.IsUnusable = reply.HasSurvivors || reply.HasDaemons || j.request.ProcessGroupID != 0 || j.limits.applyLimits() != nil
 	j.sendReply(reply)
 }
 

@@ -49,6 +49,14 @@ func (j *job) startProcess() (pid int, err error) {
 			return 0, err
 		}
 	}
+	if request.ProcessGroupID != 0 {
+		// If a process exits whose parent is in another group of its session, and its group is orphaned, as in a CI job, the kernel
+		// sends SIGHUP to that group if a member is stopped. So the supervisor leaves the session, which a group's leader cannot.
+		if err := unix.Setpgid(0, request.ProcessGroupID); err != nil {
+			return 0, fmt.Errorf("join process group %d: %w", request.ProcessGroupID, err)
+		}
+		defer func() { _, _ = unix.Setsid() }() // It fails only for the leader of a group.
+	}
 	err = kernel.RetryWhile(unix.ETXTBSY, busyExecutableTimeout, func() (err error) {
 		if j.IsIsolated {
 			setNextProcessID(FirstProcessID)

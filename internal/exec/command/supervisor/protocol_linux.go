@@ -33,7 +33,7 @@ type PrepareRequest struct {
 	IsPreferred bool
 	// AwaitsOutputEnd makes the command last until no process has stdout open.
 	AwaitsOutputEnd bool
-	// ProcessGroupID is the group that the first process joins, or 0 for a new one.
+	// ProcessGroupID is the group that the first process joins, or 0 for a new one. After joining, the supervisor has left the session.
 	ProcessGroupID int
 	Argv, Env      []string
 	Directory      Directory
