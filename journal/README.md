@@ -26,7 +26,6 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 |---|---|
 | On 600 machines, 3 stops in 1,000 are incomplete, and the goal is 1. An attach at a cold start can take over 1 s. | [pool-scheduling](pool-scheduling.md#on-600-machines), [slow-nodes](slow-nodes.md) |
 | Commands get a third of a core beside message-heavy builds, and a chain of short edges is slow on the pool. | [pool-scheduling](pool-scheduling.md#on-600-machines) |
-| In two whole test runs, nodes did not return after `SIGSTOP` and `SIGCONT`. The cause is unknown. | [test-reliability](test-reliability.md#a-node-that-did-not-return-from-sigstop) |
 | An edge costs the daemons more CPU time than its target. No one part is worth a redesign. | [recording-cost](recording-cost.md#an-empty-edge-missed), [user-files](user-files.md#cpu-time-of-an-edge) |
 | A build from a warm cache is about as fast as with `ccache`, and the target is twice as fast. That needs lookups without threads. | [shared-cache](shared-cache.md#the-cost-of-a-hit) |
 | A small rebuild runs on the client without asking the cache, even after a switch of branches. | [ninja-pool](ninja-pool.md#where-an-edge-ends-first) |

@@ -267,9 +267,25 @@ Three tests that bound the number of partial or split stops failed at load avera
 
 ## A node that did not return from `SIGSTOP`
 
-`TestTrafficUnderFaults` failed once, at 074e3cf, while two whole CI runs shared the host. A node was stopped for 6 s as a stop began, and after `SIGCONT` it did not answer `/healthz` for three minutes.
-It logged nothing, although a node that wakes reports its closed sessions. So its process was dead or hung as a whole. The kernel logged no kill for lack of memory.
-The same seed then passed three times, and so did 84 repetitions of that fault alone. 
-In the next run of `test_go`, on an otherwise idle host, the same happened to a node after a short stall, and apparently to the stopped owner in `TestOwnerThatWasDeclaredDeadOutlivesItsBackup`.
-Both failing runs were background jobs of a shell that had exited. A run in a session of its own and under `nohup`, at 4d7c2e9, passed both tests. The cause is unknown.
-Two suspects are the `SIGHUP` that the kernel sends to an orphaned process group with a stopped member, and a test or cleanup that signals stopped processes of its session. The harness should print the state of such a process and send it `SIGQUIT`.
+In two whole runs, a daemon that a test had stopped never answered after `SIGCONT`, and logged nothing: twice in `TestTrafficUnderFaults`, and once in `TestOwnerThatWasDeclaredDeadOutlivesItsBackup`.
+The same seeds passed alone, and so did 84 repetitions of the fault. Both failing runs were background jobs of a shell that had exited.
+
+The `SIGHUP` for an orphaned process group was an early suspect, and was dismissed wrongly: it should have ended every daemon of the group, and only the stopped one was gone.
+Reading `Pdeathsig`, the cleanup of stale cgroups and every `kill` of a stale pid found nothing. What helped was `harness.DiagnoseDaemon`, which prints the state and exit status of such a daemon.
+In a loop that stopped 16 nodes at random, 12 exited with code 0 at the instant when the launching shell exited. A probe with `sigtimedwait` then showed that this kernel (7.3) sends `SIGCONT` to the whole group, but `SIGHUP` only to its stopped members.
+
+That left the question of why the signal came minutes after the group had become an orphan. The kernel repeats its test whenever a member exits whose parent is in another group of the same session.
+A console edge was such a member: it joins the client's group, and its parent is a supervisor with a group of its own. So a test of `allstop ninja` in one package ended the stopped daemon of a test in another.
+A script under `setsid` with a stopped child showed it every time with `allstop ninja`, and never with `ninja`. It was a fault of the product, and users' CI jobs are often orphaned groups.
+
+| Option | Result |
+|---|---|
+| Give the daemons of tests their own groups | Hides the fault from the tests only |
+| Keep the supervisor in the client's group | A `SIGKILL` of the job would end it before it has killed the command's descendants and removed its cgroup |
+| The supervisor joins the group, forks, and starts a session of its own | Chosen. It cannot return, so each console edge costs a new supervisor |
+
+## An interrupt that arrived as `SIGTERM`
+
+`TestRemoteEdges/interrupt` failed once in CI: a command's handler for `SIGINT` had not run. The signal travels as the cause of the build's context, and Go closes a context's channel before it cancels the children.
+The scheduler could wake in between, and cancel the jobs' context without a cause, which means `SIGTERM`. It now passes the cause on. This was found by reading, and not reproduced.
+The test had a second race, which would have shown as a 5 s delay: a signal just before the shell forks `sleep` reaches only the shell, which defers its trap. The child now announces itself.
