@@ -1,4 +1,4 @@
-// Package filestamp detects changes of a file from the result of stat, so that a cache of digests need not read it again.
+// Package filestamp detects changes of a file from the result of stat, and caches what derives from its content until then.
 package filestamp
 
 import (

@@ -128,7 +128,7 @@ func (a *answer) addNode(node *pathNode, fact *pb.FileFact) {
 	if a.addFilter(node.parent); fact.Kind == pb.FileKind_FILE_KIND_DIRECTORY {
 		a.addFilter(node)
 	}
-	a.state.noteQuery(node.path)
+	a.state.recordQuery(node.path)
 }
 
 func (a *answer) addFact(node *pathNode, fact *pb.FileFact) {

@@ -79,8 +79,8 @@ func (j *Job) getAbsolutePath(name string) string {
 	return j.config.Directory + "/" + name
 }
 
-// noteInputTime keeps the outputs from being older than an input that was written just before the run.
-func (j *Job) noteInputTime(fact *pb.FileFact) {
+// recordInputTime keeps the outputs from being older than an input that was written just before the run.
+func (j *Job) recordInputTime(fact *pb.FileFact) {
 	if fact.ModifiedNs <= j.startNs {
 		j.outputTimeNs = max(j.outputTimeNs, fact.ModifiedNs)
 	}
@@ -114,7 +114,7 @@ func (j *Job) EncodeHints() ([]byte, error) {
 	for index, name := range slices.Concat(config.Inputs, config.Outputs, []string{"."}) {
 		node, fact := s.walkPath(s.top, j.getAbsolutePath(name), j.startTime, addFact)
 		if index < len(config.Inputs) && fact != nil {
-			if j.noteInputTime(fact); index == 0 && len(config.PreprocessorArgv) > 0 && node != s.top {
+			if j.recordInputTime(fact); index == 0 && len(config.PreprocessorArgv) > 0 && node != s.top {
 				if filter := node.parent.createFilter(maxHintedNameCount); filter != nil {
 					hints.Filters = append(hints.Filters, filter)
 				}
@@ -232,7 +232,7 @@ func (j *Job) verifyFacts(report *pb.FileReport, v *Verification) error {
 		} else if record.fact.Kind != pb.FileKind_FILE_KIND_DIRECTORY {
 			v.UsedPaths = append(v.UsedPaths, record.node.path)
 		}
-		if j.noteInputTime(record.fact); observe(record.node, j.startTime).Id != id {
+		if j.recordInputTime(record.fact); observe(record.node, j.startTime).Id != id {
 			j.rejectFact(record, v)
 		}
 	}

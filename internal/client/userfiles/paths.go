@@ -3,7 +3,6 @@ package userfiles
 import (
 	"bytes"
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"strings"
@@ -15,15 +14,11 @@ import (
 	"allstop/internal/base/filestamp"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
-	"allstop/internal/exec/userfilecache"
-	"allstop/internal/store/workspace"
 )
 
 const (
 	// maxLinkCount is the number of links after which the kernel fails a lookup.
-	maxLinkCount = 40
-	// credentialHeadSize is how much of a file is searched for a private key.
-	credentialHeadSize  = 4096
+	maxLinkCount        = 40
 	maxHashAttemptCount = 3
 )
 
@@ -282,11 +277,13 @@ func (s *Server) describeFile(node *pathNode, parentAccess *directoryAccess) *pb
 			return newWithheldFact("it is larger than an artifact may be")
 		}
 		fact.Size, fact.ModifiedNs = stamp.Size, stamp.ModifiedNs
-		if remembered := s.state.findFile(node.path, stamp); remembered != nil {
-			fact.Proof, node.digest = remembered.Proof, remembered.Artifact.Digest
-			return fact
+		hashed, err := s.state.hashFile(node.path, stamp)
+		if errors.Is(err, filestamp.ErrChanged) {
+			return nil
+		} else if err != nil {
+			return newWithheldFact(err.Error())
 		}
-		return s.hashFile(node, fact)
+		fact.Proof, node.digest = hashed.Proof, hashed.Artifact.Digest
 	}
 	return fact
 }
@@ -301,31 +298,4 @@ func convertFileType(mode fs.FileMode) pb.FileKind {
 		return pb.FileKind_FILE_KIND_LINK
 	}
 	return pb.FileKind_FILE_KIND_WITHHELD
-}
-
-// hashFile completes fact, as describeFile does.
-func (s *Server) hashFile(node *pathNode, fact *pb.FileFact) *pb.FileFact {
-	file, err := filestamp.OpenFile(node.path)
-	if isAbsenceError(err) {
-		return nil
-	} else if err != nil {
-		return newWithheldFact(err.Error())
-	}
-	defer file.Close()
-	head, hasher := make([]byte, min(fact.Size, credentialHeadSize)), userfilecache.NewHasher()
-	if _, err = io.ReadFull(io.TeeReader(file, hasher), head); err == nil && fact.Size > credentialHeadSize {
-		_, err = hasher.AddContent(file)
-	}
-	if info, statErr := file.Stat(); statErr != nil || filestamp.NewStamp(info) != node.stamp {
-		return nil
-	} else if err != nil {
-		return newWithheldFact(err.Error())
-	} else if workspace.IsCredentialContent(head) {
-		return newWithheldFact("it holds a private key")
-	}
-	digest, secret := hasher.FinishContent()
-	if node.digest, fact.Proof = digest, secret.ComputeProof(s.config.User); !node.isRacy {
-		s.state.rememberFile(node.path, node.stamp, fact.Proof, &pb.ArtifactRef{Digest: digest, Size: fact.Size})
-	}
-	return fact
 }

@@ -95,9 +95,12 @@ func (p *policy) revealNamedPaths(config JobConfig) {
 	searchPath := (&command.Process{Env: config.Env}).ListSearchPath()
 	for _, program := range config.Programs {
 		p.examineWord(config.Directory+"\x00"+strings.Join(searchPath, ":"), program, func() {
-			candidates := []string{program}
-			for index := 0; index < len(searchPath) && !strings.Contains(program, "/"); index++ {
-				candidates = append(candidates[:index], path.Join(searchPath[index], program))
+			var candidates []string
+			for _, directory := range searchPath {
+				candidates = append(candidates, path.Join(directory, program))
+			}
+			if len(candidates) == 0 || strings.Contains(program, "/") {
+				candidates = []string{program}
 			}
 			if index := slices.IndexFunc(candidates, func(candidate string) bool { return isProgram(getAbsolutePath(candidate)) }); index >= 0 {
 				p.revealNamedPath(getAbsolutePath(candidates[index]), true)
@@ -108,13 +111,13 @@ func (p *policy) revealNamedPaths(config JobConfig) {
 		for _, name := range listNamedPaths(word) {
 			p.examineWord(config.Directory, name, func() {
 				p.revealNamedPath(getAbsolutePath(name), false)
-				p.noteDirectory(getAbsolutePath(name))
+				p.recordDirectory(getAbsolutePath(name))
 			})
 		}
 	}
 }
 
-func (p *policy) noteDirectory(name string) {
+func (p *policy) recordDirectory(name string) {
 	const maxDirectoryCount = 64
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

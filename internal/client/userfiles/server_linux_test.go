@@ -44,7 +44,7 @@ func TestRacyFileIsHashedAgainAndNotRemembered(t *testing.T) {
 	config := newTestConfig(t)
 	server, path := NewServer(config), config.Roots[0]+"/file"
 	var first *pb.FileFact
-	for first == nil || !server.findNode(path).isRacy {
+	for first == nil || !server.findNode(path).stamp.IsRacy() {
 		require.NoError(t, os.WriteFile(path, []byte("old"), 0o644))
 		first = queryFact(t, server, path)
 	}

@@ -2,11 +2,14 @@ package userfiles
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"allstop/internal/base/durablefile"
@@ -14,6 +17,7 @@ import (
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/userfilecache"
+	"allstop/internal/store/workspace"
 )
 
 const (
@@ -23,7 +27,11 @@ const (
 	// Beyond these numbers of files, a state keeps only those that the build has used.
 	maxSharedFileCount  = 20_000
 	maxProjectFileCount = 500_000
+	// credentialHeadSize is how much of a file is searched for a private key.
+	credentialHeadSize = 4096
 )
+
+var errPrivateKey = errors.New("it holds a private key")
 
 // stateFiles remembers digests and queries between builds. It is a cache: a file that cannot be read counts as empty.
 type stateFiles struct {
@@ -35,9 +43,9 @@ type stateFile struct {
 	path, user   string
 	maxFileCount int
 	loadOnce     sync.Once
+	files        filestamp.Cache[*pb.HashedFile]
 
 	mutex sync.Mutex
-	files map[string]*pb.HashedFile
 	// usedPaths and queriedPaths are the sets of this build, and earlierQueries are those of earlier ones.
 	usedPaths, queriedPaths map[string]bool
 	earlierQueries          []string
@@ -57,59 +65,82 @@ func newStateFiles(config Config, roots []string) *stateFiles {
 	}
 }
 
-// lockFile returns the loaded file that covers path, with its mutex held.
-func (s *stateFiles) lockFile(path string) *stateFile {
+// selectFile returns the loaded file that covers path.
+func (s *stateFiles) selectFile(path string) *stateFile {
 	if slices.ContainsFunc(s.roots, func(root string) bool { return filetree.IsWithin(path, root) }) {
-		return s.project.lockContent()
+		return s.project.loadContent()
 	}
-	return s.shared.lockContent()
+	return s.shared.loadContent()
 }
 
-func (f *stateFile) lockContent() *stateFile {
+func (f *stateFile) loadContent() *stateFile {
 	f.loadOnce.Do(func() {
-		f.files, f.usedPaths, f.queriedPaths = map[string]*pb.HashedFile{}, map[string]bool{}, map[string]bool{}
+		f.usedPaths, f.queriedPaths = map[string]bool{}, map[string]bool{}
 		state := &pb.FileState{}
 		content, err := os.ReadFile(f.path)
 		if err != nil || userfilecache.DecodeMessage(content, state) != nil || state.FormatVersion != stateFormatVersion || state.User != f.user {
 			return
 		}
 		for _, file := range state.Files {
-			f.files[file.Path] = file
+			if file.Artifact != nil {
+				stamp := filestamp.Stamp{Device: file.Device, Inode: file.Inode, Size: file.Artifact.Size, ModifiedNs: file.ModifiedNs, ChangedNs: file.ChangedNs}
+				f.files.AddValue(file.Path, stamp, file)
+			}
 		}
 		f.earlierQueries = state.QueriedPaths
 	})
-	f.mutex.Lock()
 	return f
+}
+
+func (f *stateFile) recordUse(path string, isModified bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.usedPaths[path], f.isModified = true, f.isModified || isModified
+}
+
+func newHashedFile(path string, stamp filestamp.Stamp, proof []byte, ref *pb.ArtifactRef) *pb.HashedFile {
+	return &pb.HashedFile{Path: path, Device: stamp.Device, Inode: stamp.Inode, ModifiedNs: stamp.ModifiedNs, ChangedNs: stamp.ChangedNs, Proof: proof, Artifact: ref}
+}
+
+// hashFile returns the digest and proof of the regular file at path, which had stamp. The error may be errPrivateKey or filestamp.ErrChanged.
+func (s *stateFiles) hashFile(path string, stamp filestamp.Stamp) (*pb.HashedFile, error) {
+	f, isRead := s.selectFile(path), false
+	hashed, err := f.files.ComputeValue(path, stamp, func(file *os.File) (*pb.HashedFile, error) {
+		isRead = true
+		head, hasher := make([]byte, min(stamp.Size, credentialHeadSize)), userfilecache.NewHasher()
+		_, err := io.ReadFull(io.TeeReader(file, hasher), head)
+		if err == nil && workspace.IsCredentialContent(head) {
+			err = errPrivateKey
+		} else if err == nil && stamp.Size > credentialHeadSize {
+			_, err = hasher.AddContent(file)
+		}
+		digest, secret := hasher.FinishContent()
+		return newHashedFile(path, stamp, secret.ComputeProof(f.user), &pb.ArtifactRef{Digest: digest, Size: stamp.Size}), err
+	})
+	f.recordUse(path, isRead && err == nil)
+	return hashed, err
 }
 
 // findFile returns nil unless the file at path had stamp when it was hashed.
 func (s *stateFiles) findFile(path string, stamp filestamp.Stamp) *pb.HashedFile {
-	f := s.lockFile(path)
-	defer f.mutex.Unlock()
-	file := f.files[path]
-	if file.GetArtifact() == nil || stamp != (filestamp.Stamp{Device: file.Device, Inode: file.Inode, Mode: stamp.Mode, Size: file.Artifact.Size, ModifiedNs: file.ModifiedNs, ChangedNs: file.ChangedNs}) {
-		return nil
-	}
-	f.usedPaths[path] = true
+	file, _ := s.selectFile(path).files.FindValue(path, stamp)
 	return file
 }
 
-// rememberFile needs a stamp that is not racy.
+// rememberFile records the handle of a file's content. Any later write must give the file another stamp.
 func (s *stateFiles) rememberFile(path string, stamp filestamp.Stamp, proof []byte, ref *pb.ArtifactRef) {
-	f := s.lockFile(path)
-	defer f.mutex.Unlock()
-	file := &pb.HashedFile{Path: path, Device: stamp.Device, Inode: stamp.Inode, ModifiedNs: stamp.ModifiedNs, ChangedNs: stamp.ChangedNs, Proof: proof, Artifact: ref}
-	f.isModified = f.isModified || !file.EqualVT(f.files[path])
-	f.files[path], f.usedPaths[path] = file, true
+	f, file := s.selectFile(path), newHashedFile(path, stamp, proof, ref)
+	f.recordUse(path, !file.EqualVT(s.findFile(path, stamp)))
+	f.files.AddValue(path, stamp, file)
 }
 
-func (s *stateFiles) noteQuery(path string) {
+func (s *stateFiles) recordQuery(path string) {
 	// Other directories belong to one project.
-	f := s.project.lockContent()
+	f := s.project.loadContent()
 	if userfilecache.IsSystemPath(path) {
-		f.mutex.Unlock()
-		f = s.lockFile(path)
+		f = s.selectFile(path)
 	}
+	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if len(f.queriedPaths) < maxQueriedPathCount {
 		f.isModified = f.isModified || !f.queriedPaths[path] && !slices.Contains(f.earlierQueries, path)
@@ -120,8 +151,7 @@ func (s *stateFiles) noteQuery(path string) {
 // listQueriedPaths returns what the nodes of earlier builds have asked for.
 func (s *stateFiles) listQueriedPaths() (paths []string) {
 	for _, f := range []*stateFile{s.shared, s.project} {
-		paths = append(paths, f.lockContent().earlierQueries...)
-		f.mutex.Unlock()
+		paths = append(paths, f.loadContent().earlierQueries...)
 	}
 	return paths
 }
@@ -143,11 +173,10 @@ func (f *stateFile) saveContent() error {
 			state.QueriedPaths = append(state.QueriedPaths, path)
 		}
 	}
-	for _, path := range slices.Sorted(maps.Keys(f.files)) {
-		if len(f.files) <= f.maxFileCount || f.usedPaths[path] {
-			state.Files = append(state.Files, f.files[path])
-		}
+	if state.Files = f.files.ListValues(); len(state.Files) > f.maxFileCount {
+		state.Files = slices.DeleteFunc(state.Files, func(file *pb.HashedFile) bool { return !f.usedPaths[file.Path] })
 	}
+	slices.SortFunc(state.Files, func(a, b *pb.HashedFile) int { return strings.Compare(a.Path, b.Path) })
 	if err := os.MkdirAll(filepath.Dir(f.path), 0o755); err != nil {
 		return err
 	}

@@ -9,24 +9,16 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"allstop/internal/base/filestamp"
 )
 
-const (
-	// maxDigestCount bounds the memory of hostFiles to about 100 MB.
-	maxDigestCount = 500_000
-)
-
-// hostFiles remembers the digests of a node's own files, such as its compilers. The zero value is ready for concurrent use.
-type hostFiles struct {
-	mutex   sync.RWMutex
-	digests map[filestamp.Stamp]func() (string, error)
-}
+// maxHostDigestCount bounds the memory of Service.hostDigests to about 150 MB.
+const maxHostDigestCount = 500_000
 
 // isDenied reports whether commands cannot execute or search the path name on this node, although the agent can.
 func (s *Service) isDenied(name string, stamp filestamp.Stamp) bool {
@@ -38,11 +30,7 @@ func (s *Service) computeHostState(name string, stamp filestamp.Stamp, hasConten
 	if stamp.IsDirectory() && s.isDenied(name, stamp) {
 		return deniedState
 	}
-	return s.hostFiles.computeState(name, stamp, hasContent)
-}
-
-func (h *hostFiles) computeState(name string, stamp filestamp.Stamp, hasContent bool) string {
-	state := directoryState
+	state, computeDigest := directoryState, computeListingDigest
 	switch stamp.Mode & filestamp.TypeMask {
 	case 0:
 		return ""
@@ -50,6 +38,7 @@ func (h *hostFiles) computeState(name string, stamp filestamp.Stamp, hasContent 
 		target, _ := os.Readlink(name)
 		return linkState + target
 	case filestamp.TypeRegular:
+		computeDigest = computeFileDigest
 		if state = string(appendFileState(nil, stamp.Mode&^filestamp.TypeMask, stamp.Size)); !hasContent {
 			// The time stands for the content, which ls -l /usr/lib must not have hashed.
 			return state + strconv.FormatInt(stamp.ModifiedNs, 10)
@@ -61,13 +50,11 @@ func (h *hostFiles) computeState(name string, stamp filestamp.Stamp, hasContent 
 	if !hasContent {
 		return state
 	}
-	digest, err := h.findDigest(name, stamp)()
+	digest, err := s.hostDigests.ComputeValue(name, stamp, computeDigest)
 	if err == nil {
 		return state + digest
 	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if delete(h.digests, stamp); os.IsPermission(err) {
+	if os.IsPermission(err) {
 		// The command cannot read it either, but it may be able to execute it.
 		return fmt.Sprint(state, stamp)
 	}
@@ -75,43 +62,18 @@ func (h *hostFiles) computeState(name string, stamp filestamp.Stamp, hasContent 
 	return state + strconv.FormatInt(time.Now().UnixNano(), 10)
 }
 
-// findDigest returns a function that concurrent callers share.
-func (h *hostFiles) findDigest(name string, stamp filestamp.Stamp) func() (string, error) {
-	h.mutex.RLock()
-	getDigest := h.digests[stamp]
-	h.mutex.RUnlock()
-	if getDigest != nil {
-		return getDigest
-	}
-	getDigest = sync.OnceValues(func() (string, error) { return computeDigest(name, stamp) })
-	if time.Since(stamp.GetChangeTime()) > filestamp.CoarseResolution {
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		if h.digests == nil || len(h.digests) == maxDigestCount {
-			h.digests = map[filestamp.Stamp]func() (string, error){}
-		}
-		h.digests[stamp] = getDigest
-	}
-	return getDigest
+func computeFileDigest(file *os.File) (string, error) {
+	hash := sha256.New()
+	_, err := io.Copy(hash, file)
+	return string(hash.Sum(nil)), err
 }
 
-func computeDigest(name string, stamp filestamp.Stamp) (digest string, err error) {
+func computeListingDigest(directory *os.File) (string, error) {
+	entries, err := directory.ReadDir(-1)
+	slices.SortFunc(entries, func(a, b fs.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
 	hash := sha256.New()
-	if stamp.IsDirectory() {
-		var entries []fs.DirEntry
-		entries, err = os.ReadDir(name)
-		for _, entry := range entries {
-			fmt.Fprintf(hash, "%s/%d/", entry.Name(), entry.Type())
-		}
-	} else {
-		var file *os.File
-		if file, err = openRegularFile(name); err == nil {
-			defer file.Close()
-			_, err = io.Copy(hash, file)
-		}
-	}
-	if err == nil && filestamp.ReadStamp(name) != stamp {
-		err = fmt.Errorf("%s changed while it was read", name)
+	for _, entry := range entries {
+		fmt.Fprintf(hash, "%s/%d/", entry.Name(), entry.Type())
 	}
 	return string(hash.Sum(nil)), err
 }

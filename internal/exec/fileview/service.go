@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"allstop/internal/base/durablefile"
+	"allstop/internal/base/filestamp"
 	"allstop/internal/base/removal"
 	"allstop/internal/exec/command"
 )
@@ -25,14 +26,15 @@ type ServiceConfig struct {
 
 // Service holds what the stores of one node have in common. It is safe for concurrent use.
 type Service struct {
-	Sandbox    command.Sandbox
-	directory  string
-	capacity   int64
-	artifacts  Artifacts
-	hostFiles  hostFiles
-	files      fileCache
-	layers     layerPool
-	lastNumber atomic.Uint64
+	Sandbox   command.Sandbox
+	directory string
+	capacity  int64
+	artifacts Artifacts
+	// hostDigests has the digests of the node's own files, such as its compilers.
+	hostDigests filestamp.Cache[string]
+	files       fileCache
+	layers      layerPool
+	lastNumber  atomic.Uint64
 }
 
 // OpenService removes the views that an earlier agent left in config.Directory.
@@ -45,7 +47,10 @@ func OpenService(config ServiceConfig) (*Service, error) {
 		return nil, fmt.Errorf("remove the views of an earlier agent: %w", err)
 	}
 	durablefile.SpreadSubdirectories(directory)
-	return &Service{Sandbox: config.Sandbox, directory: directory, capacity: config.Capacity, artifacts: config.Artifacts}, nil
+	return &Service{
+		Sandbox: config.Sandbox, directory: directory, capacity: config.Capacity, artifacts: config.Artifacts,
+		hostDigests: filestamp.Cache[string]{MaxCount: maxHostDigestCount},
+	}, nil
 }
 
 func (s *Service) newPath(kind string) string {
