@@ -70,6 +70,8 @@ An accepted result releases its dependents before its download. Each edge is ins
 - **A path that the user changed meanwhile** first made the edge run on the client. That destroyed the edit if the command overwrites or removes the path. Now the run counts as having come first, and the path is left alone.
   Only a declared output, or a file that the command read or appended to, makes it run again.
 - **Two edges that write one undeclared file** were at first installed in the order of their downloads, so an append could count twice. `writeTable` orders them by acceptance.
+- **An append by a local command was lost** when an installation renamed another edge's version over the file that it had open. The check of the ctime cannot see an open descriptor.
+  An update of an undeclared file now runs on the client if any local command is running. A file lease would tell exactly whether the file is open, but exists only on Linux; waiting for the local commands could deadlock.
 - **Times.** Outputs get the file system's time from just before the hints, plus a nanosecond for each distinct time among the command's files. A directory output gets it too: the differential test found one that was newer than its dependent.
   A command that sets a time runs on the client, because a cached time would be stale.
 

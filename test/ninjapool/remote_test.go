@@ -19,7 +19,8 @@ func TestRemoteEdges(t *testing.T) {
 	runOnCluster(t, map[string]func(*testing.T, *harness.Cluster){
 		"compilation": testCompilation, "failure on the pool only": testFailureOnThePoolOnly, "failure": testRemoteFailure,
 		"many failures": testManyFailures, "file created meanwhile": testFileCreatedMeanwhile, "source edited meanwhile": testSourceEditedMeanwhile,
-		"targets only": testTargetsOnly, "shared files": testSharedFiles, "side effects": testSideEffects, "labels": testLabels, "summary": testSummary, "interrupt": testInterrupt, "kill": testKill,
+		"targets only": testTargetsOnly, "shared files": testSharedFiles, "shared file that is open": testSharedFileThatIsOpen,
+		"side effects": testSideEffects, "labels": testLabels, "summary": testSummary, "interrupt": testInterrupt, "kill": testKill,
 	})
 }
 
@@ -184,6 +185,20 @@ func testSharedFiles(t *testing.T, cluster *harness.Cluster) {
 	require.ElementsMatch(t, expected, strings.Fields(p.readFile("out/log")), result.Stderr)
 	require.Equal(t, "second\n", p.readFile("out/last"))
 	require.NotContains(t, result.Stderr, "second: it runs on this machine")
+}
+
+func testSharedFileThatIsOpen(t *testing.T, cluster *harness.Cluster) {
+	p := newProject(t, cluster, `build local: run
+  script = exec 3>>log; touch opened; until test -e remote; do sleep 0.01; done; echo local >&3; touch local
+build barrier: run
+  script = until test -e opened; do sleep 0.01; done; touch barrier
+build remote: run barrier
+  script = ../log.tool
+`, map[string]string{"log.tool": "echo remote >>log; touch remote"})
+	result := p.runNinja()
+	result.RequireSuccess(t)
+	require.Equal(t, "remote\nlocal\n", p.readFile("out/log"), result.Stderr)
+	require.Contains(t, result.Stderr, "which a command on this machine may have open")
 }
 
 func testSideEffects(t *testing.T, cluster *harness.Cluster) {

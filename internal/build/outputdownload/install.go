@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"syscall"
 	"time"
 
@@ -20,7 +21,16 @@ import (
 // come first, and that path stays as it is. Where that cannot be, because the path is a declared output or its new content
 // derives from the old, InstallChanges changes nothing and fails. The declared outputs come last, so that an edge whose installation
 // is cut short stays out of date.
+//
+// It also fails for an update of an undeclared file while a local command runs, since what that appends to the replaced file would be lost.
 func (t *WriteTable) InstallChanges(staged StagedChanges, isOutput map[string]bool, runTime time.Time) error {
+	if index := slices.IndexFunc(staged, func(change stagedChange) bool { return change.IsUpdate && !isOutput[change.Path] }); index >= 0 {
+		t.localMutex.Lock()
+		defer t.localMutex.Unlock()
+		if t.localCommandCount > 0 {
+			return fmt.Errorf("it updates %s, which a command on this machine may have open", staged[index].Path)
+		}
+	}
 	var removals []string
 	var sideChanges, outputChanges []*stagedChange
 	for index := range staged {

@@ -22,6 +22,10 @@ type WriteTable struct {
 	paths map[string]*pathWrites
 	// pendingSize is that of the files of all acceptances that have not settled.
 	pendingSize int64
+
+	// localMutex guards localCommandCount, and keeps local commands from starting while an update of an undeclared file is installed.
+	localMutex        sync.Mutex
+	localCommandCount int
 }
 
 // pathWrites has the last acceptance that changes a path, and the last change that was installed there or nil.
@@ -83,6 +87,13 @@ func (t *WriteTable) GetPendingSize() int64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.pendingSize
+}
+
+// AddLocalCommands takes 1 before a command starts on this machine, and -1 after it has ended.
+func (t *WriteTable) AddLocalCommands(delta int) {
+	t.localMutex.Lock()
+	defer t.localMutex.Unlock()
+	t.localCommandCount += delta
 }
 
 func listFileChanges(verification *userfiles.Verification) []*pb.FileFact {

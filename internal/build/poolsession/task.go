@@ -156,6 +156,8 @@ func (t *Task) runCommand(ctx context.Context, call *ThreadCall, process command
 			}
 		}()
 	}
+	t.Writes.AddLocalCommands(1)
+	defer t.Writes.AddLocalCommands(-1)
 	startTime := t.Clock.ReadTime()
 	result, err := t.agent.RunCommandUntil(commandCtx, call.Call, process, expired)
 	switch {
