@@ -260,7 +260,9 @@ type NativeCommand struct {
 	// Explains what is missing, such as the stack of a crash.
 	Notice string `protobuf:"bytes,6,opt,name=notice" json:"notice,omitempty"`
 	// The content of the frames' files, where the command's view has them.
-	Sources       map[string][]byte `protobuf:"bytes,7,rep,name=sources" json:"sources,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Sources map[string][]byte `protobuf:"bytes,7,rep,name=sources" json:"sources,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Where the build's client has those of them that the node has asked it for. A prefix map makes that differ from the frame's file.
+	SourcePaths   map[string]string `protobuf:"bytes,8,rep,name=source_paths,json=sourcePaths" json:"source_paths,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +342,13 @@ func (x *NativeCommand) GetNotice() string {
 func (x *NativeCommand) GetSources() map[string][]byte {
 	if x != nil {
 		return x.Sources
+	}
+	return nil
+}
+
+func (x *NativeCommand) GetSourcePaths() map[string]string {
+	if x != nil {
+		return x.SourcePaths
 	}
 	return nil
 }
@@ -896,7 +905,7 @@ const file_allstop_v1_native_proto_rawDesc = "" +
 	"\x16InspectCommandsRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x123\n" +
 	"\atargets\x18\x02 \x03(\v2\x19.allstop.v1.CommandTargetR\atargets\x120\n" +
-	"\x06detail\x18\x03 \x01(\x0e2\x18.allstop.v1.NativeDetailR\x06detail\"\xba\x02\n" +
+	"\x06detail\x18\x03 \x01(\x0e2\x18.allstop.v1.NativeDetailR\x06detail\"\xc9\x03\n" +
 	"\rNativeCommand\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
@@ -904,10 +913,14 @@ const file_allstop_v1_native_proto_rawDesc = "" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x127\n" +
 	"\tprocesses\x18\x05 \x03(\v2\x19.allstop.v1.NativeProcessR\tprocesses\x12\x16\n" +
 	"\x06notice\x18\x06 \x01(\tR\x06notice\x12@\n" +
-	"\asources\x18\a \x03(\v2&.allstop.v1.NativeCommand.SourcesEntryR\asources\x1a:\n" +
+	"\asources\x18\a \x03(\v2&.allstop.v1.NativeCommand.SourcesEntryR\asources\x12M\n" +
+	"\fsource_paths\x18\b \x03(\v2*.allstop.v1.NativeCommand.SourcePathsEntryR\vsourcePaths\x1a:\n" +
 	"\fSourcesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x96\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a>\n" +
+	"\x10SourcePathsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x96\x02\n" +
 	"\rNativeProcess\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\rR\x03pid\x12\x1d\n" +
 	"\n" +
@@ -982,7 +995,7 @@ func file_allstop_v1_native_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_native_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_allstop_v1_native_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_allstop_v1_native_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_allstop_v1_native_proto_goTypes = []any{
 	(NativeDetail)(0),              // 0: allstop.v1.NativeDetail
 	(SessionKind)(0),               // 1: allstop.v1.SessionKind
@@ -997,30 +1010,32 @@ var file_allstop_v1_native_proto_goTypes = []any{
 	(*SessionInput)(nil),           // 10: allstop.v1.SessionInput
 	(*SessionOutput)(nil),          // 11: allstop.v1.SessionOutput
 	nil,                            // 12: allstop.v1.NativeCommand.SourcesEntry
-	nil,                            // 13: allstop.v1.SessionStart.SourcesEntry
+	nil,                            // 13: allstop.v1.NativeCommand.SourcePathsEntry
+	nil,                            // 14: allstop.v1.SessionStart.SourcesEntry
 }
 var file_allstop_v1_native_proto_depIdxs = []int32{
 	2,  // 0: allstop.v1.InspectCommandsRequest.targets:type_name -> allstop.v1.CommandTarget
 	0,  // 1: allstop.v1.InspectCommandsRequest.detail:type_name -> allstop.v1.NativeDetail
 	5,  // 2: allstop.v1.NativeCommand.processes:type_name -> allstop.v1.NativeProcess
 	12, // 3: allstop.v1.NativeCommand.sources:type_name -> allstop.v1.NativeCommand.SourcesEntry
-	6,  // 4: allstop.v1.NativeProcess.threads:type_name -> allstop.v1.NativeThread
-	7,  // 5: allstop.v1.NativeThread.frames:type_name -> allstop.v1.NativeFrame
-	2,  // 6: allstop.v1.SessionStart.target:type_name -> allstop.v1.CommandTarget
-	1,  // 7: allstop.v1.SessionStart.kind:type_name -> allstop.v1.SessionKind
-	9,  // 8: allstop.v1.SessionStart.terminal_size:type_name -> allstop.v1.TerminalSize
-	13, // 9: allstop.v1.SessionStart.sources:type_name -> allstop.v1.SessionStart.SourcesEntry
-	8,  // 10: allstop.v1.SessionInput.start:type_name -> allstop.v1.SessionStart
-	9,  // 11: allstop.v1.SessionInput.terminal_size:type_name -> allstop.v1.TerminalSize
-	3,  // 12: allstop.v1.NativeService.InspectCommands:input_type -> allstop.v1.InspectCommandsRequest
-	10, // 13: allstop.v1.NativeService.RunSession:input_type -> allstop.v1.SessionInput
-	4,  // 14: allstop.v1.NativeService.InspectCommands:output_type -> allstop.v1.NativeCommand
-	11, // 15: allstop.v1.NativeService.RunSession:output_type -> allstop.v1.SessionOutput
-	14, // [14:16] is the sub-list for method output_type
-	12, // [12:14] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 4: allstop.v1.NativeCommand.source_paths:type_name -> allstop.v1.NativeCommand.SourcePathsEntry
+	6,  // 5: allstop.v1.NativeProcess.threads:type_name -> allstop.v1.NativeThread
+	7,  // 6: allstop.v1.NativeThread.frames:type_name -> allstop.v1.NativeFrame
+	2,  // 7: allstop.v1.SessionStart.target:type_name -> allstop.v1.CommandTarget
+	1,  // 8: allstop.v1.SessionStart.kind:type_name -> allstop.v1.SessionKind
+	9,  // 9: allstop.v1.SessionStart.terminal_size:type_name -> allstop.v1.TerminalSize
+	14, // 10: allstop.v1.SessionStart.sources:type_name -> allstop.v1.SessionStart.SourcesEntry
+	8,  // 11: allstop.v1.SessionInput.start:type_name -> allstop.v1.SessionStart
+	9,  // 12: allstop.v1.SessionInput.terminal_size:type_name -> allstop.v1.TerminalSize
+	3,  // 13: allstop.v1.NativeService.InspectCommands:input_type -> allstop.v1.InspectCommandsRequest
+	10, // 14: allstop.v1.NativeService.RunSession:input_type -> allstop.v1.SessionInput
+	4,  // 15: allstop.v1.NativeService.InspectCommands:output_type -> allstop.v1.NativeCommand
+	11, // 16: allstop.v1.NativeService.RunSession:output_type -> allstop.v1.SessionOutput
+	15, // [15:17] is the sub-list for method output_type
+	13, // [13:15] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_native_proto_init() }
@@ -1034,7 +1049,7 @@ func file_allstop_v1_native_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_native_proto_rawDesc), len(file_allstop_v1_native_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

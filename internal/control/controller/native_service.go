@@ -191,8 +191,8 @@ func (g *nativeGateway) RunSession(client grpc.BidiStreamingServer[pb.SessionInp
 	connection, err := c.locateCommand(ctx, start)
 	if status.Code(err) == codes.NotFound && len(access.record.Options.GetClientKeyDigest()) > 0 {
 		// A session starts a program, which the pool must not be able to do on a user's machine.
-		return status.Errorf(codes.NotFound, "no node has a command of thread %d of build b-%d; a command that runs on the build's client can be "+
-			"opened only on that machine, by the account that started the build", start.Target.Thread, start.Build)
+		return status.Errorf(codes.NotFound, "no node has a command of thread %d of build b-%d. A node drops a failed command after a day and at its restart, "+
+			"but `allstop debug --attach` still shows the stacks. A command that runs on the build's client can be opened only on that machine, by the account that started the build", start.Target.Thread, start.Build)
 	} else if err != nil {
 		return err
 	}

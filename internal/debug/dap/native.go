@@ -84,7 +84,7 @@ func (a *adapter) describeNativeFrame(frame debugger.NativeFrame) godap.StackFra
 	}
 	if frame.Source != nil {
 		described.Name, described.PresentationHint = safetext.EscapeLine(frame.Function), ""
-		described.Source = a.sources.getNativeSource(frame.File, frame.Source)
+		described.Source = a.sources.getNativeSource(frame.SourcePath, frame.Source)
 		described.Line, described.Column = max(a.editor.encodeLine(frame.Line), 0), a.editor.firstColumn
 	}
 	return described

@@ -30,8 +30,9 @@ type NativeFrame struct {
 	IsLabel bool
 	// EndsThread is set for the label that names a native thread, as opposed to a problem.
 	EndsThread bool
-	// Source is the content of File, or nil if that is unknown.
-	Source []byte
+	// Source is the content of File, or nil if that is unknown. SourcePath is File, unless the build's client has it at another path.
+	Source     []byte
+	SourcePath string
 }
 
 func (f NativeFrame) String() string {
@@ -133,7 +134,7 @@ func (s *Stop) joinStacks(ctx context.Context, command *pb.NativeCommand) (frame
 		for _, group := range groupBy(threads, func(thread *pb.NativeThread) string { return fmt.Sprint(isCrashed(thread), getStackKey(thread)) }) {
 			for _, frame := range group[0].Frames {
 				converted := newNativeFrame(frame)
-				converted.Source = s.findNativeSource(ctx, command, frame.File)
+				converted.Source, converted.SourcePath = s.findNativeSource(ctx, command, frame.File), cmp.Or(command.SourcePaths[frame.File], converted.File)
 				frames = append(frames, converted)
 			}
 			label := "thread "

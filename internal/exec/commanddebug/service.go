@@ -44,6 +44,8 @@ type Subject struct {
 	HasTree bool
 	// WriteExport fills an empty directory with the content of an export. It is nil for a command that runs in place.
 	WriteExport func(ctx context.Context, directory string) error
+	// ReadSource is as fileview.UserFiles.ReadSource. It is nil unless the command runs on a user's files.
+	ReadSource func(ctx context.Context, name string, sizeLimit int) (clientPath string, content []byte)
 
 	failure atomic.Value
 }
@@ -160,6 +162,11 @@ func (s *Service) InspectThreads(ctx context.Context, build ids.Build, threads [
 		})
 	}
 	_ = captures.Wait() // Each report holds its own error.
+	sourceCtx, cancelSources := context.WithTimeout(ctx, sourceTimeout)
+	defer cancelSources()
+	for index, subject := range subjects {
+		subject.addSources(sourceCtx, reports[index])
+	}
 	return slices.DeleteFunc(reports, func(report *pb.NativeCommand) bool { return report == nil })
 }
 

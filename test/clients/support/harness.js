@@ -80,10 +80,15 @@ class Fixture {
     const directory = path.join(this.directory, "cluster");
     const configPath = path.join(directory, "client.json");
     await runProgram("allstop", ["cluster", "up", "--directory", directory, "--nodes", String(nodeCount), "--slots", String(slotCount)]);
-    this.addCleanup(() => runProgram("allstop", ["cluster", "down", "--directory", directory]));
+    const stopMembers = () => runProgram("allstop", ["cluster", "down", "--directory", directory]);
+    this.addCleanup(stopMembers);
+    const restartMembers = async (binaryPath) => {
+      await stopMembers();
+      await runProgram(binaryPath, ["cluster", "up", "--directory", directory]);
+    };
     const runCommand = async (...commandArguments) => JSON.parse(await runProgram("allstop", [...commandArguments, "--json", "--config", configPath]));
     const listMembers = async () => (await runCommand("cluster", "status", "--directory", directory)).members;
-    return { configPath, runCommand, listMembers };
+    return { configPath, runCommand, listMembers, restartMembers };
   }
 }
 

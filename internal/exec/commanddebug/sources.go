@@ -1,0 +1,40 @@
+package commanddebug
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"allstop/internal/base/limits"
+	"allstop/internal/base/pb"
+)
+
+// sourceTimeout bounds the wait of one request for a client that is cut off, since stacks are useful without their sources.
+const sourceTimeout = 2 * time.Second
+
+// addSources adds to report the files of its frames that the command has not read itself. A failure cut thereby shows them as
+// they were at the failure, also on another machine.
+func (s *Subject) addSources(ctx context.Context, report *pb.NativeCommand) {
+	if s.ReadSource == nil || report == nil || report.Sources == nil {
+		return
+	}
+	report.SourcePaths = map[string]string{}
+	sizeLimit, isTried := limits.NativeSourceSize, map[string]bool{"": true}
+	for name, content := range report.Sources {
+		sizeLimit, isTried[name] = sizeLimit-len(content), true
+	}
+	for _, process := range report.Processes {
+		for _, thread := range process.Threads {
+			for _, frame := range thread.Frames {
+				if isTried[frame.File] || ctx.Err() != nil {
+					continue
+				}
+				isTried[frame.File] = true
+				if clientPath, content := s.ReadSource(ctx, frame.File, sizeLimit); content != nil {
+					report.Sources[frame.File], report.SourcePaths[frame.File] = content, strings.ToValidUTF8(clientPath, "\uFFFD")
+					sizeLimit -= len(content)
+				}
+			}
+		}
+	}
+}
