@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
 	"allstop/internal/language/interpreter"
 	"allstop/internal/store/workspace"
@@ -105,11 +106,11 @@ func resolveMainFile(file, directory string) (absoluteDirectory, mainFile string
 	if absoluteDirectory, err = filepath.Abs(directory); err != nil {
 		return "", "", err
 	}
-	resolvedDirectory, err := resolveDirectory(directory)
+	resolvedDirectory, err := filetree.ResolveRealPath(directory)
 	if err != nil {
 		return "", "", fmt.Errorf("read workspace: %w", err)
 	}
-	resolvedParent, err := resolveDirectory(filepath.Dir(file))
+	resolvedParent, err := filetree.ResolveRealPath(filepath.Dir(file))
 	if err != nil {
 		return "", "", err
 	}
@@ -118,14 +119,6 @@ func resolveMainFile(file, directory string) (absoluteDirectory, mainFile string
 		return "", "", fmt.Errorf("build program %s is outside the workspace %s", file, directory)
 	}
 	return absoluteDirectory, filepath.ToSlash(mainFile), nil
-}
-
-func resolveDirectory(directory string) (string, error) {
-	absolute, err := filepath.Abs(directory)
-	if err != nil {
-		return "", err
-	}
-	return filepath.EvalSymlinks(absolute)
 }
 
 // SubmitBuild uploads the workspace and starts the build. If ctx ends during the upload, no build starts.

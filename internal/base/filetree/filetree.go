@@ -1,5 +1,5 @@
-// Package filetree holds immutable directory trees in memory. A tree with changes shares all unchanged nodes
-// with its parent, so a chain of layers costs time and memory in proportion to its changes.
+// Package filetree holds immutable directory trees in memory, and encodes the manifests that store lists of files. A tree with changes
+// shares all unchanged nodes with its parent, so a chain of layers costs time and memory in proportion to its changes.
 package filetree
 
 import (
@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -19,10 +18,6 @@ import (
 )
 
 const (
-	// FormatVersion is that of pb.TreeManifest.
-	FormatVersion = 1
-	// maxPathSize is PATH_MAX.
-	maxPathSize = 4096
 	// defaultModifiedNs is 2000-01-01, as for the inputs of a command.
 	defaultModifiedNs = 946684800 * int64(time.Second)
 	// layerIntervalNs is how much newer the files of a layer are than all those of its parent.
@@ -109,29 +104,6 @@ type Tree struct {
 	packs []*pb.ArtifactRef
 	// newestNs is the latest modification time of any node.
 	newestNs int64
-}
-
-// IsValidPath reports whether name is absolute and clean, and short enough for the kernel.
-func IsValidPath(name string) bool {
-	return path.IsAbs(name) && path.Clean(name) == name && len(name) < maxPathSize && !strings.ContainsRune(name, 0)
-}
-
-// IsWithin reports whether name is directory or below it. Both are clean, and directory is not "/".
-func IsWithin(name, directory string) bool {
-	rest, found := strings.CutPrefix(name, directory)
-	return found && (rest == "" || rest[0] == '/')
-}
-
-// ParseManifest decodes one layer.
-func ParseManifest(encoded []byte) (*pb.TreeManifest, error) {
-	manifest := &pb.TreeManifest{}
-	if err := manifest.UnmarshalVT(encoded); err != nil {
-		return nil, fmt.Errorf("the artifact is not a tree: %w", err)
-	}
-	if manifest.FormatVersion != FormatVersion {
-		return nil, fmt.Errorf("the format version of the tree is %d, expected %d", manifest.FormatVersion, FormatVersion)
-	}
-	return manifest, nil
 }
 
 // NewTree returns a first layer.

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"allstop/internal/language/ninja"
 )
 
 // Config describes one build directory.
@@ -148,10 +150,7 @@ func (a *analysis) getProgram() string {
 }
 
 func (a *analysis) resolvePath(name string) string {
-	if path.IsAbs(name) {
-		return path.Clean(name)
-	}
-	return path.Join(a.workingDirectory, name)
+	return ninja.ResolvePath(a.workingDirectory, name)
 }
 
 // addArguments also adds the absolute form of those that may be paths relative to another directory than the command's.

@@ -27,10 +27,7 @@ func isSharedDirectory(directory string) bool {
 func FindRoots(buildDirectory string, inputDirectories map[string]bool, addedDirectories []string) ([]string, error) {
 	var roots []string
 	for _, directory := range addedDirectories {
-		absolute, err := filepath.Abs(directory)
-		if err == nil {
-			absolute, err = filepath.EvalSymlinks(absolute)
-		}
+		absolute, err := filetree.ResolveRealPath(directory)
 		if err != nil {
 			return nil, fmt.Errorf("read workspace: %w", err)
 		}

@@ -1,19 +1,15 @@
 package poolsession
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
 	"fmt"
-	"io"
 	"slices"
-	"strings"
 
 	"google.golang.org/grpc"
 
+	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
 	"allstop/internal/store/artifact"
-	"allstop/internal/store/workspace"
 )
 
 const targetTableVersion = 1
@@ -24,16 +20,8 @@ type Upload struct {
 	sources []artifact.Source
 }
 
-func newContentSource(name string, content []byte) artifact.Source {
-	digest := sha256.Sum256(content)
-	return artifact.Source{
-		Name: name, Artifact: &pb.ArtifactRef{Digest: digest[:], Size: int64(len(content))},
-		Open: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(content)), nil },
-	}
-}
-
 func (u *Upload) addContent(name string, content []byte) *pb.ArtifactRef {
-	source := newContentSource(name, content)
+	source := artifact.NewContentSource(name, content)
 	u.files, u.sources = append(u.files, &pb.WorkspaceFile{Path: name, Artifact: source.Artifact}), append(u.sources, source)
 	return source.Artifact
 }
@@ -45,12 +33,11 @@ func (u *Upload) AddTargetFile(table *pb.TargetTable, name string, text []byte) 
 
 // UploadFiles implements client.Upload.
 func (u *Upload) UploadFiles(ctx context.Context, connection grpc.ClientConnInterface, uploadID string) (*pb.ArtifactRef, error) {
-	slices.SortFunc(u.files, func(a, b *pb.WorkspaceFile) int { return strings.Compare(a.Path, b.Path) })
-	encoded, err := (&pb.WorkspaceManifest{FormatVersion: workspace.ManifestVersion, Files: u.files}).MarshalVT()
+	encoded, err := filetree.EncodeWorkspaceManifest(filetree.SortFiles(u.files))
 	if err != nil {
 		return nil, err
 	}
-	manifest := newContentSource("workspace manifest", encoded)
+	manifest := artifact.NewContentSource("workspace manifest", encoded)
 	return manifest.Artifact, artifact.UploadSources(ctx, connection, uploadID, append(slices.Clip(u.sources), manifest))
 }
 

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"allstop/internal/base/filetree"
 	"allstop/internal/base/ids"
 )
 
@@ -130,13 +131,11 @@ func isPresent(path string) bool {
 
 // LoadSuite asks ctest or meson for the tests. It fails if there is none.
 func LoadSuite(ctx context.Context, selection Selection) (*Suite, error) {
-	directory, err := filepath.Abs(selection.Directory)
-	if err == nil {
-		selection.Directory, err = filepath.EvalSymlinks(directory)
-	}
+	directory, err := filetree.ResolveRealPath(selection.Directory)
 	if err != nil {
 		return nil, err
 	}
+	selection.Directory = directory
 	suite := &Suite{Directory: selection.Directory}
 	switch {
 	case IsMesonDirectory(suite.Directory):

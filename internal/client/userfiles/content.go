@@ -117,10 +117,7 @@ func (a *answer) uploadGroup(ctx context.Context, candidates []*upload) error {
 		}
 		return nil
 	}
-	refs, err := a.config.Upload(ctx, []artifact.Source{{
-		Name: members[0].node.path, Artifact: &pb.ArtifactRef{Digest: new(sha256.Sum256(pack))[:], Size: int64(len(pack))},
-		Open: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(pack)), nil },
-	}})
+	refs, err := a.config.Upload(ctx, []artifact.Source{artifact.NewContentSource(members[0].node.path, pack)})
 	for index := 0; index < len(members) && err == nil; index++ {
 		a.addLocation(members[index], refs[0])
 	}

@@ -6,13 +6,13 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
 	"syscall"
 	"time"
 
+	"allstop/internal/base/filetree"
 	"allstop/internal/base/removal"
 	"allstop/internal/exec/command/inspector"
 	"allstop/internal/exec/command/kernel"
@@ -101,7 +101,7 @@ func selectCgroups(config Config) (*cgroupFactory, error) {
 func newSandbox(config Config, commandAccount *kernel.Account) (*supervisor.Sandbox, error) {
 	s := &supervisor.Sandbox{}
 	for _, path := range append([]string{config.Directory}, config.HiddenPaths...) {
-		path, err := resolvePath(path)
+		path, err := resolveHiddenPath(path)
 		if err != nil {
 			return nil, err
 		}
@@ -112,7 +112,7 @@ func newSandbox(config Config, commandAccount *kernel.Account) (*supervisor.Sand
 	if config.CredentialsFile == "" {
 		return s, nil
 	}
-	path, err := resolvePath(config.CredentialsFile)
+	path, err := resolveHiddenPath(config.CredentialsFile)
 	if commandAccount == nil && os.Geteuid() != 0 {
 		s.ReplaceableFile = path
 	} else {
@@ -122,11 +122,8 @@ func newSandbox(config Config, commandAccount *kernel.Account) (*supervisor.Sand
 	return s, err
 }
 
-func resolvePath(path string) (string, error) {
-	resolved, err := filepath.Abs(path)
-	if err == nil {
-		resolved, err = filepath.EvalSymlinks(resolved)
-	}
+func resolveHiddenPath(path string) (string, error) {
+	resolved, err := filetree.ResolveRealPath(path)
 	if err != nil {
 		return "", fmt.Errorf("resolve hidden path %s: %w", path, err)
 	}

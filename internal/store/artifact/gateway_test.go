@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"allstop/internal/base/filetree"
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/net/identity"
@@ -110,7 +111,7 @@ func TestDigestAloneGrantsNoAccess(t *testing.T) {
 	})
 	require.Equal(t, codes.InvalidArgument, status.Code(err))
 
-	encoded, err := (&pb.WorkspaceManifest{Files: []*pb.WorkspaceFile{{Path: "a", Artifact: private}}}).MarshalVT()
+	encoded, err := filetree.EncodeWorkspaceManifest([]*pb.WorkspaceFile{{Path: "a", Artifact: private}})
 	require.NoError(t, err)
 	manifest := newSource(encoded, new(atomic.Int32))
 	require.NoError(t, UploadSources(c.ctx, bob, "100", []Source{manifest}))

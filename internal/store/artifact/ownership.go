@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"allstop/internal/base/filetree"
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 )
@@ -19,12 +20,12 @@ func (r *Remote) CheckWorkspace(ctx context.Context, build ids.Build, manifest *
 	if err != nil {
 		return convertToStatus(err)
 	}
-	var decoded pb.WorkspaceManifest
-	if err := decoded.UnmarshalVT(encoded); err != nil {
+	files, err := filetree.ParseWorkspaceManifest(encoded)
+	if err != nil {
 		return convertToStatus(fmt.Errorf("%w: decode workspace manifest: %w", errInvalid, err))
 	}
-	refs := make([]*pb.ArtifactRef, len(decoded.GetFiles()))
-	for index, file := range decoded.GetFiles() {
+	refs := make([]*pb.ArtifactRef, len(files))
+	for index, file := range files {
 		// Nodes trust the references inside an artifact of the kind tree.
 		if refs[index] = file.GetArtifact(); refs[index].GetKind() != pb.ArtifactKind_ARTIFACT_KIND_UNSPECIFIED {
 			return convertToStatus(fmt.Errorf("%w: workspace file %q has kind %s, expected a regular file", errInvalid, file.GetPath(), refs[index].GetKind()))

@@ -1,7 +1,9 @@
 package artifact
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -39,6 +41,15 @@ type Source struct {
 	Name     string
 	Artifact *pb.ArtifactRef
 	Open     func() (io.ReadCloser, error)
+}
+
+// NewContentSource returns the source of content, which must not change.
+func NewContentSource(name string, content []byte) Source {
+	digest := sha256.Sum256(content)
+	return Source{
+		Name: name, Artifact: &pb.ArtifactRef{Digest: digest[:], Size: int64(len(content))},
+		Open: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(content)), nil },
+	}
 }
 
 // GatewayCaller runs call, which is idempotent, on a controller, and again on another after the gRPC code

@@ -26,10 +26,10 @@ import (
 // FileSet lists the files of a workspace with their digests. The content stays on disk; an
 // operation that finds it changed fails. A FileSet is immutable.
 type FileSet struct {
-	directory       string // absolute, without symbolic links
-	manifest        *pb.WorkspaceManifest
+	directory       string              // absolute, without symbolic links
+	files           []*pb.WorkspaceFile // sorted by path
 	encodedManifest []byte
-	regularFiles    []*pb.WorkspaceFile // the files of manifest whose path has no link
+	regularFiles    []*pb.WorkspaceFile // those of files whose path has no link
 	omissions       []Omission
 	warnings        []string
 }
@@ -45,8 +45,8 @@ func ScanDirectory(directory string) (*FileSet, error) {
 
 // ListPaths returns the sorted paths of the file set's files.
 func (s *FileSet) ListPaths() []string {
-	paths := make([]string, len(s.manifest.GetFiles()))
-	for index, file := range s.manifest.GetFiles() {
+	paths := make([]string, len(s.files))
+	for index, file := range s.files {
 		paths[index] = file.GetPath()
 	}
 	return paths
@@ -54,7 +54,7 @@ func (s *FileSet) ListPaths() []string {
 
 // GetIndex returns the index of the file set's files.
 func (s *FileSet) GetIndex() *Index {
-	return &Index{manifest: s.manifest}
+	return &Index{files: s.files}
 }
 
 // ReadFile returns the content of a program file inside the workspace. The file may be an ignored
@@ -77,8 +77,8 @@ func (s *FileSet) ReadFile(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if index, found := findFile(s.manifest.GetFiles(), cleaned); found {
-		if digest := sha256.Sum256(content); !bytes.Equal(digest[:], s.manifest.GetFiles()[index].GetArtifact().GetDigest()) {
+	if index, found := findFile(s.files, cleaned); found {
+		if digest := sha256.Sum256(content); !bytes.Equal(digest[:], s.files[index].GetArtifact().GetDigest()) {
 			return nil, newChangeError(cleaned)
 		}
 	}
@@ -93,13 +93,8 @@ func (s *FileSet) UploadFiles(ctx context.Context, connection grpc.ClientConnInt
 		return nil, err
 	}
 	defer root.Close()
-	digest := sha256.Sum256(s.encodedManifest)
-	manifest := &pb.ArtifactRef{Digest: digest[:], Size: int64(len(s.encodedManifest))}
-	sources := []artifact.Source{{
-		Name:     "workspace manifest",
-		Artifact: manifest,
-		Open:     func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(s.encodedManifest)), nil },
-	}}
+	manifest := artifact.NewContentSource("workspace manifest", s.encodedManifest)
+	sources := []artifact.Source{manifest}
 	// A path that leads through a link has the content of one of these.
 	for _, file := range s.regularFiles {
 		sources = append(sources, artifact.Source{
@@ -114,7 +109,7 @@ func (s *FileSet) UploadFiles(ctx context.Context, connection grpc.ClientConnInt
 	if err := artifact.UploadSources(ctx, connection, uploadID, sources); err != nil {
 		return nil, err
 	}
-	return manifest, nil
+	return manifest.Artifact, nil
 }
 
 // readFlags do not block on a named pipe.

@@ -1,7 +1,6 @@
 package workspace
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"io/fs"
 	"path"
@@ -11,19 +10,17 @@ import (
 
 	"github.com/bmatcuk/doublestar/v4"
 
+	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
 )
-
-// ManifestVersion is the format version of a pb.WorkspaceManifest.
-const ManifestVersion = 1
 
 // Index answers a build program's queries about the files of a file set.
 // It is safe for concurrent use.
 type Index struct {
+	mutex sync.Mutex
+	// readManifest is nil once files is set.
 	readManifest func() ([]byte, error)
-
-	mutex    sync.Mutex
-	manifest *pb.WorkspaceManifest // nil until a read has succeeded
+	files        []*pb.WorkspaceFile
 }
 
 // NewIndex returns an Index that calls readManifest on first use, and again after a failure.
@@ -84,34 +81,17 @@ func (i *Index) GlobSources(patterns []string) ([]string, error) {
 func (i *Index) ListFiles() ([]*pb.WorkspaceFile, error) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	if i.manifest == nil {
+	if i.readManifest != nil {
 		encoded, err := i.readManifest()
 		if err != nil {
 			return nil, fmt.Errorf("read workspace manifest: %w", err)
 		}
-		if i.manifest, err = decodeManifest(encoded); err != nil {
+		if i.files, err = filetree.ParseWorkspaceManifest(encoded); err != nil {
 			return nil, fmt.Errorf("decode workspace manifest: %w", err)
 		}
+		i.readManifest = nil
 	}
-	return i.manifest.GetFiles(), nil
-}
-
-func decodeManifest(encoded []byte) (*pb.WorkspaceManifest, error) {
-	manifest := &pb.WorkspaceManifest{}
-	if err := manifest.UnmarshalVT(encoded); err != nil {
-		return nil, err
-	}
-	if version := manifest.GetFormatVersion(); version != ManifestVersion {
-		return nil, fmt.Errorf("format version is %d, expected %d", version, ManifestVersion)
-	}
-	previousPath := ""
-	for _, file := range manifest.GetFiles() {
-		if !fs.ValidPath(file.GetPath()) || file.GetPath() <= previousPath || len(file.GetArtifact().GetDigest()) != sha256.Size {
-			return nil, fmt.Errorf("entry %q is invalid or out of order", file.GetPath())
-		}
-		previousPath = file.GetPath()
-	}
-	return manifest, nil
+	return i.files, nil
 }
 
 // findFile is a binary search in files, which are sorted by path.

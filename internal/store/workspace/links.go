@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
 )
 
@@ -53,7 +54,7 @@ func (s *scanner) addLinks(regularFiles []*pb.WorkspaceFile) ([]*pb.WorkspaceFil
 			}
 		}
 	}
-	direct := sortFiles(files)
+	direct := filetree.SortFiles(files)
 	slices.Sort(directoryLinks)
 	for _, link := range directoryLinks {
 		prefix := targetPrefixes[link]
@@ -76,5 +77,5 @@ func (s *scanner) addLinks(regularFiles []*pb.WorkspaceFile) ([]*pb.WorkspaceFil
 			}
 		}
 	}
-	return sortFiles(files), nil
+	return filetree.SortFiles(files), nil
 }

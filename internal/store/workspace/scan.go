@@ -7,14 +7,13 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
-	"allstop/internal/base/limits"
+	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
 )
 
@@ -50,11 +49,8 @@ type scanner struct {
 }
 
 func scanDirectory(directory string, bounds scanLimits) (*FileSet, error) {
-	directory, err := filepath.Abs(directory)
+	directory, err := filetree.ResolveRealPath(directory)
 	if err != nil {
-		return nil, err
-	}
-	if directory, err = filepath.EvalSymlinks(directory); err != nil {
 		return nil, err
 	}
 	root, err := os.OpenRoot(directory)
@@ -66,19 +62,16 @@ func scanDirectory(directory string, bounds scanLimits) (*FileSet, error) {
 	if err := s.walkWorkspace(); err != nil {
 		return nil, err
 	}
-	fileSet := &FileSet{directory: directory, manifest: &pb.WorkspaceManifest{FormatVersion: ManifestVersion}}
+	fileSet := &FileSet{directory: directory}
 	if fileSet.regularFiles, err = s.hashCandidates(); err != nil {
 		return nil, err
 	}
-	if fileSet.manifest.Files, err = s.addLinks(fileSet.regularFiles); err != nil {
+	if fileSet.files, err = s.addLinks(fileSet.regularFiles); err != nil {
 		return nil, err
-	}
-	if size := fileSet.manifest.SizeVT(); size > limits.ReadSize {
-		return nil, fmt.Errorf("the list of files has %d bytes, the limit is %d", size, limits.ReadSize)
 	}
 	slices.SortFunc(s.omissions, func(a, b Omission) int { return strings.Compare(a.Path, b.Path) })
 	fileSet.omissions, fileSet.warnings = s.omissions, s.warnings
-	fileSet.encodedManifest, err = fileSet.manifest.MarshalVT()
+	fileSet.encodedManifest, err = filetree.EncodeWorkspaceManifest(fileSet.files)
 	return fileSet, err
 }
 
@@ -125,7 +118,7 @@ func (s *scanner) hashCandidates() ([]*pb.WorkspaceFile, error) {
 			s.omitPath(s.candidates[index].path, false, reason)
 		}
 	}
-	return sortFiles(slices.DeleteFunc(files, func(file *pb.WorkspaceFile) bool { return file == nil })), nil
+	return filetree.SortFiles(slices.DeleteFunc(files, func(file *pb.WorkspaceFile) bool { return file == nil })), nil
 }
 
 // hashFile returns nil for a credential, with that reason, and for a file that is gone.
@@ -158,9 +151,4 @@ func hashFile(root *os.Root, source candidate, buffer []byte) (*pb.WorkspaceFile
 	}
 	ref := &pb.ArtifactRef{Digest: hash.Sum(nil), Size: after.Size(), Executable: after.Mode()&0o100 != 0}
 	return &pb.WorkspaceFile{Path: source.path, Artifact: ref}, reasonNone, nil
-}
-
-func sortFiles(files []*pb.WorkspaceFile) []*pb.WorkspaceFile {
-	slices.SortFunc(files, func(a, b *pb.WorkspaceFile) int { return strings.Compare(a.GetPath(), b.GetPath()) })
-	return files
 }
