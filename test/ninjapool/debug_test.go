@@ -5,6 +5,7 @@ package ninjapool_test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -19,6 +20,7 @@ func TestDebugger(t *testing.T) {
 	runOnCluster(t, map[string]func(*testing.T, *harness.Cluster){
 		"terminal": testTerminal, "failure": testFailureStop, "editor": testEditor, "restart": testRestart,
 		"restart of main": testRestartOfMain, "restart on a node": testRestartOnANode, "edit at a breakpoint": testEditAtBreakpoint, "console edge": testConsoleEdge,
+		"restart of a local crash": testRestartOfLocalCrash, "local core file": testLocalCoreFile,
 	})
 }
 
@@ -98,6 +100,48 @@ func testRestartOnANode(t *testing.T, cluster *harness.Cluster) {
 	p.cluster.RunAllstop("resume", build).RequireSuccess(t)
 	require.Contains(t, running.requireExit(0), "its thread was restarted")
 	require.Equal(t, "repaired\n", p.readFile("out/a"))
+}
+
+// newCrashProject has the local edge "result", which logs whether it is traced and then crashes in a subdirectory.
+func newCrashProject(t *testing.T, cluster *harness.Cluster) *project {
+	return newProject(t, cluster, `build program: run
+  script = cc -g ../test.c -o program
+build result: run program
+  script = grep -c 'TracerPid:.0$$' /proc/self/status >>untraced; mkdir -p nested; cd nested; ../program
+`, map[string]string{"test.c": "int crash(void) { return *(volatile int *)0; }\nint main(void) { return crash(); }\n"})
+}
+
+// runWithCoreLimit runs command after `ulimit -c limit`.
+func runWithCoreLimit(t *testing.T, command *exec.Cmd, limit string) harness.Result {
+	command.Path, command.Args = "/bin/sh", append([]string{"sh", "-c", "ulimit -S -c " + limit + ` && exec "$@"`, "sh"}, command.Args...)
+	return harness.RunCommand(t, command)
+}
+
+func testRestartOfLocalCrash(t *testing.T, cluster *harness.Cluster) {
+	p := newCrashProject(t, cluster)
+	command := p.newCommand("debug", p.getPath("out/build.ninja"))
+	command.Stdin = strings.NewReader("run\nbacktrace\nrestart 3\ncontinue\nbacktrace\n")
+	output := runWithCoreLimit(t, command, "0").Stdout
+	harness.RequireInOrder(t, output, "SIGSEGV left no stack", "restart its thread", "crash at ", "test.c:1", "main at ", "result at build.ninja:5")
+	require.Equal(t, "1\n0\n", p.readFile("out/untraced"))
+	require.NoFileExists(t, p.getPath("out/nested/core"))
+}
+
+func testLocalCoreFile(t *testing.T, cluster *harness.Cluster) {
+	pattern, err := os.ReadFile("/proc/sys/kernel/core_pattern")
+	if _, gdbErr := exec.LookPath("gdb"); err != nil || gdbErr != nil || strings.ContainsAny(string(pattern), "|@/") {
+		t.Skipf("the test needs gdb, and a kernel.core_pattern that is a file name; it is %q", pattern)
+	}
+	p := newCrashProject(t, cluster)
+	result := runWithCoreLimit(t, p.newNinjaCommand("--json"), "unlimited")
+	build := harness.DecodeJSON[dapclient.Build](t, result.Stdout).Build
+	require.Equal(t, "1\n", p.readFile("out/untraced"), result.Stderr)
+	require.NoError(t, os.RemoveAll(p.getPath("out/nested")))
+
+	command := p.newCommand("debug", "--attach", build)
+	command.Stdin = strings.NewReader("backtrace\n")
+	harness.RequireInOrder(t, harness.RunCommand(t, command).Stdout, "crash at ", "test.c:1", "main at ", "result at build.ninja:5")
+	require.Contains(t, harness.RunCommand(t, p.newCommand("gdb", build, "3", "--", "-batch")).RequireSuccess(t), "1\tint crash(void)")
 }
 
 // The chain is longer than the batches between two checkpoints of main.

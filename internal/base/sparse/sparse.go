@@ -76,3 +76,11 @@ func CopyFile(sourcePath, destinationPath string) error {
 	_, err = io.Copy(NewWriter(destination), source)
 	return errors.Join(err, destination.Close())
 }
+
+// LinkOrCopyFile is CopyFile, but makes a hard link where it can.
+func LinkOrCopyFile(sourcePath, destinationPath string) error {
+	if os.Link(sourcePath, destinationPath) == nil {
+		return nil
+	}
+	return CopyFile(sourcePath, destinationPath)
+}

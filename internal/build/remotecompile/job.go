@@ -194,7 +194,7 @@ func (r *jobRun) runInLocalSlot(ctx context.Context, run func() (*ninjabuild.Res
 	return result, err
 }
 
-// runLocally runs the command on the client, and again whenever a debugger restarts its thread.
+// runLocally runs the command on the client, and again whenever a debugger restarts its thread. Only a run that follows a crash is traced.
 func (r *jobRun) runLocally(ctx context.Context) (*ninjabuild.Result, error) {
 	process := command.Process{
 		Argv: []string{"/bin/sh", "-c", r.job.Command}, Env: r.build.plan.Environment, WorkPath: r.Directory,
@@ -214,6 +214,7 @@ func (r *jobRun) runLocally(ctx context.Context) (*ninjabuild.Result, error) {
 		if r.build.failures.resolveFailure(isFinal); isFinal || err != nil {
 			return result, err
 		}
+		process.RecordsCrashes = command.HasCrashed(run.Exit)
 	}
 }
 

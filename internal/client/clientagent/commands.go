@@ -82,6 +82,7 @@ func (a *Agent) RunCommandUntil(ctx context.Context, call *Call, process command
 	defer context.AfterFunc(ctx, local.process.KillProcesses)()
 	err = local.process.StartProcess(ctx, process)
 	result.TimedOut = awaitCommand(ctx, local.process, expired)
+	local.process.SaveCrashes()
 	result.Exit = local.process.GetExit()
 	result.Output, _ = local.process.ReadOutput()
 	// The gate opens at the latest when the agent has ended.

@@ -23,7 +23,7 @@ import (
 )
 
 // A node keeps its failed commands for a day. The agent ends with its build, so it leaves them in the user's cache directory:
-// failures/KEY_DIGEST/THREAD has a pb.SavedFailure and the core files of a command that timed out.
+// failures/KEY_DIGEST/THREAD has a pb.SavedFailure and the core files of a command that has crashed or timed out.
 
 const (
 	savedFailureVersion = 1
@@ -83,20 +83,13 @@ func saveFailure(directory string, failed *command.Command, process command.Proc
 		}
 	}
 	for _, core := range failed.ListSavedCores() {
-		if err := copyCore(core.Path, filepath.Join(directory, fmt.Sprint(core.PID))); err != nil {
+		if err := sparse.LinkOrCopyFile(core.Path, filepath.Join(directory, fmt.Sprint(core.PID))); err != nil {
 			return err
 		}
 		saved.Pids = append(saved.Pids, uint32(core.PID))
 	}
 	encoded, err := proto.Marshal(saved)
 	return cmp.Or(err, os.WriteFile(filepath.Join(directory, savedFailureName), encoded, 0o600))
-}
-
-func copyCore(sourcePath, destinationPath string) error {
-	if os.Link(sourcePath, destinationPath) == nil {
-		return nil
-	}
-	return sparse.CopyFile(sourcePath, destinationPath)
 }
 
 // savedFailure is a failed command of a client that has ended.
@@ -119,7 +112,7 @@ func findSavedFailure(keyDigest []byte, thread uint32) *savedFailure {
 // listDebuggerArguments returns the command line of GDB for start.
 func (f *savedFailure) listDebuggerArguments(start *pb.SessionStart) ([]string, error) {
 	if len(f.Pids) == 0 {
-		return nil, errors.New("the command has ended on this machine, where only a test that times out leaves core files")
+		return nil, errors.New("the command has ended on this machine without a core file. " + command.CrashAdvice)
 	}
 	pid := cmp.Or(start.Pid, f.Pids[0])
 	if !slices.Contains(f.Pids, pid) {

@@ -29,6 +29,7 @@ const (
 	// Offsets in struct elf_prpsinfo.
 	processPIDOffset       = 24
 	processParentOffset    = 28
+	processGroupOffset     = 32
 	processNameOffset      = 40
 	processArgumentsOffset = 56
 	processNoteSize        = 136
@@ -96,6 +97,7 @@ func (i *Image) parseNotes(notes []byte) {
 			})
 		case kind == elf.NT_PRPSINFO && size == processNoteSize:
 			i.PID, i.ParentPID = int(byteOrder.Uint32(note[processPIDOffset:])), int(byteOrder.Uint32(note[processParentOffset:]))
+			i.ProcessGroupID = int(byteOrder.Uint32(note[processGroupOffset:]))
 			name, i.Argv = parseString(note[processNameOffset:processArgumentsOffset]), strings.Fields(parseString(note[processArgumentsOffset:]))
 		case kind == noteAuxiliaryVector:
 			i.AuxiliaryVector = bytes.Clone(note)

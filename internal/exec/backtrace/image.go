@@ -30,6 +30,8 @@ var byteOrder = binary.LittleEndian
 type Image struct {
 	// PID and ParentPID are as the process sees them.
 	PID, ParentPID int
+	// ProcessGroupID is 0 unless the kernel has written the core file.
+	ProcessGroupID int
 	Argv           []string
 	// Signal ended the process, and Threads[0] received it. It is 0 for a process that has not crashed.
 	Signal  int

@@ -29,6 +29,9 @@ type Process struct {
 	MergesOutput bool
 	// IsConsole gives an in-place command the stdin, stdout, stderr and process group of this process. It ends with its first process.
 	IsConsole bool
+	// RecordsCrashes makes this process the tracer of an in-place command, in order to write the core files of its crashes. The command
+	// can then neither use ptrace nor gain privileges.
+	RecordsCrashes bool
 	// HandlePrepared, unless nil, is called once the sandbox is ready and only the execution of the program remains.
 	HandlePrepared func()
 	// WorkPath is where the process starts: an absolute path, or one relative to the command's working directory.
@@ -75,6 +78,7 @@ type Command struct {
 	killed          chan struct{}
 	done            chan struct{}
 	closeOnce       sync.Once
+	saveCrashesOnce sync.Once
 
 	// Runner.mutex guards the following.
 	isStarted, isKilled bool
@@ -209,6 +213,11 @@ func (c *Command) markStarted(process *Process) error {
 func (c *Command) startTree(ctx context.Context, process Process) (processTree, error) {
 	if len(process.Argv) == 0 || process.Argv[0] == "" {
 		return nil, errors.New("argv is empty, expected a program name")
+	}
+	if process.RecordsCrashes {
+		if err := c.ensureDirectory(); err != nil {
+			return nil, err
+		}
 	}
 	tree, err := c.group.runner.platform.prepareTree(c.directory, process)
 	if err != nil {

@@ -41,6 +41,7 @@ func (p *linuxPlatform) openCore(root *os.Root, path string) (*os.File, error) {
 
 // findCoreFiles returns the processes of an ended command.
 func (p *linuxPlatform) findCoreFiles(ctx context.Context, c *Command, state *stableState) (*capture, error) {
+	c.SaveCrashes()
 	result := &capture{}
 	for _, saved := range state.saved {
 		result.processes = append(result.processes, &inspector.CapturedProcess{SavedProcess: saved})
@@ -49,7 +50,7 @@ func (p *linuxPlatform) findCoreFiles(ctx context.Context, c *Command, state *st
 		return result, nil
 	}
 	if p.isInPlace {
-		result.notice = "the command ran in place, where Allstop keeps no core files"
+		result.notice = describeMissingCore(c)
 		return result, nil
 	}
 	root, err := os.OpenRoot(string(c.directory))
@@ -67,14 +68,14 @@ func (p *linuxPlatform) findCoreFiles(ctx context.Context, c *Command, state *st
 	} else if !pattern.IsPrivate(p.isIsolated()) {
 		cause = errors.New("the agent needs namespaces and seccomp to write core files itself")
 	}
-	paths := listCorePaths(ctx, root, ".")
+	paths := listCorePaths(ctx, root, ".", true)
 	for _, path := range paths[max(len(paths)-inspector.MaxCoreCount, 0):] {
 		if image := p.readCore(root, path); image != nil {
 			restoreMappedPaths(c.process.Overlay, image)
 			result.processes = append(result.processes, &inspector.CapturedProcess{SavedProcess: inspector.SavedProcess{Summary: inspector.SummarizeImage(image), Image: image, CorePath: path}})
 		}
 	}
-	if signal := unix.Signal(c.GetExit().Code - supervisor.SignalExitBase); len(result.processes) == 0 && slices.Contains(inspector.CrashSignals, signal) {
+	if signal := unix.Signal(c.GetExit().Code - supervisor.SignalExitBase); len(result.processes) == 0 && inspector.IsCrashSignal(signal) {
 		result.notice = fmt.Sprintf("%s left no stack: the node's kernel.core_pattern is %q, and %v. The pattern /tmp/core.%%p works for every command",
 			unix.SignalName(signal), pattern, cause)
 	}
@@ -104,11 +105,14 @@ func (p *linuxPlatform) readCore(root *os.Root, path string) *backtrace.Image {
 	return image
 }
 
-// listCorePaths returns the files below directory that have the name and the mode of the kernel's core files, oldest first.
-func listCorePaths(ctx context.Context, root *os.Root, directory string) (paths []string) {
+// listCorePaths returns the files in directory that have the name and the mode of the kernel's core files, oldest first.
+func listCorePaths(ctx context.Context, root *os.Root, directory string, isRecursive bool) (paths []string) {
 	name, times := kernel.ReadCorePattern().CompileName(), map[string]int64{}
 	// The walk skips what it cannot read.
 	_ = fs.WalkDir(root.FS(), directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && path != directory && !isRecursive {
+			return fs.SkipDir
+		}
 		if err == nil && entry.Type().IsRegular() && name.MatchString(entry.Name()) {
 			if info, err := entry.Info(); err == nil && info.Mode() == 0o600 {
 				paths, times[path] = append(paths, path), info.ModTime().UnixNano()
@@ -139,7 +143,7 @@ func (p *linuxPlatform) moveCoreFiles(c *Command, outputs []string) error {
 	}
 	defer root.Close()
 	for _, directory := range directories {
-		for _, path := range listCorePaths(context.Background(), root, directory) {
+		for _, path := range listCorePaths(context.Background(), root, directory, true) {
 			if !slices.Contains(outputs, strings.TrimPrefix(path, "work/")) && p.readCore(root, path) != nil {
 				// No process can change the links in path, which root has resolved within parent.
 				target, mkdirErr := os.MkdirTemp(string(c.directory), "crash-")

@@ -22,3 +22,28 @@ func (c *Command) SignalProcesses(signal syscall.Signal) {
 	default:
 	}
 }
+
+// CrashAdvice says how to get the stack of an in-place command that crashes.
+const CrashAdvice = "To get one, restart its thread in a debugger, or build after `ulimit -c unlimited` with a kernel.core_pattern that names a file"
+
+// SaveCrashes keeps the core files of an in-place command that has failed, for inspections and ListSavedCores. It must follow Done
+// and precede Close, and may be repeated.
+func (c *Command) SaveCrashes() {
+	c.saveCrashesOnce.Do(func() {
+		if !c.group.runner.isInPlace || c.GetExit().Code == 0 || c.ended.saved != nil {
+			return
+		}
+		var err error
+		if c.ended.saved, err = c.group.runner.platform.saveInPlaceCrashes(c); err != nil && len(c.ended.saved) == 0 {
+			c.ended.saveFailure.Store(err.Error())
+		}
+	})
+}
+
+// ensureDirectory gives an in-place command a directory for core files.
+func (c *Command) ensureDirectory() error {
+	if c.directory != "" {
+		return nil
+	}
+	return c.CreateDirectory(func() []byte { return nil })
+}

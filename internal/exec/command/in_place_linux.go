@@ -40,6 +40,9 @@ func (t *supervisedTree) prepareInPlace(process Process) error {
 	if t.pendingStreams, err = t.openStreams(process, request, unlimitedOutputSize); err != nil {
 		return err
 	}
-	t.pendingPreparation = request
-	return t.acquireSupervisor()
+	t.pendingPreparation, t.processGroupID, t.startTime = request, request.ProcessGroupID, time.Now()
+	if err := t.acquireSupervisor(); err != nil || !process.RecordsCrashes {
+		return err
+	}
+	return t.startWatcher(supervisor.Reply{LauncherTID: t.supervisor.inPlaceLauncherTID, NeedsCrashRecorder: true}, workPath, nil)
 }

@@ -154,10 +154,8 @@ func (c *Command) SaveProcesses(ctx context.Context) error {
 	if err != nil || state.tree == nil {
 		return err
 	}
-	if c.directory == "" {
-		if err := c.CreateDirectory(func() []byte { return nil }); err != nil {
-			return err
-		}
+	if err := c.ensureDirectory(); err != nil {
+		return err
 	}
 	saved, err := c.group.runner.platform.saveProcesses(ctx, c, state)
 	if err = state.checkStable(err); err == nil {
@@ -187,7 +185,7 @@ func (c *Command) SaveProcesses(ctx context.Context) error {
 	return nil
 }
 
-// SavedCore is a core file that SaveProcesses has written.
+// SavedCore is a core file that SaveProcesses or SaveCrashes has kept.
 type SavedCore struct {
 	PID  int
 	Path string

@@ -24,6 +24,8 @@ type platform interface {
 	// measureTree returns the disk space of the files below path.
 	measureTree(path string) DiskUsage
 	moveCoreFiles(c *Command, outputs []string) error
+	// saveInPlaceCrashes puts the core files of the ended in-place command c into its directory.
+	saveInPlaceCrashes(c *Command) ([]inspector.SavedProcess, error)
 	newUnwinder(ctx context.Context) Unwinder
 	// The next three examine c during state.
 	describeProcesses(ctx context.Context, c *Command, state *stableState, detail pb.NativeDetail, unwinder Unwinder) (*pb.NativeCommand, error)

@@ -17,3 +17,6 @@ func newPlatform(Config) (platform, error) {
 func newInPlacePlatform(string) (platform, error) {
 	return nil, fmt.Errorf("commands can be frozen on Linux only, and this system is %s", runtime.GOOS)
 }
+
+// HasCrashed returns false: only Linux runs commands.
+func HasCrashed(Exit) bool { return false }

@@ -23,6 +23,8 @@ type supervisorHandle struct {
 	freezer freezer
 	// innerTIDs maps the threads that findThread has seen to their ids in the PID namespace.
 	innerTIDs map[int]int
+	// inPlaceLauncherTID is the thread that forks all commands of an in-place supervisor.
+	inPlaceLauncherTID int
 }
 
 func (p *linuxPlatform) startSupervisor() (*supervisorHandle, error) {
@@ -46,10 +48,12 @@ func (p *linuxPlatform) startSupervisor() (*supervisorHandle, error) {
 		config.Sandbox = *view
 	}
 	// Initialization takes milliseconds, which must not fall into a start that a freeze waits for.
-	if _, err := s.exchangeMessages(config); err != nil {
+	reply, err := s.exchangeMessages(config)
+	if err != nil {
 		s.close()
 		return nil, err
 	}
+	s.inPlaceLauncherTID = reply.LauncherTID
 	return s, nil
 }
 

@@ -34,6 +34,9 @@ type supervisedTree struct {
 	// pendingPreparation and pendingStreams accompany the start of an in-place command.
 	pendingPreparation *supervisor.PrepareRequest
 	pendingStreams     []*os.File
+	// processGroupID and startTime identify the core files of an in-place command.
+	processGroupID int
+	startTime      time.Time
 	// server is nil unless the command has a watcher.
 	server *intercept.Server
 	// crashes is nil if the kernel writes the core files, or nobody does.
@@ -196,6 +199,7 @@ func (t *supervisedTree) receiveReplies(started chan<- error) {
 		started <- err
 		return
 	}
+	t.processGroupID = cmp.Or(t.processGroupID, reply.PID)
 	started <- nil
 	if firstPID := reply.PID; !reply.HasEnded && t.supervisor.socket.ReceiveMessage(&reply) != nil {
 		// A PID namespace ends with its init. Without one, only the process group and the cgroup identify the tree.
@@ -316,7 +320,8 @@ func (t *supervisedTree) releaseResources() {
 	switch {
 	case t.hasSurvivors:
 		t.platform.abandonSupervisor(t.supervisor)
-	case t.isSupervisorBroken:
+	// The launcher thread of an in-place supervisor would pass the tracer on to the next command.
+	case t.isSupervisorBroken, t.platform.isInPlace && t.crashes != nil:
 		t.platform.closeSupervisor(t.supervisor)
 	case t.supervisor != nil:
 		t.platform.releaseSupervisor(t.supervisor)

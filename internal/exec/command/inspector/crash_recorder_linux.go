@@ -40,7 +40,7 @@ func NewCrashRecorder(t *tracing.Tracer, directory string) *CrashRecorder {
 // HandleSignal runs on the tracer's thread. If the signal is a crash, it returns true, and later calls releaseStops.
 func (r *CrashRecorder) HandleSignal(stop tracing.Stop) (isCrash bool) {
 	signal := stop.Status.StopSignal()
-	if !slices.Contains(CrashSignals, signal) {
+	if !IsCrashSignal(signal) {
 		return false
 	}
 	status := kernel.ReadThreadStatus(stop.TID)
@@ -129,5 +129,7 @@ func (r *CrashRecorder) Close() {
 // MaxCoreCount bounds the core files of one command that are shown. The newest are chosen.
 const MaxCoreCount = 8
 
-// CrashSignals are those whose default action writes a core file.
-var CrashSignals = []unix.Signal{unix.SIGQUIT, unix.SIGILL, unix.SIGTRAP, unix.SIGABRT, unix.SIGBUS, unix.SIGFPE, unix.SIGSEGV, unix.SIGXCPU, unix.SIGXFSZ, unix.SIGSYS}
+// IsCrashSignal reports whether the default action of signal writes a core file.
+func IsCrashSignal(signal unix.Signal) bool {
+	return slices.Contains([]unix.Signal{unix.SIGQUIT, unix.SIGILL, unix.SIGTRAP, unix.SIGABRT, unix.SIGBUS, unix.SIGFPE, unix.SIGSEGV, unix.SIGXCPU, unix.SIGXFSZ, unix.SIGSYS}, signal)
+}

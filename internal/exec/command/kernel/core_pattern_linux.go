@@ -18,11 +18,13 @@ func ReadCorePattern() CorePattern {
 	return CorePattern(strings.TrimSuffix(string(content), "\n"))
 }
 
+// IsForwarded reports whether the pattern names no file, but a program or a socket.
+func (p CorePattern) IsForwarded() bool { return p == "" || p[0] == '|' || p[0] == '@' }
+
 // IsPrivate reports whether core files stay in a command's directory. Otherwise they would show its memory to the host's other users.
 func (p CorePattern) IsPrivate(isIsolated bool) bool {
 	directory := filepath.Dir(string(p))
-	isForwarded := p == "" || p[0] == '|' || p[0] == '@'
-	return !isForwarded && (directory == "." || isIsolated && (directory == "/tmp" || directory == "/var/tmp"))
+	return !p.IsForwarded() && (directory == "." || isIsolated && (directory == "/tmp" || directory == "/var/tmp"))
 }
 
 // CompileName returns a pattern of the files' names.

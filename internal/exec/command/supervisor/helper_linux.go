@@ -55,7 +55,7 @@ func RunProcess() (err error) {
 		return h.socket.SendMessage(Reply{Error: err.Error()})
 	}
 	h.startLauncher()
-	h.sendReply(Reply{})
+	h.sendReply(Reply{LauncherTID: h.launcher.TID})
 	h.serveRequests()
 	return nil
 }

@@ -56,7 +56,7 @@ type Reply struct {
 	Error string
 	// IsUnobservable accompanies the Error of a preparation if the host has refused the overlay or the filter.
 	IsUnobservable bool
-	// LauncherTID, unless 0, asks the agent for a watcher. With HasListener, the last descriptor of the reply is a seccomp listener.
+	// LauncherTID, unless 0, in the reply to a preparation asks the agent for a watcher. With HasListener, the last descriptor of the reply is a seccomp listener.
 	LauncherTID                     int
 	HasListener, NeedsCrashRecorder bool
 	// PID is that of the first process, in the supervisor's PID namespace.

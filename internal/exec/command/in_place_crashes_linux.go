@@ -1,0 +1,80 @@
+package command
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"allstop/internal/base/filestamp"
+	"allstop/internal/base/limits"
+	"allstop/internal/base/sparse"
+	"allstop/internal/exec/command/inspector"
+	"allstop/internal/exec/command/kernel"
+	"allstop/internal/exec/command/supervisor"
+)
+
+// Only a tracer, a signal handler or a core file can capture a crash, and a command can observe each. An in-place command
+// therefore has the core files that the user's own limit allows, or a tracer on request. journal/local-crashes.md has the alternatives.
+
+// HasCrashed reports whether exit is that of a process that a signal has ended with a core dump as its default action, or of its shell.
+func HasCrashed(exit Exit) bool {
+	return inspector.IsCrashSignal(unix.Signal(exit.Code - supervisor.SignalExitBase))
+}
+
+func (p *linuxPlatform) saveInPlaceCrashes(c *Command) (saved []inspector.SavedProcess, err error) {
+	tree, _ := c.tree.(*supervisedTree)
+	if tree == nil {
+		return nil, nil
+	}
+	if tree.crashes != nil {
+		return tree.crashes.ListCrashes()
+	}
+	var limit unix.Rlimit
+	pattern := kernel.ReadCorePattern()
+	if unix.Getrlimit(unix.RLIMIT_CORE, &limit) != nil || limit.Cur == 0 || pattern.IsForwarded() {
+		return nil, nil
+	}
+	directory, isAbsolute := cmp.Or(c.process.WorkPath, "."), filepath.IsAbs(string(pattern))
+	if isAbsolute {
+		directory = filepath.Dir(string(pattern))
+	}
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	// With a relative pattern, the file is in the working directory of the process that has crashed.
+	for _, path := range listCorePaths(context.Background(), root, ".", !isAbsolute) {
+		info, err := root.Stat(path)
+		if err != nil || info.ModTime().Before(tree.startTime.Add(-filestamp.CoarseResolution)) || info.Size() > limits.CoreFileSize {
+			continue
+		}
+		image := p.readCore(root, path)
+		if image == nil || image.ProcessGroupID != tree.processGroupID || len(saved) == inspector.MaxCoreCount {
+			continue
+		}
+		// The next crash in that directory may replace the file.
+		corePath := filepath.Join(inspector.CoreDirectory, fmt.Sprint("core.", image.PID))
+		if err := c.ensureDirectory(); err != nil {
+			return saved, err
+		}
+		keptPath := filepath.Join(string(c.directory), corePath)
+		if err := cmp.Or(os.MkdirAll(filepath.Dir(keptPath), 0o700), sparse.LinkOrCopyFile(filepath.Join(directory, path), keptPath)); err != nil {
+			return saved, err
+		}
+		saved = append(saved, inspector.SavedProcess{Summary: inspector.SummarizeImage(image), Image: image, CorePath: corePath})
+	}
+	return saved, nil
+}
+
+// describeMissingCore returns the notice for an in-place command without core files.
+func describeMissingCore(c *Command) string {
+	if !HasCrashed(c.GetExit()) {
+		return "the command ran on the client, and has left no core file"
+	}
+	return unix.SignalName(unix.Signal(c.GetExit().Code-supervisor.SignalExitBase)) + " left no stack, because the command ran unobserved on the client. " + CrashAdvice
+}
