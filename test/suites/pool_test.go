@@ -35,12 +35,12 @@ int main(int count, char **arguments) {
 // runOnPool runs allstop with a cache directory of the test's own.
 func runOnPool(t *testing.T, cluster *harness.Cluster, directory, input string, arguments ...string) harness.Result {
 	command := cluster.NewCommand(arguments...)
-	command.Env = append(command.Environ(), "XDG_CACHE_HOME="+filepath.Join(directory, "../../cache"), "IS_CLIENT=1")
+	command.Env = append(command.Environ(), "XDG_CACHE_HOME="+filepath.Join(directory, "../../cache"), "IS_CLIENT=1", "COLOR=red")
 	command.Stdin = strings.NewReader(input)
 	return harness.RunCommand(t, command)
 }
 
-func TestFailedTestsKeepTheirEvidence(t *testing.T) {
+func TestFailedTestsKeepTheirProcessesAndEnvironment(t *testing.T) {
 	t.Parallel()
 	cluster := harness.BorrowCluster(t)
 	directory := configureCMake(t, `

@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"allstop/internal/base/keyvalue"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
 	"allstop/internal/base/sparse"
@@ -149,7 +150,7 @@ func (f *savedFailure) runSession(ctx context.Context, session client.Session) (
 	for _, entry := range f.AddedEnv {
 		process.Env = append(process.Env, string(entry))
 	}
-	process.Env = append(process.Env, os.Environ()...)
+	process.Env = keyvalue.SetEntries(os.Environ(), process.Env...)
 	replacement, err := group.NewCommand()
 	if err == nil {
 		err = replacement.StartProcess(ctx, process)
