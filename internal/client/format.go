@@ -3,12 +3,11 @@ package client
 import (
 	"encoding/json"
 	"fmt"
-	"maps"
-	"slices"
 	"strconv"
 	"strings"
 
 	"allstop/internal/base/ids"
+	"allstop/internal/base/keyvalue"
 	"allstop/internal/base/pb"
 	"allstop/internal/base/safetext"
 	"allstop/internal/language/interpreter"
@@ -92,9 +91,5 @@ func SplitSourceLines(source []byte) (lines []string) {
 
 // FormatLabels returns the labels as sorted KEY=VALUE pairs, separated by commas.
 func FormatLabels(labels map[string]string) string {
-	var pairs []string
-	for _, key := range slices.Sorted(maps.Keys(labels)) {
-		pairs = append(pairs, key+"="+labels[key])
-	}
-	return strings.Join(pairs, ",")
+	return strings.Join(keyvalue.FormatEntries(labels), ",")
 }

@@ -10,16 +10,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"allstop/internal/base/keyvalue"
 	"allstop/internal/language/ninja"
 )
 
@@ -123,9 +122,8 @@ func newBuild(options Options, executor Executor) (b *build, err error) {
 	} else if executor == nil {
 		b.executor = b.newLocalExecutor()
 	}
-	for _, name := range slices.Sorted(maps.Keys(b.Env)) {
-		assignment := name + "=" + b.Env[name]
-		b.environment = append(slices.DeleteFunc(b.environment, func(other string) bool { return strings.HasPrefix(other, name+"=") }), assignment)
+	for _, assignment := range keyvalue.FormatEntries(b.Env) {
+		b.environment = keyvalue.SetEntries(b.environment, assignment)
 		b.environmentHash = mixHash(b.environmentHash, xxhash.Sum64String(assignment))
 	}
 	if b.printer, err = newStatusPrinter(&b.Options); err != nil {

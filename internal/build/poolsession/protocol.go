@@ -3,8 +3,6 @@ package poolsession
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -160,14 +158,6 @@ const maxNameSize = 4096
 // FormatName returns a path as the name of a thread or target.
 func FormatName(path string) string {
 	return strings.ToValidUTF8(path[:min(len(path), maxNameSize)], "\uFFFD")
-}
-
-// FormatVariables returns sorted NAME=value entries.
-func FormatVariables(variables map[string]string) (entries []string) {
-	for _, name := range slices.Sorted(maps.Keys(variables)) {
-		entries = append(entries, name+"="+variables[name])
-	}
-	return entries
 }
 
 // IsText reports whether words can reach a node unchanged.

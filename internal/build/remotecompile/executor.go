@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"allstop/internal/base/keyvalue"
 	"allstop/internal/base/pb"
 	"allstop/internal/build/commandclassifier"
 	"allstop/internal/build/ninjabuild"
@@ -151,7 +152,7 @@ func (b *ninjaBuild) createClassifier(roots []string) error {
 	if err != nil {
 		return err
 	}
-	b.environment = poolsession.FormatVariables(b.classifier.GetVariables())
+	b.environment = keyvalue.FormatEntries(b.classifier.GetVariables())
 	b.options.IsLocalOnly = b.options.IsLocalOnly || !poolsession.IsText(append([]string{b.Directory}, b.environment...))
 	return nil
 }

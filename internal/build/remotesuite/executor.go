@@ -18,6 +18,7 @@ import (
 	"go.starlark.net/starlark"
 	"golang.org/x/sync/semaphore"
 
+	"allstop/internal/base/keyvalue"
 	"allstop/internal/base/pb"
 	"allstop/internal/build/commandclassifier"
 	"allstop/internal/build/poolsession"
@@ -83,7 +84,7 @@ func (e *Executor) BeginSuite(ctx context.Context, suite *testsuite.Suite) error
 			variables[name] = value
 		}
 	}
-	e.nodeEnvironment, e.environmentProblem = poolsession.FormatVariables(variables), problem
+	e.nodeEnvironment, e.environmentProblem = keyvalue.FormatEntries(variables), problem
 	s := poolsession.New(e.config, suite.Directory)
 	if err := s.StartBuild(ctx, poolsession.BuildDescription{
 		Roots: roots, Variables: map[string]string{}, EntryFunction: "run_test",

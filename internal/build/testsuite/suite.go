@@ -16,6 +16,7 @@ import (
 
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/ids"
+	"allstop/internal/base/keyvalue"
 )
 
 // Suite is the selected tests of one build directory.
@@ -171,18 +172,8 @@ func readToolOutput(ctx context.Context, directory string, argv ...string) ([]by
 }
 
 // ApplyEnvironment returns base with the changes of the test.
-func (t *Test) ApplyEnvironment(base []string) (environment []string) {
-	isReplaced := map[string]bool{}
-	for _, entry := range slices.Concat(t.Env, t.UnsetNames) {
-		name, _, _ := strings.Cut(entry, "=")
-		isReplaced[name] = true
-	}
-	for _, entry := range base {
-		if name, _, _ := strings.Cut(entry, "="); !isReplaced[name] {
-			environment = append(environment, entry)
-		}
-	}
-	return append(environment, t.Env...)
+func (t *Test) ApplyEnvironment(base []string) []string {
+	return keyvalue.SetEntries(keyvalue.RemoveKeys(base, t.UnsetNames...), t.Env...)
 }
 
 // setEnvironment takes the new value of each variable, or nil to remove it.

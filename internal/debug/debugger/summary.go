@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"allstop/internal/base/keyvalue"
 	"allstop/internal/base/pb"
 	"allstop/internal/base/safetext"
 )
@@ -156,9 +157,5 @@ func describePosition(thread *Thread) string {
 }
 
 func formatLabels(labels map[string]string) string {
-	var pairs []string
-	for _, key := range slices.Sorted(maps.Keys(labels)) {
-		pairs = append(pairs, key+"="+labels[key])
-	}
-	return safetext.EscapeLine(strings.Join(pairs, " "))
+	return safetext.EscapeLine(strings.Join(keyvalue.FormatEntries(labels), " "))
 }

@@ -3,8 +3,8 @@ package command
 import (
 	"context"
 	"os"
-	"slices"
 
+	"allstop/internal/base/keyvalue"
 	"allstop/internal/exec/command/supervisor"
 )
 
@@ -19,7 +19,7 @@ type Session struct {
 	PID        int
 	// Sources are files that GDB also finds in the working directory.
 	Sources map[string][]byte
-	// Env holds additional NAME=value entries.
+	// Env holds NAME=value entries that override those of the command.
 	Env []string
 	// Stdin, Stdout and Stderr are pipes, or one terminal if IsTerminal. The caller closes them after the start.
 	Stdin, Stdout, Stderr *os.File
@@ -70,7 +70,7 @@ func (c *Command) RunSession(ctx context.Context, session Session, handleStarted
 		return Exit{}, err
 	}
 	defer closeView()
-	process.Env, process.session.IsTerminal = slices.Concat(session.Env, process.Env), session.IsTerminal
+	process.Env, process.session.IsTerminal = keyvalue.SetEntries(process.Env, session.Env...), session.IsTerminal
 	process.streams = []*os.File{session.Stdout, session.Stderr, session.Stdin}
 	if err := program.StartProcess(ctx, process); err != nil {
 		return Exit{}, err

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"allstop/internal/base/filestamp"
+	"allstop/internal/base/keyvalue"
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/command"
 	"allstop/internal/exec/intercept"
@@ -41,7 +42,7 @@ func (s *Session) startCopy(ctx context.Context, process *command.Process, killP
 		copied = s.store.newTreeSession(ctx, s.owner, s.tree)
 	} else if copied = s.userFiles.newSession(ctx); !process.IsInspection() {
 		files.isHostPath = s.store.Sandbox.NewHostFilter(nil, nil)
-		process.Env = setVariable(process.Env, "PATH", strings.Join(slices.Concat(s.tracer.searchPath, new(command.Process).ListSearchPath()), ":"))
+		process.Env = keyvalue.SetEntries(process.Env, "PATH="+strings.Join(slices.Concat(s.tracer.searchPath, new(command.Process).ListSearchPath()), ":"))
 	}
 	files.source, copied.source = copied.source, files
 	if err := copied.attachProcess(process, killProcesses); err != nil {

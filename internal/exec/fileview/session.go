@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"allstop/internal/base/filetree"
+	"allstop/internal/base/keyvalue"
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/command"
 	"allstop/internal/exec/intercept"
@@ -122,9 +123,9 @@ func (u *UserFiles) StartSession(ctx context.Context, process *command.Process, 
 	session := u.newSession(ctx)
 	session.tracer = newTracer(u.Hints.Roots, process.ListSearchPath())
 	if !u.Hints.IsTest {
-		process.Env = setVariable(process.Env, "PATH", SearchMarker+":"+strings.Join(session.tracer.searchPath, ":"))
+		process.Env = keyvalue.SetEntries(process.Env, "PATH="+SearchMarker+":"+strings.Join(session.tracer.searchPath, ":"))
 	}
-	if !hasVariable(process.Env, "TMPDIR") {
+	if !keyvalue.HasKey(process.Env, "TMPDIR") {
 		// /tmp is the user's.
 		process.Env = append(process.Env, "TMPDIR="+command.SandboxPath+"/tmp")
 	}

@@ -193,12 +193,3 @@ func (t *tracer) continueSearch(tid int, name string) bool {
 	t.usesSearchPath = t.usesSearchPath || search.index > search.matchIndex
 	return search.index < search.matchIndex
 }
-
-func hasVariable(env []string, name string) bool {
-	return slices.ContainsFunc(env, func(entry string) bool { return strings.HasPrefix(entry, name+"=") })
-}
-
-// setVariable returns a modified copy of env.
-func setVariable(env []string, name, value string) []string {
-	return append(slices.DeleteFunc(slices.Clone(env), func(entry string) bool { return strings.HasPrefix(entry, name+"=") }), name+"="+value)
-}

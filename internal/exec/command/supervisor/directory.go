@@ -5,7 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
+
+	"allstop/internal/base/keyvalue"
 )
 
 // The paths that an isolated command sees.
@@ -72,13 +73,13 @@ func (d Directory) GetView(isIsolated bool) DirectoryView {
 // BuildEnvironment adds the defaults of PATH, HOME and TMPDIR to env.
 func (v DirectoryView) BuildEnvironment(env []string) []string {
 	environment := slices.Clone(env)
-	addDefault := func(prefix, value string) {
-		if !slices.ContainsFunc(env, func(entry string) bool { return strings.HasPrefix(entry, prefix) }) {
-			environment = append(environment, prefix+value)
+	addDefault := func(name, value string) {
+		if !keyvalue.HasKey(env, name) {
+			environment = append(environment, name+"="+value)
 		}
 	}
-	addDefault("PATH=", DefaultPath)
-	addDefault("HOME=", v.homePath)
-	addDefault("TMPDIR=", v.temporaryPath)
+	addDefault("PATH", DefaultPath)
+	addDefault("HOME", v.homePath)
+	addDefault("TMPDIR", v.temporaryPath)
 	return environment
 }
