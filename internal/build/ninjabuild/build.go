@@ -159,7 +159,7 @@ func (b *build) buildTargets(ctx context.Context) error {
 		return &InputError{error: err}
 	}
 	if s.commandCount == 0 {
-		b.printer.printExplanations(s.takeNotes()...)
+		b.printer.printExplanations(s.takeExplanations()...)
 		b.printer.printNoWork()
 		return b.finishInvocation(s, nil)
 	}
@@ -265,7 +265,7 @@ func (b *build) loadGraph() error {
 	if err := cmp.Or(err, stateErr, logsErr); err != nil {
 		return err
 	}
-	b.logs.reportDamage(b.printer)
+	b.logs.reportCorruption(b.printer)
 	for _, edge := range b.graph.PhonyCycles {
 		if b.RejectsPhonyCycles {
 			return b.newEdgeError(edge, "dependency cycle: %s -> %[1]s [-w phonycycle=err]", edge.GetName())

@@ -118,8 +118,8 @@ type Job struct {
 	// released but not logged. It may be called only during ChooseQueue.
 	ListPrerequisites func() []*Job
 
-	// turn, if set, makes a LocalExecutor start processes in the order of their jobs, as Ninja does.
-	turn *startTurn
+	// ticket, if set, makes a LocalExecutor start processes in the order of their jobs, as Ninja does.
+	ticket *startTicket
 }
 
 // Result is the end of a command.

@@ -1,7 +1,6 @@
 package ninjabuild
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -12,9 +11,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
@@ -30,12 +27,6 @@ const (
 	kindDirectory
 	kindLink
 	kindOther
-)
-
-// A write this soon after another may leave the times of a file as they are. The second is for file systems that store whole seconds.
-const (
-	timeResolution       = 10 * time.Millisecond
-	coarseTimeResolution = 2 * time.Second
 )
 
 // fileStatus is the result of stat. Times are in nanoseconds, and time is 0 only for a missing file.
@@ -146,7 +137,7 @@ func (d *directory) removeFile(name string) error {
 	return nil
 }
 
-// readText returns the content of a file, and notes its version in sources, which may be nil.
+// readText returns the content of a file, and records its version in sources, which may be nil.
 func (d *directory) readText(name string, sources *observations) (string, error) {
 	if sources != nil {
 		sources.addContent(name, d.statFile(name))
@@ -200,96 +191,4 @@ func (d *directory) walkFiles(root string, visit func(name string, entry fs.DirE
 		}
 		return nil
 	})
-}
-
-// forEachChunk calls process for consecutive ranges of indexes below count, on all processors.
-func forEachChunk(count int, process func(start, end int)) {
-	const chunkSize = 256
-	var next atomic.Int64
-	work := func() {
-		for end := int(next.Add(chunkSize)); end-chunkSize < count; end = int(next.Add(chunkSize)) {
-			process(end-chunkSize, min(end, count))
-		}
-	}
-	var workers sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0), count/chunkSize) - 1 {
-		workers.Go(work)
-	}
-	work()
-	workers.Wait()
-}
-
-// logFile is a file that grows by records, and that a nested Ninja may extend or replace. It is never synced, as in Ninja.
-type logFile struct {
-	files *directory
-	name  string
-	// isReadOnly turns writes into no-ops.
-	isReadOnly bool
-	// status is the version that this process has last read or written, of which the first validSize bytes are whole records.
-	status    fileStatus
-	validSize int
-	writer    *os.File
-}
-
-// readContent returns nothing for a missing file. The caller must set validSize.
-func (f *logFile) readContent() ([]byte, error) {
-	f.Close()
-	f.status = f.files.statFile(f.name)
-	content, err := os.ReadFile(f.files.resolvePath(f.name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	return content, err
-}
-
-// isOutdated reports whether another process has changed the file.
-func (f *logFile) isOutdated() bool {
-	status := f.files.statFile(f.name)
-	return !f.isReadOnly && (status.inode != f.status.inode || status.size != f.status.size || status.time != f.status.time)
-}
-
-// appendRecords first removes a damaged end, and begins an empty file with header.
-func (f *logFile) appendRecords(header, records []byte) (err error) {
-	if f.isReadOnly || len(records) == 0 {
-		return nil
-	}
-	if f.writer == nil {
-		if err = f.files.createParent(f.name); err == nil {
-			f.writer, err = os.OpenFile(f.files.resolvePath(f.name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666)
-		}
-		if err == nil && int64(f.validSize) < f.status.size {
-			err = f.writer.Truncate(int64(f.validSize))
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if f.validSize == 0 {
-		records = append(bytes.Clone(header), records...)
-	}
-	_, err = f.writer.Write(records)
-	f.status, f.validSize = f.files.statFile(f.name), f.validSize+len(records)
-	return err
-}
-
-// replaceContent is atomic.
-func (f *logFile) replaceContent(content []byte) error {
-	if f.isReadOnly {
-		return nil
-	}
-	f.Close()
-	target := f.files.resolvePath(f.name)
-	if err := os.WriteFile(target+".recompact", content, 0o666); err != nil {
-		return err
-	}
-	err := os.Rename(target+".recompact", target)
-	f.status, f.validSize = f.files.statFile(f.name), len(content)
-	return err
-}
-
-func (f *logFile) Close() {
-	if f.writer != nil {
-		_ = f.writer.Close()
-		f.writer = nil
-	}
 }

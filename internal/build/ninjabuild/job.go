@@ -2,22 +2,19 @@ package ninjabuild
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io/fs"
 	"os"
-	"path"
 	"slices"
 	"time"
 
 	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
 	"allstop/internal/language/ninja"
 )
 
 // jobRun is the run of a task's command.
 type jobRun struct {
 	job Job
-	// prerequisitesFinished is closed once they are.
+	// prerequisitesFinished closes once all edges that the job needs are on disk and logged.
 	prerequisitesFinished chan struct{}
 	// switched ends Job.SwitchToLocal.
 	switched chan error
@@ -45,9 +42,7 @@ type jobRun struct {
 }
 
 func (r *jobRun) markPrerequisitesFinished() {
-	select {
-	case <-r.prerequisitesFinished:
-	default:
+	if !wakeup.IsClosed(r.prerequisitesFinished) {
 		close(r.prerequisitesFinished)
 	}
 }
@@ -114,7 +109,7 @@ func (r *scheduler) startJob(t *task) error {
 		return nil
 	}
 	if r.Explains {
-		r.printer.printExplanations(append(r.takeNotes(), job.Reason)...)
+		r.printer.printExplanations(append(r.takeExplanations(), job.Reason)...)
 	}
 	r.printer.startEdge(job)
 	if !r.IsDryRun {
@@ -124,8 +119,8 @@ func (r *scheduler) startJob(t *task) error {
 		job.StartTime, run.isWatched, run.createdInputs = r.clock.readTime(), r.selectWatchedOutputs(t.Edge), r.listCreatedInputs(t.Edge)
 	}
 	if r.runsLocally() {
-		r.lastTurn = r.lastTurn.newSuccessor()
-		job.turn = r.lastTurn
+		r.lastTicket = r.lastTicket.newSuccessor()
+		job.ticket = r.lastTicket
 	} else {
 		job.DiscoveredInputs = ninja.ListPaths(r.edges[t.Index].discovered)
 	}
@@ -152,230 +147,4 @@ func (r *scheduler) prepareFiles(job *Job) error {
 		return nil
 	}
 	return os.WriteFile(r.files.resolvePath(job.ResponseFile), []byte(job.ResponseFileContent), 0o666)
-}
-
-// examineResult reads what a command has left. It runs on the goroutine of the job, so it uses neither the graph nor the scan.
-func (r *scheduler) examineResult(run *jobRun) {
-	job, result := &run.job, run.result
-	var err error
-	switch job.Edge.GetVariable("deps") {
-	case "msvc":
-		run.discovered, result.Output = ninja.ExtractIncludes(string(result.Output), job.Edge.GetVariable("msvc_deps_prefix"))
-	case "gcc":
-		run.discovered, err = r.readDepfile(job.Depfile)
-	default:
-		if job.Depfile != "" {
-			run.discovered, _ = r.readDepfile(job.Depfile) // The next scan reports a depfile that is invalid.
-		}
-	}
-	if result.ExitCode != 0 {
-		return
-	}
-	if err != nil {
-		if len(result.Output) > 0 {
-			result.Output = append(result.Output, '\n')
-		}
-		result.ExitCode, result.Output = 1, append(result.Output, err.Error()...)
-		return
-	}
-	for index, output := range job.Outputs {
-		status := r.files.statLink(output)
-		if run.isWatched[index] {
-			run.outputs = r.files.appendWatchedFiles(run.outputs, output, status)
-		}
-		if status.kind == kindLink {
-			status = r.files.statFile(output)
-		}
-		run.statuses = append(run.statuses, status)
-	}
-	run.outputs = r.files.appendCreatedInputs(run.outputs, run)
-	run.versions = r.versions.listVersions(r.files, run)
-}
-
-// readDepfile takes a missing file for an empty one.
-func (r *scheduler) readDepfile(file string) ([]string, error) {
-	if file == "" {
-		return nil, errors.New("edge with deps=gcc but no depfile makes no sense")
-	}
-	text, err := r.files.readText(file, nil)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	depfile, err := ninja.ParseDepfile(file, text)
-	if err != nil {
-		return nil, err
-	}
-	return depfile.Inputs, nil
-}
-
-// finishJob prints the result of a job, and logs it if it has succeeded.
-func (r *scheduler) finishJob(t *task) error {
-	run, job := t.run, &t.run.job
-	r.printer.finishEdge(job, run.result, t.Duration)
-	defer run.discardResult()
-	if !r.IsDryRun && !r.KeepsDepfiles && job.Depfile != "" && t.GetVariable("deps") == "gcc" {
-		if err := r.files.removeFile(job.Depfile); err != nil {
-			return err
-		}
-	}
-	if run.result.ExitCode != 0 {
-		r.failure.Outputs, r.failure.ExitCode = append(r.failure.Outputs, t.GetName()), run.result.ExitCode
-		return nil
-	}
-	if !r.isRegeneration {
-		if r.summary.EdgeCount++; run.result.IsCached {
-			r.summary.CachedCount++
-		}
-	}
-	if r.IsDryRun {
-		return nil
-	}
-	if job.ResponseFile != "" && !r.KeepsResponseFiles {
-		_ = r.files.removeFile(job.ResponseFile) // As in Ninja, a response file that stays is no failure.
-	}
-	if run.result.IsOmitted {
-		return nil
-	}
-	isUnchanged := false
-	for index, output := range t.Outputs {
-		if state := r.getNode(output); job.IsRestat && state.status.time == run.statuses[index].time {
-			state.isDirty, isUnchanged = false, true
-		}
-	}
-	if isUnchanged {
-		r.cleanDependents(t)
-	}
-	if err := r.logJob(t, isUnchanged); err != nil {
-		return fmt.Errorf("logging %s: %w", t.GetName(), err)
-	}
-	return nil
-}
-
-// discardResult frees the memory that only the logs and the printer needed.
-func (r *jobRun) discardResult() {
-	r.result, r.discovered, r.outputs, r.versions = &Result{ExitCode: r.result.ExitCode}, nil, nil, nil
-	r.inheritedPaths, r.generatedInputs = nil, nil
-}
-
-// logJob writes .ninja_log last, so that the edge is out of date if the process is killed before all is written.
-func (r *scheduler) logJob(t *task, isUnchanged bool) error {
-	run := t.run
-	if err := r.logs.prepareBuildLog(); err != nil {
-		return err
-	}
-	duration := run.endTime.Sub(run.startTime)
-	if run.result.IsCached {
-		duration = t.Duration
-	}
-	if run.result.Duration > 0 {
-		duration = run.result.Duration
-	}
-	startMs := int32(run.startTime.Sub(r.startTime).Milliseconds())
-	entry := ninja.LogEntry{
-		StartMs: startMs, EndMs: startMs + int32(duration.Milliseconds()),
-		TimeNs: r.computeLogTime(t, isUnchanged), CommandHash: ninja.HashCommand(t.Edge, r.logs.build.Version),
-	}
-	if err := r.recordRun(t, entry); err != nil {
-		return err
-	}
-	if t.HasVariable("deps") {
-		if err := r.logs.addDeps(t.Outputs, run.statuses, run.discovered); err != nil {
-			return err
-		}
-	}
-	return r.logs.addEntries(t.Outputs, entry)
-}
-
-// computeLogTime returns the time that the Ninja of the log's version would record. Ninja 1.11 does not know when a
-// command has started, but for a remote one only that time keeps an edit during the download from being hidden.
-func (r *scheduler) computeLogTime(t *task, isUnchanged bool) (timeNs int64) {
-	run := t.run
-	usesStartTime := r.logs.build.Version > ninja.OldestLogVersion || run.result.IsRemote
-	if usesStartTime {
-		timeNs = run.getInputTime()
-		if isUnchanged || r.logs.build.Version > ninja.OldestLogVersion && !run.job.IsRestat && !t.HasVariable("generator") {
-			return timeNs
-		}
-		if run.result.IsRemote {
-			return max(timeNs, run.createdInputTime)
-		}
-	}
-	if !isUnchanged {
-		for _, status := range run.statuses {
-			timeNs = max(timeNs, status.time)
-		}
-		return timeNs
-	}
-	lists := r.listInputs(t.Edge)
-	for _, input := range slices.Concat(lists[:orderOnlyIndex]...) {
-		timeNs = max(timeNs, r.files.statFile(input.Path).time)
-	}
-	if timeNs != 0 && run.job.Depfile != "" && !t.HasVariable("deps") {
-		timeNs = max(timeNs, r.files.statFile(run.job.Depfile).time)
-	}
-	return timeNs
-}
-
-// finalizePlan follows the end of a plan. It logs the jobs that have succeeded while the plan was aborted, and removes what
-// interrupted commands have written, as Ninja does.
-func (r *scheduler) finalizePlan() error {
-	if r.IsDryRun {
-		return nil
-	}
-	var errs []error
-	for _, t := range r.unhandled {
-		job := &t.run.job
-		if t.run.err == nil {
-			errs = append(errs, r.finishJob(t))
-			continue
-		}
-		// A command may have replaced its depfile, which alone knew that the old outputs are out of date.
-		hasDepfile := job.Depfile != "" && t.queue == LocalQueue && !r.switching[t]
-		for _, output := range t.Outputs {
-			if status := r.files.statFile(output.Path); status.kind != kindDirectory && (hasDepfile || status.time != r.getNode(output).status.time) {
-				errs = append(errs, r.files.removeFile(output.Path))
-			}
-		}
-		if hasDepfile {
-			errs = append(errs, r.files.removeFile(job.Depfile))
-		}
-	}
-	r.clock.waitForTick()
-	return errors.Join(append(errs, r.acceptChangesByJobs())...)
-}
-
-// fileClock reads the time of the file system from Ninja's lock file, which exists while a plan runs.
-type fileClock struct{ file *os.File }
-
-func (b *build) openFileClock() (clock *fileClock, err error) {
-	clock = &fileClock{}
-	if name := path.Join(b.graph.LogDirectory, ".ninja_lock"); !b.IsDryRun {
-		if err = b.files.createParent(name); err == nil {
-			clock.file, err = os.OpenFile(b.files.resolvePath(name), os.O_WRONLY|os.O_CREATE, 0o666)
-		}
-	}
-	return clock, err
-}
-
-func (c *fileClock) readTime() time.Time {
-	timeNs, err := touchFile(c.file)
-	if err != nil {
-		// A network file system loses the file when a nested Ninja removes it.
-		return time.Now()
-	}
-	return time.Unix(0, timeNs)
-}
-
-// waitForTick returns once a write gets a later time than any before the call, unless the file system is too coarse for that.
-func (c *fileClock) waitForTick() {
-	for start, deadline := c.readTime(), time.Now().Add(timeResolution); !c.readTime().After(start) && time.Now().Before(deadline); {
-		time.Sleep(time.Millisecond)
-	}
-}
-
-func (c *fileClock) Close() {
-	if c.file != nil {
-		_ = c.file.Close()
-		_ = os.Remove(c.file.Name())
-	}
 }

@@ -3,7 +3,6 @@ package ninjabuild
 import (
 	"fmt"
 	"os"
-	"strconv"
 	"strings"
 	"syscall"
 )
@@ -56,12 +55,4 @@ func (j *jobserver) releaseToken() {
 		_, _ = j.fifo.Write(j.tokens[last:]) // The FIFO has held the token before, and this process keeps it open.
 		j.tokens = j.tokens[:last]
 	}
-}
-
-// readLoadAverage returns that of the last minute, or 0 if it is unknown.
-func readLoadAverage() float64 {
-	content, _ := os.ReadFile("/proc/loadavg")
-	field, _, _ := strings.Cut(string(content), " ")
-	load, _ := strconv.ParseFloat(field, 64)
-	return load
 }

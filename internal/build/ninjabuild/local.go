@@ -27,29 +27,29 @@ func GetInterruptSignal(ctx context.Context) syscall.Signal {
 	return syscall.SIGTERM
 }
 
-// startTurn is a position in a sequence of starts. A nil one waits for nothing.
-type startTurn struct {
-	// previousEnded is nil for the first.
-	previousEnded, ended chan struct{}
+// startTicket is a position in the order in which processes start. A nil one waits for nothing.
+type startTicket struct {
+	// previousReleased is nil for the first.
+	previousReleased, released chan struct{}
 }
 
-func (t *startTurn) newSuccessor() *startTurn {
-	successor := &startTurn{ended: make(chan struct{})}
+func (t *startTicket) newSuccessor() *startTicket {
+	successor := &startTicket{released: make(chan struct{})}
 	if t != nil {
-		successor.previousEnded = t.ended
+		successor.previousReleased = t.released
 	}
 	return successor
 }
 
-// waitForTurn returns a function that ends the turn, and may be called repeatedly.
-func (t *startTurn) waitForTurn() (endTurn func()) {
+// waitForPredecessor returns once the previous ticket is released. The function that it returns releases t, and may be called repeatedly.
+func (t *startTicket) waitForPredecessor() (releaseTicket func()) {
 	if t == nil {
 		return func() {}
 	}
-	if t.previousEnded != nil {
-		<-t.previousEnded
+	if t.previousReleased != nil {
+		<-t.previousReleased
 	}
-	return sync.OnceFunc(func() { close(t.ended) })
+	return sync.OnceFunc(func() { close(t.released) })
 }
 
 // LocalExecutor runs every job as a plain child process, as Ninja does.
@@ -91,9 +91,9 @@ func (e *LocalExecutor) RunJob(ctx context.Context, job *Job) (*Result, error) {
 	if job.UsesConsole {
 		run = e.runOnConsole
 	}
-	endTurn := job.turn.waitForTurn()
-	defer endTurn()
-	state, err := run(ctx, []string{"/bin/sh", "-c", job.Command}, endTurn, result)
+	releaseTicket := job.ticket.waitForPredecessor()
+	defer releaseTicket()
+	state, err := run(ctx, []string{"/bin/sh", "-c", job.Command}, releaseTicket, result)
 	switch {
 	case ctx.Err() != nil:
 		// A command may answer the signal with the exit code 0.

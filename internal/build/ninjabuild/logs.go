@@ -17,8 +17,8 @@ type logs struct {
 	deps                *ninja.DepsLog
 	// depsNodes has the nodes of a prefix of deps.Paths.
 	depsNodes []*ninja.Node
-	// damage has, for each log, nil or why a part of it was discarded.
-	damage [2]error
+	// corruption has, for each log, nil or why a part of it was discarded.
+	corruption [2]error
 }
 
 // loadLogs reads the logs in logDirectory, which is the value of builddir.
@@ -29,31 +29,31 @@ func loadLogs(files *directory, logDirectory string) (*logs, error) {
 	l := &logs{buildFile: newFile(".ninja_log"), depsFile: newFile(".ninja_deps")}
 	var buildErr, depsErr error
 	var loader sync.WaitGroup
-	loader.Go(func() { l.damage[0], buildErr = l.readBuildLog() })
-	l.damage[1], depsErr = l.readDepsLog()
+	loader.Go(func() { l.corruption[0], buildErr = l.readBuildLog() })
+	l.corruption[1], depsErr = l.readDepsLog()
 	loader.Wait()
 	return l, cmp.Or(buildErr, depsErr)
 }
 
-func (l *logs) reportDamage(printer *statusPrinter) {
-	for _, damage := range l.damage {
-		if damage != nil {
-			printer.printWarning(damage.Error())
+func (l *logs) reportCorruption(printer *statusPrinter) {
+	for _, corruption := range l.corruption {
+		if corruption != nil {
+			printer.printWarning(corruption.Error())
 		}
 	}
 }
 
-func (l *logs) readBuildLog() (damage, err error) {
+func (l *logs) readBuildLog() (corruption, err error) {
 	content, err := l.buildFile.readContent()
-	l.build, l.buildFile.validSize, damage = ninja.ParseBuildLog(convertToString(content))
-	return damage, err
+	l.build, l.buildFile.validSize, corruption = ninja.ParseBuildLog(convertToString(content))
+	return corruption, err
 }
 
-func (l *logs) readDepsLog() (damage, err error) {
+func (l *logs) readDepsLog() (corruption, err error) {
 	content, err := l.depsFile.readContent()
-	l.deps, l.depsFile.validSize, damage = ninja.ParseDepsLog(content)
+	l.deps, l.depsFile.validSize, corruption = ninja.ParseDepsLog(content)
 	l.depsNodes = nil
-	return damage, err
+	return corruption, err
 }
 
 // addDepsNodes extends depsNodes to all paths.

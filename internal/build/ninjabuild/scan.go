@@ -66,8 +66,8 @@ type scan struct {
 	stack []*ninja.Node
 	// validations have yet to be added as targets.
 	validations []*ninja.Node
-	// notes are explanations that belong to no edge.
-	notes []string
+	// explanations are those that belong to no edge.
+	explanations []string
 	// sources has the files other than nodes on which the result depends.
 	sources observations
 	// isIncomplete is set if the scan has left out the manifest's edge.
@@ -234,14 +234,14 @@ func (s *scan) visitDyndep(edge *ninja.Edge) error {
 
 func (s *scan) applyDyndeps(file *ninja.Node) ([]*ninja.Edge, error) {
 	if s.Explains {
-		s.notes = append(s.notes, fmt.Sprintf("loading dyndep file '%s'", file.Path))
+		s.explanations = append(s.explanations, fmt.Sprintf("loading dyndep file '%s'", file.Path))
 	}
 	return s.loadDyndeps(file)
 }
 
-func (s *scan) takeNotes() (notes []string) {
-	notes, s.notes = s.notes, nil
-	return notes
+func (s *scan) takeExplanations() (explanations []string) {
+	explanations, s.explanations = s.explanations, nil
+	return explanations
 }
 
 // loadDiscoveredInputs returns a reason if they are unknown.

@@ -46,14 +46,14 @@ type event struct {
 	kind eventKind
 }
 
-// scheduler runs one plan. Only the goroutine of runPlan uses it, apart from events and what job.go says.
+// scheduler runs one plan. Only the goroutine of runPlan uses it, apart from events and examineResult.
 type scheduler struct {
 	*scan
 	queues
 	isRegeneration bool
 	// followsNinjaOrder selects Ninja's order of ready edges, on which a manifest with missing dependencies may rely.
 	followsNinjaOrder bool
-	lastTurn          *startTurn
+	lastTicket        *startTicket
 	clock             *fileClock
 	versions          versionCache
 	// jobContext ends when the plan is aborted.

@@ -3,6 +3,8 @@ package ninjabuild
 import (
 	"fmt"
 	"os"
+	"strconv"
+	"strings"
 )
 
 // localSlots limits the commands on this machine as Ninja does: by -j or its default, by -l, and by the jobserver of a parent make.
@@ -55,4 +57,12 @@ func (s *localSlots) Close() {
 	if s.jobserver != nil {
 		_ = s.jobserver.fifo.Close()
 	}
+}
+
+// readLoadAverage returns that of the last minute, or 0 if it is unknown.
+func readLoadAverage() float64 {
+	content, _ := os.ReadFile("/proc/loadavg")
+	field, _, _ := strings.Cut(string(content), " ")
+	load, _ := strconv.ParseFloat(field, 64)
+	return load
 }

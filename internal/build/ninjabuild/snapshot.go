@@ -7,7 +7,8 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
-	"time"
+
+	"allstop/internal/base/filestamp"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -41,8 +42,7 @@ func (o *observations) addStatus(name string, status fileStatus, followsLinks bo
 
 // addContent adds a file whose content is about to be read.
 func (o *observations) addContent(name string, status fileStatus) {
-	age := time.Duration(time.Now().UnixNano() - status.changeTime)
-	o.isRacy = o.isRacy || age < timeResolution || status.changeTime%int64(time.Second) == 0 && age < coarseTimeResolution
+	o.isRacy = o.isRacy || filestamp.Stamp{ChangedNs: status.changeTime}.IsRacy()
 	o.addStatus(name, status, true)
 }
 

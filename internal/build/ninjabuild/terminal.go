@@ -19,10 +19,10 @@ type terminal struct {
 	isSmart, supportsColor bool
 	// isMidLine is set if the last write did not end its line.
 	isMidLine bool
-	// While a console job has the terminal, text waits in heldText, and the last status line in heldStatus.
-	isLocked   bool
-	heldText   []byte
-	heldStatus string
+	// While a console job has the terminal, text waits in bufferedText, and the last status line in bufferedStatus.
+	isLocked       bool
+	bufferedText   []byte
+	bufferedStatus string
 }
 
 func newTerminal(writer io.Writer) *terminal {
@@ -39,7 +39,7 @@ func newTerminal(writer io.Writer) *terminal {
 
 func (t *terminal) writeText(text string) {
 	if t.isLocked {
-		t.heldText = append(t.heldText, text...)
+		t.bufferedText = append(t.bufferedText, text...)
 	} else if text != "" {
 		_, _ = io.WriteString(t.writer, text) // As in Ninja, a build does not depend on its output.
 	}
@@ -48,7 +48,7 @@ func (t *terminal) writeText(text string) {
 func (t *terminal) printStatus(line string) {
 	switch {
 	case t.isLocked:
-		t.heldStatus = line
+		t.bufferedStatus = line
 	case t.isSmart:
 		if width, _, err := term.GetSize(t.descriptor); err == nil && width > 0 {
 			line = elideMiddle(line, width)
@@ -62,9 +62,9 @@ func (t *terminal) printStatus(line string) {
 
 // printOnNewLine first ends the present line, and only does that for an empty text.
 func (t *terminal) printOnNewLine(text string) {
-	if t.isLocked && t.heldStatus != "" {
-		t.writeText(t.heldStatus + "\n")
-		t.heldStatus = ""
+	if t.isLocked && t.bufferedStatus != "" {
+		t.writeText(t.bufferedStatus + "\n")
+		t.bufferedStatus = ""
 	}
 	if t.isMidLine {
 		t.writeText("\n")
@@ -83,10 +83,10 @@ func (t *terminal) unlockConsole() {
 		return
 	}
 	t.isLocked = false
-	if t.printOnNewLine(string(t.heldText)); t.heldStatus != "" {
-		t.printStatus(t.heldStatus)
+	if t.printOnNewLine(string(t.bufferedText)); t.bufferedStatus != "" {
+		t.printStatus(t.bufferedStatus)
 	}
-	t.heldText, t.heldStatus = nil, ""
+	t.bufferedText, t.bufferedStatus = nil, ""
 }
 
 var (

@@ -11,24 +11,24 @@ import (
 	"allstop/internal/language/ninja"
 )
 
-// triedVariable lists the programs named ninja through which this process was started, so that neither a copy of
+// visitedVariable lists the programs named ninja through which this process was started, so that neither a copy of
 // Allstop nor a script that calls it is taken for Ninja twice.
-const triedVariable = "ALLSTOP_TRIED_NINJAS"
+const visitedVariable = "ALLSTOP_TRIED_NINJAS"
 
 // NewInstalledCommand returns a command for the first Ninja in PATH that is not Allstop.
 func NewInstalledCommand(arguments ...string) (*exec.Cmd, error) {
 	executable, _ := os.Executable()
-	self, _ := os.Stat(executable) // Without it, triedVariable ends a recursion.
-	tried := os.Getenv(triedVariable)
+	self, _ := os.Stat(executable) // Without it, visitedVariable ends a recursion.
+	visitedPrograms := os.Getenv(visitedVariable)
 	for _, name := range []string{"ninja", "ninja-build"} {
 		for _, directory := range filepath.SplitList(os.Getenv("PATH")) {
 			program, err := exec.LookPath(filepath.Join(directory, name))
-			if err != nil || !filepath.IsAbs(program) || slices.Contains(filepath.SplitList(tried), program) {
+			if err != nil || !filepath.IsAbs(program) || slices.Contains(filepath.SplitList(visitedPrograms), program) {
 				continue
 			}
 			if info, err := os.Stat(program); err == nil && !os.SameFile(info, self) {
 				command := exec.Command(program, arguments...)
-				command.Env = append(os.Environ(), triedVariable+"="+program+string(filepath.ListSeparator)+tried)
+				command.Env = append(os.Environ(), visitedVariable+"="+program+string(filepath.ListSeparator)+visitedPrograms)
 				return command, nil
 			}
 		}
@@ -37,7 +37,7 @@ func NewInstalledCommand(arguments ...string) (*exec.Cmd, error) {
 }
 
 // IsCalledAsInstalled reports whether another Allstop process has taken this one for Ninja.
-func IsCalledAsInstalled() bool { return os.Getenv(triedVariable) != "" }
+func IsCalledAsInstalled() bool { return os.Getenv(visitedVariable) != "" }
 
 // findInstalledLogVersion returns the version of .ninja_log that the installed Ninja writes, or the newest.
 func findInstalledLogVersion() int {
@@ -73,7 +73,7 @@ func RewriteLogs(options Options, updatesTimes bool) error {
 	if b.logs, err = loadLogs(b.files, b.graph.LogDirectory); err != nil {
 		return err
 	}
-	if b.logs.reportDamage(b.printer); !updatesTimes {
+	if b.logs.reportCorruption(b.printer); !updatesTimes {
 		return b.logs.compactLogs(b.graph, true)
 	}
 	if b.logs.build.Version == 0 {
