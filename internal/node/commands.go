@@ -34,7 +34,7 @@ func (t *threadRun) runCommand(request *pb.CommandRequest) (result *pb.CommandRe
 	}
 	job.HandleStart = func() {
 		b.runLocked(func() {
-			t.noteCommandStart()
+			t.recordCommandStart()
 			t.host.trace.EndSpan(span, "")
 			span = t.host.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND, t.image.Info.Id, trace.DescribeCommand(request.Argv))
 		})
@@ -61,8 +61,8 @@ func (t *threadRun) runCommand(request *pb.CommandRequest) (result *pb.CommandRe
 	return result, err
 }
 
-// noteCommandStart hides a start behind a closed gate until the gate has opened, because a report must stay true until then.
-func (t *thread) noteCommandStart() {
+// recordCommandStart hides a start behind a closed gate until the gate has opened, because a report must stay true until then.
+func (t *thread) recordCommandStart() {
 	if t.commandRunCount = t.build.participant.GetRunCount(); t.build.gate.GetPhase() == gate.Closed {
 		t.commandRunCount++
 	}

@@ -31,7 +31,7 @@ func (t *threadRun) waitForAny(set *shard.WaitSet) (*pb.ThreadRef, error) {
 		if err := t.waitUntil(pb.Activity_ACTIVITY_JOIN, condition{isMet: hasEnded, needsBuild: true, blocks: true, listAwaited: set.ListMembers}); err != nil {
 			return nil, err
 		}
-		t.noteWakeup(set.FindFirstEnded().Id)
+		t.setLastWakeup(set.FindFirstEnded().Id)
 	}
 	return set.FindFirstEnded(), nil
 }

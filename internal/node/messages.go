@@ -99,7 +99,7 @@ func (t *threadRun) waitToReceive(timeoutNs int64, call *pb.CallRecord) error {
 	if call.TakesMessage = len(t.image.Mailbox) > 0; err == nil && call.TakesMessage {
 		receivedMessageCount.Inc()
 		if mustWait {
-			t.noteWakeup(t.image.Mailbox[0].From.GetId())
+			t.setLastWakeup(t.image.Mailbox[0].From.GetId())
 		}
 	}
 	return err

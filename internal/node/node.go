@@ -312,7 +312,7 @@ func (n *node) handleFrame(session *membership.Session, frame *pb.ControllerFram
 			session.SendFrame(reply)
 		}()
 	case frame.GetMissedStop():
-		n.health.NoteMissedStop()
+		n.health.RecordMissedStop()
 	case frame.GetTunnelOffer() != nil:
 		go n.server.AcceptTunnel(n.ctx, n.dialer, frame.GetTunnelOffer().ControllerAddress, frame.GetTunnelOffer().Token)
 	case frame.GetAssignment().GetRevokeShards() && n.findBuild(frame.Build) == nil:

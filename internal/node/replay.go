@@ -90,7 +90,7 @@ func (t *threadRun) replayCall(request *pb.Request) (*pb.Outcome, error) {
 		}
 	}
 	if t.isRecovering && r.offset >= t.image.CheckpointOffset {
-		t.outputs.noteRecoveredStep(step)
+		t.outputs.recordRecoveredStep(step)
 	}
 	if r.offset = nextOffset; r.offset == r.end {
 		r.reader = nil

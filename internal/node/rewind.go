@@ -22,8 +22,8 @@ type outputState struct {
 	rewindCounts map[uint64]int
 }
 
-// noteRecoveredStep tracks the outputs that may have been lost with the thread's previous node.
-func (o *outputState) noteRecoveredStep(step *pb.HistoryStep) {
+// recordRecoveredStep tracks the outputs that may have been lost with the thread's previous node.
+func (o *outputState) recordRecoveredStep(step *pb.HistoryStep) {
 	for _, output := range step.Outcome.GetCommand().GetOutputs() {
 		if o.unverified == nil {
 			o.unverified = map[string]bool{}

@@ -35,7 +35,7 @@ type tracedWakeup struct {
 	timeUnixUs int64
 }
 
-func (t *thread) noteWakeup(source uint32) {
+func (t *thread) setLastWakeup(source uint32) {
 	t.lastWakeup = tracedWakeup{source, time.Now().UnixMicro()}
 }
 

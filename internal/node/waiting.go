@@ -108,7 +108,7 @@ func (t *thread) waitUntil(activity pb.Activity, awaited condition) error {
 	for {
 		switch {
 		case !t.hasReasonToRun():
-			t.noteWait(awaited.needsBuild)
+			t.beginWait(awaited.needsBuild)
 			t.setBlocked(awaited.blocks)
 			if t.task.HasReservedMemory() {
 				t.task.ReleaseMemory()
@@ -130,7 +130,7 @@ func (t *thread) waitUntil(activity pb.Activity, awaited condition) error {
 		case !t.task.HasPermit():
 			t.task.AcquirePermit()
 		case t.host.isCongested() && !t.isRecovering:
-			t.noteWait(t.host.shard.IsOutboxFull())
+			t.beginWait(t.host.shard.IsOutboxFull())
 			t.host.congestionWaiters.AddTask(t.task)
 			t.parkGoroutine()
 		default:
@@ -160,8 +160,8 @@ func (t *thread) setNeedsBuild(needsBuild bool) {
 	}
 }
 
-// noteWait precedes a wait for a condition or for the shard.
-func (t *thread) noteWait(needsBuild bool) {
+// beginWait precedes a wait for a condition or for the shard.
+func (t *thread) beginWait(needsBuild bool) {
 	if t.setNeedsBuild(needsBuild); needsBuild && t.image.CrashCount > 0 {
 		t.host.applyEffects(t.host.shard.RecordWait(t.id))
 	}

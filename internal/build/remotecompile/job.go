@@ -98,7 +98,7 @@ func (b *ninjaBuild) RunJob(ctx context.Context, job *ninjabuild.Job) (*ninjabui
 	b.runMutex.Lock()
 	r := b.runs[job]
 	b.runMutex.Unlock()
-	defer r.forgetJob(ctx)
+	defer r.unregisterJob(ctx)
 	b.omission.changeBusyCount(1)
 	defer b.omission.changeBusyCount(-1)
 	r.command, r.startTime = b.classifyJob(job), b.Clock.ReadTime()
@@ -116,7 +116,7 @@ func (b *ninjaBuild) RunJob(ctx context.Context, job *ninjabuild.Job) (*ninjabui
 	return result, err
 }
 
-func (r *jobRun) forgetJob(ctx context.Context) {
+func (r *jobRun) unregisterJob(ctx context.Context) {
 	r.CloseTask(ctx)
 	r.mutex.Lock()
 	r.prerequisites = nil

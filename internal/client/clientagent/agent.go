@@ -87,7 +87,7 @@ func New(config Config) (*Agent, error) {
 		})
 		a.debugger.ExpireSubjects(retention)
 		stopSessions()
-		a.wasIdle = !a.gate.isHeld() && len(a.calls.listCommands()) == 0
+		a.wasIdle = !a.gate.isClosedOrDebugged() && len(a.calls.listCommands()) == 0
 		a.interruptCommands()
 		config.Commands.Close()
 		a.gate.openPermanently()

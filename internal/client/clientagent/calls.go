@@ -84,13 +84,12 @@ func newAnswer(payload []byte, err error) *pb.ClientAnswer {
 		err = fmt.Errorf("the client's answer has %d bytes, which exceeds the limit of %d", len(payload), limits.ValueSize)
 	}
 	if err != nil {
-		return &pb.ClientAnswer{Error: toValidText(err.Error())}
+		return &pb.ClientAnswer{Error: replaceInvalidUTF8(err.Error())}
 	}
 	return &pb.ClientAnswer{Payload: payload}
 }
 
-// toValidText returns text in a form that a protocol message can carry.
-func toValidText(text string) string { return strings.ToValidUTF8(text, "\uFFFD") }
+func replaceInvalidUTF8(text string) string { return strings.ToValidUTF8(text, "\uFFFD") }
 
 // answerCall waits for the answer to request. The handler outlives ctx.
 func (a *Agent) answerCall(ctx context.Context, request *pb.ClientCall) (answer *pb.ClientAnswer) {

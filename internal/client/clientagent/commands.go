@@ -51,7 +51,7 @@ func (c localCommand) getRecord() *pb.RecordedCommand {
 func newRecordedCommand(argv []string, output []byte) *pb.RecordedCommand {
 	recorded := &pb.RecordedCommand{Node: ids.ClientNode, Stdout: []byte(interpreter.ShortenText(string(output), limits.RecordedOutputSize))}
 	for _, argument := range argv {
-		recorded.Argv = append(recorded.Argv, toValidText(argument))
+		recorded.Argv = append(recorded.Argv, replaceInvalidUTF8(argument))
 	}
 	return recorded
 }
@@ -81,7 +81,7 @@ func (a *Agent) RunCommandUntil(ctx context.Context, call *Call, process command
 	}
 	defer context.AfterFunc(ctx, local.process.KillProcesses)()
 	err = local.process.StartProcess(ctx, process)
-	result.TimedOut = awaitCommand(ctx, local.process, expired)
+	result.TimedOut = waitForCommand(ctx, local.process, expired)
 	local.process.SaveCrashes()
 	result.Exit = local.process.GetExit()
 	result.Output, _ = local.process.ReadOutput()
@@ -104,8 +104,8 @@ func (a *Agent) RunCommandUntil(ctx context.Context, call *Call, process command
 	return result, err
 }
 
-// awaitCommand returns once process is done, and reports whether expired has ended it.
-func awaitCommand(ctx context.Context, process *command.Command, expired <-chan struct{}) bool {
+// waitForCommand returns once process is done, and reports whether expired has ended it.
+func waitForCommand(ctx context.Context, process *command.Command, expired <-chan struct{}) bool {
 	select {
 	case <-process.Done():
 		return false

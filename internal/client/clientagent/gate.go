@@ -70,12 +70,12 @@ func (g *gate) applyDirective(ctx context.Context, term ids.Term, directive *pb.
 	if g.opened == nil {
 		g.opened = make(chan struct{})
 	}
-	ordered := &stop{idle: g.idle, frozen: g.commands.FreezeCommands(), report: g.participant.NewReport(0)}
+	pendingStop := &stop{idle: g.idle, frozen: g.commands.FreezeCommands(), report: g.participant.NewReport(0)}
 	if !effects.ReportDue {
 		return effects.GateStatus, nil
 	}
-	ordered.ctx, g.cancelStop = context.WithCancel(ctx)
-	return effects.GateStatus, ordered
+	pendingStop.ctx, g.cancelStop = context.WithCancel(ctx)
+	return effects.GateStatus, pendingStop
 }
 
 // isClosedSince reports whether the gate is closed, and has not opened since a report with runCount.
@@ -93,14 +93,14 @@ func (g *gate) openLocked() {
 	}
 }
 
-// isHeld reports whether the gate is closed, or a debugger may have closed it.
-func (g *gate) isHeld() bool {
+// isClosedOrDebugged reports whether the gate is closed, or a debugger may have closed it.
+func (g *gate) isClosedOrDebugged() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	return g.opened != nil || g.isDebugged
 }
 
-// openPermanently opens the gate permanently. The commands must be dead.
+// openPermanently opens the gate, which then ignores all directives. The commands must be dead.
 func (g *gate) openPermanently() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

@@ -14,33 +14,33 @@ import (
 // applyDirective answers directive on the stream of s.
 func (a *Agent) applyDirective(s sender, directive *pb.Directive) {
 	receiveTime := time.Now()
-	status, ordered := a.gate.applyDirective(a.ctx, s.term, directive)
+	status, pendingStop := a.gate.applyDirective(a.ctx, s.term, directive)
 	if status != nil {
 		s.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_GateStatus{GateStatus: status}})
 	}
-	if ordered != nil {
-		go a.confirmStop(s, ordered, receiveTime)
+	if pendingStop != nil {
+		go a.confirmStop(s, pendingStop, receiveTime)
 	}
 }
 
 // confirmStop reports once no effect is in progress and all commands have frozen. If those take long, an earlier report names their threads.
-func (a *Agent) confirmStop(s sender, ordered *stop, receiveTime time.Time) {
-	if ordered.idle != nil {
+func (a *Agent) confirmStop(s sender, pendingStop *stop, receiveTime time.Time) {
+	if pendingStop.idle != nil {
 		select {
-		case <-ordered.idle:
-		case <-ordered.ctx.Done():
+		case <-pendingStop.idle:
+		case <-pendingStop.ctx.Done():
 		}
 	}
 	for timeout := time.After(epoch.ReportTimeout - time.Since(receiveTime)); ; {
-		report := ordered.report.CloneVT()
+		report := pendingStop.report.CloneVT()
 		select {
-		case <-ordered.frozen:
+		case <-pendingStop.frozen:
 		case <-timeout:
 			report.UnconfirmedThreads = a.calls.listCommandThreads(a.config.Commands.ListUnconfirmed())
-		case <-ordered.ctx.Done():
+		case <-pendingStop.ctx.Done():
 		}
 		// The next directive ends ctx before it thaws anything, so a list from after that is never sent.
-		if ordered.ctx.Err() != nil {
+		if pendingStop.ctx.Err() != nil {
 			return
 		}
 		report.TotalNs = int64(time.Since(receiveTime))

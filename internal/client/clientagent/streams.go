@@ -45,15 +45,15 @@ func (a *Agent) JoinBuild(build ids.Build) {
 	a.build = build
 	for _, isControl := range []bool{true, false} {
 		a.streams.Go(func() {
-			if err := a.keepStream(isControl); err != nil {
+			if err := a.maintainStream(isControl); err != nil {
 				a.cancel(fmt.Errorf("the client has left build b-%d: %w", build, err))
 			}
 		})
 	}
 }
 
-// keepStream keeps one of the two streams open, across failovers, until the agent ends.
-func (a *Agent) keepStream(isControl bool) error {
+// maintainStream keeps one of the two streams open, across failovers, until the agent ends.
+func (a *Agent) maintainStream(isControl bool) error {
 	pool, err := a.config.Pool.Clone()
 	if err != nil {
 		return err

@@ -162,7 +162,7 @@ func (c *Coordinator) ServeClient(stream pb.ClientAgentService_JoinBuildServer, 
 		// The client opens another stream, whatever has ended this one.
 		_ = transport.ForwardStream(stream.Recv, func(batch *pb.ClientFrameBatch) error {
 			if isControl {
-				c.noteClientContact()
+				c.recordClientContact()
 			}
 			for _, frame := range batch.Frames {
 				c.handleClientFrame(frame)

@@ -55,7 +55,7 @@ func (c *Coordinator) monitorClient(ctx context.Context) {
 	}
 }
 
-func (c *Coordinator) noteClientContact() {
+func (c *Coordinator) recordClientContact() {
 	if c.client.silentTickCount.Swap(0) >= unreachableTickCount {
 		c.loop.PostEvent(eventloop.Control, c.updateClientHealth)
 	}

@@ -173,12 +173,12 @@ func (c *Coordinator) saveLines(ctx context.Context, maxTailSize int) (int, erro
 	if err := c.updateBuild(c.done, update); err != nil {
 		return 0, err
 	}
-	c.loop.RunEvent(func() { c.noteSavedLines(update, content.Lines, segmentSize) })
+	c.loop.RunEvent(func() { c.recordSavedLines(update, content.Lines, segmentSize) })
 	return len(content.Lines), nil
 }
 
-// noteSavedLines shows the lines that update has saved to the clients, and lets their shards discard them.
-func (c *Coordinator) noteSavedLines(update *pb.BuildUpdate, lines []*pb.LogLine, segmentSize int) {
+// recordSavedLines shows the lines that update has saved to the clients, and lets their shards discard them.
+func (c *Coordinator) recordSavedLines(update *pb.BuildUpdate, lines []*pb.LogLine, segmentSize int) {
 	log := &c.log
 	if update.LogSegment == nil {
 		log.savedTailCount += len(lines)

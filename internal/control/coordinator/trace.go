@@ -79,7 +79,7 @@ func (c *Coordinator) saveTraceSegment(ctx context.Context, index int, segment *
 		}
 	}
 	c.loop.RunEvent(func() {
-		c.trace.NoteSaved(segment, update.TraceSegment)
+		c.trace.MarkSaved(segment, update.TraceSegment)
 		for shard, count := range savedCounts {
 			c.sendAcknowledgement(&pb.LogAcknowledgement{Shard: shard, SavedSpanCount: count})
 		}

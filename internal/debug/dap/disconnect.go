@@ -53,7 +53,7 @@ func (a *adapter) shutDown(reason closeRequest) error {
 	close(a.inspections)
 	a.mutex.Unlock()
 	a.cancelTasks()
-	a.writer.liftLimit()
+	a.writer.removeLimit()
 
 	respond := func() {
 		a.updateState(func() {

@@ -213,7 +213,7 @@ func (a *adapter) writeStopped(allThreadsStopped bool) {
 		},
 	}
 	if a.editor.hasNarrowLabels {
-		body.Description = a.stop.DescribeBriefly()
+		body.Description = a.stop.FormatLabel()
 	}
 	body.Text, _, _ = strings.Cut(hit.GetText(), "\n")
 	for _, breakpoint := range a.session.ListHitBreakpoints(a.stop, hit) {

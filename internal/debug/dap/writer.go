@@ -110,8 +110,8 @@ func (w *messageWriter) waitForCapacity() {
 	w.waitForBacklog(func() bool { return len(w.backlog) <= backlogLimit || w.isUnbounded })
 }
 
-// liftLimit releases the callers of waitForCapacity, so that a client that does not read cannot delay the shutdown.
-func (w *messageWriter) liftLimit() {
+// removeLimit releases the callers of waitForCapacity, so that a client that does not read cannot delay the shutdown.
+func (w *messageWriter) removeLimit() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.isUnbounded = true

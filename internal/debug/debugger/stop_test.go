@@ -103,7 +103,7 @@ func TestDescriptionsNameLostThreads(t *testing.T) {
 	snapshot.Threads[3].State, snapshot.Nodes[0].State = pb.ThreadState_THREAD_STATE_LOST, pb.ThreadState_THREAD_STATE_LOST
 	stop := NewStop(nil, testProgram, snapshot)
 	require.Equal(t, "Paused on breakpoint; 1 thread lost (node-0)", stop.DescribeStop())
-	require.Equal(t, "Paused: 1 lost", stop.DescribeBriefly())
+	require.Equal(t, "Paused: 1 lost", stop.FormatLabel())
 
 	snapshot.Nodes[0].State = pb.ThreadState_THREAD_STATE_STOPPED
 	require.Equal(t, "1 thread lost (recovering on node-0)", NewStop(nil, testProgram, snapshot).DescribeUnstoppedThreads())

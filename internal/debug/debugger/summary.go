@@ -28,8 +28,8 @@ func (s *Stop) DescribeStop() string {
 	return strings.Join(parts, "; ")
 }
 
-// DescribeBriefly is Describe for a label of about 25 characters: "Paused: 53 hit, 13 lost".
-func (s *Stop) DescribeBriefly() string {
+// FormatLabel is Describe for a label of about 25 characters: "Paused: 53 hit, 13 lost".
+func (s *Stop) FormatLabel() string {
 	var parts []string
 	if hitCount := s.CountHits(); hitCount > 1 {
 		parts = append(parts, fmt.Sprintf("%d %s", hitCount, s.getHitVerb()))

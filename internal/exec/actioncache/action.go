@@ -70,10 +70,10 @@ func (a *Action) AddResult(ctx context.Context, session *fileview.Session, resul
 	if uncacheableReason == "" {
 		uncacheableReason = status.Convert(a.Cache.AddResult(ctx, *a.key, dependencies, result)).Message()
 	}
-	noteUncacheableReason(result, uncacheableReason)
+	setUncacheableReason(result, uncacheableReason)
 }
 
-func noteUncacheableReason(result *pb.CommandResult, uncacheableReason string) {
+func setUncacheableReason(result *pb.CommandResult, uncacheableReason string) {
 	if uncacheableReason != "" {
 		result.RunReason += "; the result was not cached, because " + uncacheableReason
 	}

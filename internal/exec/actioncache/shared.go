@@ -208,7 +208,7 @@ func (a *SharedAction) AddResult(ctx context.Context, session *fileview.Session,
 	if uncacheableReason == "" {
 		uncacheableReason = status.Convert(a.storeRun(ctx, session, outputs, result)).Message()
 	}
-	noteUncacheableReason(result, uncacheableReason)
+	setUncacheableReason(result, uncacheableReason)
 }
 
 func (a *SharedAction) storeRun(ctx context.Context, session *fileview.Session, outputs *Outputs, result *pb.CommandResult) error {

@@ -106,9 +106,9 @@ func (s *Session) usePath(tid int, name string, effect intercept.Effect) (*entry
 	}
 	if e.zone == zoneHost && e.exists() {
 		if effect&intercept.Writes != 0 {
-			s.noteSideEffect("it wrote to " + strconv.Quote(e.path))
+			s.recordSideEffect("it wrote to " + strconv.Quote(e.path))
 		} else if effect&intercept.Reads != 0 && e.hostState == specialState {
-			s.noteSideEffect("it read the special file " + strconv.Quote(e.path))
+			s.recordSideEffect("it read the special file " + strconv.Quote(e.path))
 		}
 	}
 	if e.isDirectory && e.node != nil && e.layerNode != nil && effect&intercept.Reads != 0 {

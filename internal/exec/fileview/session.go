@@ -238,7 +238,7 @@ func (s *Session) observePath(tid int, name string, effect intercept.Effect) (*e
 	// Reading the clock takes no system call. But a program that formats a date, as for __DATE__, __TIME__ or
 	// __TIMESTAMP__, first looks up the time zone.
 	if s.source != nil && (name == "/etc/localtime" || strings.Contains(name, "/zoneinfo/")) {
-		s.noteSideEffect("it looked up the time zone, and so may have written a date")
+		s.recordSideEffect("it looked up the time zone, and so may have written a date")
 	}
 	if s.tracer == nil {
 		return s.usePath(tid, name, effect)
@@ -251,20 +251,20 @@ func (s *Session) HandleNetwork() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.usedNetwork = true
-	s.noteSideEffect("it opened a network socket")
+	s.recordSideEffect("it opened a network socket")
 }
 
 // HandleUnobservable implements intercept.Handler.
 func (s *Session) HandleUnobservable(cause error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.noteSideEffect(cause.Error()); s.source != nil {
+	if s.recordSideEffect(cause.Error()); s.source != nil {
 		s.failCommand(fmt.Errorf("the command cannot be shown its source and build directories, because %w", cause))
 	}
 	return s.failure
 }
 
-func (s *Session) noteSideEffect(description string) {
+func (s *Session) recordSideEffect(description string) {
 	s.sideEffect = cmp.Or(s.sideEffect, description)
 }
 

@@ -2,7 +2,6 @@ package fileview
 
 import (
 	"path"
-	"strings"
 
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
@@ -28,7 +27,7 @@ func (s *Session) ListTools() (paths []string) {
 }
 
 func isTool(name string, node *filetree.Node) bool {
-	return node != nil && node.File.GetSize() > maxSiblingSize && (node.File.Executable || strings.Contains(name+".", ".so."))
+	return node != nil && node.File.GetSize() > maxSiblingSize && (node.File.Executable || isLibraryName(name))
 }
 
 // PrefetchTools starts to fetch the files that tree has at paths, for later commands. Each content is tried once.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"allstop/internal/base/filestamp"
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/intercept"
 )
@@ -57,8 +58,6 @@ func (s *Session) ListUpdates(changes []*pb.TreeEntry) (updates []*pb.FileUpdate
 // describeWrites sets the fields that let a client merge changes with those of others, and replaces their times by ranks. It fails
 // if the command has set a time, which may derive from that of an input and so cannot be cached. It needs the lock of s.
 func (s *Session) describeWrites(changes []*pb.FileFact) (err error) {
-	// The times of files lag behind the clock by up to a tick.
-	const tick = 20 * time.Millisecond
 	var times []int64
 	for _, change := range changes {
 		e := s.findEntry(change.Path)
@@ -67,7 +66,7 @@ func (s *Session) describeWrites(changes []*pb.FileFact) (err error) {
 			continue
 		}
 		times = append(times, change.ModifiedNs)
-		if modified := time.Unix(0, change.ModifiedNs); modified.Before(s.startTime.Add(-tick)) || modified.After(time.Now()) {
+		if modified := time.Unix(0, change.ModifiedNs); modified.Before(s.startTime.Add(-filestamp.FineResolution)) || modified.After(time.Now()) {
 			err = fmt.Errorf("it has given %q a modification time other than the present", change.Path)
 		}
 	}

@@ -80,7 +80,7 @@ func (t *Thread) trapAtSite(site int, breakpoints *[]*breakpoint) error {
 	if breakpoints == nil && !completesStep || t.host.IsReplaying() {
 		return nil
 	}
-	t.noteInstructionPoint()
+	t.recordInstructionPoint()
 	trap := Trap{Reason: pb.HitReason_HIT_REASON_STEP}
 	if breakpoints != nil {
 		for _, b := range *breakpoints {

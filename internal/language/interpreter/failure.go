@@ -45,7 +45,7 @@ func (t *Thread) reportFailure(err error) Exit {
 	t.point.kind, t.point.failedFrames = pb.ExecutionPoint_KIND_FAILURE, t.AppendFrames(nil)
 	if t.meter.HasExceededMemory() {
 		// That depends on the node's heap, so a rerun would not fail.
-		t.noteInstructionPoint()
+		t.recordInstructionPoint()
 	}
 	if t.rerun == nil && !t.program.breakpointSet.Load().GetStopOnFailure() {
 		return Exit{Error: text}

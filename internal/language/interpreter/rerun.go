@@ -20,7 +20,7 @@ type executionPoint struct {
 	failedFrames []uint32
 }
 
-func (t *Thread) noteInstructionPoint() {
+func (t *Thread) recordInstructionPoint() {
 	t.point.kind, t.point.instructionCount = pb.ExecutionPoint_KIND_INSTRUCTION, t.meter.CountStatementSteps()
 }
 

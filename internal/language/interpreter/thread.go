@@ -192,7 +192,7 @@ func (t *Thread) callHost(request *pb.Request) (*pb.Outcome, error) {
 func (t *Thread) yieldToHost() error {
 	t.isYieldDue = false
 	if !t.isAborted.Load() {
-		t.noteInstructionPoint()
+		t.recordInstructionPoint()
 		t.host.YieldProcessor()
 	}
 	t.sliceStart = time.Now()
@@ -202,7 +202,7 @@ func (t *Thread) yieldToHost() error {
 func (t *Thread) trapToHost(trap Trap) error {
 	if !t.isAborted.Load() {
 		if trap.Reason != pb.HitReason_HIT_REASON_FAILURE {
-			t.noteInstructionPoint()
+			t.recordInstructionPoint()
 		}
 		t.host.HandleTrap(trap)
 	}

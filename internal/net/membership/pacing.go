@@ -39,8 +39,8 @@ func newPacer() *pacer {
 	return &pacer{directives: newDirectiveQueue(controlBurstSize), bulkBudget: rate.NewLimiter(rate.Inf, bulkBurstSize)}
 }
 
-// noteFrame precedes the sending of a frame of build.
-func (p *pacer) noteFrame(build ids.Build, now time.Time) {
+// recordFrame precedes the sending of a frame of build.
+func (p *pacer) recordFrame(build ids.Build, now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if build != p.lastBuild {

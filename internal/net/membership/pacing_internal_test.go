@@ -18,11 +18,11 @@ func TestOnlyCompetingBuildsArePaced(t *testing.T) {
 		}
 		return true
 	}
-	p.noteFrame(1, now)
-	p.noteFrame(1, now.Add(contentionTimeout))
+	p.recordFrame(1, now)
+	p.recordFrame(1, now.Add(contentionTimeout))
 	require.True(t, allowsThreeBroadcasts())
-	p.noteFrame(2, now.Add(contentionTimeout))
+	p.recordFrame(2, now.Add(contentionTimeout))
 	require.False(t, allowsThreeBroadcasts())
-	p.noteFrame(2, now.Add(2*contentionTimeout))
+	p.recordFrame(2, now.Add(2*contentionTimeout))
 	require.True(t, allowsThreeBroadcasts())
 }

@@ -204,7 +204,7 @@ func (r *Registry) HasSession(node ids.Node) bool {
 // SendFrame encodes frame once, and queues it on each node's link for its kind. It never blocks or calls a handler,
 // and skips a node that has no session.
 func (r *Registry) SendFrame(frame *pb.ControllerFrame, nodes ...ids.Node) {
-	r.pacer.noteFrame(frame.Build, time.Now())
+	r.pacer.recordFrame(frame.Build, time.Now())
 	isControl := frame.GetDirective() != nil || frame.GetMissedStop()
 	var message transport.Message = &pb.ControllerSessionFrame{Kind: &pb.ControllerSessionFrame_Build{Build: frame}}
 	if len(nodes) > 1 || isControl {

@@ -132,7 +132,7 @@ func (e *Executor) prepareJob(ctx context.Context, job *Job, requestTime time.Ti
 func (e *Executor) runStagedJob(ctx context.Context, job *Job) (*pb.CommandResult, error) {
 	for count := 0; ; {
 		result, err := e.executeWithDiskSpace(ctx, job)
-		if !job.noteLostInput(err) {
+		if !job.recordLostInput(err) {
 			count++
 		}
 		if !errors.Is(err, artifact.ErrLost) || count == maxRegenerationCount {

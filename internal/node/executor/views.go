@@ -57,8 +57,8 @@ func (e *Executor) fetchPredictedFiles(ctx context.Context, job *Job) error {
 	})
 }
 
-// noteLostInput reports whether err names a file of the tree that the job has not found lost before.
-func (j *Job) noteLostInput(err error) bool {
+// recordLostInput reports whether err names a file of the tree that the job has not found lost before.
+func (j *Job) recordLostInput(err error) bool {
 	input, found := errors.AsType[*fileview.InputError](err)
 	if !found || slices.Contains(j.lostPaths, input.Path) {
 		return false

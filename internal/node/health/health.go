@@ -107,8 +107,8 @@ func (m *Monitor) MonitorResources(ctx context.Context, reclaimSpace func()) {
 	}
 }
 
-// NoteMissedStop records that a coordinator has published a stop without this node's report.
-func (m *Monitor) NoteMissedStop() { m.updateLag(m.lag.addMissedStop) }
+// RecordMissedStop records that a coordinator has published a stop without this node's report.
+func (m *Monitor) RecordMissedStop() { m.updateLag(m.lag.addMissedStop) }
 
 func (m *Monitor) updateLag(update func(now time.Time)) {
 	m.lagMutex.Lock()

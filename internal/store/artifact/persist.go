@@ -54,7 +54,7 @@ func (s *Service) persistReplicas(ctx context.Context, request *pb.PersistReques
 		}
 		group.Go(func() error {
 			results[index] = s.admitCopy(pins[index].id, request.GetPurpose(), func() error {
-				return s.obtainCopy(ctx, pins[index].id, pins[index].builds.getNewestBuild(), replica)
+				return s.ensureCopy(ctx, pins[index].id, pins[index].builds.getNewestBuild(), replica)
 			})
 			return ctx.Err()
 		})
@@ -86,8 +86,8 @@ func (s *Service) persistReplicas(ctx context.Context, request *pb.PersistReques
 	return response, nil
 }
 
-// obtainCopy ensures a verified and pinned copy, from the inline content if there is any.
-func (s *Service) obtainCopy(ctx context.Context, id contentID, build ids.Build, replica *pb.ArtifactReplica) error {
+// ensureCopy gives this node a verified and pinned copy, from the inline content if there is any.
+func (s *Service) ensureCopy(ctx context.Context, id contentID, build ids.Build, replica *pb.ArtifactReplica) error {
 	if replica.Content == nil {
 		if id.size > inlineSize {
 			defer s.startWriteback(id)()

@@ -25,7 +25,7 @@ const (
 	viewDelay = time.Second
 )
 
-func parseRanges(request *pb.ReadRangesRequest) (ids []contentID, err error) {
+func parseRanges(request *pb.ReadRangesRequest) (contentIDs []contentID, err error) {
 	var totalLength int64
 	for _, part := range request.GetRanges() {
 		id, err := parseRef(&pb.ArtifactRef{Digest: part.GetDigest(), Size: part.GetSize()})
@@ -35,9 +35,9 @@ func parseRanges(request *pb.ReadRangesRequest) (ids []contentID, err error) {
 		if part.GetOffset() < 0 || part.GetOffset() > id.size-int64(part.GetLength()) {
 			return nil, fmt.Errorf("%w: offset is %d and length is %d, but size is %d", errInvalid, part.GetOffset(), part.GetLength(), id.size)
 		}
-		ids, totalLength = append(ids, id), totalLength+int64(part.GetLength())
+		contentIDs, totalLength = append(contentIDs, id), totalLength+int64(part.GetLength())
 	}
-	return ids, cmp.Or(checkSize(totalLength, rangeSize), checkCount(len(ids), rangeCount))
+	return contentIDs, cmp.Or(checkSize(totalLength, rangeSize), checkCount(len(contentIDs), rangeCount))
 }
 
 // checkRanges returns an error unless response has a result for each range of request.
@@ -78,7 +78,7 @@ func (r *Remote) readFromHolder(ctx context.Context, request *pb.ReadRangesReque
 
 // serveRanges answers request as its holder, as a parent in the tree of an input group, or as a router.
 func (s *Service) serveRanges(ctx context.Context, request *pb.ReadRangesRequest) (*pb.ReadRangesResponse, error) {
-	ids, err := parseRanges(request)
+	contentIDs, err := parseRanges(request)
 	if err != nil {
 		return nil, err
 	}
@@ -87,13 +87,13 @@ func (s *Service) serveRanges(ctx context.Context, request *pb.ReadRangesRequest
 	if !isHolder && !hint.group.isInputGroup() {
 		return s.remote.readFromHolder(ctx, request)
 	}
-	keys := make([]claimKey, len(ids))
-	for index, id := range ids {
+	keys := make([]claimKey, len(contentIDs))
+	for index, id := range contentIDs {
 		keys[index] = claimKey{request.GetBuild(), id, hint, request.Ranges[index].GetLength() > 0}
 	}
 	response := &pb.ReadRangesResponse{}
 	for index, err := range s.claimArtifacts(ctx, keys) {
-		id, part, result := ids[index], request.Ranges[index], &pb.RangeContent{}
+		id, part, result := contentIDs[index], request.Ranges[index], &pb.RangeContent{}
 		isRedirected := func() bool {
 			return id.size >= redirectSize && !hint.group.isInputGroup() && s.reads.readers.assignReader(id, request.GetReader()) != ""
 		}

@@ -22,16 +22,16 @@ func (s *Service) SetSpaceCheck(hasSpace func(size int64, keepsReserve bool) boo
 	s.hasSpace = hasSpace
 }
 
-// admitCopy calls obtain, unless the disk has too little space for a new copy of id with that purpose.
-func (s *Service) admitCopy(id contentID, purpose pb.PersistPurpose, obtain func() error) error {
+// admitCopy calls createCopy, unless the disk has too little space for a new copy of id with that purpose.
+func (s *Service) admitCopy(id contentID, purpose pb.PersistPurpose, createCopy func() error) error {
 	if s.hasSpace == nil || purpose == pb.PersistPurpose_PERSIST_PURPOSE_UNSPECIFIED || s.store.findCopy(id) != nil {
-		return obtain()
+		return createCopy()
 	}
 	defer s.admittedSize.Add(-id.size)
 	if !s.hasSpace(s.admittedSize.Add(id.size)+pinSpaceSize, purpose == pb.PersistPurpose_PERSIST_PURPOSE_OPTIONAL_REPAIR) {
 		return errNoSpace
 	}
-	return obtain()
+	return createCopy()
 }
 
 // SetDiskCheck must precede all other calls. A write that finds no space calls isDiskFull, which may

@@ -141,8 +141,8 @@ func (c *Collector) GetContent() ([]*pb.ArtifactRef, *pb.TraceSegment) {
 	return c.segments, &pb.TraceSegment{FormatVersion: FormatVersion, Batches: c.tail}
 }
 
-// NoteSaved replaces tail, which is a prefix of what GetContent returned, by the artifact that holds it.
-func (c *Collector) NoteSaved(tail *pb.TraceSegment, ref *pb.ArtifactRef) {
+// MarkSaved replaces tail, which is a prefix of what GetContent returned, by the artifact that holds it.
+func (c *Collector) MarkSaved(tail *pb.TraceSegment, ref *pb.ArtifactRef) {
 	for _, batch := range tail.Batches {
 		c.tailSize -= batch.SizeVT()
 	}

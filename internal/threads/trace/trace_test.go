@@ -45,7 +45,7 @@ func (p *pipeline) resendState() { p.collector.AddShardSpans(proto.CloneOf(p.log
 
 func (p *pipeline) saveSegment() {
 	_, tail := p.collector.GetContent()
-	p.collector.NoteSaved(tail, &pb.ArtifactRef{Size: int64(tail.SizeVT())})
+	p.collector.MarkSaved(tail, &pb.ArtifactRef{Size: int64(tail.SizeVT())})
 	for _, batch := range tail.Batches {
 		p.saved, p.savedCount = append(p.saved, batch), max(p.savedCount, GetSequenceLimit(batch))
 	}

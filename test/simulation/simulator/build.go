@@ -160,12 +160,12 @@ func (b *build) acceptRevision(kind string, stop *debugger.Stop) {
 	snapshot := stop.GetSnapshot()
 	logEvent("EVENT %s: %s", kind, describeRevision(stop))
 	counts[fmt.Sprintf("event: %s, complete=%t", kind, snapshot.Complete)]++
-	if b.noteHits(stop); b.stop != nil {
+	if b.recordHits(stop); b.stop != nil {
 		b.checkRevision(stop)
 	}
 }
 
-func (b *build) noteHits(stop *debugger.Stop) {
+func (b *build) recordHits(stop *debugger.Stop) {
 	for _, thread := range stop.ListThreads(debugger.Filter{}) {
 		if stop.GetHit(thread.ID).GetReason() == pb.HitReason_HIT_REASON_BUILTIN {
 			b.getThread(thread.Name).isHitShown = true

@@ -127,7 +127,7 @@ func (b *build) stepThread() {
 func (b *build) refreshStop(ctx context.Context) error {
 	stop, err := debugger.RefreshStop(ctx, b.pool.client, b.id)
 	if err == nil {
-		b.noteHits(stop)
+		b.recordHits(stop)
 	}
 	return err
 }

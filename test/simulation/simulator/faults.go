@@ -97,7 +97,7 @@ func (p *pool) injectFault(kind faultKind, target *member, duration time.Duratio
 	counts["fault: "+kind.name]++
 	f := &fault{pool: p, target: target, duration: duration, endTime: time.Now().Add(duration)}
 	if target.isController {
-		f.noteControlFault()
+		f.recordControlFault()
 	}
 	if duration > maxDisturbanceDuration {
 		// A node that is cut off from a build's coordinator counts as dead for that build.
@@ -115,8 +115,8 @@ func (p *pool) injectFault(kind faultKind, target *member, duration time.Duratio
 // getRecoveryTime allows for a retransmission that comes as long after the fault as that has lasted.
 func (f *fault) getRecoveryTime() time.Time { return f.endTime.Add(f.duration) }
 
-// noteControlFault allows failureDetectionTimeout for a failover.
-func (f *fault) noteControlFault() {
+// recordControlFault allows failureDetectionTimeout for a failover.
+func (f *fault) recordControlFault() {
 	extendTime(&f.pool.controlRecoveryTime, f.getRecoveryTime().Add(failureDetectionTimeout))
 }
 
@@ -150,7 +150,7 @@ func (f *fault) resetConnections() {
 }
 
 func (f *fault) stallControllerDisks() {
-	f.noteControlFault()
+	f.recordControlFault()
 	for _, m := range f.pool.controllers {
 		extendTime(&m.DiskResumeTime, f.endTime)
 	}
@@ -174,11 +174,11 @@ func (f *fault) stepClock() {
 func (f *fault) pauseProcess() {
 	if !f.target.process.IsKilled {
 		f.target.process.PauseFor(f.duration)
-		f.noteSilence()
+		f.recordSilence()
 	}
 }
 
-func (f *fault) noteSilence() { f.target.silenceStart, f.target.silenceEnd = time.Now(), f.endTime }
+func (f *fault) recordSilence() { f.target.silenceStart, f.target.silenceEnd = time.Now(), f.endTime }
 
 func (f *fault) degradeRoutes(delay time.Duration, lossRate float64) {
 	setConditions := func(delay time.Duration, lossRate float64) {
@@ -214,7 +214,7 @@ func (f *fault) blockDials() {
 func (f *fault) cutRandomRoutes() { f.cutRoutes(drawSubset(f.pool.listMembers())) }
 
 func (f *fault) isolateMember() {
-	f.noteSilence()
+	f.recordSilence()
 	for _, other := range append(f.pool.listMembers(), &member{Host: f.pool.clientHost}, f.pool.agentHost) {
 		extendTime(&f.target.GetRoute(other.Host).ResumeTime, f.endTime)
 		extendTime(&other.GetRoute(f.target.Host).ResumeTime, f.endTime)
@@ -224,7 +224,7 @@ func (f *fault) isolateMember() {
 // restartDaemon takes the argument of member.killDaemon.
 func (f *fault) restartDaemon(sourceDirectory string) {
 	f.target.killDaemon(sourceDirectory)
-	f.noteSilence()
+	f.recordSilence()
 	time.Sleep(f.duration)
 	f.target.startDaemon()
 }
