@@ -119,7 +119,7 @@ func TestOperatorSetsUpAndAdministersAPool(t *testing.T) {
 		getSerial := func(arguments ...string) string {
 			return harness.DecodeJSON[struct{ Serial string }](t, harness.RunAllstop(t, append(arguments, "--json")...).RequireSuccess(t)).Serial
 		}
-		require.NoError(t, os.WriteFile(pool.getPath("old-bob"), []byte(readFile(t, pool.getPath("bob"))), 0o600))
+		require.NoError(t, os.WriteFile(pool.getPath("old-bob"), []byte(harness.ReadFile(t, pool.getPath("bob"))), 0o600))
 		harness.RunAllstop(t, "credentials", "create-authority", "--authority", pool.getPath("other")).RequireSuccess(t)
 		requireFailure(t, harness.RunAllstop(t, "credentials", "renew", pool.getPath("bob"), "--authority", pool.getPath("other")), 2, "not from the authority")
 		oldSerial := getSerial("credentials", "show", pool.getPath("bob"))

@@ -179,7 +179,7 @@ func TestDebuggerInATerminal(t *testing.T) {
 	_, err = keyboard.WriteString("\x04")
 	require.NoError(t, err)
 	require.Zero(t, waitForExitCode(command))
-	require.Equal(t, "tbreak main\nrun\nn\np 40 + second_value\ndetach\nc\n", readFile(t, filepath.Join(cacheDirectory, "allstop", "history")))
+	require.Equal(t, "tbreak main\nrun\nn\np 40 + second_value\ndetach\nc\n", harness.ReadFile(t, filepath.Join(cacheDirectory, "allstop", "history")))
 }
 
 func TestTerminalBoundsTheUnfilteredThreadList(t *testing.T) {

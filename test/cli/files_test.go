@@ -52,7 +52,7 @@ func readFiles(t *testing.T, directory string) map[string]string {
 	contents := map[string]string{}
 	require.NoError(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
-			contents[path] = readFile(t, filepath.Join(directory, path))
+			contents[path] = harness.ReadFile(t, filepath.Join(directory, path))
 		}
 		return err
 	}))

@@ -47,7 +47,7 @@ def main():
 	require.Regexp(t, `^\[main #1 node-\d\] two\\nlines \\x1b\[31m\n\[main #1 node-\d\] a,b=c\n$`, cluster.RunAllstop("logs", "b-1").RequireSuccess(t))
 	path := filepath.Join(directory, "copy")
 	cluster.RunAllstop("artifact", "get", digest, "--output", path).RequireSuccess(t)
-	require.Equal(t, content, readFile(t, path))
+	require.Equal(t, content, harness.ReadFile(t, path))
 	requireFailure(t, cluster.RunAllstop("artifact", "get", strings.Repeat("0", 64), "--output", path), 3, "not found")
 	requireFailure(t, cluster.RunAllstop("wait", "b-99"), 2, "b-99")
 
@@ -57,13 +57,6 @@ def main():
 
 	cluster.StopMembers()
 	requireFailure(t, cluster.RunAllstop("ps"), 3, "cannot connect to the cluster")
-}
-
-func readFile(t *testing.T, path string) string {
-	t.Helper()
-	content, err := os.ReadFile(path)
-	require.NoError(t, err)
-	return string(content)
 }
 
 func TestReportOnFailureShowsTheRootCause(t *testing.T) {
@@ -85,7 +78,7 @@ def main():
 	result := cluster.RunAllstop("run", program, "--report-on-failure", path, "--json")
 	requireFailure(t, result, 1, "build.star:3")
 	require.Equal(t, "failed", harness.DecodeJSON[dapclient.Build](t, result.Stdout).State)
-	requireInOrder(t, readFile(t, path), "Paused on failure", "division by zero", "second-label", "Earlier failures", "fail: collected")
+	requireInOrder(t, harness.ReadFile(t, path), "Paused on failure", "division by zero", "second-label", "Earlier failures", "fail: collected")
 	requireInOrder(t, result.Stderr, "division by zero", "1 other thread failed:", "fail: collected")
 
 	program = harness.WriteProgram(t, `
@@ -102,13 +95,13 @@ def main():
 	for name, param := range map[string]string{"a collected failure has the same message": "distinct=false", "its message is a prefix": "distinct=true"} {
 		t.Run(name, func(t *testing.T) {
 			requireFailure(t, cluster.RunAllstop("run", program, "--report-on-failure", path, "--param", "collected=1", "--param", param), 1, "build.star:4")
-			require.True(t, strings.Contains(readFile(t, path), "label-10"), "the page lacks the locals of the thread that ended the build")
+			require.True(t, strings.Contains(harness.ReadFile(t, path), "label-10"), "the page lacks the locals of the thread that ended the build")
 		})
 	}
 	t.Run("the failure is beyond the recorded stops", func(t *testing.T) {
 		const notice = "first 50 stops at failures"
 		requireFailure(t, cluster.RunAllstop("run", program, "--report-on-failure", path, "--param", "collected=51"), 1, notice)
-		require.True(t, strings.Contains(readFile(t, path), notice), "the page lacks the notice")
+		require.True(t, strings.Contains(harness.ReadFile(t, path), notice), "the page lacks the notice")
 	})
 }
 
@@ -124,7 +117,7 @@ def main():
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	stdout, stderr := startCommand(t, command)
 	commandPID := strconv.Itoa(e2e.WaitForProcess(t, "tail", "-f", path))
-	parentPID := strings.Fields(readFile(t, "/proc/"+commandPID+"/stat"))[3]
+	parentPID := strings.Fields(harness.ReadFile(t, "/proc/"+commandPID+"/stat"))[3]
 	require.NoError(t, syscall.Kill(-command.Process.Pid, syscall.SIGINT))
 
 	require.Equal(t, 1, waitForExitCode(command), stderr)
@@ -199,7 +192,7 @@ func TestPauseInspectResumeAndKill(t *testing.T) {
 	requireFailure(t, cluster.RunAllstop("inspect", build, "threads", "colour=red"), 2, "unknown key")
 	path := filepath.Join(t.TempDir(), "stop.html")
 	cluster.RunAllstop("inspect", build, "--html", path).RequireSuccess(t)
-	require.Contains(t, readFile(t, path), "4 threads on")
+	require.Contains(t, harness.ReadFile(t, path), "4 threads on")
 	require.Contains(t, cluster.RunAllstop("__complete", "inspect", "").RequireSuccess(t), build+"\tbuild.star, stopped")
 
 	cluster.RunAllstop("restart", build, "2").RequireSuccess(t)

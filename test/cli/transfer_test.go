@@ -25,5 +25,5 @@ func TestSlowLinkCarriesAnUploadAndADownload(t *testing.T) {
 	result = cluster.RunAllstop("wait", "b-1", "--config", config, "--output-directory", directory)
 	result.RequireSuccess(t)
 	require.Contains(t, result.Stderr, "Waiting for the download")
-	require.True(t, readFile(t, filepath.Join(filepath.Dir(program), "data")) == readFile(t, filepath.Join(directory, "copy")))
+	require.True(t, harness.ReadFile(t, filepath.Join(filepath.Dir(program), "data")) == harness.ReadFile(t, filepath.Join(directory, "copy")))
 }

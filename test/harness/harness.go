@@ -125,6 +125,24 @@ func SkipUnlessLong(t testing.TB) {
 	}
 }
 
+// SkipWithoutPrograms skips the test unless each of names is in PATH or is the path of a program.
+func SkipWithoutPrograms(t testing.TB, names ...string) {
+	t.Helper()
+	for _, name := range names {
+		if _, err := exec.LookPath(name); err != nil {
+			t.Skipf("%v; .ci/run installs it", err)
+		}
+	}
+}
+
+// ReadFile returns the content of the file at path, which must exist.
+func ReadFile(t testing.TB, path string) string {
+	t.Helper()
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return string(content)
+}
+
 // GetBinary returns the path of the binary under test.
 func GetBinary() string { return binary }
 

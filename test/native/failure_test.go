@@ -55,7 +55,7 @@ def main():
 // With check=False the program goes on, and must not notice that the timed-out process had outlived the call.
 func TestTimedOutProcessEndsBeforeNextEffect(t *testing.T) {
 	t.Parallel()
-	requirePrograms(t, "flock")
+	harness.SkipWithoutPrograms(t, "flock")
 	cluster := harness.StartCluster(t, 3, "--controllers", "1", "--slots", "1")
 	e2e.RequireResult(t, `[true, 137, "locked\n", 0]`, cluster.RunProgram(`
 LOCK = get_param("lock")

@@ -7,7 +7,6 @@ package native_test
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
@@ -21,14 +20,6 @@ import (
 )
 
 func TestMain(m *testing.M) { harness.RunLongTests(m) }
-
-func requirePrograms(t testing.TB, names ...string) {
-	for _, name := range names {
-		if _, err := exec.LookPath(name); err != nil {
-			t.Skip(err)
-		}
-	}
-}
 
 // pauseAtReport leaves build stopped once a report of inspect contains each of expectedTexts, and returns the report.
 func pauseAtReport(t testing.TB, cluster *harness.Cluster, build, reportName string, expectedTexts ...string) (report string) {
@@ -57,7 +48,7 @@ func pauseAtReport(t testing.TB, cluster *harness.Cluster, build, reportName str
 
 // pauseDeadlock returns a stopped build of examples/deadlock in which caseCount commands have reached their last wait.
 func pauseDeadlock(t testing.TB, cluster *harness.Cluster, caseCount int) (build, report string) {
-	requirePrograms(t, "cc")
+	harness.SkipWithoutPrograms(t, "cc")
 	output := cluster.RunAllstop("run", harness.GetRepositoryPath("examples", "deadlock", "build.star"), "--detach",
 		"--param", "seconds=3600", "--param", fmt.Sprint("cases=", caseCount)).RequireSuccess(t)
 	build = harness.DecodeJSON[dapclient.Build](t, output).Build
@@ -129,7 +120,7 @@ func TestDeadlockAmong300Commands(t *testing.T) {
 	})
 
 	t.Run("gdb", func(t *testing.T) {
-		requirePrograms(t, "gdb")
+		harness.SkipWithoutPrograms(t, "gdb")
 		require.Contains(t, cluster.RunAllstop("gdb", build, threadText, "--", "-batch", "-ex", "thread 2", "-ex", "frame function transfer",
 			"-ex", "print {source->id, target->id}").RequireSuccess(t), "pthread_mutex_lock(&target->lock);\n$1 = {217, 217}")
 	})

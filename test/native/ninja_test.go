@@ -20,7 +20,7 @@ import (
 // The edge crashes on a node, which keeps the evidence, and then again on the client.
 func TestFailedNinjaEdge(t *testing.T) {
 	t.Parallel()
-	requirePrograms(t, "cc", "gdb", "unshare")
+	harness.SkipWithoutPrograms(t, "cc", "gdb", "unshare")
 	source := t.TempDir()
 	for name, content := range map[string]string{
 		"test.c":     "int main(void) {\n    return *(volatile int *)0;\n}\n",

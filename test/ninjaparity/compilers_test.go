@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"allstop/test/harness"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -53,7 +55,7 @@ func TestCompilerWritesAndPrintsWhatItDoesUnderNinja(t *testing.T) {
 		"objcopy":           {command: "gcc -g ../main.c -o result && objcopy --only-keep-debug result result.debug && strip result"},
 	}, func(t *testing.T, p *project, compilation compilation) {
 		if program, _, _ := strings.Cut(compilation.command, " "); program != "cd" {
-			skipWithoutPrograms(t, program)
+			harness.SkipWithoutPrograms(t, program)
 		}
 		p.writeFile("main.c", "#include <stdio.h>\nint main(void) { int unused; puts(__FILE__); }\n")
 		p.writeFile("module.f90", "module example\ninteger :: value\nend module\n")
@@ -77,7 +79,7 @@ func TestProjectBehindASymbolicLink(t *testing.T) {
 // gfortran leaves a module file untouched if its interface is the same, and CMake and Meson rely on that with restat.
 func TestUnchangedFortranModuleStopsItsDependents(t *testing.T) {
 	runInModes(t, allModes, func(t *testing.T, p *project) {
-		skipWithoutPrograms(t, "gfortran")
+		harness.SkipWithoutPrograms(t, "gfortran")
 		p.writeFile("module.f90", "module example\ncontains\ninteger function get()\nget = 1\nend function\nend module\n")
 		p.writeFile("main.f90", "use example\nprint *, get()\nend\n")
 		p.addStatements(formatEdge("module.o | example.mod: ../module.f90", "gfortran -c ../module.f90", "restat = 1"))
@@ -105,7 +107,7 @@ func TestOutputDoesNotDependOnAnotherCheckout(t *testing.T) {
 		"intermediateCode": "gcc -flto -frandom-seed=1 -c 'DIRECTORY/main.c' -o result",
 		"clangBitcode":     "clang -flto -g -c ../main.c -o result",
 	}, func(t *testing.T, p *project, command string) {
-		skipWithoutPrograms(t, strings.Fields(command)[0])
+		harness.SkipWithoutPrograms(t, strings.Fields(command)[0])
 		for _, name := range []string{"first", "second one"} {
 			checkout := *p
 			checkout.directory = p.getPath("../" + name)

@@ -200,7 +200,7 @@ add_test(NAME app COMMAND app)
 
 func TestLinkCalledNinjaServesAGenerator(t *testing.T) {
 	runCases(t, defaultModes, generators, func(t *testing.T, p *project, generator generator) {
-		skipWithoutPrograms(t, generator.program)
+		harness.SkipWithoutPrograms(t, generator.program)
 		program := harness.GetBinary()
 		if p.mode == underNinja {
 			program = findProgram(t, "ninja")

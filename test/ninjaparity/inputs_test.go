@@ -31,7 +31,7 @@ func TestScriptHasTheWholeEnvironment(t *testing.T) {
 
 func TestExternalProjectUsesTheCompilerOfTheEnvironment(t *testing.T) {
 	runInModes(t, defaultModes, func(t *testing.T, p *project) {
-		skipWithoutPrograms(t, "cmake", "clang", "make")
+		harness.SkipWithoutPrograms(t, "cmake", "clang", "make")
 		p.writeFile("library/app.c", "#if !defined __clang__ || !defined HARDENED\n#error CC or CFLAGS did not apply\n#endif\nint main(void) { return 0; }\n")
 		p.writeFile("CMakeLists.txt", `cmake_minimum_required(VERSION 3.20)
 project(top NONE)
@@ -63,7 +63,7 @@ func TestCompilerFollowsTheEnvironment(t *testing.T) {
 		"ccache":               {"ccache cc", "CPATH=../VALUE"},
 	}, func(t *testing.T, p *project, variable variable) {
 		if program, _, _ := strings.Cut(variable.command, " "); !strings.Contains(program, "/") {
-			skipWithoutPrograms(t, program)
+			harness.SkipWithoutPrograms(t, program)
 		}
 		p.writeFile("wrapper/gcc", "#!/bin/sh\nexec cc $FLAGS \"$@\"\n")
 		p.writeFile("wrapper/cc1", "#!/bin/sh\nexec \"$@\" $FLAGS\n")
@@ -101,7 +101,7 @@ func TestCompilerReadsFilesThatNoDepfileNames(t *testing.T) {
 
 func TestToolsInTheHomeDirectoryWork(t *testing.T) {
 	runInModes(t, allModes, func(t *testing.T, p *project) {
-		skipWithoutPrograms(t, "python3")
+		harness.SkipWithoutPrograms(t, "python3")
 		p.environment = []string{"HOME=" + p.getPath("../home")}
 		p.prependToPath("../home/.tool/bin")
 		p.writeFile("../home/.tool/bin/proxy", "#!/bin/sh\nexec \"$HOME/.tool/toolchains/$(cat \"$HOME/.tool/default\")\"\n")
@@ -118,7 +118,7 @@ func TestToolsInTheHomeDirectoryWork(t *testing.T) {
 
 func TestRustCompilerOfTheUserWorks(t *testing.T) {
 	runInModes(t, defaultModes, func(t *testing.T, p *project) {
-		skipWithoutPrograms(t, "rustc")
+		harness.SkipWithoutPrograms(t, "rustc")
 		p.writeFile("main.rs", `fn main() { print!("{}", env!("GREETING")); }`)
 		p.environment = []string{"GREETING=hello"}
 		p.addEdge("app: ../main.rs", "rustc --emit link,dep-info ../main.rs -o app", "depfile = app.d", "deps = gcc")
@@ -129,7 +129,7 @@ func TestRustCompilerOfTheUserWorks(t *testing.T) {
 
 func TestScriptFindsTheRepositoryAboveTheProject(t *testing.T) {
 	runInModes(t, allModes, func(t *testing.T, p *project) {
-		skipWithoutPrograms(t, "git")
+		harness.SkipWithoutPrograms(t, "git")
 		p.writeFile("version.sh", "#!/bin/sh\ngit rev-parse HEAD 2> /dev/null || echo unknown\n")
 		p.addEdge("version:", "../version.sh > version")
 		for range 2 {
@@ -143,7 +143,7 @@ func TestScriptFindsTheRepositoryAboveTheProject(t *testing.T) {
 
 func TestCleanBuildHasNewValues(t *testing.T) {
 	runInModes(t, defaultModes, func(t *testing.T, p *project) {
-		skipWithoutPrograms(t, "perl", "openssl", "python3", "clang")
+		harness.SkipWithoutPrograms(t, "perl", "openssl", "python3", "clang")
 		p.writeFile("time.c", "const char *time = __TIME__;\n")
 		p.writeFile("time.h", "#define JOIN(a, b) a##b\nconst char *time = JOIN(__TI, ME__);\n")
 		p.writeFile("pasted.c", "#include \"time.h\"\n")
@@ -227,7 +227,7 @@ func TestOnlyUnderstoodCommandsAreCached(t *testing.T) {
 		"mixed":     {"cc -c ../main.c -o result && ../tools/evaluate true", false},
 	}, func(t *testing.T, p *project, command command) {
 		if program, _, _ := strings.Cut(command.script, " "); program != ":" {
-			skipWithoutPrograms(t, program)
+			harness.SkipWithoutPrograms(t, program)
 		}
 		p.environment = []string{"CCACHE_DIR=" + p.getPath("../ccache")}
 		p.writeFile("main.c", "int main(void) { return 0; }\n")

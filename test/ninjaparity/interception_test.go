@@ -17,7 +17,7 @@ import (
 func TestTimerSignalDoesNotFailALookup(t *testing.T) {
 	runInModes(t, allModes, func(t *testing.T, p *project) {
 		const python = "/usr/bin/python3" // One in the home directory would not run on a node.
-		skipWithoutPrograms(t, python)
+		harness.SkipWithoutPrograms(t, python)
 		p.writeFile("count.py", `import os, signal
 signal.signal(signal.SIGALRM, lambda *_: None)
 signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
@@ -60,7 +60,7 @@ int main(void) {
 
 func TestWorkingDirectoryLongerThanPathMax(t *testing.T) {
 	runInModes(t, allModes, func(t *testing.T, p *project) {
-		skipWithoutPrograms(t, "perl")
+		harness.SkipWithoutPrograms(t, "perl")
 		p.writeFile("deep.pl", `for (1..600) { mkdir "confdir3" and chdir "confdir3" or die $! }
 open(FILE, ">", "file") and close FILE and -e "file" and unlink "file" or die $!;
 for (1..600) { chdir ".." and rmdir "confdir3" or die $! }

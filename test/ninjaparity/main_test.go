@@ -82,11 +82,3 @@ func findProgram(t *testing.T, name string) string {
 	require.NoError(t, err)
 	return path
 }
-
-// skipWithoutPrograms skips the test unless all of names are installed.
-func skipWithoutPrograms(t *testing.T, names ...string) {
-	t.Helper()
-	for _, name := range names {
-		findProgram(t, name)
-	}
-}

@@ -88,9 +88,7 @@ func (p *project) writeFile(name, content string) {
 
 func (p *project) readFile(name string) string {
 	p.t.Helper()
-	content, err := os.ReadFile(p.getPath(name))
-	require.NoError(p.t, err)
-	return string(content)
+	return harness.ReadFile(p.t, p.getPath(name))
 }
 
 func (p *project) requireFile(name, expected string) {

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"allstop/test/harness"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -149,7 +151,7 @@ func TestPrecompiledHeaderSurvivesATouch(t *testing.T) {
 		"cmake": {"clang", "-Xclang -emit-pch -Xclang -include -Xclang ../common.h -x c-header -c ../empty.c -o common.h.pch", "-Xclang -include-pch -Xclang common.h.pch"},
 		"gcc":   {"gcc", "-x c-header ../common.h -o common.h.gch", "-Winvalid-pch -Werror -include common.h"},
 	}, func(t *testing.T, p *project, compiler compiler) {
-		skipWithoutPrograms(t, compiler.program)
+		harness.SkipWithoutPrograms(t, compiler.program)
 		header := map[string]string{"clang": "common.h.pch", "gcc": "common.h.gch"}[compiler.program]
 		p.runShell(`touch empty.c; printf '#include <stdio.h>\n#define TEXT "header "\n' > common.h`)
 		p.writeFile("main.c", `int main(void) { fputs(TEXT "old", stdout); }`)
@@ -172,7 +174,7 @@ func TestClangModuleSurvivesATouch(t *testing.T) {
 		"explicit": {"clang++ -std=c++20 --precompile ../text.cppm -o text.pcm", "clang++ -std=c++20 -fmodule-file=text.pcm ../importer.cpp -o app"},
 		"implicit": {"touch text.pcm", "clang++ -fmodules -fmodules-cache-path=modules -I.. ../includer.cpp -o app"},
 	}, func(t *testing.T, p *project, commands [2]string) {
-		skipWithoutPrograms(t, "clang++")
+		harness.SkipWithoutPrograms(t, "clang++")
 		const mainFunction = "extern \"C\" int puts(const char *);\nint main() { puts(getText()); }\n"
 		p.writeFile("text.h", "inline const char *getText() { return \"text\"; }\n")
 		p.writeFile("module.modulemap", "module text { header \"text.h\" }\n")

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"allstop/test/harness"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -127,7 +129,7 @@ func TestFailedCommandLeavesItsFiles(t *testing.T) {
 
 func TestFailedExternalProjectLeavesTheLogThatItNames(t *testing.T) {
 	runInModes(t, defaultModes, func(t *testing.T, p *project) {
-		skipWithoutPrograms(t, "cmake")
+		harness.SkipWithoutPrograms(t, "cmake")
 		p.writeFile("library/build.sh", "echo the cause >&2; exit 1\n")
 		p.writeFile("CMakeLists.txt", `cmake_minimum_required(VERSION 3.20)
 project(top NONE)

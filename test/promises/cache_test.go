@@ -33,7 +33,7 @@ func issueUserConfig(t *testing.T, cluster *harness.Cluster, user string) string
 // The outputs of most of these commands depend on the checkout's path without containing it.
 func TestSecondUserGetsTheOutputsOfNinja(t *testing.T) {
 	t.Parallel()
-	skipWithoutPrograms(t, "ninja", "gcc")
+	harness.SkipWithoutPrograms(t, "ninja", "gcc")
 	cluster := harness.StartCluster(t, 3, "--controllers", "1")
 	firstConfig, secondConfig := issueUserConfig(t, cluster, "alice"), issueUserConfig(t, cluster, "bob")
 	const twoHeaders = "#include \"x.h\"\n#include \"y.h\"\nint count = __COUNTER__;"
@@ -57,7 +57,7 @@ func TestSecondUserGetsTheOutputsOfNinja(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			skipWithoutPrograms(t, strings.Fields(scenario.command)[0])
+			harness.SkipWithoutPrograms(t, strings.Fields(scenario.command)[0])
 			manifest := "rule run\n  command = " + scenario.command + "\nbuild o: run ../a.c\n"
 			script := "cat > a.c <<'END'\n// " + name + "\n" + scenario.source + "\nEND\n" +
 				"printf '#pragma once\\n#if __COUNTER__\\n#endif\\n' | tee x.h y.h; touch -d 2002-01-01 x.h y.h\n"
@@ -114,7 +114,7 @@ func damageFiles(t *testing.T, directory, text, replacement string) (fileCount i
 
 func TestDamagedInputOnALiveNodeReachesNoOutput(t *testing.T) {
 	t.Parallel()
-	skipWithoutPrograms(t, "ninja", "gcc")
+	harness.SkipWithoutPrograms(t, "ninja", "gcc")
 	cluster := harness.StartCluster(t, 3, "--controllers", "1")
 	manifest := "rule cc\n  command = gcc -DNAME=$out -c ../a.c -o $out\n"
 	for _, output := range strings.Fields("a b c d e f") {

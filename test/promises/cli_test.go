@@ -50,7 +50,7 @@ func checkMembers(t *testing.T, cluster *harness.Cluster) {
 
 func checkBuiltins(t *testing.T, cluster *harness.Cluster) {
 	workspace := writeWorkspace(t, map[string]string{
-		"programs/main.star": readFile(t, "testdata/builtins.star"), "tool": "#!/bin/sh\necho tool\n", "top.c": "", "src/a.c": "a", "src/deep/b.c": "b",
+		"programs/main.star": harness.ReadFile(t, "testdata/builtins.star"), "tool": "#!/bin/sh\necho tool\n", "top.c": "", "src/a.c": "a", "src/deep/b.c": "b",
 		"lib/outer.star": "load('lib/inner.star', 'NAME')\ndef get_inner():\n    return NAME\n", "lib/inner.star": "NAME = 'inner'\n",
 	})
 	arguments := []string{"run", filepath.Join(workspace, "programs/main.star"), "--workspace", workspace, "--json"}
@@ -113,7 +113,7 @@ def main():
 	build := harness.DecodeJSON[dapclient.Build](t, result.RequireSuccess(t))
 	requireResult(t, build, fmt.Sprintf(`{"bin/tool": {"digest": "%x", "size": 3}, "nested": [{"digest": "%x", "size": 1}], "values": [4611686018427387904, null, {"a": 1.5}]}`,
 		sha256.Sum256([]byte("abc")), sha256.Sum256([]byte("x"))))
-	assert.Equal(t, "abc", readFile(t, filepath.Join(directory, "bin/tool")))
+	assert.Equal(t, "abc", harness.ReadFile(t, filepath.Join(directory, "bin/tool")))
 	info, err := os.Stat(filepath.Join(directory, "bin/tool"))
 	require.NoError(t, err)
 	assert.NotZero(t, info.Mode()&0o100)
@@ -127,7 +127,7 @@ def main():
 func downloadArtifact(t *testing.T, cluster *harness.Cluster, digest string) string {
 	path := filepath.Join(t.TempDir(), "artifact")
 	cluster.RunAllstop("artifact", "get", digest, "--output", path).RequireSuccess(t)
-	return readFile(t, path)
+	return harness.ReadFile(t, path)
 }
 
 const activitiesProgram = `
@@ -161,7 +161,7 @@ func checkSnapshot(t *testing.T, cluster *harness.Cluster) {
 		}
 		return strings.Join(activities, " ") == "join sleep send code command receive"
 	})
-	ticks, first := readFile(t, path), cluster.RunAllstop("inspect", build, "--json").RequireSuccess(t)
+	ticks, first := harness.ReadFile(t, path), cluster.RunAllstop("inspect", build, "--json").RequireSuccess(t)
 	raw := harness.DecodeJSON[object](t, first)
 	assertKeys(t, raw, "build", "epoch", "revision", "complete", "threads", "messages")
 	assertKeys(t, raw["threads"].([]any)[0], "id", "name", "node", "state", "activity", "hit", "attempt", "pending_count", "frames")
@@ -185,13 +185,13 @@ func checkSnapshot(t *testing.T, cluster *harness.Cluster) {
 	cluster.RunAllstop("pause", build).RequireSuccess(t)
 	time.Sleep(300 * time.Millisecond)
 	assert.Equal(t, first, cluster.RunAllstop("inspect", build, "--json").RequireSuccess(t))
-	assert.Equal(t, ticks, readFile(t, path), "a descendant of the command ran during the stop")
+	assert.Equal(t, ticks, harness.ReadFile(t, path), "a descendant of the command ran during the stop")
 
 	cluster.RunAllstop("restart", build, fmt.Sprint(sleeper.ID)).RequireSuccess(t)
 	assert.Equal(t, first, cluster.RunAllstop("inspect", build, "--json").RequireSuccess(t))
 	cluster.RunAllstop("resume", build).RequireSuccess(t)
 	assert.Equal(t, 2, cluster.RunAllstop("inspect", build, "--json").ExitCode)
-	harness.WaitUntil(t, "the command runs again", func() bool { return readFile(t, path) != ticks })
+	harness.WaitUntil(t, "the command runs again", func() bool { return harness.ReadFile(t, path) != ticks })
 	later := pauseWhen(t, cluster, build, func(snapshot dapclient.Snapshot) bool { return findThread(snapshot, "sleeper").Attempt == 2 })
 	assert.Greater(t, later.Epoch, snapshot.Epoch)
 	assert.Equal(t, []int{sleeper.ID, 2}, []int{findThread(later, "sleeper").ID, findThread(later, "sleeper").PendingCount})

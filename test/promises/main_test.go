@@ -31,12 +31,6 @@ func writeWorkspace(t *testing.T, files map[string]string) string {
 	return directory
 }
 
-func readFile(t *testing.T, path string) string {
-	content, err := os.ReadFile(path)
-	require.NoError(t, err)
-	return string(content)
-}
-
 // assertKeys checks that the JSON object value has each of keys, spelled exactly.
 func assertKeys(t *testing.T, value any, keys ...string) {
 	t.Helper()

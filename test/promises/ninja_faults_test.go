@@ -40,7 +40,7 @@ func (p *ninjaProject) startBuild(pattern string) runningNinja {
 // The edits come after the first edges have read their sources. No later edge can pass the edge "barrier" before the fault.
 func TestEditsDuringAFaultReachTheNextBuild(t *testing.T) {
 	t.Parallel()
-	skipWithoutPrograms(t, "ninja")
+	harness.SkipWithoutPrograms(t, "ninja")
 	manifest := "rule remote\n  command = ../tool $out $in\nrule local\n  command = sh ../tool $out $in; test -n \"$$(pwd)\"\n" +
 		"rule wait\n  command = until test -e ../release; do sleep 0.05; done; touch $out\nbuild barrier: wait\n"
 	for chain := range 8 {
@@ -87,5 +87,5 @@ func TestStoppedBuildDoesNotResumeWhenItsClientLosesThePool(t *testing.T) {
 	require.NoError(t, os.WriteFile(p.getPath("release"), nil, 0o644))
 	p.cluster.KillMember(running.coordinator)
 	require.Error(t, running.Wait())
-	require.Equal(t, "first\n", readFile(t, p.getPath("starts")))
+	require.Equal(t, "first\n", harness.ReadFile(t, p.getPath("starts")))
 }

@@ -64,11 +64,3 @@ func (p *ninjaProject) requireOutputsOfNinja(message string) {
 	p.runScript("ninja -j4 -C out")
 	require.Equal(p.t, p.runScript("sha256sum out/*"), actual, message)
 }
-
-func skipWithoutPrograms(t *testing.T, names ...string) {
-	for _, name := range names {
-		if _, err := exec.LookPath(name); err != nil {
-			t.Skip(err)
-		}
-	}
-}

@@ -46,7 +46,7 @@ func TestRebuildsFollowUndeclaredReads(t *testing.T) {
 				for _, edit := range scenario.edits {
 					runScript(preparation + " && cd src && " + edit)
 					cluster.WithTest(t).RunAllstop("ninja", "-C", buildDirectory, "--remote", "tool").RequireSuccess(t)
-					require.Equal(t, runScript("cd src; "+scenario.script), readFile(t, filepath.Join(buildDirectory, "o")), "after %s; %s", preparation, edit)
+					require.Equal(t, runScript("cd src; "+scenario.script), harness.ReadFile(t, filepath.Join(buildDirectory, "o")), "after %s; %s", preparation, edit)
 				}
 			}
 		})

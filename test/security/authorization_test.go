@@ -76,7 +76,7 @@ func TestAuthorization(t *testing.T) {
 			require.Contains(t, p.runAs(configPath, "logs", build).RequireSuccess(t), digest)
 			result, path := p.downloadArtifact(configPath, digest)
 			result.RequireSuccess(t)
-			require.Equal(t, "confidential", readFile(t, path))
+			require.Equal(t, "confidential", harness.ReadFile(t, path))
 			expected := "(?s)owner +submit.*" + strings.ReplaceAll("U +attach.*U +pause.*U +restart.*U +resume.*U +kill", "U", name)
 			require.Regexp(t, expected, p.runAs(owner, "audit", build).RequireSuccess(t))
 		})

@@ -36,7 +36,7 @@ func TestCommandsOfRootAgent(t *testing.T) {
 			stderr := evaluateOnNode[string](p, "default", fmt.Sprintf(`    return run_command(["sh", "-c", %q], check = False).stderr`, script))
 			require.Regexp(t, "No such (file|process)|Directory nonexistent|Permission denied", stderr, script)
 		}
-		require.Equal(t, "stored", readFile(t, object))
+		require.Equal(t, "stored", harness.ReadFile(t, object))
 	})
 
 	p.runSubtest("own their nested inputs and outputs, which are copies", func(t *testing.T, p *pool) {
@@ -112,5 +112,5 @@ func TestPathsCannotEscape(t *testing.T) {
 	for _, key := range []string{relativePath, secretPath, "directory-link/secret.star"} {
 		requireRefused(fmt.Sprintf("def main(): return {%q: write_artifact('')}", key), exitUsage, "stays inside its directory|escapes", "--output-directory", workspace)
 	}
-	require.Contains(t, readFile(t, secretPath), "confidential")
+	require.Contains(t, harness.ReadFile(t, secretPath), "confidential")
 }

@@ -24,7 +24,7 @@ func writeConfig(t *testing.T, address, bundle string) string {
 }
 
 func readBundle(t *testing.T, configPath string) string {
-	return harness.DecodeJSON[struct{ Credentials string }](t, readFile(t, configPath)).Credentials
+	return harness.DecodeJSON[struct{ Credentials string }](t, harness.ReadFile(t, configPath)).Credentials
 }
 
 func getSerial(t *testing.T, path string) string {
@@ -89,7 +89,7 @@ func TestIdentity(t *testing.T) {
 
 	p.runSubtest("credentials serve one role", func(t *testing.T, p *pool) {
 		for _, member := range []string{"node-0", "controller-0"} {
-			config := writeConfig(t, p.controllerAddress, readFile(t, p.getMemberCredentialsPath(member)))
+			config := writeConfig(t, p.controllerAddress, harness.ReadFile(t, p.getMemberCredentialsPath(member)))
 			requireRefusal(t, p.runAs(config, "kill", build), exitPermission, member+`" may not call`)
 		}
 		userBundle := filepath.Join(writeFiles(t, map[string]string{"alice.pem": readBundle(t, alice)}), "alice.pem")

@@ -127,7 +127,7 @@ func TestControllersDoNotHoldLargeResults(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
-		require.False(t, strings.Contains(readFile(t, path), strings.Repeat("x", 10000)), "%s holds an outcome", path)
+		require.False(t, strings.Contains(harness.ReadFile(t, path), strings.Repeat("x", 10000)), "%s holds an outcome", path)
 	}
 
 	p.StartMembers()
@@ -135,7 +135,7 @@ func TestControllersDoNotHoldLargeResults(t *testing.T) {
 	outputDirectory := t.TempDir()
 	result := p.RunAllstop("wait", succeeded, "--json", "--output-directory", outputDirectory)
 	require.True(t, getResult[struct{ Text string }](t, result).Text == strings.Repeat("x", resultSize))
-	require.Equal(t, "content", readFile(t, filepath.Join(outputDirectory, "file")))
+	require.Equal(t, "content", harness.ReadFile(t, filepath.Join(outputDirectory, "file")))
 	require.Len(t, getResult[struct{ Text string }](t, p.RunAllstop("kill", succeeded, "--json")).Text, resultSize)
 	requireRefusal(t, p.RunAllstop("wait", failed), exitBuildFailed, "xend")
 }

@@ -42,7 +42,7 @@ func listListeningAddresses(t *testing.T, pid int) (addresses []string) {
 		targets[target] = true
 	}
 	ipv6Table, _ := os.ReadFile("/proc/net/tcp6")
-	for row := range strings.Lines(readFile(t, "/proc/net/tcp") + string(ipv6Table)) {
+	for row := range strings.Lines(harness.ReadFile(t, "/proc/net/tcp") + string(ipv6Table)) {
 		if columns := strings.Fields(row); columns[stateColumn] == listenState && targets["socket:["+columns[inodeColumn]+"]"] {
 			host, portText, _ := strings.Cut(columns[addressColumn], ":")
 			require.Equal(t, "0100007F", host, "a listener is not on 127.0.0.1")
@@ -156,8 +156,8 @@ func TestServersRefuseEveryMethodAndLaneToOtherRoles(t *testing.T) {
 		transport.LaneControl: nodeSessionRule, transport.LaneBulk: nodeSessionRule, transport.LaneRaft: controllerRule, transport.LanePeer: nodeRule,
 	}
 	for role, bundle := range map[identity.Role]string{
-		controller:    readFile(t, p.issueCredentials("controller", "other")),
-		node:          readFile(t, p.issueCredentials("node", "other")),
+		controller:    harness.ReadFile(t, p.issueCredentials("controller", "other")),
+		node:          harness.ReadFile(t, p.issueCredentials("node", "other")),
 		user:          readBundle(t, p.issueCredentials("user", "other")),
 		administrator: readBundle(t, p.ConfigPath),
 	} {

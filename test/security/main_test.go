@@ -143,13 +143,6 @@ func requireRefusal(t *testing.T, result harness.Result, exitCode int, pattern s
 	require.Regexp(t, pattern, tail)
 }
 
-func readFile(t *testing.T, path string) string {
-	t.Helper()
-	content, err := os.ReadFile(path)
-	require.NoError(t, err)
-	return string(content)
-}
-
 // writeFiles creates a directory with the content of files under their relative paths.
 func writeFiles(t *testing.T, files map[string]string) (directory string) {
 	t.Helper()

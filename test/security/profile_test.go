@@ -17,7 +17,7 @@ import (
 
 // readProfile returns the decompressed profile at path, whose string table has the names of sample types and functions.
 func readProfile(t *testing.T, path string) string {
-	reader, err := gzip.NewReader(strings.NewReader(readFile(t, path)))
+	reader, err := gzip.NewReader(strings.NewReader(harness.ReadFile(t, path)))
 	require.NoError(t, err)
 	content, err := io.ReadAll(reader)
 	require.NoError(t, err)
@@ -53,7 +53,7 @@ func TestAdministratorsProfileMembers(t *testing.T) {
 	for kind, expected := range map[string]string{"cpu": "go.starlark.net/starlark", "heap": "inuse_space", "goroutine": "node.RunDaemon", "mutex": "contentions"} {
 		require.Contains(t, readProfile(t, getPath(kind)), expected, kind)
 	}
-	require.Regexp(t, `^go 1\.\d+ trace`, readFile(t, getPath("trace"))[:16])
+	require.Regexp(t, `^go 1\.\d+ trace`, harness.ReadFile(t, getPath("trace"))[:16])
 	p.RunAllstop("kill", build).RequireSuccess(t)
 
 	runProfile("controller-0", "goroutine", "controller").RequireSuccess(t)

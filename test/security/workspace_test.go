@@ -58,7 +58,7 @@ func TestWorkspace(t *testing.T) {
 			".gitignore": "*.o\r\nout/\r\n", "src/.allstopignore": "\ufeffnotes.txt\n!kept.o\n",
 			"src/main.c": "", "src/main.o": "", "src/kept.o": "", "src/notes.txt": "", "out/app": "",
 			".git/config": "", "vendor/.git": "", ".env": "", ".ssh/id_ed25519": "", ".netrc": "",
-			"settings.json": readFile(t, p.ConfigPath), "node.txt": readFile(t, p.getMemberCredentialsPath("node-0")),
+			"settings.json": harness.ReadFile(t, p.ConfigPath), "node.txt": harness.ReadFile(t, p.getMemberCredentialsPath("node-0")),
 		})
 		require.NoError(t, os.Symlink(".git/config", filepath.Join(workspace, "link")))
 		require.Equal(t, []string{".gitignore", "build.star", "src/.allstopignore", "src/kept.o", "src/main.c"},
@@ -93,10 +93,10 @@ func TestWorkspace(t *testing.T) {
 
 	p.runSubtest("accepts Windows line ends, byte order marks, spaces and accents", func(t *testing.T, p *pool) {
 		saveOnWindows := func(text string) string { return "\ufeff" + strings.ReplaceAll(text, "\n", "\r\n") }
-		utf16Config, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(readFile(t, p.ConfigPath))
+		utf16Config, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(harness.ReadFile(t, p.ConfigPath))
 		require.NoError(t, err)
 		directory := filepath.Join(writeFiles(t, map[string]string{
-			"mon projet é/utf-8.json":            saveOnWindows(readFile(t, p.ConfigPath)),
+			"mon projet é/utf-8.json":            saveOnWindows(harness.ReadFile(t, p.ConfigPath)),
 			"mon projet é/utf-16.json":           utf16Config,
 			"mon projet é/données/thé vert.txt":  "thé",
 			"mon projet é/bibliothèque/a b.star": saveOnWindows("script = '''cat \"$0\" > \"$1\"\necho >> \"$1\"\n'''\n"),
@@ -111,7 +111,7 @@ def main():
 			config, outputDirectory := filepath.Join(directory, name), filepath.Join(t.TempDir(), "sortie à part")
 			harness.RunAllstop(t, "credentials", "show", config).RequireSuccess(t)
 			p.runAs(config, "run", filepath.Join(directory, "première étape.star"), "--output-directory", outputDirectory).RequireSuccess(t)
-			require.Equal(t, "thé\n", readFile(t, filepath.Join(outputDirectory, "résultat final", "café.txt")))
+			require.Equal(t, "thé\n", harness.ReadFile(t, filepath.Join(outputDirectory, "résultat final", "café.txt")))
 		}
 	})
 }

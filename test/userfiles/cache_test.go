@@ -16,6 +16,7 @@ import (
 	"allstop/internal/base/pb"
 	"allstop/internal/client/userfiles"
 	"allstop/internal/exec/userfilecache"
+	"allstop/test/harness"
 )
 
 var sharedFiles = files{
@@ -46,7 +47,7 @@ func TestAnotherDirectoryHitsOnlyForEqualOutputsOfClang(t *testing.T) {
 }
 
 func testOtherDirectories(t *testing.T, compiler string) {
-	requirePrograms(t, compiler)
+	harness.SkipWithoutPrograms(t, compiler)
 	cluster := startCluster(t)
 	first, second, third := newProject(t, cluster, "ci", sharedFiles), newProject(t, cluster, "a-longer-name", sharedFiles), newProject(t, cluster, "carol", sharedFiles)
 	second.env, second.buildName = []string{"PATH=" + second.getPath("bin") + ":/usr/local/bin:/usr/bin"}, "out"
@@ -72,7 +73,7 @@ func testOtherDirectories(t *testing.T, compiler string) {
 
 func TestLinkMovesOnlyWithRelativePathsAndWithoutDebugInformation(t *testing.T) {
 	t.Parallel()
-	requirePrograms(t, "gcc", "ld", "strip", "ar")
+	harness.SkipWithoutPrograms(t, "gcc", "ld", "strip", "ar")
 	cluster := startCluster(t)
 	first, second := newProject(t, cluster, "ci", sharedFiles), newProject(t, cluster, "a-longer-name", sharedFiles)
 	isRelocatable := func(config *userfiles.JobConfig) {
@@ -89,7 +90,7 @@ func TestLinkMovesOnlyWithRelativePathsAndWithoutDebugInformation(t *testing.T) 
 
 func TestEqualHeadersWithPragmaOnceKeepACompilationOnTheClient(t *testing.T) {
 	t.Parallel()
-	requirePrograms(t, "gcc")
+	harness.SkipWithoutPrograms(t, "gcc")
 	const header = "#pragma once\n+ 1\n"
 	p := newProject(t, startCluster(t), "alice", files{"src/a.h": header, "src/b.h": header, "src/main.c": "int n = 0\n#include \"a.h\"\n#include \"b.h\"\n;"})
 	require.Contains(t, p.runScript("gcc -c SRC/main.c").FallbackReason, "#pragma once")
@@ -97,7 +98,7 @@ func TestEqualHeadersWithPragmaOnceKeepACompilationOnTheClient(t *testing.T) {
 
 func TestReasonOfAMissNamesItsCause(t *testing.T) {
 	t.Parallel()
-	requirePrograms(t, "gcc")
+	harness.SkipWithoutPrograms(t, "gcc")
 	cluster := startCluster(t)
 	const script = "gcc -ISRC/first -ISRC/include -c SRC/plain.c"
 	ownFiles := maps.Clone(sharedFiles)
@@ -126,7 +127,7 @@ func TestReasonOfAMissNamesItsCause(t *testing.T) {
 
 func TestProgramNamedLikeADirectoryOfHeadersIsNoInput(t *testing.T) {
 	t.Parallel()
-	requirePrograms(t, "gcc")
+	harness.SkipWithoutPrograms(t, "gcc")
 	p := newProject(t, startCluster(t), "alice", files{"src/main.c": "#include <tool/n.h>\n", "src/tool/n.h": "int n;\n"})
 	p.system = "windows"
 	const script = "gcc -I. -I../src -c ../src/main.c"
@@ -143,7 +144,7 @@ func TestProgramNamedLikeADirectoryOfHeadersIsNoInput(t *testing.T) {
 
 func TestClockAndFileTimesAreNeverStale(t *testing.T) {
 	t.Parallel()
-	requirePrograms(t, "gcc")
+	harness.SkipWithoutPrograms(t, "gcc")
 	p := newProject(t, startCluster(t), "alice", files{
 		"src/date.c": "char *text = __DATE__;\n", "src/stamp.c": "char *text = __TIMESTAMP__;\n", "src/input": "",
 		"src/pasted.c": "#define JOIN(a, b) a##b\nchar *text = JOIN(__TI, ME__);\n",
@@ -208,7 +209,7 @@ func TestEntryDependsOnlyOnTheUsedLibrariesOfTheLinkerCache(t *testing.T) {
 
 func TestUserWithoutAnInputNeitherReadsNorPoisons(t *testing.T) {
 	t.Parallel()
-	requirePrograms(t, "gcc")
+	harness.SkipWithoutPrograms(t, "gcc")
 	cluster := startCluster(t)
 	const script = "gcc -c SRC/main.c"
 	secretHeader := "char *key = \"" + strings.Repeat("k", 300_000) + "\";\n"

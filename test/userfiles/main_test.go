@@ -282,14 +282,6 @@ func (p *project) requireLocalResult(script string, adjustments ...func(*userfil
 	return o
 }
 
-func requirePrograms(t *testing.T, names ...string) {
-	for _, name := range names {
-		if _, err := exec.LookPath(name); err != nil {
-			t.Skip(err)
-		}
-	}
-}
-
 func runOnHost(t *testing.T, directory, script string) {
 	local := exec.Command("sh", "-ec", script)
 	local.Dir = directory

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"allstop/test/harness"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -20,7 +22,7 @@ func TestMapOfTheParentDirectoryHitsOnlyForEqualOutputs(t *testing.T) {
 	for _, compiler := range []string{"gcc", "clang"} {
 		t.Run(compiler, func(t *testing.T) {
 			t.Parallel()
-			requirePrograms(t, compiler)
+			harness.SkipWithoutPrograms(t, compiler)
 			cluster := startCluster(t)
 			first, second, renamed := newProject(t, cluster, "ci", sharedFiles), newProject(t, cluster, "a-longer-name", sharedFiles), newProject(t, cluster, "carol", sharedFiles)
 			renamed.buildName = "out"
@@ -53,7 +55,7 @@ func TestMapOfTheParentDirectoryHitsOnlyForEqualOutputs(t *testing.T) {
 
 func TestMapThatMatchesMoreForOneUserMisses(t *testing.T) {
 	t.Parallel()
-	requirePrograms(t, "gcc")
+	harness.SkipWithoutPrograms(t, "gcc")
 	cluster := startCluster(t)
 	first, second := newProject(t, cluster, "ci", sharedFiles), newProject(t, cluster, "bob", sharedFiles)
 

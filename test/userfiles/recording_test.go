@@ -21,7 +21,7 @@ import (
 
 func TestUnusualProgramsRunAsOnTheClient(t *testing.T) {
 	t.Parallel()
-	requirePrograms(t, "cc", "perl")
+	harness.SkipWithoutPrograms(t, "cc", "perl")
 	p := newProject(t, startCluster(t), "alice", files{"src/data": "content\n", "src/deep.pl": `
 		$name = "d" x 200;
 		mkdir $name and chdir $name or die $! for 1..30;

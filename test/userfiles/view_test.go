@@ -68,7 +68,7 @@ func testFilesOfTheUser(t *testing.T, cluster *harness.Cluster) {
 
 func TestCompilerThatNoNodeHasRunsOnThePool(t *testing.T) {
 	t.Parallel()
-	requirePrograms(t, "gcc")
+	harness.SkipWithoutPrograms(t, "gcc")
 	p := newProject(t, startCluster(t), "alice", files{"src/main.c": "#include <stdio.h>\n#include <own.h>\nint main(void) { return puts(TEXT); }"})
 	// The installation finds its parts relative to its driver.
 	runOnHost(t, p.directory, `cc1=$(gcc -print-prog-name=cc1); library=$(dirname "$(gcc -print-libgcc-file-name)")
@@ -189,7 +189,7 @@ const crashSource = "#include <unistd.h>\nint main(int count, char **words) {\n 
 
 func TestDebuggersOpenACommandOnUserFiles(t *testing.T) {
 	t.Parallel()
-	requirePrograms(t, "cc", "gdb")
+	harness.SkipWithoutPrograms(t, "cc", "gdb")
 	runForAccounts(t, testDebuggers)
 }
 

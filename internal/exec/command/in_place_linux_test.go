@@ -176,7 +176,7 @@ func TestInPlaceFreezesDoNotDisturbTracers(t *testing.T) {
 		"cc":     {"-fsanitize=address", "./subject", "detected memory leaks", 20},
 	} {
 		t.Run(program, func(t *testing.T) {
-			requirePrograms(t, "cc", program)
+			harness.SkipWithoutPrograms(t, "cc", program)
 			runInPlaceForFreezers(t, func(t *testing.T, group *Group) {
 				script := fmt.Sprintf("%s%s && for i in $(seq %d); do %s; done; :", build, test.flags, test.runCount, test.script)
 				command := startInPlaceScript(t, group, script)
@@ -222,7 +222,7 @@ func TestInPlaceCommandsDieWithClient(t *testing.T) {
 }
 
 func TestInPlaceFreezeResistsContinueSignal(t *testing.T) {
-	requirePrograms(t, "cc")
+	harness.SkipWithoutPrograms(t, "cc")
 	const script = `echo 'int write(); int main() { for (;;) write(1, "x", 1), usleep(100); }' | cc -w -std=gnu89 $FLAGS -x c - -o subject && exec ./subject`
 	runInPlaceForFreezers(t, func(t *testing.T, group *Group) {
 		for _, flags := range []string{"", "-fsanitize=address"} {

@@ -14,10 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/exec/command/kernel"
+	"allstop/test/harness"
 )
 
 func TestInPlaceConsoleCommandOwnsTerminal(t *testing.T) {
-	requirePrograms(t, "bash")
+	harness.SkipWithoutPrograms(t, "bash")
 	const script = `trap 'echo "handled $line"; exit 7' INT; test -t 0 -a -t 1 -a -t 2; echo "pid $$"; read line; echo "read $line"; read rest; read rest`
 	runInPlaceForFreezers(t, func(t *testing.T, group *Group) {
 		// A shell with job control reports the stop of the client, and continues it after a line of input.
@@ -96,7 +97,7 @@ func TestInPlaceCommandsOfOrdinaryUser(t *testing.T) {
 }
 
 func TestInPlaceCommandIsInspected(t *testing.T) {
-	requirePrograms(t, "cc", "gdb")
+	harness.SkipWithoutPrograms(t, "cc", "gdb")
 	source, err := filepath.Abs(subjectPath)
 	require.NoError(t, err)
 	runInPlaceForFreezers(t, func(t *testing.T, group *Group) {

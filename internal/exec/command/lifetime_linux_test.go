@@ -16,6 +16,7 @@ import (
 
 	"allstop/internal/exec/command/kernel"
 	"allstop/internal/exec/command/tracing"
+	"allstop/test/harness"
 )
 
 func startTree(t *testing.T, group *Group) (*Command, []int) {
@@ -127,7 +128,7 @@ func startAgent(t *testing.T, runner *Runner, state, prelude string) (*exec.Cmd,
 
 // The death of a tracer continues its threads. A supervisor that is slow to kill them is stopped here.
 func TestFrozenCommandDoesNotContinueWhenAgentDies(t *testing.T) {
-	requirePrograms(t, "cc")
+	harness.SkipWithoutPrograms(t, "cc")
 	const prelude = `echo 'int vfork(), creat(), pause(); int main() { if (!vfork()) creat("forked", 0600), pause(); }' | cc -w -std=gnu89 -x c - -o waiter
 		./waiter & until [ -e forked ]; do sleep 0.01; done`
 	agent, pids := startAgent(t, newTestRunner(t, Config{Freezer: FreezerSignal, Slots: 1}), "frozen", prelude)

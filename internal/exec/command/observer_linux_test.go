@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"allstop/internal/exec/intercept"
+	"allstop/test/harness"
 )
 
 // pathRecorder implements intercept.Handler.
@@ -146,7 +147,7 @@ func TestObservedFreezeMeetsExecOfThreadedProcess(t *testing.T) {
 }
 
 func TestTracerInCommandLeavesOtherProcessesProtected(t *testing.T) {
-	requirePrograms(t, "strace")
+	harness.SkipWithoutPrograms(t, "strace")
 	script := "strace -f -o /dev/null sh -c '(cat subject.c)' >/dev/null; " + compileObserved(t, "-O") + " timer"
 	command, recorder := startObserved(t, newTestRunner(t, Config{Slots: 1}).NewGroup("build"), script, nil)
 	waitForSuccess(t, command)

@@ -12,14 +12,6 @@ import (
 	"allstop/test/harness"
 )
 
-func requirePrograms(t *testing.T, names ...string) {
-	for _, name := range names {
-		if _, err := exec.LookPath(name); err != nil {
-			t.Skip(err)
-		}
-	}
-}
-
 // With a pipe, every command is traced, and must behave as without.
 func TestCorePatternWithPipe(t *testing.T) {
 	harness.SkipUnlessLong(t) // It repeats most tests of the package.
@@ -43,7 +35,7 @@ func TestCommandUsesItsOwnTracer(t *testing.T) {
 		"cc": {`echo 'int main() { return 0; }' | cc -fsanitize=address -x c - && ./a.out && echo checked`, "checked"},
 	} {
 		t.Run(program, func(t *testing.T) {
-			requirePrograms(t, program)
+			harness.SkipWithoutPrograms(t, program)
 			require.Contains(t, waitForSuccess(t, startScript(t, group, test.script)), test.expected)
 		})
 	}
