@@ -6,9 +6,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"fmt"
-	"io/fs"
-	"os"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -16,7 +13,8 @@ import (
 
 // memoryReader reads the arguments of calls from their processes.
 type memoryReader struct {
-	buffer [unix.PathMax]byte
+	buffer    [unix.PathMax]byte
+	longPaths longPathCache
 }
 
 // readMemory returns fewer than size bytes if the rest is not mapped. The result is valid until the next read.
@@ -62,49 +60,9 @@ func (r *memoryReader) readDirectoryPath(tid int, descriptor int32) (string, err
 	}
 	size, err := unix.Readlink(link, r.buffer[:])
 	if errors.Is(err, unix.ENAMETOOLONG) {
-		return findLongPath(link)
+		return r.longPaths.findPath(tid, link)
 	}
 	return string(r.buffer[:max(size, 0)]), err
-}
-
-// findLongPath returns the path of the directory to which link leads, although it exceeds PATH_MAX. As getcwd(3) does,
-// it searches the name of each directory in its parent, until the kernel can report the rest.
-func findLongPath(link string) (string, error) {
-	directory, err := os.OpenFile(link, unix.O_PATH|unix.O_DIRECTORY, 0)
-	if errors.Is(err, unix.ENOTDIR) {
-		return "", unix.ENOENT // An open file has been reported already.
-	}
-	for suffix := ""; err == nil; {
-		var prefix, name string
-		link := fmt.Sprint("/proc/self/fd/", directory.Fd())
-		if prefix, err = os.Readlink(link); !errors.Is(err, unix.ENAMETOOLONG) {
-			return prefix + suffix, errors.Join(err, directory.Close())
-		}
-		var parent *os.File
-		if name, err = findNameInParent(link); err == nil {
-			parent, err = os.OpenFile(link+"/..", unix.O_PATH, 0)
-		}
-		directory.Close()
-		directory, suffix = parent, "/"+name+suffix
-	}
-	return "", err
-}
-
-func findNameInParent(directory string) (string, error) {
-	expected, statErr := os.Stat(directory)
-	entries, err := os.ReadDir(directory + "/..")
-	if err := errors.Join(statErr, err); err != nil {
-		return "", err
-	}
-	for _, entry := range entries {
-		if entry.Type() != fs.ModeDir {
-			continue
-		}
-		if info, err := entry.Info(); err == nil && os.SameFile(info, expected) {
-			return entry.Name(), nil
-		}
-	}
-	return "", unix.ENOENT
 }
 
 // readFileType returns the type of the file that thread tid has at the absolute path, whose lookup must have been reported.

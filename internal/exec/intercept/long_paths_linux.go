@@ -1,0 +1,112 @@
+//go:build amd64 || arm64
+
+package intercept
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"allstop/internal/base/filestamp"
+)
+
+// maxLongPathCount bounds a longPathCache to some MiB.
+const maxLongPathCount = 1024
+
+// longPathCache has the paths beyond PATH_MAX that directories have had, by their inode numbers. The zero value is empty.
+type longPathCache map[uint64]string
+
+// findPath returns the path of the directory to which link leads, as thread tid sees it, although that exceeds PATH_MAX. As
+// getcwd(3) does, it searches the name of each directory in its parent, until the cache or the kernel can report the rest.
+func (c *longPathCache) findPath(tid int, link string) (path string, err error) {
+	directory, err := os.OpenFile(link, unix.O_PATH|unix.O_DIRECTORY, 0)
+	if errors.Is(err, unix.ENOTDIR) {
+		return "", unix.ENOENT // An open file has been reported already.
+	}
+	info, statErr := directory.Stat()
+	err = cmp.Or(err, statErr)
+	for suffix := ""; err == nil; {
+		var prefix, name string
+		if prefix, err = c.readPath(tid, directory); !errors.Is(err, unix.ENAMETOOLONG) {
+			if path = prefix + suffix; err == nil {
+				c.addPath(info, path)
+			}
+			break
+		}
+		var parent *os.File
+		if name, err = findNameInParent(getDescriptorLink(directory)); err == nil {
+			parent, err = os.OpenFile(getDescriptorLink(directory)+"/..", unix.O_PATH, 0)
+		}
+		directory.Close()
+		directory, suffix = parent, "/"+name+suffix
+	}
+	directory.Close()
+	return path, err
+}
+
+func getDescriptorLink(file *os.File) string { return fmt.Sprint("/proc/self/fd/", file.Fd()) }
+
+// readPath fails with ENAMETOOLONG if neither the cache nor the kernel has the path of directory.
+func (c *longPathCache) readPath(tid int, directory *os.File) (string, error) {
+	info, err := directory.Stat()
+	if err != nil {
+		return "", err
+	}
+	// A rename may have changed the path.
+	if path := (*c)[filestamp.NewStamp(info).Inode]; path != "" && leadsToDirectory(tid, path, info) {
+		return path, nil
+	}
+	return os.Readlink(getDescriptorLink(directory))
+}
+
+func (c *longPathCache) addPath(directory fs.FileInfo, path string) {
+	if len(*c) == 0 || len(*c) == maxLongPathCount {
+		*c = longPathCache{}
+	}
+	(*c)[filestamp.NewStamp(directory).Inode] = path
+}
+
+// leadsToDirectory reports whether thread tid reaches expected at path, without following a link.
+func leadsToDirectory(tid int, path string, expected fs.FileInfo) bool {
+	const flags = unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC
+	directory, err := unix.Open(fmt.Sprint("/proc/", tid, "/root"), flags, 0)
+	for path != "" && err == nil {
+		end := len(path)
+		if end >= unix.PathMax {
+			end = strings.LastIndexByte(path[:unix.PathMax], '/')
+		}
+		parent := directory
+		directory, err = unix.Openat2(parent, path[1:end], &unix.OpenHow{Flags: flags, Resolve: unix.RESOLVE_NO_SYMLINKS})
+		unix.Close(parent)
+		path = path[end:]
+	}
+	if err != nil {
+		return false
+	}
+	file := os.NewFile(uintptr(directory), "")
+	defer file.Close()
+	info, err := file.Stat()
+	return err == nil && os.SameFile(info, expected)
+}
+
+func findNameInParent(directory string) (string, error) {
+	expected, statErr := os.Stat(directory)
+	entries, err := os.ReadDir(directory + "/..")
+	if err := errors.Join(statErr, err); err != nil {
+		return "", err
+	}
+	for _, entry := range entries {
+		if entry.Type() != fs.ModeDir {
+			continue
+		}
+		if info, err := entry.Info(); err == nil && os.SameFile(info, expected) {
+			return entry.Name(), nil
+		}
+	}
+	return "", unix.ENOENT
+}
