@@ -3,6 +3,7 @@
 package upgrade_test
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"hash/crc32"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -41,9 +43,9 @@ func runInProject(t *testing.T, directory, script string) string {
 	return harness.RunCommand(t, command).RequireSuccess(t)
 }
 
-// ignoreHostFiles edits a state of format version 1, so that it does not depend on the compiler, libraries and PATH of the machine
-// that wrote it. A path with a final slash stands for a listing, which the migration ignores.
-func ignoreHostFiles(t *testing.T, statePath string) {
+// relocateHostFiles makes a state of format version 1 independent of the compiler, libraries and PATH of the machine that wrote it.
+// Each path of that machine moves to /mnt/host, where it has the recorded kind. A regular file has a placeholder as its content.
+func relocateHostFiles(t *testing.T, directory, statePath string) {
 	t.Helper()
 	info, err := os.Stat(statePath)
 	require.NoError(t, err)
@@ -53,13 +55,33 @@ func ignoreHostFiles(t *testing.T, statePath string) {
 	require.NoError(t, proto.Unmarshal(content[:len(content)-crc32.Size], &state))
 	for _, file := range state.Files {
 		if !strings.HasPrefix(file.Path, "/mnt/") {
-			file.Path += "/"
+			createHostFile(t, filepath.Join(directory, "host", file.Path), file)
+			file.Path = "/mnt/host" + file.Path
 		}
 	}
 	content, err = proto.Marshal(&state)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(statePath, binary.LittleEndian.AppendUint32(content, crc32.ChecksumIEEE(content)), 0o644))
 	require.NoError(t, os.Chtimes(statePath, info.ModTime(), info.ModTime()))
+}
+
+func createHostFile(t *testing.T, path string, file *pb.NinjaFileV1) {
+	t.Helper()
+	if file.Kind == pb.NinjaFileKind_NINJA_FILE_KIND_UNSPECIFIED {
+		return
+	}
+	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
+	switch file.Kind {
+	case pb.NinjaFileKind_NINJA_FILE_KIND_DIRECTORY:
+		require.NoError(t, os.MkdirAll(path, 0o755))
+	case pb.NinjaFileKind_NINJA_FILE_KIND_LINK:
+		require.NoError(t, os.Symlink(string(file.Content), path))
+	default:
+		placeholder, installationTime := []byte("placeholder"), time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
+		require.NoError(t, os.WriteFile(path, placeholder, 0o755))
+		require.NoError(t, os.Chtimes(path, installationTime, installationTime))
+		file.Content = new(sha256.Sum256(placeholder))[:]
+	}
 }
 
 func TestWriteBuildDirectoryFixture(t *testing.T) {
@@ -90,7 +112,13 @@ tar --format=posix -czf "$archive" -C /mnt project`)
 func TestReleasedBuildDirectoryKeepsWorking(t *testing.T) {
 	t.Parallel()
 	const oldResult, newResult = "const char *text = \"old\" A;\n", "const char *text = \"new\" A;\n"
+	// The edit of the compiler keeps its size and modification time.
+	const editCompiler = "cd /mnt/host/usr/bin; cp -p x86_64-linux-gnu-gcc-12 /mnt/time; printf PLACEHOLDER > x86_64-linux-gnu-gcc-12; touch -r /mnt/time x86_64-linux-gnu-gcc-12"
 	for name, scenario := range map[string]struct{ directory, edit, expected string }{
+		"editedCompiler": {"out", editCompiler, oldResult},
+		"otherCompiler":  {"out", "ln -sfn /usr/bin/clang /mnt/host/etc/alternatives/cc", oldResult},
+		"addedCompiler":  {"out", "touch /mnt/host/usr/local/bin/cc", oldResult},
+		"removedLibrary": {"out", "rm /mnt/host/usr/lib/x86_64-linux-gnu/libisl.so.23.2.0", oldResult},
 		"unchanged":      {"out", "true", oldResult},
 		"editedHeader":   {"out", "sed -i s/old/new/ text.h", newResult},
 		"removedOutput":  {"out", "rm out/main.i", oldResult},
@@ -107,11 +135,15 @@ func TestReleasedBuildDirectoryKeepsWorking(t *testing.T) {
 				if usesPool {
 					build += " --config '" + harness.BorrowCluster(t).ConfigPath + "'"
 				}
-				runInProject(t, directory, `tar --no-same-owner -xf "$archive"; cd project; `+scenario.edit)
-				ignoreHostFiles(t, filepath.Join(directory, "project", scenario.directory, ".allstop", "state"))
-				output := runInProject(t, directory, build)
-				if name == "unchanged" {
+				runInProject(t, directory, `tar --no-same-owner -xf "$archive"`)
+				relocateHostFiles(t, directory, filepath.Join(directory, "project", scenario.directory, ".allstop", "state"))
+				runInProject(t, directory, "cd project; "+scenario.edit)
+				if output := runInProject(t, directory, build); name == "unchanged" {
 					require.Contains(t, output, "no work to do")
+					runInProject(t, directory, editCompiler)
+					require.Contains(t, runInProject(t, directory, build), "cc -E", "the migrated state must still have the compiler")
+				} else if name != "ninjaRanBefore" {
+					require.Contains(t, output, "cc -E")
 				}
 				require.Equal(t, scenario.expected, runInProject(t, directory, "cat project/"+scenario.directory+"/copy"))
 				require.Contains(t, runInProject(t, directory, build), "no work to do")
