@@ -42,6 +42,10 @@ func (simulatedPlatform) saveProcesses(context.Context, *Command, *stableState) 
 	return nil, nil
 }
 
+func (simulatedPlatform) saveInPlaceCrashes(*Command) ([]inspector.SavedProcess, error) {
+	return nil, nil
+}
+
 func (p simulatedPlatform) createDirectory(func() []byte) (supervisor.Directory, func(), error) {
 	directory, err := supervisor.CreateDirectory(p.directory)
 	return directory, func() {}, err
