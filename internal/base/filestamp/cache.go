@@ -26,17 +26,21 @@ type Cache[Value any] struct {
 }
 
 type cacheEntry[Value any] struct {
-	// stamp has no Mode, whose change also changes ChangedNs.
 	stamp Stamp
 	value Value
+}
+
+// hasSameContent ignores Mode, whose change also changes ChangedNs, so that a caller need not store it.
+func (s Stamp) hasSameContent(other Stamp) bool {
+	other.Mode = s.Mode
+	return s == other
 }
 
 // FindValue returns the value that was added for path and stamp.
 func (c *Cache[Value]) FindValue(path string, stamp Stamp) (value Value, found bool) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	stamp.Mode = 0
-	if entry, exists := c.entries[path]; exists && entry.stamp == stamp {
+	if entry, exists := c.entries[path]; exists && entry.stamp.hasSameContent(stamp) {
 		return entry.value, true
 	}
 	return value, false
@@ -49,7 +53,6 @@ func (c *Cache[Value]) AddValue(path string, stamp Stamp, value Value) {
 	if c.entries == nil || c.MaxCount > 0 && len(c.entries) >= c.MaxCount {
 		c.entries = map[string]cacheEntry[Value]{}
 	}
-	stamp.Mode = 0
 	c.entries[path] = cacheEntry[Value]{stamp, value}
 }
 
@@ -92,7 +95,7 @@ func readValue[Value any](path string, stamp Stamp, compute func(*os.File) (Valu
 	}
 	defer file.Close()
 	value, err = compute(file)
-	if info, statErr := file.Stat(); statErr != nil || NewStamp(info) != stamp {
+	if info, statErr := file.Stat(); statErr != nil || !NewStamp(info).hasSameContent(stamp) {
 		err = ErrChanged
 	}
 	return value, err

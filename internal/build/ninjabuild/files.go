@@ -3,19 +3,16 @@ package ninjabuild
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
 	"runtime"
 	"strings"
-	"sync"
 	"syscall"
 	"unsafe"
 
-	"github.com/cespare/xxhash/v2"
-
+	"allstop/internal/base/filestamp"
 	"allstop/internal/language/ninja"
 )
 
@@ -32,7 +29,7 @@ const (
 // fileStatus is the result of stat. Times are in nanoseconds, and time is 0 only for a missing file.
 type fileStatus struct {
 	time, changeTime, size int64
-	inode                  uint64
+	device, inode          uint64
 	// errno is set if the path cannot be examined, in which case it counts as missing.
 	errno       uint16
 	permissions uint16
@@ -40,6 +37,15 @@ type fileStatus struct {
 }
 
 func (s fileStatus) exists() bool { return s.kind != kindMissing }
+
+// getStamp returns the stamp of a regular file. It matches no file if time has replaced a negative modification time.
+func (s fileStatus) getStamp() filestamp.Stamp {
+	stamp := filestamp.Stamp{Device: s.device, Inode: s.inode, Size: s.size, ModifiedNs: s.time, ChangedNs: s.changeTime}
+	if s.time == 1 {
+		stamp.ModifiedNs = 0
+	}
+	return stamp
+}
 
 // computeSignature returns a hash that any change of the file alters.
 func (s fileStatus) computeSignature() uint64 {
@@ -152,31 +158,6 @@ func (d *directory) readText(name string, sources *observations) (string, error)
 // convertToString does not copy content, which must never change again.
 func convertToString(content []byte) string {
 	return unsafe.String(unsafe.SliceData(content), len(content))
-}
-
-var readBuffers = sync.Pool{New: func() any { return new([64 << 10]byte) }}
-
-// hashContent returns 0 for a file that is unreadable, or so large that reading it would delay a build.
-func (d *directory) hashContent(name string, status fileStatus) uint64 {
-	const maxSize = 64 << 20
-	hasher := xxhash.New()
-	if status.kind != kindRegular || status.size > maxSize || status.size > 0 && d.copyContent(hasher, name) != nil {
-		return 0
-	}
-	return hasher.Sum64()
-}
-
-func (d *directory) copyContent(destination io.Writer, name string) error {
-	// The flag prevents blocking if a FIFO has replaced the file, and saves package os four calls of fcntl.
-	file, err := os.OpenFile(d.resolvePath(name), os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	buffer := readBuffers.Get().(*[64 << 10]byte)
-	defer readBuffers.Put(buffer)
-	_, err = io.CopyBuffer(destination, struct{ io.Reader }{file}, buffer[:])
-	return err
 }
 
 // walkFiles calls visit for root and all below it, except for the files of Allstop and Ninja. It skips what it cannot read.

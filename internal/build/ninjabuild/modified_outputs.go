@@ -176,7 +176,8 @@ func (s *scan) acceptChangesByJobs() error {
 }
 
 // isChangedByJob reports whether, when the output name of producer got its status, a job was running that names it or needs it.
-// If the job has it as a direct input without naming it, one repair tells: that runs the job again, which then repeats its change.
+// A job that has it as a direct input without naming it counts only if the producer has just run because of an alteration.
+// That run makes the job run again, and a job that is the cause then repeats its change.
 func (a *attribution) isChangedByJob(producer *ninja.Edge, name string, status fileStatus) bool {
 	// A removal changes the directory.
 	for directory := name; !status.exists() && directory != path.Dir(directory); {

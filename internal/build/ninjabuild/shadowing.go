@@ -18,7 +18,7 @@ import (
 const searchedSuffix = "/."
 
 // forEachLookup calls visit with the name under which each header may have been included, and with the directories
-// that the compiler has searched for it in vain. inputs has the source and then the headers.
+// that the compiler has searched without finding it. inputs has the source and then the headers.
 func forEachLookup(command string, inputs []string, visit func(directories []string, includeName string)) {
 	// The directory of the source precedes the include path for names in quotes.
 	directories := append([]string{path.Dir(inputs[0])}, listIncludeDirectories(command)...)
@@ -97,23 +97,23 @@ func (s *scan) hasSourcesSince(directory string, state *versionState, timeNs int
 
 func getSearchTime(run *pb.NinjaRun) int64 { return cmp.Or(run.InputTimeNs, run.LogTimeNs) }
 
-// findShadowingHeader returns a reason if one of searchedFiles is newer than run, and lies where the compiler has looked in vain.
+// findShadowingHeader returns a reason if one of searchedFiles is newer than run, and lies where the compiler has searched without a match.
 func (s *scan) findShadowingHeader(edge *ninja.Edge, run *pb.NinjaRun) (reason string) {
 	discovered := s.edges[edge.Index].discovered
-	var suspects []string
+	var candidates []string
 	for _, input := range discovered {
 		for _, file := range s.searchedFiles[input.Path[strings.LastIndexByte(input.Path, '/')+1:]] {
 			if file.changeTime >= getSearchTime(run) && file.path != input.Path && !slices.Contains(discovered, s.graph.FindNode(file.path)) {
-				suspects = append(suspects, file.path)
+				candidates = append(candidates, file.path)
 			}
 		}
 	}
-	if suspects == nil {
+	if candidates == nil {
 		return ""
 	}
 	forEachLookup(edge.GetVariable("command")+" "+edge.GetVariable("rspfile_content"), ninja.ListPaths(discovered), func(directories []string, includeName string) {
 		for _, directory := range directories {
-			if name := path.Join(directory, includeName); slices.Contains(suspects, name) {
+			if name := path.Join(directory, includeName); slices.Contains(candidates, name) {
 				reason = name + wasAdded
 			}
 		}

@@ -39,7 +39,7 @@ func convertStatus(status *unix.Stat_t) fileStatus {
 		kind = kindLink
 	}
 	// As in Ninja, a file of the time 0 gets the time 1, because 0 stands for a missing one.
-	return fileStatus{time: max(status.Mtim.Nano(), 1), changeTime: status.Ctim.Nano(), size: status.Size, inode: status.Ino, kind: kind, permissions: uint16(status.Mode & 0o777)}
+	return fileStatus{time: max(status.Mtim.Nano(), 1), changeTime: status.Ctim.Nano(), size: status.Size, device: status.Dev, inode: status.Ino, kind: kind, permissions: uint16(status.Mode & 0o777)}
 }
 
 // readBirthTime returns the Unix time in nanoseconds at which name was created, or 0 if that is unknown.

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"allstop/internal/base/filestamp"
 	"allstop/internal/language/ninja"
 )
 
@@ -14,9 +15,8 @@ const changedFingerprint = 1
 
 // versionCache shares the results of lstat among jobs that overlap in time, and those of hashContent among all. It is safe for concurrent use.
 type versionCache struct {
-	entries sync.Map
-	// contentHashes maps a fileStatus to a func() uint64.
-	contentHashes sync.Map
+	entries       sync.Map
+	contentHashes filestamp.Cache[uint64]
 }
 
 type cachedStatus struct {
@@ -111,14 +111,13 @@ func (s *scan) listGeneratedInputs(edge *ninja.Edge) map[string]bool {
 func (c *versionCache) computeVersion(files *directory, name string, status fileStatus) pathVersion {
 	version := pathVersion{path: name, fingerprint: files.computeFingerprint(name, status)}
 	if status.kind == kindRegular {
-		getHash, _ := c.contentHashes.LoadOrStore(status, sync.OnceValue(func() uint64 {
-			// The hash of a later content would hide that edit.
-			if hash := files.hashContent(name, status); files.statLink(name) == status {
-				return hash
+		version.changeTime = status.changeTime
+		if status.size <= maxHashedSize {
+			// After an error, such as a change since status, the version matches only a file with the same ctime.
+			if hash, err := c.contentHashes.ComputeValue(files.resolvePath(name), status.getStamp(), hashFile); err == nil {
+				version.contentHash = hash
 			}
-			return 0
-		}))
-		version.changeTime, version.contentHash = status.changeTime, getHash.(func() uint64)()
+		}
 	}
 	return version
 }
