@@ -22,7 +22,7 @@ import (
 type ninjaFlags struct {
 	poolFlags
 	options ninjabuild.Options
-	// The flags of the pool executor.
+	// The flags of remotecompile.Config.
 	remotePatterns, workspaces         []string
 	labels                             map[string]string
 	ignoresCache, downloadsTargetsOnly bool
@@ -84,12 +84,17 @@ or without work, and result is {"edges", "cached"}.`,
 	set.StringArrayVar(&flags.workspaces, "workspace", nil, "let the pool also read `DIR`; repeatable")
 	set.StringArrayVar(&flags.envAssignments, "env", nil, "set `KEY=VALUE` in the environment of all commands; repeatable")
 	set.BoolVar(&flags.detach, "detach", false, "print the JSON object of the started build, and carry on in the background")
-	set.BoolVar(&flags.isBackgroundCopy, backgroundCopyFlag, false, "")
+	app.registerClientFlags(command, &flags)
+	return command
+}
+
+// registerClientFlags adds the flags that ninja and test share. command must have the flag --directory.
+func (app *application) registerClientFlags(command *cobra.Command, flags *ninjaFlags) {
+	command.Flags().BoolVar(&flags.isBackgroundCopy, backgroundCopyFlag, false, "")
 	flags.registerPoolFlags(command)
 	app.addJSONFlag(command)
-	_ = set.MarkHidden(backgroundCopyFlag)
+	_ = command.Flags().MarkHidden(backgroundCopyFlag)
 	_ = command.MarkFlagDirname("directory")
-	return command
 }
 
 func (app *application) runNinjaCommand(command *cobra.Command, flags *ninjaFlags) error {

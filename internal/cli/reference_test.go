@@ -86,7 +86,7 @@ func findSharedFlags(commands []*cobra.Command) *pflag.FlagSet {
 		command.LocalFlags().VisitAll(func(current *pflag.Flag) {
 			isRepeated := slices.ContainsFunc(earlier, func(other *pflag.Flag) bool { return isSameFlag(current, other) })
 			// A flag that the usage line already names, such as --output, stays with its command.
-			if isRepeated && shared.Lookup(current.Name) == nil && !strings.Contains(command.Use, "--"+current.Name) {
+			if isRepeated && !current.Hidden && shared.Lookup(current.Name) == nil && !strings.Contains(command.Use, "--"+current.Name) {
 				shared.AddFlag(current)
 			}
 			earlier = append(earlier, current)

@@ -59,11 +59,7 @@ With --json, the lines for the tests go to stderr, and the output is that of run
 	set.StringArrayVar(&flags.envAssignments, "env", nil, "set `KEY=VALUE` in the environment of all tests, also on nodes; repeatable")
 	set.BoolVar(&flags.options.Explains, "explain", false, "say where each test runs, and why")
 	set.BoolVar(&flags.detach, "detach", false, "print the JSON object of the started build, and leave it running")
-	set.BoolVar(&flags.isBackgroundCopy, backgroundCopyFlag, false, "")
-	flags.registerPoolFlags(command)
-	app.addJSONFlag(command)
-	_ = set.MarkHidden(backgroundCopyFlag)
-	_ = command.MarkFlagDirname("directory")
+	app.registerClientFlags(command, &flags.ninjaFlags)
 	return command
 }
 
