@@ -9,8 +9,6 @@ import (
 	"math"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"allstop/internal/base/ids"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
@@ -123,7 +121,7 @@ func (p *placer) commitPlan(ctx context.Context, plan *plan) error {
 	if p.lastThreadID > p.threadIDLimit {
 		update.ThreadIdLimit = uint32(p.lastThreadID + threadIDBlockSize)
 	}
-	if proto.Size(update) == 0 {
+	if len(update.Shards) == 0 && update.ThreadIdLimit == 0 {
 		return nil
 	}
 	if err := p.c.updateBuild(ctx, update); err != nil {
