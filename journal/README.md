@@ -142,6 +142,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [second-audit](second-audit.md) | The independent check of Ninja builds, the cache, native inspection and replay |
 | [third-audit](third-audit.md) | The independent check of local edges, the shared cache, tests and upgrades |
 | [outside-assumptions](outside-assumptions.md) | The code against the documents that it relies on |
+| [one-concept-once](one-concept-once.md) | Directory names that a reader guesses, one cache of digests, and why two manifests remain |
 | [design-review](design-review.md) | The review of structure and vocabulary |
 | [test-reliability](test-reliability.md) | Intermittent test failures and their causes |
 | [suite-time](suite-time.md) | The time of `go test ./...` on two cores |

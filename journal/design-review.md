@@ -92,4 +92,4 @@ its synced artifacts. The version is now 2, so the node refuses the old store an
 | Own DAP framing | `go-dap`'s reader cannot answer an oversized or malformed request and continue. |
 | Own ignore rules on top of `doublestar` | They also decide whether a credential may be uploaded. |
 | Own atomic write | It must also work on Windows, and create a file without replacing one. |
-| `WorkspaceManifest` and `TreeManifest` | Both are released formats of stored artifacts, so one new format would need a third reader. |
+| `WorkspaceManifest` and `TreeManifest` | They are [different concepts](one-concept-once.md#two-manifests), and both are released. |

@@ -36,5 +36,33 @@ The compiler does not check the keys of a `sync.Map` or the arguments of `requir
 
 Start-up gains nothing, because initialization registers descriptors and those are unchanged.
 
-Encoders are still generated for every message. Most messages are reachable from a frame, an event log or a stored file. Omitting the others would need a list of about 50 roots
-and a second path in the gRPC codec, where a forgotten root would become slower without an error. That was not built.
+## Encoders
+
+`buf.gen.yaml` lists the hot messages and services, and vtprotobuf generates encoders only for those and their fields. The rest use the protobuf runtime:
+Raft's commands and snapshots, the pool's API, dumps, saved debugger state, profiles and shells.
+
+The first review had rejected this, because a forgotten message would become slower without an error. That cannot happen on a link or in a log, whose interfaces require the generated
+methods, and `buf` accepts the name of a service, which covers its future calls.
+
+The obstacle was another one. The runtime refuses a proto3 string that is not UTF-8, and vtprotobuf does not. A build whose error quotes a file name in Latin-1 could not have been
+written to Raft or listed.
+
+| Option | Result |
+|---|---|
+| Use the runtime only for messages without a user's text | About 7,000 lines by estimate, and each new string field would be a trap. |
+| Write the schemas in edition 2023, with `utf8_validation = NONE` | vtprotobuf 0.6.1 does not support editions. |
+| Convert the descriptors to that edition for `protoc-gen-go` alone (chosen) | 40 lines in `proto/goplugin/strings.go`. Its test fills every message with such a string, and passes it between both encoders. |
+
+| | Before | After |
+|---|---|---|
+| Lines from vtprotobuf | 84,819 | 69,083 |
+| Binary, bytes | 46,116,764 | 45,432,182 |
+| `BenchmarkStop`, 300 shards | 6.1 µs (5.2 to 7.4) | 5.6 µs (5.4 to 5.8) |
+| `BenchmarkCommit` of an event log | 58 µs (51 to 61) | 60 µs (53 to 70) |
+| `BenchmarkGrowBuild`, 1,000 nodes | 20.0 ms (17.9 to 24.9) | 21.0 ms (19.1 to 22.3) |
+| `allstop run` of an empty program on three local nodes | 45.3 ms (43.3 to 45.7) | 45.2 ms (44.4 to 47.2) |
+
+The times are medians and ranges of five alternating runs on an idle machine with 32 cores. The generated code of the hot messages is unchanged: its diff only deletes.
+The runtime takes about 1.6 times as long for a cold message, measured on a busy host with an update of 1,000 shards and a dump of 10,000 threads.
+
+Three quarters of the code remains, because a frame or a record of an event log can hold most messages.
