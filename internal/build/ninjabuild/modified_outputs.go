@@ -15,7 +15,7 @@ import (
 
 const wasAltered = " was altered"
 
-// selectWatchedOutputs returns jobRun.isWatched.
+// selectWatchedOutputs reports for each output of edge whether a later alteration makes the edge out of date.
 func (s *scan) selectWatchedOutputs(edge *ninja.Edge) []bool {
 	isWatched := make([]bool, len(edge.Outputs))
 	wasWatched := map[string]bool{}

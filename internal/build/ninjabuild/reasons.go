@@ -43,7 +43,8 @@ type reasonState struct {
 	acceptedRuns []*pb.NinjaRun
 }
 
-// computeFingerprint returns pb.NinjaPathVersion.fingerprint.
+// computeFingerprint returns a hash of the kind, permissions, size and modification time in status.
+// For a directory it covers only the kind, and if name ends with a slash also the names of the entries.
 func (d *directory) computeFingerprint(name string, status fileStatus) uint64 {
 	if status.kind == kindDirectory && strings.HasSuffix(name, "/") {
 		entries, _ := os.ReadDir(d.resolvePath(name)) // An unreadable directory counts as empty.
@@ -166,7 +167,7 @@ func (s *scan) acceptRecurringChange(t *task) {
 	s.acceptedRuns = append(s.acceptedRuns, run)
 }
 
-// listSources returns versionState.contents.
+// listSources returns the relative paths of the files below directory that no edge generates, by their base names.
 func (s *scan) listSources(directory string) map[string][]string {
 	contents := map[string][]string{}
 	s.files.walkFiles(directory, func(name string, entry fs.DirEntry) {

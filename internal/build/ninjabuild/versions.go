@@ -96,7 +96,7 @@ func (r *jobRun) hasMissedChange(name string, status fileStatus) bool {
 	return r.result.HasChanged != nil && status.kind != kindDirectory && r.result.HasChanged(name)
 }
 
-// listGeneratedInputs returns jobRun.generatedInputs.
+// listGeneratedInputs returns the set of the absolute paths of those declared inputs of edge that another edge writes.
 func (s *scan) listGeneratedInputs(edge *ninja.Edge) map[string]bool {
 	generated := map[string]bool{}
 	for _, input := range slices.Concat(edge.Inputs, edge.ImplicitInputs) {
@@ -131,7 +131,8 @@ func (d *directory) matchesVersion(version pathVersion, status fileStatus) bool 
 		version.contentHash != 0 && version.contentHash == d.hashContent(version.path, status)
 }
 
-// listObservedPaths returns jobRun.inheritedPaths. It leaves out the discovered inputs, which the next depfile replaces.
+// listObservedPaths returns what the last run of edge on the pool has used or missed, so that a local run can inherit those dependencies.
+// It leaves out the discovered inputs, which the next depfile replaces.
 func (s *scan) listObservedPaths(edge *ninja.Edge) (paths []string) {
 	state := &s.edges[edge.Index]
 	if state.history.run == nil || !state.history.run.IsObserved || state.history.run.CommandHash != state.history.commandHash {

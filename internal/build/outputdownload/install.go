@@ -16,13 +16,11 @@ import (
 	"allstop/internal/base/sparse"
 )
 
-// InstallChanges takes the changes of a run that began at runTime, and the set of its declared outputs.
-// If the user has changed a path since, the run counts as having
-// come first, and that path stays as it is. Where that cannot be, because the path is a declared output or its new content
-// derives from the old, InstallChanges changes nothing and fails. The declared outputs come last, so that an edge whose installation
-// is cut short stays out of date.
+// InstallChanges moves staged to their paths. Their run began at runTime, and isOutput is the set of its declared outputs.
 //
-// It also fails for an update of an undeclared file while a local command runs, since what that appends to the replaced file would be lost.
+// A path that the user has changed since runTime stays as it is, as if the run had come first. If that path is a declared output, or if
+// its new content derives from the old, InstallChanges changes nothing and fails instead.
+// The declared outputs come last, so that an edge whose installation is interrupted stays out of date.
 func (t *WriteTable) InstallChanges(staged StagedChanges, isOutput map[string]bool, runTime time.Time) error {
 	if index := slices.IndexFunc(staged, func(change stagedChange) bool { return change.IsUpdate && !isOutput[change.Path] }); index >= 0 {
 		t.localMutex.Lock()

@@ -20,7 +20,7 @@ type WriteTable struct {
 	// clock counts acceptances. It tells whether one has preceded the hints of a run.
 	clock uint64
 	paths map[string]*pathWrites
-	// pendingSize is that of the files of all acceptances that have not settled.
+	// pendingSize is that of the files of all acceptances that are not finalized.
 	pendingSize int64
 
 	// localMutex guards localCommandCount, and keeps local commands from starting while an update of an undeclared file is installed.
@@ -34,17 +34,18 @@ type pathWrites struct {
 	installed *pb.FileFact
 }
 
-// Acceptance is a verified run whose changes count as present until it settles.
+// Acceptance is a verified run whose changes count as present until FinalizeRun.
 type Acceptance struct {
+	// Time is the clock of the WriteTable at the acceptance, and Size the number of bytes to download.
 	Time uint64
 	Size int64
 	// expedite asks for its installation.
 	expedite func() bool
-	// Verification and predecessors belong to the job's goroutine. The latter were pending on the same paths, and must settle first.
+	// Verification and predecessors belong to the job's goroutine. A predecessor was pending on one of the same paths, and is installed first.
 	Verification *userfiles.Verification
 	predecessors []*Acceptance
-	// settled closes once isInstalled is final.
-	settled     chan struct{}
+	// finalized closes once isInstalled is final.
+	finalized     chan struct{}
 	isInstalled bool
 }
 
@@ -100,10 +101,11 @@ func listFileChanges(verification *userfiles.Verification) []*pb.FileFact {
 	return slices.DeleteFunc(slices.Clone(verification.Changes), func(change *pb.FileFact) bool { return change.Kind == pb.FileKind_FILE_KIND_DIRECTORY })
 }
 
-// AcceptRun takes a run whose hints were made after the clock showed hintTime. A job that others may wait for must not itself wait for
-// another acceptance, which isReleased rules out. The error is a *ConflictError.
+// AcceptRun makes the changes of verification count as present. hintTime is ReadClock before the hints of the run were made.
+// isReleased is set if other jobs may already wait for this one, which then must not wait for another acceptance.
+// expedite is called when a later acceptance waits for this one. The error is a *ConflictError.
 func (t *WriteTable) AcceptRun(verification *userfiles.Verification, hintTime uint64, isReleased bool, expedite func() bool) (*Acceptance, error) {
-	a, changes := &Acceptance{Verification: verification, expedite: expedite, settled: make(chan struct{})}, listFileChanges(verification)
+	a, changes := &Acceptance{Verification: verification, expedite: expedite, finalized: make(chan struct{})}, listFileChanges(verification)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, change := range changes {
@@ -111,7 +113,7 @@ func (t *WriteTable) AcceptRun(verification *userfiles.Verification, hintTime ui
 		case writes == nil:
 		case writes.last.Time > hintTime && change.IsUpdate:
 			return nil, &ConflictError{path: change.Path, IsStale: true}
-		case wakeup.IsClosed(writes.last.settled):
+		case wakeup.IsClosed(writes.last.finalized):
 		case isReleased:
 			return nil, &ConflictError{path: change.Path}
 		default:
@@ -130,7 +132,7 @@ func (t *WriteTable) AcceptRun(verification *userfiles.Verification, hintTime ui
 	return a, nil
 }
 
-// ReplaceCopies gives a the artifacts of another run, and reports whether that has the same changes.
+// ReplaceCopies reports whether verification has the same changes as the acceptance a, and if so gives a its artifacts.
 func (t *WriteTable) ReplaceCopies(a *Acceptance, verification *userfiles.Verification) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -150,12 +152,12 @@ func isSameChange(a, b *pb.FileFact) bool {
 		slices.Equal(a.Artifact.GetDigest(), b.Artifact.GetDigest()) && slices.Equal(a.Content, b.Content)
 }
 
-// WaitForPredecessors reports whether all of them have been installed.
+// WaitForPredecessors waits for the earlier acceptances that change the same paths, and reports whether all have been installed.
 func (a *Acceptance) WaitForPredecessors(ctx context.Context) (bool, error) {
 	for _, predecessor := range a.predecessors {
 		predecessor.expedite()
 		select {
-		case <-predecessor.settled:
+		case <-predecessor.finalized:
 		case <-ctx.Done():
 			return false, ctx.Err()
 		}
@@ -173,7 +175,7 @@ func (t *WriteTable) FinalizeRun(a *Acceptance, isInstalled bool) {
 			writes.installed = &pb.FileFact{Kind: change.Kind, ModifiedNs: change.ModifiedNs, Text: change.Text}
 		}
 		switch {
-		case writes != nil && writes.last != a && !wakeup.IsClosed(writes.last.settled):
+		case writes != nil && writes.last != a && !wakeup.IsClosed(writes.last.finalized):
 		case isInstalled:
 			t.files.MarkInstalled(change.Path)
 		default:
@@ -181,7 +183,7 @@ func (t *WriteTable) FinalizeRun(a *Acceptance, isInstalled bool) {
 		}
 	}
 	a.Verification, a.predecessors, a.isInstalled, t.pendingSize = nil, nil, isInstalled, t.pendingSize-a.Size
-	close(a.settled)
+	close(a.finalized)
 }
 
 // hasInstalled reports whether the file or link with info is as a run of this build has left it.

@@ -109,7 +109,7 @@ func (d *dispatcher) endMain(result starlark.Value, failure string) {
 	d.nextChanged.NotifyReceiver()
 }
 
-// handleCall is clientagent.Config.HandleCall.
+// handleCall answers a call of main with a batch, and one of a task's thread with its next step.
 func (d *dispatcher) handleCall(ctx context.Context, call *clientagent.Call) (starlark.Value, error) {
 	m, err := decodeMessage(call.Payload)
 	if err != nil {
@@ -130,7 +130,7 @@ func (d *dispatcher) handleCall(ctx context.Context, call *clientagent.Call) (st
 	return next.convertToValue(), nil
 }
 
-// handleThreadEnd is clientagent.Config.HandleThreadEnd.
+// handleThreadEnd closes the channel ended of the thread with id, now or once main has reported that id.
 func (d *dispatcher) handleThreadEnd(id ids.Thread) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -85,7 +85,7 @@ func (a *SharedAction) formatCommandLine() string {
 // umaskName stands for the umask among the variables. No variable has an empty name.
 const umaskName = ""
 
-// hashVariables returns pb.SharedRun.Variables. A value may be a secret of its user.
+// hashVariables returns the command's environment with a digest in place of each value, which may be a secret of its user.
 func (a *SharedAction) hashVariables(relocation fileview.Relocation, hasSearchPath, hasUmask bool) []string {
 	variables := a.listVariables(false)
 	if hasSearchPath {

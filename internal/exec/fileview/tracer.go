@@ -128,8 +128,8 @@ func (t *tracer) endExternalPath() {
 	}
 }
 
-// tracePath is usePath. It records a search for a program or a library as one step, which does not depend on how the user's
-// PATH or the dynamic linker's cache lead to the match.
+// tracePath calls usePath and adds the lookup to the trace. It records a search for a program or a library as one step, which does not depend
+// on how the user's PATH or the dynamic linker's cache lead to the match.
 func (s *Session) tracePath(tid int, name string, effect intercept.Effect) (*entry, error) {
 	t := s.tracer
 	if program, isSearch := strings.CutPrefix(name, SearchMarker+"/"); isSearch {

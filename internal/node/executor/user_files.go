@@ -28,7 +28,7 @@ type userRun struct {
 	outputs    *actioncache.Outputs
 }
 
-// runOnUserFiles is RunJob. Whatever keeps the command from running here goes into the report, so that the client can run it itself.
+// runOnUserFiles runs job on the files of its client. Whatever keeps the command from running here goes into the report, so that the client can run it itself.
 func (e *Executor) runOnUserFiles(ctx context.Context, job *Job) (*pb.CommandResult, error) {
 	run := &userRun{}
 	job.userRun = run
@@ -64,7 +64,7 @@ func (e *Executor) runOnUserFiles(ctx context.Context, job *Job) (*pb.CommandRes
 	return result, nil
 }
 
-// prepareUserRun is prepareJob.
+// prepareUserRun returns the cached result of job. Otherwise it fetches the declared inputs, and returns nil.
 func (e *Executor) prepareUserRun(ctx context.Context, job *Job) (result *pb.CommandResult, err error) {
 	run := job.userRun
 	if run.files, err = e.views.OpenUserFiles(job.Request.View.Hints); err != nil {

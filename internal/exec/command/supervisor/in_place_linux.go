@@ -12,7 +12,7 @@ func handleInterruptions() {
 	signal.Notify(make(chan os.Signal, 1), unix.SIGINT, unix.SIGTERM, unix.SIGHUP)
 }
 
-// awaitInPlaceEnd is awaitEnd without limits. It leaves the daemons of a command alive, but not those of a session.
+// awaitInPlaceEnd returns once the job has ended or is killed, and enforces no limit. It leaves the daemons of a command alive, but not those of a session.
 func (j *job) awaitInPlaceEnd() Reply {
 	select {
 	case reply := <-j.finished:

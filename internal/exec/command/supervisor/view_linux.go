@@ -47,8 +47,10 @@ func mountRoots(request *PrepareRequest, mountSandbox func(*PrepareRequest) erro
 		return err
 	}
 	target := Directory(SandboxPath).GetWorkPath()
-	for _, root := range overlay.Roots {
+	if len(overlay.Roots) > 0 {
 		target = overlay.Roots[0]
+	}
+	for _, root := range overlay.Roots {
 		if err := createMountPoint(root, request.Account); err != nil {
 			return fmt.Errorf("create a mount point at %s: %w", root, err)
 		}
