@@ -143,7 +143,8 @@ func RunDaemon(ctx context.Context, config Config) error {
 	}
 	n.agent = membership.NewAgent(membership.AgentConfig{
 		Self: n.record, Controllers: config.Controllers, Dialer: n.dialer, Credentials: credentials,
-		ConnectRouter: n.mesh.ConnectRouter, GetLoad: n.getLoad, HandleFrame: n.handleFrame, HandleViewChange: n.handleViewChange,
+		ConnectRouter: n.mesh.ConnectRouter, GetLoad: n.getLoad, HandleShares: n.handleShares,
+		HandleFrame: n.handleFrame, HandleViewChange: n.handleViewChange,
 	})
 	n.mesh.HandleFrames(mesh.ProtocolEnvelopes, n.handleBatch)
 	if n.logs, err = eventlog.NewService(filepath.Join(config.DataDirectory, "logs"), peer, n.mesh); err != nil {
@@ -225,27 +226,6 @@ func (n *node) reclaimSpace() {
 	n.shared.Views.ReclaimSpace()
 	n.shared.Cache.ReclaimSpace()
 	n.artifacts.ReclaimSpace(n.agent.HasBuildEnded)
-}
-
-func (n *node) getLoad() *pb.NodeLoad {
-	load := &pb.NodeLoad{SlotDemand: uint32(n.runner.GetSlotDemand()), ArtifactsDrained: n.artifacts.IsDrained(), Impairment: n.health.GetImpairment()}
-	load.FreeSlots = n.countFreeSlots()
-	for _, b := range n.listBuilds() {
-		if count := b.threadCount.Load(); count > 0 {
-			load.ThreadCount += uint32(count)
-			load.BuildCount++
-		}
-	}
-	return load
-}
-
-// countFreeSlots takes no lock of a build.
-func (n *node) countFreeSlots() *pb.FreeSlots {
-	count := n.runner.GetFreeSlots()
-	for _, b := range n.listBuilds() {
-		count -= b.executor.CountStagingJobs()
-	}
-	return &pb.FreeSlots{Count: uint32(max(count, 0)), Version: n.slotVersion.Add(1)}
 }
 
 func (n *node) listBuilds() []*build {

@@ -296,7 +296,9 @@ func (x *SessionHello) GetRecord() *NodeRecord {
 type ControllerHeartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The controller is in contact with a quorum, so its view is current.
-	Ready         bool `protobuf:"varint,1,opt,name=ready" json:"ready,omitempty"`
+	Ready bool `protobuf:"varint,1,opt,name=ready" json:"ready,omitempty"`
+	// Absent unless some user has a demand.
+	Shares        *PoolShares `protobuf:"bytes,2,opt,name=shares" json:"shares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +340,68 @@ func (x *ControllerHeartbeat) GetReady() bool {
 	return false
 }
 
+func (x *ControllerHeartbeat) GetShares() *PoolShares {
+	if x != nil {
+		return x.Shares
+	}
+	return nil
+}
+
+// PoolShares divides users into light and heavy ones, by the sum of NodeLoad.user_demands over the pool.
+type PoolShares struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The largest demand of a light user.
+	LightDemandLimit float32 `protobuf:"fixed32,1,opt,name=light_demand_limit,json=lightDemandLimit" json:"light_demand_limit,omitempty"`
+	// The users whose demand is above that limit, sorted.
+	HeavyUsers    []string `protobuf:"bytes,2,rep,name=heavy_users,json=heavyUsers" json:"heavy_users,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PoolShares) Reset() {
+	*x = PoolShares{}
+	mi := &file_allstop_v1_membership_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PoolShares) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PoolShares) ProtoMessage() {}
+
+func (x *PoolShares) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_membership_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PoolShares.ProtoReflect.Descriptor instead.
+func (*PoolShares) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PoolShares) GetLightDemandLimit() float32 {
+	if x != nil {
+		return x.LightDemandLimit
+	}
+	return 0
+}
+
+func (x *PoolShares) GetHeavyUsers() []string {
+	if x != nil {
+		return x.HeavyUsers
+	}
+	return nil
+}
+
 // ViewSubscription starts or ends the stream of views: a full view, then deltas.
 type ViewSubscription struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -350,7 +414,7 @@ type ViewSubscription struct {
 
 func (x *ViewSubscription) Reset() {
 	*x = ViewSubscription{}
-	mi := &file_allstop_v1_membership_proto_msgTypes[4]
+	mi := &file_allstop_v1_membership_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +426,7 @@ func (x *ViewSubscription) String() string {
 func (*ViewSubscription) ProtoMessage() {}
 
 func (x *ViewSubscription) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_membership_proto_msgTypes[4]
+	mi := &file_allstop_v1_membership_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +439,7 @@ func (x *ViewSubscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewSubscription.ProtoReflect.Descriptor instead.
 func (*ViewSubscription) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ViewSubscription) GetEnabled() bool {
@@ -404,7 +468,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_allstop_v1_membership_proto_msgTypes[5]
+	mi := &file_allstop_v1_membership_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +480,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_membership_proto_msgTypes[5]
+	mi := &file_allstop_v1_membership_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +493,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Revocation) GetRole() string {
@@ -478,7 +542,7 @@ type PoolView struct {
 
 func (x *PoolView) Reset() {
 	*x = PoolView{}
-	mi := &file_allstop_v1_membership_proto_msgTypes[6]
+	mi := &file_allstop_v1_membership_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +554,7 @@ func (x *PoolView) String() string {
 func (*PoolView) ProtoMessage() {}
 
 func (x *PoolView) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_membership_proto_msgTypes[6]
+	mi := &file_allstop_v1_membership_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +567,7 @@ func (x *PoolView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolView.ProtoReflect.Descriptor instead.
 func (*PoolView) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PoolView) GetIndex() uint64 {
@@ -595,9 +659,15 @@ const file_allstop_v1_membership_proto_rawDesc = "" +
 	"\x04kind\"X\n" +
 	"\fSessionHello\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12.\n" +
-	"\x06record\x18\x02 \x01(\v2\x16.allstop.v1.NodeRecordR\x06record\"+\n" +
+	"\x06record\x18\x02 \x01(\v2\x16.allstop.v1.NodeRecordR\x06record\"[\n" +
 	"\x13ControllerHeartbeat\x12\x14\n" +
-	"\x05ready\x18\x01 \x01(\bR\x05ready\"Q\n" +
+	"\x05ready\x18\x01 \x01(\bR\x05ready\x12.\n" +
+	"\x06shares\x18\x02 \x01(\v2\x16.allstop.v1.PoolSharesR\x06shares\"[\n" +
+	"\n" +
+	"PoolShares\x12,\n" +
+	"\x12light_demand_limit\x18\x01 \x01(\x02R\x10lightDemandLimit\x12\x1f\n" +
+	"\vheavy_users\x18\x02 \x03(\tR\n" +
+	"heavyUsers\"Q\n" +
 	"\x10ViewSubscription\x12\x18\n" +
 	"\aenabled\x18\x01 \x01(\bR\aenabled\x12#\n" +
 	"\rminimum_index\x18\x02 \x01(\x04R\fminimumIndex\"L\n" +
@@ -632,37 +702,39 @@ func file_allstop_v1_membership_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_membership_proto_rawDescData
 }
 
-var file_allstop_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_allstop_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_allstop_v1_membership_proto_goTypes = []any{
 	(*NodeSessionFrame)(nil),       // 0: allstop.v1.NodeSessionFrame
 	(*ControllerSessionFrame)(nil), // 1: allstop.v1.ControllerSessionFrame
 	(*SessionHello)(nil),           // 2: allstop.v1.SessionHello
 	(*ControllerHeartbeat)(nil),    // 3: allstop.v1.ControllerHeartbeat
-	(*ViewSubscription)(nil),       // 4: allstop.v1.ViewSubscription
-	(*Revocation)(nil),             // 5: allstop.v1.Revocation
-	(*PoolView)(nil),               // 6: allstop.v1.PoolView
-	(*NodeLoad)(nil),               // 7: allstop.v1.NodeLoad
-	(*NodeFrame)(nil),              // 8: allstop.v1.NodeFrame
-	(*ControllerFrame)(nil),        // 9: allstop.v1.ControllerFrame
-	(*NodeRecord)(nil),             // 10: allstop.v1.NodeRecord
-	(*NodeStatus)(nil),             // 11: allstop.v1.NodeStatus
+	(*PoolShares)(nil),             // 4: allstop.v1.PoolShares
+	(*ViewSubscription)(nil),       // 5: allstop.v1.ViewSubscription
+	(*Revocation)(nil),             // 6: allstop.v1.Revocation
+	(*PoolView)(nil),               // 7: allstop.v1.PoolView
+	(*NodeLoad)(nil),               // 8: allstop.v1.NodeLoad
+	(*NodeFrame)(nil),              // 9: allstop.v1.NodeFrame
+	(*ControllerFrame)(nil),        // 10: allstop.v1.ControllerFrame
+	(*NodeRecord)(nil),             // 11: allstop.v1.NodeRecord
+	(*NodeStatus)(nil),             // 12: allstop.v1.NodeStatus
 }
 var file_allstop_v1_membership_proto_depIdxs = []int32{
 	2,  // 0: allstop.v1.NodeSessionFrame.hello:type_name -> allstop.v1.SessionHello
-	7,  // 1: allstop.v1.NodeSessionFrame.heartbeat:type_name -> allstop.v1.NodeLoad
-	4,  // 2: allstop.v1.NodeSessionFrame.subscription:type_name -> allstop.v1.ViewSubscription
-	8,  // 3: allstop.v1.NodeSessionFrame.build:type_name -> allstop.v1.NodeFrame
+	8,  // 1: allstop.v1.NodeSessionFrame.heartbeat:type_name -> allstop.v1.NodeLoad
+	5,  // 2: allstop.v1.NodeSessionFrame.subscription:type_name -> allstop.v1.ViewSubscription
+	9,  // 3: allstop.v1.NodeSessionFrame.build:type_name -> allstop.v1.NodeFrame
 	3,  // 4: allstop.v1.ControllerSessionFrame.heartbeat:type_name -> allstop.v1.ControllerHeartbeat
-	6,  // 5: allstop.v1.ControllerSessionFrame.view:type_name -> allstop.v1.PoolView
-	9,  // 6: allstop.v1.ControllerSessionFrame.build:type_name -> allstop.v1.ControllerFrame
-	10, // 7: allstop.v1.SessionHello.record:type_name -> allstop.v1.NodeRecord
-	11, // 8: allstop.v1.PoolView.nodes:type_name -> allstop.v1.NodeStatus
-	5,  // 9: allstop.v1.PoolView.revocations:type_name -> allstop.v1.Revocation
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 5: allstop.v1.ControllerSessionFrame.view:type_name -> allstop.v1.PoolView
+	10, // 6: allstop.v1.ControllerSessionFrame.build:type_name -> allstop.v1.ControllerFrame
+	11, // 7: allstop.v1.SessionHello.record:type_name -> allstop.v1.NodeRecord
+	4,  // 8: allstop.v1.ControllerHeartbeat.shares:type_name -> allstop.v1.PoolShares
+	12, // 9: allstop.v1.PoolView.nodes:type_name -> allstop.v1.NodeStatus
+	6,  // 10: allstop.v1.PoolView.revocations:type_name -> allstop.v1.Revocation
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_membership_proto_init() }
@@ -689,7 +761,7 @@ func file_allstop_v1_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_membership_proto_rawDesc), len(file_allstop_v1_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

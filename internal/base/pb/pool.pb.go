@@ -365,8 +365,10 @@ type NodeLoad struct {
 	// The node is draining, and other nodes have copies of all its artifacts.
 	ArtifactsDrained bool `protobuf:"varint,4,opt,name=artifacts_drained,json=artifactsDrained" json:"artifacts_drained,omitempty"`
 	// Absent while the node takes work.
-	Impairment    *Impairment `protobuf:"bytes,5,opt,name=impairment" json:"impairment,omitempty"`
-	FreeSlots     *FreeSlots  `protobuf:"bytes,20,opt,name=free_slots,json=freeSlots" json:"free_slots,omitempty"`
+	Impairment *Impairment `protobuf:"bytes,5,opt,name=impairment" json:"impairment,omitempty"`
+	FreeSlots  *FreeSlots  `protobuf:"bytes,20,opt,name=free_slots,json=freeSlots" json:"free_slots,omitempty"`
+	// By user, the CPU slots that commands use or wait for, plus the mean number of CPUs that have recently run Starlark threads.
+	UserDemands   map[string]float32 `protobuf:"bytes,21,rep,name=user_demands,json=userDemands" json:"user_demands,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed32,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -439,6 +441,13 @@ func (x *NodeLoad) GetImpairment() *Impairment {
 func (x *NodeLoad) GetFreeSlots() *FreeSlots {
 	if x != nil {
 		return x.FreeSlots
+	}
+	return nil
+}
+
+func (x *NodeLoad) GetUserDemands() map[string]float32 {
+	if x != nil {
+		return x.UserDemands
 	}
 	return nil
 }
@@ -1574,7 +1583,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x05speed\x18\f \x01(\rR\x05speed\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8a\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x94\x03\n" +
 	"\bNodeLoad\x12\x1f\n" +
 	"\vslot_demand\x18\x01 \x01(\rR\n" +
 	"slotDemand\x12!\n" +
@@ -1586,7 +1595,11 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"impairment\x18\x05 \x01(\v2\x16.allstop.v1.ImpairmentR\n" +
 	"impairment\x124\n" +
 	"\n" +
-	"free_slots\x18\x14 \x01(\v2\x15.allstop.v1.FreeSlotsR\tfreeSlots\";\n" +
+	"free_slots\x18\x14 \x01(\v2\x15.allstop.v1.FreeSlotsR\tfreeSlots\x12H\n" +
+	"\fuser_demands\x18\x15 \x03(\v2%.allstop.v1.NodeLoad.UserDemandsEntryR\vuserDemands\x1a>\n" +
+	"\x10UserDemandsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01\";\n" +
 	"\tFreeSlots\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"T\n" +
@@ -1740,7 +1753,7 @@ func file_allstop_v1_pool_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_pool_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_allstop_v1_pool_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_allstop_v1_pool_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_allstop_v1_pool_proto_goTypes = []any{
 	(NodeHealth)(0),          // 0: allstop.v1.NodeHealth
 	(ImpairmentKind)(0),      // 1: allstop.v1.ImpairmentKind
@@ -1761,54 +1774,56 @@ var file_allstop_v1_pool_proto_goTypes = []any{
 	(*LogLine)(nil),          // 16: allstop.v1.LogLine
 	(*LogSegment)(nil),       // 17: allstop.v1.LogSegment
 	nil,                      // 18: allstop.v1.NodeRecord.LabelsEntry
-	nil,                      // 19: allstop.v1.Shard.SelectorEntry
-	nil,                      // 20: allstop.v1.BuildRecord.SavedLineCountsEntry
-	nil,                      // 21: allstop.v1.BuildUpdate.SavedLineCountsEntry
-	(*Program)(nil),          // 22: allstop.v1.Program
-	(*ArtifactRef)(nil),      // 23: allstop.v1.ArtifactRef
-	(*Value)(nil),            // 24: allstop.v1.Value
+	nil,                      // 19: allstop.v1.NodeLoad.UserDemandsEntry
+	nil,                      // 20: allstop.v1.Shard.SelectorEntry
+	nil,                      // 21: allstop.v1.BuildRecord.SavedLineCountsEntry
+	nil,                      // 22: allstop.v1.BuildUpdate.SavedLineCountsEntry
+	(*Program)(nil),          // 23: allstop.v1.Program
+	(*ArtifactRef)(nil),      // 24: allstop.v1.ArtifactRef
+	(*Value)(nil),            // 25: allstop.v1.Value
 }
 var file_allstop_v1_pool_proto_depIdxs = []int32{
 	3,  // 0: allstop.v1.NodeRecord.peer:type_name -> allstop.v1.Peer
 	18, // 1: allstop.v1.NodeRecord.labels:type_name -> allstop.v1.NodeRecord.LabelsEntry
 	7,  // 2: allstop.v1.NodeLoad.impairment:type_name -> allstop.v1.Impairment
 	6,  // 3: allstop.v1.NodeLoad.free_slots:type_name -> allstop.v1.FreeSlots
-	1,  // 4: allstop.v1.Impairment.kind:type_name -> allstop.v1.ImpairmentKind
-	4,  // 5: allstop.v1.NodeStatus.record:type_name -> allstop.v1.NodeRecord
-	0,  // 6: allstop.v1.NodeStatus.health:type_name -> allstop.v1.NodeHealth
-	5,  // 7: allstop.v1.NodeStatus.load:type_name -> allstop.v1.NodeLoad
-	7,  // 8: allstop.v1.NodeStatus.impairment:type_name -> allstop.v1.Impairment
-	19, // 9: allstop.v1.Shard.selector:type_name -> allstop.v1.Shard.SelectorEntry
-	10, // 10: allstop.v1.Shard.current:type_name -> allstop.v1.LogConfiguration
-	10, // 11: allstop.v1.Shard.active:type_name -> allstop.v1.LogConfiguration
-	3,  // 12: allstop.v1.LogConfiguration.owner:type_name -> allstop.v1.Peer
-	3,  // 13: allstop.v1.LogConfiguration.backups:type_name -> allstop.v1.Peer
-	22, // 14: allstop.v1.BuildRecord.program:type_name -> allstop.v1.Program
-	12, // 15: allstop.v1.BuildRecord.options:type_name -> allstop.v1.BuildOptions
-	9,  // 16: allstop.v1.BuildRecord.shards:type_name -> allstop.v1.Shard
-	23, // 17: allstop.v1.BuildRecord.log_segments:type_name -> allstop.v1.ArtifactRef
-	17, // 18: allstop.v1.BuildRecord.log_tail:type_name -> allstop.v1.LogSegment
-	20, // 19: allstop.v1.BuildRecord.saved_line_counts:type_name -> allstop.v1.BuildRecord.SavedLineCountsEntry
-	13, // 20: allstop.v1.BuildRecord.end:type_name -> allstop.v1.BuildEnd
-	23, // 21: allstop.v1.BuildRecord.trace_segments:type_name -> allstop.v1.ArtifactRef
-	2,  // 22: allstop.v1.BuildEnd.state:type_name -> allstop.v1.BuildState
-	24, // 23: allstop.v1.BuildEnd.result:type_name -> allstop.v1.Value
-	23, // 24: allstop.v1.BuildEnd.stored_outcome:type_name -> allstop.v1.ArtifactRef
-	23, // 25: allstop.v1.BuildEnd.failure_cut:type_name -> allstop.v1.ArtifactRef
-	24, // 26: allstop.v1.StoredOutcome.result:type_name -> allstop.v1.Value
-	9,  // 27: allstop.v1.BuildUpdate.shards:type_name -> allstop.v1.Shard
-	23, // 28: allstop.v1.BuildUpdate.log_segment:type_name -> allstop.v1.ArtifactRef
-	17, // 29: allstop.v1.BuildUpdate.log_tail:type_name -> allstop.v1.LogSegment
-	21, // 30: allstop.v1.BuildUpdate.saved_line_counts:type_name -> allstop.v1.BuildUpdate.SavedLineCountsEntry
-	13, // 31: allstop.v1.BuildUpdate.end:type_name -> allstop.v1.BuildEnd
-	23, // 32: allstop.v1.BuildUpdate.trace_segment:type_name -> allstop.v1.ArtifactRef
-	24, // 33: allstop.v1.LogLine.attachment:type_name -> allstop.v1.Value
-	16, // 34: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	19, // 4: allstop.v1.NodeLoad.user_demands:type_name -> allstop.v1.NodeLoad.UserDemandsEntry
+	1,  // 5: allstop.v1.Impairment.kind:type_name -> allstop.v1.ImpairmentKind
+	4,  // 6: allstop.v1.NodeStatus.record:type_name -> allstop.v1.NodeRecord
+	0,  // 7: allstop.v1.NodeStatus.health:type_name -> allstop.v1.NodeHealth
+	5,  // 8: allstop.v1.NodeStatus.load:type_name -> allstop.v1.NodeLoad
+	7,  // 9: allstop.v1.NodeStatus.impairment:type_name -> allstop.v1.Impairment
+	20, // 10: allstop.v1.Shard.selector:type_name -> allstop.v1.Shard.SelectorEntry
+	10, // 11: allstop.v1.Shard.current:type_name -> allstop.v1.LogConfiguration
+	10, // 12: allstop.v1.Shard.active:type_name -> allstop.v1.LogConfiguration
+	3,  // 13: allstop.v1.LogConfiguration.owner:type_name -> allstop.v1.Peer
+	3,  // 14: allstop.v1.LogConfiguration.backups:type_name -> allstop.v1.Peer
+	23, // 15: allstop.v1.BuildRecord.program:type_name -> allstop.v1.Program
+	12, // 16: allstop.v1.BuildRecord.options:type_name -> allstop.v1.BuildOptions
+	9,  // 17: allstop.v1.BuildRecord.shards:type_name -> allstop.v1.Shard
+	24, // 18: allstop.v1.BuildRecord.log_segments:type_name -> allstop.v1.ArtifactRef
+	17, // 19: allstop.v1.BuildRecord.log_tail:type_name -> allstop.v1.LogSegment
+	21, // 20: allstop.v1.BuildRecord.saved_line_counts:type_name -> allstop.v1.BuildRecord.SavedLineCountsEntry
+	13, // 21: allstop.v1.BuildRecord.end:type_name -> allstop.v1.BuildEnd
+	24, // 22: allstop.v1.BuildRecord.trace_segments:type_name -> allstop.v1.ArtifactRef
+	2,  // 23: allstop.v1.BuildEnd.state:type_name -> allstop.v1.BuildState
+	25, // 24: allstop.v1.BuildEnd.result:type_name -> allstop.v1.Value
+	24, // 25: allstop.v1.BuildEnd.stored_outcome:type_name -> allstop.v1.ArtifactRef
+	24, // 26: allstop.v1.BuildEnd.failure_cut:type_name -> allstop.v1.ArtifactRef
+	25, // 27: allstop.v1.StoredOutcome.result:type_name -> allstop.v1.Value
+	9,  // 28: allstop.v1.BuildUpdate.shards:type_name -> allstop.v1.Shard
+	24, // 29: allstop.v1.BuildUpdate.log_segment:type_name -> allstop.v1.ArtifactRef
+	17, // 30: allstop.v1.BuildUpdate.log_tail:type_name -> allstop.v1.LogSegment
+	22, // 31: allstop.v1.BuildUpdate.saved_line_counts:type_name -> allstop.v1.BuildUpdate.SavedLineCountsEntry
+	13, // 32: allstop.v1.BuildUpdate.end:type_name -> allstop.v1.BuildEnd
+	24, // 33: allstop.v1.BuildUpdate.trace_segment:type_name -> allstop.v1.ArtifactRef
+	25, // 34: allstop.v1.LogLine.attachment:type_name -> allstop.v1.Value
+	16, // 35: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_pool_proto_init() }
@@ -1823,7 +1838,7 @@ func file_allstop_v1_pool_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_pool_proto_rawDesc), len(file_allstop_v1_pool_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

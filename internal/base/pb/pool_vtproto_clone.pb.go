@@ -75,6 +75,13 @@ func (m *NodeLoad) CloneVT() *NodeLoad {
 	r.ArtifactsDrained = m.ArtifactsDrained
 	r.Impairment = m.Impairment.CloneVT()
 	r.FreeSlots = m.FreeSlots.CloneVT()
+	if rhs := m.UserDemands; rhs != nil {
+		tmpContainer := make(map[string]float32, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v
+		}
+		r.UserDemands = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -263,6 +270,18 @@ func (this *NodeLoad) EqualVT(that *NodeLoad) bool {
 	}
 	if !this.FreeSlots.EqualVT(that.FreeSlots) {
 		return false
+	}
+	if len(this.UserDemands) != len(that.UserDemands) {
+		return false
+	}
+	for i, vx := range this.UserDemands {
+		vy, ok := that.UserDemands[i]
+		if !ok {
+			return false
+		}
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }

@@ -12,6 +12,7 @@ import (
 
 	"allstop/internal/base/removal"
 	"allstop/internal/base/wakeup"
+	"allstop/internal/exec/command/kernel"
 	"allstop/internal/exec/command/supervisor"
 	"allstop/internal/exec/intercept"
 )
@@ -50,8 +51,7 @@ type Process struct {
 	streams []*os.File
 	// slotCount is 0 if the command holds no slot.
 	slotCount int
-	// isPreferred gives the command more of the CPU than others.
-	isPreferred bool
+	priority  kernel.Priority
 }
 
 // KilledExitCode is the exit code after SIGKILL.
@@ -165,8 +165,8 @@ func (c *Command) PreferIfEarly() {
 	runner := c.group.runner
 	runner.mutex.Lock()
 	defer runner.mutex.Unlock()
-	if c.slots != nil && c.slots.isEarly {
-		c.slots.isPreferred = true
+	if c.slots != nil {
+		c.slots.isUrgent = true
 	}
 }
 
@@ -202,7 +202,7 @@ func (c *Command) markStarted(process *Process) error {
 		return errors.New("command was already started")
 	}
 	if c.slots != nil {
-		process.slotCount, process.isPreferred = c.slots.count, c.slots.isPreferred
+		process.slotCount, process.priority = c.slots.count, c.slots.getPriority()
 	}
 	c.isStarted, c.process = true, *process
 	// A retained command outlives the build that this function refers to.

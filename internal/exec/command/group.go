@@ -49,7 +49,14 @@ func (r *Runner) NewGroup(name string) *Group {
 func (g *Group) SetUser(name string) {
 	g.runner.mutex.Lock()
 	defer g.runner.mutex.Unlock()
-	g.account.user = name
+	g.account.user, g.account.startTime = name, g.runner.slots.getTime()
+}
+
+// GetSlotDemand returns the group's user, and the number of slots that it uses or waits for unless it is frozen.
+func (g *Group) GetSlotDemand() (user string, slotCount int) {
+	g.runner.mutex.Lock()
+	defer g.runner.mutex.Unlock()
+	return g.account.user, g.account.getDemand()
 }
 
 // SetNodeCount takes the number of nodes on which the group's build runs.

@@ -152,6 +152,13 @@ func (r *Runner) SetFreeMemoryShare(share float64) {
 	r.slots.extraSlotCount = min(int(share*float64(r.slots.capacity+1)), maxExtraSlotCount)
 }
 
+// SetPoolShares takes the users whose demand on the whole pool is above lightDemandLimit slots. The commands of other users pass theirs.
+func (r *Runner) SetPoolShares(heavyUsers []string, lightDemandLimit int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.slots.setPoolShares(heavyUsers, lightDemandLimit)
+}
+
 // Close closes every group, and waits until all commands and supervisors have exited.
 func (r *Runner) Close() {
 	var closing sync.WaitGroup

@@ -3,19 +3,22 @@ package command
 import (
 	"cmp"
 	"container/list"
+	"slices"
 	"time"
+
+	"allstop/internal/exec/command/kernel"
 )
 
 const (
-	// lightUserFactor is how much more of the pool each running user must have had than one who passes them.
-	lightUserFactor = 4
-	// maxExtraSlotCount lets a small build pass a large one that has itself passed others.
+	// demandDelay is the time for the demand of a build to reach the controllers in heartbeats, and to return in their answers.
+	demandDelay = 2 * time.Second
+	// maxExtraSlotCount lets two light users pass on one node.
 	maxExtraSlotCount = 2
 )
 
 // slotScheduler divides CPU slots between accounts. It does no I/O, and its caller provides the lock.
 //
-// The next grant goes to the user with the smallest share, among that user's accounts to the one with the smallest, and among
+// The next grant goes to a light user, then to the user with the smallest share, among that user's accounts to the one with the smallest, and among
 // equals to the oldest request. Within an account, requests are served by ascending rank, and then by age.
 // If that request does not fit, no other is granted, so requests for many slots do not starve. The slots
 // of a frozen account count as free; after a thaw, more slots than capacity may be in use for a while.
@@ -30,12 +33,17 @@ type slotScheduler struct {
 	// accounts holds every account that uses or waits for a slot.
 	accounts map[*slotAccount]struct{}
 	users    map[string]*slotShare
+	// heavyUsers and lightDemandLimit are the arguments of Runner.SetPoolShares.
+	heavyUsers       []string
+	lightDemandLimit int
 }
 
 // slotAccount is the part of one group.
 type slotAccount struct {
 	// user must not change after the first request.
 	user string
+	// startTime is when the build has reached this node.
+	startTime time.Time
 	// nodeCount is the number of nodes of the build, or 0 if that is unknown.
 	nodeCount              int
 	share                  slotShare
@@ -52,8 +60,21 @@ type slotRequest struct {
 	granted        chan struct{}
 	// element is the position in account.queue; nil once granted.
 	element *list.Element
-	// At the grant, isPreferred is set if the request has passed other users, and isEarly if it has left half of the slots free.
-	isPreferred, isEarly bool
+	// At the grant, isLight is set for a light user, and isEarly if the request has left half of the slots free.
+	isLight, isEarly bool
+	// isUrgent is set by Command.PreferIfEarly.
+	isUrgent bool
+}
+
+// getPriority must follow the grant.
+func (r *slotRequest) getPriority() kernel.Priority {
+	switch {
+	case r.isLight:
+		return kernel.PriorityLightUser
+	case r.isEarly && r.isUrgent:
+		return kernel.PriorityEarly
+	}
+	return kernel.PriorityNormal
 }
 
 func newSlotScheduler(capacity int) slotScheduler {
@@ -105,6 +126,11 @@ func (s *slotScheduler) setFrozen(account *slotAccount, frozen bool) {
 	s.grantRequests()
 }
 
+func (s *slotScheduler) setPoolShares(heavyUsers []string, lightDemandLimit int) {
+	s.heavyUsers, s.lightDemandLimit = heavyUsers, lightDemandLimit
+	s.grantRequests()
+}
+
 // updateAccount sets the fields of account, and brings its share and that of its user up to now.
 func (s *slotScheduler) updateAccount(account *slotAccount, usedCount int, frozen bool, now time.Time) {
 	account.usedCount, account.frozen = usedCount, frozen
@@ -122,7 +148,7 @@ func (s *slotScheduler) grantRequests() {
 	}
 	for request := s.findNextRequest(); request != nil; request = s.findNextRequest() {
 		account, capacity := request.account, s.capacity
-		if request.isPreferred = s.isLightUser(account); request.isPreferred && request.count == 1 {
+		if request.isLight = s.isLight(account); request.isLight && request.count == 1 && s.mayExceedCapacity(account, now) {
 			capacity += s.extraSlotCount
 		}
 		if s.countActiveSlots()+request.count > capacity {
@@ -142,7 +168,13 @@ func (s *slotScheduler) findNextRequest() (next *slotRequest) {
 			continue
 		}
 		request := account.queue.Front().Value.(*slotRequest)
-		if next == nil || cmp.Or(
+		if next == nil {
+			next = request
+		} else if isLight := s.isLight(account); isLight != s.isLight(next.account) {
+			if isLight {
+				next = request
+			}
+		} else if cmp.Or(
 			compareClaims(s.users[account.user].getClaim(account), s.users[next.account.user].getClaim(next.account)),
 			compareClaims(account.share.getClaim(account), next.account.share.getClaim(next.account)),
 			cmp.Compare(request.sequence, next.sequence),
@@ -153,17 +185,30 @@ func (s *slotScheduler) findNextRequest() (next *slotRequest) {
 	return next
 }
 
-// isLightUser reports whether commands run, and all of them belong to users who have had far more of the pool than the user of waiting.
-func (s *slotScheduler) isLightUser(waiting *slotAccount) (isLight bool) {
-	usage := s.users[waiting.user].getClaim(waiting).usage
+// isLight reports whether the pool has heavy users, and that of account is not among them.
+func (s *slotScheduler) isLight(account *slotAccount) bool {
+	return len(s.heavyUsers) > 0 && !slices.Contains(s.heavyUsers, account.user)
+}
+
+// mayExceedCapacity reports whether the light account waiting would pass a heavy user's command. The demand of a build that
+// has just begun is not known yet, so it counts as one slot on each of its nodes.
+func (s *slotScheduler) mayExceedCapacity(waiting *slotAccount, now time.Time) bool {
+	if now.Sub(waiting.startTime) < demandDelay && waiting.nodeCount > s.lightDemandLimit {
+		return false
+	}
 	for account := range s.accounts {
-		if account.countActiveSlots() > 0 {
-			if isLight = account.user != waiting.user && s.users[account.user].getClaim(account).usage > lightUserFactor*usage; !isLight {
-				break
-			}
+		if account.countActiveSlots() > 0 && !s.isLight(account) {
+			return true
 		}
 	}
-	return isLight
+	return false
+}
+
+func (a *slotAccount) getDemand() int {
+	if a.frozen {
+		return 0
+	}
+	return a.usedCount + a.queuedCount
 }
 
 func (a *slotAccount) countActiveSlots() int {
@@ -185,9 +230,7 @@ func (s *slotScheduler) getFreeCount() int { return max(s.capacity-s.countActive
 func (s *slotScheduler) getDemand() int {
 	demand := 0
 	for account := range s.accounts {
-		if !account.frozen {
-			demand += account.usedCount + account.queuedCount
-		}
+		demand += account.getDemand()
 	}
 	return demand
 }

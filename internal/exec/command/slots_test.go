@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"allstop/internal/exec/command/kernel"
 )
 
 func isGranted(request *slotRequest) bool {
@@ -112,23 +114,34 @@ func TestUsersGetEqualTimeWhateverTheirBuildsAndCommands(t *testing.T) {
 }
 
 func TestLightUserPassesHeavyOnes(t *testing.T) {
-	scheduler, advanceTime := newTimedScheduler(1)
-	heavy, sibling, light, other := &slotAccount{user: "heavy"}, &slotAccount{user: "heavy"}, &slotAccount{user: "light"}, &slotAccount{user: "other"}
-	require.False(t, scheduler.requestSlots(heavy, 1, 0).isPreferred)
-	advanceTime(10 * time.Second)
-	refused := scheduler.requestSlots(light, 1, 0)
-	require.False(t, isGranted(refused), "the node lacks the memory")
-	scheduler.releaseSlots(refused)
+	scheduler := newSlotScheduler(1)
+	scheduler.setPoolShares([]string{"heavy", "other heavy"}, 10)
+	heavy, sibling, light := &slotAccount{user: "heavy"}, &slotAccount{user: "heavy"}, &slotAccount{user: "light"}
+	running := scheduler.requestSlots(heavy, 1, 0)
+	require.Equal(t, kernel.PriorityNormal, running.getPriority())
+	earlier := scheduler.requestSlots(&slotAccount{user: "other heavy"}, 1, 0)
+	passing := scheduler.requestSlots(light, 1, 0)
+	require.False(t, isGranted(passing), "the node lacks the memory")
 
 	scheduler.extraSlotCount = maxExtraSlotCount
-	require.False(t, isGranted(scheduler.requestSlots(sibling, 1, 0)), "a new build of the same user does not pass")
-	passing := scheduler.requestSlots(light, 1, 0)
-	require.True(t, isGranted(passing) && passing.isPreferred)
-	waiting := scheduler.requestSlots(other, 1, 0)
-	require.False(t, isGranted(waiting), "a user does not pass one as light")
-	advanceTime(time.Second)
+	require.False(t, isGranted(scheduler.requestSlots(sibling, 1, 0)), "a new build of a heavy user does not pass")
+	require.True(t, isGranted(passing))
+	require.Equal(t, kernel.PriorityLightUser, passing.getPriority())
+	scheduler.releaseSlots(running)
+	waiting := scheduler.requestSlots(&slotAccount{user: "other light"}, 1, 0)
+	require.False(t, isGranted(waiting), "a light user does not pass another")
 	scheduler.releaseSlots(passing)
 	require.True(t, isGranted(waiting))
+	require.False(t, isGranted(earlier))
+}
+
+func TestNobodyIsLightWithoutHeavyUsers(t *testing.T) {
+	scheduler := newSlotScheduler(2)
+	early, late := scheduler.requestSlots(&slotAccount{}, 1, 0), scheduler.requestSlots(&slotAccount{}, 1, 0)
+	require.Equal(t, kernel.PriorityNormal, early.getPriority())
+	early.isUrgent, late.isUrgent = true, true
+	require.Equal(t, kernel.PriorityEarly, early.getPriority())
+	require.Equal(t, kernel.PriorityNormal, late.getPriority())
 }
 
 func TestFrozenTimeIsNotUsage(t *testing.T) {
@@ -145,12 +158,23 @@ func TestFrozenTimeIsNotUsage(t *testing.T) {
 func TestSmallBuildPassesLargeOnesThatHaveJustBegun(t *testing.T) {
 	scheduler, advanceTime := newTimedScheduler(2)
 	scheduler.extraSlotCount = maxExtraSlotCount
-	for _, user := range []string{"a", "b", "c", "d", "e", "f"} {
-		scheduler.requestSlots(&slotAccount{user: user, nodeCount: 600}, 1, 0)
+	requestSlot := func(user string, nodeCount int) *slotRequest {
+		return scheduler.requestSlots(&slotAccount{user: user, nodeCount: nodeCount, startTime: scheduler.getTime()}, 1, 0)
 	}
-	advanceTime(5 * time.Second)
-	scheduler.grantRequests()
-	require.Equal(t, 3, scheduler.countActiveSlots(), "one large build has passed, and none can pass that")
-	require.True(t, isGranted(scheduler.requestSlots(&slotAccount{user: "small", nodeCount: 50}, 1, 0)))
-	require.False(t, isGranted(scheduler.requestSlots(&slotAccount{user: "tiny", nodeCount: 1}, 1, 0)), "there are two extra slots")
+	users := []string{"a", "b", "c", "d", "e", "f"}
+	for _, user := range users {
+		requestSlot(user, 600)
+	}
+	scheduler.setPoolShares(users[:2], 300)
+	require.Equal(t, 2, scheduler.countActiveSlots(), "a large build whose demand is unknown takes no extra slot")
+	advanceTime(demandDelay / 2)
+	scheduler.setPoolShares(users, 200)
+	require.True(t, isGranted(requestSlot("small", 50)))
+
+	wide := requestSlot("wide but light", 600)
+	require.False(t, isGranted(wide))
+	advanceTime(demandDelay)
+	scheduler.setPoolShares(users, 200)
+	require.True(t, isGranted(wide))
+	require.False(t, isGranted(requestSlot("tiny", 1)), "there are two extra slots")
 }

@@ -118,8 +118,8 @@ func (t *supervisedTree) prepareSandboxed(process Process) error {
 	request := &supervisor.PrepareRequest{
 		Argv: process.Argv, Env: view.BuildEnvironment(process.Env), Directory: t.directory, WorkPath: process.WorkPath,
 		Account: t.platform.account, MemoryLimit: cmp.Or(process.MemoryLimit, math.MaxInt64), Session: process.session,
-		IsPreferred: process.isPreferred,
-		Overlay:     process.Overlay, IsObserved: process.Observer != nil, ThreadLimits: t.platform.computeThreadLimits(process.slotCount),
+		Priority: process.priority,
+		Overlay:  process.Overlay, IsObserved: process.Observer != nil, ThreadLimits: t.platform.computeThreadLimits(process.slotCount),
 		CorePattern: kernel.ReadCorePattern(),
 	}
 	if !filepath.IsAbs(request.WorkPath) {

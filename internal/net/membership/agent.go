@@ -28,6 +28,8 @@ type AgentConfig struct {
 	ConnectRouter func(ctx context.Context, target transport.Target) error
 	// GetLoad is called for every heartbeat, and must not block.
 	GetLoad func() *pb.NodeLoad
+	// HandleShares, unless it is nil, gets the shares in each heartbeat of a controller that has a quorum. It must not block.
+	HandleShares func(shares *pb.PoolShares)
 	// HandleFrame runs in the reader goroutine of the frame's link, and may keep the frame.
 	HandleFrame func(session *Session, frame *pb.ControllerFrame)
 	// HandleViewChange runs after the pool view has changed.

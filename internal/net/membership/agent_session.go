@@ -175,6 +175,9 @@ func (a *Agent) handleSessionFrame(session *Session, link *transport.Link, frame
 		a.config.HandleFrame(session, kind.Build)
 	case *pb.ControllerSessionFrame_Heartbeat:
 		a.setReady(session, kind.Heartbeat.GetReady())
+		if kind.Heartbeat.GetReady() && a.config.HandleShares != nil {
+			a.config.HandleShares(kind.Heartbeat.Shares)
+		}
 	case *pb.ControllerSessionFrame_View:
 		if a.acceptView(session, kind.View) {
 			a.config.HandleViewChange()

@@ -46,6 +46,8 @@ type Registry struct {
 	// statuses caches the result of ListNodes. It is nil after a change.
 	statuses    atomic.Pointer[[]*pb.NodeStatus]
 	viewChanged wakeup.Signal
+	// shareTracker belongs to the goroutine of tickSessions.
+	shareTracker shareTracker
 
 	mu sync.RWMutex
 	// nodes holds the nodes that are registered or have a session, by name.
@@ -53,6 +55,8 @@ type Registry struct {
 	// pool is the replicated part of the view. Its nodes have no health.
 	pool  *pb.PoolView
 	ready bool
+	// shares goes to the nodes in heartbeats, and is immutable.
+	shares *pb.PoolShares
 	// viewIsStale is set if pool or a node has changed since publishView last ran.
 	viewIsStale bool
 }

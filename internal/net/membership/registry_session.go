@@ -204,13 +204,15 @@ func (s *nodeSession) waitUntilStarted() bool {
 }
 
 func (r *Registry) buildHeartbeatLocked() *pb.ControllerSessionFrame {
-	return &pb.ControllerSessionFrame{Kind: &pb.ControllerSessionFrame_Heartbeat{Heartbeat: &pb.ControllerHeartbeat{Ready: r.ready}}}
+	return &pb.ControllerSessionFrame{Kind: &pb.ControllerSessionFrame_Heartbeat{Heartbeat: &pb.ControllerHeartbeat{Ready: r.ready, Shares: r.shares}}}
 }
 
-// tickSessions sends the bulk heartbeats that are due, and closes the sessions whose bulk link is silent.
+// tickSessions updates the users' shares, sends the bulk heartbeats that are due, and closes the sessions whose bulk link is silent.
 func (r *Registry) tickSessions(elapsed time.Duration) {
+	shares := r.shareTracker.updateShares(r.ListNodes(), elapsed)
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.shares = shares
 	for _, entry := range r.nodes {
 		session := entry.session
 		if session == nil || session.bulk == nil {

@@ -45,8 +45,11 @@ func NewPool(size int) *Pool {
 	return p
 }
 
+// readClock returns the nanoseconds since startTime, and never 0.
+func (p *Pool) readClock() int64 { return max(int64(time.Since(p.startTime)), 1) }
+
 func (p *Pool) grantPermit(free *permit) permitGrant {
-	now := max(int64(time.Since(p.startTime)), 1)
+	now := p.readClock()
 	free.Store(now)
 	return permitGrant{free, now}
 }

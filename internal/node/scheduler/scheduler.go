@@ -4,6 +4,7 @@ package scheduler
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"allstop/internal/base/wakeup"
 )
@@ -31,6 +32,9 @@ type Scheduler struct {
 
 	memoryBudget, reservedSize int
 	pendingReservations        []*reservation
+
+	// busyTime is the time for which tasks have held permits since measurementTime. Both are on the clock of pool.
+	busyTime, measurementTime atomic.Int64
 }
 
 // New returns a halted scheduler. Tasks release lock while they wait. memoryBudget bounds their reservations, in bytes.
@@ -40,6 +44,7 @@ func New(lock sync.Locker, pool *Pool, memoryBudget int) *Scheduler {
 		s.permits <- permitGrant{}
 	}
 	s.SetStopProgress(true, true)
+	s.measurementTime.Store(pool.readClock())
 	return s
 }
 
@@ -48,6 +53,14 @@ func New(lock sync.Locker, pool *Pool, memoryBudget int) *Scheduler {
 func (s *Scheduler) SetStopProgress(isStopping, isHalted bool) {
 	s.stopping.setClosed(isStopping)
 	s.halted.setClosed(isHalted)
+}
+
+// MeasureCPUCount returns the mean number of permits that the tasks have held since its last call. It needs no lock.
+func (s *Scheduler) MeasureCPUCount() float32 {
+	now := s.pool.readClock()
+	interval := max(now-s.measurementTime.Swap(now), 1)
+	// A time slice counts at its end, so it may have begun before the interval.
+	return min(float32(s.busyTime.Swap(0))/float32(interval), float32(len(s.pool.permits)))
 }
 
 // CountActiveTasks returns the number of tasks that are not at a safe point.
@@ -265,6 +278,9 @@ func (t *Task) ReleasePermit() bool {
 	}
 	s := t.scheduler
 	t.hasPermit = false
+	if t.grant.permit != nil {
+		s.busyTime.Add(s.pool.readClock() - t.grant.time)
+	}
 	hasUrgentSuccessor := s.waiterCount > 0 && wakeup.IsClosed(s.stopping) && !wakeup.IsClosed(s.halted)
 	s.permits <- s.pool.releasePermit(t.grant, hasUrgentSuccessor)
 	return true

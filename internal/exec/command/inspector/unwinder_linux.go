@@ -117,7 +117,7 @@ func RunProcess() error {
 		return err
 	}
 	runtime.LockOSThread()
-	if err := kernel.LowerPriority(unix.Gettid(), false); err != nil {
+	if err := kernel.LowerPriority(unix.Gettid(), kernel.PriorityNormal); err != nil {
 		return err
 	}
 	for unwinder := backtrace.NewUnwinder(); ; {

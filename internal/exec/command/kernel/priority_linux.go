@@ -15,8 +15,10 @@ const (
 	// commandNice gives a command a ninth of the agent's weight. At 19, an unprivileged agent would wait
 	// hundreds of milliseconds for a command to stop beside one busy process of normal priority.
 	commandNice = 10
-	// preferredNice gives a command 70% of a core that it shares with two others.
-	preferredNice = 3
+	// earlyNice gives a command 75% of a core that it shares with one at commandNice.
+	earlyNice = 5
+	// lightUserNice gives a command the weight of one thread of the agent.
+	lightUserNice = 0
 	// commandSlice shortens the round of the run queue. Kernels before Linux 6.12 ignore it.
 	commandSlice = 500 * time.Microsecond
 	// BoostNice applies between the request to stop a thread and its stop, when it runs no user code.
@@ -35,12 +37,10 @@ func ReadNice(tid int) int {
 	return 20 - max(priority, 0)
 }
 
-// LowerPriority gives thread tid the priority of commands.
-func LowerPriority(tid int, isPreferred bool) error {
-	nice := GetCommandNice()
-	if isPreferred {
-		nice = max(preferredNice, ReadNice(tid))
-	}
+// LowerPriority gives thread tid the nice value of priority, unless its own is higher.
+func LowerPriority(tid int, priority Priority) error {
+	nices := [...]int{PriorityNormal: commandNice, PriorityEarly: earlyNice, PriorityLightUser: lightUserNice}
+	nice := max(nices[priority], ReadNice(tid))
 	attributes := unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: int32(nice), Runtime: uint64(commandSlice)}
 	// Some sandboxes lack sched_setattr.
 	if unix.SchedSetAttr(tid, &attributes, 0) == nil {

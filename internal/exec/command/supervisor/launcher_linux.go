@@ -45,7 +45,7 @@ func (j *job) startProcess() (pid int, err error) {
 		return 0, err
 	}
 	if !j.IsInPlace {
-		if err := errors.Join(kernel.LowerPriority(unix.Gettid(), request.IsPreferred), j.limitCoreSize(), j.limitThreads()); err != nil {
+		if err := errors.Join(kernel.LowerPriority(unix.Gettid(), request.Priority), j.limitCoreSize(), j.limitThreads()); err != nil {
 			return 0, err
 		}
 	}

@@ -29,8 +29,7 @@ type Request struct {
 // PrepareRequest is accompanied by the descriptors of stdout and stderr, and then by that of stdin or, with
 // AwaitsOutputEnd, by the reading end of stdout.
 type PrepareRequest struct {
-	// IsPreferred selects preferredNice.
-	IsPreferred bool
+	Priority kernel.Priority
 	// AwaitsOutputEnd makes the command last until no process has stdout open.
 	AwaitsOutputEnd bool
 	// ProcessGroupID is the group that the first process joins, or 0 for a new one. After joining, the supervisor has left the session.
