@@ -25,7 +25,6 @@ type nodeListing struct {
 	Address          string            `json:"address"`
 	Labels           map[string]string `json:"labels"`
 	Slots            uint32            `json:"slots"`
-	Speed            uint32            `json:"speed"`
 	SlotDemand       uint32            `json:"slot_demand"`
 	ThreadCount      uint32            `json:"thread_count"`
 	BuildCount       uint32            `json:"build_count"`
@@ -84,7 +83,7 @@ func newNodeListing(node *pb.NodeStatus) nodeListing {
 	return nodeListing{
 		Name: string(record.GetPeer().GetName()), State: strings.ToLower(strings.TrimPrefix(node.Health.String(), "NODE_HEALTH_")),
 		Draining: record.GetDraining(), Router: record.GetRouter(),
-		Address: record.GetPeer().GetAddress(), Labels: labels, Slots: record.GetSlots(), Speed: record.GetSpeed(),
+		Address: record.GetPeer().GetAddress(), Labels: labels, Slots: record.GetSlots(),
 		SlotDemand: load.GetSlotDemand(), ThreadCount: load.GetThreadCount(), BuildCount: load.GetBuildCount(),
 		Impairment: formatImpairmentKind(node.GetImpairment()), ImpairmentReason: node.GetImpairment().GetReason(),
 	}

@@ -135,7 +135,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 		return fmt.Errorf("%w; set --advertise", err)
 	}
 	peer := &pb.Peer{Name: ids.Node(self.Name), Address: config.AdvertiseAddress, Incarnation: rand.Uint64()}
-	n.record = &pb.NodeRecord{Peer: peer, Labels: config.Labels, Slots: uint32(config.Slots), MemoryMib: executor.ComputeMemoryMiB(health.GetMemorySize()), Speed: measureSpeed()}
+	n.record = &pb.NodeRecord{Peer: peer, Labels: config.Labels, Slots: uint32(config.Slots), MemoryMib: executor.ComputeMemoryMiB(health.GetMemorySize())}
 	n.mesh = mesh.New(n.server, n.dialer, peer.Name)
 	n.mesh.EnableShortcuts(ctx, peer.Address)
 	if n.record.Router = config.IsRouter; config.IsRouter {

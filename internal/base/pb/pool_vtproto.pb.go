@@ -103,11 +103,6 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Speed != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Speed))
-		i--
-		dAtA[i] = 0x60
-	}
 	if m.Router {
 		i--
 		if m.Router {
@@ -927,9 +922,6 @@ func (m *NodeRecord) SizeVT() (n int) {
 	if m.Router {
 		n += 2
 	}
-	if m.Speed != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Speed))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1614,25 +1606,6 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Router = bool(v != 0)
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Speed", wireType)
-			}
-			m.Speed = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Speed |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -45,7 +45,6 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.Draining = m.Draining
 	r.MemoryMib = m.MemoryMib
 	r.Router = m.Router
-	r.Speed = m.Speed
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -232,9 +231,6 @@ func (this *NodeRecord) EqualVT(that *NodeRecord) bool {
 		return false
 	}
 	if this.Router != that.Router {
-		return false
-	}
-	if this.Speed != that.Speed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

@@ -45,10 +45,12 @@ type move struct {
 	order *pb.MoveOrder
 }
 
-// shortage is the number of threads with one selector that wait, and for which the build's nodes have no free slot.
+// shortage is a number of threads with one selector, for which a build may grow.
 type shortage struct {
 	selector map[string]string
 	count    int
+	// isWaiting is set for threads for whose commands the build's nodes have no free slot, and otherwise they are new.
+	isWaiting bool
 }
 
 func (t *slotTable) setShards(shards []*pb.Shard) {
@@ -99,7 +101,7 @@ func (n *nodeSlots) reserveSlot(now time.Time) {
 
 func (s shardSlots) countMovableThreads() uint32 { return s.node.movableCounts[s.record.Id] }
 
-// planMoves gives each free slot a waiting thread. The most urgent threads go to the least busy nodes, and among those to the fastest.
+// planMoves gives each free slot a waiting thread. The most urgent threads go to the least busy nodes.
 func (t *slotTable) planMoves(now time.Time) (moves []move) {
 	var sources, targets []shardSlots
 	for _, entry := range t.shards {
@@ -113,9 +115,7 @@ func (t *slotTable) planMoves(now time.Time) (moves []move) {
 		return float64(entry.node.countAvailableSlots(now)) / float64(entry.node.status.Record.Slots)
 	}
 	for len(sources) > 0 && len(targets) > 0 {
-		slices.SortFunc(targets, func(left, right shardSlots) int {
-			return cmp.Or(cmp.Compare(getIdleShare(right), getIdleShare(left)), cmp.Compare(right.node.status.Record.Speed, left.node.status.Record.Speed))
-		})
+		slices.SortStableFunc(targets, func(left, right shardSlots) int { return cmp.Compare(getIdleShare(right), getIdleShare(left)) })
 		targets = slices.DeleteFunc(targets, func(target shardSlots) bool {
 			source, found := chooseSource(sources, target.selectorKey)
 			if !found || target.node.countAvailableSlots(now) == 0 {
@@ -151,7 +151,7 @@ func (t *slotTable) listShortages() (shortages []shortage) {
 	for _, entry := range t.shards {
 		if count := entry.countMovableThreads(); count > 0 {
 			if _, isListed := indexes[entry.selectorKey]; !isListed {
-				indexes[entry.selectorKey], shortages = len(shortages), append(shortages, shortage{selector: entry.record.Selector})
+				indexes[entry.selectorKey], shortages = len(shortages), append(shortages, shortage{selector: entry.record.Selector, isWaiting: true})
 			}
 			shortages[indexes[entry.selectorKey]].count += int(count)
 		}

@@ -52,15 +52,14 @@ func TestSourceOfMoveIsChosenByPriorityAndThenByQueueLength(t *testing.T) {
 	}
 }
 
-func TestMovesFillIdleNodesFirstAndFastOnesAmongThem(t *testing.T) {
+func TestMovesFillIdleNodesFirst(t *testing.T) {
 	pool, table := newSlotPool(4)
-	pool.nodes[1].Record.Speed, pool.nodes[2].Record.Speed, pool.nodes[3].Record.Speed = 300, 100, 200
 	pool.reportQueue(table, 0, 7, 0)
 	for index, count := range map[int]uint32{1: 1, 2: 2, 3: 2} {
 		pool.reportFreeSlots(table, index, count, 1)
 	}
-	require.Equal(t, [][2]uint32{{0, 3}, {0, 2}, {0, 1}, {0, 3}, {0, 2}}, listMoves(table, pool.now))
-	require.Equal(t, []shortage{{count: 2}}, table.listShortages())
+	require.Equal(t, [][2]uint32{{0, 2}, {0, 3}, {0, 1}, {0, 2}, {0, 3}}, listMoves(table, pool.now))
+	require.Equal(t, []shortage{{count: 2, isWaiting: true}}, table.listShortages())
 	require.Empty(t, listMoves(table, pool.now), "the slots are reserved")
 	require.Len(t, listMoves(table, pool.now.Add(reservationTimeout)), 2)
 }

@@ -135,3 +135,15 @@ func BenchmarkPassiveEvents(b *testing.B) {
 }
 
 func (*encodingPool) PingNode(ids.Node, transport.Lane) {}
+
+func BenchmarkChooseOwner(b *testing.B) {
+	runSizes(b, func(b *testing.B, pool *encodingPool) {
+		for _, node := range pool.nodes {
+			node.Load = &pb.NodeLoad{SlotDemand: rand.Uint32N(8)}
+		}
+		plan := newPlanner(len(pool.nodes)).newPlan(nil, pool.nodes)
+		for b.Loop() {
+			plan.chooseOwner(nil)
+		}
+	})
+}

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
 
 	"allstop/internal/base/ids"
@@ -44,31 +43,17 @@ func preferUnimpaired(nodes []*pb.NodeStatus) []*pb.NodeStatus {
 	return slices.DeleteFunc(nodes, func(node *pb.NodeStatus) bool { return node.Impairment != nil })
 }
 
-// chooseNewOwner returns a node for a shard that must move, or nil. All builds leave a node at the same time and see the same loads,
-// so each draws from the best quarter of the equally suitable nodes. The single best one would have to replay the shards of all.
-func (p *plan) chooseNewOwner(selector map[string]string) *pb.NodeStatus {
-	nodes := p.rankNodes(selector)
-	if len(nodes) == 0 {
-		return nil
-	}
-	best := nodes[0]
-	nodes = slices.DeleteFunc(nodes, func(node *pb.NodeStatus) bool {
-		return p.nodes.getStability(node) != p.nodes.getStability(best) || p.shardCounts[node.Record.Peer.Name] != p.shardCounts[best.Record.Peer.Name]
-	})
-	return nodes[rand.IntN((len(nodes)+3)/4)]
-}
-
 // chooseSuccessor returns the node that should have the shard of the live node owner, which may be owner.
 func (p *plan) chooseSuccessor(record *pb.Shard, owner *pb.NodeStatus) *pb.NodeStatus {
 	if owner.Record.Draining {
-		return cmp.Or(p.chooseNewOwner(record.Selector), owner)
+		return cmp.Or(p.chooseOwner(record.Selector), owner)
 	}
 	kind := owner.Impairment.GetKind()
 	mayBeCausedByShard := kind != pb.ImpairmentKind_IMPAIRMENT_KIND_NETWORK
 	if owner.Impairment == nil || kind == pb.ImpairmentKind_IMPAIRMENT_KIND_MEMORY || mayBeCausedByShard && p.evictionCounts[ids.Shard(record.Id)] >= maxEvictionCount {
 		return owner
 	}
-	successor := p.chooseNewOwner(record.Selector)
+	successor := p.chooseOwner(record.Selector)
 	if successor == nil || successor.Impairment != nil {
 		return owner
 	}

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"allstop/internal/base/ids"
-	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
 )
 
@@ -38,7 +36,7 @@ type placer struct {
 func (c *Coordinator) runPlacement(ctx context.Context) {
 	p := &placer{
 		c:             c,
-		planner:       newPlanner(cmp.Or(int(c.record.Options.GetMaxNodes()), limits.DefaultNodeCount)),
+		planner:       newPlanner(int(c.record.Options.GetMaxNodes())),
 		lastThreadID:  max(ids.Thread(c.record.ThreadIdLimit), ids.MainThread),
 		threadIDLimit: ids.Thread(c.record.ThreadIdLimit),
 	}
@@ -67,7 +65,7 @@ func (p *placer) runRound(ctx context.Context) error {
 		c.checkTermination(c.debug.IsStopped())
 		c.slots.applyHeartbeats(plan.nodes)
 		c.balanceThreads()
-		if c.record.Options.GetMaxNodes() == 0 && !isInEpoch {
+		if !isInEpoch {
 			shortages = c.slots.listShortages()
 		}
 	})
@@ -79,7 +77,7 @@ func (p *placer) runRound(ctx context.Context) error {
 		return nil
 	}
 	if len(plan.shards) == 0 {
-		plan.addShard(nil, plan.chooseNewOwner(nil))
+		plan.addShard(nil, plan.chooseOwner(nil))
 	}
 	leases := make([]*pb.Lease, len(requests))
 	for index, request := range requests {
@@ -89,9 +87,10 @@ func (p *placer) runRound(ctx context.Context) error {
 		}
 		leases[index] = p.grantLease(plan, request.LeaseRequest)
 	}
-	if len(plan.shardCounts) >= plan.maxNodeCount && len(plan.changed) == 0 {
+	// The shortages do not count the slots that the changes of this round add.
+	if len(plan.changed) == 0 {
 		for _, lack := range shortages {
-			plan.addIdleNodes(lack)
+			plan.growShards(lack)
 		}
 	}
 	if err := p.commitPlan(ctx, plan); err != nil {

@@ -16,6 +16,7 @@ const unrecoverableTimeout = 30 * time.Second
 
 // planner decides where shards go. It has no I/O; one goroutine owns it.
 type planner struct {
+	// maxNodeCount is the build's --max-nodes, or 0.
 	maxNodeCount int
 	// cursors holds, for each selector, the position of the round robin over its shards.
 	cursors map[string]int
@@ -124,7 +125,7 @@ func (p *plan) repairShards(readyGenerations map[ids.Shard]uint32, isStopped boo
 		}
 		delete(p.unrecoverableTimes, ids.Shard(record.Id))
 		if p.nodes.isDead(current.GetOwner()) {
-			p.reassignShard(record, p.chooseNewOwner(record.Selector))
+			p.reassignShard(record, p.chooseOwner(record.Selector))
 			continue
 		}
 		owner := p.nodes.findStatus(current.Owner)

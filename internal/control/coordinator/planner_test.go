@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"allstop/internal/base/ids"
+	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
 	"allstop/internal/net/membership"
 )
@@ -100,30 +101,36 @@ func TestPlacementIsProportionalToSlots(t *testing.T) {
 	}
 }
 
-func TestFirstThreadsGoToFastNodes(t *testing.T) {
-	pool := newTestPool(20, 20)
-	for index, node := range pool.nodes {
-		node.Record.Speed = uint32(500 + 500*(index%2) + index)
-	}
-	pool.placeThreads(nil, 10)
-	for _, record := range pool.shards {
-		require.Greater(t, pool.findNode(record.Current.Owner).Record.Speed, uint32(1000))
+func TestWaitingThreadsAddOnlyAsManyIdleNodesAsTheyNeed(t *testing.T) {
+	for name, test := range map[string]struct{ ownedCount, maxNodeCount, expectedCount int }{
+		"below the default limit": {2, 0, 3},
+		"at the default limit":    {limits.DefaultNodeCount, 0, 3},
+		"near max-nodes":          {2, 3, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			pool := newTestPool(limits.DefaultNodeCount+10, test.maxNodeCount)
+			pool.placeThreads(nil, test.ownedCount)
+			plan := pool.planner.newPlan(pool.shards, pool.nodes)
+			var otherCount uint32
+			for _, node := range pool.nodes {
+				if plan.shardCounts[node.Record.Peer.Name] == 0 {
+					node.Load, otherCount = &pb.NodeLoad{FreeSlots: &pb.FreeSlots{Count: 2 * (otherCount % 2)}}, otherCount+1
+				}
+			}
+			plan.growShards(shortage{count: 5, isWaiting: true})
+			require.Len(t, plan.changed, test.expectedCount)
+			for _, record := range plan.changed {
+				require.EqualValues(t, 2, pool.findNode(record.Current.Owner).Load.FreeSlots.Count)
+				require.Equal(t, 1, plan.shardCounts[record.Current.Owner.Name])
+			}
+		})
 	}
 }
 
-func TestShortageAddsOnlyAsManyIdleNodesAsItNeeds(t *testing.T) {
-	pool := newTestPool(10, 2)
-	for index, node := range pool.nodes {
-		node.Load = &pb.NodeLoad{FreeSlots: &pb.FreeSlots{Count: uint32(2 * (index % 2))}}
-	}
-	pool.placeThreads(nil, 10)
-	plan := pool.planner.newPlan(pool.shards, pool.nodes)
-	plan.addIdleNodes(shortage{count: 5})
-	require.Len(t, plan.changed, 3)
-	for _, record := range plan.changed {
-		require.EqualValues(t, 2, pool.findNode(record.Current.Owner).Load.FreeSlots.Count)
-		require.Equal(t, 1, plan.shardCounts[record.Current.Owner.Name])
-	}
+func TestNewThreadsStayWithinTheDefaultNodeCount(t *testing.T) {
+	pool := newTestPool(limits.DefaultNodeCount+10, 0)
+	pool.placeThreads(nil, 2*limits.DefaultNodeCount)
+	require.Len(t, pool.shards, limits.DefaultNodeCount)
 }
 
 func TestPlacementFollowsLabels(t *testing.T) {

@@ -4,51 +4,63 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 
 	"allstop/internal/base/ids"
+	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
 	"allstop/internal/threads/shard"
 )
 
 // This file chooses the nodes of a build, and the shards of its new threads.
 
-// slowSpeedPercent is the share of the pool's upper-quartile speed below which a node counts as slow.
-const slowSpeedPercent = 80
-
-// rankNodes returns the usable nodes that match selector, unimpaired if any is: the stable ones first, then the least loaded, and then the fast ones.
-func (p *plan) rankNodes(selector map[string]string) []*pb.NodeStatus {
-	nodes := preferUnimpaired(filterByLabels(p.nodes.usable, selector))
-	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	getLoad := func(node *pb.NodeStatus) float64 {
-		return float64(node.Load.GetSlotDemand()+node.Load.GetBuildCount()) / float64(max(node.Record.Slots, 1))
-	}
-	// Builds that start together and take only a part of the pool would otherwise all choose its fast part.
-	var fastSpeed uint32
-	if len(nodes) > 0 && len(nodes) <= p.maxNodeCount {
-		speeds := make([]uint32, len(nodes))
-		for index, node := range nodes {
-			speeds[index] = node.Record.Speed
-		}
-		slices.Sort(speeds)
-		fastSpeed = speeds[len(speeds)*3/4] * slowSpeedPercent / 100
-	}
-	slices.SortStableFunc(nodes, func(left, right *pb.NodeStatus) int {
-		return cmp.Or(
-			cmp.Compare(p.nodes.getStability(right), p.nodes.getStability(left)),
-			cmp.Compare(p.shardCounts[left.Record.Peer.Name], p.shardCounts[right.Record.Peer.Name]),
-			cmp.Compare(getLoad(left), getLoad(right)),
-			cmp.Compare(min(right.Record.Speed, fastSpeed), min(left.Record.Speed, fastSpeed)))
-	})
-	return nodes
+// candidate is a node that may get a shard.
+type candidate struct {
+	*pb.NodeStatus
+	stability  uint64
+	shardCount int
+	load       float64
 }
 
-func (p *plan) chooseOwner(selector map[string]string) *pb.NodeStatus {
-	if nodes := p.rankNodes(selector); len(nodes) > 0 {
-		return nodes[0]
+// compareSuitability orders stable nodes first, and then those with the fewest shards of the build.
+func compareSuitability(left, right candidate) int {
+	return cmp.Or(cmp.Compare(right.stability, left.stability), cmp.Compare(left.shardCount, right.shardCount))
+}
+
+// listCandidates returns the usable nodes that match selector, unimpaired if any is, in random order.
+func (p *plan) listCandidates(selector map[string]string) []candidate {
+	nodes := preferUnimpaired(filterByLabels(p.nodes.usable, selector))
+	candidates := make([]candidate, len(nodes))
+	for index, nodeIndex := range rand.Perm(len(nodes)) {
+		node := nodes[nodeIndex]
+		load := float64(node.Load.GetSlotDemand()+node.Load.GetBuildCount()) / float64(max(node.Record.Slots, 1))
+		candidates[index] = candidate{node, p.nodes.getStability(node), p.shardCounts[node.Record.Peer.Name], load}
 	}
-	return nil
+	return candidates
+}
+
+// chooseOwner returns a node for one shard, or nil. All builds leave a failed node at the same time and see the same loads,
+// so each draws from the least loaded quarter of the equally suitable nodes. The single best one would have to replay the shards of all.
+func (p *plan) chooseOwner(selector map[string]string) *pb.NodeStatus {
+	candidates := p.listCandidates(selector)
+	if len(candidates) == 0 {
+		return nil
+	}
+	best := slices.MinFunc(candidates, compareSuitability)
+	candidates = slices.DeleteFunc(candidates, func(other candidate) bool { return compareSuitability(other, best) != 0 })
+	// The order is random, so the search takes about four trials.
+	index := slices.IndexFunc(candidates, func(node candidate) bool {
+		lessLoadedCount := 0
+		for _, other := range candidates {
+			if other.load < node.load {
+				lessLoadedCount++
+			}
+		}
+		return 4*lessLoadedCount < len(candidates)
+	})
+	return candidates[index].NodeStatus
 }
 
 // placeThreads returns a shard for each of count new threads, or why no registered node can have them.
@@ -60,9 +72,12 @@ func (p *plan) placeThreads(selector map[string]string, count int) (placements [
 		if len(filterByLabels(p.nodes.all, selector)) == 0 {
 			return nil, fmt.Sprintf("no node has the labels %s; the available labels are %s", key, p.nodes.listLabels())
 		}
-		if placements, rotation = p.growShards(selector, count); len(placements) > 0 {
+		if placements, rotation = p.growShards(shortage{selector: selector, count: count}); len(placements) > 0 {
 			// The round robin continues with the shards that have had no thread in this round.
 			p.cursors[key] = 0
+		}
+		if len(rotation) == 0 {
+			rotation = []uint32{p.addShard(selector, p.chooseOwner(selector))}
 		}
 		rotation = p.repeatBySlots(rotation)
 	}
@@ -87,14 +102,14 @@ func (p *plan) repeatBySlots(shards []uint32) (rotation []uint32) {
 	return rotation
 }
 
-// growShards adds up to count shards with selector, on nodes that have none. It also returns all shards
-// that should take such threads, of which there is at least one.
-func (p *plan) growShards(selector map[string]string, count int) (added, rotation []uint32) {
+// growShards adds shards for the threads of lack, on the best nodes that have none with their selector. A new thread needs
+// a node, and a waiting one a free slot. It also returns all shards that should take such threads.
+func (p *plan) growShards(lack shortage) (added, rotation []uint32) {
 	var usable, others []uint32
-	covered, candidates := map[ids.Node]bool{}, p.rankNodes(selector)
+	covered, candidates := map[ids.Node]bool{}, p.listCandidates(lack.selector)
 	acceptsImpaired := len(candidates) > 0 && candidates[0].Impairment != nil
 	for _, record := range p.shards {
-		if !maps.Equal(record.Selector, selector) {
+		if !maps.Equal(record.Selector, lack.selector) {
 			continue
 		}
 		owner := record.Current.GetOwner()
@@ -104,28 +119,38 @@ func (p *plan) growShards(selector map[string]string, count int) (added, rotatio
 			others = append(others, record.Id)
 		}
 	}
+	// countThreads returns the number of the threads that a new shard on node would take.
+	countThreads := func(node candidate) int {
+		switch {
+		case covered[node.Record.Peer.Name] || len(p.nodes.usable) < 2 || node.shardCount == 0 && len(p.shardCounts) >= p.getNodeLimit(lack):
+			return 0
+		case !lack.isWaiting:
+			return 1
+		case node.Impairment != nil:
+			return 0
+		}
+		return int(node.Load.GetFreeSlots().GetCount())
+	}
+	candidates = slices.DeleteFunc(candidates, func(node candidate) bool { return countThreads(node) == 0 })
+	slices.SortFunc(candidates, func(left, right candidate) int {
+		return cmp.Or(compareSuitability(left, right), cmp.Compare(left.load, right.load))
+	})
 	for _, node := range candidates {
-		name := node.Record.Peer.Name
-		mayGrow := p.shardCounts[name] > 0 || len(p.shardCounts) < p.maxNodeCount
-		if len(added) < count && !covered[name] && mayGrow && len(p.nodes.usable) > 1 {
-			added = append(added, p.addShard(selector, node))
+		if count := countThreads(node); lack.count > 0 && count > 0 {
+			added, lack.count = append(added, p.addShard(lack.selector, node.NodeStatus)), lack.count-count
 		}
 	}
 	if usable = append(usable, added...); len(usable) == 0 {
-		if usable = others; len(usable) == 0 {
-			usable = []uint32{p.addShard(selector, p.chooseOwner(selector))}
-		}
+		return nil, others
 	}
 	return added, usable
 }
 
-// addIdleNodes adds shards on further nodes with free slots, beyond maxNodeCount, until those cover lack. Waiting threads then move there.
-func (p *plan) addIdleNodes(lack shortage) {
-	for _, node := range p.rankNodes(lack.selector) {
-		freeCount := int(node.Load.GetFreeSlots().GetCount())
-		if lack.count > 0 && freeCount > 0 && node.Impairment == nil && p.shardCounts[node.Record.Peer.Name] == 0 {
-			p.addShard(lack.selector, node)
-			lack.count -= freeCount
-		}
+// getNodeLimit returns the number of nodes up to which the build grows for lack. By default only waiting threads take it
+// beyond limits.DefaultNodeCount, so a build without commands keeps its stops small.
+func (p *planner) getNodeLimit(lack shortage) int {
+	if lack.isWaiting {
+		return cmp.Or(p.maxNodeCount, math.MaxInt)
 	}
+	return cmp.Or(p.maxNodeCount, limits.DefaultNodeCount)
 }

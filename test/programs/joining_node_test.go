@@ -1,0 +1,28 @@
+package programs_test
+
+import (
+	"testing"
+
+	"allstop/test/harness"
+)
+
+// Two commands wait for each other, and only one slot has their label until a node joins. The build spawns nothing after that.
+func TestWaitingThreadMovesToANodeThatJoins(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	t.Parallel()
+	workerFlags := []string{"--slots", "1", "--label", "role=worker"}
+	pool, directory := harness.StartPool(t, nil, [][]string{workerFlags, nil, nil}), harness.CreateSearchableDirectory(t)
+	build := pool.Client.SubmitProgram(`
+def wait_for_other(name):
+    run_command(["sh", "-c", 'cd "$0"; touch $1; until [ -e first -a -e second ]; do sleep 0.02; done', get_param("directory"), name])
+def main():
+    threads = [spawn_thread(wait_for_other, name, labels = {"role": "worker"}) for name in ["first", "second"]]
+    print("spawned")
+    for thread in threads:
+        join_thread(thread)
+    print("joined")
+`, "directory="+directory)
+	pool.Client.WaitForLog(build, "spawned")
+	pool.AddNode(workerFlags...)
+	pool.Client.WaitForLog(build, "joined")
+}
