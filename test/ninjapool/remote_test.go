@@ -280,3 +280,14 @@ func TestLinkOfLargeInputsRunsOnTheClientUnlessCached(t *testing.T) {
 		require.NoError(t, os.Remove(p.getPath("out/large.a")))
 	}
 }
+
+func TestArchiveOfNewObjectsRunsOnTheClientUnlessALabelIsGiven(t *testing.T) {
+	t.Parallel()
+	const manifest = "build a.o: run ../a.c\n  script = cc -c ../a.c\nbuild a.a: run a.o\n  script = rm -f a.a && ar qcD a.a a.o && ranlib -D a.a\n"
+	cluster := harness.BorrowCluster(t)
+	for flag, expected := range map[string]string{"-k1": "client", "--label=os=linux": "node"} {
+		p := newProject(t, cluster, manifest, map[string]string{"a.c": "int a;\n"})
+		p.requireRuns(map[string]string{"a.o": "node", "a.a": expected}, "--no-cache", flag)
+		require.Contains(t, p.readFile("out/a.a"), p.readFile("out/a.o"))
+	}
+}

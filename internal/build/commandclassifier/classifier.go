@@ -56,6 +56,8 @@ type Command struct {
 	HasAddedProgram bool
 	// IsCompilation is set if the only tool is a compiler with -c, to which any words after Text would go.
 	IsCompilation bool
+	// IsArchiving is set if all its tools are archivers or indexers, which only copy their inputs.
+	IsArchiving bool
 	// UncachedReason is set if the result depends on the clock or on chance.
 	UncachedReason string
 	// UsesFileTimes is set if the result depends on the modification times of inputs.

@@ -223,3 +223,14 @@ func TestManualListsTheVariables(t *testing.T) {
 		require.Contains(t, string(page), "`"+name+"`")
 	}
 }
+
+func TestOnlyArchiversAndIndexersCountAsArchiving(t *testing.T) {
+	classifier, _ := newTestClassifier(t, Config{})
+	for command, expected := range map[string]bool{
+		`: && cmake -E rm -f liba.a && llvm-ar qc liba.a a.o && llvm-ranlib liba.a && :`: true,
+		`gcc -c a.c && llvm-ar qc liba.a a.o`:                                            false,
+		`llvm-ar qc liba.a a.o && gcc liba.a`:                                            false,
+	} {
+		require.Equal(t, expected, classifier.ClassifyCommand(Request{Command: command}).IsArchiving, command)
+	}
+}

@@ -217,6 +217,7 @@ func (a *analysis) checkTool(kind toolKind, found *executable, words []word) err
 	a.toolCount++
 	endsCommand := words[len(words)-1].end == len(strings.TrimRight(a.request.Command, " "))
 	a.result.IsCompilation = a.toolCount == 1 && kind == compiler && endsCommand && slices.Contains(arguments, "-c")
+	a.result.IsArchiving = (a.toolCount == 1 || a.result.IsArchiving) && (kind == archiver || kind == indexer)
 	switch kind {
 	case compiler:
 		return tool.checkCompilerFlags(arguments)

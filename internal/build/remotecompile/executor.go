@@ -65,7 +65,7 @@ func (e *Executor) BeginPlan(ctx context.Context, plan *ninjabuild.Plan) error {
 	b := &ninjaBuild{
 		Session: poolsession.New(e.config.Config, plan.Directory), options: e.config, local: e.local, plan: plan, targets: newTargetTable(plan),
 		stragglers: newStragglers(), statistics: newStatistics(), failures: newFailureCounter(e.failureLimit), ruleHistory: ruleHistory{},
-		prefersClient: len(e.config.Labels) == 0 && isSmallRebuild(plan), runs: map[*ninjabuild.Job]*jobRun{},
+		shortChains: newShortChains(), prefersClient: len(e.config.Labels) == 0 && isSmallRebuild(plan), runs: map[*ninjabuild.Job]*jobRun{},
 	}
 	if err := b.BeginPlan(ctx, plan); err != nil {
 		return errors.Join(err, e.local.EndPlan(ctx, err))
@@ -99,6 +99,9 @@ type ninjaBuild struct {
 	statistics  *statistics
 	failures    *failureCounter
 	ruleHistory ruleHistory
+	shortChains *shortChains
+	// localJobCount is the number of jobs that have been given to the client from their start, and have not returned.
+	localJobCount atomic.Int64
 	// omission is nil unless DownloadsTargetsOnly is set.
 	omission *omission
 	// prefersClient is set for a small rebuild.

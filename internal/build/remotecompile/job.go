@@ -131,7 +131,13 @@ func (r *jobRun) runWithThread(ctx context.Context) (result *ninjabuild.Result, 
 	if err := r.build.failures.admitCommand(ctx); err != nil {
 		return nil, err
 	}
-	if r.localReason = cmp.Or(r.localReason, r.command.LocalReason); r.localReason == "" {
+	if r.localReason = cmp.Or(r.localReason, r.command.LocalReason); r.localReason != "" {
+		r.build.localJobCount.Add(1)
+		defer r.build.localJobCount.Add(-1)
+	} else if reason := r.findCheapReason(); reason != "" && r.build.takeIdleCore() {
+		r.localReason, r.isLocalByChoice = reason, true
+		defer r.build.localJobCount.Add(-1)
+	} else {
 		isLookupOnly := r.hasCloserInputs()
 		if result, err = r.runRemotely(ctx, isLookupOnly); isLookupOnly && r.localReason != "" {
 			r.localReason, r.isLocalByChoice = "its large inputs arrive here first", true
@@ -207,6 +213,7 @@ func (r *jobRun) runLocally(ctx context.Context) (*ninjabuild.Result, error) {
 			return nil, err
 		}
 		if result.ExitCode, result.Output, result.Duration = convertExit(run.Exit), run.Output, run.Duration; result.ExitCode == 0 {
+			r.build.shortChains.addRun(r.planned, result)
 			return result, nil
 		}
 		r.build.failures.addPendingFailure()

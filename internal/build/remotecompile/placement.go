@@ -55,6 +55,30 @@ func (r *jobRun) findLocalReason() string {
 	return ""
 }
 
+// findCheapReason returns why the pool would add more to the job than its command takes, or "". The client downloads the
+// inputs in any case, and the output crosses its link at most once, in either direction.
+func (r *jobRun) findCheapReason() string {
+	switch {
+	case len(r.Config.Labels) > 0 || r.build.options.DownloadsTargetsOnly:
+		return ""
+	case r.command.IsArchiving && !r.command.HasAddedProgram && len(r.planned.Producers) > 0:
+		// An archive that waits for no edge overlaps the others.
+		return "an archive ends sooner here"
+	case r.build.shortChains.isContinuedBy(r.planned):
+		return "a chain of short commands ends sooner here"
+	}
+	return ""
+}
+
+// takeIdleCore adds one to localJobCount and returns true, unless the client has a job for each core.
+func (b *ninjaBuild) takeIdleCore() bool {
+	if b.localJobCount.Add(1) > int64(runtime.GOMAXPROCS(0)) {
+		b.localJobCount.Add(-1)
+		return false
+	}
+	return true
+}
+
 // hasCloserInputs reports whether the job is among the last, and its inputs reach the client sooner than they would reach a node.
 // That is typical of the final link, since the client downloads all outputs in any case.
 func (r *jobRun) hasCloserInputs() bool {

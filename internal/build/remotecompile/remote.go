@@ -150,6 +150,7 @@ func (r *jobRun) runSuccessfully(ctx context.Context, run *poolsession.NodeRun) 
 	result := &ninjabuild.Result{Output: []byte(call.GetText("stdout")), IsRemote: true, IsCached: call.GetField("cached") == starlark.True, Duration: call.GetDuration()}
 	r.node, r.endTime = call.Node, r.Clock.ReadTime()
 	r.Capacity.RecordRun(result.IsCached)
+	r.build.shortChains.addRun(r.planned, result)
 	r.build.stragglers.addSample(r.job.Edge.Rule, result.Duration)
 	if result.IsCached {
 		r.ExplainRun(ctx, "cache hit")
