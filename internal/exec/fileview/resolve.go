@@ -14,6 +14,7 @@ import (
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
+	"allstop/internal/exec/command"
 	"allstop/internal/exec/intercept"
 )
 
@@ -261,7 +262,8 @@ func readLink(tid int, e *entry) string {
 		return ""
 	}
 	target, err := os.Readlink(getSandboxPath(tid, e.path))
-	e.isKnownNonLink = e.zone != zonePrivate && errors.Is(err, syscall.EINVAL)
+	// The kernel's own file systems change without a call of the command.
+	e.isKnownNonLink = (e.zone != zonePrivate || filetree.IsWithin(e.path, command.SandboxPath)) && errors.Is(err, syscall.EINVAL)
 	return target
 }
 
