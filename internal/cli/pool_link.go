@@ -29,17 +29,39 @@ func (app *application) newPoolLink(flags *poolFlags, namesBuild bool) *poolLink
 	return &poolLink{app: app, flags: flags, namesBuild: namesBuild, stopWatching: func() {}, closePool: func() {}}
 }
 
+// openPool returns the same client at each successful call.
+func (l *poolLink) openPool(ctx context.Context) (*client.Client, error) {
+	if l.pool == nil {
+		pool, closePool, err := l.app.openPool(ctx, l.flags.nodeCount)
+		if err != nil {
+			return nil, err
+		}
+		l.pool, l.closePool = pool, closePool
+	}
+	return l.pool, nil
+}
+
+// connectDuring calls work, and meanwhile connects to a configured pool. The executor meets any failure of that again, and reports it.
+func (l *poolLink) connectDuring(ctx context.Context, work func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var connection sync.WaitGroup
+	connection.Go(func() {
+		if l.app.getConfigPath() == "" {
+			return
+		}
+		if pool, err := l.openPool(ctx); err == nil {
+			_, _ = pool.ListNodes(ctx)
+		}
+	})
+	work()
+	cancel()
+	connection.Wait()
+}
+
 // newConfig returns the part of a configuration that concerns the pool. onSubmit gets the build before any thread starts.
 func (l *poolLink) newConfig(ctx context.Context, onSubmit func(*pb.BuildStatus) error) poolsession.Config {
 	return poolsession.Config{
-		Options: &pb.BuildOptions{MaxNodes: l.flags.maxNodeCount}, Notices: l.app.Stderr,
-		OpenPool: func(ctx context.Context) (*client.Client, error) {
-			pool, closePool, err := l.app.openPool(ctx, l.flags.nodeCount)
-			if err == nil {
-				l.pool, l.closePool = pool, closePool
-			}
-			return pool, err
-		},
+		Options: &pb.BuildOptions{MaxNodes: l.flags.maxNodeCount}, Notices: l.app.Stderr, OpenPool: l.openPool,
 		OnSubmit: func(status *pb.BuildStatus, _ *pb.Program) error {
 			if l.namesBuild {
 				fmt.Fprintf(l.app.Stderr, "%s: started\n", client.FormatBuildID(status.Build))

@@ -94,12 +94,15 @@ func (app *application) runTestCommand(ctx context.Context, flags *testFlags) (e
 		}
 	}
 	start := time.Now()
-	suite, err := testsuite.LoadSuite(ctx, flags.selection)
+	link := app.newPoolLink(&flags.poolFlags, true)
+	defer func() { link.closePool() }()
+	var suite *testsuite.Suite
+	link.connectDuring(ctx, func() { suite, err = testsuite.LoadSuite(ctx, flags.selection) })
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}
 	resultCount := 0
-	results, status, err := app.runTestSuite(ctx, flags, suite, testsuite.Options{RetryCount: flags.retryCount, HandleResult: func(result *testsuite.Result) {
+	results, status, err := app.runTestSuite(ctx, flags, link, suite, testsuite.Options{RetryCount: flags.retryCount, HandleResult: func(result *testsuite.Result) {
 		resultCount++
 		_, _ = io.WriteString(output, testsuite.FormatResult(result, resultCount, len(suite.Tests)))
 	}})
@@ -131,10 +134,8 @@ func (app *application) buildMesonTests(ctx context.Context, flags *testFlags) e
 }
 
 // runTestSuite also returns the last status of the build on the pool, or nil if there was none.
-func (app *application) runTestSuite(ctx context.Context, flags *testFlags, suite *testsuite.Suite, options testsuite.Options) ([]*testsuite.Result, *pb.BuildStatus, error) {
+func (app *application) runTestSuite(ctx context.Context, flags *testFlags, link *poolLink, suite *testsuite.Suite, options testsuite.Options) ([]*testsuite.Result, *pb.BuildStatus, error) {
 	if app.getConfigPath() != "" || flags.isFlagSet("nodes") {
-		link := app.newPoolLink(&flags.poolFlags, true)
-		defer func() { link.closePool() }()
 		config := link.newConfig(ctx, func(status *pb.BuildStatus) error { return app.reportSubmission(&flags.ninjaFlags, status) })
 		config.Labels, config.Workspaces, config.Variables, config.Explains = flags.labels, flags.workspaces, flags.options.Env, flags.options.Explains
 		executor := remotesuite.NewExecutor(config)

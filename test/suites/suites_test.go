@@ -163,6 +163,35 @@ endforeach
 	})
 }
 
+func TestMesonListingFollowsTheProjectAndTheEnvironment(t *testing.T) {
+	t.Parallel()
+	const project = `project('p')
+variables = environment({'COLOR': 'blue'})
+variables.prepend('SHAPES', 'square')
+test('first', find_program('sh'), args: ['-c', 'echo "<$COLOR $SHAPES>"; false'], env: variables)
+`
+	directory, cluster := configureProject(t, "meson.build", project, "meson", "setup", "build"), harness.BorrowCluster(t)
+	runTests := func(variables ...string) string {
+		command := cluster.NewCommand("test", "-C", directory)
+		command.Env = append(command.Environ(), variables...)
+		return harness.RunCommand(t, command).Stdout
+	}
+	// A node must also get a variable whose value the client already has.
+	require.Contains(t, runTests("COLOR=blue"), "<blue square>")
+	listingPath := filepath.Join(directory, ".allstop/meson-tests.json")
+	stored, err := os.Stat(listingPath)
+	require.NoError(t, err)
+	require.Contains(t, runTests("COLOR=blue", "UNRELATED=1"), "<blue square>")
+	reused, err := os.Stat(listingPath)
+	require.NoError(t, err)
+	require.True(t, os.SameFile(stored, reused), "an unrelated variable has replaced the listing")
+
+	require.Contains(t, runTests("SHAPES=circle"), "<blue square:circle>")
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "../meson.build"), []byte(strings.Replace(project, "blue", "red", 1)), 0o644))
+	harness.RunCommand(t, exec.Command("meson", "setup", "--reconfigure", directory, filepath.Dir(directory))).RequireSuccess(t)
+	require.Contains(t, runTests("SHAPES=circle"), "<red square:circle>")
+}
+
 func TestRetriesNameFlakyTestsAndReachJUnit(t *testing.T) {
 	forEachMode(t, func(t *testing.T, runTests func(...string) harness.Result) {
 		directory := configureCMake(t, `

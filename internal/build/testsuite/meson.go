@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -31,12 +30,13 @@ details = []
 for test in pickle.load(open('meson-private/meson_test_setup.dat', 'rb')):
     name = project.test_setup_default_name
     setup = name and project.test_setups.get(name if ':' in name else test.project_name + ':' + name)
-    env = dict(os.environ)
+    env, names = dict(os.environ), set()
     for source in [setup, test] if setup else [test]:
         env = source.env.get_env(env)
+        names.update(source.env.get_env({}), getattr(source.env, 'unset_vars', []))
     details.append({
         'name': test.name, 'should_fail': getattr(test, 'should_fail', False) or getattr(test, 'expected_fail', False),
-        'env': {**dict.fromkeys(os.environ.keys() - env.keys()), **dict(env.items() - os.environ.items())},
+        'env': dict(zip(names, map(env.get, names))),
         'timeout_multiplier': setup.timeout_multiplier if setup else 1, 'wrapper': setup and setup.exe_wrapper or [],
         'excluded_suites': setup and getattr(setup, 'exclude_suites', None) or [],
     })
@@ -60,14 +60,6 @@ type mesonDetails struct {
 	ExcludedSuites    []string `json:"excluded_suites"`
 }
 
-func readMesonJSON(ctx context.Context, directory string, result any, arguments ...string) error {
-	output, err := readToolOutput(ctx, directory, append([]string{"meson"}, arguments...)...)
-	if err == nil {
-		err = json.Unmarshal(output, result)
-	}
-	return err
-}
-
 // readMesonSourceDirectory returns "" if Meson has not recorded it.
 func readMesonSourceDirectory(directory string) string {
 	var info struct{ Directories struct{ Source string } }
@@ -81,21 +73,15 @@ func loadMesonTests(ctx context.Context, selection Selection) (tests []*Test, er
 	if err != nil {
 		return nil, err
 	}
-	var listing []mesonTest
-	var details []mesonDetails
-	detailsErr := make(chan error, 1)
-	go func() {
-		detailsErr <- readMesonJSON(ctx, selection.Directory, &details, "runpython", "-c", mesonDetailsScript)
-	}()
-	if err := cmp.Or(readMesonJSON(ctx, selection.Directory, &listing, "introspect", "--tests", "."), <-detailsErr); err != nil {
+	listing, err := loadMesonListing(ctx, selection.Directory)
+	if err != nil {
 		return nil, err
 	}
-	if !slices.EqualFunc(listing, details, func(test mesonTest, detail mesonDetails) bool { return test.Name == detail.Name }) {
-		return nil, fmt.Errorf("the two lists of tests in %s differ; run `meson setup --reconfigure` there", selection.Directory)
-	}
-	for index, listed := range listing {
-		if pattern.MatchString(listed.Name) && !slices.ContainsFunc(details[index].ExcludedSuites, listed.isInSuite) {
-			tests = append(tests, newMesonTest(listed, details[index], selection))
+	durations := readMesonDurations(selection.Directory)
+	for index, listed := range listing.Tests {
+		if details := listing.Details[index]; pattern.MatchString(listed.Name) && !slices.ContainsFunc(details.ExcludedSuites, listed.isInSuite) {
+			test := newMesonTest(listed, details, selection)
+			test.Duration, tests = durations[joinArguments(test.Argv)], append(tests, test)
 		}
 	}
 	return tests, nil

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -82,7 +83,9 @@ func RunSuite(ctx context.Context, suite *Suite, executor Executor, options Opti
 		outcome = failure
 	}
 	// The durations only order the next run, and a build directory may be read-only.
-	_ = suite.saveDurations(results)
+	var saving sync.WaitGroup
+	defer saving.Wait()
+	saving.Go(func() { _ = suite.saveDurations(results) })
 	endErr := executor.EndSuite(context.WithoutCancel(ctx), outcome)
 	return results, cmp.Or(outcome, endErr)
 }
