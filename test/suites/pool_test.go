@@ -73,21 +73,27 @@ set_tests_properties(fixture_hangs PROPERTIES FIXTURES_SETUP unused DEPENDS "han
 func TestFailedTestKeepsTheSourcesOfItsFrames(t *testing.T) {
 	t.Parallel()
 	cluster := harness.BorrowCluster(t)
-	directory := configureCMake(t, "add_test(NAME plain COMMAND ../plain crash)\nadd_test(NAME mapped COMMAND ../mapped crash)\n")
+	directory := configureCMake(t, "add_test(NAME relative COMMAND ../relative crash)\nadd_test(NAME mapped COMMAND ../mapped crash)\n")
 	sourceDirectory := filepath.Dir(directory)
 	sourcePath := filepath.Join(sourceDirectory, "faulty.c")
 	require.NoError(t, os.WriteFile(sourcePath, []byte(faultyProgram), 0o644))
-	flags := map[string]string{"plain": "-O0", "mapped": "-ffile-prefix-map=" + filepath.Dir(sourceDirectory) + "=."}
-	for name, flag := range flags {
-		harness.RunCommand(t, exec.Command("cc", "-g", flag, "-o", filepath.Join(sourceDirectory, name), sourcePath)).RequireSuccess(t)
+	arguments := map[string][]string{"relative": {"../faulty.c"}, "mapped": {"-ffile-prefix-map=" + filepath.Dir(sourceDirectory) + "=.", sourcePath}}
+	for name := range arguments {
+		compiler := exec.Command("cc", append(arguments[name], "-g", "-o", "../"+name)...)
+		compiler.Dir = directory
+		harness.RunCommand(t, compiler).RequireSuccess(t)
 	}
 	result := runOnPool(t, cluster, directory, "", "test", "-C", directory, "--json")
 	build := harness.DecodeJSON[struct{ Build string }](t, result.Stdout).Build
 
 	require.NoError(t, os.WriteFile(sourcePath, []byte(strings.Repeat("// edited\n", 20)), 0o644))
-	for name := range flags {
+	_, gdbErr := exec.LookPath("gdb")
+	for name := range arguments {
 		output := runOnPool(t, cluster, directory, "thread "+name+"\nframe 0\n", "debug", "--attach", build).RequireSuccess(t)
 		require.Regexp(t, `follow_null.*faulty.c:9\n9\s+return \*pointer;`, output, name)
+		if gdbErr == nil {
+			require.Contains(t, runOnPool(t, cluster, directory, "", "gdb", build, name).RequireSuccess(t), "return *pointer;", name)
+		}
 	}
 }
 

@@ -43,8 +43,19 @@ func (p *linuxPlatform) prepareSession(ctx context.Context, c *Command, state *s
 	if err != nil {
 		return nil, err
 	}
-	sourceFlag := "--directory=" + supervisor.Directory(viewPath).GetWorkPath()
-	return slices.Concat([]string{"gdb", "--quiet", sourceFlag, process.Image.GetExecutable(), filepath.Join(viewPath, process.CorePath)}, session.Argv), nil
+	sourceFlags := listSourceFlags(supervisor.Directory(viewPath).GetWorkPath(), session.Sources)
+	return slices.Concat([]string{"gdb", "--quiet"}, sourceFlags, []string{process.Image.GetExecutable(), filepath.Join(viewPath, process.CorePath)}, session.Argv), nil
+}
+
+// listSourceFlags makes GDB search workPath first. A name such as Meson's ../main.c leads through a build directory that
+// is absent there, so GDB then finds it by its base name, in the directory of each source.
+func listSourceFlags(workPath string, sources map[string][]byte) (flags []string) {
+	for name := range sources {
+		flags = append(flags, "--directory="+filepath.Join(workPath, filepath.Dir(name)))
+	}
+	slices.Sort(flags)
+	// Each flag puts its directory in front.
+	return append(slices.Compact(flags), "--directory="+workPath)
 }
 
 func writeSources(directory supervisor.Directory, sources map[string][]byte) error {
