@@ -28,17 +28,20 @@ async function buildNextDayBinary(fixture) {
  * Adds a test that deadlocks to the project in the fixture's workspace, and traces it while it hangs, after its timeout, and
  * after restartBinary has restarted the pool. Returns the cluster.
  */
-async function traceAddedDeadlock(fixture, cmakeFlags, restartBinary, timeout) {
+async function traceAddedDeadlock(fixture, cmakeFlags, restartBinary) {
   const testPath = fixture.copyProgram("examples/deadlock/ledger_test.c", "ledger_test.c");
   const line = findLine(testPath, "pthread_mutex_lock(&target->lock)");
   const sourceDirectory = path.dirname(testPath);
   const buildDirectory = path.join(fixture.directory, "build");
   fs.appendFileSync(path.join(sourceDirectory, "CMakeLists.txt"), `
+enable_language(C)
 add_executable(ledger_test ledger_test.c)
 target_compile_options(ledger_test PRIVATE -g -O0 -w -ffile-prefix-map=${fixture.directory}=.)
 foreach(case 216 217 218)
   add_test(NAME case-\${case} COMMAND ledger_test \${case} 0)
 endforeach()
+set(LEDGER_TIMEOUT 0 CACHE STRING "")
+set_tests_properties(case-217 PROPERTIES COST 1 TIMEOUT \${LEDGER_TIMEOUT})
 `);
   const cluster = await fixture.startCluster(4, 2);
   const poolFlags = ["-C", buildDirectory, "--json", "--config", cluster.configPath];
@@ -78,7 +81,8 @@ endforeach()
   await checkLineAndDetach();
   await cluster.runCommand("kill", hangingBuild);
 
-  const { stdout } = await runProgram("allstop", ["test", "--timeout", timeout, ...poolFlags], NO_TIMEOUT).then(assert.fail, (error) => error);
+  await runProgram("cmake", ["-DLEDGER_TIMEOUT=5", buildDirectory], NO_TIMEOUT);
+  const { stdout } = await runProgram("allstop", ["test", ...poolFlags], NO_TIMEOUT).then(assert.fail, (error) => error);
   const { build, result } = JSON.parse(stdout);
   assert.deepEqual(result.tests.filter(({ status }) => status === "failed").map(({ name }) => name), ["case-217"]);
   // The failed test is the only thread, so VS Code opens its innermost source line at once.
@@ -97,13 +101,13 @@ endforeach()
 test("a deadlocked test is traced to its source line, live, after its timeout and after a restart of the pool", async (testContext) => {
   const fixture = new Fixture(testContext);
   fixture.writeFile("workspace/CMakeLists.txt", "cmake_minimum_required(VERSION 3.22)\nproject(ledger C)\nenable_testing()\n");
-  await traceAddedDeadlock(fixture, [], "allstop", "2s");
+  await traceAddedDeadlock(fixture, [], "allstop");
 });
 
 test("a deadlocked test in the suite of a real project is traced live and the next day", { skip: !PROJECT_SOURCE_DIRECTORY && "PROJECT_SOURCE_DIRECTORY is not set" }, async (testContext) => {
   const fixture = new Fixture(testContext);
   fs.cpSync(PROJECT_SOURCE_DIRECTORY, path.join(fixture.directory, "workspace"), { recursive: true, verbatimSymlinks: true });
-  const cluster = await traceAddedDeadlock(fixture, PROJECT_CMAKE_FLAGS.match(/\S+/g) ?? [], await buildNextDayBinary(fixture), "60s");
+  const cluster = await traceAddedDeadlock(fixture, PROJECT_CMAKE_FLAGS.match(/\S+/g) ?? [], await buildNextDayBinary(fixture));
 
   const { build } = await cluster.runCommand("run", fixture.copyProgram("test/clients/programs/idle.star"), "--detach");
   const { builds } = await cluster.runCommand("ps");
