@@ -27,6 +27,8 @@ type lane struct {
 	random     *rand.Rand
 	// armed is the fault that waits for its phase.
 	armed atomic.Pointer[trigger]
+	// hasSuspendedLocalEdge is set once a stop has shown a thread on a suspended client.
+	hasSuspendedLocalEdge, suspendsInEachCycle bool
 
 	mu    sync.Mutex
 	build string
@@ -66,7 +68,8 @@ func (l *lane) isRecovered() bool {
 	return !l.confirmedTime.Before(l.requiredTime)
 }
 
-// runBuilds runs builds until finish is closed.
+// runBuilds runs builds until finish is closed. If the random suspensions of a lane of Ninja builds have all missed the
+// local edges, it then runs one more, whose client it suspends in each cycle.
 func (l *lane) runBuilds(ctx context.Context, finish <-chan struct{}) error {
 	for {
 		if err := l.runBuild(ctx); err != nil {
@@ -74,6 +77,9 @@ func (l *lane) runBuilds(ctx context.Context, finish <-chan struct{}) error {
 		}
 		select {
 		case <-finish:
+			if l.suspendsInEachCycle = l.isDebugged && l.options.runsNinja && !l.hasSuspendedLocalEdge; l.suspendsInEachCycle {
+				return l.runBuild(ctx)
+			}
 			return nil
 		default:
 		}

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"allstop/test/dapclient"
 	"allstop/test/faults/record"
 	"allstop/test/faults/workload"
 )
@@ -103,9 +104,12 @@ func (s *session) suspendClient() (continueClient func()) {
 
 // stopWithSuspendedClient holds a stop that the client cannot confirm, for a short time or beyond the promised 5 s.
 func (s *session) stopWithSuspendedClient(ctx context.Context) {
-	continueClient := s.suspendClient()
+	continueClient, previousEpoch := s.suspendClient(), s.snapshot.Epoch
 	isStopped := s.stopBuild(ctx, nil)
 	if isStopped && s.inspectBuild(ctx) {
+		// The checker cannot tell when a stop was requested if a failover has skipped epochs.
+		localThreads := s.listThreads(func(thread dapclient.Thread) bool { return thread.Node == workload.ClientNode })
+		s.hasSuspendedLocalEdge = s.hasSuspendedLocalEdge || len(localThreads) > 0 && s.snapshot.Epoch == previousEpoch+1
 		sleepFor(ctx, drawElement(s.random, []time.Duration{0, 300 * time.Millisecond, holdTimeout}))
 		s.inspectBuild(ctx)
 	}

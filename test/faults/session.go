@@ -51,7 +51,7 @@ func (s *session) driveBuild(ctx context.Context) {
 		if s.isDebugged || !s.isRecovered() {
 			s.runCycle(ctx)
 		}
-		if s.params.IsNinja() && s.random.IntN(6) == 0 {
+		if s.suspendsInEachCycle || s.params.IsNinja() && s.random.IntN(6) == 0 {
 			sleepFor(ctx, drawDuration(s.random, 300*time.Millisecond))
 			s.stopWithSuspendedClient(ctx)
 		}
