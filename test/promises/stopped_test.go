@@ -76,6 +76,11 @@ func TestFailoverRightAfterStopped(t *testing.T) {
 	coordinator, round := pool.GetCoordinator(build), 0
 	for failoverIndex := range *failoverCount {
 		stopped, err := d.WaitForStop(d.ctx)
+		// The promise is for complete stops. A node that has missed the deadline may have run, so its stop has no equal.
+		for ; err == nil && !stopped.Complete; round++ {
+			require.NoError(t, d.ContinueBuild(d.ctx, stopped.ThreadId))
+			stopped, err = d.WaitForStop(d.ctx)
+		}
 		require.NoError(t, err)
 		coordinator.KillProcess()
 		command := []string{"continue", "next"}[failoverIndex%2]
