@@ -83,6 +83,7 @@ Downloads have their own connections. On a link of 3 MB/s, an edge that needed o
   Asking the cache first needs a lookup that never runs the command, which was not built.
 - **A last link** with 64 MiB of inputs or more runs on the client if less than that remains to be downloaded. This follows from the bandwidths of the real pool, and was not measured.
 - **A straggler** gets a second thread after twice its expected time plus 2 s, once the build leaves half of the slots unused. Without a history, the expectation is the 90th percentile of its rule. The first report wins.
+  That thread at first hit the edge's breakpoint again, as after the death of any node had delayed the edge. An argument now marks it, and it passes.
 
 ## Downloading only the targets
 

@@ -10,11 +10,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/go-dap"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"allstop/test/dapclient"
 	"allstop/test/harness"
+	"allstop/test/harness/e2e"
 )
 
 // The client's link is so slow that the node of the first output dies before its download. That output is random, so an
@@ -97,6 +99,27 @@ func TestStragglerIsRepeated(t *testing.T) {
 	require.Contains(t, p.runNinja().Stderr, "slow: it is slow, so it also runs on another node")
 	require.Equal(t, "done\n", p.readFile("out/slow"))
 	require.Less(t, time.Since(startTime), harness.Timeout)
+}
+
+func TestRepeatedStragglerHitsItsBreakpointOnce(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, 3, "--controllers", "1", "--slots", "2")
+	p := newProject(t, cluster, "build slow: run ../delay\n  script = ../slow.tool\n", map[string]string{"delay": "0", "slow.tool": "sleep $(cat ../delay); touch slow"})
+	p.runNinja().RequireSuccess(t) // Ninja's log now has the expected duration.
+	delay := fmt.Sprint("600.", os.Getpid())
+	p.writeFile("delay", delay)
+	require.NoError(t, os.Remove(p.getPath("out/slow"))) // A small rebuild would stay on the client.
+	ctx, adapter, manifest := harness.NewContext(t), cluster.StartAdapter(), p.getPath("out/build.ninja")
+	require.NoError(t, adapter.BeginSession(ctx, "launch", dapclient.Object{"program": manifest, "config": cluster.ConfigPath}, func() error {
+		return adapter.SetBreakpoints(ctx, manifest, dap.SourceBreakpoint{Line: 3})
+	}))
+	stop, err := adapter.WaitForStop(ctx)
+	require.NoError(t, err)
+	require.NoError(t, adapter.ContinueBuild(ctx, stop.ThreadId))
+	harness.WaitUntil(t, "two threads run the command", func() bool {
+		require.Empty(t, adapter.TakeEvents("stopped"))
+		return len(e2e.ListProcesses("sleep", delay)) == 2
+	})
 }
 
 func TestCommandWithoutMemoryGetsMoreSlots(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.starlark.net/starlark"
@@ -22,7 +23,7 @@ var errThreadEnded = errors.New("its thread has failed")
 type Task struct {
 	*Session
 	name string
-	// listVariables returns the arguments of the entry function but the last, and about how many bytes they have.
+	// listVariables returns the arguments of the entry function but is_repetition and start, and about how many bytes they have.
 	listVariables func() (variables starlark.Tuple, size int)
 	// thread belongs to the task's goroutine. It is nil until the first step, and after the end of a thread.
 	thread *taskThread
@@ -43,8 +44,9 @@ func (t *Task) ExplainRun(ctx context.Context, format string, arguments ...any) 
 	}
 }
 
-func (t *Task) spawnThread(first stepKind) *taskThread {
+func (t *Task) spawnThread(first stepKind, isRepetition bool) *taskThread {
 	variables, size := t.listVariables()
+	variables = slices.Insert(variables, 1, starlark.Value(starlark.Bool(isRepetition)))
 	return t.dispatcher.spawnThread(FormatName(t.name), variables, size, first)
 }
 
@@ -67,7 +69,7 @@ func (t *Task) CloseTask(ctx context.Context) {
 // thread if the task is straggling. The first of the two to call remains. Only a step without fields can be a thread's first.
 func (t *Task) takeStep(ctx context.Context, next Step) (*ThreadCall, error) {
 	if t.thread == nil {
-		t.thread = t.spawnThread(next.kind)
+		t.thread = t.spawnThread(next.kind, false)
 	}
 	// The channels of the zero value never become ready.
 	backup := &taskThread{}
@@ -92,7 +94,7 @@ func (t *Task) takeStep(ctx context.Context, next Step) (*ThreadCall, error) {
 		case <-t.Straggling:
 			if next.kind == stepRemote && backup.serial == 0 {
 				t.ExplainRun(ctx, "it is slow, so it also runs on another node")
-				backup = t.spawnThread(stepAsk)
+				backup = t.spawnThread(stepAsk, true)
 			}
 		case <-backup.ended:
 			t.dispatcher.releaseThread(backup, collectFailure)

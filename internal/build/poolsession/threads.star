@@ -8,14 +8,15 @@ SETTINGS = json.decode(get_param("settings"))
 # Main replaces its history after this many batches.
 CHECKPOINT_INTERVAL = 32
 
-# A debugger shows the parameters of the next two functions between index and start, and result, as the variables of the thread.
+# A debugger shows the parameters of the next two functions between is_repetition and start, and result, as the variables of the thread.
+# is_repetition is set in the second thread of a straggler, which passes the breakpoints of its target.
 
-def run_edge(index, rule, command, inputs, implicit_inputs, order_only_inputs, outputs, reason, start):  # buildifier: disable=unused-variable
+def run_edge(index, is_repetition, rule, command, inputs, implicit_inputs, order_only_inputs, outputs, reason, start):  # buildifier: disable=unused-variable
     end = take_steps(start, ["/bin/sh", "-c", command], SETTINGS["directory"])
     result = end.result  # buildifier: disable=unused-variable
     finish_thread(end)
 
-def run_test(index, name, argv, directory, env, timeout_ms, start):  # buildifier: disable=unused-variable
+def run_test(index, is_repetition, name, argv, directory, env, timeout_ms, start):  # buildifier: disable=unused-variable
     end = take_steps(start, argv, directory)
     result = end.result  # buildifier: disable=unused-variable
     finish_thread(end)

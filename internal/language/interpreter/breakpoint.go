@@ -104,7 +104,7 @@ func (t *Thread) trapAtSite(site int, breakpoints *[]*breakpoint) error {
 
 // applyBreakpoint reports whether b stops the thread, or the error of its condition.
 func (t *Thread) applyBreakpoint(b *breakpoint) (isHit bool, err error) {
-	if len(b.targetRanges) > 0 && !containsTarget(b.targetRanges, t.target) {
+	if len(b.targetRanges) > 0 && (t.isRepetition || !containsTarget(b.targetRanges, t.target)) {
 		return false, nil
 	}
 	if b.condition != nil {

@@ -46,6 +46,12 @@ func getTarget(targets *pb.TargetMap, function *starlark.Function, arguments sta
 	return -1
 }
 
+// isRepetition reports whether a thread of a target, which starts with arguments, only repeats the work of a slow one.
+// That one has passed the breakpoints of the target.
+func isRepetition(arguments starlark.Tuple) bool {
+	return len(arguments) > 1 && arguments[1] == starlark.True
+}
+
 // formatThreadFailure leaves out the Starlark stack of a program with targets, which is not the user's.
 func (t *Thread) formatThreadFailure(err error) string {
 	if t.program.targets == nil {

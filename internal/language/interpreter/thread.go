@@ -70,7 +70,8 @@ type Thread struct {
 	host    Host
 	meter   *guard.Meter
 	// target indexes the targets of the program, or is -1.
-	target int
+	target       int
+	isRepetition bool
 
 	isAborted atomic.Bool
 	// failure is the argument of FailExecution.
@@ -144,7 +145,7 @@ func (t *Thread) callEntry() (*pb.Value, error) {
 		return nil, fmt.Errorf("cannot decode the arguments of %s: %w", function.Name(), err)
 	}
 	arguments, _ := decoded.(starlark.Tuple)
-	t.target = getTarget(t.program.targets, function, arguments)
+	t.target, t.isRepetition = getTarget(t.program.targets, function, arguments), isRepetition(arguments)
 	result, err := starlark.Call(&t.meter.Thread, function, arguments, nil)
 	if err != nil {
 		return nil, err
