@@ -22,7 +22,7 @@ import (
 	"allstop/internal/net/transport"
 )
 
-// noBuild is the build id of requests that any controller serves. No build has it, so GetBuild for
+// noBuild is the build id of requests that any controller serves. No build has it, so LocateBuild for
 // it is the cheapest request that proves that a controller is alive.
 const noBuild = 0
 
@@ -151,7 +151,7 @@ func (r *router) routeRequest(ctx context.Context, request request) error {
 	}
 }
 
-// requestStatus asks the controller at address for the status of build.
+// requestStatus asks the controller at address where build is served.
 func (r *router) requestStatus(ctx context.Context, address string, build ids.Build) (*pb.BuildStatus, error) {
 	connection, err := r.connect(address)
 	if err != nil {
@@ -160,7 +160,7 @@ func (r *router) requestStatus(ctx context.Context, address string, build ids.Bu
 	requestCtx, cancel := context.WithTimeout(ctx, r.timeouts.silence)
 	defer cancel()
 	var controller peer.Peer
-	buildStatus, err := pb.NewPoolServiceClient(connection).GetBuild(requestCtx, &pb.BuildRequest{Build: build}, grpc.Peer(&controller))
+	buildStatus, err := pb.NewPoolServiceClient(connection).LocateBuild(requestCtx, &pb.BuildRequest{Build: build}, grpc.Peer(&controller))
 	if controller.Addr != nil {
 		r.hasContact.Store(true)
 	}

@@ -62,7 +62,7 @@ type fakeConnection struct {
 	address string
 }
 
-// Invoke implements GetBuild.
+// Invoke implements LocateBuild.
 func (c fakeConnection) Invoke(ctx context.Context, _ string, request, response any, options ...grpc.CallOption) error {
 	c.pool.mu.Lock()
 	mode, coordinator := c.pool.modes[c.address], c.pool.coordinator

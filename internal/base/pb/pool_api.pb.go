@@ -995,10 +995,11 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"-\n" +
 	"\x17RemoveControllerRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name2\xa2\x04\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name2\xe4\x04\n" +
 	"\vPoolService\x12F\n" +
 	"\vSubmitBuild\x12\x1e.allstop.v1.SubmitBuildRequest\x1a\x17.allstop.v1.BuildStatus\x12=\n" +
-	"\bGetBuild\x12\x18.allstop.v1.BuildRequest\x1a\x17.allstop.v1.BuildStatus\x126\n" +
+	"\bGetBuild\x12\x18.allstop.v1.BuildRequest\x1a\x17.allstop.v1.BuildStatus\x12@\n" +
+	"\vLocateBuild\x12\x18.allstop.v1.BuildRequest\x1a\x17.allstop.v1.BuildStatus\x126\n" +
 	"\n" +
 	"ListBuilds\x12\x11.allstop.v1.Empty\x1a\x15.allstop.v1.BuildList\x124\n" +
 	"\tListNodes\x12\x11.allstop.v1.Empty\x1a\x14.allstop.v1.NodeList\x12@\n" +
@@ -1073,40 +1074,42 @@ var file_allstop_v1_pool_api_proto_depIdxs = []int32{
 	22, // 7: allstop.v1.NodeSessionList.HealthStatesEntry.value:type_name -> allstop.v1.NodeHealth
 	2,  // 8: allstop.v1.PoolService.SubmitBuild:input_type -> allstop.v1.SubmitBuildRequest
 	23, // 9: allstop.v1.PoolService.GetBuild:input_type -> allstop.v1.BuildRequest
-	24, // 10: allstop.v1.PoolService.ListBuilds:input_type -> allstop.v1.Empty
-	24, // 11: allstop.v1.PoolService.ListNodes:input_type -> allstop.v1.Empty
-	24, // 12: allstop.v1.PoolService.ListControllers:input_type -> allstop.v1.Empty
-	24, // 13: allstop.v1.PoolService.WatchController:input_type -> allstop.v1.Empty
-	8,  // 14: allstop.v1.PoolService.ShareBuild:input_type -> allstop.v1.ShareBuildRequest
-	23, // 15: allstop.v1.PoolService.ListAuditRecords:input_type -> allstop.v1.BuildRequest
-	12, // 16: allstop.v1.AdministrationService.DrainNode:input_type -> allstop.v1.DrainNodeRequest
-	14, // 17: allstop.v1.AdministrationService.RemoveNode:input_type -> allstop.v1.RemoveNodeRequest
-	25, // 18: allstop.v1.AdministrationService.RevokeCredential:input_type -> allstop.v1.Revocation
-	15, // 19: allstop.v1.AdministrationService.AddController:input_type -> allstop.v1.AddControllerRequest
-	16, // 20: allstop.v1.AdministrationService.RemoveController:input_type -> allstop.v1.RemoveControllerRequest
-	1,  // 21: allstop.v1.ControllerService.ListCoordinatedBuilds:input_type -> allstop.v1.CoordinatedBuildsRequest
-	23, // 22: allstop.v1.ControllerService.WaitForCoordinator:input_type -> allstop.v1.BuildRequest
-	24, // 23: allstop.v1.ControllerService.ListNodeSessions:input_type -> allstop.v1.Empty
-	26, // 24: allstop.v1.ControllerService.ExchangeDebugState:input_type -> allstop.v1.DebugStateCopy
-	20, // 25: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
-	20, // 26: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
-	3,  // 27: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
-	4,  // 28: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
-	5,  // 29: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
-	7,  // 30: allstop.v1.PoolService.WatchController:output_type -> allstop.v1.ControllerReport
-	9,  // 31: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
-	11, // 32: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
-	13, // 33: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
-	24, // 34: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
-	24, // 35: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
-	5,  // 36: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
-	5,  // 37: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
-	3,  // 38: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
-	24, // 39: allstop.v1.ControllerService.WaitForCoordinator:output_type -> allstop.v1.Empty
-	0,  // 40: allstop.v1.ControllerService.ListNodeSessions:output_type -> allstop.v1.NodeSessionList
-	26, // 41: allstop.v1.ControllerService.ExchangeDebugState:output_type -> allstop.v1.DebugStateCopy
-	25, // [25:42] is the sub-list for method output_type
-	8,  // [8:25] is the sub-list for method input_type
+	23, // 10: allstop.v1.PoolService.LocateBuild:input_type -> allstop.v1.BuildRequest
+	24, // 11: allstop.v1.PoolService.ListBuilds:input_type -> allstop.v1.Empty
+	24, // 12: allstop.v1.PoolService.ListNodes:input_type -> allstop.v1.Empty
+	24, // 13: allstop.v1.PoolService.ListControllers:input_type -> allstop.v1.Empty
+	24, // 14: allstop.v1.PoolService.WatchController:input_type -> allstop.v1.Empty
+	8,  // 15: allstop.v1.PoolService.ShareBuild:input_type -> allstop.v1.ShareBuildRequest
+	23, // 16: allstop.v1.PoolService.ListAuditRecords:input_type -> allstop.v1.BuildRequest
+	12, // 17: allstop.v1.AdministrationService.DrainNode:input_type -> allstop.v1.DrainNodeRequest
+	14, // 18: allstop.v1.AdministrationService.RemoveNode:input_type -> allstop.v1.RemoveNodeRequest
+	25, // 19: allstop.v1.AdministrationService.RevokeCredential:input_type -> allstop.v1.Revocation
+	15, // 20: allstop.v1.AdministrationService.AddController:input_type -> allstop.v1.AddControllerRequest
+	16, // 21: allstop.v1.AdministrationService.RemoveController:input_type -> allstop.v1.RemoveControllerRequest
+	1,  // 22: allstop.v1.ControllerService.ListCoordinatedBuilds:input_type -> allstop.v1.CoordinatedBuildsRequest
+	23, // 23: allstop.v1.ControllerService.WaitForCoordinator:input_type -> allstop.v1.BuildRequest
+	24, // 24: allstop.v1.ControllerService.ListNodeSessions:input_type -> allstop.v1.Empty
+	26, // 25: allstop.v1.ControllerService.ExchangeDebugState:input_type -> allstop.v1.DebugStateCopy
+	20, // 26: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
+	20, // 27: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
+	20, // 28: allstop.v1.PoolService.LocateBuild:output_type -> allstop.v1.BuildStatus
+	3,  // 29: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
+	4,  // 30: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
+	5,  // 31: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
+	7,  // 32: allstop.v1.PoolService.WatchController:output_type -> allstop.v1.ControllerReport
+	9,  // 33: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
+	11, // 34: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
+	13, // 35: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
+	24, // 36: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
+	24, // 37: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
+	5,  // 38: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
+	5,  // 39: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
+	3,  // 40: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
+	24, // 41: allstop.v1.ControllerService.WaitForCoordinator:output_type -> allstop.v1.Empty
+	0,  // 42: allstop.v1.ControllerService.ListNodeSessions:output_type -> allstop.v1.NodeSessionList
+	26, // 43: allstop.v1.ControllerService.ExchangeDebugState:output_type -> allstop.v1.DebugStateCopy
+	26, // [26:44] is the sub-list for method output_type
+	8,  // [8:26] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name

@@ -23,6 +23,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	PoolService_SubmitBuild_FullMethodName      = "/allstop.v1.PoolService/SubmitBuild"
 	PoolService_GetBuild_FullMethodName         = "/allstop.v1.PoolService/GetBuild"
+	PoolService_LocateBuild_FullMethodName      = "/allstop.v1.PoolService/LocateBuild"
 	PoolService_ListBuilds_FullMethodName       = "/allstop.v1.PoolService/ListBuilds"
 	PoolService_ListNodes_FullMethodName        = "/allstop.v1.PoolService/ListNodes"
 	PoolService_ListControllers_FullMethodName  = "/allstop.v1.PoolService/ListControllers"
@@ -37,8 +38,10 @@ const (
 type PoolServiceClient interface {
 	// The workspace must have been synced under the same upload id.
 	SubmitBuild(ctx context.Context, in *SubmitBuildRequest, opts ...grpc.CallOption) (*BuildStatus, error)
-	// Names the coordinator of a build that has not ended. Any controller serves WatchBuild for one that has.
 	GetBuild(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (*BuildStatus, error)
+	// Names the coordinator of a build that has not ended. Any controller serves WatchBuild for one that has.
+	// For a running build it does not wait for Raft, so it may name a former coordinator, which refuses requests with UNAVAILABLE.
+	LocateBuild(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (*BuildStatus, error)
 	// Lists the builds of all users by id, without results, and with only the errors that the caller may read.
 	ListBuilds(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*BuildList, error)
 	ListNodes(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*NodeList, error)
@@ -73,6 +76,16 @@ func (c *poolServiceClient) GetBuild(ctx context.Context, in *BuildRequest, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(BuildStatus)
 	err := c.cc.Invoke(ctx, PoolService_GetBuild_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *poolServiceClient) LocateBuild(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (*BuildStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BuildStatus)
+	err := c.cc.Invoke(ctx, PoolService_LocateBuild_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -154,8 +167,10 @@ func (c *poolServiceClient) ListAuditRecords(ctx context.Context, in *BuildReque
 type PoolServiceServer interface {
 	// The workspace must have been synced under the same upload id.
 	SubmitBuild(context.Context, *SubmitBuildRequest) (*BuildStatus, error)
-	// Names the coordinator of a build that has not ended. Any controller serves WatchBuild for one that has.
 	GetBuild(context.Context, *BuildRequest) (*BuildStatus, error)
+	// Names the coordinator of a build that has not ended. Any controller serves WatchBuild for one that has.
+	// For a running build it does not wait for Raft, so it may name a former coordinator, which refuses requests with UNAVAILABLE.
+	LocateBuild(context.Context, *BuildRequest) (*BuildStatus, error)
 	// Lists the builds of all users by id, without results, and with only the errors that the caller may read.
 	ListBuilds(context.Context, *Empty) (*BuildList, error)
 	ListNodes(context.Context, *Empty) (*NodeList, error)
@@ -181,6 +196,9 @@ func (UnimplementedPoolServiceServer) SubmitBuild(context.Context, *SubmitBuildR
 }
 func (UnimplementedPoolServiceServer) GetBuild(context.Context, *BuildRequest) (*BuildStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetBuild not implemented")
+}
+func (UnimplementedPoolServiceServer) LocateBuild(context.Context, *BuildRequest) (*BuildStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method LocateBuild not implemented")
 }
 func (UnimplementedPoolServiceServer) ListBuilds(context.Context, *Empty) (*BuildList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListBuilds not implemented")
@@ -253,6 +271,24 @@ func _PoolService_GetBuild_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(PoolServiceServer).GetBuild(ctx, req.(*BuildRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _PoolService_LocateBuild_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BuildRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PoolServiceServer).LocateBuild(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PoolService_LocateBuild_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PoolServiceServer).LocateBuild(ctx, req.(*BuildRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -372,6 +408,10 @@ var PoolService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetBuild",
 			Handler:    _PoolService_GetBuild_Handler,
+		},
+		{
+			MethodName: "LocateBuild",
+			Handler:    _PoolService_LocateBuild_Handler,
 		},
 		{
 			MethodName: "ListBuilds",

@@ -68,6 +68,8 @@ func TestSharingGrantsAndWithdrawsAccess(t *testing.T) {
 	request := &pb.BuildRequest{Build: build}
 	_, err := guest.GetBuild(ctx, request)
 	requireCode(t, codes.PermissionDenied, err)
+	_, err = guest.LocateBuild(ctx, request)
+	requireCode(t, codes.PermissionDenied, err)
 	_, err = owner.ShareBuild(ctx, &pb.ShareBuildRequest{Build: build, AddedUsers: []string{"not a name"}})
 	requireCode(t, codes.InvalidArgument, err)
 

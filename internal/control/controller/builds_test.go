@@ -24,7 +24,10 @@ func TestEveryControllerSeesSubmissionAndEndAtOnce(t *testing.T) {
 		request := &pb.BuildRequest{Build: submitted.Build}
 		coordinator, other := pool.splitByName(submitted.Coordinator)
 		require.Equal(t, coordinator.proxy.GetAddress(), submitted.CoordinatorAddress)
-		_, err := coordinator.connectClient(pool.owner).ListThreads(ctx, request)
+		location, err := other.connectClient(pool.owner).LocateBuild(ctx, request)
+		require.NoError(t, err)
+		require.Equal(t, submitted.CoordinatorAddress, location.CoordinatorAddress)
+		_, err = coordinator.connectClient(pool.owner).ListThreads(ctx, request)
 		require.NoError(t, err)
 		_, err = other.connectClient(pool.owner).ListThreads(ctx, request)
 		requireCode(t, codes.Unavailable, err)
@@ -45,6 +48,9 @@ func TestEveryControllerSeesSubmissionAndEndAtOnce(t *testing.T) {
 		ended, err := other.connectClient(pool.owner).GetBuild(ctx, request)
 		require.NoError(t, err)
 		require.Equal(t, pb.BuildState_BUILD_STATE_CANCELLED, ended.State)
+		location, err := other.connectClient(pool.owner).LocateBuild(ctx, request)
+		require.NoError(t, err)
+		require.NotNil(t, location.End)
 	}
 }
 

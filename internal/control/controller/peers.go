@@ -55,6 +55,13 @@ func (c *controller) listReadyPeers(status *consensus.Status) []consensus.Member
 	})
 }
 
+// hearsMajority reports whether this controller is ready and has just heard from a majority that is. That needs
+// no leader, and ends well before the others replace the coordinators of a controller that is cut off.
+func (c *controller) hearsMajority() bool {
+	status, _ := c.raft.GetStatus()
+	return status.Ready && 2*(len(c.listReadyPeers(status))+1) > len(status.Members)
+}
+
 // controllerService serves other controllers.
 type controllerService struct {
 	pb.UnsafeControllerServiceServer

@@ -11,6 +11,7 @@ import (
 
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
+	"allstop/internal/control/coordinator"
 	"allstop/internal/control/poolstate"
 	"allstop/internal/net/identity"
 )
@@ -72,6 +73,21 @@ func (s *poolService) GetBuild(ctx context.Context, request *pb.BuildRequest) (*
 		return nil, err
 	}
 	return s.controller.describeBuilds(ctx, access.record)[0], nil
+}
+
+func (s *poolService) LocateBuild(ctx context.Context, request *pb.BuildRequest) (*pb.BuildStatus, error) {
+	c := s.controller
+	user, err := authenticateUser(ctx)
+	if err != nil {
+		return nil, err
+	}
+	access, err := c.authorizeBuild(user, request.Build)
+	if err != nil || !isRunning(access.record) || !c.hearsMajority() {
+		if access, err = c.readBuild(ctx, request.Build); err != nil {
+			return nil, err
+		}
+	}
+	return c.addCoordinatorAddress(coordinator.DescribeBuild(access.record)), nil
 }
 
 func (s *poolService) ListBuilds(ctx context.Context, _ *pb.Empty) (*pb.BuildList, error) {
