@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 
 	"allstop/internal/net/identity"
 )
@@ -40,7 +42,13 @@ type Dialer struct {
 	dialPermits *semaphore.Weighted
 
 	mutex   sync.Mutex
-	clients map[Target]*grpc.ClientConn // Nil once closed.
+	clients map[Target]*sharedClient // Nil once closed.
+}
+
+// sharedClient is a result of GetConnection. Dialer.mutex guards requestTime, when it was last returned.
+type sharedClient struct {
+	*grpc.ClientConn
+	requestTime time.Time
 }
 
 // NewDialer returns a dialer that presents credentials.
@@ -49,7 +57,7 @@ func NewDialer(credentials *identity.Credentials) *Dialer {
 		connectionSet: newConnectionSet(credentials),
 		dialSocket:    (&net.Dialer{Timeout: connectTimeout, KeepAliveConfig: tcpKeepAlive}).DialContext,
 		dialPermits:   semaphore.NewWeighted(maxDialCount),
-		clients:       map[Target]*grpc.ClientConn{},
+		clients:       map[Target]*sharedClient{},
 	}
 }
 
@@ -107,7 +115,7 @@ func (d *Dialer) dialProtocol(ctx context.Context, target Target, protocol strin
 	return c, nil
 }
 
-// GetConnection returns the shared gRPC connection to target, which the caller must not close.
+// GetConnection returns the shared gRPC connection to target, which the caller must neither close nor keep unused.
 // It connects at the first call of a method, and again after a failure or an idle period.
 func (d *Dialer) GetConnection(target Target) (*grpc.ClientConn, error) {
 	d.mutex.Lock()
@@ -116,19 +124,40 @@ func (d *Dialer) GetConnection(target Target) (*grpc.ClientConn, error) {
 		return nil, fmt.Errorf("connect to %s: %w", target.Address, net.ErrClosed)
 	}
 	if client := d.clients[target]; client != nil {
-		return client, nil
+		client.requestTime = time.Now()
+		return client.ClientConn, nil
 	}
-	client, err := newGRPCClient(target.Address, func(ctx context.Context, _ string) (net.Conn, error) {
+	connection, err := newGRPCClient(target.Address, func(ctx context.Context, _ string) (net.Conn, error) {
 		return d.DialStream(ctx, target, laneGRPC)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", target.Address, err)
 	}
+	client := &sharedClient{ClientConn: connection, requestTime: time.Now()}
 	d.clients[target] = client
 	if target.TunnelAddress != "" {
 		go d.closeAfterUse(target, client)
+	} else if target.Role == identity.RoleNode {
+		d.closeWhenIdle(target, client)
 	}
-	return client, nil
+	return connection, nil
+}
+
+// closeWhenIdle removes client once it has no socket and has not been requested for grpcIdleTimeout. An idle
+// gRPC connection keeps its goroutines, so a member would otherwise have some for every node that it has ever called.
+func (d *Dialer) closeWhenIdle(target Target, client *sharedClient) {
+	time.AfterFunc(grpcIdleTimeout/4, func() {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		switch {
+		case d.clients[target] != client:
+		case client.GetState() != connectivity.Idle || time.Since(client.requestTime) < grpcIdleTimeout:
+			d.closeWhenIdle(target, client)
+		default:
+			delete(d.clients, target)
+			go client.Close()
+		}
+	})
 }
 
 // Close closes every connection, link and stream of the dialer. Later dials fail.

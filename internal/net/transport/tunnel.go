@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 
 	"allstop/internal/base/metrics"
@@ -77,7 +76,7 @@ func (d *Dialer) openSocket(ctx context.Context, target Target) (net.Conn, error
 
 // closeAfterUse removes the gRPC connection of a tunnel once it has failed or become idle. gRPC would
 // otherwise dial the controller again every second.
-func (d *Dialer) closeAfterUse(target Target, client *grpc.ClientConn) {
+func (d *Dialer) closeAfterUse(target Target, client *sharedClient) {
 	client.Connect()
 	for state := connectivity.Idle; client.WaitForStateChange(context.Background(), state); {
 		if state = client.GetState(); state != connectivity.Connecting && state != connectivity.Ready {
