@@ -45,7 +45,7 @@ type Acceptance struct {
 	Verification *userfiles.Verification
 	predecessors []*Acceptance
 	// finalized closes once isInstalled is final.
-	finalized     chan struct{}
+	finalized   chan struct{}
 	isInstalled bool
 }
 
