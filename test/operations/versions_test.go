@@ -105,7 +105,7 @@ func TestAnotherFormatOfCertificatesIsRefused(t *testing.T) {
 }
 
 func TestAnotherFormatOfPoolSnapshotsAndWorkspacesIsRefused(t *testing.T) {
-	binary := buildOtherRelease(t, "internal/control/poolstate/state.go", "internal/store/workspace/index.go")
+	binary := buildOtherRelease(t, "internal/control/poolstate/state.go", "internal/base/filetree/manifest.go")
 	p := startPool(t, poolOptions{nodeCount: 2})
 	const program = "def main(): return glob_sources('*')"
 	build := p.submitProgram(program)
