@@ -24,7 +24,7 @@ func listMutants() map[string][]patch {
 		"clock-runs-during-stop":       {replaceText("allstop/internal/node/gate", "g.config.Clock.StopClock()", "")},
 		"revision-before-save":         {replaceText("allstop/internal/control/debugserver", "stopped.Revision > 1", "false")},
 		"client-reports-before-freeze": {replaceText(agent, "case <-ordered.frozen:", "case <-time.After(0):")},
-		"client-reports-during-effect": {replaceText(agent, "ordered.idle != nil", "false")},
+		"client-reports-during-effect": {replaceText(agent, "pendingStop.idle != nil", "false")},
 		"client-repeats-call": {
 			replaceText(agent, "request.Sequence == previous.sequence && !previous.isAbandoned", "false"),
 			replaceText(agent, "request.Sequence <= previous.sequence", "request.Sequence < previous.sequence"),
