@@ -23,7 +23,7 @@ func listMutants() map[string][]patch {
 		"refresh-beside-added-shard":   {replaceText(epoch, " && !r.usesAddedShard(m.report)", "")},
 		"clock-runs-during-stop":       {replaceText("allstop/internal/node/gate", "g.config.Clock.StopClock()", "")},
 		"revision-before-save":         {replaceText("allstop/internal/control/debugserver", "stopped.Revision > 1", "false")},
-		"client-reports-before-freeze": {replaceText(agent, "case <-ordered.frozen:", "case <-time.After(0):")},
+		"client-reports-before-freeze": {replaceText(agent, "case <-pendingStop.frozen:", "case <-time.After(0):")},
 		"client-reports-during-effect": {replaceText(agent, "pendingStop.idle != nil", "false")},
 		"client-repeats-call": {
 			replaceText(agent, "request.Sequence == previous.sequence && !previous.isAbandoned", "false"),
