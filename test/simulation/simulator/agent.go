@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"go.starlark.net/starlark"
@@ -15,6 +16,7 @@ import (
 	"allstop/internal/base/wakeup"
 	"allstop/internal/client"
 	"allstop/internal/client/clientagent"
+	"allstop/internal/debug/debugger"
 	"allstop/internal/exec/command"
 	"allstop/test/simulation/kernel"
 )
@@ -23,6 +25,8 @@ import (
 
 // agentTimeout is the time after which, by docs/guarantees.md, a client that is cut off from the coordinator ends.
 const agentTimeout = 30 * time.Second
+
+const maxSuspensionDuration = 2 * time.Minute
 
 // agentFaults may coincide with any other fault, since the client is no part of the pool.
 var agentFaults = []faultKind{
@@ -192,4 +196,45 @@ func drawAgentFault(isFailure bool) (faultKind, time.Duration) {
 		return drawElement(agentFaults), kernel.DrawDuration(maxDisturbanceDuration)
 	}
 	return drawElement(append(slices.Clone(agentFaults), agentKill)), rand.N(maxFailureDuration)
+}
+
+// suspendAgent stops the build at some time around a suspension of its client, which may outlast the keepalive timeout of gRPC and is
+// followed by further faults of the client. Once they have ended, the client must confirm that stop.
+func (d *driver) suspendAgent() {
+	b := d.build
+	d.activeFaults.Wait()
+	// A client that is suspended before it has replaced a broken connection cannot be told from a dead one.
+	time.Sleep(failureDetectionTimeout)
+	b.resumeBuild()
+	duration := rand.N(maxSuspensionDuration)
+	var faults sync.WaitGroup
+	faults.Go(func() {
+		time.Sleep(kernel.DrawDuration(time.Second))
+		d.pool.injectFault(agentFaults[0], d.pool.agentHost, duration)
+		for range rand.N(3) {
+			d.pool.injectFault(drawElement(agentFaults), d.pool.agentHost, kernel.DrawDuration(maxFailureDuration))
+		}
+	})
+	time.Sleep(drawElement([]time.Duration{0, rand.N(duration + 1), duration}) + kernel.DrawDuration(2*time.Second))
+	b.pauseBuild()
+	faults.Wait()
+	for deadline := time.Now().Add(agentTimeout); b.lacksOnlyAgent(); time.Sleep(pollInterval) {
+		if time.Now().After(deadline) {
+			reportViolation("P0 client", "the stop still lacks the client, %v after the end of its faults", agentTimeout)
+		}
+		_ = sendRequest("refresh", b.refreshStop) // sendRequest has logged and counted any error.
+	}
+	counts["check: stop after a suspension of the client"]++
+}
+
+// lacksOnlyAgent reports whether the build has a partial stop, in which every thread that is not on the client and every node is stopped.
+func (b *build) lacksOnlyAgent() bool {
+	if !b.isStopped() || b.hasDeadAgent() || b.stop.revision.GetSnapshot().Complete {
+		return false
+	}
+	return !slices.ContainsFunc(b.stop.revision.GetSnapshot().Nodes, func(node *pb.SnapshotNode) bool {
+		return node.Name != ids.ClientNode && node.State != pb.ThreadState_THREAD_STATE_STOPPED
+	}) && !slices.ContainsFunc(b.stop.revision.ListThreads(debugger.Filter{}), func(thread *debugger.Thread) bool {
+		return thread.Node != ids.ClientNode && !thread.IsStopped()
+	})
 }

@@ -89,6 +89,10 @@ func (d *driver) runSchedule() {
 		d.waitForRepair()
 		b.inspectStop()
 	}
+	// A build without a debugger would exceed hangTimeout.
+	if b.agent != nil && !d.hasUndebuggedBuild && rand.N(32) == 0 {
+		d.suspendAgent()
+	}
 	if b.stopCount > stopCount {
 		counts[report.Schedules]++
 	}
