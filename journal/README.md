@@ -27,9 +27,9 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | On 600 machines, 3 stops in 1,000 are incomplete, and the goal is 1. An attach at a cold start can take over 1 s. | [pool-scheduling](pool-scheduling.md#on-600-machines), [slow-nodes](slow-nodes.md) |
 | Commands get a third of a core beside message-heavy builds, and a chain of short edges is slow on the pool. | [pool-scheduling](pool-scheduling.md#on-600-machines) |
 | An edge costs the daemons more CPU time than its target. No one part is worth a redesign. | [recording-cost](recording-cost.md#an-empty-edge-missed), [user-files](user-files.md#cpu-time-of-an-edge) |
-| A build from a warm cache is about as fast as with `ccache`, and the target is twice as fast. That needs lookups without threads. | [shared-cache](shared-cache.md#the-cost-of-a-hit) |
+| A build from a warm cache is about as fast as with `ccache`, and the target is twice as fast. That needs lookups without threads, and a faster start of a build. | [shared-cache](shared-cache.md#the-cost-of-a-hit) |
 | A small rebuild runs on the client without asking the cache, even after a switch of branches. | [ninja-pool](ninja-pool.md#where-an-edge-ends-first) |
-| A crash of a command on the client leaves no stack. | [ninja-pool](ninja-pool.md#evidence-on-the-client) |
+| A crash of a command on the client has a stack only with `ulimit -c`, or after a restart. | [local-crashes](local-crashes.md) |
 | Without a cgroup, a local process that `sudo` has started cannot be frozen, so the stop stays partial. | [in-place-commands](in-place-commands.md#left-open) |
 | A process that its own command traces can get `EINTR` from the recording. ARM64 is untested. | [transparent-recording](transparent-recording.md#left-open) |
 | Stops are partial while the threads of a failed node replay, which takes longer with a long history. | [slow-nodes](slow-nodes.md#not-built) |
@@ -100,6 +100,8 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [ninja-pool](ninja-pool.md) | Which commands are understood; edges and tests as threads that the client drives; acceptance, installation and failures |
 | [test-runner](test-runner.md) | `allstop test`: the outcomes of CTest and Meson, and the order of tests |
 | [client-agent](client-agent.md) | The client as a member of its build: calls that run once, its part in stops, and its death |
+| [hidden-edits](hidden-edits.md) | Edits that kept a remote edge up to date, and Cargo's generated sources |
+| [local-crashes](local-crashes.md) | Why an unobserved crash has no stack, and the two ways to get one |
 | [in-place-commands](in-place-commands.md) | Freezing the client's own commands, with daemons, terminals, debuggers and sanitizers |
 | [command-isolation](command-isolation.md) | Namespaces, the memory limit, and freezing without signals |
 | [command-limits](command-limits.md) | Fork loops and full disks: sampling, kernel limits, and a kill only when the disk is short |

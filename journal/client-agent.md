@@ -72,3 +72,19 @@ a report before the freeze (3 seeds), a report during an effect (4), a repeated 
 
 One real run remains unexplained. At a load average of 50 to 110, a stop after a suspension of 100 s never became complete, and 47 repetitions did not show it again.
 Reading the code gave one cause that fits, and that is fixed: an abandoned stream could displace its replacement, which then got no directives. A shard that moved during that stop would look the same.
+
+### A second search
+
+I could not reproduce it. The simulation had never checked that a partial stop becomes complete, and its clients paused for 7 s at most.
+
+| Attempt | Result |
+|---|---|
+| 24 real Ninja builds with remote and local edges, suspended for up to 103 s (14 of them for 98 s or more), and paused before, during or after that | All stops were complete within 1 s of the continuation, at load averages above 100. |
+| 100 more, for up to 60 s, half of them without a cgroup, and suspended up to four more times while they reconnected | All within 1.7 s. |
+| A new step of the simulation: a suspension of up to 2 minutes, further faults of the client, and then the stop must not lack the client alone | It never did, in about 1,350 suspensions. A coordinator that leaves the client unreachable fails in 4 of 4 seeds. |
+| The same without the fix for displaced streams | Not found in 558 suspensions, so that cause stays unconfirmed. |
+
+The first version of that step failed in 4 of 100 seeds for another reason. The client was suspended within about 100 ms after a reset of its connection, before it had opened another, and its build was cancelled after 30 s.
+The coordinator sees the same when a client is killed, and the error is explicit, so the step now lets the client reconnect first.
+
+Two designed cases remain that look like the report: a shard that moves during the stop, and [a late node that has spawned on an added shard](epoch-protocol.md). Either stays partial until the resume. High load favors both, and so does the burst of spawns from a client that has just continued.

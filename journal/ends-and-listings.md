@@ -14,7 +14,23 @@ A test had been changed to connect early.
 
 To check it, I suspended a client agent, killed its build, called `wait` 400 ms later, and resumed the client after another 500 ms.
 On three controllers, all 6 calls returned after 557 to 690 ms, with the command dead. The original test is back.
-If the coordinator dies between its write and its order to kill, `wait` does not wait. The nodes then kill the commands on their next pool view.
+
+### If that coordinator fails
+
+A coordinator that died, restarted or lost its quorum between its write and the confirmations let `wait` return at once. The last case was worse than I expected: it told its own watchers of the end, because an event still runs after the loop has stopped.
+
+| Option | Verdict |
+|---|---|
+| Keep the shards' owners in the ended record | Not built. Every controller holds those records in memory for the retention time, and a build can have 1,000 nodes. |
+| Ask all nodes at every late `wait` | Not built. A paused node that never had the build would delay it by 2 s. |
+| **Ask all live nodes unless this controller knows that they have confirmed** | Chosen. Every node has a session with every controller, and the order to end is idempotent. The knowledge is one entry in memory, and losing it costs one more round. |
+
+The test loses the first order on each node, and stops or restarts the coordinator. Both cases failed before.
+A client agent is not asked, since only a coordinator has its stream. The failure cut has frozen its commands before the write, and it kills them when it reconnects.
+
+### Killing a build without nodes
+
+That took 8 s, the time for which the cut waits for nodes to store it. A killed build now skips the wait if no node is registered or all are dead. A failed one still waits, because its nodes may be restarting and its cut is evidence.
 
 ## 11 of 13 threads
 

@@ -99,4 +99,4 @@ It is off by default: the directory is not what Ninja would leave, the next buil
 ## Evidence on the client
 
 The client ends with its build, but a failed command must open the next day. A process that lingers was rejected. The client leaves the command's directory, its added variables and the core files of a timeout in the user's cache directory.
-`shell` and `gdb` then start a session there with the agent's own code. A local crash leaves no core file, because local commands are not observed.
+`shell` and `gdb` then start a session there with the agent's own code. [Local crashes](local-crashes.md) came later.

@@ -67,4 +67,16 @@ A second check found `-fsanitize-undefined-strip-path-components`, which keeps o
 **The target of half of `ccache` is missed.** The build is bound by CPU time, and the profile is flat: the lookup, replay and report are 30% of a node's time and 20% of the client's. The rest is the edge's thread, its event log, the download and the installation.
 Halving that needs lookups in batches without threads, which would lose the breakpoint on a cached edge. A replay without allocations took the nodes from 1.4 to 1.1 s for libgit2's 181 hits on a loaded host, and shows nothing above.
 
+A later measurement bounds what such a redesign could gain. It used the same files and 8 cores of an idle 32-core machine, with 12 builds for each row at 1f09bdf:
+
+| | Time | CPU time of the client |
+|---|---|---|
+| `ninja` with a warm `ccache` | 0.36 to 0.43 s | 2.4 to 2.7 s |
+| The pool on the same 8 cores | 0.27 to 0.35 s | 0.7 to 0.9 s |
+| The pool on 8 other cores | 0.23 to 0.29 s | 0.8 to 1.0 s |
+| Only 9 edges | 0.09 to 0.10 s | 0.1 s |
+
+The budget is 0.19 s, and a build of almost nothing takes half of it. Even with daemons that take none of the client's cores, the target is missed, and most of the client's work on a hit stays without a thread: hints, verification, the file and three logs.
+So lookups without threads were not built. The target also needs a start and an end in about a third of their time.
+
 Calls to the cache go through the routers. Each command asks a node that it may never ask again, and on the real machines the first packet of a pair can take seconds. That was not measured there.

@@ -44,3 +44,9 @@ When a command attaches to a thread, the agent now releases only that thread. Be
 - A process that the command itself traces can still get `EINTR`, because a thread has one tracer.
 - An ignored signal can shorten a blocking `write` to a pipe, and restarts the timeout of `epoll_wait`.
 - ARM64 decides on the restart before the tracer sees the signal, and lets go only if the program counter moves. The agent moves it back by one instruction where that loads the call's number. This is untested.
+
+## Directories beyond `PATH_MAX`
+
+The kernel reports no working directory of over 4,096 bytes, so the agent climbs to one that it does report, and searches each name in its parent. A `configure` script descends 600 levels to test `getcwd`, and each of its calls repeated that search: 58% of the nodes' CPU time.
+The agent now remembers such paths by inode. A rename can outdate one, so it is used only if opening it, without links, leads to the same directory.
+In three alternating runs at a load average of 135, the edge took 6.6, 6.9 and 6.7 s before, 2.8, 3.2 and 3.3 s afterwards, and 0.3 s without recording. What remains is linear in the depth for each call: that check, and the session's own walk.
