@@ -81,7 +81,7 @@ I could not reproduce it. The simulation had never checked that a partial stop b
 |---|---|
 | 24 real Ninja builds with remote and local edges, suspended for up to 103 s (14 of them for 98 s or more), and paused before, during or after that | All stops were complete within 1 s of the continuation, at load averages above 100. |
 | 100 more, for up to 60 s, half of them without a cgroup, and suspended up to four more times while they reconnected | All within 1.7 s. |
-| A new step of the simulation: a suspension of up to 2 minutes, further faults of the client, and then the stop must not lack the client alone | It never did, in about 1,350 suspensions. A coordinator that leaves the client unreachable fails in 4 of 4 seeds. |
+| A new step of the simulation: a suspension of up to 2 minutes, further faults of the client, and then the stop must not lack the client alone | It never did, in about 1,500 suspensions. A coordinator that leaves the client unreachable fails in 4 of 4 seeds. |
 | The same without the fix for displaced streams | Not found in 558 suspensions, so that cause stays unconfirmed. |
 
 The first version of that step failed in 4 of 100 seeds for another reason. The client was suspended within about 100 ms after a reset of its connection, before it had opened another, and its build was cancelled after 30 s.

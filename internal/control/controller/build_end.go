@@ -134,7 +134,8 @@ func (c *controller) endOnAllNodes(ctx context.Context, build ids.Build) bool {
 		}
 		c.SendFrame(&pb.ControllerFrame{Build: build, Kind: &pb.ControllerFrame_End{End: true}}, pending...)
 		intervalCtx, cancel := context.WithTimeout(ctx, endRepeatInterval)
-		for !haveAllConfirmed() && query.hasChanged.WaitForNotification(intervalCtx, nil) {
+		for intervalCtx.Err() == nil && !haveAllConfirmed() {
+			query.hasChanged.WaitForNotification(intervalCtx, nil)
 		}
 		if cancel(); ctx.Err() != nil {
 			return false
