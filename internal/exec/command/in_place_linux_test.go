@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"allstop/internal/base/wakeup"
 	"allstop/internal/exec/command/kernel"
 	"allstop/test/harness"
 )
@@ -195,6 +196,20 @@ func TestInPlaceSignalReachesProcessGroup(t *testing.T) {
 	waitForClose(t, command.Done(), "the exit")
 	require.Equal(t, "ready\nhandled\n", readStdout(command))
 	require.Equal(t, Exit{Code: 143, Signal: syscall.SIGTERM}, command.GetExit())
+}
+
+// A command that is killed while it is frozen forwards its pending signal after the kill request.
+func TestSupervisorIgnoresSignalAfterKill(t *testing.T) {
+	runner := newInPlaceGroup(t, FreezerAuto).runner
+	tree, err := runner.platform.prepareTree("", Process{Argv: []string{"sleep", "1000"}, Env: os.Environ()})
+	require.NoError(t, err)
+	require.NoError(t, tree.startProcess(nil, wakeup.NewSignal()))
+	tree.killProcesses()
+	tree.signalProcesses(syscall.SIGTERM)
+	require.Equal(t, KilledExitCode, (<-tree.getExit()).Code)
+	tree.releaseResources()
+	runner.Close()
+	require.Zero(t, tree.(*supervisedTree).supervisor.process.ProcessState.ExitCode(), "exit code of the supervisor")
 }
 
 func TestInPlaceCommandsDieWithClient(t *testing.T) {

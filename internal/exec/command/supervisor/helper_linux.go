@@ -132,7 +132,10 @@ func (h *helper) serveRequests() {
 		}
 		switch {
 		case request.Signal != 0:
-			current.signalProcessGroup(request.Signal)
+			// A signal request can follow the request that has killed the job.
+			if current != nil {
+				current.signalProcessGroup(request.Signal)
+			}
 		case request.Prepare != nil:
 			endJob()
 			current = h.beginJob(request.Prepare, h.socket.TakeFiles())
