@@ -18,7 +18,7 @@ func (b *build) CanReport() bool {
 	if b.gate.IsFrozen() {
 		return true
 	}
-	unowned := b.commands.ListUnconfirmed()
+	unowned := b.commands.ListUnconfirmedCommands()
 	for _, t := range b.threads {
 		delete(unowned, t.job.GetCommand())
 	}
@@ -72,7 +72,7 @@ func (t *thread) getState() pb.ThreadState {
 }
 
 func (t *thread) hasUnconfirmedCommand() bool {
-	_, found := t.build.commands.ListUnconfirmed()[t.job.GetCommand()]
+	_, found := t.build.commands.ListUnconfirmedCommands()[t.job.GetCommand()]
 	return found
 }
 

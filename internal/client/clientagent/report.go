@@ -36,7 +36,7 @@ func (a *Agent) confirmStop(s sender, pendingStop *stop, receiveTime time.Time) 
 		select {
 		case <-pendingStop.frozen:
 		case <-timeout:
-			report.UnconfirmedThreads = a.calls.listCommandThreads(a.config.Commands.ListUnconfirmed())
+			report.UnconfirmedThreads = a.calls.listCommandThreads(a.config.Commands.ListUnconfirmedCommands())
 		case <-pendingStop.ctx.Done():
 		}
 		// The next directive ends ctx before it thaws anything, so a list from after that is never sent.

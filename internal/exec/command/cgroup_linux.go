@@ -14,16 +14,16 @@ import (
 	"allstop/internal/exec/command/kernel"
 )
 
-// cgroupFactory creates the cgroups of one Runner, as children of the agent's own. There is no common
-// parent to remove, so each supervisor cleans up alone after the agent's death.
+// cgroupFactory creates the cgroups of one Runner, as children of the agent's cgroup. They have no parent cgroup of
+// their own to remove, so after the agent's death each supervisor only has to remove its cgroup.
 type cgroupFactory struct {
 	parent string
 	// namePrefix derives from Config.AgentName and Config.Directory, so that the next agent finds the cgroups of this one.
 	namePrefix string
 }
 
-// newCgroupFactory fails unless the agent can start processes in child cgroups. It destroys the cgroups
-// that an earlier agent left for config.
+// newCgroupFactory fails unless the agent can start processes in child cgroups. It removes the cgroups
+// that an earlier agent with the same config.AgentName and config.Directory has left.
 func newCgroupFactory(config Config) (*cgroupFactory, error) {
 	mountInfo, err := os.ReadFile("/proc/self/mountinfo")
 	if err != nil {
@@ -76,7 +76,7 @@ func findOwnCgroup(mountInfo, membership string) (string, error) {
 }
 
 func (f *cgroupFactory) checkSupport() error {
-	// The seccomp filters of container runtimes refuse clone3. Without one, empty arguments give EINVAL.
+	// The seccomp filters of container runtimes refuse clone3. If no filter does, clone3 without arguments fails with EINVAL.
 	if _, _, errno := unix.RawSyscall(unix.SYS_CLONE3, 0, 0, 0); errno != unix.EINVAL {
 		return fmt.Errorf("clone3 is unavailable: %w", errno)
 	}

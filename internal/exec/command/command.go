@@ -23,15 +23,16 @@ type Process struct {
 	Argv []string
 	// Env holds NAME=value entries, which override the defaults of PATH, HOME and TMPDIR.
 	Env []string
-	// MemoryLimit bounds the bytes of all processes together. It is 0 for no limit.
+	// MemoryLimit is the limit, in bytes, for the memory of all processes together, or 0 for no limit.
 	MemoryLimit int64
 	// MergesOutput gives the command one pipe as stdout and stderr, which ReadOutput returns as stdout. As under Ninja, the
 	// command then ends only when its first process has exited and no process has the pipe open.
 	MergesOutput bool
-	// IsConsole gives an in-place command the stdin, stdout, stderr and process group of this process. It ends with its first process.
+	// IsConsole gives an in-place command the stdin, stdout, stderr and process group of the
+	// calling process. The command ends when its first process exits.
 	IsConsole bool
-	// RecordsCrashes makes this process the tracer of an in-place command, in order to write the core files of its crashes. The command
-	// can then neither use ptrace nor gain privileges.
+	// RecordsCrashes makes the calling process the tracer of an in-place command, in order to write a core file
+	// when a process crashes. The command can then neither use ptrace nor gain privileges.
 	RecordsCrashes bool
 	// HandlePrepared, unless nil, is called once the sandbox is ready and only the execution of the program remains.
 	HandlePrepared func()
@@ -40,13 +41,13 @@ type Process struct {
 	// Overlay, unless nil, adds directories to the sandbox. Observer, unless nil, gets each path that the command uses.
 	Overlay  *Overlay
 	Observer intercept.Handler
-	// CopyOverlay must accompany Overlay. It gives the process of a session its own Overlay, Observer and HandleClose,
-	// with this command's changes so far.
+	// CopyOverlay must be set if Overlay is. It sets the Overlay, Observer and HandleClose of process, which
+	// belongs to a Session, so that process sees the changes that this command has made so far.
 	CopyOverlay func(ctx context.Context, process *Process, killProcesses func()) error
 	// HandleClose, unless nil, is called when the command's directory is removed.
 	HandleClose func()
 
-	// session is nil unless the process examines another command. streams, unless nil, are its stdout, stderr and stdin.
+	// session is nil unless the process examines another command. streams, unless nil, are stdout, stderr and stdin, in that order.
 	session *supervisor.SessionView
 	streams []*os.File
 	// slotCount is 0 if the command holds no slot.
@@ -63,11 +64,11 @@ type Exit = supervisor.Exit
 // Command is one run of a native command. All methods are safe for concurrent use.
 type Command struct {
 	group *Group
-	// directoryMutex guards the creation of the directory against Close. directory is empty before that.
+	// directoryMutex orders CreateDirectory and Close. directory is empty before CreateDirectory.
 	directoryMutex  sync.Mutex
 	directory       supervisor.Directory
 	unlockDirectory func()
-	// directoryUserCount counts the command, until Close, and the calls of RetainDirectory.
+	// directoryUserCount is a reference count: 1 for the command until Close, plus 1 for each unreleased RetainDirectory.
 	directoryUserCount int
 	// holdRequested and held belong to HoldProcesses.
 	holdRequested wakeup.Signal
@@ -118,8 +119,8 @@ func (c *Command) GetVisibleDirectory() string {
 	return c.directory.GetView(c.group.runner.DescribeSandbox().IsIsolated).WorkPath
 }
 
-// AcquireSlots waits for cpus slots, or for all if cpus exceeds Config.Slots. Commands of one group are
-// served by ascending rank, and not while it is frozen. The command holds the slots until Done closes.
+// AcquireSlots waits for cpus slots, or for Config.Slots slots if cpus is larger. A group's commands get slots in ascending
+// order of rank, and get none while the group is frozen. The command holds its slots until Done closes.
 func (c *Command) AcquireSlots(ctx context.Context, cpus int, rank uint64) error {
 	request, err := c.requestSlots(cpus, rank)
 	if err != nil {
@@ -170,8 +171,8 @@ func (c *Command) PreferIfEarly() {
 	}
 }
 
-// StartProcess runs process, after waiting while the group is frozen; ctx bounds that wait only.
-// If StartProcess fails, Done closes.
+// StartProcess waits while the group is frozen, and then starts process. ctx
+// bounds only that wait. If StartProcess fails, Done closes.
 func (c *Command) StartProcess(ctx context.Context, process Process) error {
 	if err := c.markStarted(&process); err != nil {
 		return err
@@ -205,7 +206,7 @@ func (c *Command) markStarted(process *Process) error {
 		process.slotCount, process.priority = c.slots.count, c.slots.getPriority()
 	}
 	c.isStarted, c.process = true, *process
-	// A retained command outlives the build that this function refers to.
+	// HandlePrepared refers to the build, and would keep it in memory while a failed command is retained.
 	c.process.HandlePrepared = nil
 	return nil
 }
@@ -261,15 +262,16 @@ func (c *Command) controlTree(tree processTree) Exit {
 	}
 }
 
-// holdFrozen keeps tree frozen until thawed closes, or tree has exited or been killed.
+// holdFrozen keeps tree frozen until thawed closes, or tree has exited or been killed. It calls
+// confirmLocked, with Runner.mutex held, once the kernel has confirmed the freeze.
 func (c *Command) holdFrozen(tree processTree, thawed <-chan struct{}, confirmLocked func()) (exit Exit, hasExited bool) {
 	defer tree.thawProcesses()
-	defer c.endFrozen()
+	defer c.endFrozenState()
 	var operations <-chan func()
 	tree.freezeProcesses(thawed, c.killed, func() {
 		c.group.runner.mutex.Lock()
 		defer c.group.runner.mutex.Unlock()
-		operations = c.beginFrozenLocked(tree).operations
+		operations = c.beginFrozenStateLocked(tree).operations
 		confirmLocked()
 	})
 	for {
@@ -281,7 +283,7 @@ func (c *Command) holdFrozen(tree processTree, thawed <-chan struct{}, confirmLo
 		case exit = <-tree.getExit():
 			return exit, true
 		case <-c.killed:
-			c.endFrozen()
+			c.endFrozenState()
 			tree.killFrozenProcesses()
 			return exit, false
 		}
@@ -305,7 +307,7 @@ func (c *Command) recordExitLocked(exit Exit) {
 	c.group.confirmFreezeLocked(c.group.freeze, c)
 }
 
-// Done returns a channel that closes once the command has no slot and no process that can run, and never will again.
+// Done returns a channel that closes once the command has ended: it holds no slot, and none of its processes can run again.
 func (c *Command) Done() <-chan struct{} {
 	return c.done
 }
@@ -324,15 +326,15 @@ func (c *Command) KillProcesses() {
 	}
 }
 
-// GetExit returns the end of the command, with the code -1 before Done closes.
+// GetExit returns the exit status of the command. Its Code is -1 before Done closes.
 func (c *Command) GetExit() Exit {
 	c.group.runner.mutex.Lock()
 	defer c.group.runner.mutex.Unlock()
 	return c.exit
 }
 
-// ReadOutput returns a copy of the output so far, which is constant while the group is confirmed frozen.
-// Of a stream above limits.CommandOutputSize it returns the beginning, a notice and the end.
+// ReadOutput returns a copy of the output so far, which does not change during a confirmed freeze. For a stream that
+// exceeds limits.CommandOutputSize, it returns the beginning, a truncation notice and the end.
 func (c *Command) ReadOutput() (stdout, stderr []byte) {
 	c.group.runner.mutex.Lock()
 	tree := c.tree
@@ -361,7 +363,7 @@ func (c *Command) Close() {
 	})
 }
 
-// releaseDirectory removes the directory when its last user calls it.
+// releaseDirectory decrements directoryUserCount, and removes the directory when the count reaches 0.
 func (c *Command) releaseDirectory() {
 	c.directoryMutex.Lock()
 	defer c.directoryMutex.Unlock()

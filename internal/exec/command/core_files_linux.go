@@ -39,7 +39,8 @@ func (p *linuxPlatform) openCore(root *os.Root, path string) (*os.File, error) {
 	return file, nil
 }
 
-// findCoreFiles returns the processes of an ended command.
+// findCoreFiles returns the processes of the ended command c that have a core file. If a
+// crash has left none, the result has a notice with the reason.
 func (p *linuxPlatform) findCoreFiles(ctx context.Context, c *Command, state *stableState) (*capture, error) {
 	c.SaveCrashes()
 	result := &capture{}
@@ -82,11 +83,11 @@ func (p *linuxPlatform) findCoreFiles(ctx context.Context, c *Command, state *st
 	return result, ctx.Err()
 }
 
-// restoreMappedPaths corrects the mappings of a core file, in which the kernel names a file of the overlay by its path in a layer.
-// o may be nil.
-func restoreMappedPaths(o *Overlay, image *backtrace.Image) {
+// restoreMappedPaths replaces the layer paths in image.Mappings, under which the kernel records the
+// files of overlay, with the paths that the command saw. overlay may be nil.
+func restoreMappedPaths(overlay *Overlay, image *backtrace.Image) {
 	for index, mapping := range image.Mappings {
-		for rootIndex, root := range cmp.Or(o, &Overlay{}).Roots {
+		for rootIndex, root := range cmp.Or(overlay, &Overlay{}).Roots {
 			if rest, found := strings.CutPrefix(mapping.Path, fmt.Sprintf("/%d/", rootIndex)); found {
 				image.Mappings[index].Path = root + "/" + rest
 			}
@@ -145,7 +146,7 @@ func (p *linuxPlatform) moveCoreFiles(c *Command, outputs []string) error {
 	for _, directory := range directories {
 		for _, path := range listCorePaths(context.Background(), root, directory, true) {
 			if !slices.Contains(outputs, strings.TrimPrefix(path, "work/")) && p.readCore(root, path) != nil {
-				// No process can change the links in path, which root has resolved within parent.
+				// root has checked that path stays within parent, and no process is running that could change its links.
 				target, mkdirErr := os.MkdirTemp(string(c.directory), "crash-")
 				if mkdirErr != nil {
 					return mkdirErr

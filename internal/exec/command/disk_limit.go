@@ -9,7 +9,7 @@ import (
 	"allstop/internal/base/wakeup"
 )
 
-// DiskUsage is what files take of a file system.
+// DiskUsage is the number of bytes and of files that are in use on a file system.
 type DiskUsage struct {
 	Size, FileCount int64
 }
@@ -18,13 +18,13 @@ func (u *DiskUsage) addUsage(other DiskUsage) {
 	u.Size, u.FileCount = u.Size+other.Size, u.FileCount+other.FileCount
 }
 
-// computeFraction returns how much of limit u takes, by size or by count, whichever is more.
+// computeFraction returns u.Size/limit.Size or u.FileCount/limit.FileCount, whichever is larger.
 func (u DiskUsage) computeFraction(limit DiskUsage) float64 {
 	return max(float64(u.Size)/float64(limit.Size), float64(u.FileCount)/float64(limit.FileCount))
 }
 
-// EnforceDiskLimit measures all commands. Of the groups that take more than limit, it kills the largest command and
-// removes its files. It reports whether there was one. Calls must not overlap.
+// EnforceDiskLimit measures the disk usage of all commands. Among the commands of the groups that exceed limit, it kills the
+// largest and removes its files. It reports whether it has killed a command. Calls must not overlap.
 func (r *Runner) EnforceDiskLimit(limit DiskUsage) bool {
 	var groups [][]*Command
 	r.mutex.Lock()
@@ -80,7 +80,7 @@ func (c *Command) discardFiles(notice string) {
 	c.group.runner.mutex.Unlock()
 	c.KillProcesses()
 	<-c.done
-	// If this fails, it has waited for the removal of the directory.
+	// RetainDirectory fails only after Close has removed the directory.
 	if release, err := c.RetainDirectory(); err == nil {
 		defer release()
 		for _, path := range c.listWritablePaths() {
@@ -89,7 +89,8 @@ func (c *Command) discardFiles(notice string) {
 	}
 }
 
-// GetDiskNotice returns why EnforceDiskLimit has removed the files of the command, which may have ended before, or "".
+// GetDiskNotice returns why EnforceDiskLimit has removed the command's files, or ""
+// if it has not. The removal may follow the end of the command.
 func (c *Command) GetDiskNotice() string {
 	c.group.runner.mutex.Lock()
 	defer c.group.runner.mutex.Unlock()

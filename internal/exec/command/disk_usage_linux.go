@@ -31,8 +31,9 @@ func openDirectoryAt(parent int, name string) *os.File {
 	return os.NewFile(uintptr(descriptor), name)
 }
 
-// measureDirectory takes ownership of directory, and returns it opened again, or nil if the command has moved a subdirectory meanwhile.
-// It keeps one directory open and builds no path, so neither RLIMIT_NOFILE nor PATH_MAX limits the depth.
+// measureDirectory adds the files below directory to usage. It takes ownership of directory and returns an open handle
+// of the same directory, or nil if the command has moved a subdirectory during the walk. It keeps only one directory
+// open and builds no path, so neither RLIMIT_NOFILE nor PATH_MAX limits the depth.
 func measureDirectory(directory *os.File, usage *DiskUsage) *os.File {
 	// After an error, the rest of the directory is skipped.
 	identity, _ := directory.Stat()
@@ -63,7 +64,7 @@ func measureDirectory(directory *os.File, usage *DiskUsage) *os.File {
 	return directory
 }
 
-// unlinkedFiles collects the sizes of the files without a name on some devices.
+// unlinkedFiles collects the sizes of the files with a link count of 0 on the devices in isCountedDevice.
 type unlinkedFiles struct {
 	isCountedDevice map[uint64]bool
 	sizesByInode    map[uint64]int64
@@ -108,7 +109,8 @@ func (u unlinkedFiles) addFile(path string) error {
 	return err
 }
 
-// addMappedFiles needs CAP_SYS_ADMIN for exact sizes. Without it, a file counts up to the end of its last mapping.
+// addMappedFiles needs CAP_SYS_ADMIN for exact sizes. Without that capability, it
+// takes the end offset of a file's last mapping as the size.
 func (u unlinkedFiles) addMappedFiles(tid int) {
 	process, err := procfs.NewProc(tid)
 	if err != nil {

@@ -15,8 +15,9 @@ import (
 
 // freezer stops and continues the descendants of one supervisor.
 type freezer interface {
-	// advanceFreeze asks every thread to stop, without waiting. Unless isFrozen, it must be called
-	// again, while t holds its stops; tids then holds threads that were asked and may need the processor in order to comply.
+	// advanceFreeze requests that every thread stop, and does not wait. If isFrozen is false, the
+	// caller must call it again, and tids lists the threads that have received the request and may
+	// need CPU time to stop. t must hold its stops (Tracer.HoldStops).
 	advanceFreeze(t *tracing.Tracer) (isFrozen bool, tids []int, err error)
 	thawProcesses(t *tracing.Tracer) error
 }
@@ -64,22 +65,23 @@ func (f *cgroupFreezer) thawProcesses(*tracing.Tracer) error {
 	return f.cgroup.WriteFile("cgroup.freeze", "0")
 }
 
-// signalFreezer needs no cgroup. It holds each thread with ptrace. One that has a tracer within the command is
-// held by that. Any other that cannot or must not be traced gets SIGSTOP and SIGCONT, which its process and its parent can observe.
+// signalFreezer needs no cgroup. It stops each thread with ptrace. A thread that a process of the
+// command traces is stopped by that tracer. Any other thread that cannot or must not be traced gets
+// SIGSTOP and SIGCONT, which its process and its parent can observe.
 type signalFreezer struct {
 	supervisorPID int
 	// batchDone is nil unless the tracer is asking threads to stop.
 	batchDone <-chan struct{}
-	// signalled holds the processes to continue, parents first. A process that had stopped itself is not
-	// among them. The handles are immune to the reuse of pids during a long freeze.
+	// signalled holds the processes that need SIGCONT, parents first. It excludes processes that had stopped
+	// themselves. Unlike a pid, an os.Process cannot be reused during a long freeze.
 	signalled     []*os.Process
 	signalledPIDs map[int]bool
 	// heldTIDs are the threads of signalled, once the freeze is confirmed.
 	heldTIDs []int
 }
 
-// advanceFreeze confirms only if two consecutive listings are equal and show every thread stopped,
-// because one listing can miss a process whose parent exits meanwhile.
+// advanceFreeze returns true only if two consecutive listings are equal and show every thread as
+// stopped, because one listing can miss a process whose parent exits during it.
 func (f *signalFreezer) advanceFreeze(t *tracing.Tracer) (bool, []int, error) {
 	var previous []kernel.ThreadStatus
 	for listingCount := 0; ; listingCount++ {
@@ -87,7 +89,7 @@ func (f *signalFreezer) advanceFreeze(t *tracing.Tracer) (bool, []int, error) {
 		if err != nil {
 			return false, nil, err
 		}
-		if isSettled, tids, err := f.stopThreads(t, threads); err != nil || !isSettled {
+		if isQuiescent, tids, err := f.stopThreads(t, threads); err != nil || !isQuiescent {
 			return false, tids, err
 		}
 		if listingCount > 0 && slices.Equal(threads, previous) {
@@ -98,51 +100,53 @@ func (f *signalFreezer) advanceFreeze(t *tracing.Tracer) (bool, []int, error) {
 	}
 }
 
-// stopThreads asks each thread to stop. isSettled is true if none can run; tids are those that will stop before they do.
+// stopThreads requests that each of threads stop. isQuiescent is true if none of them can run. tids
+// lists those that have not stopped yet, but will stop before they run user code.
 //
 // A process gets SIGSTOP only once its ancestors have stopped. A parent inside waitpid with WUNTRACED, such
 // as a shell with job control, would otherwise learn of the stop and act on it after the thaw.
-func (f *signalFreezer) stopThreads(t *tracing.Tracer, threads []kernel.ThreadStatus) (isSettled bool, tids []int, err error) {
+func (f *signalFreezer) stopThreads(t *tracing.Tracer, threads []kernel.ThreadStatus) (isQuiescent bool, tids []int, err error) {
 	allThreads := threads
 	threads = slices.DeleteFunc(slices.Clone(threads), func(thread kernel.ThreadStatus) bool {
 		return thread.State == kernel.StateStopped || thread.State == kernel.StateExited
 	})
 	var targetTIDs []int
-	// A refusal counts only if the thread is still there in a later listing, because an exiting thread is refused too.
-	earlierOutcomes := t.GetOutcomes()
+	// ptrace also fails for an exiting thread, so a thread counts as untraceable only if a listing after the failure still has it.
+	earlierResults := t.GetInterruptResults()
 	for _, thread := range threads {
 		targetTIDs = append(targetTIDs, thread.TID)
 	}
 	f.interruptThreads(t, targetTIDs)
-	outcomes := t.GetOutcomes()
-	isSettled = true
+	results := t.GetInterruptResults()
+	isQuiescent = true
 	blocksChildren := map[int]bool{}
 	for _, thread := range threads {
 		isDeferred := blocksChildren[thread.ParentPID]
 		blocksChildren[thread.PID] = blocksChildren[thread.PID] || isDeferred || thread.MayRun()
-		isAsked := outcomes[thread.TID]
-		if _, wasTried := earlierOutcomes[thread.TID]; wasTried && !isAsked && !isDeferred {
+		isStopRequested := results[thread.TID]
+		if _, wasTried := earlierResults[thread.TID]; wasTried && !isStopRequested && !isDeferred {
 			if err := f.signalThread(thread, allThreads); err != nil {
 				return false, nil, err
 			}
-			isAsked = true
+			isStopRequested = true
 		}
-		isSettled = isSettled && isAsked && !thread.MayRun()
-		if isAsked && thread.MayRun() {
+		isQuiescent = isQuiescent && isStopRequested && !thread.MayRun()
+		if isStopRequested && thread.MayRun() {
 			tids = append(tids, thread.TID)
 		}
 	}
-	return isSettled, tids, nil
+	return isQuiescent, tids, nil
 }
 
-// hasSanitizer recognizes LeakSanitizer by its terabytes of address space. At its exit, such a process forks a child
-// that attaches to it, and fails if it has been seized while that child could run.
+// hasSanitizer recognizes a process with LeakSanitizer by its terabytes of address space. At its exit, such a process forks
+// a child that attaches to it with ptrace. The child fails if the freezer has seized the process first.
 func hasSanitizer(tid int) bool {
 	const minSize = 2 << 40
 	return kernel.ParseField(kernel.ReadThreadStatus(tid), "VmSize:")<<10 >= minSize
 }
 
-// holdSignalledThreads keeps the SIGCONT of a shell's fg from continuing a console command. No thread may be running.
+// holdSignalledThreads also stops the threads of f.signalled with ptrace, so that the SIGCONT of a
+// shell's fg does not continue a console command. None of threads may be running.
 func (f *signalFreezer) holdSignalledThreads(t *tracing.Tracer, threads []kernel.ThreadStatus) {
 	for _, thread := range threads {
 		if f.signalledPIDs[thread.PID] {
@@ -168,7 +172,8 @@ func (f *signalFreezer) interruptThreads(t *tracing.Tracer, tids []int) {
 	}
 }
 
-// signalThread addresses the thread, because a signal to its process might go to one that cannot take it, such as one in vfork.
+// signalThread sends the signal to thread itself, because the kernel might deliver a signal for
+// the process to a thread that cannot handle it, such as one in vfork.
 func (f *signalFreezer) signalThread(thread kernel.ThreadStatus, allThreads []kernel.ThreadStatus) error {
 	status := kernel.ReadThreadStatus(thread.TID)
 	tracerTID := int(kernel.ParseField(status, "TracerPid:"))
@@ -176,7 +181,8 @@ func (f *signalFreezer) signalThread(thread kernel.ThreadStatus, allThreads []ke
 		if allThreads[index].MayRun() {
 			return nil
 		}
-		// GDB would report SIGSTOP. A traced thread waits for its tracer at any signal, and debuggers pass these on in silence.
+		// A process of the command traces thread, and GDB would report SIGSTOP to its user. Any signal stops a traced thread
+		// until its tracer continues it, and debuggers forward SIGURG and SIGWINCH without a message.
 		for _, signal := range []unix.Signal{unix.SIGURG, unix.SIGWINCH} {
 			if !kernel.HasSignal(status, "SigBlk:", signal) && !kernel.HasSignal(status, "SigCgt:", signal) {
 				return kernel.SendThreadSignal(thread, signal)
@@ -196,7 +202,7 @@ func (f *signalFreezer) signalThread(thread kernel.ThreadStatus, allThreads []ke
 
 // thawProcesses continues children first, so that a parent with job control does not find them stopped.
 func (f *signalFreezer) thawProcesses(t *tracing.Tracer) error {
-	// A sanitizer must find its process untraced as soon as it runs.
+	// LeakSanitizer needs its process to be untraced from the moment that it runs again.
 	if len(f.heldTIDs) > 0 {
 		<-t.DetachStoppedThreads(f.heldTIDs)
 	}

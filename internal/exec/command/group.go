@@ -52,14 +52,15 @@ func (g *Group) SetUser(name string) {
 	g.account.user, g.account.startTime = name, g.runner.slots.getTime()
 }
 
-// GetSlotDemand returns the group's user, and the number of slots that it uses or waits for unless it is frozen.
+// GetSlotDemand returns the group's user, and the number of slots that the group
+// uses or waits for. slotCount is 0 while the group is frozen.
 func (g *Group) GetSlotDemand() (user string, slotCount int) {
 	g.runner.mutex.Lock()
 	defer g.runner.mutex.Unlock()
 	return g.account.user, g.account.getDemand()
 }
 
-// SetNodeCount takes the number of nodes on which the group's build runs.
+// SetNodeCount sets the number of nodes on which the group's build runs.
 func (g *Group) SetNodeCount(count int) {
 	g.runner.mutex.Lock()
 	defer g.runner.mutex.Unlock()
@@ -91,8 +92,8 @@ func (g *Group) FreezeCommands() <-chan struct{} {
 	return g.freeze.confirmed
 }
 
-// ListUnconfirmed returns the commands that may have a running process. While the group is frozen, no command joins them.
-func (g *Group) ListUnconfirmed() map[*Command]struct{} {
+// ListUnconfirmedCommands returns the commands that may have a running process. While the group is frozen, that set only shrinks.
+func (g *Group) ListUnconfirmedCommands() map[*Command]struct{} {
 	g.runner.mutex.Lock()
 	defer g.runner.mutex.Unlock()
 	if g.freeze == nil {

@@ -14,8 +14,9 @@ func NewInPlaceRunner(freezer string) (*Runner, error) {
 	return &Runner{isInPlace: true, platform: platform, slots: newSlotScheduler(1), groups: map[*Group]struct{}{}}, nil
 }
 
-// SignalProcesses sends signal to the process group of a running command, as Ninja does when it is interrupted. A frozen process
-// gets it after the thaw. It has no effect on a console command, whose process group is that of the caller. It never blocks.
+// SignalProcesses sends signal to the process group of a running command, as Ninja does when it is
+// interrupted. A frozen command receives signal after the thaw. A console command receives nothing,
+// because it is in the caller's process group. SignalProcesses never blocks.
 func (c *Command) SignalProcesses(signal syscall.Signal) {
 	select {
 	case c.signals <- signal:

@@ -17,10 +17,12 @@ import (
 	"allstop/internal/exec/command/supervisor"
 )
 
-// Only a tracer, a signal handler or a core file can capture a crash, and a command can observe each. An in-place command
-// therefore has the core files that the user's own limit allows, or a tracer on request. journal/local-crashes.md has the alternatives.
+// Capturing a crash needs a tracer, a signal handler or a core file, and a command can observe each of them. An
+// in-place command therefore writes core files only if the user's RLIMIT_CORE allows it, and has a tracer only
+// with Process.RecordsCrashes. journal/local-crashes.md has the alternatives.
 
-// HasCrashed reports whether exit is that of a process that a signal has ended with a core dump as its default action, or of its shell.
+// HasCrashed reports whether exit.Code is 128 plus the number of a signal whose default action
+// dumps core. A shell whose child has crashed exits with the same code.
 func HasCrashed(exit Exit) bool {
 	return inspector.IsCrashSignal(unix.Signal(exit.Code - supervisor.SignalExitBase))
 }

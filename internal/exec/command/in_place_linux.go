@@ -18,7 +18,7 @@ func newInPlacePlatform(freezer string) (platform, error) {
 	if err := kernel.CheckProcChildren(); err != nil {
 		return nil, err
 	}
-	// A Runner destroys the cgroups that have its name, so no two clients may share one.
+	// A new Runner removes the existing cgroups with its name prefix, so each client needs a unique AgentName and Directory.
 	cgroups, err := selectCgroups(Config{Freezer: freezer, AgentName: strconv.Itoa(os.Getpid()), Directory: time.Now().String()})
 	if err != nil {
 		return nil, err

@@ -11,11 +11,12 @@ import (
 	"allstop/internal/exec/command/supervisor"
 )
 
-// inputTime is the modification and access time of every input: 2000-01-01 in Unix time. ZIP cannot store one before 1980.
+// inputTime is the modification and access time of every input: 2000-01-01 in
+// Unix time. ZIP files cannot store a time before 1980.
 const inputTime = 946684800
 
-// normalizeDirectory gives the content of directory fixed modes and times, and gives it to owner unless that is nil.
-// The directory becomes searchable last, so no other command can redirect the walk with a link.
+// normalizeDirectory sets fixed modes and times on all files below directory, and changes their owner unless owner is nil.
+// It makes directory searchable last, so that no other command can redirect the walk with a link.
 func normalizeDirectory(directory supervisor.Directory, owner *kernel.Account) error {
 	for _, child := range directory.ListChildren() {
 		err := filepath.WalkDir(child, func(path string, entry fs.DirEntry, err error) error {

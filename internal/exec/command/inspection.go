@@ -22,8 +22,8 @@ const holdTimeout = time.Second
 // ErrRunning is returned by inspections of a command that is neither frozen nor has ended, or is thawed meanwhile.
 var ErrRunning = errors.New("the command is running")
 
-// Unwinder is a helper process that computes stacks. It starts on first use, and parses each program once for all the
-// commands that it serves, which must belong to one build. It is safe for concurrent use.
+// Unwinder is a helper process that computes stacks. It starts on first use, and parses each program only once. All
+// commands that share an Unwinder must belong to one build. It is safe for concurrent use.
 type Unwinder interface {
 	Close()
 }
@@ -31,13 +31,14 @@ type Unwinder interface {
 // stableState is a period in which no process of a command can run: one confirmed freeze, or the time after its end.
 type stableState struct {
 	startTime time.Time
-	// tree, operations and thawed are nil after the end. The goroutine that controls tree runs the operations.
+	// tree, operations and thawed are nil once the command has ended. The goroutine of controlTree runs the operations.
 	tree       processTree
 	operations chan func()
 	thawed     chan struct{}
 	// earlierFreezes holds the start and end times of the command's earlier freezes.
 	earlierFreezes [][2]time.Time
-	// saved replaces the search for core files after the end, if SaveProcesses has succeeded.
+	// saved holds the processes whose core files SaveProcesses or SaveCrashes has
+	// kept. If it is set, findCoreFiles searches no further.
 	saved []inspector.SavedProcess
 	// saveFailure explains why SaveProcesses has written no core files.
 	saveFailure atomic.Value
@@ -55,16 +56,16 @@ func (c *Command) GetRunner() *Runner {
 	return c.group.runner
 }
 
-// beginFrozenLocked records that the kernel has confirmed the freeze of tree.
-func (c *Command) beginFrozenLocked(tree processTree) *stableState {
+// beginFrozenStateLocked records that the kernel has confirmed the freeze of tree.
+func (c *Command) beginFrozenStateLocked(tree processTree) *stableState {
 	c.frozen = &stableState{
 		startTime: time.Now(), tree: tree, operations: make(chan func()), thawed: make(chan struct{}), earlierFreezes: c.ended.earlierFreezes,
 	}
 	return c.frozen
 }
 
-// endFrozen must precede a thaw.
-func (c *Command) endFrozen() {
+// endFrozenState must precede a thaw.
+func (c *Command) endFrozenState() {
 	c.group.runner.mutex.Lock()
 	defer c.group.runner.mutex.Unlock()
 	if c.frozen != nil {
@@ -91,8 +92,9 @@ func (c *Command) getStableState() (*stableState, error) {
 // ErrNotStarted is returned by inspections of a command that has no process yet.
 var ErrNotStarted = errors.New("the command has not started")
 
-// HoldProcesses freezes the command until KillProcesses, whatever its group does, and frees its slots. It never blocks, and may be called once.
-// Held closes once no process can run. If the command ends first or cannot be frozen, it is killed and Done closes instead.
+// HoldProcesses freezes the command until KillProcesses, even if its group is thawed, and frees its slots. It never
+// blocks, and may be called only once. The channel of GetHeldChannel closes once no process can run. If the command
+// ends first, or is not frozen within holdTimeout, it is killed and Done closes instead.
 func (c *Command) HoldProcesses() {
 	c.group.runner.mutex.Lock()
 	hasProcess := c.tree != nil
@@ -104,7 +106,7 @@ func (c *Command) HoldProcesses() {
 	}
 }
 
-// GetHeldChannel returns the channel of HoldProcesses.
+// GetHeldChannel returns a channel that closes once HoldProcesses has frozen the command.
 func (c *Command) GetHeldChannel() <-chan struct{} {
 	return c.held
 }
@@ -122,8 +124,9 @@ func (c *Command) holdUntilKilled(tree processTree) (exit Exit, hasExited bool) 
 	})
 }
 
-// DescribeProcesses returns the processes of a frozen command, or those that left a core file if it has ended.
-// It lets no process run. unwinder is needed for stacks. The result is shared, and has no thread, node or failure.
+// DescribeProcesses returns the processes of a frozen command, or for an ended command the processes that
+// have left a core file. It lets no process run. unwinder is needed if detail includes stacks. The caller
+// must not modify report, in which the thread, node and failure are unset.
 func (c *Command) DescribeProcesses(ctx context.Context, detail pb.NativeDetail, unwinder Unwinder) (report *pb.NativeCommand, err error) {
 	err = c.examineState(func(state *stableState) (err error) {
 		cached, isCached := state.reports.Load(detail)
@@ -139,7 +142,8 @@ func (c *Command) DescribeProcesses(ctx context.Context, detail pb.NativeDetail,
 	return report, err
 }
 
-// checkStable returns ErrRunning if the period has ended, so that what was read may be torn, and otherwise err.
+// checkStable returns ErrRunning if the command has been thawed, since the data read
+// during s may then be inconsistent. Otherwise it returns err.
 func (s *stableState) checkStable(err error) error {
 	if wakeup.IsClosed(s.thawed) {
 		return ErrRunning
@@ -191,7 +195,8 @@ type SavedCore struct {
 	Path string
 }
 
-// ListSavedCores returns those of a command that has ended, the innermost process first. They last as long as its directory.
+// ListSavedCores returns the saved core files of an ended command, the innermost
+// process first. The files exist as long as the command's directory.
 func (c *Command) ListSavedCores() (cores []SavedCore) {
 	var summaries []*pb.NativeProcess
 	paths := map[*pb.NativeProcess]string{}
@@ -204,12 +209,13 @@ func (c *Command) ListSavedCores() (cores []SavedCore) {
 	return cores
 }
 
-// ReadStableFiles calls read while the files of the command exist. It fails unless they cannot have changed meanwhile.
+// ReadStableFiles calls read, and keeps the command's directory until read returns. It
+// fails if the command could run at any time during the call.
 func (c *Command) ReadStableFiles(read func() error) error {
 	return c.examineState(func(*stableState) error { return read() })
 }
 
-// examineState is ReadStableFiles for a function that needs the period.
+// examineState is ReadStableFiles for a function that needs the stableState.
 func (c *Command) examineState(examine func(*stableState) error) error {
 	state, err := c.getStableState()
 	if err != nil {
@@ -235,8 +241,8 @@ func (c *Command) MeasureDiskUsage() (size int64) {
 	return size
 }
 
-// MoveCoreFiles takes the core files of crashes out of the command's overlay and of the directories among outputs,
-// where they would make its result differ from run to run. No process of the command may run.
+// MoveCoreFiles moves core files out of the command's overlay and out of the directories among outputs, where they
+// would make the command's result differ from run to run. No process of the command may be running.
 func (c *Command) MoveCoreFiles(outputs []string) error {
 	return c.group.runner.platform.moveCoreFiles(c, outputs)
 }

@@ -22,15 +22,15 @@ import (
 	"allstop/internal/exec/command/tracing"
 )
 
-// capture is the processes of a command during one stableState, parents first.
+// capture holds the processes of a command during one stableState, parents first.
 type capture struct {
 	processes []*inspector.CapturedProcess
 	// notice is pb.NativeCommand.Notice.
 	notice string
 }
 
-// captureProcesses reads the mappings of live processes from the file mappingsName of /proc. If that is empty, it
-// reads neither mappings nor registers.
+// captureProcesses reads the mappings of each live process from /proc/PID/mappingsName. If
+// mappingsName is empty, it reads neither mappings nor registers.
 func (p *linuxPlatform) captureProcesses(ctx context.Context, c *Command, state *stableState, mappingsName string) (*capture, error) {
 	if state.tree == nil {
 		return p.findCoreFiles(ctx, c, state)
@@ -77,7 +77,8 @@ func (s *stableState) computeElapsedTime(startUptime time.Duration) time.Duratio
 	startTime := time.Now().Add(startUptime - time.Duration(uptime.Nano()))
 	elapsed := s.startTime.Sub(startTime)
 	for _, freeze := range s.earlierFreezes {
-		// startTime is up to a tick early, so it may fall into the end of the freeze before the start.
+		// startTime is up to one clock tick too early, so it may fall into the end of a freeze
+		// that preceded the process. The midpoint of the freeze decides.
 		if duration := freeze[1].Sub(freeze[0]); freeze[0].Add(duration / 2).After(startTime) {
 			elapsed -= duration
 		}
@@ -198,8 +199,9 @@ func (p *linuxPlatform) describeProcesses(ctx context.Context, c *Command, state
 	return report, ctx.Err()
 }
 
-// findUnwinderRoot returns the directory in which the unwinder finds the files of capture until release, or "" for the root
-// of each process. That must not be the overlay of a frozen command: the kernel would remember lookups that no Observer has prepared.
+// findUnwinderRoot returns the root directory in which the unwinder opens the files of capture, or "" for the root
+// directory of each process. path is valid until release is called. It is never the overlay of a frozen command,
+// where the kernel would cache the results of lookups that no Observer has prepared.
 func (p *linuxPlatform) findUnwinderRoot(ctx context.Context, c *Command, state *stableState, capture *capture) (path string, release func(), err error) {
 	overlay := c.process.Overlay
 	if overlay == nil && state.tree != nil {

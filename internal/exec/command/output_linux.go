@@ -29,7 +29,7 @@ type outputPipe struct {
 	sizeLimit  int
 	reader     *os.File
 	connection syscall.RawConn
-	// writer is the command's end, which blocks as programs expect.
+	// writer is the command's end of the pipe. It is in blocking mode, as programs expect.
 	writer *os.File
 
 	// mutex makes reading the pipe and storing the bytes one step.
@@ -72,7 +72,7 @@ func (p *outputPipe) captureUntilClosed() {
 	})
 }
 
-// captureChunk has the results of one read system call, which never blocks.
+// captureChunk performs one non-blocking read, stores the bytes, and returns the results of the system call.
 func (p *outputPipe) captureChunk(descriptor uintptr) (int, error) {
 	buffer := readBuffers.Get().(*[64 << 10]byte)
 	defer readBuffers.Put(buffer)

@@ -17,7 +17,7 @@ type platform interface {
 	describeSandbox() Sandbox
 	// createDirectory implements Command.CreateDirectory. unlock must follow the removal of directory.
 	createDirectory(getKey func() []byte) (directory supervisor.Directory, unlock func(), err error)
-	// prepareTree does the slow part of a start, which a freeze need not wait for.
+	// prepareTree does the slow part of starting process. It runs no user code, so a freeze need not wait for it.
 	prepareTree(directory supervisor.Directory, process Process) (processTree, error)
 	// checkOutput refuses a file that a command cannot have written.
 	checkOutput(info fs.FileInfo) error
@@ -27,7 +27,7 @@ type platform interface {
 	// saveInPlaceCrashes puts the core files of the ended in-place command c into its directory.
 	saveInPlaceCrashes(c *Command) ([]inspector.SavedProcess, error)
 	newUnwinder(ctx context.Context) Unwinder
-	// The next three examine c during state.
+	// The next three methods examine c, which must be in state.
 	describeProcesses(ctx context.Context, c *Command, state *stableState, detail pb.NativeDetail, unwinder Unwinder) (*pb.NativeCommand, error)
 	saveProcesses(ctx context.Context, c *Command, state *stableState) ([]inspector.SavedProcess, error)
 	prepareSession(ctx context.Context, c *Command, state *stableState, session Session, directory supervisor.Directory) (argv []string, err error)
@@ -38,8 +38,8 @@ type platform interface {
 // processTree is the first process of a command and all its descendants. Only readOutput and
 // measureUnlinkedFiles are safe for concurrent use.
 type processTree interface {
-	// startProcess returns once the first process has executed its program, or has been killed because killed closed.
-	// A notification of freezeRequested hastens it, and stays pending.
+	// startProcess returns once the first process has executed its program, or has been killed because killed closed. If
+	// freezeRequested is notified, it raises the priority of the start, and leaves the notification pending.
 	startProcess(killed <-chan struct{}, freezeRequested wakeup.Signal) error
 	// getExit returns the channel that delivers the exit once no process can run any more.
 	getExit() <-chan Exit
@@ -49,7 +49,7 @@ type processTree interface {
 	thawProcesses()
 	signalProcesses(signal syscall.Signal)
 	killProcesses()
-	// killFrozenProcesses is killProcesses for a frozen tree, whose exit may need the thaw that follows.
+	// killFrozenProcesses is killProcesses for a frozen tree. The processes may exit only after the next thawProcesses.
 	killFrozenProcesses()
 	readOutput() (stdout, stderr []byte)
 	// measureUnlinkedFiles covers the files that exist only because a process has them open or mapped.

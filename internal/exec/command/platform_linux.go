@@ -37,7 +37,8 @@ type linuxPlatform struct {
 	slotCount, threadCapacity int
 	// supervisors counts the supervisors that have not been closed.
 	supervisors sync.WaitGroup
-	// startPermits admits one starting supervisor for each core. With far more slots than cores, they would starve the agent.
+	// startPermits is a semaphore that lets one supervisor start for each core. With far more
+	// slots than cores, starting supervisors would otherwise starve the agent.
 	startPermits chan struct{}
 
 	mutex sync.Mutex
@@ -107,7 +108,7 @@ func newSandbox(config Config, commandAccount *kernel.Account) (*supervisor.Sand
 		}
 		s.HiddenPaths = append(s.HiddenPaths, path)
 	}
-	// Parents come first, and leave nothing to hide below them.
+	// Sorting puts each directory before its descendants, which need no mount of their own once it is hidden.
 	slices.Sort(s.HiddenPaths)
 	if config.CredentialsFile == "" {
 		return s, nil
@@ -116,7 +117,7 @@ func newSandbox(config Config, commandAccount *kernel.Account) (*supervisor.Sand
 	if commandAccount == nil && os.Geteuid() != 0 {
 		s.ReplaceableFile = path
 	} else {
-		// The file's mode keeps its successors from another account, and nothing keeps them from commands of root.
+		// If the file is replaced, its mode protects it from commands of another account. Nothing can protect it from commands of root.
 		s.HiddenPaths = append(s.HiddenPaths, path)
 	}
 	return s, err
@@ -228,7 +229,8 @@ func (p *linuxPlatform) closeSupervisor(s *supervisorHandle) {
 	p.supervisors.Done()
 }
 
-// abandonSupervisor is closeSupervisor for one whose descendants may never exit. Nothing waits for it.
+// abandonSupervisor is closeSupervisor for a supervisor whose descendants may
+// never exit. It does not wait for s, and neither does close.
 func (p *linuxPlatform) abandonSupervisor(s *supervisorHandle) {
 	go s.close()
 	p.supervisors.Done()

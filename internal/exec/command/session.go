@@ -8,9 +8,9 @@ import (
 	"allstop/internal/exec/command/supervisor"
 )
 
-// Session describes a program that examines a frozen or ended command. It runs as a command of its own, with the account,
-// environment and memory limit of the examined one, in a copy-on-write view of its files, and cannot see its processes.
-// The session of an in-place command runs in place too.
+// Session describes a program that examines a frozen or ended command. The program runs as a separate command, with
+// the account, environment and memory limit of the examined command and a copy-on-write view of its files. It cannot
+// see the examined processes. The session of an in-place command also runs in place.
 type Session struct {
 	// Argv is the program. With IsDebugger, it holds further arguments of GDB.
 	Argv []string
@@ -26,7 +26,8 @@ type Session struct {
 	IsTerminal            bool
 }
 
-// newSessionProcess returns a process that runs argv in a copy of the view of c. closeView must follow its end.
+// newSessionProcess returns a process that runs argv in a copy of the view of c.
+// The caller must call closeView after the process has ended.
 func (c *Command) newSessionProcess(ctx context.Context, argv []string, needsRoot bool, killProcesses func()) (process Process, closeView func(), err error) {
 	process = Process{
 		Argv: argv, Env: c.process.Env, WorkPath: c.process.WorkPath, MemoryLimit: c.process.MemoryLimit, HandleClose: func() {},
@@ -39,7 +40,7 @@ func (c *Command) newSessionProcess(ctx context.Context, argv []string, needsRoo
 	return process, closeView, err
 }
 
-// RunSession runs session to its end, or to that of ctx. handleStarted is called once its process exists.
+// RunSession runs session until it exits or ctx ends. It calls handleStarted once the process exists.
 func (c *Command) RunSession(ctx context.Context, session Session, handleStarted func()) (Exit, error) {
 	state, err := c.getStableState()
 	if err != nil {

@@ -47,14 +47,15 @@ func (p *linuxPlatform) prepareSession(ctx context.Context, c *Command, state *s
 	return slices.Concat([]string{"gdb", "--quiet"}, sourceFlags, []string{process.Image.GetExecutable(), filepath.Join(viewPath, process.CorePath)}, session.Argv), nil
 }
 
-// listSourceFlags makes GDB search workPath first. A name such as Meson's ../main.c leads through a build directory that
-// is absent there, so GDB then finds it by its base name, in the directory of each source.
+// listSourceFlags returns the flags that make GDB search workPath, and then the directory of
+// each of sources. A source name such as Meson's ../main.c is relative to a build directory
+// that workPath lacks, so GDB can find it only by its base name.
 func listSourceFlags(workPath string, sources map[string][]byte) (flags []string) {
 	for name := range sources {
 		flags = append(flags, "--directory="+filepath.Join(workPath, filepath.Dir(name)))
 	}
 	slices.Sort(flags)
-	// Each flag puts its directory in front.
+	// GDB prepends each --directory to its search path, so the last flag is searched first.
 	return append(slices.Compact(flags), "--directory="+workPath)
 }
 
@@ -71,7 +72,8 @@ func writeSources(directory supervisor.Directory, sources map[string][]byte) err
 	return err
 }
 
-// openViewCopy returns a copy of the root directory of the frozen or ended command c, whose mounts last until release.
+// openViewCopy returns a copy of the root directory of the frozen or ended
+// command c. The copy stays mounted until release is called.
 func (p *linuxPlatform) openViewCopy(ctx context.Context, c *Command) (root *os.File, release func(), err error) {
 	if !p.isIsolated() {
 		root, err = kernel.OpenPath("/")

@@ -18,7 +18,7 @@ import (
 // A command that runs again on another node must produce the same bytes, so all agents of one account derive
 // the path from the command's key. A lock on the directory shows that its agent is alive.
 
-// stableDirectories is the path of the parent of such directories.
+// stableDirectories is the path of the directory that contains these command directories.
 type stableDirectories string
 
 // openStableDirectories removes the directories of agents that have died.
@@ -64,7 +64,7 @@ func tryLockDirectory(path string) (*os.File, error) {
 	return nil, os.NewSyscallError("flock", err)
 }
 
-// createDirectory returns the first free directory for key. unlock must follow its removal.
+// createDirectory returns the first unlocked directory for key. The caller must remove directory before it calls unlock.
 func (s stableDirectories) createDirectory(key []byte) (directory supervisor.Directory, unlock func(), err error) {
 	digest := sha256.Sum256(key)
 	for index := 0; ; index++ {

@@ -47,7 +47,8 @@ func (p *linuxPlatform) startSupervisor() (*supervisorHandle, error) {
 	if view != nil {
 		config.Sandbox = *view
 	}
-	// Initialization takes milliseconds, which must not fall into a start that a freeze waits for.
+	// The supervisor takes milliseconds to initialize. Waiting for it here keeps
+	// that time out of startProcess, which a freeze waits for.
 	reply, err := s.exchangeMessages(config)
 	if err != nil {
 		s.close()
@@ -72,8 +73,9 @@ func (s *supervisorHandle) exchangeMessages(request any, files ...*os.File) (rep
 	return reply, nil
 }
 
-// requestNamespaces makes the process of attributes the init of a PID namespace, with mounts of its own. Without root, it
-// needs a user namespace for that. There it keeps its ids, and has the capabilities to build and to measure a sandbox.
+// requestNamespaces sets attributes so that the new process is the init process of a PID namespace, and has
+// its own mount namespace. An agent that is not root also needs a user namespace, in which the process keeps
+// its uid and gid, and has the capabilities to build and to measure a sandbox.
 func requestNamespaces(attributes *syscall.SysProcAttr) {
 	attributes.Cloneflags = unix.CLONE_NEWPID | unix.CLONE_NEWNS
 	if uid, gid := os.Geteuid(), os.Getegid(); uid != 0 {

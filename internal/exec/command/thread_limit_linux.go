@@ -34,7 +34,8 @@ func measureThreadCapacity() int {
 	return int(capacity)
 }
 
-// computeThreadLimits divides two thirds of the capacity among the slots. The rest is for the agent, its supervisors and the host.
+// computeThreadLimits returns the limits of a command with slotCount slots. The slots share two thirds of
+// p.threadCapacity, and the rest is for the agent, its supervisors and the host.
 func (p *linuxPlatform) computeThreadLimits(slotCount int) supervisor.ThreadLimits {
 	share := min(max(p.threadCapacity/3*2/p.slotCount, limits.MinSlotThreadCount), limits.SlotThreadCount)
 	return supervisor.ThreadLimits{Command: share * max(slotCount, 1), Node: p.threadCapacity / 6 * 5}

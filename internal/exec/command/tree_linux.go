@@ -29,7 +29,7 @@ type supervisedTree struct {
 	overlay    *Overlay
 	supervisor *supervisorHandle
 	tracer     *tracing.Tracer
-	// stopsReleased is the result of tracer.releaseStops at the last thaw.
+	// stopsReleased is the result of tracer.ReleaseStops at the last thaw.
 	stopsReleased <-chan struct{}
 	// pendingPreparation and pendingStreams accompany the start of an in-place command.
 	pendingPreparation *supervisor.PrepareRequest
@@ -39,9 +39,9 @@ type supervisedTree struct {
 	startTime      time.Time
 	// server is nil unless the command has a watcher.
 	server *intercept.Server
-	// crashes is nil if the kernel writes the core files, or nobody does.
+	// crashes is nil if the kernel writes the core files, or if none are written.
 	crashes *inspector.CrashRecorder
-	// stderr is nil if the output is merged, and both are if the command has the caller's streams.
+	// stderr is nil if the output is merged. Both are nil if the command uses the caller's streams.
 	stdout, stderr *outputPipe
 	exit           chan Exit
 	// The following are set before startProcess fails or exit delivers.
@@ -165,8 +165,9 @@ func (t *supervisedTree) startProcess(killed <-chan struct{}, freezeRequested wa
 	}
 }
 
-// boostStart gives the fork and the exec the agent's priority until isDone, because a freeze waits for them.
-// The program runs for a moment afterwards, so kernel.BoostNice would let it starve the agent.
+// boostStart raises the supervisor and its descendants to the agent's priority until isDone
+// returns true, because a freeze waits for the fork and the exec. The program briefly keeps
+// that priority, so kernel.BoostNice would let it starve the agent.
 func (t *supervisedTree) boostStart(isDone func() bool) {
 	pid := t.supervisor.process.Process.Pid
 	boost := kernel.PriorityBoost{Nice: kernel.ReadNice(pid)}
@@ -226,7 +227,7 @@ func (t *supervisedTree) describeSurvivors() string {
 	pids := []int{t.supervisor.process.Process.Pid}
 	threads, _ := kernel.ListDescendantThreads(pids[0])
 	if len(threads) == 0 {
-		// The launcher thread exits just now, and one listing can miss the children that pass to another thread.
+		// The launcher thread may be exiting, and one listing can miss the children that move to another parent thread.
 		threads, _ = kernel.ListDescendantThreads(pids[0])
 	}
 	if threads = slices.DeleteFunc(threads, func(thread kernel.ThreadStatus) bool { return thread.State == kernel.StateExited }); len(threads) > 0 {
@@ -295,7 +296,7 @@ func (t *supervisedTree) killProcesses() {
 
 func (t *supervisedTree) killFrozenProcesses() {
 	t.killProcesses()
-	// The supervisor acts later, and no process must run between the thaw and its death.
+	// The supervisor handles the request asynchronously, and no process may run between the thaw and its SIGKILL.
 	threads, _ := kernel.ListDescendantThreads(t.supervisor.process.Process.Pid)
 	_ = kernel.KillThreads(threads) // The supervisor reports those that survive.
 }

@@ -9,7 +9,7 @@ import (
 // SandboxPath holds the command's own directories.
 const SandboxPath = supervisor.SandboxPath
 
-// KernelDirectories are the node's in every sandbox.
+// KernelDirectories are the directories that every sandbox takes from the node.
 var KernelDirectories = supervisor.KernelDirectories
 
 // Overlay describes the file system that shows a command its files.
@@ -24,8 +24,9 @@ type Sandbox struct {
 	UID, GID      int
 	// CanExecute, which is nil unless HasOwnAccount, reports whether that account may execute or search a path of the host.
 	CanExecute func(path string) bool
-	// NewHostFilter returns a function that reports whether an isolated command sees a file of the host at a path
-	// without links. It does not for its private directories, hidden paths and the kernel's file systems.
+	// NewHostFilter returns a function that reports whether an isolated command with argv and env
+	// sees the host's file at path, which must contain no link. The result is false within private
+	// directories, hidden paths and the kernel's file systems.
 	NewHostFilter func(argv, env []string) func(path string) bool
 	// GetCorePath returns the path that the supervisor looks up before it observes a command, or "".
 	GetCorePath func(workPath string) string
@@ -39,5 +40,6 @@ func (p *Process) ListSearchPath() []string {
 	return filepath.SplitList(supervisor.FindSearchPath(p.Env))
 }
 
-// IsInspection reports whether the process of CopyOverlay never starts. Its files are then read without an Observer.
+// IsInspection reports whether p, the argument of CopyOverlay, is only prepared and never started. An
+// unwinder then reads its files, and the Observer sees none of those lookups.
 func (p *Process) IsInspection() bool { return p.session.NeedsRoot }

@@ -22,7 +22,8 @@ type watcher struct {
 	// launcherTID is the supervisor's thread that forks the first process.
 	launcherTID int
 	server      *intercept.Server
-	// isObserved is set if the command has an Observer. Without hasListener, its calls arrive as stops, so no thread may be detached.
+	// isObserved is set if the command has an Observer. Without hasListener, the command's
+	// system calls arrive as ptrace stops, so no thread may be detached.
 	isObserved, hasListener bool
 	// crashes is nil if the kernel writes the core files.
 	crashes *inspector.CrashRecorder
@@ -88,7 +89,7 @@ func (w *watcher) handleStop(stop tracing.Stop) (isHeld bool) {
 		return true
 	case stop.TID == w.launcherTID:
 	case event == unix.PTRACE_EVENT_STOP:
-		// The launcher thread cannot pass this option on, because its supervisor must outlive the agent.
+		// Threads cannot inherit PTRACE_O_EXITKILL from the launcher thread, because the supervisor must outlive the agent.
 		_ = unix.PtraceSetOptions(stop.TID, w.getOptions()|unix.PTRACE_O_EXITKILL)
 	case event == 0:
 		if w.isObserved {
@@ -101,7 +102,7 @@ func (w *watcher) handleStop(stop tracing.Stop) (isHeld bool) {
 	return false
 }
 
-// releaseThread implements intercept.Config.ReleaseThread. A thread has only one tracer.
+// releaseThread implements intercept.Config.ReleaseThread. A thread can have only one tracer, so the agent detaches from it.
 func (w *watcher) releaseThread(callerTID, innerTID int) error {
 	if !w.hasListener {
 		return errors.New("it called ptrace, which the agent needs itself on a host that has a seccomp listener already")

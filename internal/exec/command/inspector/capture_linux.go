@@ -30,7 +30,7 @@ const (
 // CapturedProcess is a process that is frozen, or has left a core file.
 type CapturedProcess struct {
 	SavedProcess
-	// Threads correspond to image.Threads. They are nil if the process has ended.
+	// Threads has one element for each of Image.Threads. It is nil if the process has ended.
 	Threads []kernel.ThreadStatus
 }
 
@@ -60,13 +60,14 @@ func CaptureThreads(threads []kernel.ThreadStatus, registers map[int]backtrace.T
 	return captured, nil
 }
 
-// readProcess reads what the threads of a process share. thread is its first one that has not exited.
+// readProcess reads the state that the threads of a process share. thread is the first
+// of them that has not exited, and status is its status file.
 func readProcess(thread kernel.ThreadStatus, status []byte, computeElapsedTime func(time.Duration) time.Duration, mappingsName string) (*CapturedProcess, error) {
 	stat, err := kernel.ReadFile(fmt.Sprintf("/proc/%d/stat", thread.PID))
 	if err != nil {
 		return nil, err
 	}
-	// The fields are numbered as in proc_pid_stat(5). The third follows the name.
+	// The fields are numbered as in proc_pid_stat(5). Field 3 is the first after the process name.
 	fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
 	getTime := func(number int) time.Duration {
 		tickCount, _ := strconv.ParseInt(fields[number-3], 10, 64)
@@ -82,7 +83,8 @@ func readProcess(thread kernel.ThreadStatus, status []byte, computeElapsedTime f
 	}
 	image := &backtrace.Image{PID: kernel.ParseInnerID(status, "NStgid:"), Argv: strings.Split(strings.TrimSuffix(string(arguments), "\x00"), "\x00")}
 	if mappingsName != "" {
-		// A process that forbids tracing has no registers either, which explains the missing stack.
+		// These reads fail for a process that forbids tracing. Its registers are
+		// unreadable too, and that error explains the missing stack.
 		mappings, _ := kernel.ReadFile(thread.GetPath() + mappingsName)
 		image.Mappings = backtrace.ParseMappings(string(mappings))
 		image.AuxiliaryVector, _ = kernel.ReadFile(thread.GetPath() + "auxv")
@@ -102,7 +104,7 @@ func SummarizeImage(image *backtrace.Image) *pb.NativeProcess {
 	return summary
 }
 
-// WriteCore writes the core file of a live process, whose mappings come from smaps, below directory.
+// WriteCore writes the core file of a live process below directory. p.Image.Mappings must come from the smaps file.
 func (p *CapturedProcess) WriteCore(ctx context.Context, directory string) error {
 	memory, memoryErr := os.Open(p.Threads[0].GetPath() + "mem")
 	pageMap, pageMapErr := os.Open(p.Threads[0].GetPath() + "pagemap")

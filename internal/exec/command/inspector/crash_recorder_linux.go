@@ -15,7 +15,8 @@ import (
 	"allstop/internal/exec/command/tracing"
 )
 
-// CrashRecorder writes the core files of a command's crashes where the kernel would not put them in its directory.
+// CrashRecorder writes the core files of a command's crashed processes, on hosts where
+// the kernel would not write them into the command's directory.
 type CrashRecorder struct {
 	tracer    *tracing.Tracer
 	directory string
@@ -37,7 +38,8 @@ func NewCrashRecorder(t *tracing.Tracer, directory string) *CrashRecorder {
 	return r
 }
 
-// HandleSignal runs on the tracer's thread. If the signal is a crash, it returns true, and later calls releaseStops.
+// HandleSignal must run on the tracer's thread. If the signal of stop will dump core, it returns
+// true, saves the process in the background, and then calls Tracer.ReleaseStops.
 func (r *CrashRecorder) HandleSignal(stop tracing.Stop) (isCrash bool) {
 	signal := stop.Status.StopSignal()
 	if !IsCrashSignal(signal) {
@@ -102,7 +104,7 @@ func (r *CrashRecorder) saveCrashLocked(pid int, stop tracing.Stop) error {
 	return root.Remove(oldest.CorePath)
 }
 
-// ListCrashes returns the newest crashes, and why one may be missing.
+// ListCrashes returns the newest crashes, and the last error that may have kept a crash from being saved.
 func (r *CrashRecorder) ListCrashes() ([]SavedProcess, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -118,13 +120,13 @@ func (r *CrashRecorder) RecordFailure(err error) {
 	}
 }
 
-// Close must follow that of the tracer.
+// Close must follow Tracer.Close.
 func (r *CrashRecorder) Close() {
 	r.cancel()
 	r.writers.Wait()
 }
 
-// The stack of a crash comes from the kernel's core file, or else from that of a CrashRecorder.
+// The stack of a crashed process comes from a core file that the kernel or a CrashRecorder has written.
 
 // MaxCoreCount bounds the core files of one command that are shown. The newest are chosen.
 const MaxCoreCount = 8

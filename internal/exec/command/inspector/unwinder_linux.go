@@ -20,12 +20,12 @@ import (
 	"allstop/internal/exec/command/kernel"
 )
 
-// ProcessName is argv[0] of an unwinder. It parses what commands have written, and opens the files that their
-// debug information names, so it has their account and their view of the files.
+// ProcessName is argv[0] of an unwinder. An unwinder parses files that commands have written, and opens the files that their
+// debug information names. It therefore runs with the commands' account and their view of the file system.
 const ProcessName = "allstop-unwinder"
 
-// The agent sends an unwinderConfig, and then requests. Each has the descriptors of the root directory and
-// of the memory file of its process, and gets an UnwinderReply.
+// The agent sends an unwinderConfig, and then any number of UnwinderRequest messages. Each request carries two descriptors,
+// for the root directory and the memory of the examined process, and is answered with an UnwinderReply.
 type unwinderConfig struct {
 	Account *kernel.Account
 }
@@ -57,7 +57,7 @@ type Unwinder struct {
 	socket  *kernel.MessageSocket
 }
 
-// NewUnwinder returns a handle whose process runs as owner, which may be nil, and ends with ctx.
+// NewUnwinder returns a handle whose process ends with ctx. The process runs as owner, or as the agent's user if owner is nil.
 func NewUnwinder(ctx context.Context, owner *kernel.Account) *Unwinder {
 	return &Unwinder{ctx: ctx, account: owner}
 }
@@ -77,7 +77,8 @@ func (u *Unwinder) stopProcessLocked() {
 	}
 }
 
-// ExchangeMessages gets a new process after a failure, so that one malformed program does not hide the stacks of others.
+// ExchangeMessages sends request with files, and returns the reply. After a failure the next call starts a
+// new process, so that one malformed program does not hide the stacks of other programs.
 func (u *Unwinder) ExchangeMessages(request UnwinderRequest, files ...*os.File) (reply UnwinderReply, err error) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
@@ -85,7 +86,7 @@ func (u *Unwinder) ExchangeMessages(request UnwinderRequest, files ...*os.File) 
 		return reply, err
 	}
 	if u.process == nil {
-		// Its heap is garbage only when it exits.
+		// Nearly all of the unwinder's heap stays live until it exits, so frequent collections would free little.
 		if u.process, u.socket, err = kernel.StartHelper(ProcessName, &syscall.SysProcAttr{}, "GOMAXPROCS=1", "GOGC=400"); err != nil {
 			return reply, fmt.Errorf("start the unwinder: %w", err)
 		}

@@ -55,7 +55,7 @@ func (a *Account) CheckOwner(info fs.FileInfo) error {
 	return nil
 }
 
-// AssumeIdentity makes this process one of the account. It does nothing if a is nil.
+// AssumeIdentity sets the uid, gid and groups of the calling process to those of a. It does nothing if a is nil.
 func (a *Account) AssumeIdentity() error {
 	if a == nil {
 		return nil
@@ -67,7 +67,7 @@ func (a *Account) AssumeIdentity() error {
 	return errors.Join(syscall.Setgroups(groups), syscall.Setgid(int(a.Gid)), syscall.Setuid(int(a.Uid)))
 }
 
-// CanExecute asks the kernel, which also knows access control lists.
+// CanExecute reports whether a may execute or search path. It asks the kernel, so that access control lists apply.
 func (a *Account) CanExecute(path string) bool {
 	var groups []int
 	for _, group := range a.Groups {

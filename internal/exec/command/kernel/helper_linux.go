@@ -25,7 +25,7 @@ type MessageSocket struct {
 	receivedFiles []*os.File
 }
 
-// NewMessageSocket consumes file.
+// NewMessageSocket duplicates the descriptor of file, and closes file.
 func NewMessageSocket(file *os.File) (*MessageSocket, error) {
 	defer file.Close()
 	connection, err := net.FileConn(file)
@@ -109,8 +109,9 @@ func (s *MessageSocket) Read(buffer []byte) (int, error) {
 	return size, nil
 }
 
-// StartHelper runs this executable under name, and returns the agent's end of its socket. The other end is
-// stdin, because an in-place command inherits the descriptors from 3 on, such as those of a jobserver.
+// StartHelper runs this executable with name as argv[0], and returns the process and the agent's
+// end of a socket. The helper's end is its stdin, because an in-place command must inherit the
+// agent's descriptors from 3 on, such as those of a jobserver.
 func StartHelper(name string, attributes *syscall.SysProcAttr, env ...string) (*exec.Cmd, *MessageSocket, error) {
 	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {

@@ -37,10 +37,10 @@ func ReadNice(tid int) int {
 	return 20 - max(priority, 0)
 }
 
-// LowerPriority gives thread tid the nice value of priority, unless its own is higher.
+// LowerPriority gives thread tid the nice value that corresponds to priority, unless the thread's nice value is already higher.
 func LowerPriority(tid int, priority Priority) error {
-	nices := [...]int{PriorityNormal: commandNice, PriorityEarly: earlyNice, PriorityLightUser: lightUserNice}
-	nice := max(nices[priority], ReadNice(tid))
+	niceValues := [...]int{PriorityNormal: commandNice, PriorityEarly: earlyNice, PriorityLightUser: lightUserNice}
+	nice := max(niceValues[priority], ReadNice(tid))
 	attributes := unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: int32(nice), Runtime: uint64(commandSlice)}
 	// Some sandboxes lack sched_setattr.
 	if unix.SchedSetAttr(tid, &attributes, 0) == nil {
@@ -57,19 +57,19 @@ func LowerPriority(tid int, priority Priority) error {
 type PriorityBoost struct {
 	// Nice is the value to which threads are raised.
 	Nice int
-	// originalNices maps each raised thread to the nice value that it had.
-	originalNices map[int]int
+	// originalNiceValues maps each raised thread to the nice value that it had.
+	originalNiceValues map[int]int
 }
 
 // IsActive reports whether any priority has been raised.
 func (b *PriorityBoost) IsActive() bool {
-	return len(b.originalNices) > 0
+	return len(b.originalNiceValues) > 0
 }
 
 // RaisePriorities raises those of tids that have not been raised yet.
 func (b *PriorityBoost) RaisePriorities(tids []int) {
-	if b.originalNices == nil {
-		b.originalNices = make(map[int]int, len(tids))
+	if b.originalNiceValues == nil {
+		b.originalNiceValues = make(map[int]int, len(tids))
 	}
 	for _, tid := range tids {
 		// A thread that already has b.Nice has been raised, or has inherited it.
@@ -78,35 +78,36 @@ func (b *PriorityBoost) RaisePriorities(tids []int) {
 			continue
 		}
 		if err := unix.Setpriority(unix.PRIO_PROCESS, tid, b.Nice); err == nil {
-			b.originalNices[tid] = nice
+			b.originalNiceValues[tid] = nice
 		} else if !isProcessGone(err) {
 			return
 		}
 	}
 }
 
-// RestorePriorities also covers descendants of supervisorPID that have inherited the boost from a fork that was under way.
+// RestorePriorities undoes RaisePriorities, also for the descendants of
+// supervisorPID that have inherited b.Nice through a concurrent fork.
 func (b *PriorityBoost) RestorePriorities(supervisorPID int, isInPlace bool) {
 	if !b.IsActive() {
 		return
 	}
-	// A failed listing leaves the threads that were raised directly.
+	// If the listing fails, only the threads that RaisePriorities has raised are restored.
 	threads, _ := ListDescendantThreads(supervisorPID)
-	processNices := map[int]int{supervisorPID: GetCommandNice()}
+	processNiceValues := map[int]int{supervisorPID: GetCommandNice()}
 	if isInPlace {
-		processNices[supervisorPID] = ReadNice(supervisorPID)
+		processNiceValues[supervisorPID] = ReadNice(supervisorPID)
 	}
 	for _, thread := range threads {
-		if _, isKnown := processNices[thread.PID]; !isKnown {
-			processNices[thread.PID] = processNices[thread.ParentPID]
+		if _, isKnown := processNiceValues[thread.PID]; !isKnown {
+			processNiceValues[thread.PID] = processNiceValues[thread.ParentPID]
 		}
-		if nice, isRaised := b.originalNices[thread.TID]; isRaised {
-			processNices[thread.PID] = nice
+		if nice, isRaised := b.originalNiceValues[thread.TID]; isRaised {
+			processNiceValues[thread.PID] = nice
 		} else {
-			b.originalNices[thread.TID] = processNices[thread.PID]
+			b.originalNiceValues[thread.TID] = processNiceValues[thread.PID]
 		}
 	}
-	for tid, nice := range b.originalNices {
+	for tid, nice := range b.originalNiceValues {
 		if ReadNice(tid) == b.Nice {
 			// An agent that could raise the priority fails to lower it only if the thread has exited.
 			_ = unix.Setpriority(unix.PRIO_PROCESS, tid, nice)

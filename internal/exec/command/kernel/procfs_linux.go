@@ -33,7 +33,7 @@ type ThreadStatus struct {
 	State               ThreadState
 }
 
-// MayRun is true if the thread can run user code without the help of another.
+// MayRun reports whether the thread can run user code without first being continued by another thread.
 func (t ThreadStatus) MayRun() bool {
 	return t.State == StateRunning || t.State == StateUninterruptible
 }
@@ -51,8 +51,8 @@ func CheckProcChildren() error {
 	return nil
 }
 
-// ListDescendantThreads returns the threads of all descendants of rootPID, parents first. It may miss a
-// process while others fork or exit, so one that exits during the listing appears as not stopped.
+// ListDescendantThreads returns the threads of all descendants of rootPID, parents first. It may miss a process while other
+// processes fork or exit. A process that exits during the listing is therefore returned with StateRunning.
 func ListDescendantThreads(rootPID int) ([]ThreadStatus, error) {
 	var threads []ThreadStatus
 	for queue := []ThreadStatus{{PID: rootPID}}; len(queue) > 0; queue = queue[1:] {
@@ -90,7 +90,8 @@ func ListDescendantThreads(rootPID int) ([]ThreadStatus, error) {
 	return threads, nil
 }
 
-// ListNamespaceProcesses returns the directories in /proc of all processes but the first, for an isolated supervisor.
+// ListNamespaceProcesses returns the names of all process directories in /proc, except that of
+// pid 1. In an isolated supervisor, these are the command's processes.
 func ListNamespaceProcesses() []string {
 	names, _ := listNames("/proc") // The next sample follows a failed one.
 	return slices.DeleteFunc(names, func(name string) bool { return name == "1" || name[0] > '9' })
@@ -160,7 +161,8 @@ func ReadThreadStatus(tid int) []byte {
 	return status
 }
 
-// parseIDs returns the ids in the line name of a status file: one for each PID namespace, the outermost first. It returns a 0 for none.
+// parseIDs returns the ids on the line of status that begins with name: one for each PID
+// namespace, the outermost first. If there is no such line, it returns []int{0}.
 func parseIDs(status []byte, name string) []int {
 	_, rest, _ := bytes.Cut(status, []byte("\n"+name))
 	line, _, _ := bytes.Cut(rest, []byte("\n"))
@@ -170,19 +172,19 @@ func parseIDs(status []byte, name string) []int {
 	return []int{0}
 }
 
-// ParseInnerID returns the id in a supervisor's PID namespace.
+// ParseInnerID returns, from the line of status that begins with name, the id in the supervisor's PID namespace.
 func ParseInnerID(status []byte, name string) int {
 	ids := parseIDs(status, name)
 	return ids[min(1, len(ids)-1)]
 }
 
-// ParseInnermostID returns the id that a thread has for itself.
+// ParseInnermostID returns the id that the thread of status has in its own PID namespace.
 func ParseInnermostID(status []byte) int {
 	ids := parseIDs(status, "NSpid:")
 	return ids[len(ids)-1]
 }
 
-// HasSignal reports whether the set in the line name of a status file has signal.
+// HasSignal reports whether signal is in the signal set on the line of status that begins with name.
 func HasSignal(status []byte, name string, signal unix.Signal) bool {
 	var set uint64
 	_, rest, _ := bytes.Cut(status, []byte("\n"+name))
@@ -255,7 +257,8 @@ const BlockSize = 512
 // SignalCount includes the real-time signals.
 const SignalCount = 64
 
-// ReadProcessMemory returns bytes, and zeros for a process that has exited.
+// ReadProcessMemory returns the memory of the process of thread in bytes, or zeros if it has exited.
+// With isProportional, a page that several processes map is divided among them.
 func ReadProcessMemory(thread ThreadStatus, isProportional bool) (privateSize, sharedSize int64) {
 	if isProportional {
 		// The file is unreadable for a process that forbids tracing, and lacks these fields before Linux 5.3.
@@ -267,7 +270,7 @@ func ReadProcessMemory(thread ThreadStatus, isProportional bool) (privateSize, s
 	return (ParseField(content, "RssAnon:") + ParseField(content, "VmSwap:")) << 10, ParseField(content, "RssShmem:") << 10
 }
 
-// ParseField returns the number after name, which begins a line other than the first, or 0.
+// ParseField returns the number that follows name at the start of a line of content, or 0. It does not search the first line.
 func ParseField(content []byte, name string) (value int64) {
 	_, rest, _ := bytes.Cut(content, []byte("\n"+name))
 	_, _ = fmt.Fscan(bytes.NewReader(rest), &value)

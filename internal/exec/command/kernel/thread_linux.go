@@ -7,8 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// DisposableThread is a thread of the operating system that exits after close. Its namespaces, its priority
-// and its role as a tracer therefore never pass to another goroutine.
+// DisposableThread is an operating system thread that exits after Close. No other goroutine
+// therefore ever inherits its namespaces, its priority or its role as a tracer.
 type DisposableThread struct {
 	TID        int
 	operations chan func()
@@ -26,7 +26,7 @@ func StartDisposableThread() *DisposableThread {
 func (t *DisposableThread) runOperations(ready chan struct{}) {
 	runtime.LockOSThread()
 	if unix.Gettid() == os.Getpid() {
-		// The runtime never ends the main thread. While this goroutine holds it, the next one gets another.
+		// The Go runtime never terminates the main thread. While this goroutine is locked to it, the new goroutine gets another thread.
 		defer runtime.UnlockOSThread()
 		go t.runOperations(ready)
 		<-ready
@@ -46,7 +46,7 @@ func (t *DisposableThread) SubmitOperation(operation func() error) <-chan error 
 	return result
 }
 
-// Close does not wait for the exit.
+// Close does not wait for the thread to exit.
 func (t *DisposableThread) Close() {
 	close(t.operations)
 }

@@ -36,7 +36,7 @@ func RunProcess() (err error) {
 	if h.socket, err = kernel.NewMessageSocket(os.Stdin); err != nil {
 		return fmt.Errorf("open the socket to the agent: %w", err)
 	}
-	// This takes descriptor 0, which the socket has left.
+	// NewMessageSocket has closed descriptor 0, so the null device gets that number.
 	if h.nullDevice, err = os.Open(os.DevNull); err != nil {
 		return err
 	}
@@ -109,7 +109,7 @@ func (h *helper) startLauncher() {
 	})
 }
 
-// sendReply ignores errors, because the next receive fails as well.
+// sendReply ignores errors, because the next ReceiveMessage of serveRequests fails as well.
 func (h *helper) sendReply(reply Reply, files ...*os.File) {
 	_ = h.socket.SendMessage(reply, files...)
 }

@@ -7,12 +7,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// handleInterruptions gives commands the default actions of the signals that Ninja handles, and keeps the supervisor alive until its socket closes.
+// handleInterruptions catches the signals that Ninja handles. Commands then start with the default
+// actions for them, and the supervisor survives them until its socket closes.
 func handleInterruptions() {
 	signal.Notify(make(chan os.Signal, 1), unix.SIGINT, unix.SIGTERM, unix.SIGHUP)
 }
 
-// awaitInPlaceEnd returns once the job has ended or is killed, and enforces no limit. It leaves the daemons of a command alive, but not those of a session.
+// awaitInPlaceEnd returns once the job has ended or been killed. It enforces no limit. Processes
+// that outlive the first one keep running, unless the job is a session.
 func (j *job) awaitInPlaceEnd() Reply {
 	select {
 	case reply := <-j.finished:

@@ -53,7 +53,7 @@ func (l resourceLimits) applyLimits() error {
 	return nil
 }
 
-// resetProcessState resets what all threads share.
+// resetProcessState resets the inheritable state that belongs to the whole process.
 func resetProcessState() error {
 	unix.Umask(commandUmask)
 	// The kernel would otherwise kill the largest process, which is the agent if many small commands exhaust the memory.
@@ -77,7 +77,8 @@ func resetProcessState() error {
 // discards every signal, so a command cannot end it by accident.
 func resetSignalActions() {
 	signal.Notify(make(chan os.Signal, 1))
-	// Package signal does not touch those that C libraries reserve. The kernel's struct sigaction begins with the handler.
+	// Package signal leaves the signals that C libraries reserve unchanged. The
+	// first word of the kernel's struct sigaction is the handler.
 	const ignoreHandler, signalSetSize = 1, kernel.SignalCount / 8
 	for number := uintptr(1); number <= kernel.SignalCount; number++ {
 		var action, defaultAction [8]uintptr
@@ -88,8 +89,8 @@ func resetSignalActions() {
 	}
 }
 
-// detachTerminal avoids setsid, which creates a scheduler autogroup. That would compete with the agent as an
-// equal, whatever the priority of its processes.
+// detachTerminal does not use setsid, which creates a scheduler autogroup. An autogroup gets
+// as much CPU time as the agent, whatever the priority of its processes.
 func detachTerminal() error {
 	terminal, err := unix.Open("/dev/tty", unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if err != nil {
@@ -102,7 +103,7 @@ func detachTerminal() error {
 	return nil
 }
 
-// resetThreadState resets what the children of the calling thread inherit from it alone.
+// resetThreadState resets the inheritable state that belongs to the calling thread.
 func resetThreadState() error {
 	if err := unix.PthreadSigmask(unix.SIG_SETMASK, &unix.Sigset_t{}, nil); err != nil {
 		return fmt.Errorf("unblock signals: %w", err)

@@ -28,12 +28,13 @@ type job struct {
 	streams []*os.File
 	// outputReader is nil unless request.AwaitsOutputEnd is set. It is never read.
 	outputReader *os.File
-	// preparation is the reply to the preparation, which replyFiles accompany.
+	// preparation is the reply to the PrepareRequest, and replyFiles are the descriptors that are sent with it.
 	preparation Reply
 	replyFiles  []*os.File
 	// started and killed close at the agent's request, and done after the last reply.
 	started, killed, done chan struct{}
-	// finished delivers the end of the first process once the output has ended too, or the failure to create that process.
+	// finished delivers the exit of the first process, after awaitOutputEnd has
+	// returned, or the error that kept that process from starting.
 	finished chan Reply
 	// firstPID is 0 until the first process has executed its program.
 	firstPID atomic.Int64
@@ -63,7 +64,8 @@ func (j *job) superviseCommand() {
 	launcher := j.launcher
 	var reply Reply
 	defer func() {
-		// The launcher's exit would move survivors to another thread, while the agent lists each thread's children.
+		// If the launcher thread exited, the surviving processes would move to another parent thread,
+		// and the agent's listing of each thread's children could miss them.
 		if !reply.HasSurvivors && !j.IsInPlace {
 			launcher.Close()
 			j.startLauncher()
@@ -75,7 +77,7 @@ func (j *job) superviseCommand() {
 	select {
 	case <-j.started:
 	case <-j.killed:
-		// The agent expects a reply only if it has asked for the start, which then precedes the kill.
+		// The agent expects a reply only if it has requested the start. That request precedes the kill, so j.started is closed by now.
 		select {
 		case <-j.started:
 			j.sendReply(Reply{HasEnded: true, Exit: Exit{Code: KilledExitCode}})
@@ -110,7 +112,7 @@ func (j *job) superviseCommand() {
 	j.sendReply(reply)
 }
 
-// prepareSandbox sends the reply to the preparation.
+// prepareSandbox builds the command's sandbox, and sends the reply to the PrepareRequest.
 func (j *job) prepareSandbox() (isPrepared bool) {
 	err := <-j.launcherReady
 	if err == nil && j.IsIsolated {
@@ -162,8 +164,8 @@ func (j *job) mountView() error {
 	return nil
 }
 
-// awaitEnd returns once the first process has exited, the agent has killed the command or it has exceeded
-// a limit, and no process can run any more.
+// awaitEnd waits until the first process has exited, the agent has killed the command, or the command has
+// exceeded a limit. It then kills all descendants, and returns once none can run.
 func (j *job) awaitEnd() Reply {
 	j.memory.kernelKillCount = readKernelKillCount()
 	timer := time.NewTimer(j.memory.getInterval())
@@ -174,9 +176,9 @@ func (j *job) awaitEnd() Reply {
 		select {
 		case reply := <-j.finished:
 			reply.Exit.IsOutOfMemory = reply.Exit.Code == KilledExitCode && j.memory.hasKernelKilled()
-			// The first process may have given up at the kernel's limit, before the next sample.
+			// The first process may have failed because the kernel refused a fork, before a sample has shown the excess.
 			if reply.Exit.Code != 0 && j.countThreads() >= j.request.ThreadLimits.Command {
-				return j.killForThreads(&reply)
+				return j.killForThreadLimit(&reply)
 			}
 			return j.killDescendants(&reply)
 		case <-j.killed:
@@ -192,15 +194,16 @@ func (j *job) awaitEnd() Reply {
 		case <-threadTimer.C:
 			count := j.countThreads()
 			if count > j.request.ThreadLimits.Command {
-				return j.killForThreads(nil)
+				return j.killForThreadLimit(nil)
 			}
 			threadTimer.Reset(j.getThreadSampleInterval(count))
 		}
 	}
 }
 
-// killDescendants returns when this process has no child, which for a subreaper means no descendant, or when
-// one has resisted for killTimeout. reply is nil unless j.finished has delivered it.
+// killDescendants kills until the supervisor has no child, and so, being a subreaper, no
+// descendant. It gives up after killTimeout if a descendant cannot be killed. reply is the
+// value that j.finished has delivered, or nil if it has not yet.
 func (j *job) killDescendants(reply *Reply) Reply {
 	// A process outside the command may have been given the pipe.
 	j.outputReader.Close()
@@ -212,7 +215,7 @@ func (j *job) killDescendants(reply *Reply) Reply {
 		// The next iteration finds what a failed or outdated listing has missed.
 		threads, _ := kernel.ListDescendantThreads(os.Getpid())
 		isRefused := !j.IsIsolated && errors.Is(kernel.KillThreads(threads), unix.EPERM)
-		// Without a process, the launcher itself is blocked, for example in the search of PATH.
+		// If no process exists yet, the launcher itself is blocked, for example in the search of PATH.
 		isBlocked := isRefused || reply == nil && j.firstPID.Load() == 0 ||
 			slices.ContainsFunc(threads, func(thread kernel.ThreadStatus) bool { return thread.State == kernel.StateUninterruptible })
 		if elapsed := time.Since(startTime); isBlocked && elapsed > killTimeout {

@@ -50,8 +50,9 @@ func (j *job) startProcess() (pid int, err error) {
 		}
 	}
 	if request.ProcessGroupID != 0 {
-		// If a process exits whose parent is in another group of its session, and its group is orphaned, as in a CI job, the kernel
-		// sends SIGHUP to that group if a member is stopped. So the supervisor leaves the session, which a group's leader cannot.
+		// The group may be orphaned, as in a CI job. If a member exits whose parent is in another group of the same session, while
+		// another member is stopped, the kernel sends SIGHUP to the whole group. The supervisor therefore leaves the session after
+		// the fork. It joins the group first, because setsid fails for the leader of a group.
 		if err := unix.Setpgid(0, request.ProcessGroupID); err != nil {
 			return 0, fmt.Errorf("join process group %d: %w", request.ProcessGroupID, err)
 		}
@@ -136,7 +137,8 @@ func getShellExitCode(startError error) int {
 	return 0
 }
 
-// canKernelWriteCore runs on the launcher thread. The kernel would replace an input that has the name of the core file.
+// canKernelWriteCore reports whether the kernel would write a core file into the command's
+// directory without replacing an input. It must run on the launcher thread.
 func (j *job) canKernelWriteCore() bool {
 	if !j.request.CorePattern.IsPrivate(j.IsIsolated) {
 		return false
@@ -145,9 +147,9 @@ func (j *job) canKernelWriteCore() bool {
 	return err != nil
 }
 
-// limitCoreSize sets the limit that the command of request inherits.
+// limitCoreSize sets the RLIMIT_CORE that the command inherits.
 func (j *job) limitCoreSize() error {
-	// For a pipe, the kernel ignores every limit but 1, and would give the memory of the process to the host's handler.
+	// If core_pattern names a pipe, only the limit 1 keeps the kernel from passing the process's memory to the host's crash handler.
 	limit := unix.Rlimit{Cur: 1, Max: j.limits[unix.RLIMIT_CORE].Max}
 	if j.canKernelWriteCore() {
 		limit.Cur = limits.CoreFileSize

@@ -31,7 +31,7 @@ type memoryMonitor struct {
 	sampleDuration time.Duration
 	// sharedMemory is the command's own tmpfs, or nil.
 	sharedMemory *os.File
-	// kernelKillCount is the host's number of kills for lack of memory when the command began.
+	// kernelKillCount is the host's oom_kill counter at the start of the command.
 	kernelKillCount int64
 }
 
@@ -78,8 +78,8 @@ func (m *memoryMonitor) isOverLimit() bool {
 	return true
 }
 
-// measureUpperBound takes a tenth of the system calls of measureUsage. It needs a PID namespace, and counts all the
-// shared and swapped memory of the host as the command's.
+// measureUpperBound returns at least the result of measureUsage, with a tenth of its system calls. It needs a
+// PID namespace, and counts all shared and swapped memory of the host as the command's.
 func measureUpperBound() int64 {
 	var host unix.Sysinfo_t
 	_ = unix.Sysinfo(&host) // The address is valid.
@@ -116,7 +116,7 @@ func (m *memoryMonitor) measureUsage(isProportional bool) int64 {
 	for _, size := range memoryFileSizes {
 		fileSize += size
 	}
-	// The processes may have mapped these very files.
+	// sharedSize and fileSize overlap if the processes have mapped these files.
 	return privateSize + max(sharedSize, fileSize)
 }
 

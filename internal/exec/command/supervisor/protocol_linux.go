@@ -7,9 +7,9 @@ import (
 )
 
 // The agent and a supervisor run the same executable, so their protocol has no version. The agent sends a
-// Config, and then for each command a request to prepare it and one to start it. Each gets a
-// Reply. If the reply to the start does not have HasEnded, a second one follows that has.
-// An in-place command is prepared by the request that starts it.
+// Config, and then for each command a Request to prepare it and a Request to start it. The supervisor answers
+// each message with a Reply. If the reply to the start lacks HasEnded, a second reply with HasEnded follows.
+// For an in-place command, one Request both prepares and starts it.
 
 // Config is the first message to a supervisor.
 type Config struct {
@@ -19,7 +19,7 @@ type Config struct {
 	Sandbox               Sandbox
 }
 
-// Request prepares, starts or signals a command. The zero value kills or discards it.
+// Request prepares, starts or signals a command. The zero value kills a started command, or discards a prepared one.
 type Request struct {
 	Prepare *PrepareRequest
 	Start   bool
@@ -32,7 +32,8 @@ type PrepareRequest struct {
 	Priority kernel.Priority
 	// AwaitsOutputEnd makes the command last until no process has stdout open.
 	AwaitsOutputEnd bool
-	// ProcessGroupID is the group that the first process joins, or 0 for a new one. After joining, the supervisor has left the session.
+	// ProcessGroupID is the process group that the first process joins, or 0 for a new group. If
+	// it is not 0, the supervisor leaves its session and cannot be reused.
 	ProcessGroupID int
 	Argv, Env      []string
 	Directory      Directory
@@ -51,11 +52,12 @@ type PrepareRequest struct {
 
 // Reply answers a Config or a Request, or reports the end of a command.
 type Reply struct {
-	// Error is accompanied by Exit.Code if it is a ProgramError.
+	// Error is empty on success. If the program is missing or cannot be executed, Exit.Code is set too.
 	Error string
 	// IsUnobservable accompanies the Error of a preparation if the host has refused the overlay or the filter.
 	IsUnobservable bool
-	// LauncherTID, unless 0, in the reply to a preparation asks the agent for a watcher. With HasListener, the last descriptor of the reply is a seccomp listener.
+	// LauncherTID is the thread that forks the command. In the reply to a preparation, a value other than 0 asks the agent
+	// to trace that thread. With HasListener, the last descriptor of the reply is a seccomp listener.
 	LauncherTID                     int
 	HasListener, NeedsCrashRecorder bool
 	// PID is that of the first process, in the supervisor's PID namespace.

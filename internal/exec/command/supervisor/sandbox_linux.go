@@ -28,9 +28,10 @@ const (
 var (
 	// privatePaths are the directories in which any account can create files. Each command has its own.
 	privatePaths = []string{sandboxTemporaryPath, "/var/tmp", "/run/lock", sharedMemoryPath}
-	// systemHiddenPaths lead to other processes of the account: their cgroups, service manager and message queues.
+	// systemHiddenPaths give access to other processes of the account: their cgroups, service manager and message queues.
 	systemHiddenPaths = []string{"/sys/fs/cgroup", "/run/user", "/dev/mqueue"}
-	// fileCapabilities are all that a command of root keeps. None gives access to a mount or to the supervisor.
+	// fileCapabilities are the only capabilities that a command of root keeps. None
+	// of them gives access to a mount or to the supervisor.
 	fileCapabilities = []int{unix.CAP_CHOWN, unix.CAP_DAC_OVERRIDE, unix.CAP_FOWNER, unix.CAP_FSETID, unix.CAP_KILL,
 		unix.CAP_SETGID, unix.CAP_SETUID, unix.CAP_NET_BIND_SERVICE}
 )
@@ -106,11 +107,11 @@ func mirrorDirectory(source, target string, omittedNames, addedNames []string) e
 
 // replaceRoot gives the supervisor a root with a mount point for commands and with the /proc of its PID namespace.
 func (s *Sandbox) replaceRoot() error {
-	// The host's later mounts arrive, and none leaves.
+	// With MS_SLAVE, later mounts of the host propagate into this namespace, and none propagates back.
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
 		return fmt.Errorf("detach the mounts from the host's: %w", err)
 	}
-	// The new root is assembled on the one directory of the host that it does not need.
+	// The new root is assembled on /proc, the only directory of the host that it does not mirror.
 	const assemblyPath = "/proc"
 	omittedNames := []string{"proc", strings.TrimPrefix(s.ReplaceableFile, "/")}
 	if err := mirrorDirectory("/", assemblyPath, omittedNames, []string{"proc", SandboxPath[1:]}); err != nil {
@@ -132,7 +133,8 @@ func (s *Sandbox) replaceRoot() error {
 	return errors.Join(os.Chdir("/"), unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0))
 }
 
-// enterNamespaces moves the calling thread into new namespaces, and does what is equal for all commands.
+// enterNamespaces moves the calling thread into new namespaces, and does the
+// part of their setup that is the same for all commands.
 func enterNamespaces() error {
 	if err := unix.Unshare(unix.CLONE_NEWNS | unix.CLONE_NEWIPC | unix.CLONE_NEWUTS); err != nil {
 		return os.NewSyscallError("unshare", err)
@@ -186,8 +188,9 @@ func (s *Sandbox) mountKernelView(request *PrepareRequest) error {
 	})
 }
 
-// findNamedEntries returns the possible children of privatePaths that occur in texts. Those that exist on the host
-// were made by its users, because no command can create one. A command that names one sees it, like any host path.
+// findNamedEntries returns the paths in texts that may be direct children of privatePaths. If such a path
+// exists on the host, a user of the host has created it, because commands cannot. A command whose arguments
+// or environment name it therefore sees it, like any other path of the host.
 func findNamedEntries(texts []string) []string {
 	var paths []string
 	for _, parent := range privatePaths {
@@ -252,7 +255,8 @@ func (s *Sandbox) hidePaths(isReachable func(path string) bool) error {
 			return err
 		}
 	}
-	// The kernel removes a mount from a file that the host replaces, so this one is left out of its directory instead.
+	// The kernel detaches a mount from a file when the host replaces the file. ReplaceableFile
+	// is therefore hidden with a mirror of its directory that omits it.
 	if _, err := os.Lstat(s.ReplaceableFile); err != nil || !isReachable(s.ReplaceableFile) {
 		return nil //nolint:nilerr // The command cannot reach the file either.
 	}
@@ -264,7 +268,8 @@ func (s *Sandbox) hidePaths(isReachable func(path string) bool) error {
 	return mirrorDirectory(kernel.GetHandlePath(parent), parent.Name(), []string{filepath.Base(s.ReplaceableFile)}, nil)
 }
 
-// dropCapabilities limits what the children of the calling thread have after execve. The thread keeps its own.
+// dropCapabilities limits the capabilities that children of the calling thread have
+// after execve to fileCapabilities. The thread keeps its own.
 func dropCapabilities() error {
 	for capability := 0; ; capability++ {
 		if slices.Contains(fileCapabilities, capability) {

@@ -14,8 +14,8 @@ import (
 	"allstop/internal/exec/command/kernel"
 )
 
-// mountDirectory shows the directory of a command at SandboxPath. For a session, that of the examined command lies
-// below it, and all changes go to memory.
+// mountDirectory mounts request.Directory at SandboxPath. For a session it mounts an overlay instead, with
+// the examined command's directory as the lowest layer and a tmpfs for all changes.
 func mountDirectory(request *PrepareRequest) error {
 	if request.Session == nil {
 		return bindPath(string(request.Directory), SandboxPath)
@@ -25,7 +25,8 @@ func mountDirectory(request *PrepareRequest) error {
 
 // mountOverlay mounts a copy-on-write union of the directories layers, topmost first, which holds up to sizeLimit bytes of changes.
 func mountOverlay(target string, sizeLimit int64, layers ...string) error {
-	// Handles have paths without the separators of the options, and still reach a layer that target covers.
+	// The path of a handle contains no comma or colon, which separate the mount
+	// options, and stays valid if the mount on target covers the layer.
 	var handles []*os.File
 	defer func() { kernel.CloseFiles(handles) }()
 	var failure error
@@ -49,7 +50,8 @@ func mountOverlay(target string, sizeLimit int64, layers ...string) error {
 	return mountFileSystem("overlay", target, 0, options)
 }
 
-// protectHostFiles makes every mount read-only but the private ones, because the build may use any file that a command can write.
+// protectHostFiles makes every mount read-only except the session's private ones, because
+// the build may later read any host file that the session could write.
 func protectHostFiles(overlay *Overlay) error {
 	if err := unix.MountSetattr(unix.AT_FDCWD, "/", unix.AT_RECURSIVE, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}); err != nil {
 		return fmt.Errorf("make the node's files read-only, which needs Linux 5.12: %w", err)

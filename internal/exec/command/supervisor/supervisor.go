@@ -36,11 +36,12 @@ type SessionView struct {
 	NeedsRoot bool
 }
 
-// KernelDirectories are the node's in every sandbox.
+// KernelDirectories are the directories that every sandbox takes from the node, even if Overlay.IsRoot is set.
 var KernelDirectories = []string{"/dev", "/proc"}
 
-// Overlay describes an overlay file system. Its subdirectory with the name i appears at Roots[i], which need not
-// exist on the host. The command must not be able to reach the layers by any other path.
+// Overlay describes an overlay file system. The command sees the overlay's subdirectory "0"
+// at Roots[0], "1" at Roots[1], and so on. The roots need not exist on the host. The command
+// must not be able to reach the layers by any other path.
 type Overlay struct {
 	Roots []string
 	// IsRoot makes the whole overlay the command's root directory instead. It must have the KernelDirectories and SandboxPath.

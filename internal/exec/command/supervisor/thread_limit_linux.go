@@ -11,8 +11,8 @@ import (
 	"allstop/internal/exec/command/kernel"
 )
 
-// A supervisor kills a command that has too many threads. Where the kernel can, it also refuses further ones between
-// two samples. journal/command-limits.md has the reasons.
+// A supervisor samples the number of a command's threads, and kills the command if it has too many. Where possible, a kernel
+// limit also refuses further threads between two samples. journal/command-limits.md has the reasons.
 
 const (
 	// maxForkRate, in threads a second, sets the time of the next sample, as maxAllocationRate does.
@@ -40,8 +40,8 @@ func (j *job) limitThreads() error {
 	return resourceLimits{unix.RLIMIT_NPROC: accountLimit}.applyLimits()
 }
 
-// getThreadSampleInterval returns the time in which a command with threadCount threads can reach its limit,
-// or the longest interval if the kernel keeps it from going much further.
+// getThreadSampleInterval returns the time in which a command with threadCount threads can
+// reach its limit, or maxSampleInterval if a kernel limit applies as well.
 func (j *job) getThreadSampleInterval(threadCount int) time.Duration {
 	if j.hasKernelThreadLimit.Load() {
 		return maxSampleInterval
@@ -49,7 +49,8 @@ func (j *job) getThreadSampleInterval(threadCount int) time.Duration {
 	return max(time.Duration(j.request.ThreadLimits.Command-threadCount)*time.Second/maxForkRate, 2*minSampleInterval)
 }
 
-// countThreads includes zombies, which keep their ids. It is cheap enough to finish while thousands of them compete for the processor.
+// countThreads includes zombies, which keep their ids. It is cheap enough to
+// finish while thousands of threads compete for the CPU.
 func (j *job) countThreads() (count int) {
 	if !j.IsIsolated {
 		threads, _ := kernel.ListDescendantThreads(os.Getpid())
@@ -67,8 +68,8 @@ func (j *job) countThreads() (count int) {
 	return count
 }
 
-// killForThreads is killDescendants for a command above its limit.
-func (j *job) killForThreads(firstExit *Reply) Reply {
+// killForThreadLimit is killDescendants for a command that has exceeded ThreadLimits.Command.
+func (j *job) killForThreadLimit(firstExit *Reply) Reply {
 	reply := j.killDescendants(firstExit)
 	reply.Exit.Code = KilledExitCode
 	reply.Notice = fmt.Sprintf("it had more than %d processes and threads; a higher cpus raises that limit", j.request.ThreadLimits.Command)

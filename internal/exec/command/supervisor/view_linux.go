@@ -55,8 +55,8 @@ func mountRoots(request *PrepareRequest, mountSandbox func(*PrepareRequest) erro
 			return fmt.Errorf("create a mount point at %s: %w", root, err)
 		}
 	}
-	// Without volatile, the end of each command would sync the whole file system of the upper layer.
-	// With an index, that layer could not also lie below the overlay of a session.
+	// Without volatile, the end of each command would sync the whole file system of the upper layer. Without
+	// index=off, the upper layer could not also be a lower layer of a session's overlay.
 	options := fmt.Sprintf("userxattr,volatile,index=off,upperdir=%s,workdir=%s,lowerdir=%s", layers[0], layers[1], strings.Join(layers[2:], ":"))
 	if err := mountFileSystem("overlay", target, unix.MS_NODEV, options); err != nil {
 		return fmt.Errorf("%w; to show a command its source and build directories, a node needs Linux 5.11 with overlayfs, "+
@@ -66,7 +66,7 @@ func mountRoots(request *PrepareRequest, mountSandbox func(*PrepareRequest) erro
 		unix.Umask(overlay.Umask)
 		return enterRoot(target)
 	}
-	// The first root comes last, and covers the top of the overlay.
+	// Roots[0] is bound last, because that covers the top directory of the overlay, from which the others are bound.
 	for index, root := range slices.Backward(overlay.Roots) {
 		if err := bindPath(filepath.Join(overlay.Roots[0], strconv.Itoa(index)), root); err != nil {
 			return err
@@ -137,7 +137,7 @@ func hasPermission(path string, owner *kernel.Account, permission uint32) bool {
 	return status.Mode&permission != 0
 }
 
-// coverDirectory replaces directory with one that holds only its descendant.
+// coverDirectory mounts a read-only tmpfs on directory that contains only the directories down to descendant.
 func coverDirectory(directory, descendant string) error {
 	if err := mountFileSystem("tmpfs", directory, 0, "mode=755"); err != nil {
 		return err
@@ -155,7 +155,8 @@ func addDirectoryEntry(directory, name string) error {
 		defer handle.Close()
 		return mirrorDirectory(kernel.GetHandlePath(handle), directory, nil, []string{name})
 	}
-	// A mount on "/" has no effect. The new root is assembled elsewhere: a command with an overlay has no use for this directory.
+	// A mount on "/" has no effect, so the new root is assembled on the sandbox's
+	// working directory, which a command with an overlay does not use.
 	assemblyPath := Directory(SandboxPath).GetWorkPath()
 	if err := errors.Join(mirrorDirectory("/", assemblyPath, nil, []string{name}), unix.Chdir(assemblyPath)); err != nil {
 		return err

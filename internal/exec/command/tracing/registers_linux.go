@@ -21,12 +21,12 @@ const traceStopTimeout = 2 * time.Second
 
 // ReadRegisters returns the registers of threads, by tid. t must hold its stops.
 //
-// The signal freezer's tracer holds them already. Under the cgroup freezer, PTRACE_INTERRUPT moves a thread from the freezer
-// into a ptrace stop, within the kernel. PTRACE_ATTACH, which debuggers
-// use, would wait for a SIGSTOP that a frozen thread never takes.
+// Under the signal freezer, threads are already in a ptrace stop. Under the cgroup freezer,
+// PTRACE_INTERRUPT moves a thread from the freezer into a ptrace stop without running user code.
+// PTRACE_ATTACH, which debuggers use, would wait for a SIGSTOP that a frozen thread never handles.
 func ReadRegisters(t *Tracer, threads []kernel.ThreadStatus, killed <-chan struct{}) map[int]backtrace.Thread {
 	registers := map[int]backtrace.Thread{}
-	isRead := func(thread kernel.ThreadStatus) bool {
+	tryReadRegisters := func(thread kernel.ThreadStatus) bool {
 		general := readRegisterSet(thread.TID, elf.NT_PRSTATUS)
 		if general != nil {
 			registers[thread.TID] = backtrace.Thread{Registers: general, FloatRegisters: readRegisterSet(thread.TID, elf.NT_FPREGSET)}
@@ -35,7 +35,7 @@ func ReadRegisters(t *Tracer, threads []kernel.ThreadStatus, killed <-chan struc
 	}
 	<-t.SubmitOperation(func() {
 		pending := slices.DeleteFunc(slices.Clone(threads), func(thread kernel.ThreadStatus) bool {
-			if isRead(thread) || thread.State == kernel.StateInVfork || thread.State == kernel.StateUninterruptible {
+			if tryReadRegisters(thread) || thread.State == kernel.StateInVfork || thread.State == kernel.StateUninterruptible {
 				return true
 			}
 			isInterrupted, _ := t.interruptThread(thread.TID)
@@ -43,7 +43,7 @@ func ReadRegisters(t *Tracer, threads []kernel.ThreadStatus, killed <-chan struc
 		})
 		for startTime := time.Now(); len(pending) > 0 && time.Since(startTime) < traceStopTimeout && !wakeup.IsClosed(killed); {
 			kernel.SleepBetweenPolls(time.Since(startTime))
-			pending = slices.DeleteFunc(pending, isRead)
+			pending = slices.DeleteFunc(pending, tryReadRegisters)
 		}
 	})
 	for _, thread := range threads {
@@ -65,8 +65,8 @@ func readRegisterSet(tid int, kind elf.NType) []byte {
 	return bytes.Clone(buffer[:vector.Len])
 }
 
-// readSystemCallRegisters serves a thread that waits in vfork or has another tracer. Its stack ends at the first
-// function that needs a frame pointer.
+// readSystemCallRegisters returns the few registers that /proc shows for a thread that waits in vfork or has another
+// tracer. With only these, unwinding ends at the first function that needs a frame pointer.
 func readSystemCallRegisters(thread kernel.ThreadStatus) backtrace.Thread {
 	content, err := kernel.ReadFile(thread.GetPath() + "syscall")
 	var words []uint64

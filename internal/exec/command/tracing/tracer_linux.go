@@ -16,15 +16,15 @@ import (
 )
 
 const (
-	// SeizeTimeout bounds one wait for the tracer. The kernel blocks it while its target is inside execve.
+	// SeizeTimeout bounds one wait for the tracer's thread, which PTRACE_SEIZE blocks while the target thread is inside execve.
 	SeizeTimeout = time.Millisecond
 	// wakeupSignal interrupts the wait4 of a tracer's thread. The Go runtime discards it.
 	wakeupSignal = unix.Signal(kernel.SignalCount - 1)
 )
 
-// Tracer is the agent's one use of ptrace on the threads of a command. Unlike SIGSTOP and SIGCONT, a stop by ptrace sends no
-// signal to the process or to its parent. A traced thread is killed if the agent dies, so that it cannot run on.
-// All methods are safe for concurrent use.
+// Tracer makes all of the agent's ptrace calls on the threads of one command. Unlike SIGSTOP and SIGCONT, a
+// ptrace stop sends no signal to the process or to its parent. If the agent dies, the kernel kills the traced
+// threads, so that they cannot keep running. All methods are safe for concurrent use.
 type Tracer struct {
 	SupervisorPID int
 	hasOperations wakeup.Signal
@@ -37,12 +37,12 @@ type Tracer struct {
 	// No thread leaves its stop while holdCount is above 0.
 	holdCount int
 	stops     []Stop
-	// outcomes maps a tid to true if it will stop before it runs user code, and to false if it cannot be traced.
-	outcomes map[int]bool
+	// interruptResults is the result of GetInterruptResults.
+	interruptResults map[int]bool
 	// watch is nil if each thread is detached at the end of its stop.
 	watch *Watch
-	// leavingTIDs holds the threads that are detached at the end of their next stop despite a watch.
-	leavingTIDs map[int]bool
+	// detachingTIDs holds the threads that are detached at the end of their next stop despite a watch.
+	detachingTIDs map[int]bool
 	// exitingTIDs holds the threads that were detached at their exit. Only the tracer's thread uses it.
 	exitingTIDs map[int]bool
 }
@@ -51,7 +51,7 @@ type Tracer struct {
 type Watch struct {
 	// LauncherTID is the supervisor's thread, which no freeze holds.
 	LauncherTID int
-	// KeepsStoppedProcesses keeps even a process traced that a signal has stopped.
+	// KeepsStoppedProcesses keeps a process traced even while a signal has stopped it.
 	KeepsStoppedProcesses bool
 	// HandleStop runs on the tracer's thread. If it returns true, all stops are held until a call of ReleaseStops.
 	HandleStop func(Stop) (isHeld bool)
@@ -63,12 +63,12 @@ type Stop struct {
 	Status unix.WaitStatus
 }
 
-// GetEvent returns 0 if the thread is about to receive s.status.StopSignal.
+// GetEvent returns the PTRACE_EVENT value of the stop, or 0 if the thread is about to receive s.Status.StopSignal().
 func (s Stop) GetEvent() int { return int(s.Status >> 16) }
 
 // NewTracer returns a tracer for the descendants of supervisorPID. The caller must close it.
 func NewTracer(supervisorPID int) *Tracer {
-	return &Tracer{SupervisorPID: supervisorPID, hasOperations: wakeup.NewSignal(), outcomes: map[int]bool{}, leavingTIDs: map[int]bool{}, exitingTIDs: map[int]bool{}}
+	return &Tracer{SupervisorPID: supervisorPID, hasOperations: wakeup.NewSignal(), interruptResults: map[int]bool{}, detachingTIDs: map[int]bool{}, exitingTIDs: map[int]bool{}}
 }
 
 // CallPtrace performs a request without an address. It must run in an operation of a Tracer.
@@ -122,7 +122,7 @@ func (t *Tracer) wakeThread(tid int, done <-chan struct{}) {
 			return
 		case <-time.After(SeizeTimeout):
 		}
-		// The thread may wait for an execve, which waits until the other threads of its process are reaped.
+		// The tracer's thread may be waiting for an execve, which in turn waits until the other threads of its process have been reaped.
 		if letter, _ := kernel.ReadStateLetter(kernel.ThreadStatus{PID: tid, TID: tid}.GetPath()); letter != 'R' {
 			threads, _ := kernel.ListDescendantThreads(t.SupervisorPID)
 			reapThreads(threads)
@@ -155,7 +155,7 @@ func (t *Tracer) serveEvents() error {
 		if t.endStops(); len(operations) > 0 {
 			continue
 		}
-		// These flags select the threads that this one traces, and leave out the agent's own children.
+		// These flags select the tracees of this thread, and exclude the agent's own children.
 		var status unix.WaitStatus
 		if tid, err := unix.Wait4(-1, &status, unix.WCLONE|unix.WNOTHREAD, nil); err == nil {
 			t.recordEvent(Stop{tid, status})
@@ -172,11 +172,11 @@ func (t *Tracer) recordEvent(stop Stop) {
 	delete(t.exitingTIDs, stop.TID)
 	switch {
 	case !stop.Status.Stopped():
-		delete(t.leavingTIDs, stop.TID)
+		delete(t.detachingTIDs, stop.TID)
 	case stop.GetEvent() == unix.PTRACE_EVENT_EXIT:
-		// The pidfd of a traced zombie is readable before its parent can reap it. The thread runs no more user code.
+		// The thread runs no more user code, and is detached now: the pidfd of a traced zombie is readable before its parent can reap it.
 		t.exitingTIDs[stop.TID] = CallPtrace(unix.PTRACE_DETACH, stop.TID, 0) == nil
-		delete(t.leavingTIDs, stop.TID)
+		delete(t.detachingTIDs, stop.TID)
 	case t.watch != nil && t.watch.HandleStop(stop):
 		t.stops, t.holdCount = append(t.stops, stop), t.holdCount+1
 	case t.watch != nil && stop.TID == t.watch.LauncherTID:
@@ -186,7 +186,7 @@ func (t *Tracer) recordEvent(stop Stop) {
 	}
 }
 
-// endStops lets the stopped threads go on, unless they are held.
+// endStops resumes the stopped threads, unless holdCount is above 0.
 func (t *Tracer) endStops() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -198,7 +198,8 @@ func (t *Tracer) endStops() {
 	}
 }
 
-// endStopLocked leaves the thread as it would be without a tracer: it gets its signal, or stays in the stop of its process.
+// endStopLocked resumes the thread of stop as if it had no tracer: the thread
+// receives its pending signal, or stays in its group stop.
 func (t *Tracer) endStopLocked(stop Stop) {
 	request, signal := unix.PTRACE_CONT, 0
 	if stop.GetEvent() == 0 {
@@ -206,12 +207,13 @@ func (t *Tracer) endStopLocked(stop Stop) {
 	}
 	isGroupStop := stop.GetEvent() == unix.PTRACE_EVENT_STOP && stop.Status.StopSignal() != unix.SIGTRAP
 	switch {
-	case isGroupStop && t.watch != nil && t.watch.KeepsStoppedProcesses && !t.leavingTIDs[stop.TID]:
+	case isGroupStop && t.watch != nil && t.watch.KeepsStoppedProcesses && !t.detachingTIDs[stop.TID]:
 		request = unix.PTRACE_LISTEN
-	// Otherwise a process that has stopped itself leaves the watch, because /proc would show its state as that of a traced one.
-	case isGroupStop, t.watch == nil, t.leavingTIDs[stop.TID]:
+	// Without KeepsStoppedProcesses, a process in a group stop is detached, because
+	// /proc would otherwise show its state as "t" instead of "T".
+	case isGroupStop, t.watch == nil, t.detachingTIDs[stop.TID]:
 		request = unix.PTRACE_DETACH
-		delete(t.leavingTIDs, stop.TID)
+		delete(t.detachingTIDs, stop.TID)
 	}
 	_ = CallPtrace(request, stop.TID, signal) // This fails if the thread has been killed.
 }
@@ -221,10 +223,10 @@ func (t *Tracer) HoldStops() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.holdCount++
-	t.outcomes = map[int]bool{}
+	t.interruptResults = map[int]bool{}
 }
 
-// ReleaseStops returns a channel that closes once the threads go on, or nil if none is stopped.
+// ReleaseStops undoes one HoldStops. It returns a channel that closes once endStops has run, or nil if no thread is stopped.
 func (t *Tracer) ReleaseStops() <-chan struct{} {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -234,29 +236,31 @@ func (t *Tracer) ReleaseStops() <-chan struct{} {
 	return t.submitOperationLocked(t.endStops)
 }
 
-// InterruptThreads asks tids to stop. It may be repeated, and must be for a running thread: execve can give its tid to an untraced one.
-// Without a watch, a thread counts as one that cannot be traced if isExcluded, unless nil, holds just before its seizure.
+// InterruptThreads requests a ptrace stop of each of tids. The caller must repeat it for a thread that is still
+// running, because execve can give that tid to an untraced thread. If there is no watch and isExcluded is not nil, a
+// thread for which isExcluded returns true is not seized, and is recorded as untraceable.
 func (t *Tracer) InterruptThreads(tids []int, isExcluded func(tid int) bool) (done <-chan struct{}) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	outcomes, checksExclusion := t.outcomes, t.watch == nil && isExcluded != nil
+	interruptResults, checksExclusion := t.interruptResults, t.watch == nil && isExcluded != nil
 	return t.submitOperationLocked(func() {
 		for _, tid := range tids {
 			isInterrupted, exists := false, true
-			// Only this thread writes outcomes.
-			if !checksExclusion || outcomes[tid] || !isExcluded(tid) {
+			// Only this thread writes interruptResults.
+			if !checksExclusion || interruptResults[tid] || !isExcluded(tid) {
 				isInterrupted, exists = t.interruptThread(tid)
 			}
 			if exists {
 				t.mutex.Lock()
-				outcomes[tid] = isInterrupted
+				interruptResults[tid] = isInterrupted
 				t.mutex.Unlock()
 			}
 		}
 	})
 }
 
-// interruptThread seizes no thread needlessly, because that waits for an execve, which may wait for the tracer.
+// interruptThread calls PTRACE_SEIZE only if tid is not traced yet, because that call
+// waits for an execve, which may itself wait for the tracer.
 func (t *Tracer) interruptThread(tid int) (isInterrupted, exists bool) {
 	if isInterrupted = unix.PtraceInterrupt(tid) == nil; isInterrupted || t.exitingTIDs[tid] {
 		return isInterrupted, isInterrupted
@@ -266,11 +270,12 @@ func (t *Tracer) interruptThread(tid int) (isInterrupted, exists bool) {
 	return isInterrupted, isInterrupted || !errors.Is(seizeErr, unix.ESRCH)
 }
 
-// GetOutcomes covers the calls of InterruptThreads since HoldStops.
-func (t *Tracer) GetOutcomes() map[int]bool {
+// GetInterruptResults maps each thread that InterruptThreads has tried since the last HoldStops to true if
+// it will stop before it runs user code, and to false if it cannot be traced.
+func (t *Tracer) GetInterruptResults() map[int]bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return maps.Clone(t.outcomes)
+	return maps.Clone(t.interruptResults)
 }
 
 // SetWatch replaces the watch, which may be nil.
@@ -280,7 +285,8 @@ func (t *Tracer) SetWatch(w *Watch) {
 	t.watch = w
 }
 
-// DetachStoppedThreads returns tids to the stop that a signal has caused, although the stops are held.
+// DetachStoppedThreads detaches tids even while the stops are held. They must
+// have received SIGSTOP, so that they stay in a group stop.
 func (t *Tracer) DetachStoppedThreads(tids []int) (done <-chan struct{}) {
 	return t.SubmitOperation(func() {
 		t.mutex.Lock()
@@ -293,7 +299,8 @@ func (t *Tracer) DetachStoppedThreads(tids []int) (done <-chan struct{}) {
 	})
 }
 
-// DetachThreads returns once no thread for which isSelected holds is traced. One in vfork cannot stop yet, and is detached before it runs again.
+// DetachThreads detaches the threads for which isSelected returns true, and waits for that. It does not wait
+// for a thread in vfork, which cannot stop yet, and is detached before it runs again.
 func (t *Tracer) DetachThreads(isSelected func(tid int) bool) {
 	for startTime, isTraced := time.Now(), true; isTraced; kernel.SleepBetweenPolls(time.Since(startTime)) {
 		isTraced = false
@@ -303,7 +310,7 @@ func (t *Tracer) DetachThreads(isSelected func(tid int) bool) {
 			defer t.mutex.Unlock()
 			for _, thread := range threads {
 				if isSelected(thread.TID) && unix.PtraceInterrupt(thread.TID) == nil {
-					t.leavingTIDs[thread.TID] = true
+					t.detachingTIDs[thread.TID] = true
 					isTraced = isTraced || thread.State != kernel.StateInVfork && thread.State != kernel.StateExited
 				}
 			}

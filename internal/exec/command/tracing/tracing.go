@@ -1,2 +1,3 @@
-// Package tracing is the agent's one use of ptrace: it holds the threads of a command, follows them and reads their registers.
+// Package tracing makes all of the agent's ptrace calls: it stops the threads of a
+// command, follows their events and reads their registers.
 package tracing
