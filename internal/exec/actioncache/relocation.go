@@ -37,10 +37,10 @@ var (
 func (a *SharedAction) inspectRun(session *fileview.Session, outputs *Outputs, result *pb.CommandResult) (isRelocatable, needsConfirmation bool) {
 	commandLine := a.relocation.MarkCommand(a.formatCommandLine())
 	if a.relocation.GetRoots() == nil || a.expandsRoots || outputs.mayDependOnRoots || opaqueFlagPattern.MatchString(commandLine) ||
-		relativeSystemPattern.MatchString(commandLine) && !session.HasRead(clangPattern) {
+		relativeSystemPattern.MatchString(commandLine) && !session.HasReadFile(clangPattern) {
 		return false, false
 	}
-	if !a.isCompilation() && (unrelocatableLinkPattern.MatchString(commandLine) || session.HasRead(linkTimeCompilerPattern)) {
+	if !a.isCompilation() && (unrelocatableLinkPattern.MatchString(commandLine) || session.HasReadFile(linkTimeCompilerPattern)) {
 		return false, false
 	}
 	for word := range strings.FieldsSeq(commandLine) {
@@ -57,7 +57,7 @@ func (a *SharedAction) inspectRun(session *fileview.Session, outputs *Outputs, r
 		texts = append(texts, change.Content, []byte(change.Text))
 	}
 	for _, text := range texts {
-		if bytes.IndexByte(text, 0) >= 0 || !session.NamesOnlyFiles(a.relocation.MarkRoots(string(text)), a.relocation) {
+		if bytes.IndexByte(text, 0) >= 0 || !session.ContainsOnlyKnownPaths(a.relocation.MarkRoots(string(text)), a.relocation) {
 			return false, false
 		}
 	}
@@ -75,7 +75,7 @@ var (
 // listRootSources returns the texts through which preprocessed code can give a root to the compiler of session.
 func (a *SharedAction) listRootSources(session *fileview.Session) []string {
 	texts := slices.Concat(a.relocation.GetRoots(), pathBuiltins)
-	if session.HasRead(clangPattern) {
+	if session.HasReadFile(clangPattern) {
 		texts = append(texts, signatureBuiltins...)
 	}
 	return texts

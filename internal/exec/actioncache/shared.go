@@ -202,7 +202,7 @@ func (a *SharedAction) AddResult(ctx context.Context, session *fileview.Session,
 	uncacheableReason := session.GetSideEffect()
 	// With a rule in TZ, a compiler that is linked with musl looks up no time zone.
 	hasZone := slices.ContainsFunc(a.request.Env, func(entry string) bool { return strings.HasPrefix(entry, "TZ=") })
-	if uncacheableReason == "" && hasZone && session.MentionsText("__DATE__", "__TIME__", "__TIMESTAMP__") {
+	if uncacheableReason == "" && hasZone && session.HasReadText("__DATE__", "__TIME__", "__TIMESTAMP__") {
 		uncacheableReason = "TZ is set, and an input mentions a macro for the date or time"
 	}
 	if uncacheableReason == "" {

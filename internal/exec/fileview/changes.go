@@ -19,12 +19,14 @@ import (
 	"allstop/internal/base/pb"
 )
 
-// FileHandler gets a regular file that a command has written. It sets the proof of change, which for a tree is the digest.
+// FileHandler receives a regular file that a command has written, and sets
+// change.Proof. In a session with a tree, the proof is the file's digest.
 type FileHandler func(change *pb.FileFact, file *os.File) error
 
-// changeScanner compares the upper layer with what the command found. The command has looked up every existing path that it changed.
+// changeScanner compares the upper layer with the files that the command found. The session
+// has an entry for every existing path that the command has changed.
 type changeScanner struct {
-	// upper keeps a command that still runs from redirecting the scan with a link.
+	// upper is an os.Root, so that a command that is still running cannot redirect the scan with a link.
 	upper      *os.Root
 	handleFile FileHandler
 	changes    []*pb.FileFact
@@ -42,7 +44,7 @@ func (s *Session) ScanChanges(handleFile FileHandler) ([]*pb.FileFact, error) {
 	scanner := &changeScanner{upper: upper, handleFile: handleFile}
 	if s.tree == nil {
 		err := scanner.scanDirectory(".", "", s.top, false)
-		return scanner.changes, cmp.Or(err, s.describeWrites(scanner.changes))
+		return scanner.changes, cmp.Or(err, s.annotateChanges(scanner.changes))
 	}
 	for index, root := range s.tree.Roots {
 		if _, err := upper.Lstat(strconv.Itoa(index)); errors.Is(err, fs.ErrNotExist) {
@@ -55,7 +57,7 @@ func (s *Session) ScanChanges(handleFile FileHandler) ([]*pb.FileFact, error) {
 	return scanner.changes, nil
 }
 
-// findChild returns nil unless e, which may be nil, is a directory in which the command has found name.
+// findChild returns the entry of name in the directory e, or nil if the command has not found a file there. e may be nil.
 func (e *entry) findChild(name string) *entry {
 	if e == nil || e.children[name] == nil || e.children[name].fact == nil {
 		return nil
@@ -183,10 +185,10 @@ func (s *Session) GetRoots() []string {
 	return s.userFiles.Hints.Roots
 }
 
-// ExportFiles writes what the command has looked up in its roots below inputs, and what it has written below
-// outputs, both under their absolute paths.
+// ExportFiles copies the files that the command has looked up within its roots to the directory inputs, and the files that
+// it has written to the directory outputs. Each file keeps its absolute path below that directory.
 func (s *Session) ExportFiles(inputs, outputs string) error {
-	// No path is below a link.
+	// No exported path has a link among its ancestors, so a link that is exported cannot redirect a later write.
 	exportFact := func(fact *pb.FileFact, directory string, writeFile func(path string) error) error {
 		path := filepath.Join(directory, fact.Path)
 		err := os.MkdirAll(filepath.Dir(path), 0o755)

@@ -31,7 +31,7 @@ type observation struct {
 	startTime time.Time
 }
 
-// observeHost returns a state that the path of dependency has had on this node since requestTime.
+// observeHost returns a state that dependency.Path has had on this node at some time after requestTime.
 func (s *Store) observeHost(dependency *pb.Dependency, requestTime time.Time) string {
 	o := &s.observations
 	o.mutex.RLock()
@@ -51,8 +51,8 @@ func (s *Store) observeHost(dependency *pb.Dependency, requestTime time.Time) st
 	return state
 }
 
-// FindDifference describes the first of dependencies that differs in tree, which may be nil, or on this node.
-// It returns "" if a command that was requested at requestTime could have found all of them as they were.
+// FindDifference describes the first of dependencies whose state differs in tree, which may be nil, or on this
+// node. It returns "" if each of them has had its recorded state at some time after requestTime.
 func (s *Store) FindDifference(tree *filetree.Tree, dependencies []*pb.Dependency, requestTime time.Time) string {
 	// The tree comes first, because it changes more often and needs no system call.
 	hostDependencies := make([]*pb.Dependency, 0, len(dependencies))

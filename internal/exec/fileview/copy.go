@@ -17,15 +17,16 @@ import (
 	"allstop/internal/exec/userfilecache"
 )
 
-// copySource provides the files of another session to a shell, a debugger or an unwinder. The original's client may be
-// gone, so on a user's files the programs that it has not used are the node's, and so are their libraries.
+// copySource provides the files of another session, the original, to a shell, a debugger or an
+// unwinder. The original's client may have exited. For a session on a user's files, the node therefore
+// provides the programs that the original has not used, and their libraries.
 type copySource struct {
 	source
 	store *Store
 	owner string
 	// originals holds the entries that the other session has used, by path.
 	originals map[string]*entry
-	// isHostPath is nil unless the node's files fill the gaps.
+	// isHostPath is nil unless the node's files substitute for those that the original has not used.
 	isHostPath func(path string) bool
 }
 
@@ -53,7 +54,7 @@ func (s *Session) startCopy(ctx context.Context, process *command.Process, killP
 			_, _ = copied.usePath(0, name, intercept.Effect(0)) // The unwinder does without a file that fails.
 		}
 	}
-	// Only the kernel knows the links that the command of s has made.
+	// The command of s may have created links in its upper layer, which only the kernel can resolve.
 	copied.top.isRelinked = true
 	clear(copied.directories)
 	process.Overlay.LowerDirectories = slices.Insert(process.Overlay.LowerDirectories, 0, s.getUpperLayer())
@@ -76,7 +77,7 @@ func (c *copySource) findFile(ctx context.Context, e *entry, remainingPath strin
 	} else if fact, err = c.source.findFile(ctx, e, remainingPath); c.isHostPath == nil {
 		return fact, err
 	}
-	// A shell sees as absent what the client withholds, or can no longer tell.
+	// A file that the client withholds, or cannot be asked about any more, appears absent to a shell.
 	if fact.GetKind() == pb.FileKind_FILE_KIND_WITHHELD {
 		return nil, nil
 	}
@@ -91,7 +92,7 @@ func (c *copySource) findHostFile(name string) *pb.FileFact {
 	if c.isHostPath == nil || !userfilecache.IsSystemPath(name) || !c.isHostPath(name) {
 		return nil
 	}
-	// The user's directory may be a link on the node, which leads elsewhere.
+	// A directory of the user may be a link on the node, and would then resolve to other files.
 	if directory, _ := userfilecache.SplitPath(name); directory != "" && c.findHostFile(directory).GetKind() != pb.FileKind_FILE_KIND_DIRECTORY {
 		return nil
 	}
@@ -122,13 +123,13 @@ func (c *copySource) listDirectory(ctx context.Context, e *entry) ([]*pb.Directo
 		}
 	}
 	if e.path == "" || c.findHostFile(e.path).GetKind() == pb.FileKind_FILE_KIND_DIRECTORY {
-		children, _ := os.ReadDir(e.path + "/") // The other entries remain.
+		children, _ := os.ReadDir(e.path + "/") // After an error, the listing still has the entries of c.originals.
 		for _, child := range children {
 			addFact(c.findHostFile(e.path + "/" + child.Name()))
 		}
 	} else {
-		users, _ := c.source.listDirectory(ctx, e) // Likewise.
-		listing = slices.Clone(users)
+		clientListing, _ := c.source.listDirectory(ctx, e) // After an error, the listing has only the entries of c.originals.
+		listing = slices.Clone(clientListing)
 	}
 	for _, original := range c.originals {
 		if original.parent.path == e.path {
@@ -145,7 +146,7 @@ func (c *copySource) provideFile(ctx context.Context, fact *pb.FileFact, linkPat
 		}
 		return original.layerNode.file, os.Link(original.diskPath, linkPath)
 	}
-	if host := c.findHostFile(fact.Path); isRegular(host) && showsSameFile(host, fact) {
+	if host := c.findHostFile(fact.Path); isRegular(host) && describesSameFile(host, fact) {
 		key := newFileKey(fact)
 		key.content = string(fact.Proof)
 		return c.store.provideFile(ctx, fileRequest{key: key, linkPath: linkPath, writeContent: func(file *cachedFile) error { return copyFile(fact.Path, file.path) }})

@@ -15,7 +15,7 @@ import (
 
 // The first byte of pb.Dependency.State. The states are stored in the action cache, whose format version covers them.
 const (
-	// fileState alone stands for any regular file.
+	// A state that consists only of fileState matches any regular file.
 	fileState      = "f"
 	directoryState = "d"
 	linkState      = "l"
@@ -37,7 +37,8 @@ func appendTreeState(state []byte, node *filetree.Node, hasContent bool) []byte 
 	case node.Link != "":
 		return append(state, linkState+node.Link...)
 	case node.File != nil:
-		// A command that only examines a file may take its modification time for its version, as cp -u and make do.
+		// The state has the digest even without hasContent, because a command that only calls stat
+		// may treat the modification time as a version, as cp -u and make do.
 		return append(appendFileState(state, uint32(node.GetPermissions()), node.File.Size), node.File.Digest...)
 	}
 	if state = append(state, directoryState...); node.GetPermissions() != filetree.DefaultDirectoryPermissions {
@@ -70,8 +71,8 @@ func describeDifference(dependency *pb.Dependency, state string) string {
 	return fmt.Sprintf(format, dependency.Path)
 }
 
-// ListDependencies returns what the ended command has depended on. If a run with equal dependencies might do
-// something else, or something that the outputs do not cover, it describes that as uncacheableReason instead.
+// ListDependencies returns the dependencies of the ended command. If a run with equal dependencies might behave differently,
+// or the command had an effect that its outputs do not include, it returns uncacheableReason instead.
 func (s *Session) ListDependencies() (dependencies []*pb.Dependency, uncacheableReason string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -118,13 +119,14 @@ func (s *Session) ListAccesses() *pb.AccessList {
 	return accesses
 }
 
-// listEntries returns all that the command has used so far, by ascending path.
+// listEntries returns the entries that the command has used so far, sorted by path.
 func (s *Session) listEntries() []*entry {
 	slices.SortFunc(s.entries, func(a, b *entry) int { return strings.Compare(a.path, b.path) })
 	return s.entries
 }
 
-// isOnlyFailedAncestor reports whether e has done no more than make the lookup of a path below it fail.
+// isOnlyFailedAncestor reports whether e is not a directory, and the command has
+// used it only as an ancestor in lookups that therefore failed.
 func (e *entry) isOnlyFailedAncestor() bool {
 	return !e.isResolved && !e.hasContent && !e.isDirectory && e.link == "" && e.fact.GetKind() != pb.FileKind_FILE_KIND_WITHHELD
 }

@@ -17,18 +17,19 @@ import (
 )
 
 const (
-	// blockSize is what a file takes in addition to its content, at most.
+	// blockSize is the most disk space that a file takes in addition to its content.
 	blockSize = 4 << 10
 	// maxCachedFileCount bounds the memory of a fileCache to about 100 MB.
 	maxCachedFileCount = 200_000
 )
 
-// fileKey identifies an inode that layers link to. Two paths never share one, because compilers identify headers by it.
+// fileKey identifies an inode that layers link to. Two paths never share an
+// inode, because compilers identify headers by their inodes.
 type fileKey struct {
 	path             string
 	permissions      fs.FileMode
 	size, modifiedNs int64
-	// owner and content are empty for a file that any user gets for a proof of possession.
+	// owner and content are empty for a file that is shared with every user who proves possession of its content.
 	owner, content string
 }
 
@@ -36,8 +37,8 @@ func newFileKey(fact *pb.FileFact) fileKey {
 	return fileKey{path: fact.Path, permissions: getPermissions(fact), size: fact.Size, modifiedNs: fact.ModifiedNs}
 }
 
-// getPermissions returns the bits that commands see. The owner can always read a file and fill a directory, because
-// an agent that is not root has to.
+// getPermissions returns the permission bits that commands see. They always let the owner read a file
+// and write to a directory, because an agent that is not root needs that access.
 func getPermissions(fact *pb.FileFact) fs.FileMode {
 	if isRegular(fact) {
 		return fs.FileMode(fact.Permissions).Perm() | 0o400
@@ -48,17 +49,17 @@ func getPermissions(fact *pb.FileFact) fs.FileMode {
 // cachedFile is immutable, apart from its results.
 type cachedFile struct {
 	key fileKey
-	// path is removed at the eviction. The links in layers remain.
+	// path is removed when the file is evicted. The hard links in layers remain.
 	path string
 	// secret is zero unless key.owner is empty.
 	secret userfilecache.Secret
-	// checksum shows later builds whether the disk has damaged the file.
+	// checksum lets later builds detect corruption of the file on disk.
 	checksum uint32
 	// results holds what has been derived from the content.
 	results sync.Map
 }
 
-// deriveResult returns the result of derive for the content of f, which is readable at path. name identifies derive.
+// deriveResult calls derive on the content of f, which is readable at path, and caches the result in f under name.
 func deriveResult[T any](f *cachedFile, path, name string, derive func(*os.File) (T, error)) (result T, err error) {
 	if found, exists := f.results.Load(name); exists {
 		return found.(T), nil
@@ -91,8 +92,8 @@ type fileSlot struct {
 // fileRequest asks for a cached file.
 type fileRequest struct {
 	key fileKey
-	// accepts is nil if key identifies the content.
-	accepts func(*cachedFile) bool
+	// matchesContent reports whether a cached file has the requested content. It is nil if key identifies the content.
+	matchesContent func(*cachedFile) bool
 	// writeContent creates file.path, and may set file.secret.
 	writeContent func(file *cachedFile) error
 	// linkPath, unless empty, becomes a hard link to the file.
@@ -102,7 +103,7 @@ type fileRequest struct {
 // provideFile creates the requested file unless it is cached. Concurrent calls for one key create it once.
 func (s *Store) provideFile(ctx context.Context, request fileRequest) (*cachedFile, error) {
 	if s.files.size.Load() > s.capacity || s.files.fileCount.Load() > maxCachedFileCount {
-		// The layers would keep any file that is evicted alone.
+		// Evicting a single file would free nothing while idle layers have hard links to it.
 		s.ReclaimSpace()
 	}
 	slot, err := s.files.lockSlot(ctx, request.key)
@@ -110,7 +111,7 @@ func (s *Store) provideFile(ctx context.Context, request fileRequest) (*cachedFi
 		return nil, err
 	}
 	defer slot.lock.Release(1)
-	if slot.file == nil || request.accepts != nil && !request.accepts(slot.file) || !s.isIntact(slot.file, slot.file.path) {
+	if slot.file == nil || request.matchesContent != nil && !request.matchesContent(slot.file) || !s.isIntact(slot.file, slot.file.path) {
 		file := &cachedFile{key: request.key, path: s.newPath("file")}
 		if err = request.writeContent(file); err == nil {
 			file.checksum, err = computeChecksum(file.path)
@@ -132,7 +133,7 @@ func (s *Store) provideFile(ctx context.Context, request fileRequest) (*cachedFi
 	return slot.file, err
 }
 
-// isIntact reads file, which has a link at path, unless the build has done so.
+// isIntact reports whether file, which has a hard link at path, matches its checksum. Each build reads a file only once for that.
 func (s *Store) isIntact(file *cachedFile, path string) bool {
 	if _, isVerified := s.intactFiles.Load(file); isVerified {
 		return true
@@ -145,7 +146,7 @@ func (s *Store) isIntact(file *cachedFile, path string) bool {
 	return true
 }
 
-var checksumTable = sync.OnceValue(func() *crc32.Table { return crc32.MakeTable(crc32.Castagnoli) })
+var getChecksumTable = sync.OnceValue(func() *crc32.Table { return crc32.MakeTable(crc32.Castagnoli) })
 
 func computeChecksum(path string) (uint32, error) {
 	file, err := os.Open(path)
@@ -153,7 +154,7 @@ func computeChecksum(path string) (uint32, error) {
 		return 0, err
 	}
 	defer file.Close()
-	hash := crc32.New(checksumTable())
+	hash := crc32.New(getChecksumTable())
 	_, err = userfilecache.Hasher{Hash: hash}.AddContent(file)
 	return hash.Sum32(), err
 }

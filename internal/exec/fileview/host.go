@@ -40,7 +40,7 @@ func (s *Service) computeHostState(name string, stamp filestamp.Stamp, hasConten
 	case filestamp.TypeRegular:
 		computeDigest = computeFileDigest
 		if state = string(appendFileState(nil, stamp.Mode&^filestamp.TypeMask, stamp.Size)); !hasContent {
-			// The time stands for the content, which ls -l /usr/lib must not have hashed.
+			// The modification time substitutes for the digest, so that ls -l /usr/lib does not hash every file.
 			return state + strconv.FormatInt(stamp.ModifiedNs, 10)
 		}
 	case filestamp.TypeDirectory:
@@ -55,7 +55,7 @@ func (s *Service) computeHostState(name string, stamp filestamp.Stamp, hasConten
 		return state + digest
 	}
 	if os.IsPermission(err) {
-		// The command cannot read it either, but it may be able to execute it.
+		// The command cannot read the file either, but may be able to execute it, so the stamp substitutes for the digest.
 		return fmt.Sprint(state, stamp)
 	}
 	// This state equals no other.
@@ -78,7 +78,7 @@ func computeListingDigest(directory *os.File) (string, error) {
 	return string(hash.Sum(nil)), err
 }
 
-// openRegularFile does not open a device or FIFO, for which that has effects.
+// openRegularFile refuses a device or FIFO, because opening one has side effects.
 func openRegularFile(name string) (*os.File, error) {
 	if !filestamp.ReadStamp(name).IsRegular() {
 		return nil, fmt.Errorf("%s is not a regular file", name)

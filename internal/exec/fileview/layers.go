@@ -18,10 +18,10 @@ import (
 	"allstop/internal/exec/command"
 )
 
-// A command's overlay has one lower layer, which no other command uses at the same time, and which later commands of the
-// same user inherit. The kernel does not notice a change to it at a path that it has already looked up. A session
-// therefore corrects each path just before its first lookup, and the entries of a directory before its first listing.
-// For most paths there is nothing to correct. What the command never looks up may be stale.
+// A command's overlay has one lower layer. No other command uses that layer at the same time, and later commands of the same
+// user reuse it. The kernel does not notice a change to the layer at a path that it has already looked up. A session
+// therefore updates each path just before its first lookup, and the entries of a directory just before its first listing.
+// Most paths are already up to date. Paths that the command never looks up may be stale.
 
 const (
 	maxIdleLayerCount = 64
@@ -155,7 +155,7 @@ func (s *Session) createOverlay() (_ *command.Overlay, err error) {
 
 func (s *Session) getUpperLayer() string { return s.directory + "/upper" }
 
-// materializeEntry makes the lower layer show e, whose parent it shows.
+// materializeEntry makes the lower layer match e. The parent of e must have been materialized.
 func (s *Session) materializeEntry(e *entry) error {
 	if e.fact.GetKind() == pb.FileKind_FILE_KIND_WITHHELD {
 		return &InputError{Path: e.path, cause: errors.New(e.fact.Text)}
@@ -169,7 +169,7 @@ func (s *Session) materializeEntry(e *entry) error {
 	} else if !e.parent.isDirectory || parent == nil {
 		return nil
 	}
-	node, err := s.correctNode(parent, name, e.fact)
+	node, err := s.updateNode(parent, name, e.fact)
 	if err != nil {
 		return &InputError{Path: e.path, cause: err}
 	}
@@ -179,17 +179,17 @@ func (s *Session) materializeEntry(e *entry) error {
 	return nil
 }
 
-func showsSameFile(a, b *pb.FileFact) bool {
+func describesSameFile(a, b *pb.FileFact) bool {
 	return a == b || a != nil && a.Kind == b.Kind && a.Permissions == b.Permissions && a.ModifiedNs == b.ModifiedNs &&
 		a.Size == b.Size && a.Text == b.Text && bytes.Equal(a.Proof, b.Proof)
 }
 
-// correctNode makes the entry name of parent show fact, which is nil for an absent path.
-func (s *Session) correctNode(parent *layerNode, name string, fact *pb.FileFact) (node *layerNode, err error) {
+// updateNode makes the entry name of parent match fact. If fact is nil, it removes the entry.
+func (s *Session) updateNode(parent *layerNode, name string, fact *pb.FileFact) (node *layerNode, err error) {
 	switch node = parent.children[name]; {
 	case fact == nil:
 		return nil, s.removeNode(parent, name)
-	case node != nil && showsSameFile(node.fact, fact) && (node.file == nil || s.store.isIntact(node.file, node.diskPath)):
+	case node != nil && describesSameFile(node.fact, fact) && (node.file == nil || s.store.isIntact(node.file, node.diskPath)):
 		return node, nil
 	case node == nil || node.kind != pb.FileKind_FILE_KIND_DIRECTORY || fact.Kind != node.kind:
 		if node != nil && node.file != nil {
@@ -210,7 +210,7 @@ func (s *Session) correctNode(parent *layerNode, name string, fact *pb.FileFact)
 		err = errors.Join(filestamp.SetModificationTime(node.diskPath, fact.ModifiedNs), s.store.setOwner(node.diskPath))
 	}
 	if err == nil {
-		// The location of the content belongs to one build.
+		// The copy omits the artifact that has the content, which is valid for only one build.
 		node.fact = &pb.FileFact{Kind: fact.Kind, Permissions: fact.Permissions, ModifiedNs: fact.ModifiedNs, Size: fact.Size, Text: fact.Text, Proof: fact.Proof}
 	}
 	return node, err
@@ -252,10 +252,11 @@ func (s *Session) removeNode(parent *layerNode, name string) error {
 	return err
 }
 
-// materializeListing makes the lower layer list the entries of directory. It fetches none, and the command depends on none.
+// materializeListing makes the lower layer list the entries of directory. It
+// fetches none of them, and records none as a dependency.
 func (s *Session) materializeListing(directory *entry) (err error) {
 	if directory.listing, err = s.source.listDirectory(s.ctx, directory); err == nil && s.layer != nil {
-		err = s.correctListing(directory, directory.listing)
+		err = s.updateListing(directory, directory.listing)
 	}
 	if err != nil {
 		return &InputError{Path: directory.path + "/", cause: err}
@@ -264,13 +265,13 @@ func (s *Session) materializeListing(directory *entry) (err error) {
 	return nil
 }
 
-// materializeChildren completes a directory of a tree that the command opens, so that its times stay the same afterwards, as
-// tar expects. The command does not depend on the children for that.
+// materializeChildren materializes all children of a directory of a tree when the command opens it. The directory's
+// times then stay the same, as tar expects. The children are not recorded as dependencies.
 func (s *Session) materializeChildren(directory *entry) error {
-	if directory.isComplete {
+	if directory.hasAllChildren {
 		return nil
 	}
-	directory.isComplete = true
+	directory.hasAllChildren = true
 	listing, err := s.source.listDirectory(s.ctx, directory)
 	var children []*entry
 	var files []*pb.FileFact
@@ -289,10 +290,10 @@ func (s *Session) materializeChildren(directory *entry) error {
 	for index := 0; index < len(children) && err == nil; index++ {
 		err = s.materializeEntry(children[index])
 	}
-	return cmp.Or(err, s.correctListing(directory, listing))
+	return cmp.Or(err, s.updateListing(directory, listing))
 }
 
-func (s *Session) correctListing(directory *entry, listing []*pb.DirectoryEntry) (err error) {
+func (s *Session) updateListing(directory *entry, listing []*pb.DirectoryEntry) (err error) {
 	parent, kinds := directory.layerNode, make(map[string]pb.FileKind, len(listing))
 	for _, child := range listing {
 		if child.Name == "" || child.Name == "." || child.Name == ".." || strings.Contains(child.Name, "/") {
@@ -300,18 +301,18 @@ func (s *Session) correctListing(directory *entry, listing []*pb.DirectoryEntry)
 		}
 		kinds[child.Name] = child.Kind
 	}
-	// The kernel may have looked up the entries that the session knows.
-	isFixed := func(name string) bool {
+	// An entry must not change once the kernel may have looked it up.
+	isImmutable := func(name string) bool {
 		known := directory.children[name]
 		return known != nil && (known.isUsed || known.layerNode != nil) || directory == s.top && slices.Contains(reservedPaths, "/"+name)
 	}
 	for name, node := range parent.children {
-		if kinds[name] != node.kind && !isFixed(name) {
+		if kinds[name] != node.kind && !isImmutable(name) {
 			err = errors.Join(err, s.removeNode(parent, name))
 		}
 	}
 	for name, kind := range kinds {
-		if err == nil && parent.children[name] == nil && !isFixed(name) {
+		if err == nil && parent.children[name] == nil && !isImmutable(name) {
 			_, err = s.createNode(parent, name, kind, nil)
 		}
 	}

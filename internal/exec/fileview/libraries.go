@@ -27,15 +27,16 @@ const (
 type libraryIndex map[string]string
 
 type libraryTracer struct {
-	// startingThreads holds those whose next use of the cache is that of the dynamic linker.
+	// startingThreads holds the threads whose next lookup of libraryCachePath comes from the dynamic linker.
 	startingThreads map[int]bool
-	// libraryCache is nil until the dynamic linker has opened a cache that has the index libraries.
+	// libraryCache is nil until the dynamic linker has opened a valid cache. libraries is the index of that cache.
 	libraryCache *entry
 	libraries    libraryIndex
 	libraryNames map[string]bool
 }
 
-// traceLibrary precedes the lookup of name.
+// traceLibrary must precede the lookup of name. If name may be a library, it
+// adds the cache's entries for that library to the trace.
 func (t *tracer) traceLibrary(name string) {
 	if t.libraryCache == nil {
 		return
@@ -46,7 +47,7 @@ func (t *tracer) traceLibrary(name string) {
 	}
 }
 
-// traceLibraryCache follows the lookup of name, which has led to e.
+// traceLibraryCache must follow the lookup of name, whose result is e.
 func (t *tracer) traceLibraryCache(tid int, name string, e *entry) {
 	switch {
 	case name == preloadListPath:
@@ -74,7 +75,7 @@ func readLibraryIndex(file *cachedFile, diskPath string) (libraryIndex, error) {
 
 var errLibraryCache = errors.New("the dynamic linker's cache is not as ldconfig writes it")
 
-// parseLibraryCache refuses a cache in which the dynamic linker could find something else than the result has.
+// parseLibraryCache refuses a cache in which the dynamic linker's search could find other entries than the returned index has.
 func parseLibraryCache(content []byte) (libraryIndex, error) {
 	const oldMagic, oldHeaderSize, oldEntrySize = "ld.so-1.7.0\x00", 16, 12
 	const magic, headerSize, entrySize, endiannessOffset, littleEndian = "glibc-ld.so.cache1.1", 48, 24, 28, 2

@@ -46,7 +46,7 @@ func newPrefetcher(fetchFile func(context.Context, *pb.ArtifactRef) error, maxWo
 }
 
 func (p *prefetcher) enqueueFiles(refs []*pb.ArtifactRef) {
-	// Neighbors share their pack.
+	// Consecutive files are often in the same pack.
 	refs = slices.Compact(refs)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -74,7 +74,7 @@ func (p *prefetcher) dequeueFile() (ref *pb.ArtifactRef) {
 	return ref
 }
 
-// PrefetchDependencies starts to fetch the files that tree has at the paths of an earlier run's dependencies.
+// PrefetchDependencies starts to fetch the files of tree whose paths are among dependencies, which come from an earlier run.
 func (s *Store) PrefetchDependencies(tree *filetree.Tree, dependencies []*pb.Dependency) {
 	var refs []*pb.ArtifactRef
 	for _, dependency := range dependencies {

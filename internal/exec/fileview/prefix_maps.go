@@ -15,17 +15,17 @@ import (
 	"allstop/internal/base/pb"
 )
 
-// A flag such as -ffile-prefix-map=OLD=NEW rewrites each path that begins with the characters of OLD, also within a component.
-// If a root begins with OLD, each user has another OLD. Their outputs are equal if the rest of each root is equal, and
-// if neither OLD matches a path outside the roots.
+// A flag such as -ffile-prefix-map=OLD=NEW rewrites each path that has the string OLD as a prefix, even if OLD ends within a
+// component. If OLD is a prefix of a root, its value differs between users. The outputs of two users are equal if their
+// roots are equal after OLD is removed, and neither user's OLD matches a path outside the roots.
 
 var (
 	prefixMapPattern = regexp.MustCompile(`(-f(?:file|debug|macro)-prefix-map=["']?)([^=\s"']*)`)
-	// absoluteDirectivePattern matches a line of a source that may give the compiler an absolute path, apart from any lookup.
+	// absoluteDirectivePattern matches a directive, such as #include or #line, that may give the compiler an absolute path.
 	absoluteDirectivePattern = regexp.MustCompile(`^(#\s*((include\w*|import|embed)\s*["<]/|(line\s+)?\d+\s+"/|line\s+(\d+\s+)?[A-Za-z_])|\.file\s.*"/)`)
 )
 
-// listMappedPrefixes returns each OLD of commandLine with which one of roots begins.
+// listMappedPrefixes returns each OLD in commandLine that is a prefix of one of roots.
 func listMappedPrefixes(roots []string, commandLine string) (prefixes []string) {
 	for _, match := range prefixMapPattern.FindAllStringSubmatch(commandLine, -1) {
 		if slices.ContainsFunc(roots, func(root string) bool { return strings.HasPrefix(root, match[2]) }) {
@@ -35,8 +35,8 @@ func listMappedPrefixes(roots []string, commandLine string) (prefixes []string) 
 	return prefixes
 }
 
-// MarkCommand is MarkRoots for an argument or a variable. It also replaces each mapped prefix with what that leaves of each root,
-// which ExpandRoots does not reverse.
+// MarkCommand is MarkRoots for an argument or an environment variable. It also replaces each mapped prefix with a marker
+// that encodes the suffix of each root after that prefix. ExpandRoots does not reverse that replacement.
 func (r Relocation) MarkCommand(text string) string {
 	if r.mappedPrefixes == nil {
 		return r.MarkRoots(text)
@@ -56,7 +56,7 @@ func (r Relocation) MarkCommand(text string) string {
 	}))
 }
 
-// ListMapTexts returns the texts that an output has if it records the flags of the mapped prefixes.
+// ListMapTexts returns, for each mapped prefix, a substring that an output contains if it records the compiler's flags.
 func (r Relocation) ListMapTexts() (texts []string) {
 	for _, prefix := range r.mappedPrefixes {
 		texts = append(texts, "-prefix-map="+prefix)
@@ -64,8 +64,8 @@ func (r Relocation) ListMapTexts() (texts []string) {
 	return texts
 }
 
-// namesMappedPath reports whether a path begins with a mapped prefix in text, in which the roots are marked.
-func (r Relocation) namesMappedPath(text string) bool {
+// containsMappedPath reports whether text, a result of MarkRoots, contains a path that begins with a mapped prefix.
+func (r Relocation) containsMappedPath(text string) bool {
 	for _, prefix := range r.mappedPrefixes {
 		for start := range text {
 			if strings.HasPrefix(text[start:], prefix) && isPathStart(text, start) {
@@ -76,14 +76,16 @@ func (r Relocation) namesMappedPath(text string) bool {
 	return false
 }
 
-// isMappedOutsideRoots reports whether fact, which may be nil, is a file or link whose path only this user's flags rewrite.
+// isMappedOutsideRoots reports whether fact, which may be nil, is a file or link outside the roots whose
+// path begins with a mapped prefix. Another user's flags would not rewrite that path.
 func (r Relocation) isMappedOutsideRoots(fact *pb.FileFact) bool {
 	return fact != nil && fact.Kind != pb.FileKind_FILE_KIND_DIRECTORY &&
 		slices.ContainsFunc(r.mappedPrefixes, func(prefix string) bool { return strings.HasPrefix(fact.Path, prefix) }) &&
 		!slices.ContainsFunc(r.roots, func(root string) bool { return filetree.IsWithin(fact.Path, root) })
 }
 
-// hasAbsoluteDirective reports whether the file of e is no object code and has a line for absoluteDirectivePattern, or cannot be read.
+// hasAbsoluteDirective reports whether a line of the file of e matches absoluteDirectivePattern.
+// It returns false for object code, and true if the file cannot be read.
 func (e *entry) hasAbsoluteDirective() bool {
 	isFound, err := deriveResult(e.layerNode.file, e.diskPath, absoluteDirectivePattern.String(), func(file *os.File) (bool, error) {
 		if IsObjectCode(file) {

@@ -14,10 +14,10 @@ import (
 	"allstop/internal/exec/userfilecache"
 )
 
-// Relocation replaces a user's roots with markers that stand for any user's. The zero value replaces nothing.
+// Relocation replaces the paths of a user's roots with markers that are the same for all users. The zero value replaces nothing.
 type Relocation struct {
 	roots []string
-	// mappedPrefixes are those of the command's prefix maps with which a root begins.
+	// mappedPrefixes is the result of listMappedPrefixes.
 	mappedPrefixes []string
 }
 
@@ -31,18 +31,19 @@ const (
 // plainRootPattern matches the roots that no shell, depfile or compiler quotes.
 var plainRootPattern = regexp.MustCompile(`^(/[\w.+@-]+)+$`)
 
-// NewRelocation returns the zero value if the result of commandLine, which includes its variables, cannot move to other roots than these.
+// NewRelocation returns the zero value if the result of commandLine may be invalid under
+// other roots. commandLine includes the command's environment variables.
 func NewRelocation(roots []string, commandLine string) Relocation {
 	for index, root := range roots {
 		overlaps := func(other string) bool { return filetree.IsWithin(root, other) || filetree.IsWithin(other, root) }
-		// Programs find the system's directories without being told, so no other directory can stand for one.
+		// Programs have the paths of system directories built in, so such a root is not interchangeable with another directory.
 		isSystem := userfilecache.IsSystemPath(root) && !strings.HasPrefix(root, "/opt/") && !strings.HasPrefix(root, "/usr/src/")
 		if index == maxRootCount || isSystem || !plainRootPattern.MatchString(root) || path.Clean(root) != root || slices.ContainsFunc(roots[:index], overlaps) {
 			return Relocation{}
 		}
 	}
 	relocation := Relocation{roots, listMappedPrefixes(roots, commandLine)}
-	if marked := relocation.MarkCommand(commandLine); relocation.namesAncestor(marked) || relocation.namesMappedPath(marked) {
+	if marked := relocation.MarkCommand(commandLine); relocation.containsAncestorPath(marked) || relocation.containsMappedPath(marked) {
 		return Relocation{}
 	}
 	return relocation
@@ -53,7 +54,7 @@ func (r Relocation) GetRoots() []string { return r.roots }
 
 func getRootMarker(index int) string { return string([]byte{0, '0' + byte(index)}) }
 
-// MarkRoots replaces each root in text at which a path begins. text must have no NUL.
+// MarkRoots replaces each root that begins a path in text with its marker. text must contain no NUL.
 func (r Relocation) MarkRoots(text string) string {
 	for index, root := range r.roots {
 		text = replacePath(text, root, getRootMarker(index))
@@ -95,8 +96,8 @@ func (r Relocation) ExpandRoots(text string) string {
 	return text
 }
 
-// namesAncestor reports whether text, in which the roots are marked, has the path of a directory above one of them.
-func (r Relocation) namesAncestor(text string) bool {
+// containsAncestorPath reports whether text, a result of MarkRoots, contains the path of an ancestor of a root.
+func (r Relocation) containsAncestorPath(text string) bool {
 	for _, root := range r.roots {
 		for ancestor := path.Dir(root); ancestor != "/"; ancestor = path.Dir(ancestor) {
 			for rest := range strings.SplitSeq(replacePath(text, ancestor, "\x00a"), "\x00") {
@@ -109,7 +110,7 @@ func (r Relocation) namesAncestor(text string) bool {
 	return false
 }
 
-// ContainsText reports whether the rest of content has any of texts.
+// ContainsText reports whether content, from its current position, contains any of texts.
 func ContainsText(content io.Reader, texts []string) (bool, error) {
 	const chunkSize, overlapSize = 60 << 10, 4 << 10
 	var buffer [overlapSize + chunkSize]byte
@@ -134,8 +135,9 @@ func IsObjectCode(content io.ReaderAt) bool {
 	return string(head[:4]) == "\x7fELF" || string(head[:]) == "!<arch>\n" || string(head[:]) == "!<thin>\n"
 }
 
-// mentionsText reports whether the file of e is no object code and has any of texts, or cannot be read.
-func (e *entry) mentionsText(texts []string) bool {
+// containsText reports whether the file of e contains any of texts. It returns
+// false for object code, and true if the file cannot be read.
+func (e *entry) containsText(texts []string) bool {
 	isFound, err := deriveResult(e.layerNode.file, e.diskPath, strings.Join(texts, "\x00"), func(file *os.File) (bool, error) {
 		if IsObjectCode(file) {
 			return false, nil
@@ -157,34 +159,35 @@ func (s *Session) IsIndependentOfRoots(relocation Relocation) bool {
 		if !e.isFile() || !e.hasContent {
 			continue
 		}
-		// A program also finds the directories of its own installation.
+		// A program in PREFIX/bin also searches other directories below PREFIX, which may contain a root.
 		if prefix := path.Dir(path.Dir(e.path)); !e.isInRoot && path.Base(path.Dir(e.path)) == "bin" && prefix != "/usr" &&
 			slices.ContainsFunc(roots, func(root string) bool { return filetree.IsWithin(root, prefix) }) {
 			return false
 		}
-		if e.isInRoot && e.mentionsText(roots) || relocation.mappedPrefixes != nil && e.hasAbsoluteDirective() {
+		if e.isInRoot && e.containsText(roots) || relocation.mappedPrefixes != nil && e.hasAbsoluteDirective() {
 			return false
 		}
 	}
 	return !s.tracer.hasLeftRoots
 }
 
-// HasRead reports whether the command has read or executed a file whose path matches pattern.
-func (s *Session) HasRead(pattern *regexp.Regexp) bool {
+// HasReadFile reports whether the command has read or executed a file whose path matches pattern.
+func (s *Session) HasReadFile(pattern *regexp.Regexp) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return slices.ContainsFunc(s.entries, func(e *entry) bool { return e.hasContent && e.isFile() && pattern.MatchString(e.path) })
 }
 
-// MentionsText reports whether a file that the command has read, other than object code, has any of texts.
-func (s *Session) MentionsText(texts ...string) bool {
+// HasReadText reports whether a file that the command has read, other than object code, has any of texts.
+func (s *Session) HasReadText(texts ...string) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.ContainsFunc(s.entries, func(e *entry) bool { return e.hasContent && e.isFile() && e.mentionsText(texts) })
+	return slices.ContainsFunc(s.entries, func(e *entry) bool { return e.hasContent && e.isFile() && e.containsText(texts) })
 }
 
-// FindEqualHeader returns "" unless the command has read two files with equal content that may have #pragma once. Compilers
-// take those for one file if their times or inodes are equal, which neither a view nor a trace keeps.
+// FindEqualHeader returns the path of a file that the command has read, that may contain #pragma once, and whose content
+// equals that of another file that it has read. Otherwise it returns "". Compilers treat two such files as one if their
+// modification times or inodes are equal, and neither a view nor a trace preserves that.
 func (s *Session) FindEqualHeader() string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -193,7 +196,7 @@ func (s *Session) FindEqualHeader() string {
 		if !e.hasContent || !e.isFile() {
 			continue
 		}
-		if isRead[string(e.fact.Proof)] && e.mentionsText([]string{"once", "import"}) {
+		if isRead[string(e.fact.Proof)] && e.containsText([]string{"once", "import"}) {
 			return e.path
 		}
 		isRead[string(e.fact.Proof)] = true
@@ -201,9 +204,9 @@ func (s *Session) FindEqualHeader() string {
 	return ""
 }
 
-// NamesOnlyFiles reports whether each path with a root in text, in which the roots are marked, is that of a file or
-// directory that the command has found or written. Other occurrences are the text of some source.
-func (s *Session) NamesOnlyFiles(text string, relocation Relocation) bool {
+// ContainsOnlyKnownPaths reports whether each marked path in text, a result of MarkRoots, is a file or directory that the
+// command has found or written. Any other occurrence of a root is literal text from a source file.
+func (s *Session) ContainsOnlyKnownPaths(text string, relocation Relocation) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, rest := range strings.Split(text, "\x00")[1:] {
@@ -212,5 +215,5 @@ func (s *Session) NamesOnlyFiles(text string, relocation Relocation) bool {
 			return false
 		}
 	}
-	return !relocation.namesMappedPath(text) && !slices.ContainsFunc(relocation.roots, func(root string) bool { return strings.Contains(text, root) })
+	return !relocation.containsMappedPath(text) && !slices.ContainsFunc(relocation.roots, func(root string) bool { return strings.Contains(text, root) })
 }

@@ -19,7 +19,7 @@ var errDamagedTrace = errors.New("its entry in the cache is damaged")
 // replay compares a trace with a user's files. Nearly all steps are plain lookups, which allocate nothing.
 type replay struct {
 	TraceOptions
-	// session serves the few steps that follow links. It has no layer.
+	// session resolves the few steps that follow links. It has no layer.
 	session *Session
 	uses    *pb.FileReport
 	// libraries is the index of libraryCache, which may be nil.
@@ -27,8 +27,8 @@ type replay struct {
 	libraries    libraryIndex
 }
 
-// ReplayTrace compares trace with u, for a command with searchPath. If all is equal, it returns the report of what a run would
-// have used. Otherwise it describes the first difference.
+// ReplayTrace compares trace with the files of u, for a command whose PATH is searchPath. If all steps match, uses
+// lists the files that a run would have used. Otherwise difference describes the first mismatch.
 func (u *UserFiles) ReplayTrace(ctx context.Context, trace *pb.Trace, searchPath []string, options TraceOptions) (uses *pb.FileReport, difference string) {
 	count := len(trace.GetKinds())
 	if count == 0 || len(trace.Parents) != count || len(trace.Names) != count || len(trace.States) != count {
@@ -89,7 +89,7 @@ func (r *replay) replayStep(kind pb.TraceStepKind, parent *pb.FileFact, name, st
 }
 
 func (r *replay) replayLookup(parent *pb.FileFact, name, state string) (*pb.FileFact, error) {
-	// Only what the command has made itself is below anything but a directory.
+	// Below a parent that is not a directory, the command can only have found files that it created itself.
 	if parent.GetKind() != pb.FileKind_FILE_KIND_DIRECTORY {
 		return nil, nil
 	}
@@ -112,7 +112,7 @@ func (r *replay) replayLookup(parent *pb.FileFact, name, state string) (*pb.File
 	return fact, nil
 }
 
-// resolveRoot returns difference unless name leads to the directory root without a link.
+// resolveRoot returns the fact of root if name resolves to that directory without a link, and otherwise the error difference.
 func (r *replay) resolveRoot(name, root string, difference error) (*pb.FileFact, error) {
 	e, err := r.session.resolvePath(0, name, false)
 	if err != nil || e == nil || e.fact == nil || !e.isDirectory || e.path != root || path.Clean(name) != root {

@@ -27,7 +27,7 @@ const (
 	maxTransferCount = 32
 )
 
-// zone says where the content of a path comes from.
+// zone is the origin of a path's content.
 type zone uint8
 
 const (
@@ -50,7 +50,7 @@ type entry struct {
 
 	isDirectory bool
 	link        string
-	// fact is nil unless the source has something at path, and listing unless the command has listed that.
+	// fact is nil if the source has nothing at path. listing is nil unless the command has listed the directory.
 	fact    *pb.FileFact
 	listing []*pb.DirectoryEntry
 	// node is what the tree has at path.
@@ -68,14 +68,14 @@ type entry struct {
 	isUsed bool
 	// hasContent is set once the command has read the file, or listed the directory.
 	hasContent bool
-	// isComplete is set once the lower layer has all children of a directory of a tree.
-	isComplete bool
-	isExecuted bool
-	isWritten  bool
-	// isRelinked is set if the command may have put something else at path, so that only the kernel knows what is there.
+	// hasAllChildren is set once the lower layer has all children of a directory of a tree.
+	hasAllChildren bool
+	isExecuted     bool
+	isWritten      bool
+	// isRelinked is set if the command may have created or replaced the file at path, so that only the kernel knows its current type.
 	isRelinked bool
-	// mayBeRemoved is set if a call may have removed or renamed the path or an ancestor. Until then, what the command has
-	// created there stays, and isKnownNonLink spares it the question to the kernel.
+	// mayBeRemoved is set if a call may have removed or renamed path or one of its ancestors. isKnownNonLink caches that the
+	// command has created a file other than a link at path, and is valid only while mayBeRemoved is false.
 	mayBeRemoved, isKnownNonLink bool
 	// isResolved is set once a lookup has ended at the entry.
 	isResolved bool
@@ -92,7 +92,8 @@ func (e *entry) isExecutable() bool {
 	return e != nil && e.isFile() && (e.stamp.Mode|e.fact.GetPermissions())&0o111 != 0
 }
 
-// usePath records and provides all that a system call of thread tid needs. It returns the result of resolvePath.
+// usePath records and materializes everything that a system call of thread tid with
+// effect on name needs. It returns the result of resolvePath.
 func (s *Session) usePath(tid int, name string, effect intercept.Effect) (*entry, error) {
 	e, err := s.resolvePath(tid, name, effect&intercept.FollowsLink != 0)
 	if e == nil || err != nil {
@@ -148,20 +149,20 @@ func (s *Session) useContent(e *entry) error {
 	return nil
 }
 
-// useInterpreter uses the program that the kernel opens, without a system call, in order to execute e.
+// useInterpreter calls usePath for the interpreter of e, which the kernel opens during execve without a separate system call.
 func (s *Session) useInterpreter(tid int, e *entry) error {
 	if e.isExecuted || e.stamp.Exists() && s.store.isDenied(e.path, e.stamp) {
 		return nil
 	}
 	program := e.diskPath
 	if e.isExecuted = true; e.isRelinked || e.isWritten || e.zone == zonePrivate || tid == 0 {
-		// The next execution may have another interpreter. Until then the flag ends a cycle of scripts.
+		// The file may have another interpreter at its next execution. Until this call returns, isExecuted ends a cycle of scripts.
 		defer func() { e.isExecuted = false }()
 		program = cmp.Or(getSandboxPath(tid, e.path), program)
 	}
 	var interpreter string
 	if program == e.diskPath && e.layerNode != nil && e.layerNode.file != nil {
-		// A file that cannot be opened has none.
+		// A file that cannot be opened has no interpreter.
 		interpreter, _ = deriveResult(e.layerNode.file, program, "interpreter", func(file *os.File) (string, error) { return readInterpreter(file), nil })
 	} else if file, err := openRegularFile(program); err == nil {
 		interpreter = readInterpreter(file)
@@ -177,8 +178,8 @@ func (s *Session) useInterpreter(tid int, e *entry) error {
 	return err
 }
 
-// resolvePath looks up the absolute path name as the kernel is about to, and uses each entry on the way. It returns
-// nil if the lookup fails before the last component. tid is 0 before the command has a process.
+// resolvePath resolves the absolute path name as the kernel is about to, and marks each entry on the way as used. It
+// returns nil if the lookup fails before the last component. tid is 0 before the command has a process.
 func (s *Session) resolvePath(tid int, name string, followsLink bool) (*entry, error) {
 	defer s.tracer.endExternalPath()
 	// A compiler names the same few directories in thousands of calls.
@@ -190,7 +191,7 @@ func (s *Session) resolvePath(tid int, name string, followsLink bool) (*entry, e
 		if directory, err = s.walkPath(tid, s.top, name[:slash], name[slash:], true); directory == nil {
 			return nil, err
 		}
-		if s.isWalkRepeatable && s.tracer.isIdle() && len(s.directories) < maxDirectoryCount {
+		if s.isWalkRepeatable && s.tracer.isWalkRecorded() && len(s.directories) < maxDirectoryCount {
 			s.directories[name[:slash]] = directory
 		}
 	}
@@ -201,7 +202,8 @@ func (s *Session) resolvePath(tid int, name string, followsLink bool) (*entry, e
 	return e, err
 }
 
-// walkPath is resolvePath from the entry current. nextName will be looked up below the result.
+// walkPath is resolvePath for a name that is relative to current. nextName is a
+// hint: the name that will be looked up below the result.
 func (s *Session) walkPath(tid int, current *entry, name, nextName string, followsLink bool) (*entry, error) {
 	for linkCount := 0; name != ""; {
 		component, rest, hasSlash := strings.Cut(name, "/")
@@ -280,7 +282,8 @@ func getSandboxPath(tid int, name string) string {
 	return "/proc/" + strconv.Itoa(tid) + "/root" + name
 }
 
-// useChild returns the entry name of parent, below which the command is about to look up remainingPath and then nextName.
+// useChild returns the child of parent called name, and marks it as used. remainingPath and nextName
+// are hints: the command is about to look up their concatenation below the child.
 func (s *Session) useChild(parent *entry, name, remainingPath, nextName string) (*entry, error) {
 	e := parent.children[name]
 	if e == nil {
@@ -303,7 +306,7 @@ func (s *Session) useChild(parent *entry, name, remainingPath, nextName string) 
 	return e, nil
 }
 
-// addChild creates an entry that is neither used nor in the lower layer.
+// addChild creates an entry, without marking it as used or materializing it.
 func (s *Session) addChild(parent *entry, name, remainingPath string) (e *entry, err error) {
 	e = &entry{path: parent.path + "/" + name, parent: parent, node: parent.node.FindChild(name)}
 	switch {

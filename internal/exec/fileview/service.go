@@ -31,10 +31,10 @@ type Service struct {
 	capacity  int64
 	artifacts Artifacts
 	// hostDigests has the digests of the node's own files, such as its compilers.
-	hostDigests filestamp.Cache[string]
-	files       fileCache
-	layers      layerPool
-	lastNumber  atomic.Uint64
+	hostDigests    filestamp.Cache[string]
+	files          fileCache
+	layers         layerPool
+	lastPathNumber atomic.Uint64
 }
 
 // OpenService removes the views that an earlier agent left in config.Directory.
@@ -54,7 +54,7 @@ func OpenService(config ServiceConfig) (*Service, error) {
 }
 
 func (s *Service) newPath(kind string) string {
-	return s.directory + "/" + kind + "-" + strconv.FormatUint(s.lastNumber.Add(1), 10)
+	return s.directory + "/" + kind + "-" + strconv.FormatUint(s.lastPathNumber.Add(1), 10)
 }
 
 // ReclaimSpace removes all files that no command is using.

@@ -19,8 +19,9 @@ import (
 	"allstop/internal/exec/intercept"
 )
 
-// A reported call takes about 20 µs longer. A command that reaches fallbackCallCount within fallbackPeriod consists mostly of
-// such calls, and ends sooner on its client. The period also bounds the work that is lost.
+// Interception adds about 20 µs to a system call. A command that makes fallbackCallCount calls
+// within fallbackPeriod spends most of its time in them, and would finish sooner on its client.
+// fallbackPeriod also bounds the work that is lost by killing it.
 const (
 	fallbackCallCount = 100_000
 	fallbackPeriod    = 20 * time.Second
@@ -39,7 +40,8 @@ type source interface {
 type Session struct {
 	store *Store
 	owner string
-	// source provides tree or userFiles. All three are nil for a command that has a private working directory instead.
+	// source provides the files of tree or of userFiles. All three fields are nil for
+	// a command that has a private working directory instead.
 	source    source
 	tree      *filetree.Tree
 	userFiles *UserFiles
@@ -62,15 +64,15 @@ type Session struct {
 	// entries lists all that the command has used.
 	entries              []*entry
 	pathCount, callCount int
-	// directories holds the results of walks, by the path with its final slash. isWalkRepeatable is set while the current walk
-	// has met nothing that only the kernel knows.
+	// directories caches the results of walkPath, by the path with its final slash. isWalkRepeatable is true while the
+	// current walk has passed no entry that is relinked or in zonePrivate, so that its result may be cached.
 	directories      map[string]*entry
 	isWalkRepeatable bool
 	// tracer is nil unless the command runs on userFiles.
 	tracer *tracer
 	// failure is why the command was killed.
 	failure error
-	// sideEffect describes the first thing that the command did which its dependencies and outputs do not cover.
+	// sideEffect describes the command's first action that neither its dependencies nor its outputs account for.
 	sideEffect  string
 	usedNetwork bool
 }
@@ -96,8 +98,9 @@ func (u *UserFiles) newSession(ctx context.Context) *Session {
 	return session
 }
 
-// StartSession adds to process what shows it tree, which may be nil, and observes it. killProcesses must kill
-// the command. The command closes the session once StartProcess has got process. inputs come from ListInputs.
+// StartSession sets the fields of process that show tree to the command and observe its system calls. tree
+// may be nil. killProcesses must kill the command. inputs is a result of ListInputs. Once process has been
+// passed to Command.StartProcess, closing the command closes the session.
 func (s *Store) StartSession(ctx context.Context, tree *filetree.Tree, process *command.Process, killProcesses func(), inputs ...*pb.CommandFile) (*Session, error) {
 	config, err := s.getConfig()
 	if err != nil {
@@ -118,7 +121,8 @@ func (s *Store) StartSession(ctx context.Context, tree *filetree.Tree, process *
 	return session, session.attachProcess(process, killProcesses)
 }
 
-// StartSession is Store.StartSession for u. The session is also returned with an error, for ListUses.
+// StartSession is Store.StartSession for the files of u. It returns the session
+// even with an error, so that the caller can call ListUses.
 func (u *UserFiles) StartSession(ctx context.Context, process *command.Process, killProcesses func()) (*Session, error) {
 	session := u.newSession(ctx)
 	session.tracer = newTracer(u.Hints.Roots, process.ListSearchPath())
@@ -126,13 +130,13 @@ func (u *UserFiles) StartSession(ctx context.Context, process *command.Process, 
 		process.Env = keyvalue.SetEntries(process.Env, "PATH="+SearchMarker+":"+strings.Join(session.tracer.searchPath, ":"))
 	}
 	if !keyvalue.HasKey(process.Env, "TMPDIR") {
-		// /tmp is the user's.
+		// In this view, /tmp is the directory of the user's machine.
 		process.Env = append(process.Env, "TMPDIR="+command.SandboxPath+"/tmp")
 	}
 	return session, session.attachProcess(process, killProcesses)
 }
 
-// fetchFiles caches files concurrently, and uses none.
+// fetchFiles adds files to the file cache concurrently, without marking them as used.
 func fetchFiles(ctx context.Context, from source, files []*pb.FileFact) error {
 	var transfers errgroup.Group
 	transfers.SetLimit(maxTransferCount)
@@ -193,7 +197,8 @@ func (s *Session) materializeProgram(process *command.Process) error {
 	return nil
 }
 
-// materializeCorePath precedes the supervisor's lookup of a core file, on which the command does not depend.
+// materializeCorePath materializes the path of the core file in directory, which the
+// supervisor is about to look up. It records no dependency.
 func (s *Session) materializeCorePath(directory *entry) error {
 	name, _, _ := strings.Cut(strings.TrimPrefix(s.store.Sandbox.GetCorePath("/"), "/"), "/")
 	if name == "" || directory.zone != zoneProvided || directory.children[name] != nil {
@@ -210,7 +215,7 @@ func (s *Session) materializeCorePath(directory *entry) error {
 func (s *Session) HandlePath(tid int, name string, effect intercept.Effect) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	// After the end of its transfers, the session may have passed its layer to another command.
+	// Once s.ctx has ended, Close may have passed the layer to another command.
 	if err := cmp.Or(s.failure, s.ctx.Err()); err != nil {
 		return err
 	}
@@ -221,8 +226,8 @@ func (s *Session) HandlePath(tid int, name string, effect intercept.Effect) erro
 	return err
 }
 
-// countCall returns an error if the command should run on its client instead. Only one that has not used the network can be
-// ended without any effect.
+// countCall returns an error if the command should run on its client instead. That applies only to a command
+// that has not used the network, because killing any other could leave side effects.
 func (s *Session) countCall() error {
 	if s.callCount++; s.callCount != fallbackCallCount || s.userFiles == nil || !s.userFiles.Hints.HasClientSlot || s.usedNetwork {
 		return nil
@@ -233,7 +238,7 @@ func (s *Session) countCall() error {
 	return nil
 }
 
-// observePath is usePath for a path that the command itself has spelled.
+// observePath is usePath for a path that the command itself has passed to a system call.
 func (s *Session) observePath(tid int, name string, effect intercept.Effect) (*entry, error) {
 	// Reading the clock takes no system call. But a program that formats a date, as for __DATE__, __TIME__ or
 	// __TIMESTAMP__, first looks up the time zone.
@@ -273,7 +278,7 @@ func (s *Session) failCommand(err error) {
 	s.killProcesses()
 }
 
-// EndTransfers must follow the end of the command. It returns why the session has killed it, if it has.
+// EndTransfers must follow the end of the command. It returns the error for which the session has killed the command, or nil.
 func (s *Session) EndTransfers() error {
 	s.cancel()
 	s.mutex.Lock()
@@ -281,7 +286,7 @@ func (s *Session) EndTransfers() error {
 	return s.failure
 }
 
-// Close removes the command's upper layer, and passes its lower one on. It may be repeated.
+// Close removes the command's upper layer, and returns its lower layer to the pool. It may be called more than once.
 func (s *Session) Close() {
 	s.cancel()
 	if s.isClosed.Swap(true) {

@@ -11,8 +11,8 @@ import (
 	"allstop/internal/base/pb"
 )
 
-// ReadSource returns the file of the user's project that debug information calls name. content is nil if there is none, if the file
-// has more than sizeLimit bytes, or if the client cannot be asked.
+// ReadSource returns the file of the user's project that has the given name in debug information. content is nil if
+// there is no such file, if it has more than sizeLimit bytes, or if the client is unreachable.
 func (u *UserFiles) ReadSource(ctx context.Context, name string, sizeLimit int) (clientPath string, content []byte) {
 	fact := u.findSource(ctx, name)
 	if fact == nil || fact.Size > int64(sizeLimit) || !slices.ContainsFunc(u.Hints.Roots, func(root string) bool { return filetree.IsWithin(fact.Path, root) }) {
@@ -26,8 +26,8 @@ func (u *UserFiles) ReadSource(ctx context.Context, name string, sizeLimit int) 
 	return fact.Path, content
 }
 
-// findSource prefers the file at name itself. A prefix map replaces the first components of a path, so the next choice is the
-// longest suffix of name that a root has.
+// findSource first tries name itself. A prefix map replaces the leading components of a path, so it
+// then tries each suffix of name below each root, the longest suffix first.
 func (u *UserFiles) findSource(ctx context.Context, name string) *pb.FileFact {
 	var candidates []string
 	if path.IsAbs(name) {

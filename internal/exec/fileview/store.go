@@ -159,7 +159,8 @@ func (s *Store) loadLayers(ctx context.Context, config *Config, ref *pb.Artifact
 	return tree, nil
 }
 
-// readLayer refuses a manifest that would give the build an artifact of which it knows only the digest.
+// readLayer reads the manifest ref. Unless write_tree has created it, all its files must be uploads of
+// the build: a build must not gain access to an artifact by knowing only its digest.
 func (c *Config) readLayer(ctx context.Context, ref *pb.ArtifactRef) (*pb.TreeManifest, error) {
 	encoded, err := c.ReadManifest(ctx, ref)
 	if err != nil {

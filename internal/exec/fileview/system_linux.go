@@ -6,7 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// hasOpaqueAttribute reports whether a directory of an upper layer has replaced that of the lower ones.
+// hasOpaqueAttribute reports whether directory, which is in an upper layer,
+// hides the directories at the same path in the lower layers.
 func hasOpaqueAttribute(directory *os.File) bool {
 	var value [1]byte
 	_, err := unix.Fgetxattr(int(directory.Fd()), "user.overlay.opaque", value[:])

@@ -30,7 +30,7 @@ func isTool(name string, node *filetree.Node) bool {
 	return node != nil && node.File.GetSize() > maxSiblingSize && (node.File.Executable || isLibraryName(name))
 }
 
-// PrefetchTools starts to fetch the files that tree has at paths, for later commands. Each content is tried once.
+// PrefetchTools starts to fetch the files of tree at paths, for later commands. It tries each digest only once.
 func (s *Store) PrefetchTools(tree *filetree.Tree, paths []string) {
 	var refs []*pb.ArtifactRef
 	for _, name := range paths {

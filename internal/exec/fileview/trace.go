@@ -8,21 +8,23 @@ import (
 	"allstop/internal/base/pb"
 )
 
-// A trace is replayed in the order of its recording, up to the first difference. Each path that it asks the user's
-// machine for is therefore one that the user's own run would look up, and no path of another user is revealed.
+// A trace is replayed in the order in which it was recorded, up to the first difference. A replay therefore queries the
+// user's machine only for paths that the user's own run would look up, and reveals no path of another user.
 
 const (
-	// libraryCacheState is that of a file which only the dynamic linker has read. Steps of kind LIBRARY have the rest.
+	// libraryCacheState is the state of the dynamic linker's cache if nothing else has read
+	// it. Steps of kind LIBRARY record the entries that were used.
 	libraryCacheState = "c"
-	// nonDirectoryState stands for any regular file, and for an absent path. Under Meson, a program often has the name of a
-	// directory of headers, and must not affect the compilations that run after its link.
+	// nonDirectoryState matches any regular file, and an absent path. Under Meson, a program often has the same name as a
+	// directory of headers. Linking that program must not invalidate the compilations that run afterwards.
 	nonDirectoryState = "n"
 )
 
 // TraceOptions must be equal for the recording of a trace and its replay.
 type TraceOptions struct {
 	Relocation Relocation
-	// ComparesTimes and ComparesPermissions add those attributes of files. The permission to execute is always compared.
+	// ComparesTimes and ComparesPermissions add the modification times and the permissions of
+	// files to their states. The owner's execute permission is always compared.
 	ComparesTimes, ComparesPermissions bool
 }
 
@@ -69,7 +71,7 @@ func (s *Session) EncodeTrace(options TraceOptions) (trace *pb.Trace, usesSearch
 	for _, step := range s.tracer.steps {
 		switch step.kind {
 		case pb.TraceStepKind_TRACE_STEP_KIND_UNSPECIFIED:
-			// The directories above a root are another user's own.
+			// The ancestors of a root differ between users.
 			if !step.entry.isAboveRoot || options.Relocation.roots == nil {
 				encoder.encodeEntry(step.entry)
 			}
@@ -84,8 +86,8 @@ func (s *Session) EncodeTrace(options TraceOptions) (trace *pb.Trace, usesSearch
 	return encoder.trace, s.tracer.usesSearchPath
 }
 
-// GetSideEffect describes why a run with an equal trace might do something else, or something that its changes do not cover.
-// It returns "" if there is no such reason.
+// GetSideEffect describes why a run with an equal trace might behave differently, or an effect of the
+// command that its changes do not include. It returns "" if there is neither.
 func (s *Session) GetSideEffect() string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -20,25 +20,28 @@ type traceState struct {
 	rootNumber            int
 	isInRoot, isAboveRoot bool
 	isTraced              bool
-	// isReadAsData is set if a program other than the dynamic linker has used the cache of the latter.
+	// isReadAsData is set if the command has used the file other than as the dynamic linker's cache.
 	isReadAsData bool
 	listingID    uint32
 }
 
-// tracer records, for the action cache, what a command learns about its user's files, and in which order. Its methods do nothing for nil.
+// tracer records, for the action cache, the results of a command's lookups in its
+// user's files, in order. Its methods do nothing on a nil tracer.
 type tracer struct {
 	roots, searchPath []string
 	steps             []traceStep
-	// isPaused is set for the lookups that a step of kind PROGRAM stands for.
+	// isPaused is set during the lookups that one step of kind PROGRAM replaces.
 	isPaused bool
-	// searches holds the search of PATH that each thread is in, and programNames all that were searched.
+	// searches maps a tid to the thread's current search of PATH. programNames is the set of all programs that were searched for.
 	searches     map[int]*programSearch
 	programNames map[string]bool
-	// usesSearchPath is set if PATH has mattered beyond the first match of each search.
+	// usesSearchPath is set if the command depends on more of PATH than the first match of each search.
 	usesSearchPath bool
-	// externalPath is the path of the current lookup since it has left a root through "..", or empty.
+	// externalPath is empty unless the current lookup has left a root through "..". It
+	// is then the path that the lookup has taken from that root.
 	externalPath string
-	// externalPaths holds those that have ended at a root. hasLeftRoots is set if one has not.
+	// externalPaths is the set of the values of externalPath that have ended at a
+	// root. hasLeftRoots is set if one has ended elsewhere.
 	externalPaths map[string]bool
 	hasLeftRoots  bool
 	libraryTracer
@@ -53,7 +56,8 @@ type traceStep struct {
 // programSearch follows a thread through the directories of PATH.
 type programSearch struct {
 	name string
-	// index is that of the last directory that the thread has tried, and matchIndex that of the first with name.
+	// index is the index in PATH of the last directory that the thread has tried, and
+	// matchIndex that of the first directory that contains name.
 	index, matchIndex int
 }
 
@@ -119,8 +123,8 @@ func (t *tracer) extendExternalPath(e *entry) {
 	t.externalPath = ""
 }
 
-// isIdle reports whether the trace has all that the walk so far has met.
-func (t *tracer) isIdle() bool { return t == nil || !t.isPaused && t.externalPath == "" }
+// isWalkRecorded reports whether the trace includes every entry that the current walk has passed.
+func (t *tracer) isWalkRecorded() bool { return t == nil || !t.isPaused && t.externalPath == "" }
 
 func (t *tracer) endExternalPath() {
 	if t != nil && t.externalPath != "" {
@@ -128,8 +132,9 @@ func (t *tracer) endExternalPath() {
 	}
 }
 
-// tracePath calls usePath and adds the lookup to the trace. It records a search for a program or a library as one step, which does not depend
-// on how the user's PATH or the dynamic linker's cache lead to the match.
+// tracePath calls usePath and adds the lookup to the trace. It records a whole search for a
+// program or a library as one step. That step depends only on the match, and not on the
+// rest of the user's PATH or of the dynamic linker's cache.
 func (s *Session) tracePath(tid int, name string, effect intercept.Effect) (*entry, error) {
 	t := s.tracer
 	if program, isSearch := strings.CutPrefix(name, SearchMarker+"/"); isSearch {
@@ -150,7 +155,7 @@ func (s *Session) tracePath(tid int, name string, effect intercept.Effect) (*ent
 	return e, err
 }
 
-// getCandidate returns "" if index is not that of a directory of PATH.
+// getCandidate returns the path of program in the directory of PATH at index, or "" if index is out of range.
 func (t *tracer) getCandidate(index int, program string) string {
 	if index < 0 || index >= len(t.searchPath) {
 		return ""
@@ -158,14 +163,14 @@ func (t *tracer) getCandidate(index int, program string) string {
 	return t.searchPath[index] + "/" + program
 }
 
-// findProgram returns the index of the first directory of PATH that has program, or their number.
+// findProgram returns the index of the first directory of PATH that contains program, or the number of directories if none does.
 func (s *Session) findProgram(program string) (int, error) {
 	t := s.tracer
 	t.isPaused = true
 	defer func() { t.isPaused = false }()
 	for index := range t.searchPath {
 		candidate := t.getCandidate(index, program)
-		// Where a relative directory leads depends on the process.
+		// A relative directory resolves differently in each process, so it counts as a match.
 		if !path.IsAbs(candidate) {
 			return index, nil
 		}

@@ -36,14 +36,14 @@ func getNodeKind(node *filetree.Node) pb.FileKind {
 	return pb.FileKind_FILE_KIND_LINK
 }
 
-// describeNode returns nil if node is. The proof of a file begins with its digest.
+// describeNode returns nil if node is nil. The Proof of a file begins with its digest.
 func describeNode(name string, node *filetree.Node) *pb.FileFact {
 	if node == nil {
 		return nil
 	}
 	fact := &pb.FileFact{Path: name, Kind: getNodeKind(node), Permissions: uint32(node.GetPermissions()), ModifiedNs: node.ModifiedNs, Text: node.Link}
 	if fact.Size, fact.Proof = node.File.GetSize(), node.File.GetDigest(); node.Pack != nil {
-		// The digest of a packed file is no proof that its user has the content.
+		// Knowing the digest of a packed file does not prove that the user has its content, so the proof includes the pack.
 		fact.Proof = fmt.Appendf(nil, "%s%s%d", fact.Proof, node.Pack.Digest, node.PackOffset)
 	}
 	return fact
@@ -91,7 +91,8 @@ func (s *Store) readPackedFile(ctx context.Context, pack *pb.ArtifactRef, offset
 	return content[offset:][:size], nil
 }
 
-// ListInputs returns the artifacts for those of names that are files of tree, with absolute paths. It follows no link.
+// ListInputs returns the absolute path and the artifact of each of names that is a file of
+// tree. A relative name is resolved in workPath. It follows no link.
 func ListInputs(tree *filetree.Tree, workPath string, names []string) (inputs []*pb.CommandFile) {
 	for _, name := range names {
 		if !path.IsAbs(name) {

@@ -16,7 +16,7 @@ type contentUse uint8
 const (
 	contentUnused contentUse = iota
 	contentAppended
-	// The next two are final. contentRead includes an attempt to read an absent file.
+	// contentRead and contentReplaced never change to another value. contentRead includes an attempt to read an absent file.
 	contentRead
 	contentReplaced
 )
@@ -34,7 +34,8 @@ func (use contentUse) addEffect(effect intercept.Effect) contentUse {
 	return use
 }
 
-// ListUpdates returns those of changes that would undo the write of a concurrent command to the same path.
+// ListUpdates returns the changes that derive from the previous content of their
+// path, and so would undo a concurrent command's write to it.
 func (s *Session) ListUpdates(changes []*pb.TreeEntry) (updates []*pb.FileUpdate) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -55,9 +56,10 @@ func (s *Session) ListUpdates(changes []*pb.TreeEntry) (updates []*pb.FileUpdate
 	return updates
 }
 
-// describeWrites sets the fields that let a client merge changes with those of others, and replaces their times by ranks. It fails
-// if the command has set a time, which may derive from that of an input and so cannot be cached. It needs the lock of s.
-func (s *Session) describeWrites(changes []*pb.FileFact) (err error) {
+// annotateChanges sets the fields of changes that a client needs to merge them with the changes of other commands,
+// and replaces ModifiedNs with TimeRank. It fails if the command has set a modification time explicitly, because
+// that time may derive from an input's and cannot be cached. s.mutex must be held.
+func (s *Session) annotateChanges(changes []*pb.FileFact) (err error) {
 	var times []int64
 	for _, change := range changes {
 		e := s.findEntry(change.Path)

@@ -29,7 +29,7 @@ type UserFiles struct {
 	owner string
 }
 
-// OpenUserFiles returns the files for the argument hints of run_on_user_files.
+// OpenUserFiles returns the file system that hints describes. hints is the argument of run_on_user_files with that name.
 func (s *Store) OpenUserFiles(hints []byte) (*UserFiles, error) {
 	config, err := s.getConfig()
 	if err != nil {
@@ -50,7 +50,7 @@ func (u *UserFiles) ComputeProof(secret userfilecache.Secret) []byte {
 	return secret.ComputeProof(u.owner)
 }
 
-// FetchInputs brings the declared inputs to the node concurrently, where a linker would look them up one after another.
+// FetchInputs fetches the declared inputs concurrently. A linker would otherwise wait for them one at a time.
 func (u *UserFiles) FetchInputs(ctx context.Context) {
 	inputs := slices.DeleteFunc(slices.Clone(u.Hints.Facts), func(fact *pb.FileFact) bool { return !isRegular(fact) })
 	var refs []*pb.ArtifactRef
@@ -77,7 +77,7 @@ func (u *UserFiles) listDirectory(ctx context.Context, e *entry) ([]*pb.Director
 }
 
 func (u *UserFiles) provideFile(ctx context.Context, fact *pb.FileFact, linkPath string) (*cachedFile, error) {
-	accepts := func(file *cachedFile) bool { return bytes.Equal(u.ComputeProof(file.secret), fact.Proof) }
+	matchesContent := func(file *cachedFile) bool { return bytes.Equal(u.ComputeProof(file.secret), fact.Proof) }
 	verifyContent := func(file *cachedFile) error {
 		content, err := os.Open(file.path)
 		if err != nil {
@@ -85,13 +85,13 @@ func (u *UserFiles) provideFile(ctx context.Context, fact *pb.FileFact, linkPath
 		}
 		defer content.Close()
 		secret, size, err := userfilecache.ComputeSecret(content)
-		if file.secret = secret; err == nil && (size != fact.Size || !accepts(file)) {
+		if file.secret = secret; err == nil && (size != fact.Size || !matchesContent(file)) {
 			err = errOtherContent
 		}
 		return err
 	}
-	return u.store.provideFile(ctx, fileRequest{key: newFileKey(fact), accepts: accepts, linkPath: linkPath, writeContent: func(file *cachedFile) error {
-		// Elsewhere, the node may have a slow network file system at the same path.
+	return u.store.provideFile(ctx, fileRequest{key: newFileKey(fact), matchesContent: matchesContent, linkPath: linkPath, writeContent: func(file *cachedFile) error {
+		// Only system paths are copied from the node, because any other path may be on a slow network file system.
 		if userfilecache.IsSystemPath(fact.Path) && filestamp.ReadStamp(fact.Path).Size == fact.Size {
 			if copyFile(fact.Path, file.path) == nil && verifyContent(file) == nil {
 				return nil
@@ -169,7 +169,7 @@ func (s *Session) ListUses() *pb.FileReport {
 	return report
 }
 
-// addUses leaves the ids of report sorted, in which order they compress best.
+// addUses adds the session's entries to report. It sorts report.FactIds, which compress best in that order.
 func (s *Session) addUses(report *pb.FileReport) {
 	for _, e := range s.entries {
 		if e.parent.isDirectory && e.isOnlyFailedAncestor() {
@@ -187,7 +187,7 @@ func (s *Session) addUses(report *pb.FileReport) {
 	slices.Sort(report.FactIds)
 }
 
-// addUse adds the lookup of name in directory, which has found fact or, if that is nil, nothing.
+// addUse adds the lookup of name in directory to report. fact is its result, or nil if name was absent.
 func addUse(report *pb.FileReport, directory *pb.FileFact, name string, fact *pb.FileFact) {
 	if fact != nil {
 		report.FactIds = append(report.FactIds, fact.Id)

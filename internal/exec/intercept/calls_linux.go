@@ -8,7 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// lastKnownCall is the newest system call that callTable accounts for. Later ones fail as under Linux 6.10.
+// lastKnownCall is the newest system call that callTable accounts for. Calls
+// with higher numbers fail with ENOSYS, as under Linux 6.10.
 const lastKnownCall = unix.SYS_MSEAL
 
 // multiplexedSocketCall is the key of socketcall in callTable. No native call has this number.
@@ -38,10 +39,10 @@ const (
 	kindChangeDirectory
 	kindSocket
 	kindSocketAddress
-	// kindMultiplexedSocket has the kind of socket call and the address of its arguments.
+	// kindMultiplexedSocket is socketcall, whose arguments are the kind of socket call and the address of that call's arguments.
 	kindMultiplexedSocket
 	kindTrace
-	// kindMount changes what paths mean.
+	// kindMount is a call that changes how paths resolve.
 	kindMount
 	// kindRefused fails with ENOSYS, after which programs use older calls.
 	kindRefused
@@ -90,7 +91,7 @@ func applyOpenFlags(effect Effect, flags uint64) Effect {
 	return effect
 }
 
-// A file whose name or attributes change becomes an output, which depends on its content.
+// A file whose name or attributes change becomes an output with the same content, so these effects include Reads.
 const (
 	modifiesAttributes = Reads | Writes
 	removesName        = Lists | Relinks

@@ -9,7 +9,7 @@ const (
 	compatSocketCall = 102
 )
 
-// legacyCalls are those that newer architectures lack.
+// legacyCalls are the calls that newer architectures, such as arm64, lack.
 var legacyCalls = map[uint32]callDescription{
 	unix.SYS_OPEN:      {kindOpen, []pathArgument{newPath(0, 0).addFlags(1, applyOpenFlags)}},
 	unix.SYS_CREAT:     {kindOpen, []pathArgument{newPath(0, Writes|FollowsLink)}},
@@ -33,7 +33,7 @@ var legacyCalls = map[uint32]callDescription{
 	unix.SYS_FUTIMESAT: describePaths(newPathAt(0, modifiesAttributes|FollowsLink)),
 }
 
-// compatCalls maps a call of a 32-bit program to the native one whose paths and flags are in the same arguments.
+// compatCalls maps the number of a 32-bit call to a native call that has its paths and flags at the same argument indexes.
 var compatCalls = map[uint32]uint32{
 	5: unix.SYS_OPEN, 8: unix.SYS_CREAT, 9: unix.SYS_LINK, 10: unix.SYS_UNLINK, 11: unix.SYS_EXECVE,
 	12: unix.SYS_CHDIR, 14: unix.SYS_MKNOD, 15: unix.SYS_CHMOD, 16: unix.SYS_LCHOWN, 18: unix.SYS_STAT,

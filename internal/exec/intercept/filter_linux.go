@@ -48,7 +48,8 @@ var (
 	refuseCall = returnAction(unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS))
 )
 
-// selectFirstArguments returns instructions that end with report if the first argument is among values.
+// selectFirstArguments returns instructions that end with report if the call's
+// first argument is among values, and otherwise allow the call.
 func selectFirstArguments(report unix.SockFilter, values ...uint32) []unix.SockFilter {
 	block := []unix.SockFilter{loadWord(firstArgumentOffset)}
 	for _, value := range values {
@@ -73,7 +74,8 @@ func filterCall(number uint32, report unix.SockFilter) []unix.SockFilter {
 	}
 }
 
-// buildFilter returns a filter that ends with action for the calls that a Server gets: those of ptrace, and with reportsPaths all of callTable.
+// buildFilter returns a filter whose result is action for the calls that a Server handles:
+// all of callTable if reportsPaths is set, and otherwise only ptrace.
 func buildFilter(action uint32, reportsPaths bool) []unix.SockFilter {
 	report := returnAction(action)
 	filterArchitecture := func(architecture uint32, numbers iter.Seq[uint32]) []unix.SockFilter {
@@ -107,9 +109,10 @@ func translateCall(architecture, number uint32) (native uint32, isKnown bool) {
 
 var getListenerFilter = sync.OnceValue(func() []unix.SockFilter { return buildFilter(unix.SECCOMP_RET_USER_NOTIF, true) })
 
-// InstallFilter intercepts the calls of the calling thread, which needs no_new_privs, and of its future children.
-// They block until another process passes listener to Server.ServeListener. The kernel allows a thread one listener. If it has one,
-// listener is nil, and the calls need a tracer with PTRACE_O_TRACESECCOMP that uses Server.PrepareStoppedCall.
+// InstallFilter intercepts the system calls of the calling thread, which must have no_new_privs set, and of its
+// future children. The calls block until another process passes listener to Server.ServeListener. The kernel
+// allows only one listener for a thread. If the thread already has one, listener is nil, and a tracer with
+// PTRACE_O_TRACESECCOMP must handle the calls with Server.PrepareStoppedCall.
 func InstallFilter() (listener *os.File, err error) {
 	listener, err = installListener(getListenerFilter())
 	if errors.Is(err, unix.EBUSY) {
@@ -118,7 +121,8 @@ func InstallFilter() (listener *os.File, err error) {
 	return listener, err
 }
 
-// InstallTraceFilter intercepts only the calls with which a process becomes a tracer, and always returns a listener.
+// InstallTraceFilter intercepts only the ptrace calls that attach a tracer.
+// Unlike InstallFilter, it fails if it cannot get a listener.
 func InstallTraceFilter() (listener *os.File, err error) {
 	return installListener(buildFilter(unix.SECCOMP_RET_USER_NOTIF, false))
 }

@@ -1,8 +1,8 @@
 // Package intercept reports every system call of a process tree that names a path, before the kernel performs it.
 //
-// It uses seccomp user notification, or ptrace on a host that has a listener already. A thread that waits for its
-// report to be handled can be frozen, traced and killed; it then repeats the call. journal/command-views.md and
-// journal/transparent-recording.md have the alternatives.
+// It uses seccomp user notification, or ptrace on a host that already has a seccomp listener. A thread that
+// waits for the Handler can be frozen, traced and killed, and repeats its call when it continues.
+// journal/command-views.md and journal/transparent-recording.md have the alternatives.
 package intercept
 
 import "errors"
@@ -12,11 +12,11 @@ var ErrUnavailable = errors.New("this node cannot record what a command reads")
 
 // Config configures a Server.
 type Config struct {
-	// WorkingDirectory is where the first process changes to before it uses a relative path.
+	// WorkingDirectory is the working directory of the first process.
 	WorkingDirectory string
 	// Handler is nil if the filter reports only calls of ptrace.
 	Handler Handler
-	// ReleaseThread must end the tracing of a thread for which the command is about to become the tracer. That is the caller
+	// ReleaseThread must detach the agent from a thread that the command is about to trace. That thread is callerTID
 	// if innerTID is 0, and otherwise the thread with innerTID in the command's PID namespace.
 	ReleaseThread func(callerTID, innerTID int) error
 }
@@ -35,7 +35,7 @@ const (
 	Lists
 	// Writes is set if an existing file may be modified, or receive data.
 	Writes
-	// Relinks is set if the path may name something else afterwards.
+	// Relinks is set if the call may remove, rename or replace the directory entry.
 	Relinks
 	// Creates is Relinks for a call that fails if the path exists.
 	Creates
@@ -43,9 +43,9 @@ const (
 	Appends
 )
 
-// Handler receives the calls of one process tree, one at a time. After an error, the call fails with EIO.
+// Handler receives the calls of one process tree, one at a time. If a method returns an error, the system call fails with EIO.
 type Handler interface {
-	// HandlePath gets an absolute path that is not clean. tid is the calling thread.
+	// HandlePath receives an absolute path, which may contain ".", ".." and links. tid is the calling thread.
 	HandlePath(tid int, path string, effect Effect) error
 	// HandleNetwork reports the creation of an Internet socket.
 	HandleNetwork()

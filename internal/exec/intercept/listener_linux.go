@@ -39,7 +39,7 @@ type listenerConnection struct {
 func (s *Server) ServeListener(listener *os.File) error {
 	defer listener.Close()
 	connection := &listenerConnection{descriptor: listener.Fd()}
-	// Since Linux 6.6, the caller and this thread can hand one processor to each other.
+	// Since Linux 6.6, this flag makes the kernel switch directly between the calling thread and this one, on the same CPU.
 	_ = unix.IoctlSetInt(int(connection.descriptor), unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
 	// Before Linux 6.11, only poll reports the end of the last thread.
 	for events := []unix.PollFd{{Fd: int32(connection.descriptor), Events: unix.POLLIN}}; events[0].Revents&unix.POLLHUP == 0; {
@@ -55,7 +55,7 @@ func (s *Server) ServeListener(listener *os.File) error {
 	return nil
 }
 
-// sendRequest performs a request that does not wait.
+// sendRequest performs an ioctl that does not block, and retries it after EINTR.
 func (l *listenerConnection) sendRequest(request uintptr, argument unsafe.Pointer) error {
 	for {
 		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, l.descriptor, request, uintptr(argument)); errno == 0 {

@@ -15,14 +15,16 @@ import (
 	"allstop/internal/base/filestamp"
 )
 
-// maxLongPathCount bounds a longPathCache to some MiB.
+// maxLongPathCount bounds the memory of a longPathCache to a few MiB.
 const maxLongPathCount = 1024
 
-// longPathCache has the paths beyond PATH_MAX that directories have had, by their inode numbers. The zero value is empty.
+// longPathCache maps the inode number of a directory to its last known path,
+// for paths that exceed PATH_MAX. The zero value is empty.
 type longPathCache map[uint64]string
 
-// findPath returns the path of the directory to which link leads, as thread tid sees it, although that exceeds PATH_MAX. As
-// getcwd(3) does, it searches the name of each directory in its parent, until the cache or the kernel can report the rest.
+// findPath returns the path, as thread tid sees it, of the directory that link refers to, even if
+// that path exceeds PATH_MAX. Like getcwd(3), it looks up the name of each directory in its
+// parent, until the cache or the kernel has the path of an ancestor.
 func (c *longPathCache) findPath(tid int, link string) (path string, err error) {
 	directory, err := os.OpenFile(link, unix.O_PATH|unix.O_DIRECTORY, 0)
 	if errors.Is(err, unix.ENOTDIR) {
@@ -58,7 +60,7 @@ func (c *longPathCache) readPath(tid int, directory *os.File) (string, error) {
 		return "", err
 	}
 	// A rename may have changed the path.
-	if path := (*c)[filestamp.NewStamp(info).Inode]; path != "" && leadsToDirectory(tid, path, info) {
+	if path := (*c)[filestamp.NewStamp(info).Inode]; path != "" && resolvesToDirectory(tid, path, info) {
 		return path, nil
 	}
 	return os.Readlink(getDescriptorLink(directory))
@@ -71,8 +73,9 @@ func (c *longPathCache) addPath(directory fs.FileInfo, path string) {
 	(*c)[filestamp.NewStamp(directory).Inode] = path
 }
 
-// leadsToDirectory reports whether thread tid reaches expected at path, without following a link.
-func leadsToDirectory(tid int, path string, expected fs.FileInfo) bool {
+// resolvesToDirectory reports whether path, resolved in the root directory of thread
+// tid without following a link, is the directory expected.
+func resolvesToDirectory(tid int, path string, expected fs.FileInfo) bool {
 	const flags = unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC
 	directory, err := unix.Open(fmt.Sprint("/proc/", tid, "/root"), flags, 0)
 	for path != "" && err == nil {

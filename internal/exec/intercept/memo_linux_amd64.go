@@ -17,25 +17,26 @@ import (
 	"allstop/internal/exec/backtrace"
 )
 
-// Three quarters of GCC's lookups repeat an earlier one, or end at a directory that is known to be absent. Reporting them
-// would tell the Handler nothing. So the Server keeps a table of the reported lookups in the compiler's memory, and patches
-// its hottest calls to consult it. A call that is found there gets a marker, which the filter lets pass, and the kernel performs it
-// as always. Nothing is recorded in the process: if any step fails, its calls are simply reported.
-// journal/recording-cost.md has the measurements.
+// Three quarters of GCC's lookups repeat an earlier lookup, or fail at a directory that is known to be absent.
+// Reporting them would tell the Handler nothing new. The Server therefore keeps a hash table of the reported
+// lookups in the compiler's memory, and patches the compiler's hottest call sites to consult it. On a hit, the
+// patched code puts memoMarker into an argument, the filter allows the call without a report, and the kernel
+// performs it as usual. The compiler itself records nothing, so if any step fails, its calls are simply
+// reported. journal/recording-cost.md has the measurements.
 
 // memoizedPrograms are GCC's compilers. They have one thread, pass valid pointers, and do not examine their own code or mappings.
 var memoizedPrograms = []string{"cc1", "cc1plus", "cc1obj", "cc1objplus"}
 
 const (
-	// hotCallCount is the number of calls after which patching their site pays.
+	// hotCallCount is the number of reports from one call site after which patching that site saves time.
 	hotCallCount = 24
-	// maxMemoCount bounds the open descriptors for one command.
+	// maxMemoCount bounds the memos of one command, each of which holds an open descriptor.
 	maxMemoCount = 32
 )
 
-// memo_linux_amd64.s shares the following.
+// memo_linux_amd64.s also uses these constants.
 const (
-	// The table holds hashes, each in the slot that its low bits select. Its address is far from all that Linux assigns.
+	// The table stores each hash in the slot that its low bits select. memoAddress is far from the addresses that Linux assigns.
 	memoSlotMask     = 1<<13 - 1
 	memoSize         = (memoSlotMask + 1) * 8
 	memoAddressBit   = 44
@@ -92,12 +93,12 @@ func hashName(directory int32, name string) uint64 {
 // lookupMemos holds the memos of one process tree, oldest first.
 type lookupMemos []*lookupMemo
 
-// recordCall follows the report of a path, which the caller has written as name.
+// recordCall must follow the report of absolutePath. name is that path as it appears in the argument of c.
 func (l *lookupMemos) recordCall(c *call, effect Effect, name, absolutePath string) {
 	index := slices.IndexFunc(*l, func(m *lookupMemo) bool { return m.tid == c.tid })
 	switch {
 	case effect&Creates != 0 || effect&movesName == movesName:
-		// A new directory or link can lead an old name to other files.
+		// After a new directory or link, a memoized name may resolve to another file.
 		l.close()
 	case effect&Executes != 0 || callTable[c.number].kind == kindChangeDirectory:
 		l.removeMemo(index)
@@ -129,7 +130,8 @@ func (l *lookupMemos) close() {
 // lookupMemo maintains the table of one compiler.
 type lookupMemo struct {
 	tid int
-	// memory is nil before the first patch. It never reaches a later program or a later process with the same pid.
+	// memory is /proc/TID/mem, or nil before the first patch. The open file never refers to a program
+	// that the process executes later, or to a later process with the same pid.
 	memory *os.File
 	// hasTable is set once the process has mapped the table.
 	hasTable bool
@@ -137,9 +139,9 @@ type lookupMemo struct {
 	callCounts map[uint64]int
 	// mappingSite is the return address of the call that maps the table, or 0.
 	mappingSite uint64
-	// mapping holds the last patched call.
+	// mapping is the memory mapping that contains the last patched call site.
 	mapping backtrace.Mapping
-	// usedPaddingSize is the size of the routines so far.
+	// usedPaddingSize is the total size of the routines that have been copied into the process.
 	usedPaddingSize    int
 	checkedDirectories map[string]bool
 }
@@ -156,7 +158,7 @@ func (m *lookupMemo) recordLookup(c *call, name, absolutePath string) error {
 	}
 	if parent, file := path.Split(name); c.number == openNumber && parent != "" && !m.checkedDirectories[parent] {
 		m.checkedDirectories[parent] = true
-		// Links such as /proc/self have another meaning for the agent.
+		// Links such as /proc/self resolve differently for the agent, so the check follows none.
 		if _, err := readFileType(m.tid, strings.TrimSuffix(absolutePath, file), unix.RESOLVE_NO_SYMLINKS); errors.Is(err, unix.ENOENT) {
 			return m.insertHash(hashName(directory, parent))
 		}
@@ -175,7 +177,8 @@ func (m *lookupMemo) insertHash(hash uint64) error {
 	return err
 }
 
-// patchHotCall gives each hot site its lookup routine. The first one gets the routine that maps the table before that.
+// patchHotCall patches the site of c with its lookup routine once it has made hotCallCount calls. The first such site
+// is patched with routines.mapTable first, and gets its lookup routine once the table exists.
 func (m *lookupMemo) patchHotCall(c *call) (err error) {
 	if m.callCounts[c.returnAddress]++; m.callCounts[c.returnAddress] < hotCallCount {
 		return nil
@@ -220,8 +223,9 @@ func appendJump(code []byte, codeAddress, target int64) []byte {
 	return binary.LittleEndian.AppendUint32(append(code, jumpOpcode), uint32(target-codeAddress-int64(len(code))-jumpSize))
 }
 
-// patchCall replaces the instruction before the call with a jump to a copy of r, in the zeros that pad its mapping to a page.
-// It leaves a call alone that has other instructions, or no such padding.
+// patchCall copies r into the zeros that pad the call site's mapping to a whole page, and
+// replaces the instruction before the system call with a jump to that copy. It changes nothing if
+// the site has unexpected instructions, or the padding is too small.
 func (m *lookupMemo) patchCall(c *call, r *routine) (isPatched bool, err error) {
 	callAddress := int64(c.returnAddress) - int64(len(callInstruction))
 	loadNumber := binary.LittleEndian.AppendUint32([]byte{loadNumberOpcode}, c.number)

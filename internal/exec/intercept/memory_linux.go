@@ -24,13 +24,14 @@ func (r *memoryReader) readMemory(tid int, address uint64, size int) ([]byte, er
 	return r.buffer[:max(size, 0)], err
 }
 
-// readName returns the path as the caller has written it, or EFAULT for one that the kernel refuses too.
+// readName returns the path argument of c as the caller has passed it. It fails
+// with EFAULT for a path that the kernel will refuse too.
 func (r *memoryReader) readName(c *call, argument pathArgument) (string, error) {
 	if argument.pathIndex == noArgument {
 		return "", nil
 	}
-	const usualSize = 256
-	for _, size := range [...]int{usualSize, len(r.buffer)} {
+	const typicalPathSize = 256
+	for _, size := range [...]int{typicalPathSize, len(r.buffer)} {
 		content, err := r.readMemory(c.tid, c.arguments[argument.pathIndex], size)
 		if err != nil {
 			return "", err
@@ -42,7 +43,8 @@ func (r *memoryReader) readName(c *call, argument pathArgument) (string, error) 
 	return "", unix.EFAULT
 }
 
-// unpackSocketCall returns the call that socketcall performs. Its arguments are 0 if the kernel cannot read them either.
+// unpackSocketCall returns the socket call that the socketcall c performs. If its arguments
+// are unreadable, which they then are for the kernel too, they are 0.
 func (r *memoryReader) unpackSocketCall(c call) call {
 	var words [3]uint32
 	content, _ := r.readMemory(c.tid, c.arguments[1], binary.Size(words))
@@ -65,8 +67,9 @@ func (r *memoryReader) readDirectoryPath(tid int, descriptor int32) (string, err
 	return string(r.buffer[:max(size, 0)]), err
 }
 
-// readFileType returns the type of the file that thread tid has at the absolute path, whose lookup must have been reported.
-// The overlay would otherwise remember as absent a file that is yet to be fetched. resolveFlags are those of openat2.
+// readFileType returns the type of the file that thread tid sees at the absolute path.
+// resolveFlags are those of openat2. The Handler must already have received path, because the
+// overlay would otherwise cache as absent a file that has not been fetched yet.
 func readFileType(tid int, path string, resolveFlags uint64) (uint32, error) {
 	root, err := unix.Open("/proc/"+strconv.Itoa(tid)+"/root", unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {

@@ -20,7 +20,7 @@ type call struct {
 	// number is a key of callTable if isKnown is set.
 	number  uint32
 	isKnown bool
-	// returnAddress follows the instruction that made the call.
+	// returnAddress is the address after the system call instruction.
 	returnAddress uint64
 	arguments     [6]uint64
 }
@@ -42,15 +42,15 @@ type Server struct {
 
 	// mutex is held while a call is reported.
 	mutex sync.Mutex
-	// sharedDirectory is the working directory of all processes, or empty once one has left it.
-	sharedDirectory string
-	memory          memoryReader
-	memos           lookupMemos
+	// commonWorkingDirectory is the working directory of all processes, or empty once any process has changed to another.
+	commonWorkingDirectory string
+	memory                 memoryReader
+	memos                  lookupMemos
 }
 
 // NewServer returns a Server that holds no resource before it is used.
 func NewServer(config Config) *Server {
-	return &Server{config: config, sharedDirectory: config.WorkingDirectory}
+	return &Server{config: config, commonWorkingDirectory: config.WorkingDirectory}
 }
 
 // Close must follow the end of the process tree. It does not wait for a report in progress.
@@ -108,12 +108,12 @@ func (s *Server) reportPaths(c *call, description callDescription) error {
 		}
 		name, err := s.memory.readName(c, argument)
 		var path string
-		// An empty name stands for an open descriptor, which has been examined.
+		// An empty name refers to an open descriptor, whose path was reported when it was opened.
 		if err == nil && (name != "" || argument.pathIndex == noArgument || effect&Reads != 0) {
-			path, err = s.makeAbsolute(c.tid, c.getDirectory(argument), name)
+			path, err = s.getAbsolutePath(c.tid, c.getDirectory(argument), name)
 		}
-		if description.kind == kindChangeDirectory && path != s.sharedDirectory {
-			s.sharedDirectory = ""
+		if description.kind == kindChangeDirectory && path != s.commonWorkingDirectory {
+			s.commonWorkingDirectory = ""
 		}
 		if err := s.reportPath(c.tid, path, err, effect); err != nil {
 			return err
@@ -122,7 +122,7 @@ func (s *Server) reportPaths(c *call, description callDescription) error {
 			s.memos.recordCall(c, effect, name, path)
 		}
 		if description.kind == kindOpen {
-			s.blockingCalls.recordAnswer(c, name, path)
+			s.blockingCalls.recordCall(c, name, path)
 		}
 	}
 	return nil
@@ -136,7 +136,8 @@ func (c *call) getDirectory(argument pathArgument) int32 {
 	return int32(c.arguments[argument.directoryIndex])
 }
 
-// reportPath ignores a readError for which the call itself fails, or which shows that the caller has died.
+// reportPath passes path to the Handler. It ignores a readError that makes the call
+// itself fail, or that shows that the calling thread has died.
 func (s *Server) reportPath(tid int, path string, readError error, effect Effect) error {
 	switch {
 	case readError == nil && strings.HasPrefix(path, "/"):
@@ -147,13 +148,14 @@ func (s *Server) reportPath(tid int, path string, readError error, effect Effect
 	return s.config.Handler.HandleUnobservable(fmt.Errorf("the agent, which needs permission to trace it, cannot read a path that it uses: %w", readError))
 }
 
-// makeAbsolute returns no absolute path if there is nothing to report, as for a pipe.
-func (s *Server) makeAbsolute(tid int, directory int32, name string) (string, error) {
+// getAbsolutePath joins name to the path of the descriptor directory. The result is
+// not absolute if the descriptor has no path, as for a pipe.
+func (s *Server) getAbsolutePath(tid int, directory int32, name string) (string, error) {
 	switch {
 	case strings.HasPrefix(name, "/"):
 		return name, nil
-	case directory == unix.AT_FDCWD && s.sharedDirectory != "":
-		return s.sharedDirectory + "/" + name, nil
+	case directory == unix.AT_FDCWD && s.commonWorkingDirectory != "":
+		return s.commonWorkingDirectory + "/" + name, nil
 	}
 	parent, err := s.memory.readDirectoryPath(tid, directory)
 	return parent + "/" + name, err
@@ -165,12 +167,12 @@ func (s *Server) reportSocketAddress(c *call) error {
 	address, err := s.memory.readMemory(c.tid, c.arguments[1], int(min(uint32(c.arguments[2]), unix.SizeofSockaddrUnix)))
 	if len(address) > familySize && binary.NativeEndian.Uint16(address) == unix.AF_UNIX {
 		if name, _, _ := bytes.Cut(address[familySize:], []byte{0}); len(name) > 0 {
-			path, err = s.makeAbsolute(c.tid, unix.AT_FDCWD, string(name))
+			path, err = s.getAbsolutePath(c.tid, unix.AT_FDCWD, string(name))
 		} else {
 			// An abstract address belongs to the node's network.
 			s.config.Handler.HandleNetwork()
 		}
 	}
-	defer s.blockingCalls.recordAnswer(c, "", "")
+	defer s.blockingCalls.recordCall(c, "", "")
 	return s.reportPath(c.tid, path, err, FollowsLink|Writes)
 }

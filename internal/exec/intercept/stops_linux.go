@@ -30,8 +30,8 @@ func (s *Server) PrepareStoppedCall(tid int) (report func() error) {
 	}
 }
 
-// isInterruptible reports whether a signal could have interrupted c without the filter. That is so only if
-// the kernel has begun to perform it, and it connects a socket or opens a FIFO.
+// isInterruptible reports whether a signal could have interrupted c even without the filter. That is the case
+// only if the kernel has begun to perform c, and c connects a socket or opens a FIFO.
 func (s *Server) isInterruptible(c call) bool {
 	var memory memoryReader
 	if c.isKnown && c.number == multiplexedSocketCall {
@@ -40,44 +40,44 @@ func (s *Server) isInterruptible(c call) bool {
 	if !c.isKnown {
 		return true
 	}
-	answer := s.blockingCalls.getAnswer(c.tid)
-	if answer.number != c.number || answer.arguments != [2]uint64(c.arguments[:]) {
+	lastCall := s.blockingCalls.getLastCall(c.tid)
+	if lastCall.number != c.number || lastCall.arguments != [2]uint64(c.arguments[:]) {
 		return false
 	}
 	if description := callTable[c.number]; description.kind == kindOpen {
-		if name, _ := memory.readName(&c, description.paths[0]); name != answer.name {
+		if name, _ := memory.readName(&c, description.paths[0]); name != lastCall.name {
 			return false
 		}
-		fileType, _ := readFileType(c.tid, answer.path, 0)
+		fileType, _ := readFileType(c.tid, lastCall.path, 0)
 		return fileType == unix.S_IFIFO
 	}
 	return c.number == unix.SYS_CONNECT
 }
 
-// blockingCalls remembers the last reported call of each thread, among those that may block in the kernel.
+// blockingCalls holds, for each thread, the last reported call of a kind that may block in the kernel.
 type blockingCalls struct {
-	mutex   sync.Mutex
-	answers map[int]answeredCall
+	mutex     sync.Mutex
+	lastCalls map[int]reportedCall
 }
 
-type answeredCall struct {
+type reportedCall struct {
 	number    uint32
 	arguments [2]uint64
 	// name is the argument of an open, and path its absolute form.
 	name, path string
 }
 
-func (b *blockingCalls) recordAnswer(c *call, name, path string) {
+func (b *blockingCalls) recordCall(c *call, name, path string) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.answers == nil {
-		b.answers = map[int]answeredCall{}
+	if b.lastCalls == nil {
+		b.lastCalls = map[int]reportedCall{}
 	}
-	b.answers[c.tid] = answeredCall{c.number, [2]uint64(c.arguments[:]), name, path}
+	b.lastCalls[c.tid] = reportedCall{c.number, [2]uint64(c.arguments[:]), name, path}
 }
 
-func (b *blockingCalls) getAnswer(tid int) answeredCall {
+func (b *blockingCalls) getLastCall(tid int) reportedCall {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.answers[tid]
+	return b.lastCalls[tid]
 }

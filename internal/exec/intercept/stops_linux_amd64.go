@@ -6,9 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The kernel's results of an interrupted call say when it is repeated.
+// The kernel's internal result of an interrupted call determines whether the call is restarted.
 const (
-	// restartWithFlag is ERESTARTSYS: unless a handler without SA_RESTART runs.
+	// restartWithFlag is ERESTARTSYS: the call is restarted unless a handler without SA_RESTART runs.
 	restartWithFlag = -512
 	// restartAlways is ERESTARTNOINTR.
 	restartAlways = -513
@@ -19,9 +19,10 @@ const (
 // compatCodeSegment is the selector of 32-bit code.
 const compatCodeSegment = 0x23
 
-// UndoInterruption precedes the delivery of a signal to tid. If the signal has ended the wait for a report, the thread will repeat
-// its call after the handler, as if the signal had come just before it. It does the same for a call such as epoll_wait
-// if isIgnored, because the kernel lets an ignored signal interrupt a traced thread.
+// UndoInterruption must precede the delivery of a signal to tid. If the signal has interrupted the wait
+// for a report, the thread will restart its call after the signal handler, as if the signal had arrived
+// just before the call. If isIgnored returns true, a call such as epoll_wait is restarted too, because
+// the kernel lets an ignored signal interrupt a traced thread.
 func (s *Server) UndoInterruption(tid int, isIgnored func() bool) {
 	// Unlike PTRACE_GETREGSET, these requests use the layout of the tracer.
 	var r unix.PtraceRegs

@@ -7,9 +7,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// UndoInterruption precedes the delivery of a signal to tid. If the signal has ended the wait for a report, the thread will repeat
-// its call after the handler. The kernel has moved the program counter back to the call, and returns EINTR unless the tracer
-// moves it elsewhere. So the thread resumes one instruction earlier, if that only loads the number of the call.
+// UndoInterruption must precede the delivery of a signal to tid. If the signal has interrupted the wait for a report,
+// the thread will restart its call after the signal handler. The kernel has moved the program counter back to the
+// call, and returns EINTR unless the tracer changes the program counter. The thread therefore resumes one instruction
+// earlier, provided that this instruction only loads the number of the call.
 func (s *Server) UndoInterruption(tid int, _ func() bool) {
 	const instructionSize, callInstruction, loadNumberInstruction, numberShift = 4, 0xd4000001, 0xd2800008, 5
 	var r unix.PtraceRegsArm64
