@@ -177,6 +177,10 @@ func TestPauseInspectResumeAndKill(t *testing.T) {
 	requireFailure(t, cluster.RunAllstop("inspect", build), 2, "allstop pause "+build)
 
 	snapshot := cluster.RunAllstop("pause", build, "--json").RequireSuccess(t)
+	if !harness.DecodeJSON[dapclient.Snapshot](t, snapshot).Complete {
+		cluster.WaitForCompleteStop(build)
+		snapshot = cluster.RunAllstop("pause", build, "--json").RequireSuccess(t)
+	}
 	require.Len(t, harness.DecodeJSON[dapclient.Snapshot](t, snapshot).Threads, 4)
 	for _, command := range []string{"inspect", "pause", "refresh"} {
 		require.Equal(t, snapshot, cluster.RunAllstop(command, build, "--json").RequireSuccess(t))

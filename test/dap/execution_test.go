@@ -5,6 +5,8 @@ import (
 
 	"github.com/google/go-dap"
 	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness"
 )
 
 func TestEveryKindOfBreakpoint(t *testing.T) {
@@ -172,7 +174,7 @@ def main():
     return receive_message(timeout_ms = 0)
 `)
 			e.waitForStop()
-			child := e.getSnapshot().Threads[1].ID
+			child := harness.WaitForCompleteSnapshot(t, e.Client).Threads[1].ID
 			e.sendRequest("restartFrame", object{"frameId": e.getStack(child)[0].Id})
 			stopped := e.waitForStop()
 			require.Equal(t, "restart", stopped.Reason)

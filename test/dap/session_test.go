@@ -134,7 +134,7 @@ def main():
 `, "first", "second")
 	build = e.getBuildID()
 	e.waitForStop()
-	for _, thread := range e.getSnapshot().Threads {
+	for _, thread := range harness.WaitForCompleteSnapshot(t, e.Client).Threads {
 		if thread.Name == "remote" {
 			remote = thread
 		}

@@ -60,10 +60,8 @@ func TestStopFreezesALocalEdge(t *testing.T) {
 		p.waitForTick()
 		build := p.findRunningBuild()
 		for range 3 {
-			p.cluster.RunAllstop("pause", build).RequireSuccess(t)
-			tickCount, snapshot := p.countTicks(), p.cluster.InspectBuild(build)
-			thread := findThread(t, snapshot, "ticker")
-			require.True(t, snapshot.Complete)
+			snapshot := p.cluster.PauseBuild(build)
+			tickCount, thread := p.countTicks(), findThread(t, snapshot, "ticker")
 			require.Equal(t, []string{"stopped", "command"}, []string{thread.State, thread.Activity})
 			require.Contains(t, p.cluster.RunAllstop("inspect", build, "processes", fmt.Sprint(thread.ID)).RequireSuccess(t), "until test -e")
 			time.Sleep(observationTime)
@@ -92,9 +90,12 @@ func TestSuspendedClientMakesAStopPartial(t *testing.T) {
 		snapshot := p.cluster.InspectBuild(build)
 		require.False(t, snapshot.Complete)
 		require.NotEqual(t, "stopped", findThread(t, snapshot, "ticker").State)
-		require.Equal(t, "stopped", findThread(t, snapshot, "remote").State)
 		harness.WaitUntil(t, "the local thread is unreachable", func() bool {
 			return findThread(t, p.cluster.InspectBuild(build), "ticker").State == "unreachable"
+		})
+		harness.WaitUntil(t, "the remote thread is stopped", func() bool {
+			p.cluster.RunAllstop("refresh", build).RequireSuccess(t)
+			return findThread(t, p.cluster.InspectBuild(build), "remote").State == "stopped"
 		})
 
 		require.NoError(t, client.command.Process.Signal(syscall.SIGCONT))

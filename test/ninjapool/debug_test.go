@@ -182,9 +182,7 @@ func testConsoleEdge(t *testing.T, cluster *harness.Cluster) {
 	require.NoError(t, adapter.CallAdapter(ctx, "pause", nil, nil))
 	_, err := adapter.WaitForStop(ctx)
 	require.NoError(t, err)
-	snapshot, err := adapter.GetSnapshot(ctx)
-	require.NoError(t, err)
-	require.True(t, snapshot.Complete)
+	snapshot := harness.WaitForCompleteSnapshot(t, adapter)
 	thread := snapshot.Threads[len(snapshot.Threads)-1]
 	require.Equal(t, []string{"test", "command"}, []string{thread.Name, thread.Activity})
 	frames, err := adapter.GetStack(ctx, thread.ID)

@@ -94,7 +94,8 @@ def main(): return join_thread(spawn_thread(write, labels = {"name": "n2"}))
 	require.Contains(t, failed.Error, "no space left on device")
 	require.Contains(t, failed.Error, "n2")
 	require.Zero(t, p.countCopies(content))
-	require.Empty(t, p.listFiles("artifacts/temporary/*"))
+	// Nodes may still be copying the cut of the failed build. Only a restart would remove a file that the write had left.
+	harness.WaitUntil(t, "no temporary file is left", func() bool { return len(p.listFiles("artifacts/temporary/*")) == 0 })
 	require.NotZero(t, p.downloadArtifact(content).ExitCode)
 
 	// With no room for a replica on n2, the other two nodes suffice for a sync.

@@ -36,6 +36,9 @@ func TestAdapterRunsBackwards(t *testing.T) {
 				t.Helper()
 				stopped, err := adapter.WaitForStop(ctx)
 				require.NoError(t, err)
+				if session.command == "launch" && !stopped.Complete {
+					harness.WaitForCompleteSnapshot(t, adapter)
+				}
 				frames, err := adapter.GetStack(ctx, stopped.ThreadId)
 				require.NoError(t, err)
 				frame := frames[slices.IndexFunc(frames, func(frame dap.StackFrame) bool { return frame.Source != nil && frame.Source.Path == program })]

@@ -97,8 +97,7 @@ func TestFailedBuilds(t *testing.T) {
 	runSubtest("the same works in a live stop, which then resumes", func(t *testing.T, cluster *harness.Cluster) {
 		build := cluster.SubmitProgram(relayProgram, "hold=true")
 		cluster.WaitForLog(build, "checking")
-		cluster.RunAllstop("pause", build).RequireSuccess(t)
-		before := cluster.InspectBuild(build)
+		before := cluster.PauseBuild(build)
 		requireSessions(t, cluster, build, fmt.Sprint("thread ", e2e.FindThread(t, before, "checker").ID)+followScript)
 		require.Equal(t, before, cluster.InspectBuild(build))
 		cluster.RunAllstop("kill", build).RequireSuccess(t)

@@ -77,8 +77,7 @@ func submitOrderProgram(t *testing.T, cluster *harness.Cluster) (build string, r
 func pauseAndFindMain(t *testing.T, cluster *harness.Cluster, build string) (node string) {
 	t.Helper()
 	cluster.WaitForLog(build, "ticket 20\n")
-	cluster.RunAllstop("pause", build).RequireSuccess(t)
-	return e2e.FindThread(t, cluster.InspectBuild(build), "main").Node
+	return e2e.FindThread(t, cluster.PauseBuild(build), "main").Node
 }
 
 func waitForState(t *testing.T, cluster *harness.Cluster, build, name string, states ...string) (snapshot dapclient.Snapshot) {

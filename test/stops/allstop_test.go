@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"allstop/test/dapclient"
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
 )
@@ -153,10 +152,7 @@ def main():
 			var counts [2]int
 			for range 3 {
 				harness.WaitUntil(t, "both processes advance", func() bool { now := countLines(); return now[0] > counts[0] && now[1] > counts[1] })
-				cluster.RunAllstop("pause", build).RequireSuccess(t)
-				harness.WaitUntil(t, "the stop is complete", func() bool {
-					return harness.DecodeJSON[dapclient.Snapshot](t, cluster.RunAllstop("refresh", build, "--json").RequireSuccess(t)).Complete
-				})
+				cluster.PauseBuild(build)
 				counts = countLines()
 				require.Equal(t, "command", cluster.InspectBuild(build).Threads[0].Activity)
 				time.Sleep(time.Second)

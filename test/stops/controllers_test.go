@@ -151,7 +151,7 @@ func TestHitsSurviveTwoOtherControllersThatFailBeforeAStop(t *testing.T) {
 
 func TestHitsSurviveTheCoordinator(t *testing.T) {
 	b := startRotatingBuild(t, 3, 9)
-	build := b.RequireSnapshot().Build
+	build := b.RequireCompleteSnapshot(b.cluster).Build
 	b.cluster.KillMember(b.coordinator)
 	require.True(t, b.cluster.InspectBuild(build).Complete)
 	b.requireSuccess()

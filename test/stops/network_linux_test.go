@@ -48,6 +48,7 @@ def main():
 	pool.Client.RunAllstop("pause", build).RequireSuccess(t)
 	_, err := client.WaitForStop(ctx)
 	require.NoError(t, err)
+	harness.WaitForCompleteSnapshot(t, client)
 	frames, err := client.GetStack(ctx, 1)
 	require.NoError(t, err)
 	frameID := frames[len(frames)-1].Id
