@@ -265,6 +265,42 @@ Two runs of the long tests and one of the race detector shared the host with oth
 Three tests that bound the number of partial or split stops failed at load averages above 200, and passed unchanged in the second run: `TestStopsAreCompleteDespitePacketLoss`,
 `TestCongestedStorms` and the Lua build of `test/clients`. So did `TestFailoverRightAfterStopped`, whose stop was replaced; that cause is not established. None is in the quick set.
 
+## Injected stalls instead of busy loops
+
+Busy loops found split storms ([coalescing.md](coalescing.md#one-timeout-did-two-jobs)) and little else: 36 failovers of `TestFailoverRightAfterStopped` passed beside them.
+Two variants of the binary, built with `go build -overlay` and passed in `ALLSTOP_TEST_BINARY`, found much more and take no processor time:
+
+- **Stalls.** A file added to package `runtime` starts a goroutine that sleeps for up to 700 ms, and then stops the world for n² ms, with a random n below 20. With sleeps of up to 3 s, only one test failed.
+- **Late reports.** A node without a hit reports after 290 ms, so nearly every stop is partial. Tests that repeat a pause until it is complete then time out, and can be ignored.
+
+These were defects of the product:
+
+| Failure | Cause | Change and evidence |
+|---|---|---|
+| `TestRemoteEdges/shared_files` lost one of ten appended lines | An installation replaced the file that a local edge had open | [Such an edge runs on the client](ninja-pool.md#acceptance-and-installation). A new subtest loses the line without the change. |
+| `TestAttachedBuildSurvivesLossOfMainNode` stopped twice at one edge | The node's death made the edge a straggler, whose second thread hit the breakpoint. I first blamed a hit that no backup had, and waiting for the backup changed nothing. | That thread passes. With stalls, 4 of 6 runs failed before and 0 of 16 after. |
+
+These were defects of tests:
+
+| Failure | Cause | Change |
+|---|---|---|
+| `TestFailoverRightAfterStopped`: the stop was replaced | The stop was partial, and nobody can prove that such a stop is unchanged | It continues to the next complete stop. 24 failovers with stalls then passed, three of them after a partial stop. |
+| Twelve tests inspected an unconfirmed thread, or compared a partial stop with a later one | They assumed that each stop is complete, which is not promised | They refresh the stop first. |
+| `TestShortRunOfNinjaBuildsKeepsPromises` had not checked a suspended client | Its suspensions are random, and none had met a local edge | Only in that case, one more build follows the faults, with a suspension in each cycle. Such a build gave 152 checks. |
+| `TestCommandThatFillsTheDiskSparesOtherBuilds`: the other build found the disk full | The script's last `fallocate` filled the disk and then gave back more than the reserve, so the agent saw no shortage (from reading) | The script stops before an allocation can fail, and fills the rest as before. |
+| `TestTimeoutLeavesNoOrphanForTheRetry`: both attempts timed out | The second took over 2 s at a load average of 250 | It has more retries, and a surviving orphan gives a wrong output instead of a failure that a retry could hide. |
+| `TestFullDiskFailsOnlyTheWrite` found a temporary file on another node | That node was still copying the failed build's artifacts (from reading) | It waits until there is none. |
+| `TestEdgeWithManyInputs/remote` timed out at a load average of 250 | It takes 41 s at a load average near 25 | It has the timeout of the other large build. |
+
+These tests still fail on a host that stalls processes for over 150 ms. I changed none, since time is their subject, or since the product rightly moves threads away from a node that lags:
+
+| Tests | Why |
+|---|---|
+| The storm tests, `TestStopsAreCompleteDespitePacketLoss`, `TestBuildsEndBesidePartialPartition` | They bound split stops, partial stops or a duration. `TestStormsWhileRoutersFail` took 28 of the allowed 26 epochs at a load average of 250. |
+| `TestEveryHitIsShownOnce`, the `TestHitsSurvive` tests, `TestOnlySmallListingHasNativeFrames` | They need threads on every node, and a node that misses three stops in 10 s loses its own. |
+| `TestFailoverRightAfterStopped` | Once in 24 failovers with stalls, a complete stop was replaced too. A node had begun to lag just then; I did not establish that as the cause. |
+| `TestTutorial` | A partial stop has another text. |
+
 ## A node that did not return from `SIGSTOP`
 
 In two whole runs, a daemon that a test had stopped never answered after `SIGCONT`, and logged nothing: twice in `TestTrafficUnderFaults`, and once in `TestOwnerThatWasDeclaredDeadOutlivesItsBackup`.

@@ -90,12 +90,12 @@ func TestSuspendedClientMakesAStopPartial(t *testing.T) {
 		snapshot := p.cluster.InspectBuild(build)
 		require.False(t, snapshot.Complete)
 		require.NotEqual(t, "stopped", findThread(t, snapshot, "ticker").State)
-		harness.WaitUntil(t, "the local thread is unreachable", func() bool {
-			return findThread(t, p.cluster.InspectBuild(build), "ticker").State == "unreachable"
-		})
 		harness.WaitUntil(t, "the remote thread is stopped", func() bool {
 			p.cluster.RunAllstop("refresh", build).RequireSuccess(t)
 			return findThread(t, p.cluster.InspectBuild(build), "remote").State == "stopped"
+		})
+		harness.WaitUntil(t, "the local thread is unreachable", func() bool {
+			return findThread(t, p.cluster.InspectBuild(build), "ticker").State == "unreachable"
 		})
 
 		require.NoError(t, client.command.Process.Signal(syscall.SIGCONT))

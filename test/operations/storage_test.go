@@ -109,11 +109,12 @@ def main(): return join_thread(spawn_thread(write, labels = {"name": "n2"}))
 func TestTimeoutLeavesNoOrphanForTheRetry(t *testing.T) {
 	t.Parallel()
 	p := startPool(t, poolOptions{nodeCount: 2})
-	// The first attempt leaves a writer in a session of its own. The second fails if that still runs.
+	// The first attempt leaves a writer in a session of its own. The second has another output if that still runs.
+	// Only an attempt that a busy host has delayed beyond its timeout needs a further one.
 	build := p.submitProgram(`
 SCRIPT = """
 if [ -e $0/orphan ]; then
-    flock --nonblock $0/orphan echo clean >> out
+    flock --nonblock $0/orphan echo clean >> out || echo locked >> out
 else
     setsid flock $0/orphan sh -c 'while :; do echo dirty >> out; sleep 0.01; done' $0 &
     sleep 600
@@ -124,7 +125,7 @@ def work():
     return read_artifact(run_command(["sh", "-c", SCRIPT, get_param("directory")], outputs = ["out"], timeout_ms = 2000).outputs["out"])
 
 def main():
-    return join_thread(spawn_thread(work, retries = 1, labels = {"name": "n0"}))
+    return join_thread(spawn_thread(work, retries = 30, labels = {"name": "n0"}))
 `)
 	p.requireResult(build, `"clean\n"`)
 }

@@ -52,6 +52,7 @@ def main():
 	stopped, frames := d.requireStop("breakpoint", 5)
 	build := d.readSnapshot().Build
 	for frameIndex := range 2 {
+		harness.WaitForCompleteSnapshot(t, d.Client)
 		counter := readCounter()
 		if frameIndex == 1 {
 			pool.GetCoordinator(build).KillProcess()

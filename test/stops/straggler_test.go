@@ -84,8 +84,11 @@ func TestUnconfirmedCommandMarksOnlyItsThread(t *testing.T) {
 	cluster, build, directory := startStalledProgram(t, "command")
 	e2e.CreateFile(t, filepath.Join(directory, "stalled"))
 	waitForStop(t, cluster, build, func(snapshot dapclient.Snapshot) bool {
-		producer := e2e.FindThread(t, snapshot, "produce")
-		return producer.State == "unconfirmed" && e2e.FindThread(t, snapshot, "wait").State == "stopped"
+		states := map[string]string{} // A late node's threads may be missing.
+		for _, thread := range snapshot.Threads {
+			states[thread.Name] = thread.State
+		}
+		return states["produce"] == "unconfirmed" && states["wait"] == "stopped"
 	})
 }
 

@@ -203,9 +203,12 @@ func testDebuggers(t *testing.T, cluster *harness.Cluster) {
 	p.beginJob("echo partial > out; exec SRC/crash " + marker).startRun()
 	e2e.WaitForProcess(t, p.getPath("src/crash"), marker)
 	harness.WaitUntil(t, "a stop shows that the program has left its loader and waits", func() bool {
-		runOnBuild("resume")
 		p.cluster.PauseBuild(client.FormatBuildID(p.build))
-		return strings.Contains(runOnBuild("inspect", "native"), "crash.c:3")
+		isWaiting := strings.Contains(runOnBuild("inspect", "native"), "crash.c:3")
+		if !isWaiting {
+			runOnBuild("resume")
+		}
+		return isWaiting
 	})
 	require.Equal(t, "partial\nunused\n", runOnBuild("shell", "command", "--", "cat", "out", "../src/unused"))
 	require.Contains(t, runOnBuild("gdb", "command", "--", "-batch", "-ex", "frame function main"), "pause();")
