@@ -27,7 +27,7 @@ type balancer struct {
 	// waiting lists the threads that could move when they began their command, in the order of their jobs.
 	waiting        []waitingThread
 	scheduleStatus func()
-	// isKnownBusy is set if the coordinator's last status had neither a free slot nor a movable thread.
+	// isKnownBusy is set if the last status sent to the coordinator had neither a free slot nor a movable thread.
 	isKnownBusy bool
 }
 
@@ -78,7 +78,7 @@ func (b *balancer) sendStatus() {
 			}
 		}
 	}
-	// The coordinator subtracts each move from the last status, so an equal status is news unless it is empty.
+	// The coordinator subtracts each move from the last status, so an unchanged status must be sent again unless it is empty.
 	if isBusy := status.FreeSlots.Count == 0 && len(status.MovableCounts) == 0; !isBusy || !b.isKnownBusy {
 		b.isKnownBusy = isBusy
 		b.link.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_SlotStatus{SlotStatus: status}})

@@ -9,9 +9,9 @@ import (
 
 // This file sends the calls of threads, and the queries of the node, to the build's client agent.
 
-// clientCallState is what one attempt of a thread has to do with the client.
+// clientCallState is the state of the client calls of one attempt of a thread.
 type clientCallState struct {
-	// abandonedSequence is that of a call whose wait was interrupted, or 0.
+	// abandonedSequence is the sequence number of a call whose wait was interrupted, or 0.
 	abandonedSequence uint64
 	// failedCommand is the thread's last command, if that ran on the client and has failed.
 	failedCommand *pb.RecordedCommand
@@ -82,7 +82,8 @@ func (t *threadRun) callClient(request *pb.ClientCallRequest, call *pb.CallRecor
 	return getAnswerError(answer)
 }
 
-// awaitClientAnswer sends call once the event log has committed what precedes it. Its only error is errInterrupted.
+// awaitClientAnswer sends call once the event log has committed the records before it,
+// and waits for the answer. Its only error is errInterrupted.
 func (t *thread) awaitClientAnswer(call *pb.ClientCall, activity pb.Activity) (answer *pb.ClientAnswer, err error) {
 	isWithdrawn := false
 	withdraw := func() { isWithdrawn = true }
@@ -99,8 +100,9 @@ func (t *thread) awaitClientAnswer(call *pb.ClientCall, activity pb.Activity) (a
 	return answer, err
 }
 
-// resetClientCalls follows each attempt. It cancels an abandoned call once the event log has the restart or the end of
-// the thread, since until then a recovery would need its answer. If this node fails first, the thread's next call or its end cancels it.
+// resetClientCalls must follow each attempt. It cancels an abandoned call, but only once the event log has committed
+// the restart or the end of the thread, because until then a recovery would need the call's answer. If this node
+// fails before that, the thread's next call or its end cancels the abandoned call.
 func (t *thread) resetClientCalls() {
 	sequence := t.client.abandonedSequence
 	if t.client = (clientCallState{}); sequence == 0 || t.host.ctx.Err() != nil {

@@ -61,7 +61,8 @@ func (t *threadRun) runCommand(request *pb.CommandRequest) (result *pb.CommandRe
 	return result, err
 }
 
-// recordCommandStart hides a start behind a closed gate until the gate has opened, because a report must stay true until then.
+// recordCommandStart sets commandRunCount. If the gate is closed, reports show the start
+// only after it has opened, because a report must stay true until then.
 func (t *thread) recordCommandStart() {
 	if t.commandRunCount = t.build.participant.GetRunCount(); t.build.gate.GetPhase() == gate.Closed {
 		t.commandRunCount++

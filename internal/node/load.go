@@ -2,7 +2,8 @@ package node
 
 import "allstop/internal/base/pb"
 
-// This file is the node's part in placement and in fair shares: what its heartbeats report, and what their answers say.
+// This file is the node's part in placement and in fair shares: the load that its
+// heartbeats report, and the shares in the controllers' replies.
 
 // getLoad takes no lock of a build.
 func (n *node) getLoad() *pb.NodeLoad {

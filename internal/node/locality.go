@@ -10,10 +10,12 @@ import (
 	"allstop/internal/threads/shard"
 )
 
-// minSavedTransferSize is the transfer that takes several times as long as the move of a thread.
+// minSavedTransferSize is the number of bytes that a move must save. Their
+// transfer takes several times as long as the move of a thread.
 const minSavedTransferSize = 8 << 20
 
-// findInputHolder returns the node that has produced much more of inputs than the node called self, or "".
+// findInputHolder returns the node that has produced the most bytes of inputs, if that is at least
+// minSavedTransferSize more than the node called self has. Otherwise it returns "".
 func findInputHolder(inputs []*pb.ArtifactRef, self ids.Node) (holder ids.Node) {
 	sizes := map[ids.Node]int64{}
 	for _, input := range inputs {
@@ -28,7 +30,8 @@ func findInputHolder(inputs []*pb.ArtifactRef, self ids.Node) (holder ids.Node) 
 	return holder
 }
 
-// moveToInputs moves t to the node that holds most of the inputs of request, if that has a free CPU slot. Its only error is errInterrupted.
+// moveToInputs moves t to the node that holds most of the inputs of request, if that
+// node has a free CPU slot. Its only error is errInterrupted.
 func (t *threadRun) moveToInputs(request *pb.CommandRequest) error {
 	b := t.build
 	holder := findInputHolder(executor.ListInputArtifacts(request), b.node.record.Peer.Name)
@@ -50,7 +53,7 @@ func (t *threadRun) moveToInputs(request *pb.CommandRequest) error {
 	return t.passGate(pb.Activity_ACTIVITY_COMMAND)
 }
 
-// isMovable reports whether t may go to another shard, at the latest once its log lines are saved.
+// isMovable reports whether t may move to another shard, either now or once its log lines are saved.
 func (t *thread) isMovable() bool {
 	return t.host.shard.CanMoveAfterLogSave(t.image) && !t.isPinned && shard.GetHistorySize(t.image) <= maxMovableHistorySize
 }

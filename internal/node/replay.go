@@ -48,8 +48,9 @@ func (t *threadRun) endRecovery() {
 	t.interpreter.IgnoreStopRequests(false)
 }
 
-// mayReplayInStop reports whether the thread may pass a closed gate. Replay has no effects, and no stop shows
-// a recovering thread as stopped, so a build that is stopped most of the time recovers as fast as one that runs.
+// mayReplayInStop reports whether the thread may pass a closed gate in order to replay its history. That
+// is safe, because replay has no effects and no stop shows a recovering thread as stopped. A build that
+// is stopped most of the time thus recovers as fast as a running one.
 func (t *thread) mayReplayInStop() bool {
 	return t.isRecovering && t.build.participant.IsStopOrdered() && !t.isInterrupted() && t.image.StartError == "" && t.image.CrashCount < maxCrashCount
 }

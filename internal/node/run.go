@@ -34,8 +34,9 @@ func (t *threadRun) runInterpreter() interpreter.Exit {
 	b.Lock()
 	t.waitSet.Close()
 	t.frames, t.replay, t.memoryError = t.frames[:0], replay{}, nil
-	if t.isUngated && !exit.Aborted {
-		// The replay has ended in the thread's last statement, and its end is an effect.
+	if t.mayHaveBypassedGate && !exit.Aborted {
+		// The replay has ended in the thread's last statement, perhaps behind a closed gate.
+		// Ending the thread is an effect, so it must pass the gate.
 		t.endRecovery()
 		if t.passGate(pb.Activity_ACTIVITY_CODE) != nil {
 			return interpreter.Exit{Aborted: true}

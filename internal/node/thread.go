@@ -55,8 +55,8 @@ type thread struct {
 	loadedSize int
 	// isRecovering is set until a recovered thread has replayed its history. Only setRecovering changes it.
 	isRecovering bool
-	// isUngated is set if the thread was recovering when it last passed the gate, which may therefore have been closed.
-	isUngated bool
+	// mayHaveBypassedGate is set if the thread was recovering when it last passed the gate, so that the gate may have been closed.
+	mayHaveBypassedGate bool
 	// replay and outputs belong to the thread's goroutine.
 	replay  replay
 	outputs outputState

@@ -135,7 +135,7 @@ func (t *thread) waitUntil(activity pb.Activity, awaited condition) error {
 			t.parkGoroutine()
 		default:
 			t.beginStep()
-			t.frames, t.isUngated = t.frames[:0], t.isRecovering
+			t.frames, t.mayHaveBypassedGate = t.frames[:0], t.isRecovering
 			return nil
 		}
 	}

@@ -93,7 +93,7 @@ func (n *Node) updatePeers(ctx context.Context) {
 			peerCtx, cancel := context.WithCancel(ctx)
 			peer := &peer{name: name, addresses: addresses[name], requests: make(chan *pb.RaftRequest, requestQueueLength), cancel: cancel}
 			n.network.peers[name] = peer
-			n.goroutines.Go(func() { n.keepStream(peerCtx, peer) })
+			n.goroutines.Go(func() { n.maintainStream(peerCtx, peer) })
 		}
 	}
 }
@@ -161,8 +161,8 @@ func (w *network) broadcastStatus(tickCount uint64, status *pb.RaftStatus) {
 	}
 }
 
-// keepStream dials peer repeatedly until ctx ends.
-func (n *Node) keepStream(ctx context.Context, peer *peer) {
+// maintainStream dials peer repeatedly until ctx ends.
+func (n *Node) maintainStream(ctx context.Context, peer *peer) {
 	target, attemptCount := transport.Target{Role: identity.RoleController, Name: peer.name}, 0
 	redialer := transport.Redialer{MinDelay: minimumRedialDelay, MaxDelay: maximumRedialDelay, ReportOutage: func(err error) {
 		slog.Warn("no connection to controller", "controller", peer.name, "address", target.Address, "error", err)

@@ -16,8 +16,8 @@ import (
 )
 
 // A starting member may have forgotten votes and acknowledged entries. It ignores all Raft messages
-// until it has completed two steps with its fence peers: other voters, so many that every quorum that
-// it ever was a part of includes one of them.
+// until it has completed two steps with its fence peers. Those are other voters, enough of them that
+// every quorum that ever included the member also includes a fence peer.
 //
 //  1. It chooses a fence term far above the terms of the fence peers.
 //  2. The fence peers raise their terms to the fence term, and then report their last log positions.
@@ -92,8 +92,8 @@ func (n *Node) advanceRecovery() error {
 	return nil
 }
 
-// findFencePeers returns the statuses of the other voters that have reached the fence term. The reason
-// is empty if they suffice.
+// findFencePeers returns the statuses of the other voters that have reached the fence term. reason is
+// empty if there are enough of them, and otherwise says what the member is waiting for.
 func (n *Node) findFencePeers() (fencePeers []*pb.RaftStatus, reason string) {
 	configuration := n.getNewestConfiguration()
 	isNewGroup := configuration.GetIndex() == 0

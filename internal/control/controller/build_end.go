@@ -17,16 +17,18 @@ import (
 	"allstop/internal/net/transport"
 )
 
-// A build's end is in Raft before its coordinator has the commands killed. A request that reports the end as final
-// therefore waits for that coordinator, on whichever controller it runs. If that has failed, a controller asks the nodes itself.
+// Raft records the end of a build before its coordinator orders the nodes to kill the commands. A request that
+// reports the end as final therefore waits for that coordinator, on whichever controller it runs. If that
+// controller has failed, the controller that serves the request asks the nodes itself.
 
-// endRepeatInterval is how often a controller repeats its order to the nodes that have not confirmed an end. It is lost without a session.
+// endRepeatInterval is how often a controller resends the End frame to the nodes that have
+// not confirmed it. A frame for a node without a session is dropped.
 const endRepeatInterval = 250 * time.Millisecond
 
-// endConfirmations has what this controller knows about the commands of ended builds. It is safe for concurrent use.
+// endConfirmations tracks which ended builds are known to have no running commands. It is safe for concurrent use.
 type endConfirmations struct {
 	mutex sync.Mutex
-	// isConfirmed has the builds whose commands are dead on all live nodes.
+	// isConfirmed is the set of the builds whose commands all live nodes have killed.
 	isConfirmed map[ids.Build]bool
 	queries     map[*endQuery]struct{}
 }
@@ -56,7 +58,7 @@ func (c *controller) markEndConfirmed(build ids.Build) {
 	})
 }
 
-// handleFrame passes a frame of node to those that wait for it.
+// handleFrame passes a frame of node to the coordinator of its build and, if it confirms an end, to that build's queries.
 func (c *controller) handleFrame(node ids.Node, frame *pb.NodeFrame) {
 	if c.coordinators.handleFrame(node, frame); frame.GetEnded() {
 		c.ends.runLocked(func() {
@@ -70,15 +72,17 @@ func (c *controller) handleFrame(node ids.Node, frame *pb.NodeFrame) {
 	}
 }
 
-// waitForLastCoordinator returns once the live nodes have killed the commands of the ended build, or have had coordinator.EndTimeout for that.
+// waitForLastCoordinator returns once the live nodes have killed the commands of
+// the ended build of record, or after coordinator.EndTimeout.
 func (c *controller) waitForLastCoordinator(ctx context.Context, record *pb.BuildRecord) error {
 	if record.Coordinator == c.name || !c.waitForRemoteCoordinator(ctx, record) {
-		c.waitForDeadCommands(ctx, record.Id)
+		c.waitForCommandTermination(ctx, record.Id)
 	}
 	return status.FromContextError(ctx.Err()).Err()
 }
 
-// waitForRemoteCoordinator returns false if the controller of record has failed.
+// waitForRemoteCoordinator calls WaitForCoordinator on the controller record.Coordinator. It
+// returns false if that controller is not ready, or the call fails.
 func (c *controller) waitForRemoteCoordinator(ctx context.Context, record *pb.BuildRecord) bool {
 	raftStatus, _ := c.raft.GetStatus()
 	member, _ := raftStatus.FindMember(record.Coordinator)
@@ -87,15 +91,16 @@ func (c *controller) waitForRemoteCoordinator(ctx context.Context, record *pb.Bu
 	}
 	ctx, cancel := context.WithTimeout(ctx, coordinator.EndTimeout+peerCallTimeout)
 	defer cancel()
-	connection, err := c.dialer.GetConnection(transport.Target{Address: member.Address, Role: identity.RoleController, Name: member.Name})
+	client, err := c.getPeerClient(member)
 	if err == nil {
-		_, err = pb.NewControllerServiceClient(connection).WaitForCoordinator(ctx, &pb.BuildRequest{Build: record.Id})
+		_, err = client.WaitForCoordinator(ctx, &pb.BuildRequest{Build: record.Id})
 	}
 	return err == nil
 }
 
-// waitForDeadCommands is waitForLastCoordinator without another controller.
-func (c *controller) waitForDeadCommands(ctx context.Context, build ids.Build) {
+// waitForCommandTermination waits for this controller's coordinator of build, if there is one. Unless the nodes have then
+// confirmed the end, it asks them itself. It returns after coordinator.EndTimeout at the latest.
+func (c *controller) waitForCommandTermination(ctx context.Context, build ids.Build) {
 	ctx, cancel := context.WithTimeout(ctx, coordinator.EndTimeout)
 	defer cancel()
 	if term := (*c.coordinators.terms.Load())[build]; term != nil && term.coordinator != nil {
@@ -106,13 +111,14 @@ func (c *controller) waitForDeadCommands(ctx context.Context, build ids.Build) {
 		}
 	}
 	var isConfirmed bool
-	if c.ends.runLocked(func() { isConfirmed = c.ends.isConfirmed[build] }); !isConfirmed && c.endOnAllNodes(ctx, build) {
+	if c.ends.runLocked(func() { isConfirmed = c.ends.isConfirmed[build] }); !isConfirmed && c.broadcastBuildEnd(ctx, build) {
 		c.markEndConfirmed(build)
 	}
 }
 
-// endOnAllNodes reports whether every live node has confirmed the end of build before ctx has ended. The record of an ended build names no nodes.
-func (c *controller) endOnAllNodes(ctx context.Context, build ids.Build) bool {
+// broadcastBuildEnd sends the End frame of build to all live nodes, because the record of an ended build
+// lists none. It reports whether all have confirmed it before ctx has ended.
+func (c *controller) broadcastBuildEnd(ctx context.Context, build ids.Build) bool {
 	query := &endQuery{build: build, hasConfirmed: map[ids.Node]bool{}, hasChanged: wakeup.NewSignal()}
 	c.ends.runLocked(func() { c.ends.queries[query] = struct{}{} })
 	defer c.ends.runLocked(func() { delete(c.ends.queries, query) })
@@ -147,7 +153,7 @@ func (s *controllerService) WaitForCoordinator(ctx context.Context, request *pb.
 	if _, err := transport.RequireRole(ctx, identity.RoleController); err != nil {
 		return nil, err
 	}
-	s.controller.waitForDeadCommands(ctx, request.Build)
+	s.controller.waitForCommandTermination(ctx, request.Build)
 	// A controller without a quorum has no sessions, and one that is shutting down may have lost them.
 	return &pb.Empty{}, s.controller.checkReady()
 }

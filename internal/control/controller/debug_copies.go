@@ -19,7 +19,8 @@ import (
 	"allstop/internal/net/transport"
 )
 
-// This file implements debugserver.CopyStore as a quorum register, in which a claim fences the writers of earlier terms.
+// This file implements debugserver.CopyStore as a quorum register. After
+// ClaimCopy, the controllers refuse the writes of earlier terms.
 
 const copyRetryInterval = 50 * time.Millisecond
 
@@ -34,12 +35,12 @@ func (c *controller) exchangeDebugState(request *pb.DebugStateCopy) (*pb.DebugSt
 	copies := &c.debugCopies
 	copies.mutex.Lock()
 	defer copies.mutex.Unlock()
-	present := copies.byBuild[request.Build]
+	stored := copies.byBuild[request.Build]
 	record, _ := c.state.FindBuild(request.Build)
-	if term := max(present.GetTerm(), record.GetTerm()); request.Term < term {
+	if term := max(stored.GetTerm(), record.GetTerm()); request.Term < term {
 		return nil, status.Errorf(codes.Aborted, "term %d of build b-%d has replaced term %d", term, request.Build, request.Term)
 	}
-	next := &pb.DebugStateCopy{Term: request.Term, State: present.GetState()}
+	next := &pb.DebugStateCopy{Term: request.Term, State: stored.GetState()}
 	if debugserver.IsNewerState(request.State, next.State) {
 		next.State = request.State
 	}
@@ -67,7 +68,7 @@ func (s *controllerService) ExchangeDebugState(ctx context.Context, request *pb.
 	return s.controller.exchangeDebugState(request)
 }
 
-// debugCopyStore is the access of one coordinator to the register of its build.
+// debugCopyStore reads and writes the register of build on behalf of the coordinator of term.
 type debugCopyStore struct {
 	controller *controller
 	build      ids.Build
@@ -83,7 +84,8 @@ func (s debugCopyStore) ClaimCopy(ctx context.Context) (*pb.DebugState, error) {
 	return s.callMajority(ctx, nil)
 }
 
-// callMajority repeats its request until a majority of the voters has accepted it, and returns the newest state in their answers.
+// callMajority repeats callVoters until a majority of the voters has accepted the request, and
+// returns the newest state in their responses. state is nil for a claim.
 func (s debugCopyStore) callMajority(ctx context.Context, state *pb.DebugState) (*pb.DebugState, error) {
 	for {
 		if newest, hasMajority := s.callVoters(ctx, state); hasMajority {
@@ -95,7 +97,8 @@ func (s debugCopyStore) callMajority(ctx context.Context, state *pb.DebugState) 
 	}
 }
 
-// callVoters makes one attempt. A claim also waits for all voters that have not failed, since one that has restarted has lost its copy.
+// callVoters sends the request to each voter once. A claim waits for every voter that has not failed, and
+// not only for a majority, because a voter that has restarted has lost its copy.
 func (s debugCopyStore) callVoters(ctx context.Context, state *pb.DebugState) (newest *pb.DebugState, hasMajority bool) {
 	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
 	defer cancel()
@@ -103,7 +106,7 @@ func (s debugCopyStore) callVoters(ctx context.Context, state *pb.DebugState) (n
 	raftStatus, _ := c.raft.GetStatus()
 	voters := slices.DeleteFunc(slices.Clone(raftStatus.Members), func(member consensus.Member) bool { return member.Learner })
 	type answer struct {
-		copy      *pb.DebugStateCopy
+		response  *pb.DebugStateCopy
 		isAwaited bool
 	}
 	answers, awaitedCount, acceptedCount := make(chan answer, len(voters)), 0, 0
@@ -119,11 +122,11 @@ func (s debugCopyStore) callVoters(ctx context.Context, state *pb.DebugState) (n
 		if received.isAwaited {
 			awaitedCount--
 		}
-		if received.copy != nil {
+		if received.response != nil {
 			acceptedCount++
 		}
-		if debugserver.IsNewerState(received.copy.GetState(), newest) {
-			newest = received.copy.State
+		if debugserver.IsNewerState(received.response.GetState(), newest) {
+			newest = received.response.State
 		}
 		if 2*acceptedCount > len(voters) && awaitedCount == 0 {
 			return newest, true

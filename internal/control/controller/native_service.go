@@ -144,7 +144,7 @@ func (g *nativeGateway) InspectCommands(request *pb.InspectCommandsRequest, stre
 	if err := g.controller.inspectCommands(stream.Context(), request, sendAnswer); err != nil || access.coordinator == nil {
 		return err
 	}
-	// The client also has the failed command of a thread that is back on its node.
+	// A thread that no node has answered for may have a command on the client, even a failed one whose call has returned.
 	request.Targets = slices.DeleteFunc(request.Targets, func(target *pb.CommandTarget) bool { return isAnswered[target.Thread] })
 	return sendAnswer(nodeInspection{commands: access.coordinator.InspectClientCommands(stream.Context(), request)})
 }

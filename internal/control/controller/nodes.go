@@ -8,10 +8,11 @@ import (
 	"allstop/internal/base/pb"
 )
 
-// describeNodes returns the registered nodes for a user. A node that is silent towards this controller
-// is alive if another controller has a session with it: the fault is then in the path between the two.
-// If none has, their health states apply while this controller has none, as after it has started or regained its quorum.
-// A node that all of them have declared dead is dead, even if this controller's own timeout has not expired yet.
+// describeNodes returns the registered nodes for a user. A node that is silent towards this controller is
+// alive if another controller has a session with it, since the fault is then in the network between the
+// two. If no controller has a session, the other controllers' health states apply while this one has no
+// evidence of its own, as after it has started or regained its quorum. A node that all others have declared
+// dead is dead, even before this controller's timeout.
 func (c *controller) describeNodes(ctx context.Context) []*pb.NodeStatus {
 	nodes := c.ListNodes()
 	if countNodes(nodes, isConnected) == len(nodes) {

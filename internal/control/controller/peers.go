@@ -55,9 +55,10 @@ func (c *controller) listReadyPeers(status *consensus.Status) []consensus.Member
 	})
 }
 
-// hearsMajority reports whether this controller is ready and has just heard from a majority that is. That needs
-// no leader, and ends well before the others replace the coordinators of a controller that is cut off.
-func (c *controller) hearsMajority() bool {
+// hasMajorityContact reports whether this controller and a majority of the members are ready and
+// in recent contact. The check needs no leader. For a controller that is cut off, it turns
+// false well before the others replace its coordinators.
+func (c *controller) hasMajorityContact() bool {
 	status, _ := c.raft.GetStatus()
 	return status.Ready && 2*(len(c.listReadyPeers(status))+1) > len(status.Members)
 }

@@ -82,7 +82,7 @@ func (s *poolService) LocateBuild(ctx context.Context, request *pb.BuildRequest)
 		return nil, err
 	}
 	access, err := c.authorizeBuild(user, request.Build)
-	if err != nil || !isRunning(access.record) || !c.hearsMajority() {
+	if err != nil || !isRunning(access.record) || !c.hasMajorityContact() {
 		if access, err = c.readBuild(ctx, request.Build); err != nil {
 			return nil, err
 		}

@@ -16,7 +16,7 @@ import (
 
 const (
 	reportInterval = 500 * time.Millisecond
-	// checkResultLifetime exceeds the duration of a check, so that a watching client always has a result after the first.
+	// checkResultLifetime exceeds the duration of a check, so that after the first check a watching client always gets a result.
 	checkResultLifetime = 4 * time.Second
 	// syncNodeCount is the number of nodes that store a synced artifact.
 	syncNodeCount = 2

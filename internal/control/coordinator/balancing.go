@@ -10,18 +10,19 @@ import (
 	"allstop/internal/threads/shard"
 )
 
-// reservationTimeout is when slots count as free again if the threads ordered to them have not arrived.
+// reservationTimeout is how long a slot stays reserved for a thread that was ordered to move to it.
 const reservationTimeout = 200 * time.Millisecond
 
 // slotTable is a build's view of the CPU slots of its nodes. It decides which waiting threads move where, and has no I/O.
 //
-// A node sends a status when a command of this build starts or ends. Its heartbeats add what other builds take and free.
+// A node sends a pb.SlotStatus when a command of this build starts or ends. Its
+// heartbeats also reflect the slots that other builds use.
 type slotTable struct {
 	nodes  map[ids.Node]*nodeSlots
 	shards []shardSlots
 }
 
-// nodeSlots is a node's last statement about its slots, less the moves ordered since.
+// nodeSlots is the last slot status of a node, adjusted for the moves that were ordered since.
 type nodeSlots struct {
 	// status is nil if the node takes no threads.
 	status                   *pb.NodeStatus
@@ -34,22 +35,22 @@ type nodeSlots struct {
 
 type shardSlots struct {
 	record *pb.Shard
-	// selectorKey is the formatted selector. Threads move only between shards with the same.
+	// selectorKey is the formatted selector. Threads move only between shards with equal keys.
 	selectorKey string
 	node        *nodeSlots
 }
 
-// move is an order for the node that has the thread.
+// move is an order to move one thread, and the node that has that thread.
 type move struct {
 	node  ids.Node
 	order *pb.MoveOrder
 }
 
-// shortage is a number of threads with one selector, for which a build may grow.
+// shortage is a number of threads with one selector, for which the build may add shards.
 type shortage struct {
 	selector map[string]string
 	count    int
-	// isWaiting is set for threads for whose commands the build's nodes have no free slot, and otherwise they are new.
+	// isWaiting is set if the threads are waiting for a free slot. Otherwise they are about to be spawned.
 	isWaiting bool
 }
 
@@ -101,7 +102,8 @@ func (n *nodeSlots) reserveSlot(now time.Time) {
 
 func (s shardSlots) countMovableThreads() uint32 { return s.node.movableCounts[s.record.Id] }
 
-// planMoves gives each free slot a waiting thread. The most urgent threads go to the least busy nodes.
+// planMoves assigns a waiting thread to each free slot. The threads with the highest
+// priority go to the nodes with the largest share of free slots.
 func (t *slotTable) planMoves(now time.Time) (moves []move) {
 	var sources, targets []shardSlots
 	for _, entry := range t.shards {
@@ -111,11 +113,13 @@ func (t *slotTable) planMoves(now time.Time) (moves []move) {
 			targets = append(targets, entry)
 		}
 	}
-	getIdleShare := func(entry shardSlots) float64 {
+	computeFreeFraction := func(entry shardSlots) float64 {
 		return float64(entry.node.countAvailableSlots(now)) / float64(entry.node.status.Record.Slots)
 	}
 	for len(sources) > 0 && len(targets) > 0 {
-		slices.SortStableFunc(targets, func(left, right shardSlots) int { return cmp.Compare(getIdleShare(right), getIdleShare(left)) })
+		slices.SortStableFunc(targets, func(left, right shardSlots) int {
+			return cmp.Compare(computeFreeFraction(right), computeFreeFraction(left))
+		})
 		targets = slices.DeleteFunc(targets, func(target shardSlots) bool {
 			source, found := chooseSource(sources, target.selectorKey)
 			if !found || target.node.countAvailableSlots(now) == 0 {
@@ -132,7 +136,8 @@ func (t *slotTable) planMoves(now time.Time) (moves []move) {
 	return moves
 }
 
-// chooseSource returns the shard with selectorKey whose queue has the highest priority, and among those the longest.
+// chooseSource returns the shard with selectorKey whose waiting threads have the highest
+// priority. Among equals, it returns the one with the most waiting threads.
 func chooseSource(sources []shardSlots, selectorKey string) (chosen shardSlots, found bool) {
 	var chosenPriority, chosenCount uint32
 	for _, source := range sources {
@@ -145,7 +150,7 @@ func chooseSource(sources []shardSlots, selectorKey string) (chosen shardSlots, 
 	return chosen, chosenCount > 0
 }
 
-// listShortages must follow planMoves.
+// listShortages counts, for each selector, the waiting threads that planMoves has left. It must follow that call.
 func (t *slotTable) listShortages() (shortages []shortage) {
 	indexes := map[string]int{}
 	for _, entry := range t.shards {
@@ -159,7 +164,8 @@ func (t *slotTable) listShortages() (shortages []shortage) {
 	return shortages
 }
 
-// reserveShard returns a shard with selector on the node called name, if that has a free slot.
+// reserveShard reserves a slot on the node called name, and returns the id of its shard with
+// selector. It returns nil if the node has no free slot or no such shard.
 func (t *slotTable) reserveShard(name ids.Node, selector map[string]string, now time.Time) []uint32 {
 	node, selectorKey := t.nodes[name], shard.FormatLabels(selector)
 	index := slices.IndexFunc(t.shards, func(entry shardSlots) bool { return entry.node == node && entry.selectorKey == selectorKey })

@@ -15,8 +15,8 @@ import (
 	"allstop/internal/net/transport"
 )
 
-// This file relays requests to the build's client agent, outside the event loop. It keeps nothing that a successor needs,
-// because the nodes repeat their requests and the client recognizes a repeated call.
+// This file relays requests to the build's client agent, outside the event loop. The next coordinator needs none of
+// its state, because the nodes repeat their requests and the client recognizes a repeated call.
 
 // clientStream is the sending side of one stream of the client agent. The zero value discards frames.
 type clientStream struct {
@@ -30,7 +30,7 @@ type clientLink struct {
 	term  ids.Term
 	// silentTickCount counts the ticks of monitorClient since the last message on the control stream.
 	silentTickCount atomic.Int64
-	// isDisconnected is set from the time that a client which was in contact closes its control stream until it opens another.
+	// isDisconnected is set when a reachable client closes its control stream, and cleared when it opens another.
 	isDisconnected atomic.Bool
 
 	// mutex guards the following fields.
@@ -73,8 +73,8 @@ func (l *clientLink) sendFrame(frame *pb.ControllerFrame) {
 	}
 }
 
-// requestFromClient sends request, which it takes ownership of, until the client has answered or withdraw is called.
-// handleAnswer runs outside the event loop, at most once, and must not block.
+// requestFromClient takes ownership of request, and sends it on each new bulk stream until the client has answered or
+// withdraw is called. handleAnswer runs outside the event loop, at most once, and must not block.
 func (c *Coordinator) requestFromClient(request *pb.ClientRequest, handleAnswer func(*pb.ClientAnswer)) (withdraw func()) {
 	l := c.client
 	if l == nil {
@@ -111,7 +111,7 @@ func (c *Coordinator) handleClientRequest(node ids.Node, request *pb.ClientReque
 		c.requestFromClient(request, sendAnswer)
 	case *pb.ClientRequest_Query:
 		go func() {
-			// The node repeats the query to a successor.
+			// At the end of the term no answer is sent, and the node repeats the query to the next coordinator.
 			if payload, err := c.fileQueries.AnswerQuery(c.done, kind.Query, c.queryClient); err == nil {
 				sendAnswer(&pb.ClientAnswer{Payload: payload})
 			} else if c.done.Err() == nil {
@@ -149,7 +149,8 @@ func (c *Coordinator) announceEndedThreads(threads []uint32) {
 	}
 }
 
-// ServeClient serves an authorized stream of the client agent after its hello, in place of any earlier one, until it or the term ends.
+// ServeClient serves a stream of the client agent until the stream or the term ends. The caller must have
+// received and authorized its hello. The stream replaces any earlier one with the same isControl.
 func (c *Coordinator) ServeClient(stream pb.ClientAgentService_JoinBuildServer, isControl bool) error {
 	ctx, cancel := context.WithCancel(stream.Context())
 	defer cancel()
@@ -170,7 +171,7 @@ func (c *Coordinator) ServeClient(stream pb.ClientAgentService_JoinBuildServer, 
 			return nil
 		})
 	}()
-	// Send blocks while a suspended client reads nothing. The end of the handler ends that.
+	// Send blocks while a suspended client reads nothing, and fails when ServeClient returns.
 	go func() {
 		defer cancel()
 		_ = queue.SendBatches(ctx, func(frames []*pb.ControllerFrame) error { return stream.Send(&pb.ControllerFrameBatch{Frames: frames}) })
@@ -179,7 +180,8 @@ func (c *Coordinator) ServeClient(stream pb.ClientAgentService_JoinBuildServer, 
 	return eventloop.ErrStopped
 }
 
-// installStream makes added the control or the bulk stream until remove is called. A bulk stream begins with the unanswered requests.
+// installStream makes added the control stream or the bulk stream, until remove is
+// called. It queues the unanswered requests on a new bulk stream.
 func (l *clientLink) installStream(added clientStream, isControl bool) (remove func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -192,7 +194,8 @@ func (l *clientLink) installStream(added clientStream, isControl bool) (remove f
 			added.queue.AddElement(l.requests[id].frame)
 		}
 	}
-	// A stream that the client has abandoned can arrive after its replacement. The client must then open another.
+	// A stream that the client has abandoned can arrive after its replacement.
+	// Cancelling the current one then makes the client reconnect.
 	if current.queue != nil {
 		current.cancel()
 	}
@@ -220,8 +223,8 @@ func (c *Coordinator) handleClientFrame(frame *pb.NodeFrame) {
 	}
 }
 
-// InspectClientCommands returns the frozen and failed commands that the client agent has for the targets of request.
-// It reports a failure in an answer for each target on the client.
+// InspectClientCommands returns the frozen and failed commands that the client agent has for request.Targets. If the
+// client does not answer, it returns a command with an Error for each target on the client.
 func (c *Coordinator) InspectClientCommands(ctx context.Context, request *pb.InspectCommandsRequest) (commands []*pb.NativeCommand) {
 	if c.client == nil || len(request.Targets) == 0 {
 		return nil

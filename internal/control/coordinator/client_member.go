@@ -17,12 +17,14 @@ import (
 // This file makes the client agent a member of the build: of its epochs, of its failure cut and of its end.
 
 const (
-	// clientTickInterval is the unit of the client's silence. Counting ticks leaves out the time for which this process was suspended.
+	// clientTickInterval is the unit in which the client's silence is measured. Counting
+	// ticks excludes the time for which this process was suspended.
 	clientTickInterval   = 125 * time.Millisecond
 	unreachableTickCount = int64(membership.UnreachableTimeout / clientTickInterval)
-	// disconnectionTimeout is how long a client that has closed its connection may take to open another. It gives up after the same time.
+	// disconnectionTimeout is how long a client that has closed its connection may take
+	// to open another. The client stops trying after the same time.
 	disconnectionTimeout = 30 * time.Second
-	// suspensionTimeout is how long any other client may be silent. It cannot be told from one that the user has suspended.
+	// suspensionTimeout is how long a client that has not closed its connection may be silent. The user may have suspended it.
 	suspensionTimeout = time.Hour
 )
 
@@ -69,7 +71,7 @@ func (c *Coordinator) updateClientHealth() {
 	c.updateTopology()
 }
 
-// resendClientState follows the start of a stream, since any frame of the previous one may have been lost.
+// resendClientState must follow the start of a stream, because any frame of the previous stream may have been lost.
 func (c *Coordinator) resendClientState(isControl bool) {
 	if !isControl {
 		c.announceEndedThreads(c.threads.ListEndedThreads())
@@ -113,7 +115,7 @@ func (l *clientLink) describeCutNode() *pb.CutNode {
 	return node
 }
 
-// endClient has the client kill its commands. It returns the client if the caller should wait for its confirmation.
+// endClient orders the client to kill its commands. pending has the client if the caller should wait for its confirmation.
 func (c *Coordinator) endClient() (pending []*member) {
 	if c.client == nil {
 		return nil

@@ -167,7 +167,7 @@ func (c *Coordinator) RunBuild(ctx context.Context) {
 	}
 }
 
-// Done returns a channel that closes at the end of the term. If the build has ended, the coordinator has then had its commands killed.
+// Done returns a channel that closes at the end of the term. If the build has ended in this term, endMembers has returned by then.
 func (c *Coordinator) Done() <-chan struct{} { return c.done.Done() }
 
 // GetDebugServer returns the build's debug half.

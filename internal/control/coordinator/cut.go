@@ -25,7 +25,8 @@ const (
 	failureSummarySize = 1 << 10
 )
 
-// requestMissingCutPart follows the start of a connection to the member called name. The request or the part may have been lost with the previous one.
+// requestMissingCutPart must follow the start of a connection to the member called name, because
+// the request or the part may have been lost with the previous connection.
 func (c *Coordinator) requestMissingCutPart(name ids.Node, m *member) {
 	if c.pendingEnd != nil && c.pendingEnd.State != pb.BuildState_BUILD_STATE_SUCCEEDED && m.cut == nil {
 		c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_TakeCut{TakeCut: true}}, name)

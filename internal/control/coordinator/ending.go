@@ -122,7 +122,7 @@ func (c *Coordinator) finishBuild() {
 	}
 	getEndedBuildCounter(pendingEnd.State).Inc()
 	slog.Info("build ended", "build", c.record.Id, "state", pendingEnd.State.String(), "thread_count", pendingEnd.ThreadCount)
-	// The watchers of a coordinator that has lost its quorum turn to another controller, which waits for the nodes.
+	// If this coordinator has lost its quorum, its watchers reconnect to another controller, which waits for the nodes itself.
 	if c.endMembers(); c.done.Err() != nil {
 		return
 	}

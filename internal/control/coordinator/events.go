@@ -83,7 +83,7 @@ func (c *Coordinator) ExecuteEffects() (deadline time.Time) {
 		c.pool.PingNode(node, lane)
 	}
 	for _, node := range effects.LateNodes {
-		// A report that waits for log lines has come in time.
+		// If the node's report is only waiting for log lines, the node has not missed the stop.
 		if m := c.members[node]; m != nil && m.heldReport == nil {
 			c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_MissedStop{MissedStop: true}}, node)
 		}
@@ -97,7 +97,7 @@ func (c *Coordinator) ExecuteEffects() (deadline time.Time) {
 			c.flushLines()
 		}
 		if event.GetRunning() != 0 && c.nodes.unimpairedCount < len(c.nodes.usable) {
-			// Shards leave an impaired node only between epochs, and the next may open before the next round.
+			// Shards leave an impaired node only between epochs, and the next epoch may open before the next periodic placement round.
 			c.placementSignal.NotifyReceiver()
 		}
 		c.trace.AddDebugEvent(event)

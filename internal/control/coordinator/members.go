@@ -61,7 +61,7 @@ func (c *Coordinator) revokeShardsOfOtherNodes() {
 func (c *Coordinator) publishShards(shards []*pb.Shard) {
 	var changed []*pb.Shard
 	owners, formerOwners := map[ids.Node]bool{}, map[ids.Node]bool{}
-	// Other nodes only route envelopes to a shard, so its backups and its activation concern its owners alone.
+	// Other nodes only route envelopes to a shard, so a change of its backups or its activation is sent only to its owners.
 	hasNewRoute, changedOwners := false, map[ids.Node]bool{}
 	for index, record := range shards {
 		if index >= len(c.shards) || c.shards[index] != record {

@@ -89,8 +89,8 @@ func (p *placer) runRound(ctx context.Context) error {
 	}
 	// The shortages do not count the slots that the changes of this round add.
 	if len(plan.changed) == 0 {
-		for _, lack := range shortages {
-			plan.growShards(lack)
+		for _, demand := range shortages {
+			plan.growShards(demand)
 		}
 	}
 	if err := p.commitPlan(ctx, plan); err != nil {

@@ -41,8 +41,9 @@ func (p *plan) listCandidates(selector map[string]string) []candidate {
 	return candidates
 }
 
-// chooseOwner returns a node for one shard, or nil. All builds leave a failed node at the same time and see the same loads,
-// so each draws from the least loaded quarter of the equally suitable nodes. The single best one would have to replay the shards of all.
+// chooseOwner returns a node for one shard, or nil. It picks at random from the least loaded quarter
+// of the most suitable nodes. All builds leave a failed node at the same time and see the same loads,
+// so the single best node would have to replay all their shards.
 func (p *plan) chooseOwner(selector map[string]string) *pb.NodeStatus {
 	candidates := p.listCandidates(selector)
 	if len(candidates) == 0 {
@@ -89,32 +90,34 @@ func (p *plan) placeThreads(selector map[string]string, count int) (placements [
 	return placements, ""
 }
 
-// repeatBySlots returns shards, followed by further rounds of those whose nodes have a multiple of the fewest slots.
+// repeatBySlots returns a round robin sequence in which each of shards occurs in proportion to its node's
+// slots, rounded down to a multiple of the smallest slot count. It overwrites shards.
 func (p *plan) repeatBySlots(shards []uint32) (rotation []uint32) {
 	countSlots := func(id uint32) uint32 {
 		return max(p.nodes.findStatus(p.shards[id].Current.GetOwner()).GetRecord().GetSlots(), 1)
 	}
-	unit := countSlots(slices.MinFunc(shards, func(left, right uint32) int { return cmp.Compare(countSlots(left), countSlots(right)) }))
-	for slotCount := 2 * unit; len(shards) > 0; slotCount += unit {
+	minSlotCount := countSlots(slices.MinFunc(shards, func(left, right uint32) int { return cmp.Compare(countSlots(left), countSlots(right)) }))
+	for slotCount := 2 * minSlotCount; len(shards) > 0; slotCount += minSlotCount {
 		rotation = append(rotation, shards...)
 		shards = slices.DeleteFunc(shards, func(id uint32) bool { return countSlots(id) < slotCount })
 	}
 	return rotation
 }
 
-// growShards adds shards for the threads of lack, on the best nodes that have none with their selector. A new thread needs
-// a node, and a waiting one a free slot. It also returns all shards that should take such threads.
-func (p *plan) growShards(lack shortage) (added, rotation []uint32) {
+// growShards adds shards for the threads of demand, on the most suitable nodes that have no shard with
+// demand.selector. Each added shard takes one new thread, or as many waiting threads as its node has free
+// slots. rotation lists all shards that should take threads with that selector.
+func (p *plan) growShards(demand shortage) (added, rotation []uint32) {
 	var usable, others []uint32
-	covered, candidates := map[ids.Node]bool{}, p.listCandidates(lack.selector)
+	hasShard, candidates := map[ids.Node]bool{}, p.listCandidates(demand.selector)
 	acceptsImpaired := len(candidates) > 0 && candidates[0].Impairment != nil
 	for _, record := range p.shards {
-		if !maps.Equal(record.Selector, lack.selector) {
+		if !maps.Equal(record.Selector, demand.selector) {
 			continue
 		}
 		owner := record.Current.GetOwner()
-		if node := p.nodes.findStatus(owner); isUsable(node) && (node.Impairment == nil || acceptsImpaired) && !covered[owner.Name] {
-			usable, covered[owner.Name] = append(usable, record.Id), true
+		if node := p.nodes.findStatus(owner); isUsable(node) && (node.Impairment == nil || acceptsImpaired) && !hasShard[owner.Name] {
+			usable, hasShard[owner.Name] = append(usable, record.Id), true
 		} else {
 			others = append(others, record.Id)
 		}
@@ -122,9 +125,9 @@ func (p *plan) growShards(lack shortage) (added, rotation []uint32) {
 	// countThreads returns the number of the threads that a new shard on node would take.
 	countThreads := func(node candidate) int {
 		switch {
-		case covered[node.Record.Peer.Name] || len(p.nodes.usable) < 2 || node.shardCount == 0 && len(p.shardCounts) >= p.getNodeLimit(lack):
+		case hasShard[node.Record.Peer.Name] || len(p.nodes.usable) < 2 || node.shardCount == 0 && len(p.shardCounts) >= p.getNodeLimit(demand):
 			return 0
-		case !lack.isWaiting:
+		case !demand.isWaiting:
 			return 1
 		case node.Impairment != nil:
 			return 0
@@ -136,8 +139,8 @@ func (p *plan) growShards(lack shortage) (added, rotation []uint32) {
 		return cmp.Or(compareSuitability(left, right), cmp.Compare(left.load, right.load))
 	})
 	for _, node := range candidates {
-		if count := countThreads(node); lack.count > 0 && count > 0 {
-			added, lack.count = append(added, p.addShard(lack.selector, node.NodeStatus)), lack.count-count
+		if count := countThreads(node); demand.count > 0 && count > 0 {
+			added, demand.count = append(added, p.addShard(demand.selector, node.NodeStatus)), demand.count-count
 		}
 	}
 	if usable = append(usable, added...); len(usable) == 0 {
@@ -146,10 +149,10 @@ func (p *plan) growShards(lack shortage) (added, rotation []uint32) {
 	return added, usable
 }
 
-// getNodeLimit returns the number of nodes up to which the build grows for lack. By default only waiting threads take it
-// beyond limits.DefaultNodeCount, so a build without commands keeps its stops small.
-func (p *planner) getNodeLimit(lack shortage) int {
-	if lack.isWaiting {
+// getNodeLimit returns the number of nodes up to which the build may grow for demand. Without --max-nodes, only waiting
+// threads grow it beyond limits.DefaultNodeCount, so that the stops of a build without commands involve few nodes.
+func (p *planner) getNodeLimit(demand shortage) int {
+	if demand.isWaiting {
 		return cmp.Or(p.maxNodeCount, math.MaxInt)
 	}
 	return cmp.Or(p.maxNodeCount, limits.DefaultNodeCount)

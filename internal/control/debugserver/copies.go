@@ -10,14 +10,16 @@ import (
 	"allstop/internal/control/eventloop"
 )
 
-// Raft commits nothing during an election, which takes about a second. A change that it has not saved within copyDelay
-// therefore also goes to the memory of a majority of the controllers, which needs no leader, and then counts as saved.
-// A successor takes the newer of the two states. journal/debug-state-copies.md has the alternatives.
+// Raft commits nothing during an election, which takes about a second. If Raft has not saved a change
+// within copyDelay, the state is therefore also copied to the memory of a majority of the controllers.
+// That needs no leader, and the change then counts as saved. The next coordinator takes the newer of the
+// two states. journal/debug-state-copies.md has the alternatives.
 
-// copyDelay is above the time of a commit, so that a healthy pool confirms only what is on its disks.
+// copyDelay exceeds the usual duration of a commit, so that a healthy pool confirms only changes that are on disk.
 const copyDelay = 25 * time.Millisecond
 
-// CopyStore is the memory of the controllers, for one term of one build. Both methods return once a majority has answered, or ctx has ended.
+// CopyStore keeps the debug state of one build in the memory of the controllers, on behalf of one
+// term. Both methods return once a majority has answered, or ctx has ended.
 type CopyStore interface {
 	// StoreCopy succeeds only while no successor has called ClaimCopy.
 	StoreCopy(ctx context.Context, state *pb.DebugState) error
@@ -30,7 +32,8 @@ func IsNewerState(state, other *pb.DebugState) bool {
 	return cmp.Or(cmp.Compare(state.GetTerm(), other.GetTerm()), cmp.Compare(state.GetVersion(), other.GetVersion())) > 0
 }
 
-// RecoverState continues from a predecessor's copy, if Raft lacks that. It must return before the event loop starts.
+// RecoverState restores the copy of an earlier term if it is newer than the
+// state in Raft. It must return before the event loop starts.
 func (s *Server) RecoverState(ctx context.Context, store CopyStore) error {
 	if s.config.Record.Term == 1 || s.loadError != nil {
 		return nil
@@ -43,9 +46,9 @@ func (s *Server) RecoverState(ctx context.Context, store CopyStore) error {
 	if !isCopy {
 		state = s.initialState
 	}
-	// This also starts the timeouts of the takeover again.
+	// restoreState also restarts the timeouts of the takeover, which must not include the wait for ClaimCopy.
 	if s.restoreState(state); isCopy {
-		// A minority may be alone in having the copy, so the next successor might not find it.
+		// Only a minority of the controllers may have the copy, so it must be saved again before a client sees the stop.
 		s.saver.stopVersion = s.requestSave()
 	}
 	return nil

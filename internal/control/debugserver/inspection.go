@@ -67,7 +67,7 @@ func (s *Server) startQuery(revision *snapshot.Revision, query *pb.Query) (*node
 	if !found {
 		return nil, nil
 	}
-	// Of a thread that is shown on the client, only the command is there.
+	// If a thread is shown on the client, only its command is there. Its variables are on the node of its shard.
 	node := revision.Shards[shard].Node
 	if query.GetCommand() {
 		node = thread.Node

@@ -253,7 +253,8 @@ func (s *State) shareBuild(request *pb.ShareBuildRequest) (*pb.BuildRecord, erro
 	return record, nil
 }
 
-// FormatBuildName gives the directory of a Ninja build, by which a client finds it after the program has been discarded.
+// FormatBuildName returns the name under which a build is listed. The name of a Ninja or test build includes
+// its directory, so that a client can find the build after its program has been discarded.
 func FormatBuildName(program *pb.Program) string {
 	if targets := program.GetTargetMap(); targets.GetEntryFunction() == "run_test" {
 		return "test -C " + targets.Directory

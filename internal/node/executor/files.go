@@ -112,8 +112,8 @@ func (e *Executor) storeOutput(process *command.Command, path string) (*pb.Artif
 	return e.storeFile(file)
 }
 
-// relativeLinkFS is a command's working directory. It makes the links into that directory relative, because
-// workPath, under which the command has seen it, means nothing where its outputs are used.
+// relativeLinkFS is a command's working directory, which the command has seen at workPath. It converts absolute links
+// into that directory to relative ones, because workPath does not exist where the outputs are used.
 type relativeLinkFS struct {
 	fs.ReadLinkFS
 	workPath string

@@ -5,7 +5,7 @@ import (
 	"allstop/internal/exec/userfilecache"
 )
 
-// ListInputArtifacts returns the artifacts that the command of request is known to read, as far as request itself names them.
+// ListInputArtifacts returns the artifacts that request names as inputs, directly or in the hints of its view.
 func ListInputArtifacts(request *pb.CommandRequest) (inputs []*pb.ArtifactRef) {
 	for _, input := range request.Inputs {
 		inputs = append(inputs, input.Artifact)

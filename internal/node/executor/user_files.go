@@ -20,15 +20,16 @@ import (
 type userRun struct {
 	files  *fileview.UserFiles
 	action *actioncache.SharedAction
-	// unconfirmed, unless nil, is a cached result for which the job runs the preprocessor instead of its command.
-	unconfirmed *pb.CommandResult
-	// session and isSignaled are those of the last process, and outputs is nil unless its changes count.
+	// unconfirmedResult, unless nil, is a cached result that needs confirmation. The job then runs the preprocessor instead of its command.
+	unconfirmedResult *pb.CommandResult
+	// isSignaled, session and outputs describe the job's last process. outputs is nil if its changes are to be discarded.
 	isSignaled bool
 	session    *fileview.Session
 	outputs    *actioncache.Outputs
 }
 
-// runOnUserFiles runs job on the files of its client. Whatever keeps the command from running here goes into the report, so that the client can run it itself.
+// runOnUserFiles runs job on the files of its client. If the command cannot run on this node, the reason
+// goes into pb.FileReport.FallbackReason, so that the client can run the command itself.
 func (e *Executor) runOnUserFiles(ctx context.Context, job *Job) (*pb.CommandResult, error) {
 	run := &userRun{}
 	job.userRun = run
@@ -36,7 +37,7 @@ func (e *Executor) runOnUserFiles(ctx context.Context, job *Job) (*pb.CommandRes
 	if result != nil {
 		return result, nil
 	}
-	if err == nil && run.unconfirmed != nil {
+	if err == nil && run.unconfirmedResult != nil {
 		if result, err = e.confirmResult(ctx, job); result != nil {
 			return result, nil
 		}
@@ -64,7 +65,8 @@ func (e *Executor) runOnUserFiles(ctx context.Context, job *Job) (*pb.CommandRes
 	return result, nil
 }
 
-// prepareUserRun returns the cached result of job. Otherwise it fetches the declared inputs, and returns nil.
+// prepareUserRun returns the cached result of job, if one needs no confirmation.
+// Otherwise it fetches the declared inputs, and returns nil.
 func (e *Executor) prepareUserRun(ctx context.Context, job *Job) (result *pb.CommandResult, err error) {
 	run := job.userRun
 	if run.files, err = e.views.OpenUserFiles(job.Request.View.Hints); err != nil {
@@ -77,12 +79,13 @@ func (e *Executor) prepareUserRun(ctx context.Context, job *Job) (result *pb.Com
 	if run.files.Hints.IsLookupOnly {
 		return nil, errors.New("the cache lacks its result")
 	}
-	run.unconfirmed = result
+	run.unconfirmedResult = result
 	run.files.FetchInputs(ctx)
 	return nil, nil
 }
 
-// confirmResult runs the preprocessor, and returns the job's cached result if that is valid in its roots.
+// confirmResult runs the preprocessor. It returns the job's cached result if
+// that is valid for this user's roots, and otherwise nil.
 func (e *Executor) confirmResult(ctx context.Context, job *Job) (*pb.CommandResult, error) {
 	run := job.userRun
 	_, err := e.executeInSlot(ctx, job)
@@ -90,8 +93,8 @@ func (e *Executor) confirmResult(ctx context.Context, job *Job) (*pb.CommandResu
 		e.ReleaseJob(ctx, job, false)
 		job.subject = nil
 	}
-	result := run.unconfirmed
-	if run.unconfirmed = nil; err != nil || run.outputs == nil {
+	result := run.unconfirmedResult
+	if run.unconfirmedResult = nil; err != nil || run.outputs == nil {
 		job.runReason = "its cached result may depend on its directory"
 		return nil, ctx.Err()
 	}
@@ -99,23 +102,24 @@ func (e *Executor) confirmResult(ctx context.Context, job *Job) (*pb.CommandResu
 }
 
 func (r *userRun) startSession(ctx context.Context, process *command.Command, description *command.Process) (_ *fileview.Session, err error) {
-	if description.MergesOutput, r.outputs = true, nil; r.unconfirmed != nil {
+	if description.MergesOutput, r.outputs = true, nil; r.unconfirmedResult != nil {
 		description.Argv = r.files.Hints.PreprocessorArgv
 	}
 	r.session, err = r.files.StartSession(ctx, description, process.KillProcesses)
 	return r.session, err
 }
 
-// storeUserChanges follows the end of process.
+// storeUserChanges must follow the end of process. It sets job.userRun.outputs,
+// and adds the result of a successful command to the cache.
 func (e *Executor) storeUserChanges(ctx context.Context, job *Job, process *command.Command, result *pb.CommandResult) (err error) {
 	run := job.userRun
 	result.DurationMs, run.isSignaled = uint32(time.Since(job.startTime).Milliseconds()), process.GetExit().Signal != 0
 	switch {
 	case process.GetExit().IsOutputTruncated:
 		return fmt.Errorf("its output exceeds the limit of %d bytes", limits.CommandOutputSize)
-	case result.ExitCode != 0 && (run.unconfirmed != nil || !run.files.Hints.IsTest):
+	case result.ExitCode != 0 && (run.unconfirmedResult != nil || !run.files.Hints.IsTest):
 		return nil
-	case run.unconfirmed != nil:
+	case run.unconfirmedResult != nil:
 		if run.action.ConfirmResult(ctx, run.session) {
 			run.outputs = &actioncache.Outputs{}
 		}

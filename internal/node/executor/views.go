@@ -57,7 +57,8 @@ func (e *Executor) fetchPredictedFiles(ctx context.Context, job *Job) error {
 	})
 }
 
-// recordLostInput reports whether err names a file of the tree that the job has not found lost before.
+// recordLostInput adds the input that err names to j.lostPaths. It returns false
+// if err names no input, or one that is already listed.
 func (j *Job) recordLostInput(err error) bool {
 	input, found := errors.AsType[*fileview.InputError](err)
 	if !found || slices.Contains(j.lostPaths, input.Path) {

@@ -71,7 +71,7 @@ func (m *Monitor) watchDisk(ctx context.Context, endTime time.Time) {
 	}
 }
 
-// ComputeCacheLimit returns the bytes that each cache of a node may take of the disk of directory.
+// ComputeCacheLimit returns the size limit, in bytes, of each of a node's caches on the disk that contains directory.
 func ComputeCacheLimit(directory string) int64 {
 	const diskShareDivisor = 8
 	space, _, _ := measureDisk(directory)

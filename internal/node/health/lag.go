@@ -12,8 +12,8 @@ const (
 	minLateCount   = 8
 )
 
-// A node also lags once it has missed stops at minMissCount separate times within missWindow, and then for missPenalty.
-// One stall makes it miss the stops of many builds, whose notices then arrive within missSeparation.
+// A node also counts as lagging for missPenalty once it has missed stops at minMissCount separate times within missWindow.
+// Misses within missSeparation count as one, because a single stall makes a node miss the stops of many builds.
 const (
 	minMissCount   = 3
 	missSeparation = 250 * time.Millisecond
@@ -25,7 +25,8 @@ const missReason = "the node repeatedly misses the deadline of stops"
 
 var wakeupReason = fmt.Sprintf("the agent often waits over %v for the CPU", maxWakeupDelay)
 
-// lagMeter detects a machine that starves the agent, as a CPU quota, swapping or another tenant does, and one that is late in stops for any reason.
+// lagMeter detects that the machine starves the agent, as a CPU quota, swapping or
+// another tenant does, or that the node repeatedly misses stops.
 type lagMeter struct {
 	// lateChecks has a bit for each recent check, the latest in the lowest.
 	lateChecks uint16

@@ -55,7 +55,7 @@ func findMemoryShortage(levels []resourceLevel, wasShort bool) string {
 	return ""
 }
 
-// computeFreeShare returns the smallest part of a capacity that is free.
+// computeFreeShare returns the smallest ratio of free to capacity among levels.
 func computeFreeShare(levels []resourceLevel) float64 {
 	share := 1.0
 	for _, level := range levels {

@@ -55,11 +55,12 @@ func (s *Scheduler) SetStopProgress(isStopping, isHalted bool) {
 	s.halted.setClosed(isHalted)
 }
 
-// MeasureCPUCount returns the mean number of permits that the tasks have held since its last call. It needs no lock.
+// MeasureCPUCount returns the mean number of permits that the tasks have held
+// since the previous call of MeasureCPUCount. It needs no lock.
 func (s *Scheduler) MeasureCPUCount() float32 {
 	now := s.pool.readClock()
 	interval := max(now-s.measurementTime.Swap(now), 1)
-	// A time slice counts at its end, so it may have begun before the interval.
+	// A time slice is added when it ends, and may have begun before the interval, so the mean can exceed the number of permits.
 	return min(float32(s.busyTime.Swap(0))/float32(interval), float32(len(s.pool.permits)))
 }
 
@@ -224,7 +225,8 @@ func (t *Task) SetFresh(isFresh bool) {
 // AcquirePermit waits, without the lock, until the task has a permit or the scheduler is halted.
 func (t *Task) AcquirePermit() { t.acquirePermit(false) }
 
-// AcquireBackgroundPermit is AcquirePermit for a task that goes on during a stop. It neither overtakes nor gives up.
+// AcquireBackgroundPermit is AcquirePermit for a task that keeps running during a stop. It ignores
+// SetStopProgress: the task gets no priority, and waits even while the scheduler is halted.
 func (t *Task) AcquireBackgroundPermit() { t.acquirePermit(true) }
 
 func (t *Task) acquirePermit(ignoresStop bool) {
