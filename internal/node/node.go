@@ -137,6 +137,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	peer := &pb.Peer{Name: ids.Node(self.Name), Address: config.AdvertiseAddress, Incarnation: rand.Uint64()}
 	n.record = &pb.NodeRecord{Peer: peer, Labels: config.Labels, Slots: uint32(config.Slots), MemoryMib: executor.ComputeMemoryMiB(health.GetMemorySize())}
 	n.mesh = mesh.New(n.server, n.dialer, peer.Name)
+	n.mesh.SetThrottleCheck(func() bool { return n.runner.IsLightUserShortOfCPU() })
 	n.mesh.EnableShortcuts(ctx, peer.Address)
 	if n.record.Router = config.IsRouter; config.IsRouter {
 		n.mesh.StartRouter(ctx, n.server)

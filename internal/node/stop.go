@@ -124,6 +124,8 @@ func (b *build) HasUnreleasedEnvelopes() bool {
 	return slices.ContainsFunc(b.shards.hosts, func(host *shardHost) bool { return host.isRunning && host.shard.HasUnreleasedEnvelopes() })
 }
 
+func (b *build) ExpediteCommits() { b.shards.mesh.SuspendThrottles() }
+
 func (b *build) BroadcastMarker(marker uint64) {
 	batch, isSent := &pb.EnvelopeBatch{Build: b.id, Marker: marker}, map[ids.Node]bool{b.shards.self.Name: true}
 	for id := range b.shards.table {

@@ -6,7 +6,7 @@
 //     of the group as stopped, and no command of the group starts until Group.ThawCommands.
 //   - No descendant outlives the first process of its command, KillProcesses, Close or the agent, even if it has
 //     called setsid, is frozen, or the agent receives SIGKILL.
-//   - A command inherits no environment variable, descriptor, terminal, umask or signal state, and runs at low priority.
+//   - A command inherits no environment variable, descriptor, terminal, umask or signal state, and never has a higher priority than the agent.
 //   - An isolated command sees the same paths on every node, and no process or file of the agent or of another command.
 //   - Runner.mutex is never held during a system call, so FreezeCommands and ThawCommands never block.
 //
@@ -158,6 +158,9 @@ func (r *Runner) SetPoolShares(heavyUsers []string, lightDemandLimit int) {
 	defer r.mutex.Unlock()
 	r.slots.setPoolShares(heavyUsers, lightDemandLimit)
 }
+
+// IsLightUserShortOfCPU reports whether a light user's command runs while commands occupy all CPUs. It takes no lock.
+func (r *Runner) IsLightUserShortOfCPU() bool { return r.slots.isLightUserShortOfCPU.Load() }
 
 // Close closes every group, and waits until all commands and supervisors have exited.
 func (r *Runner) Close() {

@@ -3,7 +3,9 @@ package command
 import (
 	"cmp"
 	"container/list"
+	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"allstop/internal/exec/command/kernel"
@@ -36,6 +38,9 @@ type slotScheduler struct {
 	// heavyUsers and lightDemandLimit are the arguments of Runner.SetPoolShares.
 	heavyUsers       []string
 	lightDemandLimit int
+	cpuCount         int
+	// isLightUserShortOfCPU is the result of the Runner's method.
+	isLightUserShortOfCPU *atomic.Bool
 }
 
 // slotAccount is the part of one group.
@@ -78,7 +83,10 @@ func (r *slotRequest) getPriority() kernel.Priority {
 }
 
 func newSlotScheduler(capacity int) slotScheduler {
-	return slotScheduler{capacity: capacity, getTime: time.Now, accounts: map[*slotAccount]struct{}{}, users: map[string]*slotShare{}}
+	return slotScheduler{
+		capacity: capacity, cpuCount: runtime.NumCPU(), getTime: time.Now,
+		accounts: map[*slotAccount]struct{}{}, users: map[string]*slotShare{}, isLightUserShortOfCPU: &atomic.Bool{},
+	}
 }
 
 // requestSlots queues a request for count slots, clamped to [1, capacity].
@@ -152,7 +160,7 @@ func (s *slotScheduler) grantRequests() {
 			capacity += s.extraSlotCount
 		}
 		if s.countActiveSlots()+request.count > capacity {
-			return
+			break
 		}
 		account.queue.Remove(request.element)
 		account.queuedCount -= request.count
@@ -160,6 +168,7 @@ func (s *slotScheduler) grantRequests() {
 		request.element, request.isEarly = nil, 2*s.countActiveSlots() <= s.capacity
 		close(request.granted)
 	}
+	s.isLightUserShortOfCPU.Store(s.countActiveSlots() >= s.cpuCount && s.hasRunningCommand(true))
 }
 
 func (s *slotScheduler) findNextRequest() (next *slotRequest) {
@@ -193,11 +202,13 @@ func (s *slotScheduler) isLight(account *slotAccount) bool {
 // mayExceedCapacity reports whether the light account waiting would pass a heavy user's command. The demand of a build that
 // has just begun is not known yet, so it counts as one slot on each of its nodes.
 func (s *slotScheduler) mayExceedCapacity(waiting *slotAccount, now time.Time) bool {
-	if now.Sub(waiting.startTime) < demandDelay && waiting.nodeCount > s.lightDemandLimit {
-		return false
-	}
+	return (now.Sub(waiting.startTime) >= demandDelay || waiting.nodeCount <= s.lightDemandLimit) && s.hasRunningCommand(false)
+}
+
+// hasRunningCommand considers the accounts of light users if isLight is set, and otherwise the others.
+func (s *slotScheduler) hasRunningCommand(isLight bool) bool {
 	for account := range s.accounts {
-		if account.countActiveSlots() > 0 && !s.isLight(account) {
+		if account.countActiveSlots() > 0 && s.isLight(account) == isLight {
 			return true
 		}
 	}

@@ -178,3 +178,16 @@ func TestSmallBuildPassesLargeOnesThatHaveJustBegun(t *testing.T) {
 	require.True(t, isGranted(wide))
 	require.False(t, isGranted(requestSlot("tiny", 1)), "there are two extra slots")
 }
+
+func TestLightUserIsShortOfCPUOnlyWhileCommandsOccupyAllCPUs(t *testing.T) {
+	scheduler := newSlotScheduler(4)
+	scheduler.cpuCount = 2
+	scheduler.setPoolShares([]string{"heavy"}, 10)
+	light := &slotAccount{user: "light"}
+	scheduler.requestSlots(light, 1, 0)
+	require.False(t, scheduler.isLightUserShortOfCPU.Load())
+	scheduler.requestSlots(&slotAccount{user: "heavy"}, 2, 0)
+	require.True(t, scheduler.isLightUserShortOfCPU.Load())
+	scheduler.setFrozen(light, true)
+	require.False(t, scheduler.isLightUserShortOfCPU.Load())
+}

@@ -36,10 +36,14 @@ type channel struct {
 	link *transport.Link
 	// leadsToRouter is set at a node's end of its channel to a router.
 	leadsToRouter bool
-	// These are set only at a router's end of a node's channel. immediateFrame ends a wait for packetBudget.
-	packetBudget   *rate.Limiter
+	// These are set only at a router's end of a node's channel.
+	packetBudget *rate.Limiter
+	isIsolated   func() bool
+	// throttle is nil at a router. intervalEnd belongs to the goroutine that writes.
+	throttle    *throttle
+	intervalEnd time.Duration
+	// immediateFrame ends a wait for packetBudget or throttle.
 	immediateFrame wakeup.Signal
-	isIsolated     func() bool
 
 	isStalled, isPeerIsolated atomic.Bool
 
@@ -47,6 +51,10 @@ type channel struct {
 	window              window
 	queue               bytes.Buffer
 	isWriting, isClosed bool
+}
+
+func newChannel(link *transport.Link, throttle *throttle) *channel {
+	return &channel{link: link, throttle: throttle, immediateFrame: wakeup.NewSignal()}
 }
 
 // isWorking is false for a nil channel, and for one whose peer has stopped answering.
@@ -89,11 +97,11 @@ func (c *channel) queueFrame(header frameHeader, payloadSize int, encodePayload 
 func (c *channel) startWriterLocked() {
 	if !c.isWriting && c.window.isWriteDue() {
 		c.isWriting = true
-		go c.writePackets()
+		go c.writePackets(c.window.isPacketFull())
 	}
 }
 
-func (c *channel) writePackets() {
+func (c *channel) writePackets(isPacketFull bool) {
 	for isDue := true; isDue; {
 		if c.packetBudget != nil {
 			if delay := c.packetBudget.Reserve().Delay(); delay > 0 {
@@ -104,11 +112,14 @@ func (c *channel) writePackets() {
 				}
 			}
 		}
+		if c.throttle != nil && !isPacketFull {
+			c.intervalEnd = c.throttle.waitForTurn(c.intervalEnd, c.immediateFrame)
+		}
 		c.link.WriteFrame(c.appendPacket)
 		sentPacketCount.Inc()
 		c.mutex.Lock()
 		isDue = !c.isClosed && c.window.isWriteDue()
-		c.isWriting = isDue
+		c.isWriting, isPacketFull = isDue, c.window.isPacketFull()
 		c.mutex.Unlock()
 	}
 }
@@ -200,6 +211,8 @@ type dialledChannel struct {
 	dialer *transport.Dialer
 	target transport.Target
 	lane   transport.Lane
+	// throttle is nil for a trunk.
+	throttle *throttle
 	// current is nil until the first dial has succeeded.
 	current atomic.Pointer[channel]
 }
@@ -208,7 +221,9 @@ type dialledChannel struct {
 func (d *dialledChannel) dialChannel(ctx context.Context) error {
 	link, err := d.dialer.DialLink(ctx, d.target, d.lane)
 	if err == nil {
-		d.current.Store(&channel{link: link, leadsToRouter: d.lane == transport.LaneRouter})
+		c := newChannel(link, d.throttle)
+		c.leadsToRouter = d.lane == transport.LaneRouter
+		d.current.Store(c)
 	}
 	return err
 }

@@ -27,7 +27,7 @@ func (m *Mesh) SetDedicatedRouters(ctx context.Context, targets []transport.Targ
 	defer m.mutex.Unlock()
 	m.dedicatedRouters.SetPeers(ctx, targets, func(ctx context.Context, target transport.Target) {
 		if ids.Node(target.Name) != m.name {
-			router := &dialledChannel{dialer: m.dialer, target: target, lane: transport.LaneRouter}
+			router := &dialledChannel{dialer: m.dialer, throttle: m.throttle, target: target, lane: transport.LaneRouter}
 			m.addRouter(router)
 			m.keepRouter(ctx, router)
 		}

@@ -23,6 +23,8 @@ const (
 	ProtocolCache
 	// protocolShortcut asks for a shortcut, and carries the address to dial.
 	protocolShortcut
+	// protocolSuspension suspends the throttle of the peer, and has no payload.
+	protocolSuspension
 	protocolCount
 )
 
@@ -30,7 +32,7 @@ const (
 type urgency uint8
 
 const (
-	// urgencyPrompt waits for the answer to the last packet, and for a router's packet budget.
+	// urgencyPrompt waits for the answer to the last packet, for a router's packet budget, and for a node's throttle.
 	urgencyPrompt urgency = iota
 	// urgencyLazy also waits for a packet that other frames cause.
 	urgencyLazy

@@ -31,6 +31,7 @@ type Mesh struct {
 	handlers [protocolCount]func(from Sender, payload []byte)
 	// tickOrigin is shared by all channels, so that their ticks wake an idle node only once.
 	tickOrigin time.Time
+	throttle   *throttle
 	// requestShortcut is nil unless shortcuts are enabled.
 	requestShortcut func(to ids.Node)
 	// setTrunks is nil unless this node is a dedicated router.
@@ -54,9 +55,10 @@ type directLink struct {
 // New returns the mesh of the node name, and registers it with server, which must not be serving yet.
 func New(server *transport.Server, dialer *transport.Dialer, name ids.Node) *Mesh {
 	m := &Mesh{dialer: dialer, name: name, tickOrigin: time.Now(), directLinks: map[ids.Node]*directLink{}, shortcuts: map[ids.Node]*shortcut{}}
+	m.throttle, m.handlers[protocolSuspension] = newThrottle(), m.handleSuspension
 	server.HandleLinks(transport.LaneShortcut, []identity.Role{identity.RoleNode}, m.serveShortcut)
 	server.HandleLinks(transport.LanePeer, []identity.Role{identity.RoleNode}, func(link *transport.Link) {
-		m.serveChannel(&channel{link: link})
+		m.serveChannel(newChannel(link, m.throttle))
 	})
 	return m
 }
@@ -150,7 +152,7 @@ func (m *Mesh) chooseChannel(to ids.Node) *channel {
 
 // ConnectRouter returns once there is a link to the router of target, and keeps one until ctx ends.
 func (m *Mesh) ConnectRouter(ctx context.Context, target transport.Target) error {
-	router := &dialledChannel{dialer: m.dialer, target: target, lane: transport.LaneRouter}
+	router := &dialledChannel{dialer: m.dialer, throttle: m.throttle, target: target, lane: transport.LaneRouter}
 	if err := router.dialChannel(ctx); err != nil {
 		return err
 	}
@@ -197,7 +199,7 @@ func (m *Mesh) RetainDirectLink(peer *pb.Peer) (release func()) {
 	if direct == nil || direct.target.Address != peer.Address {
 		ctx, cancel := context.WithCancel(context.Background())
 		direct = &directLink{cancel: cancel}
-		direct.dialer, direct.lane = m.dialer, transport.LanePeer
+		direct.dialer, direct.throttle, direct.lane = m.dialer, m.throttle, transport.LanePeer
 		direct.target = transport.Target{Address: peer.Address, Role: identity.RoleNode, Name: string(peer.Name)}
 		m.directLinks[peer.Name] = direct
 		go direct.keepChannel(ctx, m.serveChannel)

@@ -2,6 +2,7 @@ package mesh_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -197,4 +198,22 @@ func TestThroughputDoesNotDependOnThePacketBudget(t *testing.T) {
 	}
 	// A packet for each frame would take 400 s.
 	require.Eventually(t, func() bool { return len(p.nodes[1].listPayloads(p.nodes[0])) > frameCount }, 20*time.Second, time.Millisecond)
+}
+
+func TestStopSuspendsTheThrottlesOfWriterAndBackup(t *testing.T) {
+	p := startPool(t, 2, unlimitedBudget, func(node *testNode) {
+		node.mesh.SetThrottleCheck(func() bool { return true })
+		node.mesh.SetThrottleInterval(time.Hour)
+	})
+	writer, backup := p.nodes[0], p.nodes[1]
+	defer writer.mesh.RetainDirectLink(backup.Peer)()
+	// Without a suspension, each connection carries one packet in each direction.
+	for index := range 50 {
+		payload := fmt.Sprint(index)
+		require.Eventually(t, func() bool {
+			writer.mesh.SuspendThrottles()
+			writer.mesh.SendMessage(backup.Peer.Name, mesh.ProtocolEventLog, transport.RawMessage(payload))
+			return slices.Contains(writer.listPayloads(backup), payload)
+		}, time.Minute, time.Millisecond)
+	}
 }

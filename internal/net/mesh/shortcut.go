@@ -83,7 +83,7 @@ func (m *Mesh) dialShortcut(s *shortcut, target transport.Target) {
 func (m *Mesh) serveShortcut(link *transport.Link) {
 	defer link.Close()
 	m.mutex.RLock()
-	s, c := m.shortcuts[ids.Node(link.GetPeer().Name)], &channel{link: link}
+	s, c := m.shortcuts[ids.Node(link.GetPeer().Name)], newChannel(link, m.throttle)
 	m.mutex.RUnlock()
 	if s == nil || !s.channel.CompareAndSwap(nil, c) {
 		return

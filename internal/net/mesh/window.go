@@ -68,8 +68,10 @@ func (w *window) endHandling() {
 	w.isHandling, w.isHandlingRequest = false, false
 }
 
+func (w *window) isPacketFull() bool { return w.queuedSize >= maxPacketSize }
+
 func (w *window) mayRequest() bool {
-	if w.queuedSize >= maxPacketSize {
+	if w.isPacketFull() {
 		return w.unansweredCount < maxUnansweredCount
 	}
 	return w.needsRequest && w.unansweredCount == 0

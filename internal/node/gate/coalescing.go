@@ -54,6 +54,9 @@ func (g *Gate) adoptWaker(directive *pb.Directive) {
 	c := &g.coalescing
 	c.hasWaker, c.expectedMarker = directive.WakerShard != nil, directive.Sequence
 	c.isWaker = c.hasWaker && g.config.Host.HostsShard(ids.Shard(*directive.WakerShard))
+	if c.isWaker {
+		g.config.Host.ExpediteCommits()
+	}
 }
 
 // HandleMarker notes that the waker's last envelope has arrived.

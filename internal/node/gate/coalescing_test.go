@@ -11,8 +11,10 @@ import (
 	"allstop/internal/node/scheduler"
 )
 
-func (f *fixture) HostsShard(id ids.Shard) bool  { return id == 0 }
-func (f *fixture) HasUnreleasedEnvelopes() bool  { return f.hasUnreleasedEnvelopes }
+func (f *fixture) HostsShard(id ids.Shard) bool { return id == 0 }
+func (f *fixture) HasUnreleasedEnvelopes() bool { return f.hasUnreleasedEnvelopes }
+func (*fixture) ExpediteCommits()               {}
+
 func (f *fixture) BroadcastMarker(marker uint64) { f.sentMarkers = append(f.sentMarkers, marker) }
 
 func (f *fixture) stopForHit(wakerShard *uint32) {

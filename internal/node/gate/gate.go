@@ -49,6 +49,8 @@ type Host interface {
 	HasUnreleasedEnvelopes() bool
 	// BroadcastMarker sends marker to every other node of the build, after the envelopes released so far.
 	BroadcastMarker(marker uint64)
+	// ExpediteCommits is called while the stop waits for a commit of an event log, or may do so.
+	ExpediteCommits()
 	// CanReport is false while a report would omit a running command, or show text that a failure could still undo.
 	CanReport() bool
 	// DescribeState adds the shards and threads to report.

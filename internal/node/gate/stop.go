@@ -138,6 +138,8 @@ func (g *Gate) AdvanceStop() {
 			g.pendingReport = nil
 		}
 		g.sendReport(report, now)
+	default:
+		g.config.Host.ExpediteCommits()
 	}
 }
 
