@@ -49,6 +49,10 @@ type slotAccount struct {
 	user string
 	// startTime is when the build has reached this node.
 	startTime time.Time
+	// A frozen build has no demand, so its user may count as light when it thaws. wasHeavy keeps the state from before
+	// the freeze, until demandDelay after thawTime.
+	wasHeavy bool
+	thawTime time.Time
 	// nodeCount is the number of nodes of the build, or 0 if that is unknown.
 	nodeCount              int
 	share                  slotShare
@@ -130,7 +134,13 @@ func (s *slotScheduler) releaseSlots(request *slotRequest) {
 }
 
 func (s *slotScheduler) setFrozen(account *slotAccount, frozen bool) {
-	s.updateAccount(account, account.usedCount, frozen, s.getTime())
+	now := s.getTime()
+	if frozen {
+		account.wasHeavy = s.isHeavy(account)
+	} else {
+		account.thawTime = now
+	}
+	s.updateAccount(account, account.usedCount, frozen, now)
 	s.grantRequests()
 }
 
@@ -157,7 +167,10 @@ func (s *slotScheduler) grantRequests() {
 	for request := s.findNextRequest(); request != nil; request = s.findNextRequest() {
 		account, capacity := request.account, s.capacity
 		if request.isLight = s.isLight(account); request.isLight && request.count == 1 && s.mayExceedCapacity(account, now) {
-			capacity += s.extraSlotCount
+			// Thaws can take heavy users beyond the capacity, and that must not use up the extra slots.
+			if heavyCount := s.countActiveSlots() - s.countLightSlots(); heavyCount > 0 {
+				capacity = max(capacity, heavyCount) + s.extraSlotCount
+			}
 		}
 		if s.countActiveSlots()+request.count > capacity {
 			break
@@ -168,7 +181,7 @@ func (s *slotScheduler) grantRequests() {
 		request.element, request.isEarly = nil, 2*s.countActiveSlots() <= s.capacity
 		close(request.granted)
 	}
-	s.isLightUserShortOfCPU.Store(s.countActiveSlots() >= s.cpuCount && s.hasRunningCommand(true))
+	s.isLightUserShortOfCPU.Store(s.countActiveSlots() >= s.cpuCount && s.countLightSlots() > 0)
 }
 
 func (s *slotScheduler) findNextRequest() (next *slotRequest) {
@@ -194,25 +207,27 @@ func (s *slotScheduler) findNextRequest() (next *slotRequest) {
 	return next
 }
 
+func (s *slotScheduler) isHeavy(account *slotAccount) bool {
+	return slices.Contains(s.heavyUsers, account.user) || account.wasHeavy && s.getTime().Sub(account.thawTime) < demandDelay
+}
+
 // isLight reports whether the pool has heavy users, and that of account is not among them.
 func (s *slotScheduler) isLight(account *slotAccount) bool {
-	return len(s.heavyUsers) > 0 && !slices.Contains(s.heavyUsers, account.user)
+	return len(s.heavyUsers) > 0 && !s.isHeavy(account)
 }
 
-// mayExceedCapacity reports whether the light account waiting would pass a heavy user's command. The demand of a build that
-// has just begun is not known yet, so it counts as one slot on each of its nodes.
-func (s *slotScheduler) mayExceedCapacity(waiting *slotAccount, now time.Time) bool {
-	return (now.Sub(waiting.startTime) >= demandDelay || waiting.nodeCount <= s.lightDemandLimit) && s.hasRunningCommand(false)
+// mayExceedCapacity counts the demand of a build that has just begun, which is not known yet, as one slot on each of its nodes.
+func (s *slotScheduler) mayExceedCapacity(light *slotAccount, now time.Time) bool {
+	return now.Sub(light.startTime) >= demandDelay || light.nodeCount <= s.lightDemandLimit
 }
 
-// hasRunningCommand considers the accounts of light users if isLight is set, and otherwise the others.
-func (s *slotScheduler) hasRunningCommand(isLight bool) bool {
+func (s *slotScheduler) countLightSlots() (count int) {
 	for account := range s.accounts {
-		if account.countActiveSlots() > 0 && s.isLight(account) == isLight {
-			return true
+		if s.isLight(account) {
+			count += account.countActiveSlots()
 		}
 	}
-	return false
+	return count
 }
 
 func (a *slotAccount) getDemand() int {

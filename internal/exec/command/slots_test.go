@@ -191,3 +191,22 @@ func TestLightUserIsShortOfCPUOnlyWhileCommandsOccupyAllCPUs(t *testing.T) {
 	scheduler.setFrozen(light, true)
 	require.False(t, scheduler.isLightUserShortOfCPU.Load())
 }
+
+func TestStopNeitherMakesAHeavyUserLightNorTakesTheExtraSlots(t *testing.T) {
+	scheduler, advanceTime := newTimedScheduler(2)
+	scheduler.extraSlotCount = maxExtraSlotCount
+	stopped, other := &slotAccount{user: "stopped"}, &slotAccount{user: "other"}
+	scheduler.setPoolShares([]string{"other", "stopped"}, 10)
+	scheduler.requestSlots(stopped, 2, 0)
+	queued := scheduler.requestSlots(stopped, 1, 0)
+	scheduler.setFrozen(stopped, true)
+	require.True(t, isGranted(scheduler.requestSlots(other, 2, 0)))
+	advanceTime(time.Minute)
+	scheduler.setPoolShares([]string{"other"}, 10)
+	scheduler.setFrozen(stopped, false)
+	require.False(t, isGranted(queued))
+	require.True(t, isGranted(scheduler.requestSlots(&slotAccount{user: "light"}, 1, 0)))
+
+	advanceTime(demandDelay)
+	require.True(t, scheduler.isLight(stopped), "the controllers know its demand by now")
+}
