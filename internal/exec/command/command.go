@@ -44,7 +44,7 @@ type Process struct {
 	// CopyOverlay must be set if Overlay is. It sets the Overlay, Observer and HandleClose of process, which
 	// belongs to a Session, so that process sees the changes that this command has made so far.
 	CopyOverlay func(ctx context.Context, process *Process, killProcesses func()) error
-	// HandleClose, unless nil, is called when the command's directory is removed.
+	// HandleClose, unless nil, is called when the command's directory is removed, or by StartProcess if the command is already killed.
 	HandleClose func()
 
 	// session is nil unless the process examines another command. streams, unless nil, are stdout, stderr and stdin, in that order.
@@ -175,6 +175,10 @@ func (c *Command) PreferIfEarly() {
 // bounds only that wait. If StartProcess fails, Done closes.
 func (c *Command) StartProcess(ctx context.Context, process Process) error {
 	if err := c.markStarted(&process); err != nil {
+		// c does not keep process, so Close will not call this function.
+		if process.HandleClose != nil {
+			process.HandleClose()
+		}
 		return err
 	}
 	tree, err := c.startTree(ctx, process)

@@ -71,6 +71,17 @@ func TestCloseWhileFrozenLeavesNothing(t *testing.T) {
 	})
 }
 
+func TestHandleCloseRunsOnceForCommandKilledBeforeStart(t *testing.T) {
+	group := newTestRunner(t, Config{Slots: 1}).NewGroup("build")
+	for _, endCommand := range []func(*Command){(*Command).KillProcesses, (*Command).Close} {
+		command, callCount := newTestCommand(t, group), 0
+		endCommand(command)
+		require.ErrorIs(t, command.StartProcess(t.Context(), Process{Argv: []string{"true"}, HandleClose: func() { callCount++ }}), ErrKilled)
+		command.Close()
+		require.Equal(t, 1, callCount)
+	}
+}
+
 func getSupervisorPID(command *Command) int {
 	return command.tree.(*supervisedTree).supervisor.process.Process.Pid
 }
