@@ -27,7 +27,11 @@ func TestMapOfTheParentDirectoryHitsOnlyForEqualOutputs(t *testing.T) {
 			first, second, renamed := newProject(t, cluster, "ci", sharedFiles), newProject(t, cluster, "a-longer-name", sharedFiles), newProject(t, cluster, "carol", sharedFiles)
 			renamed.buildName = "out"
 			for _, p := range []*project{first, second, renamed} {
-				p.writeFiles(files{"src/generated.c": fmt.Sprintf("#line 1 %q\nint f(void) { return 1; }\n", second.getPath("parser.y"))})
+				generated := fmt.Sprintf("#line 1 %q\nint f(void) { return 1; }\n", second.getPath("parser.y"))
+				p.writeFiles(files{
+					"src/generated.c": generated, "src/bom.c": "\uFEFF" + generated, "src/comment.c": "/* Generated.\n */ " + generated,
+					"src/continued.c": strings.Replace(generated, "#line 1", "#line 1 \\\n", 1),
+				})
 			}
 			for arguments, expectsHit := range map[string]bool{
 				"-g -ffile-prefix-map=PARENT=. -c SRC/literal.c":                          true,
@@ -40,6 +44,9 @@ func TestMapOfTheParentDirectoryHitsOnlyForEqualOutputs(t *testing.T) {
 				"-g -ffile-prefix-map=/=x -c SRC/literal.c":                               false,
 				"-g -ffile-prefix-map=PARENT=. -c SRC/outside.c":                          false,
 				"-g -ffile-prefix-map=PARENT=. -c SRC/generated.c":                        false,
+				"-g -ffile-prefix-map=PARENT=. -c SRC/bom.c":                              false,
+				"-g -ffile-prefix-map=PARENT=. -c SRC/comment.c":                          false,
+				"-g -ffile-prefix-map=PARENT=. -c SRC/continued.c":                        false,
 				"-g -ffile-prefix-map=PARENT=. -frecord-gcc-switches -c ../src/literal.c": compiler == "gcc",
 			} {
 				script := compiler + " " + arguments

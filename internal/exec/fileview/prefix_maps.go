@@ -22,7 +22,7 @@ import (
 var (
 	prefixMapPattern = regexp.MustCompile(`(-f(?:file|debug|macro)-prefix-map=["']?)([^=\s"']*)`)
 	// absoluteDirectivePattern matches a directive, such as #include or #line, that may give the compiler an absolute path.
-	absoluteDirectivePattern = regexp.MustCompile(`^(#\s*((include\w*|import|embed)\s*["<]/|(line\s+)?\d+\s+"/|line\s+(\d+\s+)?[A-Za-z_])|\.file\s.*"/)`)
+	absoluteDirectivePattern = regexp.MustCompile(`^(#\s*((include\w*|import|embed)\s*["<]/|(line\s+)?\d+\s+"/|line\s+(\d+\s*)?[A-Za-z_/\\])|\.file\s.*"/)`)
 )
 
 // listMappedPrefixes returns each OLD in commandLine that is a prefix of one of roots.
@@ -98,8 +98,11 @@ func (e *entry) hasAbsoluteDirective() bool {
 			} else if err != nil {
 				return false, err
 			}
-			if line = bytes.TrimSpace(line); bytes.IndexAny(line, "#.") == 0 && absoluteDirectivePattern.Match(line) {
-				return true, nil
+			// A directive may follow a byte order mark or the end of a comment.
+			for text := range bytes.SplitSeq(bytes.TrimPrefix(line, []byte("\uFEFF")), []byte("*/")) {
+				if text = bytes.TrimSpace(text); bytes.IndexAny(text, "#.") == 0 && absoluteDirectivePattern.Match(text) {
+					return true, nil
+				}
 			}
 		}
 	})
