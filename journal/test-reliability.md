@@ -285,7 +285,7 @@ These were defects of tests:
 | Failure | Cause | Change |
 |---|---|---|
 | `TestFailoverRightAfterStopped`: the stop was replaced | The stop was partial, and nobody can prove that such a stop is unchanged | It continues to the next complete stop. 24 failovers with stalls then passed, three of them after a partial stop. |
-| Twelve tests inspected an unconfirmed thread, or compared a partial stop with a later one | They assumed that each stop is complete, which is not promised | They refresh the stop first. |
+| Fifteen tests could inspect an unconfirmed thread, or compare a partial stop with a later one | They assumed that each stop is complete, which is not promised | They refresh the stop first. |
 | `TestShortRunOfNinjaBuildsKeepsPromises` had not checked a suspended client | Its suspensions are random, and none had met a local edge | Only in that case, one more build follows the faults, with a suspension in each cycle. Such a build gave 152 checks. |
 | `TestCommandThatFillsTheDiskSparesOtherBuilds`: the other build found the disk full | The script's last `fallocate` filled the disk and then gave back more than the reserve, so the agent saw no shortage (from reading) | The script stops before an allocation can fail, and fills the rest as before. |
 | `TestTimeoutLeavesNoOrphanForTheRetry`: both attempts timed out | The second took over 2 s at a load average of 250 | It has more retries, and a surviving orphan gives a wrong output instead of a failure that a retry could hide. |
