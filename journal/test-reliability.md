@@ -290,6 +290,7 @@ These were defects of tests:
 | `TestCommandThatFillsTheDiskSparesOtherBuilds`: the other build found the disk full | The script's last `fallocate` filled the disk and then gave back more than the reserve, so the agent saw no shortage (from reading) | The script stops before an allocation can fail, and fills the rest as before. |
 | `TestTimeoutLeavesNoOrphanForTheRetry`: both attempts timed out | The second took over 2 s at a load average of 250 | It has more retries, and a surviving orphan gives a wrong output instead of a failure that a retry could hide. |
 | `TestFullDiskFailsOnlyTheWrite` found a temporary file on another node | That node was still copying the failed build's artifacts (from reading) | It waits until there is none. |
+| `TestOnlySmallListingHasNativeFrames` timed out, in both runs with stalls | A node lagged, and the other two had 64 slots for 65 commands | One node now has slots for all. Two runs then passed. |
 | `TestEdgeWithManyInputs/remote` timed out at a load average of 250 | It takes 41 s at a load average near 25 | It has the timeout of the other large build. |
 
 These tests still fail on a host that stalls processes for over 150 ms. I changed none, since time is their subject, or since the product rightly moves threads away from a node that lags:
@@ -297,7 +298,7 @@ These tests still fail on a host that stalls processes for over 150 ms. I change
 | Tests | Why |
 |---|---|
 | The storm tests, `TestStopsAreCompleteDespitePacketLoss`, `TestBuildsEndBesidePartialPartition` | They bound split stops, partial stops or a duration. `TestStormsWhileRoutersFail` took 28 of the allowed 26 epochs at a load average of 250. |
-| `TestEveryHitIsShownOnce`, the `TestHitsSurvive` tests, `TestOnlySmallListingHasNativeFrames` | They need threads on every node, and a node that misses three stops in 10 s loses its own. |
+| `TestEveryHitIsShownOnce`, the `TestHitsSurvive` tests | They need threads on every node, and a node that misses three stops in 10 s loses its own. |
 | `TestFailoverRightAfterStopped` | Once in 24 failovers with stalls, a complete stop was replaced too. A node had begun to lag just then; I did not establish that as the cause. |
 | `TestTutorial` | A partial stop has another text. |
 

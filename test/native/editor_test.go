@@ -46,7 +46,7 @@ def main():
 
 func TestOnlySmallListingHasNativeFrames(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, 3, "--controllers", "1", "--slots", "32")
+	cluster := harness.StartCluster(t, 3, "--controllers", "1", "--slots", "65")
 	for param, isLarge := range map[string]bool{"idle=10": false, "idle=1000": true, "commands=65": true} {
 		build := cluster.SubmitProgram(listingProgram, param)
 		harness.WaitUntil(t, "all commands have started", func() bool {
