@@ -22,9 +22,11 @@ func (e *Executor) exposeCommand(job *Job, process *command.Command, session *fi
 	}
 	// A subject may outlive the build, so it refers to neither the host nor the job.
 	exporter := exporter{&Executor{Config: Config{Build: e.Build, Artifacts: e.Artifacts}}, job.Request, process, session}
-	job.subject = &commanddebug.Subject{Build: e.Build, Thread: job.Producer.GetId(), Command: process, HasTree: job.Request.View != nil, WriteExport: exporter.writeExport}
+	job.subject = &commanddebug.Subject{Build: e.Build, Thread: job.Producer.GetId(), Command: process, WriteExport: exporter.writeExport}
 	if job.userRun != nil {
 		job.subject.ReadSource = job.userRun.files.ReadSource
+	} else {
+		job.subject.HasTree = job.Request.View != nil
 	}
 	e.Shared.Debugger.AddSubject(job.subject)
 }
