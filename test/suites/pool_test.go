@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/base/limits"
 	"allstop/test/harness"
 )
 
@@ -46,6 +47,8 @@ func TestFailedTestsKeepTheirProcessesAndEnvironment(t *testing.T) {
 	directory := configureCMake(t, `
 add_test(NAME hangs COMMAND ../faulty hang)
 add_test(NAME crashes COMMAND ../faulty crash)
+add_test(NAME client_crashes COMMAND ../faulty crash)
+set_tests_properties(client_crashes PROPERTIES ENVIRONMENT_MODIFICATION HOME=unset:)
 add_test(NAME fixture_hangs COMMAND ../faulty hang)
 set_tests_properties(hangs fixture_hangs PROPERTIES TIMEOUT 1 ENVIRONMENT COLOR=blue)
 set_tests_properties(fixture_hangs PROPERTIES FIXTURES_SETUP unused DEPENDS "hangs;crashes")
@@ -55,10 +58,12 @@ set_tests_properties(fixture_hangs PROPERTIES FIXTURES_SETUP unused DEPENDS "han
 	result := runOnPool(t, cluster, directory, "", "test", "-C", directory, "--json", "--explain")
 	require.Equal(t, 1, result.ExitCode, result.Stderr)
 	harness.RequireInOrder(t, result.Stderr, "hangs: it ran on node-", "fixture_hangs: it runs on this machine")
+	require.Contains(t, result.Stderr, "client_crashes: it runs on this machine")
 	build := harness.DecodeJSON[struct{ Build string }](t, result.Stdout).Build
 
 	_, gdbErr := exec.LookPath("gdb")
-	for name, frame := range map[string]string{"hangs": `lock_twice.*faulty.c:6`, "crashes": `follow_null.*faulty.c:9`, "fixture_hangs": `lock_twice.*faulty.c:6`} {
+	const hangFrame, crashFrame = `lock_twice.*faulty.c:6`, `follow_null.*faulty.c:9`
+	for name, frame := range map[string]string{"hangs": hangFrame, "crashes": crashFrame, "fixture_hangs": hangFrame, "client_crashes": crashFrame} {
 		require.Regexp(t, frame, runOnPool(t, cluster, directory, "", "inspect", build, "native", name).RequireSuccess(t), name)
 		if gdbErr == nil {
 			require.Regexp(t, "(?s)"+frame, runOnPool(t, cluster, directory, "backtrace\n", "gdb", build, name).RequireSuccess(t), name)
@@ -68,6 +73,18 @@ set_tests_properties(fixture_hangs PROPERTIES FIXTURES_SETUP unused DEPENDS "han
 		output := runOnPool(t, cluster, directory, "", "shell", build, name, "--", "sh", "-c", "echo $COLOR; pwd").RequireSuccess(t)
 		require.Equal(t, "blue\n"+directory+"\n", output, name)
 	}
+}
+
+func TestLaterFailedSuitesDoNotDisplaceAFailedTest(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, 3, "--controllers", "1"), configureCMake(t, "script(fails false)")
+	var builds []string
+	for range limits.RetainedTreeCount + 2 {
+		// Only one node has that label.
+		result := runOnPool(t, cluster, directory, "", "test", "-C", directory, "--json", "--label", "os=windows")
+		builds = append(builds, harness.DecodeJSON[struct{ Build string }](t, result.Stdout).Build)
+	}
+	require.Equal(t, directory+"\n", runOnPool(t, cluster, directory, "", "shell", builds[0], "fails", "--", "sh", "-c", "pwd").RequireSuccess(t))
 }
 
 func TestFailedTestKeepsTheSourcesOfItsFrames(t *testing.T) {

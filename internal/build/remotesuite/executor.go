@@ -155,6 +155,8 @@ type testRun struct {
 	test     *testsuite.Test
 	// localReason says why the test runs on the client, once that is so.
 	localReason string
+	// hasCrashedUntraced is set if the last run was on the client, without a tracer, and has crashed.
+	hasCrashedUntraced bool
 }
 
 // RunTest implements testsuite.Executor. After a debugger has restarted a thread at its failure, it calls decide again.
@@ -182,6 +184,12 @@ func (e *Executor) RunTest(ctx context.Context, test *testsuite.Test, decide fun
 		} else if decision.Failure == "" {
 			r.FinishThread("")
 			return nil
+		}
+		// A tracer can change an outcome, so it only follows the run that counts. A fixture must not run twice.
+		if r.hasCrashedUntraced && !test.IsSetup {
+			if _, err := r.runLocally(ctx, true); err != nil {
+				return err
+			}
 		}
 		isFinal, err := r.FailThread(ctx, poolsession.NewFailureStep(decision.Failure, "", run.ExitCode, run.TimedOut, run.Output))
 		if isFinal || err != nil {
@@ -220,7 +228,7 @@ func (r *testRun) runOnce(ctx context.Context) (run *testsuite.Run, err error) {
 		})
 	}
 	if r.localReason != "" {
-		return r.runLocally(ctx)
+		return r.runLocally(ctx, false)
 	}
 	return run, err
 }
@@ -272,21 +280,27 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 	return run, nil
 }
 
-func (r *testRun) runLocally(ctx context.Context) (*testsuite.Run, error) {
+// runLocally takes recordsCrashes as command.Process does.
+func (r *testRun) runLocally(ctx context.Context, recordsCrashes bool) (*testsuite.Run, error) {
 	test, slots := r.test, r.executor.localSlots
 	slotCount := int64(min(max(test.CPUCount, 1), r.executor.localSlotCount))
 	if err := slots.Acquire(ctx, slotCount); err != nil {
 		return nil, err
 	}
 	defer slots.Release(slotCount)
-	r.ExplainRun(ctx, "it runs on this machine, because %s", r.localReason)
-	process := command.Process{Argv: test.Argv, Env: test.ApplyEnvironment(os.Environ()), WorkPath: test.Directory}
+	if recordsCrashes {
+		r.ExplainRun(ctx, "it has crashed on this machine, and runs once more for its core file")
+	} else {
+		r.ExplainRun(ctx, "it runs on this machine, because %s", r.localReason)
+	}
+	process := command.Process{Argv: test.Argv, Env: test.ApplyEnvironment(os.Environ()), WorkPath: test.Directory, RecordsCrashes: recordsCrashes}
 	result, err := r.RunOnClient(ctx, process, test.Timeout, func() {})
 	if failure, isStartError := errors.AsType[*poolsession.StartError](err); isStartError {
 		return &testsuite.Run{StartError: failure.Cause.Error(), Thread: uint32(r.GetThreadID())}, nil
 	} else if err != nil {
 		return nil, err
 	}
+	r.hasCrashedUntraced = !recordsCrashes && !result.TimedOut && command.HasCrashed(result.Exit)
 	return &testsuite.Run{
 		ExitCode: result.Code, IsSignaled: result.Signal != 0, TimedOut: result.TimedOut, Output: result.Output, Duration: result.Duration,
 		Thread: uint32(r.GetThreadID()),
