@@ -25,7 +25,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | What | Entry |
 |---|---|
 | On 600 machines, 3 stops in 1,000 are incomplete, and the goal is 1. An attach at a cold start can take over 1 s. | [pool-scheduling](pool-scheduling.md#on-600-machines), [slow-nodes](slow-nodes.md) |
-| Commands get a third of a core beside message-heavy builds, and a chain of short edges is slow on the pool. | [pool-scheduling](pool-scheduling.md#on-600-machines) |
+| A light user's commands get half of a core beside message-heavy builds, and those of the same user a fifth. Each edge of a chain costs 20 ms more than with `ninja`. | [fair-shares](fair-shares.md#left-open), [pool-scheduling](pool-scheduling.md#short-edges-on-the-client) |
 | An edge costs the daemons more CPU time than its target. No one part is worth a redesign. | [recording-cost](recording-cost.md#an-empty-edge-missed), [user-files](user-files.md#cpu-time-of-an-edge) |
 | A build from a warm cache is about as fast as with `ccache`, and the target is twice as fast. That needs lookups without threads, and a faster start of a build. | [shared-cache](shared-cache.md#the-cost-of-a-hit) |
 | A small rebuild runs on the client without asking the cache, even after a switch of branches. | [ninja-pool](ninja-pool.md#where-an-edge-ends-first) |
@@ -47,6 +47,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [flat-memory](flat-memory.md) | Histories on disk, charging each build for its memory, and turns with large values |
 | [build-limits](build-limits.md) | Refusing a build at its limits |
 | [pool-scheduling](pool-scheduling.md) | Real builds on 600 machines: placement, priorities, and shares between users |
+| [fair-shares](fair-shares.md) | Light users by their demand on the whole pool, and batching packets beside their commands |
 | [build-time](build-time.md) | The order of commands, which threads move, and fair shares |
 | [placement-cost](placement-cost.md) | Quadratic work in the coordinator |
 | [wakeups](wakeups.md) | The cost of a mostly idle node |

@@ -72,4 +72,4 @@ So about 0.15 of the measured 1.18 to 1.31 belongs to the small graph, and an or
 
 ## Fair shares
 
-See [pool-scheduling](pool-scheduling.md#design).
+See [fair-shares](fair-shares.md).

@@ -27,7 +27,7 @@ So 200 machines are bound by CPU time, and 600 by one compilation. Nothing on th
 - **A build grows beyond 300 nodes** while its commands wait and other nodes have free slots. Message-heavy builds do not wait for slots, so their stops keep their size.
 - **A thread moves to its inputs** if one node has produced most of them and has a free slot.
 - **Shares are estimated on each node alone.** A build spreads evenly, so its use of one node times its number of nodes is its use of the pool. The user with the smallest estimate gets the next slot.
-  A user who has had far less than all running users takes an extra slot at once, at a higher priority. The slots of a stopped build count as free.
+  A user who has had far less than all running users takes an extra slot at once, at a higher priority; [fair-shares](fair-shares.md) has since replaced that rule. The slots of a stopped build count as free.
 
 ## Each change's own gain
 
@@ -50,7 +50,7 @@ A small build that began later, or earlier, was fine, which is why the local tes
 ## What failed
 
 - **Measuring a node's speed at its start** gained nothing on these machines. Their speed varies twofold, but with the load of other tenants, and the figure from the start did not correlate with later compile times.
-  It remains as the last tie-breaker, for pools of mixed hardware. The next step is to learn speed from finished commands of known cost.
+  It was deleted. The next step is to learn speed from finished commands of known cost.
 - **A suspected timeout of 15 s** before the last link was a wait for a slot in one trace, and a real transfer of 780 MB in another. Split `allstop trace` by phase before reading code.
 
 ## On 600 machines
@@ -75,7 +75,30 @@ A node that misses repeatedly is left, but its first misses count. Those of the 
 **One build's storms** had a p50 of 43 ms and a p99 of 136 ms, with the snapshot fetched at every stop. At 575ed13, 352 such storms had 41 and 81 ms. One of the 300 machines failed by itself during the run, and 31 of 2,017 stops
 were incomplete. The benchmark does not list a stop's unconfirmed nodes, so it is unknown how many lacked only that machine. The run was not repeated, so a regression of the tail is not ruled out.
 
+## Short edges on the client
+
+On 48 machines, with `cmake` only on the client, in two alternating runs:
+
+| Build | `ninja` | Before | After |
+|---|---|---|---|
+| 56 small objects, and a chain of seven archives with CMake's command | 1.1, 0.7 s | 16.5, 12.4 s | 1.3 s; the second run was cut off |
+| A chain of 200 `cp` | 0.8, 0.8 s | 15.9, 14.1 s | 5.0, 5.0 s |
+
+Each row has its own rule, and both apply only while the client has an idle core, and neither with `--label` or `--targets-only`.
+
+- **An archive of objects that this build makes** runs on the client. The objects are downloaded in any case, and the archive crosses the client's link at most once either way.
+- **After four commands of under 0.1 s in a row,** the next edge runs there if its last run was as short, or if it has none and the same rule. Even a cache hit would take longer.
+
+Comparing each edge's duration with a measured overhead was rejected on paper. Small compilations would stop filling the team's cache, and where an edge runs would depend on the load.
+The remaining 20 ms of an edge are its thread: the spawn and the call each wait for a commit, and pass the coordinator. Spawning a thread before its inputs exist would hide that, but a breakpoint would then hit too early.
+LLVM itself was not built again.
+
+## One path of growth
+
+`addIdleNodes` served waiting threads, but only in a build that had 300 nodes. `growShards` now serves both kinds, so a waiting thread moves to a node that joins; `TestWaitingThreadMovesToANodeThatJoins` needs that to end.
+Choosing one owner no longer sorts the pool: `BenchmarkChooseOwner` on 1,000 nodes took 460 to 510 µs, and takes 163 to 197 µs, in three alternating runs on a busy host. The growth of a build stays at 35 to 40 ms.
+The best of four random nodes was simpler, but can be a heavily loaded one.
+
 ## Left open
 
-- A build adds idle nodes for its waiting threads only once it has 300. On a smaller pool, a node that joins gets only new threads.
 - The burst of 40 attaches at a cold start takes up to 1.3 s. Not sending the same breakpoints twice (da10ea3) did not change that.
