@@ -160,9 +160,10 @@ func (c *Command) releaseSlotsLocked() {
 	}
 }
 
-// PreferIfEarly must follow AcquireSlots. It gives the command more of the CPU than later ones if at most half of the slots are in use.
-// Work that starts in the order of its urgency then keeps that order where slots share a core.
-func (c *Command) PreferIfEarly() {
+// RequestEarlyPriority must follow AcquireSlots. If at least half of the slots were still free after
+// the grant, the command gets kernel.PriorityEarly. Commands that start in the order of their
+// urgency then keep that order where slots share a core.
+func (c *Command) RequestEarlyPriority() {
 	runner := c.group.runner
 	runner.mutex.Lock()
 	defer runner.mutex.Unlock()

@@ -145,14 +145,16 @@ func (r *Runner) GetFreeSlots() int {
 	return r.slots.getFreeCount()
 }
 
-// SetFreeMemoryShare takes the part of the node's memory that is available, from 0 to 1. A light user needs a slot's worth of it for each extra slot.
+// SetFreeMemoryShare sets the fraction of the node's memory that is available, from 0 to 1.
+// Each extra slot for a light user needs a fraction of 1/(Config.Slots+1).
 func (r *Runner) SetFreeMemoryShare(share float64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.slots.extraSlotCount = min(int(share*float64(r.slots.capacity+1)), maxExtraSlotCount)
 }
 
-// SetPoolShares takes the users whose demand on the whole pool is above lightDemandLimit slots. The commands of other users pass theirs.
+// SetPoolShares sets heavyUsers, the users whose demand on the whole pool exceeds
+// lightDemandLimit slots. The commands of all other users get slots before theirs.
 func (r *Runner) SetPoolShares(heavyUsers []string, lightDemandLimit int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -9,8 +9,8 @@ import (
 // usageHalfLife is the time after which a use of slots counts half.
 const usageHalfLife = 30 * time.Second
 
-// slotShare estimates what one user or one build takes of the pool's slots: what each build takes of this node,
-// times the number of its nodes. Nodes are therefore fair without talking to each other.
+// slotShare estimates how many of the pool's slots one user or one build uses: the slots of each build on this node,
+// multiplied by the build's number of nodes. Nodes can therefore share fairly without communicating.
 type slotShare struct {
 	// activeCount is the number of slots in use by commands that are not frozen.
 	activeCount int
@@ -25,18 +25,19 @@ func (s *slotShare) addActiveSlots(count int, now time.Time) {
 	s.activeCount, s.updateTime = s.activeCount+count, now
 }
 
-// slotClaim is a share whose usage includes one more command of a second on each node of a build.
+// slotClaim is a slotShare whose usage includes one more slot-second on each node of a build.
 type slotClaim struct {
 	activeCount int
 	usage       float64
 }
 
-// getClaim includes the next command, because a large build that has just begun has had no more of this node than a small one.
+// getClaim adds the cost of the next command of account. Without it, a large build that has just
+// started would tie with a small one, because neither has used this node yet.
 func (s *slotShare) getClaim(account *slotAccount) slotClaim {
 	return slotClaim{s.activeCount, s.recentUsage + float64(max(account.nodeCount, 1))}
 }
 
-// compareClaims orders the claim that deserves the next slot first. Their shares must have been updated at the same time.
+// compareClaims orders first the claim that should get the next slot. The shares of both must have the same updateTime.
 func compareClaims(left, right slotClaim) int {
 	return cmp.Or(cmp.Compare(left.activeCount, right.activeCount), cmp.Compare(left.usage, right.usage))
 }

@@ -12,20 +12,20 @@ import (
 )
 
 const (
-	// demandDelay is the time for the demand of a build to reach the controllers in heartbeats, and to return in their answers.
+	// demandDelay is the time that a build's demand takes to reach the controllers in heartbeats, and to come back in SetPoolShares.
 	demandDelay = 2 * time.Second
-	// maxExtraSlotCount lets two light users pass on one node.
+	// maxExtraSlotCount bounds the slots beyond the capacity. It lets two light users start a command at once on a full node.
 	maxExtraSlotCount = 2
 )
 
 // slotScheduler divides CPU slots between accounts. It does no I/O, and its caller provides the lock.
 //
-// The next grant goes to a light user, then to the user with the smallest share, among that user's accounts to the one with the smallest, and among
-// equals to the oldest request. Within an account, requests are served by ascending rank, and then by age.
-// If that request does not fit, no other is granted, so requests for many slots do not starve. The slots
-// of a frozen account count as free; after a thaw, more slots than capacity may be in use for a while.
+// Light users are served first. Ties go to the user with the smallest share, then to that user's account with the smallest
+// share, and then to the oldest request. Within an account, requests are served by ascending rank, and then by age. If the
+// next request does not fit, no other is granted, so that requests for many slots do not starve. The slots of a frozen
+// account count as free, so after a thaw more slots than capacity may be in use for a while.
 //
-// A light user passes heavy ones: the command is preferred for the CPU, and may take a slot beyond the capacity.
+// The command of a light user also gets a higher CPU priority than those of heavy users, and may take a slot beyond capacity.
 type slotScheduler struct {
 	capacity     int
 	getTime      func() time.Time
@@ -39,18 +39,18 @@ type slotScheduler struct {
 	heavyUsers       []string
 	lightDemandLimit int
 	cpuCount         int
-	// isLightUserShortOfCPU is the result of the Runner's method.
+	// isLightUserShortOfCPU is the result of Runner.IsLightUserShortOfCPU.
 	isLightUserShortOfCPU *atomic.Bool
 }
 
-// slotAccount is the part of one group.
+// slotAccount holds the slots and the queued requests of one group.
 type slotAccount struct {
 	// user must not change after the first request.
 	user string
 	// startTime is when the build has reached this node.
 	startTime time.Time
-	// A frozen build has no demand, so its user may count as light when it thaws. wasHeavy keeps the state from before
-	// the freeze, until demandDelay after thawTime.
+	// A frozen build has no demand, so its user may be missing from heavyUsers when it thaws. wasHeavy is
+	// whether the user was heavy at the freeze, and applies until demandDelay after thawTime.
 	wasHeavy bool
 	thawTime time.Time
 	// nodeCount is the number of nodes of the build, or 0 if that is unknown.
@@ -61,7 +61,7 @@ type slotAccount struct {
 	frozen                 bool
 }
 
-// slotRequest is the claim of one command.
+// slotRequest is the request of one command for count slots.
 type slotRequest struct {
 	account        *slotAccount
 	count          int
@@ -69,9 +69,9 @@ type slotRequest struct {
 	granted        chan struct{}
 	// element is the position in account.queue; nil once granted.
 	element *list.Element
-	// At the grant, isLight is set for a light user, and isEarly if the request has left half of the slots free.
+	// The grant sets isLight if the user is light, and isEarly if at least half of the slots remain free.
 	isLight, isEarly bool
-	// isUrgent is set by Command.PreferIfEarly.
+	// isUrgent is set by Command.RequestEarlyPriority.
 	isUrgent bool
 }
 
@@ -211,12 +211,13 @@ func (s *slotScheduler) isHeavy(account *slotAccount) bool {
 	return slices.Contains(s.heavyUsers, account.user) || account.wasHeavy && s.getTime().Sub(account.thawTime) < demandDelay
 }
 
-// isLight reports whether the pool has heavy users, and that of account is not among them.
+// isLight reports whether the pool has heavy users, and account.user is not one of them.
 func (s *slotScheduler) isLight(account *slotAccount) bool {
 	return len(s.heavyUsers) > 0 && !s.isHeavy(account)
 }
 
-// mayExceedCapacity counts the demand of a build that has just begun, which is not known yet, as one slot on each of its nodes.
+// mayExceedCapacity reports whether the account light may take an extra slot. During the first demandDelay
+// of a build its demand is unknown, and is estimated as one slot on each of its nodes.
 func (s *slotScheduler) mayExceedCapacity(light *slotAccount, now time.Time) bool {
 	return now.Sub(light.startTime) >= demandDelay || light.nodeCount <= s.lightDemandLimit
 }

@@ -224,7 +224,7 @@ func (e *Executor) acquireSlots(ctx context.Context, job *Job, process *command.
 		return err
 	}
 	if job.Request.View.GetPriority() > 0 {
-		process.PreferIfEarly()
+		process.RequestEarlyPriority()
 	}
 	// The host cancels a job without a command in order to run it on another node. It does so under the lock that
 	// HandleSlotChange takes, so either it sees the command, or this function sees the cancellation.
