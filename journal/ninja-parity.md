@@ -76,7 +76,7 @@ The share of the pool is one minus the CPU time of the local commands over that 
 My first measurement gave 100% for a project that builds almost only locally. It took the client's `cutime`, which lacks the commands of a helper process that outlives the client. A subreaper gets those too.
 
 The largest local programs were `llvm-tblgen` (37 s of 2,020 s), `protoc` (10 s of 1,094 s), and `msgfmt` with `gdbus-codegen` (9 s of 400 s).
-After the Cargo build, Allstop has work once more: the build script writes a file that the depfile names, and that counts as an edit during the command, as in Ninja 1.12.
+After the Cargo build, Allstop had work once more, because the build script writes a file that the depfile names. [That is fixed](hidden-edits.md#cargos-generated-sources).
 
 ## A dump that expands
 
