@@ -50,3 +50,5 @@ When a command attaches to a thread, the agent now releases only that thread. Be
 The kernel reports no working directory of over 4,096 bytes, so the agent climbs to one that it does report, and searches each name in its parent. A `configure` script descends 600 levels to test `getcwd`, and each of its calls repeated that search: 58% of the nodes' CPU time.
 The agent now remembers such paths by inode. A rename can outdate one, so it is used only if opening it, without links, leads to the same directory.
 In three alternating runs at a load average of 135, the edge took 6.6, 6.9 and 6.7 s before, 2.8, 3.2 and 3.3 s afterwards, and 0.3 s without recording. What remains is linear in the depth for each call: that check, and the session's own walk.
+
+Reading that walk showed a wrong answer. `readlink` fails beyond `PATH_MAX`, so a link that the command had created there counted as a plain file, and its target was never fetched and seemed absent. The agent now opens such a path in parts.

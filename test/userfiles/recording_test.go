@@ -22,11 +22,14 @@ import (
 func TestUnusualProgramsRunAsOnTheClient(t *testing.T) {
 	t.Parallel()
 	harness.SkipWithoutPrograms(t, "cc", "perl")
-	p := newProject(t, startCluster(t), "alice", files{"src/data": "content\n", "src/deep.pl": `
+	p := newProject(t, startCluster(t), "alice", files{"src/data": "content\n", "src/linked": "", "src/deep.pl": `
 		$name = "d" x 200;
 		mkdir $name and chdir $name or die $! for 1..30;
 		open DATA, "../" x 30 . "../src/data" or die $!;
 		print <DATA>;
+		symlink "../" x 30 . "../src/linked", "link" or die $!;
+		print -e "link" ? "found\n" : "missed\n";
+		unlink "link" or die $!;
 		chdir ".." and rmdir $name or die $! for 1..30;`})
 	p.requireLocalResult("perl SRC/deep.pl")
 	p.writeFiles(files{"src/main.c": "#include <stdio.h>\nint main() { return putchar(getc(fopen(\"../src/data\", \"r\"))) != 'c'; }"})

@@ -264,6 +264,9 @@ func readLink(tid int, e *entry) string {
 		return ""
 	}
 	target, err := os.Readlink(getSandboxPath(tid, e.path))
+	if errors.Is(err, syscall.ENAMETOOLONG) {
+		target, err = intercept.ReadLongLink(tid, e.path)
+	}
 	// The kernel's own file systems change without a call of the command.
 	e.isKnownNonLink = (e.zone != zonePrivate || filetree.IsWithin(e.path, command.SandboxPath)) && errors.Is(err, syscall.EINVAL)
 	return target

@@ -19,6 +19,9 @@ func InstallTraceFilter() (*os.File, error) { return nil, errUnsupported }
 // Server gets no call on this system.
 type Server struct{}
 
+// ReadLongLink fails on this system.
+func ReadLongLink(int, string) (string, error) { return "", errUnsupported }
+
 // NewServer returns a Server.
 func NewServer(Config) *Server { return &Server{} }
 

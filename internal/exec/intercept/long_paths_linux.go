@@ -73,28 +73,53 @@ func (c *longPathCache) addPath(directory fs.FileInfo, path string) {
 	(*c)[filestamp.NewStamp(directory).Inode] = path
 }
 
-// resolvesToDirectory reports whether path, resolved in the root directory of thread
-// tid without following a link, is the directory expected.
-func resolvesToDirectory(tid int, path string, expected fs.FileInfo) bool {
-	const flags = unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC
-	directory, err := unix.Open(fmt.Sprint("/proc/", tid, "/root"), flags, 0)
+// openLongPath returns an O_PATH file for the absolute path in the root directory of thread
+// tid. path may exceed PATH_MAX. No link is followed.
+func openLongPath(tid int, path string) (*os.File, error) {
+	const flags = unix.O_PATH | unix.O_CLOEXEC
+	descriptor, err := unix.Open(fmt.Sprint("/proc/", tid, "/root"), flags, 0)
 	for path != "" && err == nil {
 		end := len(path)
 		if end >= unix.PathMax {
-			end = strings.LastIndexByte(path[:unix.PathMax], '/')
+			end = max(strings.LastIndexByte(path[:unix.PathMax], '/'), 1)
 		}
-		parent := directory
-		directory, err = unix.Openat2(parent, path[1:end], &unix.OpenHow{Flags: flags, Resolve: unix.RESOLVE_NO_SYMLINKS})
+		parent := descriptor
+		descriptor, err = unix.Openat2(parent, path[1:end], &unix.OpenHow{Flags: flags | unix.O_NOFOLLOW, Resolve: unix.RESOLVE_NO_SYMLINKS})
 		unix.Close(parent)
 		path = path[end:]
 	}
 	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(descriptor), ""), nil
+}
+
+// resolvesToDirectory reports whether openLongPath finds the directory expected at path.
+func resolvesToDirectory(tid int, path string, expected fs.FileInfo) bool {
+	file, err := openLongPath(tid, path)
+	if err != nil {
 		return false
 	}
-	file := os.NewFile(uintptr(directory), "")
 	defer file.Close()
 	info, err := file.Stat()
 	return err == nil && os.SameFile(info, expected)
+}
+
+// ReadLongLink is os.Readlink for the absolute path in the root directory of thread tid.
+// path may exceed PATH_MAX, and must have no link among its directories.
+func ReadLongLink(tid int, path string) (string, error) {
+	file, err := openLongPath(tid, path)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	var target [unix.PathMax]byte
+	size, err := unix.Readlinkat(int(file.Fd()), "", target[:])
+	if errors.Is(err, unix.ENOENT) {
+		// With an empty name, readlinkat returns ENOENT for a file that is not a link.
+		err = unix.EINVAL
+	}
+	return string(target[:max(size, 0)]), err
 }
 
 func findNameInParent(directory string) (string, error) {
