@@ -22,7 +22,13 @@ import (
 var (
 	prefixMapPattern = regexp.MustCompile(`(-f(?:file|debug|macro)-prefix-map=["']?)([^=\s"']*)`)
 	// absoluteDirectivePattern matches a directive, such as #include or #line, that may give the compiler an absolute path.
-	absoluteDirectivePattern = regexp.MustCompile(`^(#\s*((include\w*|import|embed)\s*["<]/|(line\s+)?\d+\s+"/|line\s+(\d+\s*)?[A-Za-z_/\\])|\.file\s.*"/)`)
+	absoluteDirectivePattern = regexp.MustCompile(`^(\.file\s.*"/|(#|%:|\?\?=)\s*(` + strings.Join([]string{
+		`(include\w*|import|embed)\s*["<]/`,
+		// The path of a line directive is absolute, begins with an escape, or comes from a macro.
+		`(line\s+)?\d+\s*"[/\\]`, `line\s+(\d+\s*)?[A-Za-z_]`,
+		// A comment or a line continuation hides the name or the path.
+		`(l|li|lin)\\`, `(line\s*)?(\d+\s*)?(/\*|\\)`,
+	}, "|") + `))`)
 )
 
 // listMappedPrefixes returns each OLD in commandLine that is a prefix of one of roots.
@@ -100,7 +106,7 @@ func (e *entry) hasAbsoluteDirective() bool {
 			}
 			// A directive may follow a byte order mark or the end of a comment.
 			for text := range bytes.SplitSeq(bytes.TrimPrefix(line, []byte("\uFEFF")), []byte("*/")) {
-				if text = bytes.TrimSpace(text); bytes.IndexAny(text, "#.") == 0 && absoluteDirectivePattern.Match(text) {
+				if text = bytes.TrimSpace(text); bytes.IndexAny(text, "#.%?") == 0 && absoluteDirectivePattern.Match(text) {
 					return true, nil
 				}
 			}
