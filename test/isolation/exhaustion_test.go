@@ -75,17 +75,18 @@ func TestCommandThatFillsTheDiskSparesOtherBuilds(t *testing.T) {
 	t.Run("unprivileged", func(t *testing.T) { testFullDisk(t, harness.UnprivilegedID, harness.GetAccountChange()...) })
 }
 
-// mappingScript fills the disk with files that have neither a name nor a descriptor. No allocation may fail: that would fill
-// the disk and free it again within one system call, which no agent can observe.
+// mappingScript fills the disk with files that have neither a name nor a descriptor.
 const mappingScript = `exec python3 -c '
-import ctypes, mmap, os, shutil, time
-while shutil.disk_usage(".").free > 9 << 20:
-    descriptor = os.open("data", os.O_RDWR | os.O_CREAT)
-    os.remove("data")
-    os.posix_fallocate(descriptor, 0, 8 << 20)
-    ctypes.CDLL(None).mmap(None, ctypes.c_size_t(8 << 20), mmap.PROT_READ, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
-    os.close(descriptor)
-os.system("head -c 10M /dev/zero > remainder")
+import ctypes, mmap, os, time
+try:
+    for _ in range(25):
+        descriptor = os.open("data", os.O_RDWR | os.O_CREAT)
+        os.remove("data")
+        os.posix_fallocate(descriptor, 0, 8 << 20)
+        ctypes.CDLL(None).mmap(None, ctypes.c_size_t(8 << 20), mmap.PROT_READ, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
+        os.close(descriptor)
+except OSError:
+    os.system("head -c 8M /dev/zero > remainder")
 time.sleep(600)'`
 
 // deepDirectoryScript fills the disk at a path that is longer than PATH_MAX.

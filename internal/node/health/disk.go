@@ -89,11 +89,19 @@ func computeBuildLimit(directory string) command.DiskUsage {
 }
 
 // RepeatAfterShortage calls attempt until it succeeds, or fails while no command has filled the disk.
-func (m *Monitor) RepeatAfterShortage(ctx context.Context, attempt func() (hasFailed bool)) {
-	for {
+// A shortage can begin and end between two checks, so an attempt that reports ENOSPC is repeated once without a kill too.
+func (m *Monitor) RepeatAfterShortage(ctx context.Context, attempt func() (hasFailed, reportsNoSpace bool)) {
+	for hasRepeatedWithoutKill := false; ; {
 		killCount := m.disk.killCount.Load()
-		if !attempt() || ctx.Err() != nil || m.CheckDisk() || m.disk.killCount.Load() == killCount {
+		hasFailed, reportsNoSpace := attempt()
+		if !hasFailed || ctx.Err() != nil || m.CheckDisk() {
 			return
+		}
+		if m.disk.killCount.Load() == killCount {
+			if !reportsNoSpace || hasRepeatedWithoutKill {
+				return
+			}
+			hasRepeatedWithoutKill = true
 		}
 	}
 }
