@@ -29,6 +29,19 @@ func (c *Cluster) PauseBuild(build string) dapclient.Snapshot {
 	return c.WaitForCompleteStop(build)
 }
 
+// PauseBuildWithoutRefresh resumes each partial stop, and returns the first stop that is complete when it is announced.
+// Unlike PauseBuild, it fails if a node or the client always misses the deadline.
+func (c *Cluster) PauseBuildWithoutRefresh(build string) (snapshot dapclient.Snapshot) {
+	c.t.Helper()
+	WaitUntil(c.t, "a stop is complete without a refresh", func() bool {
+		if snapshot = DecodeJSON[dapclient.Snapshot](c.t, c.RunAllstop("pause", build, "--json").RequireSuccess(c.t)); !snapshot.Complete {
+			c.RunAllstop("resume", build).RequireSuccess(c.t)
+		}
+		return snapshot.Complete
+	})
+	return snapshot
+}
+
 // WaitForCompleteSnapshot is WaitForCompleteStop for the stop that adapter has announced.
 func WaitForCompleteSnapshot(t testing.TB, adapter *dapclient.Client) (snapshot dapclient.Snapshot) {
 	t.Helper()

@@ -50,7 +50,6 @@ func TestEdgeWithManyInputs(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	const inputCount = 100_000
 	runInModes(t, allstopModes, func(_ *testing.T, p *project) {
-		p.buildTimeout = 4 * harness.Timeout
 		inputs := p.runShell(fmt.Sprintf("mkdir inputs; cd inputs; seq -f %%040.0f %d | tee ../names | xargs touch; sed s,^,../inputs/, ../names | tr '\\n' ' '", inputCount))
 		p.addEdge("count: "+inputs, "wc -w < count.rsp > count", "rspfile = count.rsp", "rspfile_content = "+inputs)
 		p.requireBuild()

@@ -60,7 +60,7 @@ func TestStopFreezesALocalEdge(t *testing.T) {
 		p.waitForTick()
 		build := p.findRunningBuild()
 		for range 3 {
-			snapshot := p.cluster.PauseBuild(build)
+			snapshot := p.cluster.PauseBuildWithoutRefresh(build)
 			tickCount, thread := p.countTicks(), findThread(t, snapshot, "ticker")
 			require.Equal(t, []string{"stopped", "command"}, []string{thread.State, thread.Activity})
 			require.Contains(t, p.cluster.RunAllstop("inspect", build, "processes", fmt.Sprint(thread.ID)).RequireSuccess(t), "until test -e")
@@ -86,13 +86,20 @@ func TestSuspendedClientMakesAStopPartial(t *testing.T) {
 		build := p.findRunningBuild()
 		require.NoError(t, client.command.Process.Signal(syscall.SIGSTOP))
 		p.waitForTick()
-		p.cluster.RunAllstop("pause", build).RequireSuccess(t)
-		snapshot := p.cluster.InspectBuild(build)
-		require.False(t, snapshot.Complete)
-		require.NotEqual(t, "stopped", findThread(t, snapshot, "ticker").State)
-		harness.WaitUntil(t, "the remote thread is stopped", func() bool {
-			p.cluster.RunAllstop("refresh", build).RequireSuccess(t)
-			return findThread(t, p.cluster.InspectBuild(build), "remote").State == "stopped"
+		harness.WaitUntil(t, "the remote thread is stopped without a refresh", func() bool {
+			p.cluster.RunAllstop("pause", build).RequireSuccess(t)
+			snapshot := p.cluster.InspectBuild(build)
+			require.False(t, snapshot.Complete)
+			states := map[string]string{} // A late node's threads may be missing.
+			for _, thread := range snapshot.Threads {
+				states[thread.Name] = thread.State
+			}
+			require.NotEqual(t, "stopped", states["ticker"])
+			isConfirmed := states["remote"] == "stopped" && states["ticker"] != ""
+			if !isConfirmed {
+				p.cluster.RunAllstop("resume", build).RequireSuccess(t)
+			}
+			return isConfirmed
 		})
 		harness.WaitUntil(t, "the local thread is unreachable", func() bool {
 			return findThread(t, p.cluster.InspectBuild(build), "ticker").State == "unreachable"

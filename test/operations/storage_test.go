@@ -109,23 +109,39 @@ def main(): return join_thread(spawn_thread(write, labels = {"name": "n2"}))
 func TestTimeoutLeavesNoOrphanForTheRetry(t *testing.T) {
 	t.Parallel()
 	p := startPool(t, poolOptions{nodeCount: 2})
-	// The first attempt leaves a writer in a session of its own. The second has another output if that still runs.
-	// Only an attempt that a busy host has delayed beyond its timeout needs a further one.
+	// The first attempt leaves a writer in a session of its own. The first command of the second, which has no timeout, fails if that still runs.
 	build := p.submitProgram(`
-SCRIPT = """
-if [ -e $0/orphan ]; then
-    flock --nonblock $0/orphan echo clean >> out || echo locked >> out
-else
-    setsid flock $0/orphan sh -c 'while :; do echo dirty >> out; sleep 0.01; done' $0 &
-    sleep 600
-fi
-"""
+CHECK_SCRIPT = "if [ -e $0/orphan ]; then flock --nonblock $0/orphan echo clean; else touch $0/orphan; echo first; fi >> out"
+ORPHAN_SCRIPT = "setsid flock $0/orphan sh -c 'while :; do echo dirty >> out; sleep 0.01; done' & sleep 600"
 
 def work():
-    return read_artifact(run_command(["sh", "-c", SCRIPT, get_param("directory")], outputs = ["out"], timeout_ms = 2000).outputs["out"])
+    output = read_artifact(run_command(["sh", "-c", CHECK_SCRIPT, get_param("directory")], outputs = ["out"]).outputs["out"])
+    if output == "first\n":
+        run_command(["sh", "-c", ORPHAN_SCRIPT, get_param("directory")], outputs = ["out"], timeout_ms = 2000)
+    return output
 
 def main():
-    return join_thread(spawn_thread(work, retries = 30, labels = {"name": "n0"}))
+    return join_thread(spawn_thread(work, retries = 1, labels = {"name": "n0"}))
 `)
 	p.requireResult(build, `"clean\n"`)
+}
+
+// Writes to /dev/full fail while the disk has space, as they do in a shortage that ends between two checks of the node.
+func TestCommandThatFindsNoSpaceIsRepeatedOnce(t *testing.T) {
+	t.Parallel()
+	p := startPool(t, poolOptions{nodeCount: 2})
+	build := p.submitProgram(`
+def count_runs(name, script):
+    path = get_param("directory") + "/" + name
+    result = run_command(["sh", "-c", "echo >> $0; " + script, path], check = False)
+    return [result.exit_code, len(run_command(["cat", path]).stdout)]
+
+def main():
+    return [
+        count_runs("transient", "test $(wc -l < $0) = 2 || cat $0 > /dev/full"),
+        count_runs("permanent", "cat $0 > /dev/full"),
+        count_runs("unrelated", "exit 1"),
+    ]
+`)
+	p.requireResult(build, "[[0, 2], [1, 2], [1, 1]]")
 }

@@ -90,11 +90,11 @@ func TestLaterFailedSuitesDoNotDisplaceAFailedTest(t *testing.T) {
 func TestFailedTestKeepsTheSourcesOfItsFrames(t *testing.T) {
 	t.Parallel()
 	cluster := harness.BorrowCluster(t)
-	directory := configureCMake(t, "add_test(NAME relative COMMAND ../relative crash)\nadd_test(NAME mapped COMMAND ../mapped crash)\n")
+	directory := configureCMake(t, "add_test(NAME absolute COMMAND ../absolute crash)\nadd_test(NAME relative COMMAND ../relative crash)\nadd_test(NAME mapped COMMAND ../mapped crash)\n")
 	sourceDirectory := filepath.Dir(directory)
 	sourcePath := filepath.Join(sourceDirectory, "faulty.c")
 	require.NoError(t, os.WriteFile(sourcePath, []byte(faultyProgram), 0o644))
-	arguments := map[string][]string{"relative": {"../faulty.c"}, "mapped": {"-ffile-prefix-map=" + filepath.Dir(sourceDirectory) + "=.", sourcePath}}
+	arguments := map[string][]string{"absolute": {sourcePath}, "relative": {"../faulty.c"}, "mapped": {"-ffile-prefix-map=" + filepath.Dir(sourceDirectory) + "=.", sourcePath}}
 	for name := range arguments {
 		compiler := exec.Command("cc", append(arguments[name], "-g", "-o", "../"+name)...)
 		compiler.Dir = directory
