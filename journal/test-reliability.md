@@ -302,6 +302,17 @@ These tests still fail on a host that stalls processes for over 150 ms. I change
 | `TestFailoverRightAfterStopped` | Once in 24 failovers with stalls, a complete stop was replaced too. A node had begun to lag just then; I did not establish that as the cause. |
 | `TestTutorial` | A partial stop has another text. |
 
+### An independent check of those changes
+
+Four of the changes above were replaced, since they let defects pass.
+
+| Test | Finding | Change |
+|---|---|---|
+| `TestCommandThatFillsTheDiskSparesOtherBuilds` | The old script was right: the manual promises that a command which lacked that space runs again, and the neighbor had failed with `No space left on device`. Scripts with many failing allocations did not reproduce it in 24 runs. | The script is restored. A command whose output has that text is repeated once even if the node saw no shortage. A larger reserve would only move the bound. `TestCommandThatFindsNoSpaceIsRepeatedOnce` fails without the change. |
+| `TestTimeoutLeavesNoOrphanForTheRetry` | With 30 retries, any failure of the first retry passed | One retry again, whose command has no timeout. It fails if the orphan is killed 1.5 s late. |
+| `TestStopFreezesALocalEdge`, `TestSuspendedClientMakesAStopPartial` | The first passed with a client that always reports after 300 ms | They resume and pause again instead of refreshing. The first now fails with that client. |
+| `TestEdgeWithManyInputs` | Its timeout is its only check against quadratic time | The timeout is restored. The test took 78 s of the 180 s while the load average rose from 65 to 320. |
+
 ## A node that did not return from `SIGSTOP`
 
 In two whole runs, a daemon that a test had stopped never answered after `SIGCONT`, and logged nothing: twice in `TestTrafficUnderFaults`, and once in `TestOwnerThatWasDeclaredDeadOutlivesItsBackup`.
