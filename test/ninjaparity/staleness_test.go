@@ -239,6 +239,33 @@ func TestOlderFileThatArrivesBeforeTheDownloadIsNotHidden(t *testing.T) {
 	})
 }
 
+func TestSwapOfAParentDirectoryIsNotHidden(t *testing.T) {
+	// The two files get one ctime if the clock does not tick within touch.
+	const createFiles = "mkdir first second; echo old > first/data; echo new > second/data; touch -d 2020-01-01 first/data second/data"
+	runCases(t, []mode{withRemoteScripts}, map[string]bool{"duringTheBuild": true, "afterTheBuild": false}, func(t *testing.T, p *project, isDuringBuild bool) {
+		p.runShell(createFiles)
+		p.addEdge("copy:", "cat ../first/data > copy")
+		p.addEdge("accepted: copy", "cat copy > accepted")
+		p.addStatements(formatEdge("slow:", waitAtGate+" && touch slow") + formatEdge("last: copy slow", "cp copy last"))
+		build := p.startUntilGate("--targets-only", "accepted", "last")
+		harness.WaitUntil(t, "the result of copy is accepted", func() bool {
+			_, err := os.Stat(p.getPath("out/accepted"))
+			return err == nil
+		})
+		const swapDirectories = "mv first previous; mv second first"
+		if isDuringBuild {
+			p.runShell(swapDirectories)
+		}
+		p.gate.openGate()
+		if build.requireSuccess(); !isDuringBuild {
+			p.runShell(swapDirectories)
+		}
+		p.requireBuild()
+		p.requireFile("out/last", "new\n")
+		p.requireNoWork()
+	})
+}
+
 // Cargo lists the files that a build script has generated in its depfile.
 func TestInputThatTheCommandGeneratesCausesNoRebuild(t *testing.T) {
 	runInModes(t, allModes, func(_ *testing.T, p *project) {

@@ -30,8 +30,8 @@ type cacheEntry[Value any] struct {
 	value Value
 }
 
-// hasSameContent ignores Mode, whose change also changes ChangedNs, so that a caller need not store it.
-func (s Stamp) hasSameContent(other Stamp) bool {
+// HasSameContent ignores Mode, whose change also changes ChangedNs, so that a caller need not store it.
+func (s Stamp) HasSameContent(other Stamp) bool {
 	other.Mode = s.Mode
 	return s == other
 }
@@ -40,7 +40,7 @@ func (s Stamp) hasSameContent(other Stamp) bool {
 func (c *Cache[Value]) FindValue(path string, stamp Stamp) (value Value, found bool) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	if entry, exists := c.entries[path]; exists && entry.stamp.hasSameContent(stamp) {
+	if entry, exists := c.entries[path]; exists && entry.stamp.HasSameContent(stamp) {
 		return entry.value, true
 	}
 	return value, false
@@ -95,7 +95,7 @@ func readValue[Value any](path string, stamp Stamp, compute func(*os.File) (Valu
 	}
 	defer file.Close()
 	value, err = compute(file)
-	if info, statErr := file.Stat(); statErr != nil || !NewStamp(info).hasSameContent(stamp) {
+	if info, statErr := file.Stat(); statErr != nil || !NewStamp(info).HasSameContent(stamp) {
 		err = ErrChanged
 	}
 	return value, err

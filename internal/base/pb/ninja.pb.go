@@ -314,8 +314,8 @@ type NinjaPathVersion struct {
 	Path []byte `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
 	// 0 for a missing path, 2 for a directory, and otherwise a hash of the names, or of the type, permissions, size and modification time.
 	Fingerprint uint64 `protobuf:"fixed64,2,opt,name=fingerprint" json:"fingerprint,omitempty"`
-	// The ctime of a regular file, or 0 if only the fingerprint counts. A file with another ctime must still have content_hash.
-	ChangeTimeNs int64 `protobuf:"fixed64,3,opt,name=change_time_ns,json=changeTimeNs" json:"change_time_ns,omitempty"`
+	// A hash that covers the ctime and inode of a regular file, or 0 if only the fingerprint counts. A file with another must still have content_hash.
+	Signature uint64 `protobuf:"fixed64,3,opt,name=signature" json:"signature,omitempty"`
 	// XXH64, or 0 for a file that was not read.
 	ContentHash   uint64 `protobuf:"fixed64,4,opt,name=content_hash,json=contentHash" json:"content_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -366,9 +366,9 @@ func (x *NinjaPathVersion) GetFingerprint() uint64 {
 	return 0
 }
 
-func (x *NinjaPathVersion) GetChangeTimeNs() int64 {
+func (x *NinjaPathVersion) GetSignature() uint64 {
 	if x != nil {
-		return x.ChangeTimeNs
+		return x.Signature
 	}
 	return 0
 }
@@ -649,11 +649,11 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x17\n" +
 	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\x12!\n" +
 	"\fcontent_hash\x18\x04 \x01(\x06R\vcontentHash\x12$\n" +
-	"\x0echange_time_ns\x18\x05 \x01(\x10R\fchangeTimeNs\"\x91\x01\n" +
+	"\x0echange_time_ns\x18\x05 \x01(\x10R\fchangeTimeNs\"\x89\x01\n" +
 	"\x10NinjaPathVersion\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12 \n" +
-	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12$\n" +
-	"\x0echange_time_ns\x18\x03 \x01(\x10R\fchangeTimeNs\x12!\n" +
+	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\x06R\tsignature\x12!\n" +
 	"\fcontent_hash\x18\x04 \x01(\x06R\vcontentHash\"\xfc\x01\n" +
 	"\fNinjaStateV1\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12-\n" +

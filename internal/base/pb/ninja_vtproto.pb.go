@@ -252,9 +252,9 @@ func (m *NinjaPathVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x21
 	}
-	if m.ChangeTimeNs != 0 {
+	if m.Signature != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ChangeTimeNs))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Signature))
 		i--
 		dAtA[i] = 0x19
 	}
@@ -370,7 +370,7 @@ func (m *NinjaPathVersion) SizeVT() (n int) {
 	if m.Fingerprint != 0 {
 		n += 9
 	}
-	if m.ChangeTimeNs != 0 {
+	if m.Signature != 0 {
 		n += 9
 	}
 	if m.ContentHash != 0 {
@@ -926,13 +926,13 @@ func (m *NinjaPathVersion) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ChangeTimeNs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Signature", wireType)
 			}
-			m.ChangeTimeNs = 0
+			m.Signature = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ChangeTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Signature = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 4:
 			if wireType != 1 {

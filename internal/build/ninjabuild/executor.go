@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"allstop/internal/base/filestamp"
 	"allstop/internal/language/ninja"
 )
 
@@ -140,8 +141,8 @@ type Result struct {
 	// These are the absolute paths that a remote command has found, listed and not found. The edge is out of date once one of
 	// them changes. The engine ignores the job's depfile and response file among them, and the outputs of all edges.
 	UsedPaths, ListedPaths, MissedPaths []string
-	// HasChanged reports whether one of UsedPaths now differs from what the command has found. It is nil for a local command.
-	HasChanged func(path string) bool
+	// HasChanged reports whether one of UsedPaths, which now has stamp, differs from what the command has found. It is nil for a local command.
+	HasChanged func(path string, stamp filestamp.Stamp) bool
 }
 
 // FailureError is the outcome of a plan in which commands have failed.

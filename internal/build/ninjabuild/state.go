@@ -35,7 +35,7 @@ const (
 type pathVersion struct {
 	path        string
 	fingerprint uint64
-	changeTime  int64
+	signature   uint64
 	contentHash uint64
 }
 
@@ -120,7 +120,7 @@ func (s *state) addDecodedRun(run *pb.NinjaRun) bool {
 		return false
 	}
 	for _, version := range run.NewVersions {
-		s.versions = append(s.versions, pathVersion{convertToString(version.Path), version.Fingerprint, version.ChangeTimeNs, version.ContentHash})
+		s.versions = append(s.versions, pathVersion{convertToString(version.Path), version.Fingerprint, version.Signature, version.ContentHash})
 	}
 	run.NewVersions, s.runs[convertToString(run.Name)] = nil, run
 	s.recordCount++
@@ -158,7 +158,7 @@ func (s *state) setVersions(run *pb.NinjaRun, versions []pathVersion) {
 			index = uint32(len(s.versions))
 			s.versionIndexes[version], s.versions = index, append(s.versions, version)
 			run.NewVersions = append(run.NewVersions, &pb.NinjaPathVersion{
-				Path: []byte(version.path), Fingerprint: version.fingerprint, ChangeTimeNs: version.changeTime, ContentHash: version.contentHash,
+				Path: []byte(version.path), Fingerprint: version.fingerprint, Signature: version.signature, ContentHash: version.contentHash,
 			})
 		}
 		indexes[position] = index

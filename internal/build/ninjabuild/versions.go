@@ -87,13 +87,13 @@ func (r *jobRun) hasMissedChange(name string, status fileStatus) bool {
 	switch {
 	case !status.exists():
 		return true
-	case status.changeTime <= r.getInputTime(), status.kind == kindDirectory && !strings.HasSuffix(name, "/"):
+	case status.kind == kindDirectory && !strings.HasSuffix(name, "/"):
 		return false
-	case status.time > r.getInputTime():
+	case min(status.time, status.changeTime) > r.getInputTime():
 		return true
 	}
-	// A new ctime with an old modification time is that of a download, or of a file that mv or cp -p has replaced.
-	return r.result.HasChanged != nil && status.kind != kindDirectory && r.result.HasChanged(name)
+	// Old times prove nothing: mv and cp -p keep the modification time, and the rename of a parent directory keeps the ctime too.
+	return r.result.HasChanged != nil && status.kind != kindDirectory && r.result.HasChanged(name, status.getStamp())
 }
 
 // listGeneratedInputs returns the set of the absolute paths of those declared inputs of edge that another edge writes.
@@ -111,9 +111,9 @@ func (s *scan) listGeneratedInputs(edge *ninja.Edge) map[string]bool {
 func (c *versionCache) computeVersion(files *directory, name string, status fileStatus) pathVersion {
 	version := pathVersion{path: name, fingerprint: files.computeFingerprint(name, status)}
 	if status.kind == kindRegular {
-		version.changeTime = status.changeTime
+		version.signature = status.computeSignature()
 		if status.size <= maxHashedSize {
-			// After an error, such as a change since status, the version matches only a file with the same ctime.
+			// After an error, such as a change since status, the version matches only a file with the same signature.
 			if hash, err := c.contentHashes.ComputeValue(files.resolvePath(name), status.getStamp(), hashFile); err == nil {
 				version.contentHash = hash
 			}
@@ -122,12 +122,12 @@ func (c *versionCache) computeVersion(files *directory, name string, status file
 	return version
 }
 
-// matchesVersion reads the file only if its ctime alone has changed, as after a new hard link or in a new container.
+// matchesVersion reads the file only if its ctime or inode alone has changed, as after a new hard link or in a new container.
 func (d *directory) matchesVersion(version pathVersion, status fileStatus) bool {
 	if d.computeFingerprint(version.path, status) != version.fingerprint {
 		return false
 	}
-	return version.changeTime == 0 || version.changeTime == status.changeTime ||
+	return version.signature == 0 || version.signature == status.computeSignature() ||
 		version.contentHash != 0 && version.contentHash == d.hashContent(version.path, status)
 }
 

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"allstop/internal/base/filestamp"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/userfilecache"
@@ -178,13 +179,23 @@ type Verification struct {
 	// IsSignaled and UsedNetwork are as in pb.FileReport.
 	IsSignaled, UsedNetwork bool
 
-	server  *Server
+	server *Server
+	// factIDs is sorted.
 	factIDs []uint32
 }
 
-// HasChanged reports whether one of UsedPaths now differs from what the command has found.
-func (v *Verification) HasChanged(path string) bool {
-	return !slices.Contains(v.factIDs, v.server.observeNode(v.server.findNode(path), readClock()).Id)
+// HasChanged reports whether one of UsedPaths, which has had stamp since the start of the run, differs from what the command has found.
+// It reads the file only if stamp is not that of the last observation.
+func (v *Verification) HasChanged(path string, stamp filestamp.Stamp) bool {
+	node := v.server.findNode(path)
+	node.mutex.Lock()
+	fact, isObserved := node.fact, node.stamp.HasSameContent(stamp)
+	node.mutex.Unlock()
+	if !isObserved {
+		fact = v.server.observeNode(node, readClock())
+	}
+	_, isUsed := slices.BinarySearch(v.factIDs, fact.Id)
+	return !isUsed
 }
 
 // VerifyReport compares the field report of a result of run_on_user_files with the user's machine. It fails for a malformed report.
@@ -212,6 +223,7 @@ func (j *Job) VerifyReport(encoded []byte) (*Verification, error) {
 	}
 	v.Time, v.IsSignaled, v.UsedNetwork = time.Unix(0, j.outputTimeNs), report.IsSignaled, report.UsedNetwork
 	v.server, v.factIDs = j.server, report.FactIds
+	slices.Sort(v.factIDs)
 	return v, nil
 }
 
