@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 )
 
@@ -83,9 +82,7 @@ func RunSuite(ctx context.Context, suite *Suite, executor Executor, options Opti
 		outcome = failure
 	}
 	// The durations only order the next run, and a build directory may be read-only.
-	var saving sync.WaitGroup
-	defer saving.Wait()
-	saving.Go(func() { _ = suite.saveDurations(results) })
+	_ = suite.saveDurations(results)
 	endErr := executor.EndSuite(context.WithoutCancel(ctx), outcome)
 	return results, cmp.Or(outcome, endErr)
 }
