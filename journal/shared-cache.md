@@ -54,6 +54,24 @@ GLib took 2.8 s instead of 29, at a load average of 70. Its 35 links ran again.
 A second check found `-fsanitize-undefined-strip-path-components`, which keeps only a part of the directory. Flags that shorten or match paths now keep an entry in its directory, and so do plugins and
 `-Xclang`. So does a relative `-isystem` for GCC, which makes such a path absolute if that is shorter. This is a list of known flags, and a compiler may gain another.
 
+### Prefix maps
+
+One `-ffile-prefix-map` for the parent of the source and build directories gave 0 hits of 622 on libgit2, because only the two roots were replaced in a key.
+
+| Option | Outcome |
+|---|---|
+| Make the parent a root | Not built. Nodes could then read all of it, and it is often a home directory. |
+| Leave the flag out of the key, as `ccache` can | Not built. It gives wrong bytes when the maps differ. |
+| **Replace the old prefix with what it leaves of each root** | Chosen. All 622 hit, with and without `-g`. |
+
+A compiler compares characters, not components, so the rule covers each old prefix with which some root begins. Working that out showed three ways to a wrong hit in the earlier rule, by reading and not by a run:
+a map of `src` also matches `src-build` for one user, a map of `/` hides a root from the search of the output, and a checked-in `#line "/home/bob/src/parser.y"` is mapped only for Bob. `test/userfiles` now compares each with a local run.
+
+A path outside the roots is the same for both users, but only one user's prefix may match it. Such a file therefore ties a result to its directory, and is a difference in a replay.
+Paths in `#line`, `.file` and `#include` need not be looked up as they are written, so an absolute one ties it too.
+
+The price is a miss for two users whose directories have different names below the mapped one, even for an object without any path. A third kind of key would fix that, and was not built.
+
 ## The cost of a hit
 
 500 C files with seven system headers, on 8 cores of an idle machine with four nodes; six builds of each commit:

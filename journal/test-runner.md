@@ -29,7 +29,7 @@ compared by name, and a difference is an error.
 
 `--timeout` could have been a bound on every test. It is the default for tests without their own, as in `ctest`, because a bound would fail a test that its author knows to be slow.
 
-## Real suites
+## The first real suites
 
 All figures come from a local cluster on 10 cores (`taskset`) of a 32-core virtual machine on which others ran CI, under an account other than root, and with only loopback.
 The load average is given with each time. It was never below 60, so only neighbouring runs compare. Nothing ran on real machines.
@@ -79,10 +79,79 @@ Now only a test that took at most 1 s may be queued, and not while a longer one 
 - **`mutex`, `rec-mutex` and `thread-pool-slow`** failed in one run at a load of 290, with five nodes of two slots. Meson gives each test a scheduler autogroup, while a node's commands share one,
   so the pool had half as many shares of an overloaded host. All later runs of GLib and fmt used ten nodes of one slot, and these three passed.
 
+## Seven suites on a quiet machine
+
+`TestRealSuite` ran at 5ef94b84 on an otherwise idle 32-core virtual machine, under an account other than root and with only loopback. Four groups of eight cores each ran a pool of four nodes with two slots.
+Each round has a first run on a new pool without any durations, the reference tool, and a second run. The projects are Debian 12's sources. These are all that were tried, and the ratios are in the order of the rounds.
+
+| Suite | Tests | Bound, s | Reference tool | First run | Second run |
+|---|---|---|---|---|---|
+| libgit2, `-tests '^(offline\|invasive\|util)$'` | 3 | 64, 76, 70 | 1.00, 1.00, 1.00 | 1.03, 0.96, 1.05 | 1.04, 0.94, 1.02 |
+| Abseil 20220623 | 182 | 102, 102, 96 | 1.08, 1.09, 1.10 | 1.18, **1.27**, **1.31** | 0.94, 0.96, 1.02 |
+| GLib | 336 | 42, 46, 46 | 1.22, 1.18, 1.21 | **1.36**, **1.31**, **1.36** | 1.10, 1.12, 1.01 |
+| Mbed TLS 2.28 | 103 | 5.4, 5.9, 6.2 | 1.13, 1.14, 1.11 | **1.34**, **1.37**, 1.25 | 1.12, **1.32**, 1.11 |
+| Pixman 0.42 | 33 | 18, 19, 20 | 1.37, 1.36, 1.39 | **1.62**, **1.65**, **1.46** | **1.40**, **1.61**, **1.44** |
+| libarchive 3.6 | 730 | 16, 19, 20 | 1.03, 1.03, 1.03 | **2.14**, **1.79**, **1.91** | **1.87**, **1.80**, **1.61** |
+| fmt | 20 | 0.09, 0.09, 0.11 | 1.22, 1.23, 1.21 | **11.4**, **11.3**, **10.4** | **7.9**, **8.1**, **7.2** |
+
+A ratio below 1 means that the longest test was faster than under the reference tool. libgit2 and Abseil are bound by one test, and libgit2's runs on the client.
+The verdicts were equal in every run, except for Mbed TLS. Some of its tests share files in one directory, and fail at random under `ctest -j8`, while each has private writes on a node. From a clean directory, a serial `ctest` and Allstop failed the same two.
+
+- **A first run** starts some long test late. Without any duration, no order avoids that. It does now take the durations of `meson test`, as it did those of `ctest`, so it is only slow in a directory where neither has run.
+  Keeping durations in the pool would help a new build directory in CI, and was not built.
+- **Pixman** is missed by Meson too. The cause was not broken down.
+- **libarchive**'s longest tests make many file system calls, but too few to move to the client.
+- **fmt**'s "fixed cost" was a wrong guess. Its `chrono-test` calls `stat` on `/etc/localtime` 20,902 times, which takes 0.5 s on a node.
+
+### The fixed cost
+
+These are means of 15 runs in each of three rounds, alternately on the same machine:
+
+| | c053442 | 5ef94b84 | The reference tool |
+|---|---|---|---|
+| One short test of CMake, ms | 97, 108, 110 | 117, 110, 102 | 15, 17, 17 |
+| One short test of Meson, ms | 364, 457, 421 | 79, 120, 99 | 390, 444, 419 |
+| libarchive's test of deep paths, one run, s | 14.2, 16.9, 15.8 | 3.2, 3.4, 3.3 | 0.7, on a busy host |
+
+**The CMake figure did not move.** A timeline of 200 ms on a busy host was flat: 20 to start, 34 in `ctest`, 18 to connect, 26 to upload and submit, 30 until the node has the command, 14 for the first facts, 12 for the sandbox,
+8 in the test, and 35 to end. A much lower figure needs a build that outlives one invocation.
+
+| Change | Gain by itself |
+|---|---|
+| Keep Meson's listing, until its files or a variable that a test sets have changed | The second row. A key of the whole environment never hit under `hyperfine`, which adds a random variable. |
+| Connect while the tests are listed | None over loopback. With a round trip of 20 ms, medians of 427, 476 and 442 ms against 454, 510 and 479. |
+| Save the durations while the build ends | None; removed. |
+| Remember which paths below `TMPDIR` are no links | The third row. Each call had asked the kernel about every component. |
+| Instead, skip the components that the kernel has just reported as a directory | Dropped. On a busy host, 22.7 s became 7.8 to 11.4, and 4.4 to 4.7 with the row above. |
+
 ## A second user's build
 
 libgit2 was configured in two checkouts with `-DCMAKE_BUILD_TYPE=Release` and `CFLAGS="-ffile-prefix-map=$SOURCE=. -ffile-prefix-map=$BUILD=build"`, and built with `allstop ninja` under two users' credentials, from one account.
 `ninja` then built the second directory again, for `cmp`. Of 624 objects, 622 are the same bytes in both directories, and **all 622 hit**. The two of `clar.c` differ, and missed. All 624 equal those of `ninja`.
 
 The first attempt had one map, of the parent of the source and build directories, and **none hit**. Only those two directories are replaced in a key, so the flag differed between the users.
-The manual now says which directories to map. Sharing that case needs their positions below the parent in the key, which was not built.
+That case is now [shared too](shared-cache.md#prefix-maps). At ad70e002, each user had `src` and `build` below a directory of their own:
+
+| `CFLAGS` | Objects of 624 that are equal for both users | Hits | Objects that equal those of `ninja` |
+|---|---|---|---|
+| One map of the parent, with and without `-g` | 622 | 622 | 624 |
+| A map of each directory | 622 | 622 | 624 |
+
+## The next day
+
+`test/clients/suite.test.js` adds a test that deadlocks to Abseil's 182, and opens its line in VS Code three times: while it hangs, after its timeout, and after the build directory and the source have been deleted
+and the whole pool has been restarted with its clock 25 hours ahead. Go does not read the clock through a library, and a time namespace does not move the wall clock, so that binary is built with an overlay of `time.Now`.
+By hand, such a pool still showed the stack after 70 s of expiry checks, and one that was eight days ahead had removed the build.
+
+Trying it that way found five faults:
+
+| Fault | Cause | Now |
+|---|---|---|
+| No source after the checkout was gone or under a prefix map, and after an edit today's text at yesterday's line | A test reads no source, so the debugger took its own machine's file. | The node asks the client for the files of the frames, and the cut keeps them. Under a map, it takes the longest suffix of the name that a root has. |
+| The third failed build on a node removed the core files of the first | The limit on builds with a tree in memory also counted tests, which have none. | Only the limits of 16 commands and 4 GiB apply. |
+| A test that crashed on the client left no stack | Tracing every local test would make LeakSanitizer fail. | It runs once more under the tracer, after its outcome is settled. A crash that does not recur leaves nothing. |
+| GDB showed no source under Meson | `../main.c` leads through a build directory that GDB's copy of the sources lacked. | GDB also searches the directory of each source. |
+| A Meson test lacked a variable on a node | The listing had only the variables that differed from the user's. | It has all that the test sets. |
+
+`gdb` and `shell` still end with a restart of the node's agent, or after 24 hours. Only the stacks and their sources are replicated.
+Clicking a frame while VS Code was still opening the same source by its reference was the likely cause of one "The editor could not be opened". The test now leaves that opening to VS Code.
