@@ -27,7 +27,7 @@ var (
 		// The path of a line directive is absolute, begins with an escape, or comes from a macro.
 		`(line\s+)?\d+\s*"[/\\]`, `line\s+(\d+\s*)?[A-Za-z_]`,
 		// A comment or a line continuation hides the name or the path.
-		`(l|li|lin)\\`, `(line\s*)?(\d+\s*)?(/\*|\\)`,
+		`(l|li|lin)?\\`, `(line|(line\s+)?\d+)\s*(/\*|\\)`,
 	}, "|") + `))`)
 )
 
@@ -90,7 +90,7 @@ func (r Relocation) isMappedOutsideRoots(fact *pb.FileFact) bool {
 		!slices.ContainsFunc(r.roots, func(root string) bool { return filetree.IsWithin(fact.Path, root) })
 }
 
-// hasAbsoluteDirective reports whether a line of the file of e matches absoluteDirectivePattern.
+// hasAbsoluteDirective reports whether a line of the file of e satisfies containsAbsoluteDirective.
 // It returns false for object code, and true if the file cannot be read.
 func (e *entry) hasAbsoluteDirective() bool {
 	isFound, err := deriveResult(e.layerNode.file, e.diskPath, absoluteDirectivePattern.String(), func(file *os.File) (bool, error) {
@@ -104,13 +104,25 @@ func (e *entry) hasAbsoluteDirective() bool {
 			} else if err != nil {
 				return false, err
 			}
-			// A directive may follow a byte order mark or the end of a comment.
-			for text := range bytes.SplitSeq(bytes.TrimPrefix(line, []byte("\uFEFF")), []byte("*/")) {
-				if text = bytes.TrimSpace(text); bytes.IndexAny(text, "#.%?") == 0 && absoluteDirectivePattern.Match(text) {
-					return true, nil
-				}
+			if containsAbsoluteDirective(line) {
+				return true, nil
 			}
 		}
 	})
 	return isFound || err != nil
+}
+
+// containsAbsoluteDirective also finds a directive after a byte order mark or a comment, and one with a comment before its name.
+// A comment in a macro that is followed only by a line continuation does not count.
+func containsAbsoluteDirective(line []byte) bool {
+	followsComment := false
+	for text := range bytes.SplitSeq(bytes.TrimPrefix(line, []byte("\uFEFF")), []byte("*/")) {
+		text = bytes.TrimSpace(text)
+		if bytes.IndexAny(text, "#.%?") == 0 && absoluteDirectivePattern.Match(text) ||
+			followsComment && len(text) > 1 && absoluteDirectivePattern.Match(append([]byte("#"), text...)) {
+			return true
+		}
+		followsComment = true
+	}
+	return false
 }

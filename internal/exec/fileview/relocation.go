@@ -19,6 +19,8 @@ type Relocation struct {
 	roots []string
 	// mappedPrefixes is the result of listMappedPrefixes.
 	mappedPrefixes []string
+	// hasPrefixMap is also set for a map of a directory within a root.
+	hasPrefixMap bool
 }
 
 const (
@@ -42,7 +44,7 @@ func NewRelocation(roots []string, commandLine string) Relocation {
 			return Relocation{}
 		}
 	}
-	relocation := Relocation{roots, listMappedPrefixes(roots, commandLine)}
+	relocation := Relocation{roots, listMappedPrefixes(roots, commandLine), prefixMapPattern.MatchString(commandLine)}
 	if marked := relocation.MarkCommand(commandLine); relocation.containsAncestorPath(marked) || relocation.containsMappedPath(marked) {
 		return Relocation{}
 	}
@@ -164,7 +166,7 @@ func (s *Session) IsIndependentOfRoots(relocation Relocation) bool {
 			slices.ContainsFunc(roots, func(root string) bool { return filetree.IsWithin(root, prefix) }) {
 			return false
 		}
-		if e.isInRoot && e.containsText(roots) || relocation.mappedPrefixes != nil && e.hasAbsoluteDirective() {
+		if e.isInRoot && e.containsText(roots) || relocation.hasPrefixMap && e.hasAbsoluteDirective() {
 			return false
 		}
 	}
