@@ -291,16 +291,22 @@ These were defects of tests:
 | `TestTimeoutLeavesNoOrphanForTheRetry`: both attempts timed out | The second took over 2 s at a load average of 250 | It has more retries, and a surviving orphan gives a wrong output instead of a failure that a retry could hide. |
 | `TestFullDiskFailsOnlyTheWrite` found a temporary file on another node | That node was still copying the failed build's artifacts (from reading) | It waits until there is none. |
 | `TestOnlySmallListingHasNativeFrames` timed out, in both runs with stalls | A node lagged, and the other two had 64 slots for 65 commands | One node now has slots for all. Two runs then passed. |
+| `TestStormsWhileRoutersFail`: the build ended instead of stopping | After a split, one epoch can have hits of two storms. The test dropped the surplus between two faults, and then waited for it (from reading). | It counts all hits in one total. |
+| `TestCorePatternWithPipe` timed out at a load average above 150 | Its child repeats most of the package, and had five minutes | The child has 20. |
 | `TestEdgeWithManyInputs/remote` timed out at a load average of 250 | It takes 41 s at a load average near 25 | It has the timeout of the other large build. |
 
 These tests still fail on a host that stalls processes for over 150 ms. I changed none, since time is their subject, or since the product rightly moves threads away from a node that lags:
 
 | Tests | Why |
 |---|---|
-| The storm tests, `TestStopsAreCompleteDespitePacketLoss`, `TestBuildsEndBesidePartialPartition` | They bound split stops, partial stops or a duration. `TestStormsWhileRoutersFail` took 28 of the allowed 26 epochs at a load average of 250. |
+| The storm tests, `TestStopsAreCompleteDespitePacketLoss`, `TestBuildsEndBesidePartialPartition` | They bound split stops, partial stops or a duration. `TestStormsWhileRoutersFail` and `TestStormsWhileBackupsFail` once took 28 and 30 epochs of the allowed 26, at load averages of 150 to 400. |
 | `TestEveryHitIsShownOnce`, the `TestHitsSurvive` tests | They need threads on every node, and a node that misses three stops in 10 s loses its own. |
 | `TestFailoverRightAfterStopped` | Once in 24 failovers with stalls, a complete stop was replaced too. A node had begun to lag just then; I did not establish that as the cause. |
 | `TestTutorial` | A partial stop has another text. |
+| `TestTrafficUnderFaults` | One build's faults share the harness's three minutes. A run that had taken 197 s found epoch 0, probably that of the build that its killed adapter had cancelled. |
+
+One defect is open. At a load average of 190, LeakSanitizer had a fatal error in one of the 20 programs of `TestInPlaceFreezesDoNotDisturbTracers/cc/signal`; 23 further runs on four busy cores passed.
+From reading, the signal freezer can be descheduled between finding that a process has no sanitizer yet and seizing it, by which time the process has cloned its own tracer.
 
 ### An independent check of those changes
 

@@ -68,8 +68,10 @@ func checkStormsUnderFaults(t *testing.T, listTargets func(pool *harness.Pool) [
 		return client.SetBreakpoints(ctx, program, dap.SourceBreakpoint{Line: dapclient.FindLine(source, "# breakpoint")})
 	}))
 	var hitCounts []int
+	// After a split, one epoch can have hits of two storms, so the counts carry over between calls.
+	total, expectedTotal := 0, 0
 	runStorms := func(count int) {
-		for total := 0; total < count*threadCount; {
+		for expectedTotal += count * threadCount; total < expectedTotal; {
 			stopped, err := client.WaitForStop(ctx)
 			require.NoError(t, err)
 			hitCounts, total = append(hitCounts, stopped.HitCount), total+stopped.HitCount

@@ -18,7 +18,7 @@ func TestCorePatternWithPipe(t *testing.T) {
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "core_pattern")
 	require.NoError(t, os.WriteFile(path, []byte("|/usr/share/apport/apport -p%p\n"), 0o644))
-	tests := exec.CommandContext(t.Context(), getExecutable(t), "-test.timeout=5m", "-test.run", "Crash|Freeze|Frozen|Thaw|OwnTracer|Held|Stacks|DieWith")
+	tests := exec.CommandContext(t.Context(), getExecutable(t), "-test.timeout=20m", "-test.run", "Crash|Freeze|Frozen|Thaw|OwnTracer|Held|Stacks|DieWith")
 	tests.Env = append(os.Environ(), corePatternVariable+"="+path)
 	output, err := tests.CombinedOutput()
 	require.NoError(t, err, "%s", output)
