@@ -35,6 +35,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | Stops are partial while the threads of a failed node replay, which takes longer with a long history. | [slow-nodes](slow-nodes.md#not-built) |
 | The first step back in a long history waits for a whole rerun. | [reverse-execution](reverse-execution.md#the-first-step) |
 | A few Starlark operations on huge values have no safe point. | [runaway-threads](runaway-threads.md#what-remains) |
+| On a host that stalls processes for over 150 ms, storms split and their tests fail. The signal freezer can then also seize a process just as LeakSanitizer needs it. | [test-reliability](test-reliability.md#injected-stalls-instead-of-busy-loops) |
 | Synced artifacts have no quota. | [command-limits](command-limits.md#what-remains) |
 
 ## Threads and nodes

@@ -14,8 +14,14 @@ The limit was in the state that decides whether the *next* build runs the edge. 
 | It comes between the `lstat` and the hash, and keeps size and time | The hash was that of the new content (from reading) | The status is compared again after the hash. |
 
 For the second, a ctime after the start of the run would be proof enough, except that the download of a prerequisite's undeclared output has one too. Counting those would leave work after a build.
-Only in that ambiguous case does the engine ask the file server whether the path still has the fact that the node reported.
-The test holds the download with `--targets-only`, so it needs no slow link.
+So the engine asks the file server whether the path still has the fact that the node reported. The test holds the download with `--targets-only`, so it needs no slow link.
+
+The first version asked only if the ctime was new, and an independent audit broke it within the hour: `mv include old; mv other include` replaces every header and changes the ctime of none. All 8 of its builds kept a stale object.
+The engine now asks for every used file, and passes the status that it has read anyway. If that is the status of the server's last observation, the answer needs no system call.
+The same swap between two builds was missed if both files were written in one clock tick, as `tar` does, so a version now covers the inode too.
+
+The audit also showed that a *local* edge misses an older file that is put in place while it runs. Ninja misses it too, and nothing records what a local command has read.
+A new ctime cannot be the rule there, since a build's own `ln` or `chmod` of a source would leave work after every run. The manual had promised more than that, and now names the modification time.
 
 One window remains. A downloaded output counts as unchanged while its ctime is. Before Linux 6.13, an edit that restores its size and time within the same tick, 1 to 10 ms after the installation, keeps that too.
 Closing it would hash every output twice.

@@ -69,6 +69,8 @@ a map of `src` also matches `src-build` for one user, a map of `/` hides a root 
 
 A path outside the roots is the same for both users, but only one user's prefix may match it. Such a file therefore ties a result to its directory, and is a difference in a replay.
 Paths in `#line`, `.file` and `#include` need not be looked up as they are written, so an absolute one ties it too.
+A review and an audit then found wrong hits for other spellings: after a byte order mark or a comment, as `%:line`, and with the slashes written as `\057`. The scan now accepts only a directive that is plainly relative, under any prefix map.
+Counting every `# /*` would have tied all users of Boost.Preprocessor, so the text after a comment is tried as the rest of a directive. One of 8,294 system headers is a false positive.
 
 The price is a miss for two users whose directories have different names below the mapped one, even for an object without any path. A third kind of key would fix that, and was not built.
 
