@@ -73,7 +73,7 @@ One machine caused all of those four. Beside eight real builds, 2 of 187 and 4 o
 A node that misses repeatedly is left, but its first misses count. Those of the real builds were not traced; [slow-nodes](slow-nodes.md) has the causes of earlier ones.
 
 **One build's storms** had a p50 of 43 ms and a p99 of 136 ms, with the snapshot fetched at every stop. At 575ed13, 352 such storms had 41 and 81 ms. One of the 300 machines failed by itself during the run, and 31 of 2,017 stops
-were incomplete. The benchmark does not list a stop's unconfirmed nodes, so it is unknown how many lacked only that machine. The run was not repeated, so a regression of the tail is not ruled out.
+were incomplete. The benchmark does not list a stop's unconfirmed nodes, so it is unknown how many lacked only that machine. Later alternating runs showed [no regression of the tail](late-reports.md#one-builds-storms).
 
 ## Short edges on the client
 
@@ -101,4 +101,4 @@ The best of four random nodes was simpler, but can be a heavily loaded one.
 
 ## Left open
 
-- The burst of 40 attaches at a cold start takes up to 1.3 s. Not sending the same breakpoints twice (da10ea3) did not change that.
+- The burst of 40 attaches at a cold start takes up to 1.3 s. Not sending the same breakpoints twice (da10ea3) did not change that. [cold-attach](cold-attach.md) has a trace.
