@@ -95,6 +95,7 @@ Each round has a first run on a new pool without any durations, the reference to
 | fmt | 20 | 0.09, 0.09, 0.11 | 1.22, 1.23, 1.21 | **11.4**, **11.3**, **10.4** | **7.9**, **8.1**, **7.2** |
 
 A ratio below 1 means that the longest test was faster than under the reference tool. libgit2 and Abseil are bound by one test, and libgit2's runs on the client.
+One later round of GLib at 1e6d50d1, on a host with a load average of 135, gave 1.22 for Meson, 1.50 and 1.26.
 The verdicts were equal in every run, except for Mbed TLS. Some of its tests share files in one directory, and fail at random under `ctest -j8`, while each has private writes on a node. From a clean directory, a serial `ctest` and Allstop failed the same two.
 
 - **A first run** starts some long test late. Without any duration, no order avoids that. It does now take the durations of `meson test`, as it did those of `ctest`, so it is only slow in a directory where neither has run.
@@ -152,6 +153,8 @@ Trying it that way found five faults:
 | A test that crashed on the client left no stack | Tracing every local test would make LeakSanitizer fail. | It runs once more under the tracer, after its outcome is settled. A crash that does not recur leaves nothing. |
 | GDB showed no source under Meson | `../main.c` leads through a build directory that GDB's copy of the sources lacked. | GDB also searches the directory of each source. |
 | A Meson test lacked a variable on a node | The listing had only the variables that differed from the user's. | It has all that the test sets. |
+
+An audit found that `gdb` opened a failure on the client with a program that had since been rebuilt. The program is now saved with its core file, but its shared libraries are not.
 
 `gdb` and `shell` still end with a restart of the node's agent, or after 24 hours. Only the stacks and their sources are replicated.
 Clicking a frame while VS Code was still opening the same source by its reference was the likely cause of one "The editor could not be opened". The test now leaves that opening to VS Code.

@@ -61,6 +61,9 @@ set_tests_properties(fixture_hangs PROPERTIES FIXTURES_SETUP unused DEPENDS "han
 	require.Contains(t, result.Stderr, "client_crashes: it runs on this machine")
 	build := harness.DecodeJSON[struct{ Build string }](t, result.Stdout).Build
 
+	// The evidence must not depend on the program that the user has now.
+	harness.RunCommand(t, exec.Command("cc", "-O2", "-s", "-o", filepath.Join(directory, "../faulty"), filepath.Join(directory, "../faulty.c"))).RequireSuccess(t)
+
 	_, gdbErr := exec.LookPath("gdb")
 	const hangFrame, crashFrame = `lock_twice.*faulty.c:6`, `follow_null.*faulty.c:9`
 	for name, frame := range map[string]string{"hangs": hangFrame, "crashes": crashFrame, "fixture_hangs": hangFrame, "client_crashes": crashFrame} {

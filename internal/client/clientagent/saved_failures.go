@@ -29,6 +29,8 @@ import (
 const (
 	savedFailureVersion = 1
 	savedFailureName    = "command"
+	// executableSuffix, after the name of a core file, names its program, which the user may rebuild.
+	executableSuffix = ".program"
 )
 
 func getFailuresDirectory() (string, error) {
@@ -84,8 +86,12 @@ func saveFailure(directory string, failed *command.Command, process command.Proc
 		}
 	}
 	for _, core := range failed.ListSavedCores() {
-		if err := sparse.LinkOrCopyFile(core.Path, filepath.Join(directory, fmt.Sprint(core.PID))); err != nil {
+		corePath := filepath.Join(directory, fmt.Sprint(core.PID))
+		if err := sparse.LinkOrCopyFile(core.Path, corePath); err != nil {
 			return err
+		}
+		if executable, err := readExecutablePath(corePath); err == nil {
+			_ = sparse.LinkOrCopyFile(executable, corePath+executableSuffix) // The command may have removed it.
 		}
 		saved.Pids = append(saved.Pids, uint32(core.PID))
 	}
@@ -119,16 +125,21 @@ func (f *savedFailure) listDebuggerArguments(start *pb.SessionStart) ([]string, 
 	if !slices.Contains(f.Pids, pid) {
 		return nil, fmt.Errorf("the command has no process with pid %d; its processes are %v", pid, f.Pids)
 	}
-	core, err := os.Open(filepath.Join(f.directory, fmt.Sprint(pid)))
+	corePath := filepath.Join(f.directory, fmt.Sprint(pid))
+	return append([]string{"gdb", "--quiet", corePath + executableSuffix, corePath}, start.Argv...), nil
+}
+
+func readExecutablePath(corePath string) (string, error) {
+	core, err := os.Open(corePath)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
 	defer core.Close()
 	image, err := backtrace.ReadCore(core)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
-	return append([]string{"gdb", "--quiet", image.GetExecutable(), core.Name()}, start.Argv...), nil
+	return image.GetExecutable(), nil
 }
 
 // runSession serves session as the agent would have, beside a command that has the directory and environment of the failed one.
