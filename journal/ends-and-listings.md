@@ -46,3 +46,13 @@ until it had fewer than 13 threads. In 4 of 4 runs that was a complete stop of 1
 
 Later revisions took the thread table again only after a failover or with a late report. They now do so whenever it has a thread of an unreachable or lost shard that the stop lacks.
 Holding each report until its spawn events have arrived would fix the first revision too. I rejected that, because it would make complete stops wait for the bulk link, and only partial ones need the events.
+
+## Open: a partial stop just after a failover
+
+`go run ./test/faults -seed 110 -network all -faults 30 -parallel 2 -faults-per-cluster 15` had three violations at a726ae5e, all in one build. It shared eight cores with five other clusters, at a load average near 185, and all links lost 2% of their packets.
+
+The coordinator had changed 10 s before a pause. No node confirmed that stop in time, so revision 1 listed 11 threads as unconfirmed. It lacked thread 10, which had existed all along, in two inspections, 2 and 7 s after the request.
+Revision 2, about 10 s after the request, was complete and had that thread. No thread was falsely shown as stopped, and the build's result was right, but it ended 8 s after the suite's deadline of two minutes.
+
+The likely cause, which is not traced: a new coordinator learns the threads from their nodes, and the list of that thread's shard had not arrived. The shard had been reassigned twice since the failover.
+A partial stop would then have to name the shards whose threads it does not know, or the thread table would have to survive a failover. The test is unchanged, and the run was not repeated.
