@@ -218,18 +218,24 @@ func TestRemoteEdgeRunsAfterAnEditThatKeepsSizeAndTime(t *testing.T) {
 	})
 }
 
-// With --targets-only, the accepted output "copy" stays on the pool until the local edge "last" needs it.
+// startUntilCopyIsAccepted starts a build that copies source. With --targets-only, the accepted output "copy" stays on the pool
+// until the gate opens and the local edge "last" needs it.
+func startUntilCopyIsAccepted(t *testing.T, p *project, source string) *runningBuild {
+	p.addEdge("copy:", "cat ../"+source+" > copy")
+	p.addEdge("accepted: copy", "cat copy > accepted")
+	p.addStatements(formatEdge("slow:", waitAtGate+" && touch slow") + formatEdge("last: copy slow", "cp copy last"))
+	build := p.startUntilGate("--targets-only", "accepted", "last")
+	harness.WaitUntil(t, "the result of copy is accepted", func() bool {
+		_, err := os.Stat(p.getPath("out/accepted"))
+		return err == nil
+	})
+	return build
+}
+
 func TestOlderFileThatArrivesBeforeTheDownloadIsNotHidden(t *testing.T) {
 	runInModes(t, []mode{withRemoteScripts}, func(t *testing.T, p *project) {
 		p.runShell("echo old > data; echo replaced > replacement; touch -d 2020-01-01 data replacement")
-		p.addEdge("copy:", "cat ../data > copy")
-		p.addEdge("accepted: copy", "cat copy > accepted")
-		p.addStatements(formatEdge("slow:", waitAtGate+" && touch slow") + formatEdge("last: copy slow", "cp copy last"))
-		build := p.startUntilGate("--targets-only", "accepted", "last")
-		harness.WaitUntil(t, "the result of copy is accepted", func() bool {
-			_, err := os.Stat(p.getPath("out/accepted"))
-			return err == nil
-		})
+		build := startUntilCopyIsAccepted(t, p, "data")
 		p.runShell("mv replacement data")
 		p.gate.openGate()
 		build.requireSuccess()
@@ -244,14 +250,7 @@ func TestSwapOfAParentDirectoryIsNotHidden(t *testing.T) {
 	const createFiles = "mkdir first second; echo old > first/data; echo new > second/data; touch -d 2020-01-01 first/data second/data"
 	runCases(t, []mode{withRemoteScripts}, map[string]bool{"duringTheBuild": true, "afterTheBuild": false}, func(t *testing.T, p *project, isDuringBuild bool) {
 		p.runShell(createFiles)
-		p.addEdge("copy:", "cat ../first/data > copy")
-		p.addEdge("accepted: copy", "cat copy > accepted")
-		p.addStatements(formatEdge("slow:", waitAtGate+" && touch slow") + formatEdge("last: copy slow", "cp copy last"))
-		build := p.startUntilGate("--targets-only", "accepted", "last")
-		harness.WaitUntil(t, "the result of copy is accepted", func() bool {
-			_, err := os.Stat(p.getPath("out/accepted"))
-			return err == nil
-		})
+		build := startUntilCopyIsAccepted(t, p, "first/data")
 		const swapDirectories = "mv first previous; mv second first"
 		if isDuringBuild {
 			p.runShell(swapDirectories)

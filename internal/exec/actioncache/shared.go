@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/base/ids"
+	"allstop/internal/base/keyvalue"
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/command"
 	"allstop/internal/exec/fileview"
@@ -73,13 +74,12 @@ func (a *SharedAction) getOptions(isTiedToRoots bool) fileview.TraceOptions {
 	return options
 }
 
-func (a *SharedAction) listVariables(hasSearchPath bool) []string {
-	return slices.DeleteFunc(slices.Clone(a.request.Env), func(entry string) bool { return !hasSearchPath && strings.HasPrefix(entry, "PATH=") })
-}
+// listVariables returns the command's variables other than PATH.
+func (a *SharedAction) listVariables() []string { return keyvalue.RemoveKeys(a.request.Env, "PATH") }
 
 // formatCommandLine returns the arguments, and the variables other than PATH.
 func (a *SharedAction) formatCommandLine() string {
-	return strings.Join(slices.Concat(a.request.Argv, a.listVariables(false)), " ")
+	return strings.Join(slices.Concat(a.request.Argv, a.listVariables()), " ")
 }
 
 // umaskName stands for the umask among the variables. No variable has an empty name.
@@ -87,7 +87,7 @@ const umaskName = ""
 
 // hashVariables returns the command's environment with a digest in place of each value, which may be a secret of its user.
 func (a *SharedAction) hashVariables(relocation fileview.Relocation, hasSearchPath, hasUmask bool) []string {
-	variables := a.listVariables(false)
+	variables := a.listVariables()
 	if hasSearchPath {
 		variables = append(variables, "PATH="+strings.Join(a.listSearchPath(), ":"))
 	}
@@ -106,7 +106,7 @@ func (a *SharedAction) listSearchPath() []string {
 }
 
 func (a *SharedAction) compareVariables(run *pb.SharedRun, relocation fileview.Relocation) (difference string) {
-	hasSearchPath := slices.ContainsFunc(run.Variables, func(entry string) bool { return strings.HasPrefix(entry, "PATH=") })
+	hasSearchPath := keyvalue.HasKey(run.Variables, "PATH")
 	variables := a.hashVariables(relocation, hasSearchPath, !run.FollowsUmask)
 	for _, entry := range slices.Concat(variables, run.Variables) {
 		if name, _, _ := strings.Cut(entry, "="); slices.Contains(variables, entry) && slices.Contains(run.Variables, entry) {
@@ -201,7 +201,7 @@ func (a *SharedAction) AddResult(ctx context.Context, session *fileview.Session,
 	}
 	uncacheableReason := session.GetSideEffect()
 	// With a rule in TZ, a compiler that is linked with musl looks up no time zone.
-	hasZone := slices.ContainsFunc(a.request.Env, func(entry string) bool { return strings.HasPrefix(entry, "TZ=") })
+	hasZone := keyvalue.HasKey(a.request.Env, "TZ")
 	if uncacheableReason == "" && hasZone && session.HasReadText("__DATE__", "__TIME__", "__TIMESTAMP__") {
 		uncacheableReason = "TZ is set, and an input mentions a macro for the date or time"
 	}
