@@ -85,24 +85,42 @@ var (
 	errGitMissing      = errors.New("git is not installed")
 	errForeignCheckout = errors.New("another user owns the checkout, and safe.directory does not list it")
 	errNoRepository    = errors.New("not a git repository")
+	errEmptyRepository = errors.New("its .git is empty")
 )
 
+// hasRepository reports whether the .git in directory is, or has been, a repository or a reference to one.
+func hasRepository(directory string) bool {
+	gitPath := filepath.Join(directory, gitDirectoryName)
+	info, err := os.Stat(gitPath)
+	switch {
+	case err != nil:
+		return hasEntry(directory, gitDirectoryName)
+	case !info.IsDir():
+		return info.Size() > 0
+	}
+	_, err = os.ReadDir(gitPath)
+	return err != nil || slices.ContainsFunc([]string{"HEAD", "index", "info", "objects", "refs"}, func(name string) bool { return hasEntry(gitPath, name) })
+}
+
 // listGitFiles returns the tree below directory, or nil if directory is not part of a checkout:
-// there is no repository, or it ignores directory and tracks nothing there.
-func listGitFiles(directory string, isCheckoutRoot bool) (*gitEntry, error) {
-	output, err := runGit(directory, "ls-files", "-z", "-t", "--cached", "--others", "--exclude-standard")
-	if errors.Is(err, errNoRepository) {
-		return nil, nil
-	} else if err != nil {
+// checkoutRoot has no repository, or that ignores directory and tracks nothing there.
+func listGitFiles(directory, checkoutRoot string) (*gitEntry, error) {
+	output, err := runGit(directory, checkoutRoot, "ls-files", "-z", "-t", "--cached", "--others", "--exclude-standard")
+	switch {
+	case errors.Is(err, errNoRepository) && hasRepository(checkoutRoot):
+		return nil, fmt.Errorf("the files that Git ignores in %s are unknown; repair or remove its %s: %w", checkoutRoot, gitDirectoryName, err)
+	case errors.Is(err, errNoRepository):
+		return nil, fmt.Errorf("%w: %w", errEmptyRepository, err)
+	case err != nil:
 		return nil, err
 	}
 	tree := &gitEntry{}
 	for record := range splitRecords(output) {
 		tree.addRecord(record)
 	}
-	if output == "" && !isCheckoutRoot {
+	if output == "" && directory != checkoutRoot {
 		// The exit code is 0 only for an ignored path.
-		if _, err := runGit(directory, "check-ignore", "--quiet", "--no-index", "../"+filepath.Base(directory)); err == nil {
+		if _, err := runGit(directory, checkoutRoot, "check-ignore", "--quiet", "--no-index", "../"+filepath.Base(directory)); err == nil {
 			return nil, nil
 		}
 	}
@@ -117,13 +135,16 @@ func splitRecords(output string) iter.Seq[string] {
 var repositoryVariables = []string{"GIT_DIR", "GIT_WORK_TREE", "GIT_INDEX_FILE", "GIT_COMMON_DIR", "GIT_OBJECT_DIRECTORY"}
 
 // runGit returns the standard output. It disables core.fsmonitor, with which a repository's
-// configuration would run a program.
-func runGit(directory string, arguments ...string) (string, error) {
+// configuration would run a program. If checkoutRoot has a damaged repository, Git does not take an outer one instead.
+func runGit(directory, checkoutRoot string, arguments ...string) (string, error) {
 	command := exec.Command("git", append([]string{"-C", directory, "-c", "core.fsmonitor="}, arguments...)...)
 	command.Env = append(slices.DeleteFunc(os.Environ(), func(entry string) bool {
 		name, _, _ := strings.Cut(entry, "=")
 		return slices.Contains(repositoryVariables, name)
 	}), "LC_ALL=C")
+	if hasRepository(checkoutRoot) {
+		command.Env = append(command.Env, "GIT_CEILING_DIRECTORIES="+filepath.Dir(checkoutRoot))
+	}
 	var stderr bytes.Buffer
 	command.Stderr = &stderr
 	output, err := command.Output()
@@ -135,7 +156,7 @@ func runGit(directory string, arguments ...string) (string, error) {
 	case strings.Contains(stderr.String(), "safe.directory"):
 		return "", errForeignCheckout
 	case strings.Contains(stderr.String(), "fatal: not a git repository"), strings.Contains(stderr.String(), "fatal: invalid gitfile format"):
-		return "", errNoRepository
+		return "", fmt.Errorf("%w: %s", errNoRepository, bytes.TrimSpace(stderr.Bytes()))
 	}
 	return "", fmt.Errorf("git %s in %s: %w: %s", arguments[0], directory, err, bytes.TrimSpace(stderr.Bytes()))
 }

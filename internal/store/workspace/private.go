@@ -16,7 +16,14 @@ func NewPrivateNameFilter(directory string) func(name string) bool {
 			isCluster = isClusterDirectory(root, ".", []fs.DirEntry{fs.FileInfoToDirEntry(info)})
 		}
 	}
+	// The target of a .git that is a link or a file may have any name.
+	isRepository := hasEntry(directory, "HEAD") && hasEntry(directory, "objects") && hasEntry(directory, "refs")
 	return func(name string) bool {
-		return isMetadataName(name) || isCredentialName(name) || isCluster && isClusterDataName(name)
+		return isRepository || name == ".repo" || isMetadataName(name) || isCredentialName(name) || isCluster && isClusterDataName(name)
 	}
+}
+
+func hasEntry(directory, name string) bool {
+	_, err := os.Lstat(filepath.Join(directory, name))
+	return err == nil
 }

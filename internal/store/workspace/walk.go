@@ -41,8 +41,8 @@ func (s *scanner) getAbsolutePath(entryPath string) string {
 // Git's rules of an enclosing directory end at a checkout, and those of .allstopignore go on.
 func (s *scanner) enterCheckout(directory, checkoutRoot string, outer selection) (selection, error) {
 	absolutePath := s.getAbsolutePath(directory)
-	tree, err := listGitFiles(absolutePath, absolutePath == checkoutRoot)
-	if errors.Is(err, errGitMissing) || errors.Is(err, errForeignCheckout) {
+	tree, err := listGitFiles(absolutePath, checkoutRoot)
+	if errors.Is(err, errGitMissing) || errors.Is(err, errForeignCheckout) || errors.Is(err, errEmptyRepository) {
 		s.warnings = append(s.warnings, fmt.Sprintf(
 			"Cannot ask Git for the files of %q: %v. Its ignore files apply, also to tracked files; global excludes do not.", absolutePath, err))
 	} else if tree == nil {
@@ -233,6 +233,11 @@ func (s *scanner) visitDirectory(directory string, selected selection) (err erro
 			}
 			// A copy of a submodule's files has no repository to ask.
 			selected.gitTree, selected.rules = nil, selectAllstopRules(selected.rules)
+		}
+	} else if absolutePath := s.getAbsolutePath(directory); !tree.isTracked && hasRepository(absolutePath) {
+		// Git lists the files of a nested checkout that it cannot open as those of the outer one.
+		if selected, err = s.enterCheckout(directory, absolutePath, selected); err != nil {
+			return err
 		}
 	}
 	return s.walkDirectory(directory, selected)
