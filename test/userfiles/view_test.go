@@ -165,14 +165,14 @@ func TestWithheldFilesNeverLeaveTheClient(t *testing.T) {
 		"cat SRC/.git/HEAD": "version control", "cat SRC/.env": "credentials", "cat SRC/key.h": "private key", "cat SRC/d/private": ".allstopignore",
 		"ls SRC/d": "one of its entries", "cat $(cat SRC/name)": "outside the project", "ls $(dirname $(cat SRC/name))": "outside the project",
 		"echo > $(cat SRC/name).new": "outside the directories", "echo $PATH > out": "value of PATH", "chroot . true": "root directory",
-		"test -e /dev/shm/header": "its own /dev/shm",
+		"test -e /dev/shm/header": "its own /dev/shm", "cat generated": ".allstopignore",
 	} {
 		p.env = []string{"PATH=/usr/bin:/usr/sbin"}
 		o := p.runScript(script)
 		require.Contains(t, o.FallbackReason, expectedReason, script)
 		require.NotContains(t, o.output, "secret", script)
 	}
-	p.requireLocalResult("cat SRC/d/open generated")
+	p.requireLocalResult("cat SRC/d/open")
 	p.requireLocalResult("cat ../notes/diary")
 }
 

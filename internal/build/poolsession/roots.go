@@ -9,17 +9,16 @@ import (
 
 	"allstop/internal/base/filetree"
 	"allstop/internal/build/commandclassifier"
+	"allstop/internal/client/userfiles"
 	"allstop/internal/language/ninja"
 )
 
 // projectFiles mark a directory of sources.
 var projectFiles = []string{"CMakeLists.txt", "meson.build", ".gn", commandclassifier.PatternFileName}
 
-// isSharedDirectory reports whether directory holds much more than one project.
-func isSharedDirectory(directory string) bool {
-	home, _ := os.UserHomeDir() // Without one, only the others count.
-	return slices.ContainsFunc([]string{"/", home, os.TempDir(), "/tmp", "/var/tmp", "/dev/shm", "/home", "/opt", "/usr/local"},
-		func(shared string) bool { return filetree.IsWithin(shared, directory) })
+// listSharedDirectories returns the directories that hold much more than one project.
+func listSharedDirectories() userfiles.DirectorySet {
+	return userfiles.NewAncestorSet(append(userfiles.ListHomeDirectories(), os.TempDir(), "/tmp", "/var/tmp", "/dev/shm", "/home", "/opt", "/usr/local")...)
 }
 
 // FindRoots returns buildDirectory, and then addedDirectories and the top directories of the project that inputDirectories belong to.
@@ -33,17 +32,17 @@ func FindRoots(buildDirectory string, inputDirectories map[string]bool, addedDir
 		}
 		roots = append(roots, absolute)
 	}
-	tops, parent := map[string]string{}, path.Dir(buildDirectory)
+	tops, parent, shared := map[string]string{}, path.Dir(buildDirectory), listSharedDirectories()
 	for directory, hasSource := range inputDirectories {
 		if directory = ninja.ResolvePath(buildDirectory, directory); isSystemDirectory(directory) {
 			continue
 		}
-		top := findTopDirectory(directory, tops)
+		top := findTopDirectory(directory, shared, tops)
 		switch {
 		case top != "":
-		case !hasSource, filetree.IsWithin(directory, buildDirectory), isSharedDirectory(directory):
+		case !hasSource, filetree.IsWithin(directory, buildDirectory), shared.ContainsPath(directory):
 			continue
-		case filetree.IsWithin(directory, parent) && !isSharedDirectory(parent):
+		case filetree.IsWithin(directory, parent) && !shared.ContainsPath(parent):
 			top = parent
 		default:
 			top = directory
@@ -67,12 +66,12 @@ func isSystemDirectory(directory string) bool {
 }
 
 // findTopDirectory returns the outermost of directory and its ancestors that has one of projectFiles, or "". tops caches its results.
-func findTopDirectory(directory string, tops map[string]string) string {
+func findTopDirectory(directory string, shared userfiles.DirectorySet, tops map[string]string) string {
 	top, found := tops[directory]
-	if found || isSharedDirectory(directory) {
+	if found || shared.ContainsPath(directory) {
 		return top
 	}
-	if top = findTopDirectory(path.Dir(directory), tops); top == "" && slices.ContainsFunc(projectFiles, func(name string) bool {
+	if top = findTopDirectory(path.Dir(directory), shared, tops); top == "" && slices.ContainsFunc(projectFiles, func(name string) bool {
 		_, err := os.Lstat(path.Join(directory, name))
 		return err == nil
 	}) {
@@ -84,7 +83,7 @@ func findTopDirectory(directory string, tops map[string]string) string {
 
 // ReadPatterns returns the remote programs that the files in roots name. The parent of the build directory counts as a directory of sources.
 func ReadPatterns(roots []string) ([]string, error) {
-	if parent := path.Dir(roots[0]); !isSharedDirectory(parent) && !slices.Contains(roots, parent) {
+	if parent := path.Dir(roots[0]); !listSharedDirectories().ContainsPath(parent) && !slices.Contains(roots, parent) {
 		roots = append(slices.Clip(roots), parent)
 	}
 	return commandclassifier.ReadPatterns(roots...)

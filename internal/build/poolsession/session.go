@@ -151,11 +151,10 @@ func (s *Session) StartBuild(ctx context.Context, description BuildDescription) 
 	var submission *client.PreparedBuild
 	var preparation errgroup.Group
 	preparation.Go(func() (err error) {
-		submission, err = s.prepareSubmission(description)
-		return err
-	})
-	preparation.Go(func() error {
 		s.openFiles(description)
+		if submission, err = s.prepareSubmission(description); err != nil {
+			return err
+		}
 		return s.Staging.CreateDirectory()
 	})
 	err = s.Capacity.measurePool(ctx, s.pool)
@@ -188,7 +187,11 @@ func (s *Session) prepareSubmission(description BuildDescription) (*client.Prepa
 	if err != nil {
 		return nil, err
 	}
-	workspace := &Upload{}
+	workspace := &Upload{isWithheld: func(name string) bool {
+		// A name that no file has belongs to generated text.
+		_, err := os.Lstat(s.ResolvePath(name))
+		return !errors.Is(err, os.ErrNotExist) && !s.Files.CanSendFile(s.ResolvePath(name))
+	}}
 	table, err := description.DescribeTargets(workspace)
 	if err != nil {
 		return nil, err
@@ -234,6 +237,7 @@ func (s *Session) submitBuild(ctx context.Context, submission *client.PreparedBu
 	s.agent, err = clientagent.New(clientagent.Config{
 		Pool: s.pool, Commands: runner.NewGroup(s.Directory),
 		HandleCall: s.dispatcher.handleCall, HandleThreadEnd: s.dispatcher.handleThreadEnd, HandleQuery: s.Files.AnswerQuery,
+		CanSendFile: s.Files.CanSendFile,
 	})
 	if err != nil {
 		return err

@@ -41,6 +41,8 @@ type Config struct {
 	HandleQuery func(ctx context.Context, query []byte) (answer []byte, err error)
 	// HandleThreadEnd, unless nil, runs as an effect at least once for each thread that has ended, unless the build ends first.
 	HandleThreadEnd func(thread ids.Thread)
+	// CanSendFile is as in commanddebug.Config.
+	CanSendFile func(path string) bool
 }
 
 // frameQueue holds the frames for one stream to the coordinator.
@@ -74,6 +76,7 @@ type Agent struct {
 func New(config Config) (*Agent, error) {
 	a := &Agent{config: config, key: []byte(rand.Text()), done: make(chan struct{}), gate: newGate(config.Commands), calls: newCallTable()}
 	a.debugger = newDebugger()
+	a.debugger.CanSendFile = config.CanSendFile
 	stopSessions, err := serveSessions(getSocketName(a.GetKeyDigest()), a.debugger)
 	if err != nil {
 		return nil, err

@@ -292,7 +292,7 @@ func (j *Job) checkChange(change *pb.FileFact) (fallbackReason string, err error
 		isFile && change.Artifact == nil && change.Content == nil || change.Permissions > 0o777 {
 		return "", fmt.Errorf("the report changes %q to a %v, expected a clean absolute path and a file, directory or link", change.Path, change.Kind)
 	}
-	if resolved := s.findNode(directory); !s.canWrite(resolved, name, j.startTime) {
+	if resolved := s.findNode(directory); !s.canWrite(resolved, name, j.replacedOutputs[resolved.getChild(name)], j.startTime) {
 		return fmt.Sprintf("it wrote to %q, which is outside the directories that it may use on a node", change.Path), nil
 	}
 	return "", nil

@@ -44,6 +44,8 @@ type pathNode struct {
 	hasCachedFilter atomic.Bool
 	// access is nil unless the path was a directory at the last observation.
 	access atomic.Pointer[directoryAccess]
+	// aliases is nil or holds the spellings of the path that end with a link.
+	aliases atomic.Pointer[[]spelling]
 
 	// uploadMutex serializes the uploads of a file, or of the groups in a directory.
 	uploadMutex sync.Mutex
@@ -232,9 +234,13 @@ func (s *Server) readFact(node *pathNode, parentAccess *directoryAccess) *pb.Fil
 			}
 			return newWithheldFact(err.Error())
 		}
-		// A later job may have named a withheld path.
 		stamp := filestamp.NewStamp(info)
-		if stamp == node.stamp && !node.isRacy && node.fact.Kind != pb.FileKind_FILE_KIND_WITHHELD {
+		if stamp.IsLink() {
+			s.addLinkAliases(node, parentAccess)
+		}
+		// A later job may have named a withheld path, and a later link may have excluded any other. A fact with an artifact has come from the pool.
+		if stamp == node.stamp && !node.isRacy && node.fact.Kind != pb.FileKind_FILE_KIND_WITHHELD &&
+			(node == s.top || node.fact.Artifact != nil || s.findExclusion(node, stamp.IsDirectory(), parentAccess) == "") {
 			return nil
 		}
 		if node.stamp, node.isRacy = stamp, stamp.IsRacy(); node == s.top {

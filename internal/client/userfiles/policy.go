@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 
-	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/command"
 	"allstop/internal/exec/userfilecache"
@@ -22,7 +21,8 @@ const unnamedReason = "it is outside the project, the system's public files and 
 
 // policy holds the revealed paths. It is safe for concurrent use.
 type policy struct {
-	home string
+	// homes holds the home directories, and homeAncestors also their ancestors. homeParents holds /home.
+	homes, homeAncestors, homeParents DirectorySet
 	// revealedPaths is a set of paths without links. Each stands for all below it.
 	revealedPaths sync.Map
 	// examinedWords is the set of the words and programs, each with its context, whose paths have been revealed.
@@ -34,8 +34,8 @@ type policy struct {
 }
 
 func newPolicy() *policy {
-	home, _ := os.UserHomeDir() // A user without one has no home to protect.
-	return &policy{home: resolveDirectory(path.Clean("/" + home))}
+	homes := ListHomeDirectories()
+	return &policy{homes: NewDirectorySet(homes...), homeAncestors: NewAncestorSet(homes...), homeParents: NewDirectorySet("/home")}
 }
 
 func (p *policy) revealPath(name string) { p.revealedPaths.Store(name, nil) }
@@ -48,8 +48,8 @@ func (p *policy) isRevealed(name string) bool {
 // isTooBroad reports whether directory holds much that has nothing to do with a path in it.
 func (p *policy) isTooBroad(directory string) bool {
 	parent := path.Dir(directory)
-	return parent == "/" || parent == "/home" || directory == "/var/tmp" || filetree.IsWithin(p.home, directory) ||
-		parent == p.home && strings.HasPrefix(path.Base(directory), ".")
+	return parent == "/" || p.homeParents.ContainsPath(parent) || directory == "/var/tmp" || p.homeAncestors.ContainsPath(directory) ||
+		strings.HasPrefix(path.Base(directory), ".") && p.homes.ContainsPath(parent)
 }
 
 // revealNamedPath reveals a directory, or a file and its neighbors. With isProgram, those are the whole installation.
@@ -162,51 +162,37 @@ func listNamedPaths(word string) (paths []string) {
 type directoryAccess struct {
 	// isPublic is set for a directory of the system that every local account can read.
 	isRevealed, isPublic bool
-	exclusions           workspace.Exclusions
-	// exclusionError is set if an .allstopignore cannot be read, which then excludes everything.
-	exclusionError error
-	isPrivateName  func(name string) bool
+	// spellings is as the result of listSpellings, with the rules of the directory's own .allstopignore.
+	spellings     []spelling
+	isPrivateName func(name string) bool
+	// parent and aliasCount are the inputs from which spellings was computed.
+	parent     *directoryAccess
+	aliasCount int
 }
 
-// computeAccess needs the lock of the directory node.
+// computeAccess needs the lock of the directory node. parent is nil for "/".
 func (s *Server) computeAccess(node *pathNode, parent *directoryAccess) *directoryAccess {
-	if parent == nil {
-		parent = &directoryAccess{}
-	}
-	isRevealed := parent.isRevealed || s.policy.isRevealed(node.getSystemPath())
-	isPublic := (parent.isPublic || node.parent == s.top && userfilecache.IsSystemPath(node.path)) && node.stamp.Mode&0o005 == 0o005
-	previous := node.getAccess()
-	if previous != nil && previous.isRevealed == isRevealed && previous.isPublic == isPublic {
+	isRevealed := parent != nil && parent.isRevealed || s.policy.isRevealed(node.getSystemPath())
+	isPublic := parent != nil && (parent.isPublic || node.parent == s.top && userfilecache.IsSystemPath(node.path)) && node.stamp.Mode&0o005 == 0o005
+	previous, aliasCount := node.getAccess(), len(node.listAliases())
+	if previous != nil && previous.isRevealed == isRevealed && previous.isPublic == isPublic && previous.parent == parent && previous.aliasCount == aliasCount {
 		return previous
 	}
-	access := &directoryAccess{isRevealed: isRevealed, isPublic: isPublic, isPrivateName: workspace.NewPrivateNameFilter(node.getSystemPath())}
-	inherited := parent
-	if node.path == s.buildDirectory && parent.exclusions.ExcludesPath(node.path, true) {
-		inherited = &directoryAccess{}
+	access := &directoryAccess{
+		isRevealed: isRevealed, isPublic: isPublic, isPrivateName: workspace.NewPrivateNameFilter(node.getSystemPath()), parent: parent, aliasCount: aliasCount,
 	}
-	if access.exclusions, access.exclusionError = inherited.exclusions.EnterDirectory(node.getSystemPath()); inherited.exclusionError != nil {
-		access.exclusionError = inherited.exclusionError
+	if parent == nil {
+		access.spellings = append([]spelling{{}}, node.listAliases()...)
+	} else {
+		access.spellings = node.listSpellings(true, parent)
 	}
-	// An account may search a directory in which it can read nothing.
-	if os.IsPermission(access.exclusionError) && !isRevealed {
-		access.exclusionError = nil
+	// An .allstopignore that cannot be read excludes everything.
+	var err error
+	own := &access.spellings[0]
+	if own.exclusions, err = own.exclusions.EnterDirectory(node.getSystemPath()); err != nil {
+		own.reason = err.Error()
 	}
 	return access
-}
-
-// findExclusion returns why nothing at or below node may be sent, or "".
-func (s *Server) findExclusion(node *pathNode, isDirectory bool, parent *directoryAccess) string {
-	switch {
-	case parent.isPrivateName(node.getName()):
-		return "it holds credentials, version control data or a cluster's data"
-	case node.isExpected.Load() || node.isOutput.Load() || filetree.IsWithin(s.buildDirectory, node.path):
-		return ""
-	case parent.exclusionError != nil:
-		return parent.exclusionError.Error()
-	case parent.exclusions.ExcludesPath(node.path, isDirectory):
-		return "an .allstopignore excludes it"
-	}
-	return ""
 }
 
 // findWithholdingReason returns "" if the fact of node, which exists with its stamp, may be sent.
@@ -222,12 +208,18 @@ func (s *Server) findWithholdingReason(node *pathNode, parent *directoryAccess) 
 }
 
 // canWrite reports whether a command on a node may change the entry name of directory, which it may have created.
-func (s *Server) canWrite(directory *pathNode, name string, notBefore monotonicTime) bool {
+// It may write a declared output that is excluded, since that sends nothing.
+func (s *Server) canWrite(directory *pathNode, name string, isDeclared bool, notBefore monotonicTime) bool {
 	node := directory.getChild(name)
+	isDeclared = isDeclared || node.isExpected.Load()
 	for directory != s.top && s.observeNode(directory, notBefore).Kind == pb.FileKind_FILE_KIND_UNSPECIFIED {
 		node, directory = directory, directory.parent
 	}
 	s.observeNode(directory, notBefore)
 	access := directory.getAccess()
-	return access != nil && (access.isRevealed || s.policy.isRevealed(node.path)) && s.findExclusion(node, false, access) == ""
+	if access == nil || !access.isRevealed && !s.policy.isRevealed(node.path) {
+		return false
+	}
+	reason := s.findExclusion(node, false, access)
+	return reason == "" || reason != privateReason && isDeclared
 }

@@ -81,6 +81,9 @@ func NewServer(config Config) *Server {
 		}
 	}
 	s.state = newStateFiles(config, s.roots)
+	for _, root := range s.roots {
+		s.scanLinks(s.findNode(root), readClock())
+	}
 	return s
 }
 

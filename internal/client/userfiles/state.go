@@ -21,14 +21,12 @@ import (
 )
 
 const (
-	stateFormatVersion = 1
+	stateFormatVersion = 2
 	// maxQueriedPathCount bounds what the first answer to each node has from one file.
 	maxQueriedPathCount = 1024
 	// Beyond these numbers of files, a state keeps only those that the build has used.
 	maxSharedFileCount  = 20_000
 	maxProjectFileCount = 500_000
-	// credentialHeadSize is how much of a file is searched for a private key.
-	credentialHeadSize = 4096
 )
 
 var errPrivateKey = errors.New("it holds a private key")
@@ -107,12 +105,10 @@ func (s *stateFiles) hashFile(path string, stamp filestamp.Stamp) (*pb.HashedFil
 	f, isRead := s.selectFile(path), false
 	hashed, err := f.files.ComputeValue(path, stamp, func(file *os.File) (*pb.HashedFile, error) {
 		isRead = true
-		head, hasher := make([]byte, min(stamp.Size, credentialHeadSize)), userfilecache.NewHasher()
-		_, err := io.ReadFull(io.TeeReader(file, hasher), head)
-		if err == nil && workspace.IsCredentialContent(head) {
+		hasher := userfilecache.NewHasher()
+		hasKey, err := workspace.ContainsCredential(io.TeeReader(file, hasher))
+		if hasKey {
 			err = errPrivateKey
-		} else if err == nil && stamp.Size > credentialHeadSize {
-			_, err = hasher.AddContent(file)
 		}
 		digest, secret := hasher.FinishContent()
 		return newHashedFile(path, stamp, secret.ComputeProof(f.user), &pb.ArtifactRef{Digest: digest, Size: stamp.Size}), err

@@ -7,6 +7,7 @@ package commanddebug
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -67,6 +68,8 @@ type Config struct {
 	TemporaryDirectory string
 	// IsDiskFull reports whether the node is short of space, so that no failed command may take any.
 	IsDiskFull func() bool
+	// CanSendFile, unless nil, selects the sources of stacks that reports may contain.
+	CanSendFile func(path string) bool
 }
 
 // Service implements pb.NativeServiceServer on a node. It is safe for concurrent use.
@@ -184,6 +187,7 @@ func (s *Service) inspectSubject(ctx context.Context, subject *Subject, detail p
 		report.Error = strings.ToValidUTF8(err.Error(), "\uFFFD")
 	default:
 		report.Processes, report.Notice, report.Sources = described.Processes, described.Notice, described.Sources
+		maps.DeleteFunc(report.Sources, func(path string, _ []byte) bool { return s.CanSendFile != nil && !s.CanSendFile(path) })
 		report.Failure, _ = subject.failure.Load().(string)
 	}
 	return report

@@ -1,12 +1,10 @@
 package workspace
 
 import (
-	"bytes"
 	"encoding/json"
 	"io/fs"
 	"os"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -20,24 +18,6 @@ func isMetadataName(name string) bool {
 // isCredentialName reports whether name conventionally holds secrets.
 func isCredentialName(name string) bool {
 	return slices.Contains([]string{".ssh", ".gnupg", ".aws", ".env", ".netrc", ".git-credentials"}, strings.ToLower(name))
-}
-
-const privateKeyHeader = `-----BEGIN [A-Z0-9 ]*PRIVATE KEY( BLOCK)?-----`
-
-var (
-	// pemKeyPattern does not match source code that merely quotes the header.
-	pemKeyPattern  = regexp.MustCompile(`(?m)^[ \t]*` + privateKeyHeader + `\r?$`)
-	jsonKeyPattern = regexp.MustCompile(privateKeyHeader + `(\\r)?\\n[A-Za-z0-9+/\\]{20}`)
-)
-
-// IsCredentialContent reports whether head, the start of a file, has a private key in PEM format,
-// directly or in a JSON object such as an Allstop client configuration.
-func IsCredentialContent(head []byte) bool {
-	if !bytes.Contains(head, []byte("PRIVATE KEY")) {
-		return false
-	}
-	isJSON := bytes.HasPrefix(bytes.TrimLeft(head, "\ufeff \t\r\n"), []byte("{"))
-	return pemKeyPattern.Match(head) || isJSON && jsonKeyPattern.Match(head)
 }
 
 const clusterFileName = "cluster.json"

@@ -3,8 +3,10 @@ package workspace
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"slices"
 	"strings"
+	"syscall"
 )
 
 // Exclusions holds the rules of the .allstopignore files in one directory and above it. The zero value has none.
@@ -15,11 +17,17 @@ type Exclusions struct{ rules []ignoreRule }
 func (e Exclusions) EnterDirectory(directory string) (Exclusions, error) {
 	prefix := strings.TrimSuffix(directory, "/") + "/"
 	rules, err := readIgnoreFile(prefix+allstopIgnoreName, ignoreFile{prefix: prefix, isAllstop: true})
-	if errors.Is(err, fs.ErrNotExist) {
-		return e, nil
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		// The rules of a dangling link are unknown.
+		if _, err := os.Lstat(prefix + allstopIgnoreName); err != nil {
+			return e, nil //nolint:nilerr // The directory has no such file.
+		}
 	}
 	return Exclusions{slices.Concat(e.rules, rules)}, err
 }
+
+// IsEmpty reports whether there is no rule.
+func (e Exclusions) IsEmpty() bool { return len(e.rules) == 0 }
 
 // ExcludesPath reports whether a rule excludes an entry of the directory.
 func (e Exclusions) ExcludesPath(entryPath string, isDirectory bool) bool {

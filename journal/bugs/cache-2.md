@@ -1,0 +1,15 @@
+# cache-2: the home directory was a root if HOME passed through a link
+
+Ids: cache-2. Tier 1. Status: fixed
+
+**Found by** an independent model that tested the cache and access to files.
+
+**Symptom** With a build directory beside the sources in `~`, a shell on a node read every file of the home directory.
+
+**Cause** `FindRoots` compared the resolved parent of the build directory with the unresolved `HOME`. An input directory that is a link to the home directory became a root too.
+
+**Fix** Shared directories are compared by device and inode (`userfiles.DirectorySet`), for roots and for named paths. The account's own home directory counts beside `HOME`.
+
+**Test** `TestHomeBehindALinkIsNoRoot` in `internal/build/poolsession`.
+
+**Cost** One `stat` for each input directory and its ancestors; not measured.
