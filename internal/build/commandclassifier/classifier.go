@@ -76,6 +76,11 @@ type Classifier struct {
 	environmentProblem string
 	// executables maps a program's word, or its absolute path if the word has a slash, to an *executable.
 	executables sync.Map
+	// localEnvironment is that of a local command, and homeDirectory its HOME.
+	localEnvironment []string
+	homeDirectory    string
+	// driverSearches and cacheProblems hold functions that compute their results once.
+	driverSearches, cacheProblems sync.Map
 }
 
 // NewClassifier returns an error for a malformed pattern.
@@ -87,6 +92,18 @@ func NewClassifier(config Config) (*Classifier, error) {
 	}
 	c := &Classifier{directory: config.Directory, patterns: config.Patterns}
 	c.variables, c.environmentProblem = SelectVariables(config)
+	c.localEnvironment = slices.Clone(config.Environment)
+	for name, value := range config.AddedVariables {
+		c.localEnvironment = append(c.localEnvironment, name+"="+value)
+	}
+	for _, assignment := range c.localEnvironment {
+		name, value, _ := strings.Cut(assignment, "=")
+		if _, reachesPool := c.variables[name]; !reachesPool && isUnknownToolVariable(name) {
+			c.environmentProblem = cmp.Or(c.environmentProblem, name+" is set")
+		} else if name == "HOME" {
+			c.homeDirectory = value
+		}
+	}
 	return c, nil
 }
 
@@ -155,6 +172,11 @@ func (a *analysis) resolvePath(name string) string {
 	return ninja.ResolvePath(a.workingDirectory, name)
 }
 
+// resolveSearchPath takes an element of a variable such as PATH.
+func (c *Classifier) resolveSearchPath(name string) string {
+	return ninja.ResolvePath(c.directory, name)
+}
+
 // addArguments also adds the absolute form of those that may be paths relative to another directory than the command's.
 func (a *analysis) addArguments(arguments ...string) {
 	a.result.Arguments = append(a.result.Arguments, arguments...)
@@ -180,6 +202,15 @@ func (a *analysis) addReplacedPath(name string) {
 
 func (a *analysis) disableCache(reason string) {
 	a.result.UncachedReason = cmp.Or(a.result.UncachedReason, reason)
+}
+
+// requirePattern accepts a program, or a file of flags, that a tool uses only if a pattern matches it.
+func (a *analysis) requirePattern(name string) {
+	if a.matchesPattern(name, a.resolvePath(name)) {
+		a.result.HasAddedProgram = true
+	} else {
+		a.addMissingPattern(name)
+	}
 }
 
 // addMissingPattern lets the analysis go on, so that it finds every unknown program.

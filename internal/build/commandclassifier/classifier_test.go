@@ -21,15 +21,19 @@ func newTestClassifier(t testing.TB, config Config) (classifier *Classifier, roo
 	}
 	for name := range strings.FieldsSeq(`gcc g++ clang clang++-17 gfortran aarch64-linux-gnu-gcc-12 x86_64-w64-mingw32-g++-posix ld.lld as ar llvm-ar llvm-ranlib
 		gcc-ar readelf nm strip cmake ccache sccache rm mv cp cmp cut grep cat touch [ env sh python3 protoc clang-tidy moc date`) {
-		require.NoError(t, os.WriteFile(filepath.Join(bin, name), []byte(elf.ELFMAG), 0o755))
+		require.NoError(t, os.WriteFile(filepath.Join(bin, name), []byte(elf.ELFMAG+"Free Software Foundation"), 0o755))
 	}
+	// This ccache lists no settings.
+	emptyProgram, err := os.ReadFile("/bin/true")
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(bin, "ccache"), emptyProgram, 0o755))
 	require.NoError(t, os.WriteFile(filepath.Join(bin, "wrapped-gcc"), []byte("#!/bin/sh\n"), 0o755))
 	require.NoError(t, os.Symlink("clang", filepath.Join(bin, "cc")))
 	require.NoError(t, os.Symlink(bin+"/ccache", root+"/links/gcc"))
 	require.NoError(t, os.WriteFile(root+"/build/native.rsp", []byte("-O2 '-march=native'"), 0o644))
 	require.NoError(t, os.WriteFile(root+"/build/cycle.rsp", []byte("@cycle.rsp"), 0o644))
 	config.Directory, config.Environment = root+"/build", append(config.Environment, "PATH="+bin, "HOME=/home/user", "TOKEN=secret")
-	classifier, err := NewClassifier(config)
+	classifier, err = NewClassifier(config)
 	require.NoError(t, err)
 	return classifier, root
 }

@@ -1,6 +1,7 @@
 package commandclassifier
 
 import (
+	"cmp"
 	"debug/elf"
 	"io"
 	"os"
@@ -19,11 +20,13 @@ var compilerCaches = []string{"ccache", "sccache", "buildcache", "distcc", "icec
 // executable is what a program's word refers to on the user's machine.
 type executable struct {
 	// path is absolute. It leads to the real compiler if the word names a link to a compiler cache.
-	path         string
-	replacesLink bool
-	// targetName is the name of the file after all links.
-	targetName string
-	isBinary   bool
+	path string
+	// replacedCache is that compiler cache, or nil.
+	replacedCache *executable
+	// targetPath is the path of the file after all links, and targetName its name.
+	targetPath, targetName string
+	isBinary               bool
+	hasVendorMarker        func() bool
 	// writesNoTimes runs an archiver to ask for its default.
 	writesNoTimes func() bool
 }
@@ -43,7 +46,7 @@ func (a *analysis) findExecutable(program string) *executable {
 	for _, directory := range filepath.SplitList(a.variables["PATH"]) {
 		candidates = append(candidates, path.Join(a.resolvePath(directory), path.Base(program)))
 	}
-	replacesLink := false
+	var replacedCache *executable
 	for _, candidate := range candidates {
 		found := examineExecutable(candidate)
 		switch {
@@ -51,9 +54,9 @@ func (a *analysis) findExecutable(program string) *executable {
 			return nil
 		case found == nil:
 		case slices.Contains(compilerCaches, found.targetName) && found.targetName != path.Base(program):
-			replacesLink = true
+			replacedCache = cmp.Or(replacedCache, found)
 		default:
-			found.replacesLink = replacesLink
+			found.replacedCache = replacedCache
 			known, _ := a.executables.LoadOrStore(program, found)
 			return known.(*executable)
 		}
@@ -70,7 +73,8 @@ func examineExecutable(executablePath string) *executable {
 		return nil
 	}
 	target, _ := filepath.EvalSymlinks(executablePath) // Stat has followed the links.
-	found := &executable{path: executablePath, targetName: path.Base(target)}
+	found := &executable{path: executablePath, targetPath: target, targetName: path.Base(target)}
+	found.hasVendorMarker = sync.OnceValue(func() bool { return searchVendorMarker(executablePath) })
 	if file, err := os.Open(executablePath); err == nil {
 		defer file.Close()
 		magic, _ := io.ReadAll(io.LimitReader(file, int64(len(elf.ELFMAG)))) // An unreadable file is no binary.

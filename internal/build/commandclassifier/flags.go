@@ -2,6 +2,7 @@ package commandclassifier
 
 import (
 	"os"
+	"path"
 	"slices"
 	"strings"
 )
@@ -74,7 +75,14 @@ func splitResponseFile(content string) (arguments []string) {
 
 var (
 	// pluginFlags load or run code that the table of tools does not cover. Its path is the rest of the argument, or the next one.
-	pluginFlags = []string{"-fplugin=", "-fpass-plugin=", "-load", "--load-pass-plugin", "-wrapper"}
+	pluginFlags = []string{
+		"-fplugin=", "-fpass-plugin=", "-load", "--load-pass-plugin", "-wrapper",
+		"-plugin=", "--plugin=", "--error-handling-script", "-fthinlto-distributor", "-ccc-", "--cuda-path", "--ptxas-path", "--rocm-path", "--hip-path",
+		// These name files of further flags.
+		"-specs", "--specs", "--config",
+	}
+	// linkTimeOptimizers are the linker plugins of GCC and Clang.
+	linkTimeOptimizers = []string{"liblto_plugin.so", "LLVMgold.so"}
 	// sharedStateFlags make concurrent commands share a directory or a server.
 	sharedStateFlags = []string{
 		"-fimplicit-modules", "-fmodules-cache-path", "-fmodule-mapper=|", "-fmodule-mapper==", "-fmodule-mapper=<", "-flto-incremental",
@@ -117,6 +125,8 @@ func (t toolCall) checkCompilerFlags(arguments []string) error {
 			if err := t.checkOtherFlag(arguments, index); err != nil {
 				return err
 			}
+		case strings.HasSuffix(argument, ".cu") || strings.HasSuffix(argument, ".hip") || previous == "-x" && (argument == "cuda" || argument == "hip"):
+			return newLocalError(t.name, "it starts the compilers of a graphics processor")
 		case isMachineFile(argument):
 			return newLocalError(t.name, "it uses %s", argument)
 		case previous == "-target":
@@ -146,7 +156,7 @@ func (t toolCall) checkDefinition(definition string) {
 
 func (t toolCall) checkOtherFlag(arguments []string, index int) error {
 	switch flag := arguments[index]; {
-	case hasAnyPrefix(flag, "-m", "--offload-arch") && strings.Contains(flag, "=native"):
+	case hasAnyPrefix(flag, "-m", "--") && strings.Contains(flag, "=native"), strings.HasSuffix(flag, "-cpu") && slices.Contains(arguments, "native"):
 		return newLocalError(t.name, "%s depends on the processor", flag)
 	case hasAnyPrefix(flag, sharedStateFlags...), flag == "-fmodules" && !slices.Contains(arguments, "-fno-implicit-modules"):
 		return newLocalError(t.name, "%s shares state between commands", flag)
@@ -155,12 +165,12 @@ func (t toolCall) checkOtherFlag(arguments []string, index int) error {
 	case strings.HasPrefix(flag, "--target="):
 		t.checkTarget(flag)
 	}
-	if plugin, found := cutFlag(arguments[index:], pluginFlags); found {
-		if plugin, _, _ = strings.Cut(plugin, ","); t.matchesPattern(plugin, t.resolvePath(plugin)) {
-			t.result.HasAddedProgram = true
-		} else {
-			t.addMissingPattern(plugin)
-		}
+	plugin, found := cutFlag(arguments[index:], pluginFlags)
+	if flag := arguments[index]; (flag == "-plugin" || flag == "--plugin") && index+1 < len(arguments) {
+		plugin, found = arguments[index+1], true
+	}
+	if plugin, _, _ = strings.Cut(plugin, ","); found && !slices.Contains(linkTimeOptimizers, path.Base(plugin)) {
+		t.requirePattern(plugin)
 	}
 	return nil
 }

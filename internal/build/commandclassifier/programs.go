@@ -23,12 +23,23 @@ const (
 	binaryUtility
 )
 
+const (
+	// targetPrefix matches an optional target triple, which begins with an architecture, and the hyphen after it.
+	targetPrefix = `(?:(?:x86_64|amd64|i[3-6]86|(?:aarch64|arm|thumb|mips|powerpc|ppc|riscv|s390|sparc|loongarch|wasm|hppa|microblaze)\w*|` +
+		`alpha|arc|avr|bpf|csky|hexagon|ia64|m68k|msp430|nios2|or1k|rl78|rx|sh[2-4]?|xtensa)(?:-[\w.]+){0,3}?-)?`
+	driverNames   = `cc|c\+\+|cpp|gcc|g\+\+|gfortran|f95|clang|clang\+\+|clang-cpp`
+	versionSuffix = `(?:-?[0-9][0-9.]*)?(?:-posix|-win32)?$`
+)
+
 // toolName matches a name with an optional target before it and version after it, such as x86_64-linux-gnu-g++-12.
 // Its groups are parallel to the kinds.
-var toolName = regexp.MustCompile(`^(?:[\w.]+-)*?(?:` +
-	`(cc|c\+\+|cpp|gcc|g\+\+|gfortran|f95|clang|clang\+\+|clang-cpp|clang-scan-deps|as|ld|ld\.(?:bfd|gold|lld|mold)|lld|mold)|` +
-	`(ar)|(ranlib)|(nm|objcopy|objdump|readelf|strip|dwp)` +
-	`)(?:-?[0-9][0-9.]*)?(?:-posix|-win32)?$`)
+var toolName = regexp.MustCompile(`^` + targetPrefix + `(?:` +
+	`(` + driverNames + `|clang-scan-deps|(?:llvm-)?as|ld|ld\.(?:bfd|gold|lld|mold)|lld|mold)|` +
+	`(?:gcc-|llvm-)?(?:(ar)|(ranlib)|(nm|objcopy|objdump|readelf|strip|dwp))` +
+	`)` + versionSuffix)
+
+// driverName matches the compilers that start assemblers and linkers.
+var driverName = regexp.MustCompile(`(?:^|-)(?:` + driverNames + `)` + versionSuffix)
 
 // toolKinds maps a name to its toolKind. A match of toolName takes longer than the rest of a classification.
 var toolKinds sync.Map
@@ -82,13 +93,16 @@ func (a *analysis) checkProgram(words []word) error {
 	}
 	isBinary, kind := found != nil && found.isBinary, getToolKind(name)
 	if isBinary && slices.Contains(compilerCaches, name) && len(arguments) > 0 && words[0].end > 0 {
+		if err := a.checkCompilerCache(found, name); err != nil {
+			return err
+		}
 		a.edits = append(a.edits, edit{words[0].start, words[0].end, ""})
 		return a.checkProgram(arguments)
 	}
 	a.result.Programs = append(a.result.Programs, absolutePath)
 	switch isAdded := a.matchesPattern(program, absolutePath); {
-	case kind != noTool && (isBinary || isAdded):
-		a.result.Program, a.result.HasAddedProgram = cmp.Or(a.result.Program, name), a.result.HasAddedProgram || !isBinary
+	case kind != noTool && (isAdded || found.isKnownTool()):
+		a.result.Program, a.result.HasAddedProgram = cmp.Or(a.result.Program, name), a.result.HasAddedProgram || !found.isKnownTool()
 		return a.checkTool(kind, found, words)
 	case isBinary && name == "env":
 		return a.checkEnv(arguments)
@@ -199,7 +213,10 @@ func isUtility(name string, arguments []word) bool {
 func (a *analysis) checkTool(kind toolKind, found *executable, words []word) error {
 	name := path.Base(words[0].text)
 	tool := toolCall{analysis: a, name: name, executable: found}
-	if found != nil && found.replacesLink {
+	if found != nil && found.replacedCache != nil {
+		if err := a.checkCompilerCache(found.replacedCache, found.replacedCache.targetName); err != nil {
+			return err
+		}
 		quoted, err := syntax.Quote(found.path, syntax.LangPOSIX)
 		if err != nil || words[0].end == 0 {
 			return newLocalError(name, "%s is a link to a compiler cache", words[0].text)
@@ -220,6 +237,7 @@ func (a *analysis) checkTool(kind toolKind, found *executable, words []word) err
 	a.result.IsArchiving = (a.toolCount == 1 || a.result.IsArchiving) && (kind == archiver || kind == indexer)
 	switch kind {
 	case compiler:
+		tool.checkSubprograms(arguments)
 		return tool.checkCompilerFlags(arguments)
 	case archiver, indexer:
 		return tool.checkArchiverFlags(kind, arguments)

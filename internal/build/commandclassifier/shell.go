@@ -139,7 +139,8 @@ func (w scriptWalker) checkCall(call *syntax.CallExpr) (err error) {
 }
 
 func checkAssignment(name string) error {
-	if name == "PATH" || slices.Contains(UnsupportedVariables, name) {
+	selectsPrograms := name == "PATH" || name == "COMPILER_PATH" || name == "GCC_EXEC_PREFIX" || name == "HOME" || hasAnyPrefix(name, "CCACHE_", "XDG_")
+	if selectsPrograms || slices.Contains(UnsupportedVariables, name) || isUnknownToolVariable(name) {
 		return newLocalError("", "it sets %s", name)
 	}
 	return nil

@@ -3,6 +3,7 @@ package commandclassifier
 import (
 	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -14,11 +15,24 @@ var ForwardedVariables = []string{
 	"CPATH", "C_INCLUDE_PATH", "CPLUS_INCLUDE_PATH", "OBJC_INCLUDE_PATH", "OBJCPLUS_INCLUDE_PATH", "LIBRARY_PATH", "COMPILER_PATH",
 	"GCC_EXEC_PREFIX", "GCC_COLORS", "GCC_URLS", "GCC_COMPARE_DEBUG", "GCC_EXTRA_DIAGNOSTIC_OUTPUT", "CLANG_NO_DEFAULT_CONFIG", "SDKROOT",
 	"LD_LIBRARY_PATH", "LD_RUN_PATH", "LDEMULATION", "GNUTARGET", "COLLECT_NO_DEMANGLE", "POSIXLY_CORRECT",
+	"MACOSX_DEPLOYMENT_TARGET", "IPHONEOS_DEPLOYMENT_TARGET", "TVOS_DEPLOYMENT_TARGET", "WATCHOS_DEPLOYMENT_TARGET", "ZERO_AR_DATE",
 	"PKG_CONFIG_PATH", "PYTHONPATH", "PERL5LIB",
 }
 
 // UnsupportedVariables add code or flags to a compiler, or make all compilers append to one file. While one is set, no command is understood.
 var UnsupportedVariables = []string{"LD_PRELOAD", "LD_AUDIT", "CCC_OVERRIDE_OPTIONS", "DEPENDENCIES_OUTPUT", "SUNPRO_DEPENDENCIES"}
+
+// toolVariable matches the families of names that GCC, Clang, their linkers and the dynamic loader read, now or in a later version.
+var toolVariable = regexp.MustCompile(`^(GCC|CLANG|LIBCLANG|LLVM|LLD|LD|MOLD|COLLECT|CCC|CC_PRINT|CC_LOG|RC_DEBUG|RC_CC|FORCE_CLANG|SCE|NCC|XCC)_|` +
+	`_(DEPLOYMENT_TARGET|INCLUDE_PATH)$|^(LPATH|OBJECT_MODE|AS_SECURE_LOG_FILE|INCLUDE|LIB|CL|_CL_|VCINSTALLDIR|VCToolsInstallDir|GLIBC_TUNABLES|LOCPATH|GCONV_PATH)$`)
+
+// neutralToolVariable matches the names in those families that only build systems, containers and compiled programs read.
+var neutralToolVariable = regexp.MustCompile(`^(GCC|CLANG|LLVM)_(VERSION|DIR|ROOT|HOME|PATH|AR|NM|RANLIB|CONFIG|SYMBOLIZER_PATH|PROFILE_FILE)$|^(LD_GOLD|LIBCLANG_PATH)$`)
+
+// isUnknownToolVariable reports whether a tool may read the variable name, with an effect that is not known to be the same on the pool.
+func isUnknownToolVariable(name string) bool {
+	return toolVariable.MatchString(name) && !neutralToolVariable.MatchString(name) && !slices.Contains(ForwardedVariables, name) && !slices.Contains(UnsupportedVariables, name)
+}
 
 // SelectVariables returns the environment of remote commands, and the reason if there can be none.
 func SelectVariables(config Config) (variables map[string]string, problem string) {
