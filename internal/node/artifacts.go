@@ -110,6 +110,42 @@ func (t *threadRun) syncArtifacts(refs ...*pb.ArtifactRef) error {
 	return t.useArtifacts(t.build.node.artifacts.SyncArtifact, refs...)
 }
 
+// syncTreeMembers syncs the parent and files of a new tree to the nodes that their digests select. The manifest names
+// neither their locations nor their producers, so readers look there, and nothing could regenerate them.
+func (t *threadRun) syncTreeMembers(members []*pb.ArtifactRef) error {
+	refs := make([]*pb.ArtifactRef, len(members))
+	for index, member := range members {
+		refs[index] = member.CloneVT()
+		refs[index].ReplicaGroup = 0
+	}
+	return t.syncArtifacts(refs...)
+}
+
+// syncCheckpointArtifacts returns those of refs that it has synced. It skips one that is lost beyond regeneration and
+// rewinding: the thread may have handled that loss or never use the artifact, and no retry could restore it.
+func (t *threadRun) syncCheckpointArtifacts(refs []*pb.ArtifactRef) ([]*pb.ArtifactRef, error) {
+	if err := t.passGate(pb.Activity_ACTIVITY_ARTIFACT); err != nil || len(refs) == 0 {
+		return nil, err
+	}
+	var losses map[*pb.ArtifactRef]error
+	err := t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) (err error) {
+		losses, err = t.build.executor.UseAvailableArtifacts(ctx, t.build.node.artifacts.SyncArtifact, refs)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	var synced []*pb.ArtifactRef
+	for _, ref := range refs {
+		if losses[ref] == nil {
+			synced = append(synced, ref)
+		} else if ids.Thread(ref.Producer.GetId()) == t.id && errors.Is(t.rewindToLostOutput(losses[ref]), errInterrupted) {
+			return nil, errInterrupted
+		}
+	}
+	return synced, nil
+}
+
 // Regenerate implements pb.RegenerationServiceServer.
 func (n *node) Regenerate(ctx context.Context, request *pb.RegenerateRequest) (*pb.ArtifactRef, error) {
 	if _, err := transport.RequireRole(ctx, identity.RoleNode); err != nil {
@@ -122,7 +158,7 @@ func (n *node) Regenerate(ctx context.Context, request *pb.RegenerateRequest) (*
 	if b != nil {
 		b.runLocked(func() {
 			if host = b.shards.findRunningHost(shardID); host != nil {
-				lineageRef = host.shard.FindLineage(ref.GetDigest())
+				lineageRef = host.shard.FindLineage(ref)
 			}
 		})
 	}

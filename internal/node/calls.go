@@ -48,9 +48,10 @@ func (t *threadRun) performCall(request *pb.Request) (*pb.Outcome, error) {
 		return nil, errInterrupted
 	}
 	h, call := t.host, &pb.CallRecord{Operation: shard.GetOperation(request)}
-	if redo, err := t.findRedoStep(call.Operation); err != nil {
+	redo, err := t.findRedoStep(call.Operation)
+	if err != nil {
 		return nil, err
-	} else if redo != nil {
+	} else if redo != nil && call.Operation != pb.Operation_OPERATION_RUN_COMMAND {
 		return t.redoCall(request, redo)
 	}
 	if err := t.verifyOutputs(shard.ListSentArtifacts(request)); err != nil {
@@ -63,6 +64,7 @@ func (t *threadRun) performCall(request *pb.Request) (*pb.Outcome, error) {
 	}
 	if call.Operation == pb.Operation_OPERATION_RUN_COMMAND {
 		t.attachSpans()
+		shard.RepeatCommandMetadata(call, redo)
 	}
 	if content := call.Outcome.GetContent(); len(content) > maxInlineSize {
 		call.Outcome = nil
@@ -107,9 +109,12 @@ func (t *threadRun) prepareCall(request *pb.Request, call *pb.CallRecord) (err e
 	case *pb.Request_ClientCall:
 		return t.callClient(kind.ClientCall, call)
 	case *pb.Request_WriteArtifact:
+		if err := t.syncTreeMembers(request.TreeMembers); err != nil {
+			return err
+		}
 		ref, err := t.writeArtifact(kind.WriteArtifact)
 		if call.Outcome = (&pb.Outcome{Artifact: ref}); len(kind.WriteArtifact) <= maxInlineSize {
-			call.Request = request
+			call.Request = &pb.Request{Kind: kind}
 		}
 		return err
 	case *pb.Request_ReadArtifact:
@@ -123,7 +128,7 @@ func (t *threadRun) prepareCall(request *pb.Request, call *pb.CallRecord) (err e
 		if err != nil {
 			return t.checkStoreError(err)
 		}
-		err = t.syncArtifacts(artifacts...)
+		artifacts, err = t.syncCheckpointArtifacts(artifacts)
 		call.Request, call.SyncedDigests = request, t.host.shard.ListRegenerableDigests(artifacts)
 		return err
 	}

@@ -90,7 +90,7 @@ func (t *threadRun) replayCall(request *pb.Request) (*pb.Outcome, error) {
 			return nil, errInterrupted
 		}
 	}
-	if t.isRecovering && r.offset >= t.image.CheckpointOffset {
+	if hasMoved := t.image.Info.Shard != uint32(t.host.id); (t.isRecovering || hasMoved) && r.offset >= t.image.CheckpointOffset {
 		t.outputs.recordRecoveredStep(step)
 	}
 	if r.offset = nextOffset; r.offset == r.end {

@@ -16,7 +16,7 @@ const maxRewindCount = 3
 // thread has the handle of a lost output, the thread can go back to the command and use whatever that
 // produces then. The state belongs to the thread's goroutine.
 type outputState struct {
-	// unverified holds the digests of outputs from before a recovery that have not left the thread.
+	// unverified holds the digests of outputs from before a recovery or a move that have not left the thread.
 	unverified map[string]bool
 	// rewindCounts is keyed by the command's offset in the history.
 	rewindCounts map[uint64]int

@@ -1072,7 +1072,9 @@ type Request struct {
 	//	*Request_ClientCall
 	Kind isRequest_Kind `protobuf_oneof:"kind"`
 	// Goes with print.
-	Attachment    *Value `protobuf:"bytes,40,opt,name=attachment" json:"attachment,omitempty"`
+	Attachment *Value `protobuf:"bytes,40,opt,name=attachment" json:"attachment,omitempty"`
+	// Goes with the write_artifact of a TreeManifest: its parent and files, which it names without location hints.
+	TreeMembers   []*ArtifactRef `protobuf:"bytes,41,rep,name=tree_members,json=treeMembers" json:"tree_members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1297,6 +1299,13 @@ func (x *Request) GetClientCall() *ClientCallRequest {
 func (x *Request) GetAttachment() *Value {
 	if x != nil {
 		return x.Attachment
+	}
+	return nil
+}
+
+func (x *Request) GetTreeMembers() []*ArtifactRef {
+	if x != nil {
+		return x.TreeMembers
 	}
 	return nil
 }
@@ -3183,7 +3192,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\tartifacts\x18\x02 \x03(\v2\x17.allstop.v1.ArtifactRefR\tartifacts\"T\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\rR\bfunction\x12/\n" +
-	"\targuments\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\targuments\"\xfa\a\n" +
+	"\targuments\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\targuments\"\xb6\b\n" +
 	"\aRequest\x120\n" +
 	"\x05spawn\x18\x01 \x01(\v2\x18.allstop.v1.SpawnRequestH\x00R\x05spawn\x12-\n" +
 	"\x04join\x18\x02 \x01(\v2\x17.allstop.v1.JoinRequestH\x00R\x04join\x127\n" +
@@ -3210,7 +3219,8 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"clientCall\x121\n" +
 	"\n" +
 	"attachment\x18( \x01(\v2\x11.allstop.v1.ValueR\n" +
-	"attachmentB\x06\n" +
+	"attachment\x12:\n" +
+	"\ftree_members\x18) \x03(\v2\x17.allstop.v1.ArtifactRefR\vtreeMembersB\x06\n" +
 	"\x04kind\"w\n" +
 	"\x11ClientCallRequest\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1d\n" +
@@ -3465,34 +3475,35 @@ var file_allstop_v1_interpreter_proto_depIdxs = []int32{
 	14, // 29: allstop.v1.Request.continue_as:type_name -> allstop.v1.Entry
 	16, // 30: allstop.v1.Request.client_call:type_name -> allstop.v1.ClientCallRequest
 	13, // 31: allstop.v1.Request.attachment:type_name -> allstop.v1.Value
-	14, // 32: allstop.v1.SpawnRequest.entry:type_name -> allstop.v1.Entry
-	35, // 33: allstop.v1.SpawnRequest.labels:type_name -> allstop.v1.SpawnRequest.LabelsEntry
-	11, // 34: allstop.v1.JoinRequest.thread:type_name -> allstop.v1.ThreadRef
-	11, // 35: allstop.v1.WaitAnyRequest.threads:type_name -> allstop.v1.ThreadRef
-	11, // 36: allstop.v1.SendRequest.to:type_name -> allstop.v1.ThreadRef
-	13, // 37: allstop.v1.SendRequest.value:type_name -> allstop.v1.Value
-	24, // 38: allstop.v1.CommandRequest.inputs:type_name -> allstop.v1.CommandFile
-	23, // 39: allstop.v1.CommandRequest.view:type_name -> allstop.v1.CommandView
-	12, // 40: allstop.v1.CommandView.tree:type_name -> allstop.v1.ArtifactRef
-	25, // 41: allstop.v1.CommandView.changes:type_name -> allstop.v1.TreeEntry
-	12, // 42: allstop.v1.CommandFile.artifact:type_name -> allstop.v1.ArtifactRef
-	12, // 43: allstop.v1.TreeEntry.file:type_name -> allstop.v1.ArtifactRef
-	24, // 44: allstop.v1.CommandResult.outputs:type_name -> allstop.v1.CommandFile
-	25, // 45: allstop.v1.CommandResult.changes:type_name -> allstop.v1.TreeEntry
-	27, // 46: allstop.v1.CommandResult.updates:type_name -> allstop.v1.FileUpdate
-	13, // 47: allstop.v1.Outcome.value:type_name -> allstop.v1.Value
-	11, // 48: allstop.v1.Outcome.thread:type_name -> allstop.v1.ThreadRef
-	12, // 49: allstop.v1.Outcome.artifact:type_name -> allstop.v1.ArtifactRef
-	26, // 50: allstop.v1.Outcome.command:type_name -> allstop.v1.CommandResult
-	36, // 51: allstop.v1.Outcome.node_labels:type_name -> allstop.v1.Outcome.NodeLabelsEntry
-	30, // 52: allstop.v1.BreakpointSet.breakpoints:type_name -> allstop.v1.Breakpoint
-	33, // 53: allstop.v1.QueryResult.variable:type_name -> allstop.v1.Variable
-	33, // 54: allstop.v1.QueryResult.children:type_name -> allstop.v1.Variable
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	12, // 32: allstop.v1.Request.tree_members:type_name -> allstop.v1.ArtifactRef
+	14, // 33: allstop.v1.SpawnRequest.entry:type_name -> allstop.v1.Entry
+	35, // 34: allstop.v1.SpawnRequest.labels:type_name -> allstop.v1.SpawnRequest.LabelsEntry
+	11, // 35: allstop.v1.JoinRequest.thread:type_name -> allstop.v1.ThreadRef
+	11, // 36: allstop.v1.WaitAnyRequest.threads:type_name -> allstop.v1.ThreadRef
+	11, // 37: allstop.v1.SendRequest.to:type_name -> allstop.v1.ThreadRef
+	13, // 38: allstop.v1.SendRequest.value:type_name -> allstop.v1.Value
+	24, // 39: allstop.v1.CommandRequest.inputs:type_name -> allstop.v1.CommandFile
+	23, // 40: allstop.v1.CommandRequest.view:type_name -> allstop.v1.CommandView
+	12, // 41: allstop.v1.CommandView.tree:type_name -> allstop.v1.ArtifactRef
+	25, // 42: allstop.v1.CommandView.changes:type_name -> allstop.v1.TreeEntry
+	12, // 43: allstop.v1.CommandFile.artifact:type_name -> allstop.v1.ArtifactRef
+	12, // 44: allstop.v1.TreeEntry.file:type_name -> allstop.v1.ArtifactRef
+	24, // 45: allstop.v1.CommandResult.outputs:type_name -> allstop.v1.CommandFile
+	25, // 46: allstop.v1.CommandResult.changes:type_name -> allstop.v1.TreeEntry
+	27, // 47: allstop.v1.CommandResult.updates:type_name -> allstop.v1.FileUpdate
+	13, // 48: allstop.v1.Outcome.value:type_name -> allstop.v1.Value
+	11, // 49: allstop.v1.Outcome.thread:type_name -> allstop.v1.ThreadRef
+	12, // 50: allstop.v1.Outcome.artifact:type_name -> allstop.v1.ArtifactRef
+	26, // 51: allstop.v1.Outcome.command:type_name -> allstop.v1.CommandResult
+	36, // 52: allstop.v1.Outcome.node_labels:type_name -> allstop.v1.Outcome.NodeLabelsEntry
+	30, // 53: allstop.v1.BreakpointSet.breakpoints:type_name -> allstop.v1.Breakpoint
+	33, // 54: allstop.v1.QueryResult.variable:type_name -> allstop.v1.Variable
+	33, // 55: allstop.v1.QueryResult.children:type_name -> allstop.v1.Variable
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_interpreter_proto_init() }

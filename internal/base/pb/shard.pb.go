@@ -1518,12 +1518,14 @@ type CallRecord struct {
 	Line *LogLine `protobuf:"bytes,6,opt,name=line" json:"line,omitempty"`
 	// For a join of a thread that has failed.
 	CollectsFailure bool `protobuf:"varint,7,opt,name=collects_failure,json=collectsFailure" json:"collects_failure,omitempty"`
-	// For a checkpoint: the synced artifacts that have a lineage record.
+	// For a checkpoint: the LineageOffset.digest of each lineage record of a synced artifact.
 	SyncedDigests [][]byte `protobuf:"bytes,8,rep,name=synced_digests,json=syncedDigests" json:"synced_digests,omitempty"`
 	// For a command whose stderr is a warning.
-	WarningHash   uint64 `protobuf:"fixed64,9,opt,name=warning_hash,json=warningHash" json:"warning_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WarningHash uint64 `protobuf:"fixed64,9,opt,name=warning_hash,json=warningHash" json:"warning_hash,omitempty"`
+	// For a command that repeats a redo step: the offset in Redo.steps after that step.
+	NextRedoOffset uint64 `protobuf:"varint,20,opt,name=next_redo_offset,json=nextRedoOffset" json:"next_redo_offset,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CallRecord) Reset() {
@@ -1615,6 +1617,13 @@ func (x *CallRecord) GetSyncedDigests() [][]byte {
 func (x *CallRecord) GetWarningHash() uint64 {
 	if x != nil {
 		return x.WarningHash
+	}
+	return 0
+}
+
+func (x *CallRecord) GetNextRedoOffset() uint64 {
+	if x != nil {
+		return x.NextRedoOffset
 	}
 	return 0
 }
@@ -2182,9 +2191,10 @@ func (x *LinkImage) GetAccepted() uint64 {
 
 // LineageOffset locates the lineage record of an artifact that is not known to be synced.
 type LineageOffset struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest" json:"digest,omitempty"`
-	Offset        uint64                 `protobuf:"varint,2,opt,name=offset" json:"offset,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For the output of a command, the digest is followed by the id of its thread, as 4 little-endian bytes.
+	Digest        []byte `protobuf:"bytes,1,opt,name=digest" json:"digest,omitempty"`
+	Offset        uint64 `protobuf:"varint,2,opt,name=offset" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2350,7 +2360,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\trecording\x18\x19 \x01(\v2\x1b.allstop.v1.ThreadRecordingR\trecording\x12+\n" +
 	"\x05spans\x18\x11 \x01(\v2\x15.allstop.v1.SpanBatchR\x05spans\x12(\n" +
 	"\x10saved_span_count\x18\x12 \x01(\x04R\x0esavedSpanCountB\x06\n" +
-	"\x04kind\"\x91\x03\n" +
+	"\x04kind\"\xbb\x03\n" +
 	"\n" +
 	"CallRecord\x123\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x15.allstop.v1.OperationR\toperation\x12-\n" +
@@ -2361,7 +2371,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x04line\x18\x06 \x01(\v2\x13.allstop.v1.LogLineR\x04line\x12)\n" +
 	"\x10collects_failure\x18\a \x01(\bR\x0fcollectsFailure\x12%\n" +
 	"\x0esynced_digests\x18\b \x03(\fR\rsyncedDigests\x12!\n" +
-	"\fwarning_hash\x18\t \x01(\x06R\vwarningHash\"Z\n" +
+	"\fwarning_hash\x18\t \x01(\x06R\vwarningHash\x12(\n" +
+	"\x10next_redo_offset\x18\x14 \x01(\x04R\x0enextRedoOffset\"Z\n" +
 	"\n" +
 	"RedoRecord\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.allstop.v1.HistoryStepR\x04step\x12\x1f\n" +

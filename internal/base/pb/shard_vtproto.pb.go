@@ -1252,6 +1252,13 @@ func (m *CallRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NextRedoOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextRedoOffset))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.WarningHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WarningHash))
@@ -2585,6 +2592,9 @@ func (m *CallRecord) SizeVT() (n int) {
 	}
 	if m.WarningHash != 0 {
 		n += 9
+	}
+	if m.NextRedoOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextRedoOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6024,6 +6034,25 @@ func (m *CallRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WarningHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextRedoOffset", wireType)
+			}
+			m.NextRedoOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextRedoOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -24,7 +24,14 @@ func writeTree(t *Thread, c call) (starlark.Value, error) {
 	if err != nil {
 		return nil, err
 	}
-	manifest := &pb.TreeManifest{FormatVersion: filetree.FormatVersion, Parent: parent.Ref, Entries: entries}
+	manifest := &pb.TreeManifest{FormatVersion: filetree.FormatVersion, Parent: removeLocationHints(parent.Ref), Entries: entries}
+	members := []*pb.ArtifactRef{parent.Ref}
+	for _, entry := range entries {
+		if file := entry.GetFile(); file != nil {
+			members = append(members, file)
+			entry.Kind = &pb.TreeEntry_File{File: removeLocationHints(file)}
+		}
+	}
 	if err := checkRequestSize(manifest.SizeVT()); err != nil {
 		return nil, err
 	}
@@ -32,13 +39,18 @@ func writeTree(t *Thread, c call) (starlark.Value, error) {
 	if err != nil {
 		return nil, err
 	}
-	outcome, err := t.callHost(&pb.Request{Kind: &pb.Request_WriteArtifact{WriteArtifact: content}})
+	outcome, err := t.callHost(&pb.Request{Kind: &pb.Request_WriteArtifact{WriteArtifact: content}, TreeMembers: members})
 	if err != nil {
 		return nil, err
 	}
 	ref := outcome.GetArtifact().CloneVT()
 	ref.Kind = pb.ArtifactKind_ARTIFACT_KIND_TREE
 	return value.Artifact{Ref: ref}, nil
+}
+
+// removeLocationHints returns the identity of ref, so that the digest of a tree does not depend on where its members were produced.
+func removeLocationHints(ref *pb.ArtifactRef) *pb.ArtifactRef {
+	return &pb.ArtifactRef{Digest: ref.GetDigest(), Size: ref.GetSize(), Executable: ref.GetExecutable(), Kind: ref.GetKind(), Permissions: ref.GetPermissions()}
 }
 
 func runInTree(t *Thread, c call) (starlark.Value, error) {

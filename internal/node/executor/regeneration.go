@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -57,6 +58,23 @@ func (e *Executor) UseArtifacts(ctx context.Context, use ArtifactOperation, refs
 	return forEachInParallel(ctx, refs, func(ctx context.Context, ref *pb.ArtifactRef) error { return e.useArtifact(ctx, ref, use) })
 }
 
+// UseAvailableArtifacts is UseArtifacts, but returns the error of each artifact that stays lost in losses, and continues with the others.
+func (e *Executor) UseAvailableArtifacts(ctx context.Context, use ArtifactOperation, refs []*pb.ArtifactRef) (losses map[*pb.ArtifactRef]error, err error) {
+	var mutex sync.Mutex
+	losses = map[*pb.ArtifactRef]error{}
+	err = forEachInParallel(ctx, refs, func(ctx context.Context, ref *pb.ArtifactRef) error {
+		err := e.useArtifact(ctx, ref, use)
+		if !errors.Is(err, artifact.ErrLost) || ctx.Err() != nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		losses[ref] = err
+		return nil
+	})
+	return losses, err
+}
+
 func (e *Executor) useArtifact(ctx context.Context, ref *pb.ArtifactRef, use ArtifactOperation) error {
 	for count := 0; ; count++ {
 		err := use(ctx, e.Build, ref)
@@ -105,8 +123,8 @@ func (e *Executor) callRegenerate(ctx context.Context, callee *pb.Peer, request 
 // RegenerateArtifact produces ref again from the request that lineageRef refers to in store. lineageRef is nil if ref has none.
 // Concurrent calls share one run, whose command stops and resumes with the build. If the first call's ctx ends, all return its error.
 func (e *Executor) RegenerateArtifact(ctx context.Context, ref *pb.ArtifactRef, lineageRef *pb.LogEntryRef, store tieredlog.Store) (*pb.ArtifactRef, error) {
-	// The key has the shard, because one shard's lineage record may need the same digest from another.
-	key := fmt.Sprintf("%d/%x", ref.GetProducer().GetShard(), ref.GetDigest())
+	// The key has the producer, because one producer's lineage record may need the same digest from another.
+	key := fmt.Sprintf("%d/%d/%x", ref.GetProducer().GetShard(), ref.GetProducer().GetId(), ref.GetDigest())
 	regenerated, err, _ := e.regenerations.Do(key, func() (any, error) {
 		regenerated, err := e.repeatRequest(ctx, ref, lineageRef, store)
 		return regenerated, cmp.Or(ctx.Err(), err)

@@ -59,6 +59,10 @@ func (s *state) applyCall(thread *pb.ThreadImage, call *pb.CallRecord) {
 	if call.Outcome.GetError() == "" {
 		s.applyEffect(thread, call, step)
 	}
+	if call.NextRedoOffset != 0 {
+		// The step of a command precedes an effect, so it does not complete the redo.
+		thread.Redo.Offset = call.NextRedoOffset
+	}
 	s.changes.outcome = GetOutcome(step)
 	s.appendStep(thread, step)
 	if call.Outcome.GetError() != "" {
@@ -105,7 +109,7 @@ func (s *state) applyEffect(thread *pb.ThreadImage, call *pb.CallRecord, step *p
 			s.addLineage(listArtifacts(step), call.Request)
 		}
 	case pb.Operation_OPERATION_SYNC_ARTIFACT:
-		s.deleteLineage(call.Request.GetSyncArtifact().Digest)
+		s.deleteLineage(listLineageKeys(call.Request.GetSyncArtifact())...)
 	}
 }
 
@@ -159,8 +163,8 @@ func (s *state) printLine(thread *pb.ThreadImage, line *pb.LogLine) uint64 {
 }
 
 // setCheckpoint moves the restart point of thread to its present step. The node has synced its artifacts.
+// thread.Printed stays, because a new attempt may save a checkpoint before it reaches the lines of an earlier one.
 func (s *state) setCheckpoint(thread *pb.ThreadImage, call *pb.CallRecord) {
 	s.deleteLineage(call.SyncedDigests...)
 	thread.CheckpointOffset = GetHistorySize(thread)
-	thread.Printed = nil
 }

@@ -61,8 +61,9 @@ func ListArtifactsSinceCheckpoint(thread *pb.ThreadImage, store tieredlog.Store)
 	isListed := map[string]bool{}
 	addArtifacts := func(refs []*pb.ArtifactRef) {
 		for _, ref := range refs {
-			if !isListed[string(ref.Digest)] {
-				isListed[string(ref.Digest)] = true
+			// Of two handles with one digest, only one may be regenerable.
+			if key := string(newOutputKey(ref)); !isListed[key] {
+				isListed[key] = true
 				artifacts = append(artifacts, ref)
 			}
 		}
@@ -103,7 +104,7 @@ func FindPrivateOutput(thread *pb.ThreadImage, ref *pb.ArtifactRef, store tiered
 	var outputs []*pb.CommandFile
 	isSent := false
 	err = visitAllAttempts(thread, thread.CheckpointOffset, store, func(step *pb.HistoryStep, stepOffset uint64) error {
-		// Redo steps include no commands, so stepOffset is one of the history.
+		// Redo steps include no outputs, so stepOffset is one of the history.
 		if stepOutputs := step.Outcome.GetCommand().GetOutputs(); outputs == nil && hasOutput(stepOutputs, ref) {
 			outputs, offset = stepOutputs, stepOffset
 		}

@@ -2,42 +2,60 @@ package shard
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
-	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/threads/tieredlog"
 )
 
-// FindLineage returns a reference to the lineage record of digest, which is the pb.Request that produced it.
+// newOutputKey returns the key of the lineage record of a command's output. It includes the thread, because
+// another thread's command that produced equal content may not be reproducible.
+func newOutputKey(ref *pb.ArtifactRef) []byte {
+	return binary.LittleEndian.AppendUint32(slices.Clip(ref.GetDigest()), ref.GetProducer().GetId())
+}
+
+// listLineageKeys returns the keys of the records that can produce ref. That of a write_artifact is first, since it needs no inputs.
+func listLineageKeys(ref *pb.ArtifactRef) [][]byte {
+	return [][]byte{ref.GetDigest(), newOutputKey(ref)}
+}
+
+// FindLineage returns a reference to the lineage record of ref, which is a pb.Request that produced it.
 // It returns nil if there is none or the artifact was synced.
-func (s *Shard) FindLineage(digest []byte) *pb.LogEntryRef {
-	if offset, found := s.state.lineageOffsets[string(digest)]; found {
-		return tieredlog.NewEntryRef(s.state.lineage, offset)
+func (s *Shard) FindLineage(ref *pb.ArtifactRef) *pb.LogEntryRef {
+	for _, key := range listLineageKeys(ref) {
+		if offset, found := s.state.lineageOffsets[string(key)]; found {
+			return tieredlog.NewEntryRef(s.state.lineage, offset)
+		}
 	}
 	return nil
 }
 
-// ListRegenerableDigests returns the digests of those artifacts that have a lineage record.
-func (s *Shard) ListRegenerableDigests(artifacts []*pb.ArtifactRef) (digests [][]byte) {
+// ListRegenerableDigests returns the keys of the lineage records of artifacts.
+func (s *Shard) ListRegenerableDigests(artifacts []*pb.ArtifactRef) (keys [][]byte) {
 	for _, artifact := range artifacts {
-		if _, found := s.state.lineageOffsets[string(artifact.Digest)]; found {
-			digests = append(digests, artifact.Digest)
+		for _, key := range listLineageKeys(artifact) {
+			if _, found := s.state.lineageOffsets[string(key)]; found {
+				keys = append(keys, key)
+			}
 		}
 	}
-	return digests
+	return keys
 }
 
-// addLineage keeps the first lineage record of each artifact. A later one, such as a copy, may need that artifact as an input.
+// addLineage keeps the first lineage record of each key. A later one, such as a copy, may need that artifact as an input.
 func (s *state) addLineage(artifacts []*pb.ArtifactRef, request *pb.Request) {
 	offset, isNeeded := tieredlog.GetSize(s.lineage), false
 	for _, artifact := range artifacts {
 		isCircular := slices.ContainsFunc(request.GetCommand().GetInputs(), func(input *pb.CommandFile) bool {
-			producer := input.Artifact.Producer
-			return producer != nil && ids.Shard(producer.Shard) == s.id && bytes.Equal(input.Artifact.Digest, artifact.Digest)
+			return input.Artifact.Producer.EqualVT(artifact.Producer) && bytes.Equal(input.Artifact.Digest, artifact.Digest)
 		})
-		if _, found := s.lineageOffsets[string(artifact.Digest)]; !found && !isCircular {
-			s.lineageOffsets[string(artifact.Digest)], isNeeded = offset, true
+		key := artifact.Digest
+		if request.GetCommand() != nil {
+			key = newOutputKey(artifact)
+		}
+		if _, found := s.lineageOffsets[string(key)]; !found && !isCircular {
+			s.lineageOffsets[string(key)], isNeeded = offset, true
 		}
 	}
 	if isNeeded {

@@ -30,7 +30,8 @@ func isOptionalInRedo(operation pb.Operation) bool {
 func FindRedoStep(thread *pb.ThreadImage, operation pb.Operation, reader *tieredlog.Reader) (*pb.RedoRecord, error) {
 	redo := thread.Redo
 	hasEffects := redo.Offset < redo.EffectOffset
-	if !hasEffects && operation != pb.Operation_OPERATION_RECEIVE_MESSAGE || !isOrderedInRedo(operation) && !isOptionalInRedo(operation) {
+	isCommand := operation == pb.Operation_OPERATION_RUN_COMMAND
+	if !hasEffects && operation != pb.Operation_OPERATION_RECEIVE_MESSAGE || !isOrderedInRedo(operation) && !isOptionalInRedo(operation) && !isCommand {
 		return nil, nil
 	}
 	for offset := redo.Offset; ; {
@@ -43,7 +44,8 @@ func FindRedoStep(thread *pb.ThreadImage, operation pb.Operation, reader *tiered
 		case !hasEffects && step.Message == nil:
 		case step.Operation == operation, isRequiredInRedo(step.Operation) && isOrderedInRedo(operation):
 			return &pb.RedoRecord{Step: step, NextOffset: offset}, nil
-		case isRequiredInRedo(step.Operation):
+		// A command that the earlier attempt did not run must not skip the times that the thread has yet to read.
+		case isRequiredInRedo(step.Operation), isCommand:
 			return nil, nil
 		}
 	}

@@ -9,14 +9,18 @@ import (
 
 // PlanRewind completes rewind, which truncates the history of thread at rewind.Offset, so that it runs that
 // part again. Other threads have seen its effects, so the inputs up to the last effect, and the effects,
-// become redo steps. Later messages return to the mailbox. Commands and artifact operations simply run again.
+// become redo steps. Later messages return to the mailbox. Artifact operations run again, and so do commands,
+// whose redo steps have only the metadata of their results.
 func PlanRewind(thread *pb.ThreadImage, rewind *pb.RewindRecord, store tieredlog.Store) error {
 	redo := &pb.Redo{Steps: &pb.TieredLog{}}
 	err := visitAllAttempts(thread, rewind.Offset, store, func(step *pb.HistoryStep, _ uint64) error {
+		if step.TextHash != 0 {
+			rewind.Printed = append(rewind.Printed, step.TextHash)
+		}
 		switch {
 		case step.Outcome.GetError() != "":
-		case step.TextHash != 0:
-			rewind.Printed = append(rewind.Printed, step.TextHash)
+		case step.Operation == pb.Operation_OPERATION_RUN_COMMAND:
+			return appendRedoStep(redo, newCommandRedoStep(step), store)
 		case isRequiredInRedo(step.Operation) || isOptionalInRedo(step.Operation):
 			return appendRedoStep(redo, step, store)
 		}

@@ -165,11 +165,11 @@ func TestLineageIsReadableAfterItsSpillUntilItsArtifactIsSynced(t *testing.T) {
 	require.Empty(t, shard.state.lineage.Tail)
 
 	request := &pb.Request{}
-	require.NoError(t, tieredlog.ReadReferencedEntry(shard.FindLineage(ref.Digest), w, request))
+	require.NoError(t, tieredlog.ReadReferencedEntry(shard.FindLineage(ref), w, request))
 	require.True(t, proto.Equal(write, request))
 
 	artifacts, err := ListArtifactsSinceCheckpoint(shard.state.threads[ids.MainThread], w)
 	require.NoError(t, err)
 	shard.RecordCall(ids.MainThread, &pb.CallRecord{Operation: pb.Operation_OPERATION_SAVE_CHECKPOINT, SyncedDigests: shard.ListRegenerableDigests(artifacts)})
-	require.Nil(t, shard.FindLineage(ref.Digest))
+	require.Nil(t, shard.FindLineage(ref))
 }

@@ -46,7 +46,7 @@ type state struct {
 	// spans has the last of the shard's spanCount spans, including all that the coordinator has not saved.
 	spans     []*pb.SpanBatch
 	spanCount uint64
-	// lineageOffsets maps a digest to its offset in lineage.
+	// lineageOffsets maps a key of listLineageKeys to its offset in lineage.
 	lineage        *pb.TieredLog
 	lineageOffsets map[string]uint64
 	archive        *pb.RecordingArchive

@@ -1,0 +1,31 @@
+package shard
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"allstop/internal/base/pb"
+)
+
+// The metadata of a command's result are the fields that a program can read, and that differ between two runs of a
+// deterministic command. Like a time, they are an input that a restarted thread must get again until it has repeated its effects.
+
+func copyCommandMetadata(destination, source *pb.CommandResult) {
+	destination.Cached, destination.RunReason = source.GetCached(), source.GetRunReason()
+	destination.Tools, destination.DurationMs = source.GetTools(), source.GetDurationMs()
+}
+
+// newCommandRedoStep returns the redo step of the command of step.
+func newCommandRedoStep(step *pb.HistoryStep) *pb.HistoryStep {
+	metadata := &pb.CommandResult{}
+	copyCommandMetadata(metadata, step.Outcome.GetCommand())
+	return &pb.HistoryStep{Operation: step.Operation, Outcome: &pb.Outcome{Command: metadata}}
+}
+
+// RepeatCommandMetadata gives the result of call the metadata of redo, which FindRedoStep has returned for it and may be nil.
+func RepeatCommandMetadata(call *pb.CallRecord, redo *pb.RedoRecord) {
+	if redo == nil || call.Outcome.GetCommand() == nil {
+		return
+	}
+	call.Outcome, call.NextRedoOffset = proto.CloneOf(call.Outcome), redo.NextOffset
+	copyCommandMetadata(call.Outcome.Command, redo.Step.Outcome.GetCommand())
+}

@@ -1,0 +1,149 @@
+package recovery_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/internal/base/pb"
+	"allstop/test/harness"
+	"allstop/test/harness/e2e"
+)
+
+// artifactLossPrelude's threads run on node-3 with the labels PRODUCER, and on other nodes with CONSUMER.
+const artifactLossPrelude = e2e.WaitForFileFunction + `
+PRODUCER, CONSUMER = {"os": "macos"}, {"os": "windows"}
+def produce(script, inputs = {}):
+    return run_command(["sh", "-c", script], inputs = inputs, outputs = ["out"]).outputs["out"]
+def produce_random():
+    return produce("head -c 20 /dev/urandom > out")
+def run_producer(function, *arguments):
+    return join_thread(spawn_thread(function, labels = PRODUCER, *arguments))
+def wait_for_loss():
+    print("ready")
+    wait_for_file(get_param("directory") + "/go")
+def main():
+    return join_thread(spawn_thread(consume, labels = CONSUMER))
+`
+
+// submitTreeProgram starts source in a workspace whose file "tree" is an empty tree with the root /project.
+func submitTreeProgram(t *testing.T, cluster *harness.Cluster, source, directory string) string {
+	path := harness.WriteProgram(t, source)
+	manifest, err := (&pb.TreeManifest{FormatVersion: 1, Roots: []string{"/project"}}).MarshalVT()
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(path), "tree"), manifest, 0o644))
+	output := cluster.RunAllstop("run", "--detach", "--json", "--param", "directory="+directory, path).RequireSuccess(t)
+	return harness.DecodeJSON[struct{ Build string }](t, output).Build
+}
+
+func TestArtifactsAfterTheLossOfTheirProducer(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	if os.Geteuid() != 0 {
+		t.Skip("run_in_tree needs namespaces, which only root has on every host")
+	}
+	t.Parallel()
+	cases := map[string]struct{ source, expected string }{
+		"synced tree keeps its files and parents": {`
+def write_layers():
+    parent = write_tree(get_source("tree"), {"/project/a": produce_random()})
+    return write_tree(parent, {"/project/b": produce_random()})
+def consume():
+    tree = sync_artifact(run_producer(write_layers))
+    wait_for_loss()
+    return len(run_in_tree(["cat", "a", "b"], tree, "/project").stdout)
+`, `40`},
+		"tree digest is independent of the producer": {`
+def write_layers():
+    parent = write_tree(get_source("tree"), {"/project/a": produce("echo a > out")})
+    return write_tree(parent, {"/project/b": write_artifact("b")})
+def consume():
+    is_equal = run_producer(write_layers) == write_layers()
+    wait_for_loss()
+    return is_equal
+`, `true`},
+		"write after a command with equal content": {`
+def write_again():
+    return write_artifact(read_artifact(produce_random()))
+def consume():
+    artifact = run_producer(write_again)
+    wait_for_loss()
+    return len(read_artifact(artifact))
+`, `20`},
+		"command after another thread's command with equal content": {`
+def produce_stamp(has_random_input):
+    return produce("echo stamp > out", {"in": produce_random()} if has_random_input else {})
+def consume():
+    run_producer(produce_stamp, True)
+    artifact = run_producer(produce_stamp, False)
+    wait_for_loss()
+    return read_artifact(artifact)
+`, `"stamp\n"`},
+		"checkpoint after a handled loss": {`
+def finish(content):
+    return content
+def consume():
+    handled, _, regenerable = run_producer(produce_random), run_producer(produce_random), run_producer(produce, "echo kept > out")
+    wait_for_loss()
+    content = read_artifact(handled, check = False)
+    save_checkpoint()
+    continue_as(finish, [content, read_artifact(regenerable)])
+`, `[null, "kept\n"]`},
+	}
+	cluster, directory := harness.StartCluster(t, 4), t.TempDir()
+	builds := map[string]string{}
+	for name, c := range cases {
+		builds[name] = submitTreeProgram(t, cluster, artifactLossPrelude+c.source, directory)
+		cluster.WaitForLog(builds[name], "ready")
+	}
+	dataDirectory := cluster.GetMember("node-3").DataDirectory
+	cluster.KillMember("node-3")
+	require.NoError(t, os.RemoveAll(dataDirectory))
+	cluster.StartMembers()
+	e2e.CreateFile(t, filepath.Join(directory, "go"))
+	for name, c := range cases {
+		t.Run(name, func(t *testing.T) { e2e.RequireResult(t, c.expected, cluster.WithTest(t).WaitForBuild(builds[name])) })
+	}
+}
+
+// movedProducerProgram's threads that start on the small node move for their second command. All return once the test has killed sleep.
+const movedProducerProgram = `
+def produce():
+    output = run_command(["sh", "-c", "head -c 20 /dev/urandom > out"], outputs = ["out"]).outputs["out"]
+    run_command(["true"], cpus = 3)
+    print("produced")
+    receive_message()
+    return output
+def wait_for_test():
+    run_command(["sleep", get_param("duration")], check = False)
+def main():
+    threads = [spawn_thread(produce) for _ in range(8)]
+    join_thread(spawn_thread(wait_for_test, labels = {"size": "large"}))
+    for thread in threads:
+        send_message(thread, None)
+    return [len(read_artifact(join_thread(thread))) for thread in threads]
+`
+
+func TestMovedThreadGoesBackToACommandWhoseOutputIsLost(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	t.Parallel()
+	pool := harness.StartPool(t, nil, make([][]string, 4))
+	for _, node := range pool.Nodes[1:] {
+		node.KillProcess()
+		node.StartProcess("--slots", "4", "--label", "size=large")
+	}
+	pool.WaitUntilHealthy()
+	duration := fmt.Sprintf("1000.%d", os.Getpid())
+	build := pool.Client.SubmitProgram(movedProducerProgram, "duration="+duration)
+	harness.WaitUntil(t, "all threads have run their second command", func() bool {
+		return strings.Count(pool.Client.RunAllstop("logs", build).Stdout, "produced") == 8
+	})
+	pid := e2e.WaitForProcess(t, "sleep", duration)
+	pool.Nodes[0].KillProcess()
+	require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
+	e2e.RequireResult(t, `[20, 20, 20, 20, 20, 20, 20, 20]`, pool.Client.WaitForBuild(build))
+}
