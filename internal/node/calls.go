@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
 	"allstop/internal/node/buildclock"
@@ -64,6 +66,9 @@ func (t *threadRun) performCall(request *pb.Request) (*pb.Outcome, error) {
 	}
 	if call.Operation == pb.Operation_OPERATION_RUN_COMMAND {
 		t.attachSpans()
+	}
+	if redo != nil {
+		call.Outcome = proto.CloneOf(call.Outcome) // The job and the action cache may share the result.
 		shard.RepeatCommandMetadata(call, redo)
 	}
 	if content := call.Outcome.GetContent(); len(content) > maxInlineSize {

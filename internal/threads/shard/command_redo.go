@@ -1,10 +1,6 @@
 package shard
 
-import (
-	"google.golang.org/protobuf/proto"
-
-	"allstop/internal/base/pb"
-)
+import "allstop/internal/base/pb"
 
 // The metadata of a command's result are the fields that a program can read, and that differ between two runs of a
 // deterministic command. Like a time, they are an input that a restarted thread must get again until it has repeated its effects.
@@ -21,11 +17,11 @@ func newCommandRedoStep(step *pb.HistoryStep) *pb.HistoryStep {
 	return &pb.HistoryStep{Operation: step.Operation, Outcome: &pb.Outcome{Command: metadata}}
 }
 
-// RepeatCommandMetadata gives the result of call the metadata of redo, which FindRedoStep has returned for it and may be nil.
+// RepeatCommandMetadata gives the result of call the metadata of redo, which FindRedoStep has returned for it. It mutates that result.
 func RepeatCommandMetadata(call *pb.CallRecord, redo *pb.RedoRecord) {
-	if redo == nil || call.Outcome.GetCommand() == nil {
+	if call.Outcome.GetCommand() == nil {
 		return
 	}
-	call.Outcome, call.NextRedoOffset = proto.CloneOf(call.Outcome), redo.NextOffset
+	call.NextRedoOffset = redo.NextOffset
 	copyCommandMetadata(call.Outcome.Command, redo.Step.Outcome.GetCommand())
 }
