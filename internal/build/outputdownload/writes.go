@@ -4,11 +4,11 @@ import (
 	"context"
 	"io/fs"
 	"os"
+	"path"
 	"slices"
 	"sync"
 
 	"allstop/internal/base/pb"
-	"allstop/internal/base/wakeup"
 	"allstop/internal/client/userfiles"
 )
 
@@ -28,10 +28,19 @@ type WriteTable struct {
 	localCommandCount int
 }
 
-// pathWrites has the last acceptance that changes a path, and the last change that was installed there or nil.
+// pathWrites has the accepted changes of one path.
 type pathWrites struct {
-	last      *Acceptance
+	// pending has the changes that are not finalized, in the order of their acceptances. The last counts as present.
+	pending []pendingChange
+	// fileTime is the Time of the last acceptance that has changed the path to anything but a directory.
+	fileTime uint64
+	// installed is the last change that was installed there, or nil.
 	installed *pb.FileFact
+}
+
+type pendingChange struct {
+	acceptance *Acceptance
+	change     *pb.FileFact
 }
 
 // Acceptance is a verified run whose changes count as present until FinalizeRun.
@@ -41,7 +50,8 @@ type Acceptance struct {
 	Size int64
 	// expedite asks for its installation.
 	expedite func() bool
-	// Verification and predecessors belong to the job's goroutine. A predecessor was pending on one of the same paths, and is installed first.
+	// Verification and predecessors belong to the job's goroutine. A predecessor was pending on one of the same paths or
+	// their directories, and is installed first.
 	Verification *userfiles.Verification
 	predecessors []*Acceptance
 	// finalized closes once isInstalled is final.
@@ -97,34 +107,42 @@ func (t *WriteTable) AddLocalCommands(delta int) {
 	t.localCommandCount += delta
 }
 
-func listFileChanges(verification *userfiles.Verification) []*pb.FileFact {
-	return slices.DeleteFunc(slices.Clone(verification.Changes), func(change *pb.FileFact) bool { return change.Kind == pb.FileKind_FILE_KIND_DIRECTORY })
-}
-
 // AcceptRun makes the changes of verification count as present. hintTime is ReadClock before the hints of the run were made.
 // isReleased is set if other jobs may already wait for this one, which then must not wait for another acceptance.
 // expedite is called when a later acceptance waits for this one. The error is a *ConflictError.
 func (t *WriteTable) AcceptRun(verification *userfiles.Verification, hintTime uint64, isReleased bool, expedite func() bool) (*Acceptance, error) {
-	a, changes := &Acceptance{Verification: verification, expedite: expedite, finalized: make(chan struct{})}, listFileChanges(verification)
+	a := &Acceptance{Verification: verification, expedite: expedite, finalized: make(chan struct{})}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, change := range changes {
-		switch writes := t.paths[change.Path]; {
-		case writes == nil:
-		case writes.last.Time > hintTime && change.IsUpdate:
+	isChanged := make(map[string]bool, len(verification.Changes))
+	for _, change := range verification.Changes {
+		isChanged[change.Path] = true
+		if writes := t.paths[change.Path]; writes != nil && writes.fileTime > hintTime && change.IsUpdate {
 			return nil, &ConflictError{path: change.Path, IsStale: true}
-		case wakeup.IsClosed(writes.last.finalized):
-		case isReleased:
-			return nil, &ConflictError{path: change.Path}
-		default:
-			a.predecessors = append(a.predecessors, writes.last)
+		}
+		for _, neededPath := range []string{change.Path, path.Dir(change.Path)} {
+			writes := t.paths[neededPath]
+			if writes == nil || len(writes.pending) == 0 || neededPath != change.Path && isChanged[neededPath] {
+				continue
+			}
+			switch last := writes.pending[len(writes.pending)-1]; {
+			case neededPath == change.Path && isDirectoryChange(change) && isDirectoryChange(last.change):
+			case isReleased:
+				return nil, &ConflictError{path: neededPath}
+			case !slices.Contains(a.predecessors, last.acceptance):
+				a.predecessors = append(a.predecessors, last.acceptance)
+			}
 		}
 	}
-	for _, change := range changes {
-		if t.paths[change.Path] == nil {
-			t.paths[change.Path] = &pathWrites{}
+	for _, change := range verification.Changes {
+		writes := t.paths[change.Path]
+		if writes == nil {
+			writes = &pathWrites{}
+			t.paths[change.Path] = writes
 		}
-		t.paths[change.Path].last, a.Size = a, a.Size+change.Artifact.GetSize()
+		if writes.pending = append(writes.pending, pendingChange{a, change}); !isDirectoryChange(change) {
+			writes.fileTime, a.Size = t.clock+1, a.Size+change.Artifact.GetSize()
+		}
 	}
 	t.files.AddPendingOutputs(verification)
 	t.clock++
@@ -132,24 +150,8 @@ func (t *WriteTable) AcceptRun(verification *userfiles.Verification, hintTime ui
 	return a, nil
 }
 
-// ReplaceCopies reports whether verification has the same changes as the acceptance a, and if so gives a its artifacts.
-func (t *WriteTable) ReplaceCopies(a *Acceptance, verification *userfiles.Verification) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if !slices.EqualFunc(a.Verification.Changes, verification.Changes, isSameChange) ||
-		slices.ContainsFunc(listFileChanges(verification), func(change *pb.FileFact) bool { return t.paths[change.Path].last != a }) {
-		return false
-	}
-	for index, change := range a.Verification.Changes {
-		change.Artifact = verification.Changes[index].Artifact
-	}
-	t.files.AddPendingOutputs(a.Verification)
-	return true
-}
-
-func isSameChange(a, b *pb.FileFact) bool {
-	return a.Path == b.Path && a.Kind == b.Kind && a.Permissions == b.Permissions && a.Text == b.Text &&
-		slices.Equal(a.Artifact.GetDigest(), b.Artifact.GetDigest()) && slices.Equal(a.Content, b.Content)
+func isDirectoryChange(change *pb.FileFact) bool {
+	return change.Kind == pb.FileKind_FILE_KIND_DIRECTORY
 }
 
 // WaitForPredecessors waits for the earlier acceptances that change the same paths, and reports whether all have been installed.
@@ -171,13 +173,18 @@ func (t *WriteTable) FinalizeRun(a *Acceptance, isInstalled bool) {
 	defer t.mutex.Unlock()
 	for _, change := range a.Verification.Changes {
 		writes := t.paths[change.Path]
-		if writes != nil && isInstalled {
+		isLast := len(writes.pending) > 0 && writes.pending[len(writes.pending)-1].acceptance == a
+		if writes.pending = slices.DeleteFunc(writes.pending, func(other pendingChange) bool { return other.acceptance == a }); isInstalled {
 			writes.installed = &pb.FileFact{Kind: change.Kind, ModifiedNs: change.ModifiedNs, Text: change.Text}
 		}
 		switch {
-		case writes != nil && writes.last != a && !wakeup.IsClosed(writes.last.finalized):
+		case !isLast:
 		case isInstalled:
 			t.files.MarkInstalled(change.Path)
+		case len(writes.pending) > 0:
+			// The dependents of the previous writer must see its change again, and not the disk.
+			previous := writes.pending[len(writes.pending)-1]
+			t.files.AddPendingOutputs(&userfiles.Verification{Time: previous.acceptance.Verification.Time, Changes: []*pb.FileFact{previous.change}})
 		default:
 			t.files.DropPendingOutput(change.Path)
 		}

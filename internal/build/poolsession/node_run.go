@@ -54,10 +54,11 @@ type NodeRun struct {
 }
 
 // RepeatAttempt calls attempt until it succeeds. It returns the reason instead if the command must run on the client.
+// What an attempt has accepted and not installed is discarded, so that the next one does not see it.
 func (r *NodeRun) RepeatAttempt(ctx context.Context, attempt func() error) (localReason string, err error) {
-	defer r.finalizeChanges(false)
 	for runCount := 1; ; runCount++ {
 		err := attempt()
+		r.finalizeChanges(false)
 		_, isRepetition := errors.AsType[*repetitionError](err)
 		switch _, isFallback := errors.AsType[*fallbackError](err); {
 		case isRepetition && runCount < maxNodeRunCount:
@@ -134,13 +135,8 @@ func (r *NodeRun) runOnNode(ctx context.Context) (*ThreadCall, error) {
 	}
 }
 
-// AcceptChanges makes the changes of verification count as present. isNew is false if they only replace lost copies, so that whatever
-// has been built on those remains valid. isReleased is as for WriteTable.AcceptRun.
-func (r *NodeRun) AcceptChanges(verification *userfiles.Verification, isReleased bool) (isNew bool, err error) {
-	if r.Accepted != nil && r.Writes.ReplaceCopies(r.Accepted, verification) {
-		return false, nil
-	}
-	r.finalizeChanges(false)
+// AcceptChanges makes the changes of verification count as present, and returns r.Accepted. isReleased is as for WriteTable.AcceptRun.
+func (r *NodeRun) AcceptChanges(verification *userfiles.Verification, isReleased bool) (_ *outputdownload.Acceptance, err error) {
 	// The time of the verification only follows the inputs that the command has used.
 	if verification.Time.Before(r.runTime) {
 		verification.Time = r.runTime
@@ -152,11 +148,11 @@ func (r *NodeRun) AcceptChanges(verification *userfiles.Verification, isReleased
 	}
 	r.Accepted, err = r.Writes.AcceptRun(verification, r.hintTime, isReleased, r.Downloads.ExpediteDownloads)
 	if conflict, isConflict := errors.AsType[*outputdownload.ConflictError](err); isConflict && conflict.IsStale {
-		return true, &repetitionError{err.Error()}
+		return nil, &repetitionError{err.Error()}
 	} else if err != nil {
-		return true, NewFallbackError("%v", err)
+		return nil, NewFallbackError("%v", err)
 	}
-	return true, nil
+	return r.Accepted, nil
 }
 
 // finalizeChanges does nothing unless a run is accepted.
@@ -177,7 +173,7 @@ func (r *NodeRun) InstallAcceptedChanges(ctx context.Context, isOutput map[strin
 		return ctx.Err()
 	case errors.Is(err, artifact.ErrLost), errors.Is(err, artifact.ErrUnreachable):
 		r.ForceReason = "its output was lost"
-		return &repetitionError{r.ForceReason}
+		return r.RestartRuns(r.ForceReason)
 	case err != nil:
 		return NewFallbackError("its outputs cannot be downloaded: %v", err)
 	}
