@@ -224,11 +224,15 @@ func startUntilCopyIsAccepted(t *testing.T, p *project, source string) *runningB
 	p.addEdge("copy:", "cat ../"+source+" > copy")
 	p.addEdge("accepted: copy", "cat copy > accepted")
 	p.addStatements(formatEdge("slow:", waitAtGate+" && touch slow") + formatEdge("last: copy slow", "cp copy last"))
-	build := p.startUntilGate("--targets-only", "accepted", "last")
-	harness.WaitUntil(t, "the result of copy is accepted", func() bool {
-		_, err := os.Stat(p.getPath("out/accepted"))
-		return err == nil
-	})
+	p.gate.closeGate()
+	command := p.newBuildCommand(p.mode, "--targets-only", "--explain", "accepted", "last")
+	explanations, err := os.Create(p.getPath("../explanations"))
+	require.NoError(t, err)
+	defer explanations.Close()
+	command.Stdout, command.Stderr = explanations, explanations
+	build := startCommand(t, command)
+	p.gate.waitForArrival(build)
+	harness.WaitUntil(t, "the result of copy is accepted", func() bool { return strings.Contains(p.readFile("../explanations"), "allstop explain: accepted: ") })
 	return build
 }
 

@@ -14,7 +14,8 @@ import (
 // remaining plans with a LocalExecutor.
 var ErrUnavailable = errors.New("the pool is unavailable")
 
-// ErrNotStarted is returned by Job.SwitchToLocal, and then by RunJob, once the failure limit is reached.
+// ErrNotStarted is returned by the waiting functions of a Job, and then by RunJob, once the failure limit is reached or
+// an edge that the job needs has ended without its outputs.
 var ErrNotStarted = errors.New("the job was not started")
 
 // Executor runs the commands of a build. The engine decides which, prints their results and writes the logs.
@@ -30,6 +31,8 @@ type Executor interface {
 	// RunJob is called on one goroutine for each job, and returns once the outputs and the depfile are on disk. A failed
 	// command is a Result; an error ends the build. When ctx ends, RunJob ends the command and returns an error.
 	RunJob(ctx context.Context, job *Job) (*Result, error)
+	// ExpediteJobs is called on the engine's goroutine with released jobs whose outputs the engine itself needs on disk.
+	ExpediteJobs(jobs []*Job)
 	// RunEffect calls effect, and waits first while the build is stopped. Between BeginPlan and EndPlan the engine prints
 	// and writes only inside effects, one at a time. An error means that effect was not called, and ends the build.
 	RunEffect(ctx context.Context, effect func()) error
@@ -63,7 +66,7 @@ type Plan struct {
 	// ReadFileClock returns the modification time that a file in the build directory would get now. It may lag behind
 	// time.Now. It is safe for concurrent use, and writes Ninja's lock file.
 	ReadFileClock func() time.Time
-	// Drained closes once no further job will start, although some may not have returned.
+	// Drained closes once no further job will start, and each one that has not returned has released its dependents.
 	Drained <-chan struct{}
 }
 
@@ -107,13 +110,15 @@ type Job struct {
 	// StartTime is Plan.ReadFileClock just before RunJob.
 	StartTime time.Time
 	// ReleaseDependents declares that the command has succeeded, although its outputs are not on disk yet, so that the engine
-	// may start the jobs that need them. If the job then fails, the plan ends at once.
+	// may start the jobs that need them. If the job then fails, those get ErrNotStarted.
 	// It also frees the job's slot, and does only that if HoldsDependents is set.
 	// It does not block, and may be called once, during RunJob.
 	ReleaseDependents func()
 	// SwitchToLocal releases the job's slot, and waits as a job of LocalQueue does. It updates StartTime.
 	SwitchToLocal func(ctx context.Context) error
-	// WaitForPrerequisites returns once every edge that this one needs is on disk and logged, or else the error of ctx.
+	// Requeue is SwitchToLocal for a job that stays in RemoteQueue: it gets a slot again once its prerequisites are on disk.
+	Requeue func(ctx context.Context) error
+	// WaitForPrerequisites returns nil once every edge that this one needs is on disk and logged.
 	WaitForPrerequisites func(ctx context.Context) error
 	// ListPrerequisites returns the jobs that this one needs, directly or through edges that do not run, and that have been
 	// released but not logged. It may be called only during ChooseQueue.

@@ -2,6 +2,7 @@ package ninjabuild
 
 import (
 	"context"
+	"errors"
 	"os"
 	"slices"
 	"time"
@@ -16,7 +17,9 @@ type jobRun struct {
 	job Job
 	// prerequisitesFinished closes once all edges that the job needs are on disk and logged.
 	prerequisitesFinished chan struct{}
-	// switched ends Job.SwitchToLocal.
+	// abandoned closes once an edge that the job needs has ended without its outputs.
+	abandoned chan struct{}
+	// switched ends Job.SwitchToLocal and Job.Requeue.
 	switched chan error
 	// startTime and endTime are by the clock of this process.
 	startTime, endTime time.Time
@@ -56,7 +59,7 @@ func (r *jobRun) getInputTime() int64 {
 }
 
 func (r *scheduler) newJobRun(t *task) *jobRun {
-	run := &jobRun{prerequisitesFinished: make(chan struct{}), job: Job{
+	run := &jobRun{prerequisitesFinished: make(chan struct{}), abandoned: make(chan struct{}), job: Job{
 		Edge: t.Edge, Command: t.GetVariable("command"), Outputs: ninja.ListPaths(t.Outputs),
 		Depfile: t.GetPathVariable("depfile"), ResponseFile: t.GetPathVariable("rspfile"), ResponseFileContent: t.GetVariable("rspfile_content"),
 		UsesConsole: t.UsesConsole(), IsRestat: t.IsRestat(), CriticalPath: t.CriticalPath, Reason: r.edges[t.Index].reason,
@@ -77,12 +80,14 @@ func (r *scheduler) newJobRun(t *task) *jobRun {
 		select {
 		case <-run.prerequisitesFinished:
 			return nil
+		case <-run.abandoned:
+			return ErrNotStarted
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	job.SwitchToLocal = func(ctx context.Context) error {
-		r.events <- event{t, eventSwitched}
+	waitInQueue := func(ctx context.Context, kind eventKind) error {
+		r.events <- event{t, kind}
 		select {
 		case err := <-run.switched:
 			job.StartTime = r.clock.readTime()
@@ -91,10 +96,12 @@ func (r *scheduler) newJobRun(t *task) *jobRun {
 			return ctx.Err()
 		}
 	}
+	job.SwitchToLocal = func(ctx context.Context) error { return waitInQueue(ctx, eventSwitched) }
+	job.Requeue = func(ctx context.Context) error { return waitInQueue(ctx, eventRequeued) }
 	return run
 }
 
-// startJob starts a task that has its slots, or resumes one that has switched to LocalQueue.
+// startJob starts a task that has its slots, or resumes one that has waited in a queue again.
 func (r *scheduler) startJob(t *task) error {
 	run, job := t.run, &t.run.job
 	if t.queue == LocalQueue {
@@ -113,7 +120,7 @@ func (r *scheduler) startJob(t *task) error {
 	}
 	r.printer.startEdge(job)
 	if !r.IsDryRun {
-		if err := r.prepareFiles(job); err != nil {
+		if err := errors.Join(r.logs.invalidateEntries(t.Edge), r.prepareFiles(job)); err != nil {
 			return err
 		}
 		job.StartTime, run.isWatched, run.createdInputs = r.clock.readTime(), r.selectWatchedOutputs(t.Edge), r.listCreatedInputs(t.Edge)

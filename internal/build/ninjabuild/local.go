@@ -76,6 +76,9 @@ func (e *LocalExecutor) ChooseQueue(*Job) Queue { return LocalQueue }
 // GetRemoteCapacity implements Executor.
 func (e *LocalExecutor) GetRemoteCapacity() int { return 1 }
 
+// ExpediteJobs implements Executor.
+func (e *LocalExecutor) ExpediteJobs([]*Job) {}
+
 // RunEffect implements Executor.
 func (e *LocalExecutor) RunEffect(_ context.Context, effect func()) error {
 	effect()

@@ -55,9 +55,13 @@ func (f *logFile) appendRecords(header, records []byte) (err error) {
 	if f.validSize == 0 {
 		records = append(bytes.Clone(header), records...)
 	}
-	_, err = f.writer.Write(records)
+	if _, err = f.writer.Write(records); err != nil {
+		// Later records may refer to these, so the file must be read again before it grows.
+		f.status = fileStatus{size: -1}
+		return err
+	}
 	f.status, f.validSize = f.files.statFile(f.name), f.validSize+len(records)
-	return err
+	return nil
 }
 
 // replaceContent is atomic.

@@ -134,6 +134,19 @@ func (l *logs) addEntries(outputs []*ninja.Node, entry ninja.LogEntry) error {
 	return l.buildFile.appendRecords(header, lines)
 }
 
+// invalidateEntries makes edge out of date for both tools until its next entry, whatever happens to its outputs and to this process.
+// The hash 0 matches no command, and the time 0 does the same for a generator, whose hash is ignored. The duration stays.
+func (l *logs) invalidateEntries(edge *ninja.Edge) error {
+	if err := l.prepareBuildLog(); err != nil {
+		return err
+	}
+	entry, isLogged := l.build.Entries[edge.GetName()]
+	if isLogged && entry.CommandHash == 0 && entry.TimeNs == 0 || !isLogged && !edge.HasVariable("generator") {
+		return nil
+	}
+	return l.addEntries(edge.Outputs, ninja.LogEntry{StartMs: entry.StartMs, EndMs: entry.EndMs})
+}
+
 // addDeps records the discovered inputs of outputs, to which statuses is parallel.
 func (l *logs) addDeps(outputs []*ninja.Node, statuses []fileStatus, inputs []string) (err error) {
 	if l.depsFile.isOutdated() {

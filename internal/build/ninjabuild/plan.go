@@ -192,20 +192,41 @@ func (s *scan) hasDirtyInput(t *task) bool {
 	return false
 }
 
-// extendPlan loads a dyndep file that has become ready, and decides again about all that waits for it. It returns the new tasks.
-func (s *scan) extendPlan(file *ninja.Node) ([]*task, error) {
+// extendPlan loads a dyndep file that writer has made ready, and decides again about all that waits for it. It returns the new tasks.
+func (s *scan) extendPlan(writer *task, file *ninja.Node) ([]*task, error) {
+	outputCounts := map[*ninja.Edge]int{}
+	for _, user := range s.dyndepUsers[file] {
+		outputCounts[user] = len(user.Outputs)
+	}
 	users, err := s.applyDyndeps(file)
 	if err != nil {
 		return nil, err
 	}
 	var affected []*task
 	unmarkTask := func(t *task) {
-		if t != nil && s.edges[t.Index].mark == markVisited {
+		if t != nil && t.run == nil && !t.isReleased && s.edges[t.Index].mark == markVisited {
 			s.edges[t.Index].mark, t.dirtyInputIndex, affected = markUnvisited, 0, append(affected, t)
 		}
 	}
+	// formerSources are the new outputs that the scan has examined as the inputs of other edges.
+	formerSources := map[*ninja.Node]bool{}
 	for _, user := range users {
 		unmarkTask(s.edges[user.Index].task)
+		for _, output := range user.Outputs[outputCounts[user]:] {
+			if s.getNode(output).isExamined {
+				formerSources[output] = true
+			}
+		}
+	}
+	for _, dependent := range writer.dependents {
+		unmarkTask(dependent)
+	}
+	for index := 0; index < len(s.tasks) && len(formerSources) > 0; index++ {
+		for _, inputs := range s.listInputs(s.tasks[index].Edge) {
+			if slices.ContainsFunc(inputs, func(input *ninja.Node) bool { return formerSources[input] }) {
+				unmarkTask(s.tasks[index])
+			}
+		}
 	}
 	for index := 0; index < len(affected); index++ {
 		for _, dependent := range affected[index].dependents {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"allstop/internal/language/ninja"
@@ -15,7 +16,9 @@ type taskProgress struct {
 	// unreleasedCount and unfinishedCount count producers.
 	unreleasedCount, unfinishedCount int
 	isReleased, isFinished           bool
-	// isWaiting is set while a job of LocalQueue waits for its producers to finish.
+	// isAbandoned is set once the task, or one that it needs, has ended without its outputs.
+	isAbandoned bool
+	// isWaiting is set while a job of LocalQueue, or one that is queued again, waits for its producers to finish.
 	isWaiting, hasSlot bool
 	queue              Queue
 	priority           int64
@@ -24,7 +27,7 @@ type taskProgress struct {
 }
 
 func (t *task) countProducer(producer *task) {
-	if !producer.isReleased {
+	if !producer.isReleased || producer.isAbandoned {
 		t.unreleasedCount++
 	}
 	if !producer.isFinished {
@@ -37,6 +40,7 @@ type eventKind int
 const (
 	eventReleased eventKind = iota
 	eventSwitched
+	eventRequeued
 	eventReturned
 )
 
@@ -58,14 +62,14 @@ type scheduler struct {
 	versions          versionCache
 	// jobContext ends when the plan is aborted.
 	jobContext context.Context
-	// events has capacity for the three events that each job can send, so sending does not block.
+	// events is received from until all jobs have returned.
 	events chan event
 	// activeCount is the number of calls of RunJob whose return has not been handled.
 	activeCount int
-	// unreleased has the ready jobs that have neither released their dependents nor returned. drained is Plan.Drained, until it closes.
+	// unreleased has the ready tasks that have neither released their dependents nor ended. drained is Plan.Drained, until it closes.
 	unreleased map[*task]bool
 	drained    chan struct{}
-	// switching has the jobs that wait in SwitchToLocal.
+	// switching has the jobs that wait in SwitchToLocal or Requeue.
 	switching map[*task]bool
 	failure   FailureError
 	// unhandled has the jobs that have returned too late to be logged within the plan.
@@ -158,7 +162,7 @@ func (r *scheduler) runTasks(ctx context.Context) error {
 			if r.activeCount == 0 {
 				return r.getOutcome()
 			}
-			if r.drained != nil && (len(r.unreleased) == 0 || r.hasReachedFailureLimit()) {
+			if r.drained != nil && r.isDrained() {
 				close(r.drained)
 				r.drained = nil
 			}
@@ -174,16 +178,51 @@ func (r *scheduler) runTasks(ctx context.Context) error {
 	}
 }
 
+func (r *scheduler) isDrained() bool {
+	for t := range r.unreleased {
+		if !r.hasReachedFailureLimit() || t.run != nil && !t.run.startTime.IsZero() {
+			return false
+		}
+		delete(r.unreleased, t)
+	}
+	return true
+}
+
 // selectTask returns the next task to start, or nil.
 func (r *scheduler) selectTask() *task {
-	if !r.hasReachedFailureLimit() {
-		return r.popTask()
+	if r.hasReachedFailureLimit() {
+		for t := range r.switching {
+			r.refuseSlot(t)
+		}
+		return nil
 	}
-	for t := range r.switching {
-		t.run.switched <- ErrNotStarted
-		delete(r.switching, t)
+	t := r.popTask()
+	for ; t != nil && t.isAbandoned; t = r.popTask() {
+		r.releaseSlots(t)
 	}
-	return nil
+	return t
+}
+
+// refuseSlot ends the wait of a job in SwitchToLocal or Requeue.
+func (r *scheduler) refuseSlot(t *task) {
+	t.run.switched <- ErrNotStarted
+	delete(r.switching, t)
+}
+
+// abandonTask ends the waits for t, whose outputs will not exist. Other tasks go on, as far as the failure limit allows.
+func (r *scheduler) abandonTask(t *task) {
+	if t.isAbandoned {
+		return
+	}
+	if t.isAbandoned = true; t.run != nil {
+		close(t.run.abandoned)
+	}
+	if delete(r.unreleased, t); r.switching[t] {
+		r.refuseSlot(t)
+	}
+	for _, dependent := range t.dependents {
+		r.abandonTask(dependent)
+	}
 }
 
 func (r *scheduler) hasReachedFailureLimit() bool {
@@ -193,6 +232,9 @@ func (r *scheduler) hasReachedFailureLimit() bool {
 func (r *scheduler) getOutcome() error {
 	switch {
 	case len(r.failure.Outputs) == 0:
+		if index := slices.IndexFunc(r.tasks, func(t *task) bool { return !t.isFinished }); index >= 0 {
+			return fmt.Errorf("the plan has ended without a failure, but %s has not finished", r.tasks[index].GetName())
+		}
 		return nil
 	case !r.hasReachedFailureLimit():
 		r.failure.Reason = "cannot make progress due to previous errors"
@@ -226,19 +268,25 @@ func (r *scheduler) handleEvent(ctx context.Context, e event) error {
 			return r.releaseTask(t)
 		}
 		return nil
-	case eventSwitched:
-		r.switching[t], t.queue = true, LocalQueue
-		r.enqueueTask(t)
+	case eventSwitched, eventRequeued:
+		if r.switching[t] = true; e.kind == eventSwitched {
+			t.queue = LocalQueue
+		}
+		if t.isAbandoned {
+			r.refuseSlot(t)
+		} else {
+			r.enqueueTask(t)
+		}
 		return nil
 	case eventReturned:
 	}
 	r.activeCount--
 	delete(r.unreleased, t)
-	if err := r.handleReturn(ctx, t); err != nil || t.isFinished || !t.isReleased {
+	if err := r.handleReturn(ctx, t); err != nil || t.isFinished {
 		return err
 	}
-	// The job has failed after its release, so others wait for outputs that will never exist.
-	return r.getOutcome()
+	r.abandonTask(t)
+	return nil
 }
 
 func (r *scheduler) handleReturn(ctx context.Context, t *task) error {
@@ -275,7 +323,7 @@ func (r *scheduler) advanceTasks(tasks []*task) error {
 // advanceTask takes t as far as its producers allow.
 func (r *scheduler) advanceTask(t *task) error {
 	switch {
-	case t.isFinished || t.unreleasedCount > 0:
+	case t.isFinished || t.isAbandoned || t.unreleasedCount > 0:
 	case t.HasCommand && t.run == nil:
 		t.run, r.unreleased[t] = r.newJobRun(t), true
 		t.queue = r.executor.ChooseQueue(&t.run.job)
@@ -289,12 +337,16 @@ func (r *scheduler) advanceTask(t *task) error {
 		return r.finishTask(t)
 	case !r.writesDyndepFile(t):
 		return r.releaseTask(t)
+	case !r.unreleased[t]:
+		// Its dependents need the dyndep file, which is loaded once the task has finished.
+		r.unreleased[t] = true
+		r.executor.ExpediteJobs(listPrerequisites(t))
 	}
 	return nil
 }
 
 func (r *scheduler) enqueueTask(t *task) {
-	if t.isWaiting = t.queue == LocalQueue && t.unfinishedCount > 0; t.isWaiting {
+	if t.isWaiting = (t.queue == LocalQueue || r.switching[t]) && t.unfinishedCount > 0; t.isWaiting {
 		return
 	}
 	// Ninja 1.11 starts ready edges in the order of the manifest, and later versions by depth.
@@ -307,7 +359,7 @@ func (r *scheduler) enqueueTask(t *task) {
 }
 
 func (r *scheduler) releaseTask(t *task) error {
-	if t.isReleased {
+	if t.isReleased || t.isAbandoned {
 		return nil
 	}
 	t.isReleased = true
@@ -324,10 +376,11 @@ func (r *scheduler) finishTask(t *task) error {
 		}
 	}
 	t.isReleased, t.isFinished, r.edges[t.Index].isPending = true, true, false
+	delete(r.unreleased, t)
 	var added []*task
 	for _, output := range t.Outputs {
 		if r.dyndepUsers[output] != nil {
-			tasks, err := r.extendPlan(output)
+			tasks, err := r.extendPlan(t, output)
 			if added = append(added, tasks...); err != nil {
 				return err
 			}

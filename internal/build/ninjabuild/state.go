@@ -190,14 +190,15 @@ func (s *state) appendRuns(runs ...*pb.NinjaRun) error {
 	return s.file.appendRecords([]byte(stateHeader), encoded)
 }
 
-// findRun returns nil unless the last run of edge in log is one of Allstop's.
+// findRun returns nil unless the last successful run of edge in log is one of Allstop's.
 func (s *state) findRun(edge *ninja.Edge, log *ninja.BuildLog) *pb.NinjaRun {
 	run := s.runs[edge.GetName()]
 	if run == nil {
 		return nil
 	}
 	entry := log.Entries[edge.GetName()]
-	if entry.StartMs != run.StartMs || entry.EndMs != run.EndMs || entry.CommandHash != run.CommandHash || entry.TimeNs != run.LogTimeNs && entry.TimeNs != run.OutputTimeNs {
+	isInvalidated, hasSameTime := entry.CommandHash == 0, entry.TimeNs == run.LogTimeNs || entry.TimeNs == run.OutputTimeNs
+	if entry.StartMs != run.StartMs || entry.EndMs != run.EndMs || !isInvalidated && (entry.CommandHash != run.CommandHash || !hasSameTime) {
 		return nil
 	}
 	return run

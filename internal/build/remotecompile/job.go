@@ -51,6 +51,11 @@ type jobRun struct {
 
 	// outputTime is the clock of WriteTable at which the outputs last changed after the dependents had been released.
 	outputTime atomic.Uint64
+	// isDiscarded is set once a result that has released the dependents is discarded. hasAcceptedDependent is set before
+	// the changes of a dependent count as present.
+	isDiscarded, hasAcceptedDependent atomic.Bool
+	// settled closes once the job has returned, or needs nothing more for an omission to be final.
+	settled chan struct{}
 	// outputSize is that of the outputs that were last accepted.
 	outputSize atomic.Int64
 	mutex      sync.Mutex
@@ -75,7 +80,7 @@ func (b *ninjaBuild) classifyJob(job *ninjabuild.Job) commandclassifier.Command 
 }
 
 func (b *ninjaBuild) ChooseQueue(job *ninjabuild.Job) ninjabuild.Queue {
-	r := &jobRun{build: b, job: job, queue: ninjabuild.RemoteQueue}
+	r := &jobRun{build: b, job: job, queue: ninjabuild.RemoteQueue, settled: make(chan struct{})}
 	r.Task = b.NewTask(job.Edge.GetName(), r.listEdgeVariables)
 	r.index, r.planned = b.targets.getEdge(job.Edge)
 	prerequisites := job.ListPrerequisites()
@@ -99,8 +104,7 @@ func (b *ninjaBuild) RunJob(ctx context.Context, job *ninjabuild.Job) (*ninjabui
 	r := b.runs[job]
 	b.runMutex.Unlock()
 	defer r.unregisterJob(ctx)
-	b.omission.changeBusyCount(1)
-	defer b.omission.changeBusyCount(-1)
+	defer b.omission.trackJob(r)()
 	r.command, r.startTime = b.classifyJob(job), b.Clock.ReadTime()
 	result, err := r.runWithThread(ctx)
 	if _, isLost := errors.AsType[*poolsession.PoolLossError](err); isLost && b.Config.Options.GetDebugSession() == "" && ctx.Err() == nil {

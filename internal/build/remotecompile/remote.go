@@ -11,7 +11,6 @@ import (
 
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
-	"allstop/internal/base/wakeup"
 	"allstop/internal/build/ninjabuild"
 	"allstop/internal/build/poolsession"
 	"allstop/internal/client/userfiles"
@@ -20,6 +19,12 @@ import (
 
 // runRemotely sets localReason instead of returning a result if the job must run on the client.
 func (r *jobRun) runRemotely(ctx context.Context, isLookupOnly bool) (result *ninjabuild.Result, err error) {
+	if slices.ContainsFunc(r.listPrerequisites(), func(other *jobRun) bool { return other.isDiscarded.Load() }) {
+		// The command would miss the inputs from that result, fail, and fall back to the client.
+		if err := r.waitOutsideSlot(ctx); err != nil {
+			return nil, err
+		}
+	}
 	run := &poolsession.NodeRun{Task: r.Task, FileConfig: r.describeFiles(), ReadFileClock: r.build.plan.ReadFileClock, CPUCount: 1, Fields: starlark.StringDict{
 		"priority": poolsession.NewPriority(r.job.CriticalPath), "cache": starlark.Bool(r.command.UncachedReason == ""),
 	}}
@@ -31,7 +36,10 @@ func (r *jobRun) runRemotely(ctx context.Context, isLookupOnly bool) (result *ni
 		run.ForceReason = "--no-cache is set"
 	}
 	r.localReason, err = run.RepeatAttempt(ctx, func() (err error) {
-		result, err = r.runAndInstall(ctx, run)
+		if result, err = r.runAndInstall(ctx, run); err != nil && r.isReleased {
+			r.isDiscarded.Store(true)
+			r.build.omission.cancelOmission()
+		}
 		return err
 	})
 	return result, err
@@ -67,24 +75,35 @@ func (r *jobRun) describeFiles() userfiles.JobConfig {
 
 // runAndInstall is one attempt.
 func (r *jobRun) runAndInstall(ctx context.Context, run *poolsession.NodeRun) (*ninjabuild.Result, error) {
-	result, verification, err := r.runSuccessfully(ctx, run)
-	if err != nil {
+	if err := r.checkDependents(); err != nil {
 		return nil, err
 	}
-	isNew, err := run.AcceptChanges(verification, r.isReleased)
+	if r.isReleased {
+		// The release has freed its slot.
+		if err := r.waitOutsideSlot(ctx); err != nil {
+			return nil, err
+		}
+	}
+	result, verification, err := r.runSuccessfully(ctx, run)
+	if err = cmp.Or(err, r.checkDependents()); err != nil {
+		return nil, err
+	}
+	for _, prerequisite := range r.listPrerequisites() {
+		prerequisite.hasAcceptedDependent.Store(true)
+	}
+	accepted, err := run.AcceptChanges(verification, r.isReleased)
 	if err != nil {
 		return nil, err
 	}
 	if r.job.HoldsDependents && r.Downloads.ExpediteDownloads() {
 		r.expeditePrerequisites()
 	}
-	if r.outputSize.Store(run.Accepted.Size); !r.isReleased {
+	if r.outputSize.Store(accepted.Size); r.isReleased {
+		r.outputTime.Store(accepted.Time)
+	} else {
 		r.isReleased = true
 		r.job.ReleaseDependents()
-	} else if isNew {
-		r.outputTime.Store(run.Accepted.Time)
 	}
-	verification = run.Accepted.Verification
 	if err := r.installOutputs(ctx, run, result); err != nil {
 		return nil, err
 	}
@@ -93,24 +112,30 @@ func (r *jobRun) runAndInstall(ctx context.Context, run *poolsession.NodeRun) (*
 	return result, nil
 }
 
+// checkDependents refuses a repetition on a node that could see the pending changes of later edges, as after strip.
+// The client's disk has none of those, because they are installed after this job.
+func (r *jobRun) checkDependents() error {
+	if r.hasAcceptedDependent.Load() {
+		return poolsession.NewFallbackError("the pool has the changes of an edge that follows it")
+	}
+	return nil
+}
+
+// waitOutsideSlot returns once the prerequisites are on the disk. Meanwhile they may need the job's slot for a repetition.
+func (r *jobRun) waitOutsideSlot(ctx context.Context) error {
+	r.expeditePrerequisites()
+	return r.job.Requeue(ctx)
+}
+
 // installOutputs sets result.IsOmitted instead if nothing needs them.
 func (r *jobRun) installOutputs(ctx context.Context, run *poolsession.NodeRun, result *ninjabuild.Result) error {
 	isOutput := map[string]bool{}
 	for _, output := range append([]string{cmp.Or(r.job.Depfile, r.job.Outputs[0])}, r.job.Outputs...) {
 		isOutput[r.ResolvePath(output)] = true
 	}
-	if o := r.build.omission; o != nil && !wakeup.IsClosed(r.Downloads.GetUrgentChannel()) {
-		isRequested := o.isRequested[r.planned]
-		if isRequested {
-			// Its prerequisites may never be installed.
-			if err := run.InstallAcceptedChanges(ctx, isOutput, func(context.Context) error { return nil }); err != nil {
-				return err
-			}
-		}
-		r.FinishThread(r.formatLog(result.Output))
-		isNeeded, err := r.waitForDemand(ctx)
-		if result.IsOmitted = !isRequested && !isNeeded; err != nil || isRequested || !isNeeded {
-			return cmp.Or(err, r.job.WaitForPrerequisites(ctx))
+	if r.build.omission != nil {
+		if isFinished, err := r.omitOutputs(ctx, run, isOutput, result); isFinished || err != nil {
+			return err
 		}
 	}
 	return run.InstallAcceptedChanges(ctx, isOutput, func(ctx context.Context) error { return r.waitForInstalledInputs(ctx, run) })
@@ -130,10 +155,7 @@ func (r *jobRun) waitForInstalledInputs(ctx context.Context, run *poolsession.No
 // runSuccessfully returns a run whose result is that of the user's machine, and has the exit code 0.
 func (r *jobRun) runSuccessfully(ctx context.Context, run *poolsession.NodeRun) (*ninjabuild.Result, *userfiles.Verification, error) {
 	endRun := r.build.stragglers.watchRun(r, r.Clock.ReadTime())
-	call, verification, err := run.RunAndVerify(ctx, func(ctx context.Context) error {
-		r.expeditePrerequisites()
-		return r.job.WaitForPrerequisites(ctx)
-	})
+	call, verification, err := run.RunAndVerify(ctx, r.waitOutsideSlot)
 	if endRun(); err != nil {
 		return nil, nil, err
 	}
