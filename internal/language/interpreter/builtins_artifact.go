@@ -19,7 +19,8 @@ func writeArtifact(t *Thread, c call) (starlark.Value, error) {
 	if len(content) > limits.ReadSize {
 		return nil, fmt.Errorf("content has %d bytes, which exceeds the limit of %d", len(content), limits.ReadSize)
 	}
-	outcome, err := t.callHost(&pb.Request{Kind: &pb.Request_WriteArtifact{WriteArtifact: []byte(content)}})
+	// Nothing mutates a request, so threads that write the same string need no copies of it.
+	outcome, err := t.callHost(&pb.Request{Kind: &pb.Request_WriteArtifact{WriteArtifact: value.GetTextBytes(content)}})
 	return value.Artifact{Ref: outcome.GetArtifact()}, err
 }
 

@@ -66,6 +66,7 @@ func (c *command) performRequest(t *Thread) (starlark.Value, error) {
 	if err != nil {
 		return nil, err
 	}
+	_ = value.VisitElements(result, func(field starlark.Value) error { t.meter.TrackText(field); return nil })
 	return result, t.meter.ChargeBytes(outcome.SizeVT())
 }
 

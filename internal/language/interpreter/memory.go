@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"allstop/internal/base/pb"
 	"allstop/internal/language/interpreter/guard"
 )
 
@@ -26,6 +27,7 @@ func (p *Program) NewHeapScan(sizeLimit int) (scan *HeapScan, globalSize int) {
 	for _, loaded := range p.modules {
 		_ = scan.counter.AddValues(slices.Collect(maps.Values(loaded.globals)), scan.checkSize)
 	}
+	_ = scan.counter.AddValues(p.loaderMeter.ListRetainedTexts(), scan.checkSize)
 	return scan, scan.counter.Size
 }
 
@@ -45,7 +47,16 @@ func (c *HeapScan) MeasureThread(t *Thread) (heldSize, allocatedSize int) {
 		roots = frame.AppendValues(roots)
 	}
 	_ = c.counter.AddValues(roots, c.checkSize)
-	return c.counter.Size - previousSize + frameSize*t.meter.Thread.CallStackDepth(), t.meter.GetAllocatedSize()
+	return c.counter.Size - previousSize + t.meter.GetBufferSize() + estimateRequestSize(t.request) + frameSize*t.meter.Thread.CallStackDepth(), t.meter.GetAllocatedSize()
+}
+
+// estimateRequestSize returns the memory of request, which may be nil, apart from what it shares with the thread's values.
+func estimateRequestSize(request *pb.Request) int {
+	// A message of many short fields takes about twice its encoded size.
+	if command := request.GetCommand(); command != nil {
+		return 2 * command.SizeVT()
+	}
+	return request.SizeVT() - len(request.GetWriteArtifact())
 }
 
 // DelegateHeapLimit makes the thread call notifyPressure when the heap is over its limit, or has no room

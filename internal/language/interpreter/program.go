@@ -45,6 +45,8 @@ type Program struct {
 	topLevelNumbers []float64
 	// operationPermits keeps the long operations of one build from taking all processors.
 	operationPermits guard.OperationPermits
+	// loaderMeter has run the top-level code.
+	loaderMeter *guard.Meter
 
 	isStopRequested atomic.Bool
 	// siteBreakpoints has one element for each site: nil, or the breakpoints that arm it.
@@ -118,6 +120,7 @@ func LoadProgram(ctx context.Context, program *pb.Program, workspace Workspace) 
 	}
 	l := &loader{program: p, ctx: ctx}
 	l.meter = guard.NewMeter(l)
+	p.loaderMeter = l.meter
 	l.meter.Thread.Load = func(_ *starlark.Thread, name string) (starlark.StringDict, error) {
 		return p.modules[name].globals, nil
 	}

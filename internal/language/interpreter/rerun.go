@@ -73,7 +73,7 @@ func (m RerunState) CountFrames() int { return len(m.frames) }
 func (p *Program) NewRerun(self *pb.ThreadRef, entry *pb.Entry, end *pb.ExecutionPoint, host RerunHost) *Rerun {
 	r := &Rerun{host: host, end: end}
 	r.thread = p.NewThread(self, entry, rerunAdapter{r})
-	r.thread.rerun, r.thread.meter.HooksTargets, r.thread.meter.IgnoresThreadLimit = r, true, true
+	r.thread.rerun, r.thread.meter.HooksTargets = r, true
 	// Nothing else waits for the processor, and an abandoned operation would mutate values after the end.
 	r.thread.meter.RunsOperationsInline = true
 	return r

@@ -29,7 +29,7 @@ type Host interface {
 	YieldProcessor()
 	// HandleTrap reports a hit, and returns when the thread may continue.
 	HandleTrap(trap Trap)
-	// IsReplaying reports whether breakpoints, steps, logpoints and breakpoint() are to be ignored.
+	// IsReplaying reports whether breakpoints, steps, logpoints, breakpoint() and the memory limit of a thread are to be ignored.
 	IsReplaying() bool
 	// CountHit reports whether a breakpoint with a hit_condition applies, after its condition held.
 	CountHit(breakpointID uint32) bool
@@ -83,6 +83,8 @@ type Thread struct {
 	// ignoresStopRequests is the argument of IgnoreStopRequests.
 	ignoresStopRequests bool
 
+	// request is the argument of the pending call of Host.CallBuiltin, or nil.
+	request *pb.Request
 	// awaitedThreads is the last argument of wait_any_thread, if that was a list or tuple.
 	awaitedThreads []value.Thread
 
@@ -103,7 +105,7 @@ type Thread struct {
 func (p *Program) NewThread(self *pb.ThreadRef, entry *pb.Entry, host Host) *Thread {
 	t := &Thread{program: p, self: value.NewThread(self), entry: entry, host: host, target: -1}
 	t.meter = guard.NewMeter(threadObserver{t})
-	t.meter.OperationPermits = p.operationPermits
+	t.meter.OperationPermits, t.meter.IgnoresThreadLimit = p.operationPermits, host.IsReplaying
 	return t
 }
 
@@ -180,7 +182,9 @@ func (t *Thread) callHost(request *pb.Request) (*pb.Outcome, error) {
 	// FailExecution during the call must not have the point of the instruction's start.
 	t.meter.AdvanceStepCount()
 	t.point.kind = pb.ExecutionPoint_KIND_CALL
+	t.request = request
 	outcome := t.host.CallBuiltin(request)
+	t.request = nil
 	if err := t.checkAborted(); err != nil {
 		return nil, err
 	}

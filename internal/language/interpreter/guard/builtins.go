@@ -241,7 +241,7 @@ func (m *Meter) sortEntries(entries []sortEntry, isReversed bool) error {
 // convertToText replaces str and repr.
 func convertToText(thread *starlark.Thread, builtin *starlark.Builtin, arguments starlark.Tuple, keywords []starlark.Tuple) (starlark.Value, error) {
 	if len(arguments) != 1 || len(keywords) != 0 || builtin.Name() == "str" && !value.IsContainer(arguments[0]) {
-		return starlark.Universe[builtin.Name()].(starlark.Callable).CallInternal(thread, arguments, keywords)
+		return GetMeter(thread).checkResult(starlark.Universe[builtin.Name()].(starlark.Callable).CallInternal(thread, arguments, keywords))
 	}
 	text, err := value.FormatValue(arguments[0], limits.ObjectSize, GetMeter(thread))
 	if errors.Is(err, value.ErrTruncated) {
@@ -250,7 +250,7 @@ func convertToText(thread *starlark.Thread, builtin *starlark.Builtin, arguments
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", builtin.Name(), err)
 	}
-	return starlark.String(text), nil
+	return GetMeter(thread).checkResult(starlark.String(text), nil)
 }
 
 // FormatArguments returns the text of print or fail. Beyond sizeLimit bytes it returns a prefix

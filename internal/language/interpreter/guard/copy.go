@@ -141,9 +141,10 @@ func (s longSequence) Slice(start, end, step int) starlark.Value {
 		return s.Sliceable.Slice(start, end, step)
 	}
 	var result starlark.Value
-	err := s.meter.ChargeBytes(count * elementSize)
+	s.meter.beginOperation()
+	err := s.meter.reserveMemory(count * elementSize)
 	if err == nil {
-		result, err = s.meter.runLongOperation(func() (starlark.Value, error) { return copySlice(s.Sliceable, start, count, step), nil })
+		result, err = s.meter.checkResult(s.meter.runLongOperation(func() (starlark.Value, error) { return copySlice(s.Sliceable, start, count, step), nil }))
 	}
 	if s.meter.cancelOnError(err); err != nil {
 		return starlark.None

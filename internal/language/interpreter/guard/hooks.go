@@ -2,6 +2,7 @@ package guard
 
 import (
 	"fmt"
+	"iter"
 	"math"
 	"strconv"
 	"strings"
@@ -59,7 +60,7 @@ func (o *operand) Attr(hook string) (starlark.Value, error) {
 	case "sliced":
 		return m.wrapSliceable(v), nil
 	case "allocated":
-		return v, m.ChargeBytes(value.GetShallowSize(v))
+		return copyShortPart(v), m.ChargeBytes(value.GetShallowSize(v))
 	case "expand":
 		return m.wrapIterable(v), m.reserveMemory(multiplySizes(starlark.Len(v), value.ElementSize))
 	case "begin":
@@ -197,7 +198,7 @@ func (m *Meter) applyModulo(left, right starlark.Value) (starlark.Value, error) 
 				arguments = append(arguments, argument)
 			}
 		}
-		if err := m.reserveInterpolation(len(template), arguments, repetitions); err != nil {
+		if err := m.reserveInterpolation(string(template), arguments, repetitions, listPercentFields(string(template), right)); err != nil {
 			return nil, err
 		}
 	}
@@ -205,7 +206,7 @@ func (m *Meter) applyModulo(left, right starlark.Value) (starlark.Value, error) 
 }
 
 // reserveInterpolation reserves a text that holds each argument once, or any of them repetitions times.
-func (m *Meter) reserveInterpolation(templateSize int, arguments starlark.Tuple, repetitions int) error {
+func (m *Meter) reserveInterpolation(template string, arguments starlark.Tuple, repetitions int, fields iter.Seq[templateField]) error {
 	totalSize, largestSize := 0, 0
 	for _, argument := range arguments {
 		size, err := m.measureValue(argument)
@@ -214,7 +215,11 @@ func (m *Meter) reserveInterpolation(templateSize int, arguments starlark.Tuple,
 		}
 		totalSize, largestSize = totalSize+size, max(largestSize, size)
 	}
-	return m.reserveMemory(templateSize + max(totalSize, multiplySizes(repetitions, largestSize)))
+	estimatedSize := min(len(template)+max(totalSize, multiplySizes(repetitions, largestSize)), limits.ObjectSize)
+	if err := m.ChargeBytes(estimatedSize); err != nil {
+		return err
+	}
+	return m.reserveTemplate(template, estimatedSize, fields)
 }
 
 func (m *Meter) testMembership(operator syntax.Token, element, container starlark.Value) (starlark.Value, error) {

@@ -105,5 +105,16 @@ func checkJSONEncoding(m *Meter, arguments starlark.Tuple, keywords []starlark.T
 	if err := e.visitValue(getArgument(arguments, 0)); err != nil {
 		return err
 	}
-	return m.reserveMemory(max(e.size, multiplySizes(lineCount, value.ElementSize+measureIndentation(keywords, e.maximumDepth))))
+	indentationSize := measureIndentation(keywords, e.maximumDepth)
+	estimatedSize := max(e.size, multiplySizes(lineCount, value.ElementSize+indentationSize))
+	if err := m.reserveMemory(estimatedSize); err != nil || estimatedSize < exactTextSize {
+		return err
+	}
+	textSize, err := m.measureJSONTexts(getArgument(arguments, 0))
+	if err != nil {
+		return err
+	}
+	// The encoder fills a buffer, and copies that into its result.
+	m.operationSize = 0
+	return m.reserveResult(2 * max(estimatedSize, textSize+multiplySizes(lineCount, indentationSize)))
 }

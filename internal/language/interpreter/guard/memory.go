@@ -40,6 +40,9 @@ type memoryAudit struct {
 	dicts []*starlark.Dict
 	// pendingResult is the argument of ChargeResult while that runs.
 	pendingResult starlark.String
+	// bufferSize is the sum of ChargeBuffer since ReleaseBuffer.
+	bufferSize int
+	texts      textTracker
 }
 
 func (a *memoryAudit) beginComprehension() { a.starts = append(a.starts, len(a.elements)) }
@@ -89,7 +92,7 @@ func (m *Meter) auditMemory() error {
 		m.NotifyPressure()
 		isHeapFull = false
 	}
-	if !isHeapFull && (m.IgnoresThreadLimit || audit.remainingBudget > 0 || getHeapSize() < limits.ThreadMemory) {
+	if !isHeapFull && (m.IgnoresThreadLimit() || audit.remainingBudget > 0 || getHeapSize() < limits.ThreadMemory) {
 		return nil
 	}
 	size, err := m.measureReachable()
@@ -109,8 +112,21 @@ func (m *Meter) auditMemory() error {
 func (m *Meter) ChargeResult(result starlark.String) error {
 	m.memory.pendingResult = result
 	defer func() { m.memory.pendingResult = "" }()
+	m.TrackText(result)
 	return m.ChargeBytes(len(result))
 }
+
+// ChargeBuffer implements value.Meter.
+func (m *Meter) ChargeBuffer(size int) error {
+	m.memory.bufferSize += size
+	return m.ChargeBytes(size)
+}
+
+// ReleaseBuffer implements value.Meter.
+func (m *Meter) ReleaseBuffer() { m.memory.bufferSize = 0 }
+
+// GetBufferSize returns the size of the unfinished result of a builtin, which ListRoots does not find.
+func (m *Meter) GetBufferSize() int { return m.memory.bufferSize }
 
 // MarkMemoryExceeded notes that the execution fails for its memory.
 func (m *Meter) MarkMemoryExceeded() { m.memory.isExceeded = true }
@@ -129,15 +145,16 @@ func (m *Meter) GetAnnouncedSize() int { return m.announcedSize }
 // returns their memory to the operating system, which an idle process would take minutes to do.
 func (m *Meter) ReleaseMemory() {
 	m.retainedFrames, m.memory.elements, m.memory.dicts, m.operand.value = nil, nil, nil, nil
-	m.keyChanges = KeyChanges{}
+	m.keyChanges, m.memory.texts = KeyChanges{}, textTracker{}
 	if m.memory.isExceeded {
 		go debug.FreeOSMemory()
 	}
 }
 
-// ListRoots returns the variables, operands and unfinished comprehensions of the execution.
+// ListRoots returns the variables, operands and unfinished comprehensions of the execution, and the
+// strings that parts of them keep in memory. A garbage collection must precede it.
 func (m *Meter) ListRoots() []starlark.Value {
-	roots := append(m.listVariables(), m.memory.pendingResult)
+	roots := append(append(m.listVariables(), m.memory.pendingResult), m.ListRetainedTexts()...)
 	for depth := range m.Thread.CallStackDepth() {
 		if frame, isFunction := m.GetFrame(depth); isFunction {
 			roots = frame.appendOperands(roots)
@@ -162,7 +179,7 @@ func (m *Meter) measureReachable() (int, error) {
 	var counter SizeCounter
 	visitCount := 0
 	err := counter.AddValues(m.listVariables(), func(totalSize int) error {
-		if totalSize > limits.ThreadMemory && !m.IgnoresThreadLimit {
+		if totalSize > limits.ThreadMemory && !m.IgnoresThreadLimit() {
 			m.memory.isExceeded = true
 			return fmt.Errorf("the thread holds at least %d bytes of memory, which exceeds the limit of %d", totalSize, limits.ThreadMemory)
 		}

@@ -61,9 +61,9 @@ type Meter struct {
 	// execution, since the target of an assignment is evaluated before the statements that compute its value.
 	UndoLog      *UndoLog
 	HooksTargets bool
-	// IgnoresThreadLimit leaves only the heap limit in force. When limits.ThreadMemory is checked depends on
+	// IgnoresThreadLimit reports whether only the heap limit is in force. When limits.ThreadMemory is checked depends on
 	// timing, so a repeated execution could fail earlier than its original.
-	IgnoresThreadLimit bool
+	IgnoresThreadLimit func() bool
 
 	observer Observer
 	operand  operand
@@ -93,7 +93,7 @@ type Meter struct {
 
 // NewMeter returns a Meter whose executions report to observer.
 func NewMeter(observer Observer) *Meter {
-	m := &Meter{observer: observer}
+	m := &Meter{observer: observer, IgnoresThreadLimit: func() bool { return false }}
 	m.operand.meter = m
 	m.Thread.SetLocal(meterKey, m)
 	m.Thread.SetMaxExecutionSteps(pollSteps)
@@ -179,11 +179,25 @@ func (m *Meter) reserveMemory(size int) error {
 	if err := checkObjectSize(size); err != nil {
 		return err
 	}
+	return m.reserveHeap(size, size)
+}
+
+// reserveResult reserves size bytes for an operation whose work has been charged. It charges
+// again only for a large result, because the thread may have to be suspended before it.
+func (m *Meter) reserveResult(size int) error {
+	if size < longOperationSize {
+		return m.reserveHeap(size, 0)
+	}
+	return m.reserveHeap(size, size)
+}
+
+// reserveHeap charges workSize, and returns when the heap has room for size bytes.
+func (m *Meter) reserveHeap(size, workSize int) error {
 	m.operationSize, m.allocatedSize = m.operationSize+size, m.allocatedSize+size
 	if m.maxAllocatedSize = max(m.maxAllocatedSize, m.allocatedSize); size >= longOperationSize {
 		m.announcedSize = size
 	}
-	err := m.ChargeBytes(size)
+	err := m.ChargeBytes(workSize)
 	if m.announcedSize = 0; err != nil || !isLargeAllocation(size) {
 		return err
 	}

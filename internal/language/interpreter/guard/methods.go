@@ -163,15 +163,7 @@ func (m *Meter) checkStringMethod(text, name string, arguments starlark.Tuple, k
 		}
 	case "join":
 		if iterable, isIterable := getArgument(arguments, 0).(starlark.Iterable); isIterable {
-			size := 0
-			arguments[0] = meteredIterable{Iterable: iterable, meter: m, checkElement: func(element starlark.Value) error {
-				elementSize := len(text) + max(starlark.Len(element), 0)
-				size += elementSize
-				if err := checkObjectSize(size); err != nil {
-					return err
-				}
-				return m.ChargeBytes(elementSize)
-			}}
+			return m.checkJoin(text, iterable)
 		}
 		return nil
 	case "replace":
@@ -187,7 +179,7 @@ func (m *Meter) checkStringMethod(text, name string, arguments starlark.Tuple, k
 			fields = append(fields, keyword[1])
 		}
 		namedFieldCount := strings.Count(text, "{") - strings.Count(text, "{}") - 2*strings.Count(text, "{{")
-		return m.reserveInterpolation(len(text), fields, namedFieldCount)
+		return m.reserveInterpolation(text, fields, namedFieldCount, listFormatFields(text, arguments, keywords))
 	case "split", "rsplit", "splitlines":
 		separators := []string{first}
 		if name == "splitlines" {
@@ -199,7 +191,26 @@ func (m *Meter) checkStringMethod(text, name string, arguments starlark.Tuple, k
 		for _, separator := range separators {
 			count += strings.Count(text, separator)
 		}
-		if err := m.reserveMemory(count * value.ElementSize); err != nil {
+		partCount := count
+		if limit, err := starlark.AsInt32(getArgument(arguments, 1)); err == nil && limit >= 0 {
+			partCount = min(count, limit)
+		}
+		if err := checkObjectSize(partCount * value.ElementSize); err != nil {
+			return err
+		}
+		// With a separator, rsplit splits the whole text first.
+		size := min(len(text), (partCount+1)*copiedPartSize) + partCount*value.ElementSize
+		if name == "rsplit" && hasFirst {
+			size = len(text) + count*value.ElementSize
+		}
+		if err := m.ChargeBytes(count * value.ElementSize); err != nil {
+			return err
+		}
+		if err := m.reserveResult(size); err != nil {
+			return err
+		}
+	case "capitalize", "lower", "title", "upper":
+		if err := m.reserveResult(len(text)); err != nil {
 			return err
 		}
 	}

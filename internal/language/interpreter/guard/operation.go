@@ -11,6 +11,7 @@ import (
 	"go.starlark.net/syntax"
 
 	"allstop/internal/base/limits"
+	"allstop/internal/language/interpreter/value"
 )
 
 // An operation is one call of an operator, method or builtin of the interpreter, which has no safe
@@ -56,9 +57,18 @@ func (m *Meter) chargeProduct(count, size int) error {
 // applyOperator ends an operation that is a binary operator.
 func (m *Meter) applyOperator(operator syntax.Token, left, right starlark.Value) (starlark.Value, error) {
 	if !m.isOperationLong() {
-		return computeBinary(operator, left, right)
+		return m.checkResult(computeBinary(operator, left, right))
 	}
-	return m.runLongOperation(func() (starlark.Value, error) { return computeLongBinary(operator, left, right) })
+	return m.checkResult(m.runLongOperation(func() (starlark.Value, error) { return computeLongBinary(operator, left, right) }))
+}
+
+// checkResult tracks the result of an operation if it is a text, and refuses one that its estimate has let pass the limit.
+func (m *Meter) checkResult(result starlark.Value, err error) (starlark.Value, error) {
+	if text, isText := value.GetText(result); isText && err == nil {
+		m.TrackText(result)
+		err = checkObjectSize(len(text))
+	}
+	return result, err
 }
 
 func computeBinary(operator syntax.Token, left, right starlark.Value) (starlark.Value, error) {
@@ -72,10 +82,25 @@ func computeBinary(operator syntax.Token, left, right starlark.Value) (starlark.
 
 // callBuiltin ends an operation that is a builtin or method.
 func (m *Meter) callBuiltin(builtin *starlark.Builtin, arguments starlark.Tuple, keywords []starlark.Tuple) (starlark.Value, error) {
+	var result starlark.Value
+	var err error
 	if !m.isOperationLong() || canUseMeter(arguments, keywords) {
-		return builtin.CallInternal(&m.Thread, arguments, keywords)
+		result, err = computeBuiltin(&m.Thread, builtin, arguments, keywords)
+	} else {
+		result, err = m.runLongOperation(func() (starlark.Value, error) { return computeBuiltin(&m.Thread, builtin, arguments, keywords) })
 	}
-	return m.runLongOperation(func() (starlark.Value, error) { return builtin.CallInternal(&m.Thread, arguments, keywords) })
+	if returnsParts(builtin) {
+		return result, err
+	}
+	return m.checkResult(result, err)
+}
+
+func computeBuiltin(thread *starlark.Thread, builtin *starlark.Builtin, arguments starlark.Tuple, keywords []starlark.Tuple) (starlark.Value, error) {
+	result, err := builtin.CallInternal(thread, arguments, keywords)
+	if err == nil && returnsParts(builtin) {
+		result = copyShortParts(result)
+	}
+	return result, err
 }
 
 // canUseMeter reports whether a builtin may poll through its arguments, and so must stay on the thread's goroutine.

@@ -49,6 +49,7 @@ func (c Codec) DecodeValue(encoded *pb.Value) (starlark.Value, error) {
 		elementBudget: len(data),
 		isDataOnly:    c.IsDataOnly,
 	}
+	defer releaseBuffer(c.Meter)
 	v := d.decodeValue()
 	if !d.checkCondition(len(d.data) == 0, "trailing bytes") {
 		return nil, d.err
@@ -94,7 +95,9 @@ func (d *decoder) decodeValue() starlark.Value {
 	if d.err != nil {
 		return starlark.None
 	}
-	d.err = d.addValue(v)
+	if d.err = d.addValue(v); d.meter != nil {
+		d.meter.TrackText(v)
+	}
 	return v
 }
 

@@ -50,6 +50,11 @@ type FunctionTable interface {
 // Meter accounts for the work of a long operation, and may suspend or end it.
 type Meter interface {
 	ChargeBytes(size int) error
+	// ChargeBuffer is ChargeBytes for memory that the operation holds until it calls ReleaseBuffer.
+	ChargeBuffer(size int) error
+	ReleaseBuffer()
+	// TrackText reports a value that the operation has created.
+	TrackText(v starlark.Value)
 }
 
 // Codec copies values between threads. The encoding is canonical: values that a program cannot
@@ -77,7 +82,13 @@ func (f *footprint) addValue(v starlark.Value) error {
 	if f.meter == nil {
 		return nil
 	}
-	return f.meter.ChargeBytes(size + ElementSize)
+	return f.meter.ChargeBuffer(size + ElementSize)
+}
+
+func releaseBuffer(meter Meter) {
+	if meter != nil {
+		meter.ReleaseBuffer()
+	}
 }
 
 type encoder struct {
@@ -93,6 +104,7 @@ type encoder struct {
 // EncodeValue returns a copy of v, or an error that names the part that cannot cross threads.
 func (c Codec) EncodeValue(v starlark.Value) (*pb.Value, error) {
 	e := encoder{footprint: footprint{meter: c.Meter}, functions: c.Functions, isDataOnly: c.IsDataOnly}
+	defer releaseBuffer(c.Meter)
 	e.data = append(make([]byte, 0, 32), formatVersion)
 	if err := e.encodeValue(v); err != nil {
 		return nil, err

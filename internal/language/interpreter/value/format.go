@@ -18,7 +18,9 @@ import (
 var ErrTruncated = errors.New("the text is too long")
 
 type formatter struct {
-	text      strings.Builder
+	// text is nil if only size is needed.
+	text      *strings.Builder
+	size      int
 	sizeLimit int
 	meter     Meter
 	// ancestors are the lists and dicts being formatted. Every cycle passes through one.
@@ -29,9 +31,17 @@ type formatter struct {
 // FormatValue returns the Starlark repr of v. Beyond sizeLimit bytes, or the nesting limit, it returns a
 // prefix of it and an error. meter may be nil.
 func FormatValue(v starlark.Value, sizeLimit int, meter Meter) (string, error) {
-	f := formatter{sizeLimit: sizeLimit, meter: meter}
+	f := formatter{text: &strings.Builder{}, sizeLimit: sizeLimit, meter: meter}
+	defer releaseBuffer(meter)
 	err := f.formatValue(v)
 	return f.text.String(), err
+}
+
+// MeasureText returns the size of the Starlark repr of v. With ErrTruncated, it returns a size between sizeLimit and that.
+func MeasureText(v starlark.Value, sizeLimit int, meter Meter) (int, error) {
+	f := formatter{sizeLimit: sizeLimit, meter: meter}
+	err := f.formatValue(v)
+	return f.size, err
 }
 
 // abbreviateValue returns the Starlark repr of v, or about sizeLimit bytes of it and an ellipsis.
@@ -50,6 +60,11 @@ func SummarizeValue(v starlark.Value) string {
 }
 
 func (f *formatter) writeText(text string) error {
+	if f.size += len(text); f.text == nil && f.size > f.sizeLimit {
+		return ErrTruncated
+	} else if f.text == nil {
+		return f.meter.ChargeBytes(len(text) + ElementSize)
+	}
 	if remainingSize := max(f.sizeLimit-f.text.Len(), 0); len(text) > remainingSize {
 		f.text.WriteString(text[:remainingSize])
 		return ErrTruncated
@@ -58,7 +73,7 @@ func (f *formatter) writeText(text string) error {
 	if f.meter == nil {
 		return nil
 	}
-	return f.meter.ChargeBytes(len(text) + ElementSize)
+	return f.meter.ChargeBuffer(len(text) + ElementSize)
 }
 
 // writeQuoted quotes a long text in chunks, so that the meter can poll between them.

@@ -1,6 +1,8 @@
 package value
 
 import (
+	"unsafe"
+
 	"go.starlark.net/starlark"
 	"go.starlark.net/starlarkstruct"
 )
@@ -40,6 +42,9 @@ func GetShallowSize(v starlark.Value) int {
 	}
 	return 0
 }
+
+// GetTextBytes returns the bytes of text without a copy. Nothing may mutate them.
+func GetTextBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }
 
 // GetBitLength returns the length of an integer beyond 64 bits, and 0 for any other integer.
 func GetBitLength(v starlark.Int) int {
