@@ -114,6 +114,10 @@ func RunDaemon(ctx context.Context, config Config) error {
 		return err
 	}
 	defer unlock()
+	history, err := openHistoryFile(config.DataDirectory)
+	if err != nil {
+		return err
+	}
 
 	group, ctx := errgroup.WithContext(ctx)
 	n := &node{
@@ -160,6 +164,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	n.record.LastBuild = max(history.saved.GetLastBuild(), n.artifacts.GetLastBuild())
 	n.runner, err = command.NewRunner(command.Config{
 		Directory: filepath.Join(config.DataDirectory, "commands"), AgentName: self.Name, PoolID: credentials.GetCertificate().Leaf.AuthorityKeyId,
 		Freezer: config.Freezer, Slots: config.Slots, User: config.CommandUser, Isolation: config.Isolation,
@@ -203,10 +208,17 @@ func RunDaemon(ctx context.Context, config Config) error {
 	goprofile.RegisterService(n.server)
 
 	slog.Info("node started", "name", peer.Name, "address", peer.Address, "incarnation", peer.Incarnation, "slots", config.Slots)
-	group.Go(func() error { return n.server.ServeConnections(ctx) })
-	group.Go(func() error { n.agent.MaintainSessions(ctx); return nil })
-	group.Go(func() error { n.artifacts.RunMaintenance(ctx); return nil })
-	group.Go(func() error { n.health.MonitorResources(ctx, n.reclaimSpace); return nil })
+	group.Go(func() error {
+		// Nothing is served or deleted until the data directory is known to be this pool's.
+		if n.agent.JoinPool(ctx, func(pool *pb.PoolHistory) error { return n.acceptHistory(history, pool) }) {
+			group.Go(func() error { return n.server.ServeConnections(ctx) })
+			group.Go(func() error { n.agent.MaintainSessions(ctx); return nil })
+			group.Go(func() error { n.artifacts.RunMaintenance(ctx); return nil })
+			group.Go(func() error { n.health.MonitorResources(ctx, n.reclaimSpace); return nil })
+			n.saveHistoryChanges(ctx, history)
+		}
+		return nil
+	})
 	group.Go(func() error {
 		membership.MonitorReachability(ctx, peers, n.agent, peer.Name, n.health.ReportIsolation)
 		return nil

@@ -22,8 +22,8 @@ const shutdownDuration = 3 * time.Second
 
 // TestWriteFixture is the generator of the archive; see README.md.
 func TestWriteFixture(t *testing.T) {
-	if *releasedBinary == "" {
-		t.Skip("-released-binary is not set")
+	if *releasedBinary == "" || *releaseName == "" {
+		t.Skip("-released-binary or -release is not set")
 	}
 	p := startPool(t)
 	runToEnd := func(user, scenario, name, expectedState string) {
@@ -119,5 +119,5 @@ func (p *pool) writeArchive(answers []answer) {
 	writer := zip.NewWriter(&archive)
 	require.NoError(p.t, writer.AddFS(os.DirFS(directory)))
 	require.NoError(p.t, writer.Close())
-	require.NoError(p.t, os.WriteFile(archivePath, archive.Bytes(), 0o644))
+	require.NoError(p.t, os.WriteFile(getArchivePath(*releaseName), archive.Bytes(), 0o644))
 }

@@ -20,7 +20,6 @@ import (
 )
 
 const (
-	archivePath = "testdata/575ed13.zip"
 	// answersName is the file of the archive that holds the recorded answers. The others are data directories.
 	answersName = "answers.json"
 	nodeCount   = 4
@@ -29,6 +28,10 @@ const (
 )
 
 var releasedBinary = flag.String("released-binary", "", "write the fixture with the binary at this `path`")
+
+var releaseName = flag.String("release", "", "the `commit` of -released-binary, which names the archive of TestWriteFixture")
+
+func getArchivePath(release string) string { return "testdata/" + release + ".zip" }
 
 func TestMain(m *testing.M) {
 	flag.Parse()

@@ -18,7 +18,13 @@ import (
 )
 
 func TestReleasedPoolOpensWhole(t *testing.T) {
-	archive, err := zip.OpenReader(archivePath)
+	for _, release := range []string{"575ed13", "0962a31", "d0559017"} {
+		t.Run(release, func(t *testing.T) { checkReleasedPool(t, release) })
+	}
+}
+
+func checkReleasedPool(t *testing.T, release string) {
+	archive, err := zip.OpenReader(getArchivePath(release))
 	require.NoError(t, err)
 	defer archive.Close()
 	encoded, err := fs.ReadFile(archive, answersName)

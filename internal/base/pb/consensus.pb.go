@@ -30,6 +30,7 @@ type RaftRequest struct {
 	//
 	//	*RaftRequest_Message
 	//	*RaftRequest_FenceTerm
+	//	*RaftRequest_Sender
 	Kind          isRaftRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -90,6 +91,15 @@ func (x *RaftRequest) GetFenceTerm() uint64 {
 	return 0
 }
 
+func (x *RaftRequest) GetSender() *RaftMember {
+	if x != nil {
+		if x, ok := x.Kind.(*RaftRequest_Sender); ok {
+			return x.Sender
+		}
+	}
+	return nil
+}
+
 type isRaftRequest_Kind interface {
 	isRaftRequest_Kind()
 }
@@ -104,9 +114,16 @@ type RaftRequest_FenceTerm struct {
 	FenceTerm uint64 `protobuf:"varint,2,opt,name=fence_term,json=fenceTerm,oneof"`
 }
 
+type RaftRequest_Sender struct {
+	// The first request of a stream: the name and the present address of the sender.
+	Sender *RaftMember `protobuf:"bytes,3,opt,name=sender,oneof"`
+}
+
 func (*RaftRequest_Message) isRaftRequest_Kind() {}
 
 func (*RaftRequest_FenceTerm) isRaftRequest_Kind() {}
+
+func (*RaftRequest_Sender) isRaftRequest_Kind() {}
 
 // RaftStatus goes from the accepting member to the dialling one, periodically. It describes synced state.
 type RaftStatus struct {
@@ -119,6 +136,10 @@ type RaftStatus struct {
 	// The member is in contact with a quorum and has applied its entries.
 	Ready         bool               `protobuf:"varint,5,opt,name=ready" json:"ready,omitempty"`
 	Configuration *RaftConfiguration `protobuf:"bytes,6,opt,name=configuration" json:"configuration,omitempty"`
+	// Describes the applied commands.
+	History *PoolHistory `protobuf:"bytes,7,opt,name=history" json:"history,omitempty"`
+	// The member has completed the fence that follows its start.
+	Fenced        bool `protobuf:"varint,8,opt,name=fenced" json:"fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +214,20 @@ func (x *RaftStatus) GetConfiguration() *RaftConfiguration {
 		return x.Configuration
 	}
 	return nil
+}
+
+func (x *RaftStatus) GetHistory() *PoolHistory {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *RaftStatus) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
 }
 
 type RaftConfiguration struct {
@@ -544,12 +579,13 @@ var File_allstop_v1_consensus_proto protoreflect.FileDescriptor
 const file_allstop_v1_consensus_proto_rawDesc = "" +
 	"\n" +
 	"\x1aallstop/v1/consensus.proto\x12\n" +
-	"allstop.v1\"R\n" +
+	"allstop.v1\x1a\x1ballstop/v1/membership.proto\"\x84\x01\n" +
 	"\vRaftRequest\x12\x1a\n" +
 	"\amessage\x18\x01 \x01(\fH\x00R\amessage\x12\x1f\n" +
 	"\n" +
-	"fence_term\x18\x02 \x01(\x04H\x00R\tfenceTermB\x06\n" +
-	"\x04kind\"\xe3\x01\n" +
+	"fence_term\x18\x02 \x01(\x04H\x00R\tfenceTerm\x120\n" +
+	"\x06sender\x18\x03 \x01(\v2\x16.allstop.v1.RaftMemberH\x00R\x06senderB\x06\n" +
+	"\x04kind\"\xae\x02\n" +
 	"\n" +
 	"RaftStatus\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\"\n" +
@@ -557,7 +593,9 @@ const file_allstop_v1_consensus_proto_rawDesc = "" +
 	"\x0elast_log_index\x18\x03 \x01(\x04R\flastLogIndex\x12\x1c\n" +
 	"\trecovered\x18\x04 \x01(\bR\trecovered\x12\x14\n" +
 	"\x05ready\x18\x05 \x01(\bR\x05ready\x12C\n" +
-	"\rconfiguration\x18\x06 \x01(\v2\x1d.allstop.v1.RaftConfigurationR\rconfiguration\"[\n" +
+	"\rconfiguration\x18\x06 \x01(\v2\x1d.allstop.v1.RaftConfigurationR\rconfiguration\x121\n" +
+	"\ahistory\x18\a \x01(\v2\x17.allstop.v1.PoolHistoryR\ahistory\x12\x16\n" +
+	"\x06fenced\x18\b \x01(\bR\x06fenced\"[\n" +
 	"\x11RaftConfiguration\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
 	"\amembers\x18\x02 \x03(\v2\x16.allstop.v1.RaftMemberR\amembers\"T\n" +
@@ -608,20 +646,23 @@ var file_allstop_v1_consensus_proto_goTypes = []any{
 	(*RaftBatchID)(nil),             // 6: allstop.v1.RaftBatchID
 	(*RaftSnapshot)(nil),            // 7: allstop.v1.RaftSnapshot
 	nil,                             // 8: allstop.v1.RaftSnapshot.AppliedBatchesEntry
+	(*PoolHistory)(nil),             // 9: allstop.v1.PoolHistory
 }
 var file_allstop_v1_consensus_proto_depIdxs = []int32{
-	2, // 0: allstop.v1.RaftStatus.configuration:type_name -> allstop.v1.RaftConfiguration
-	3, // 1: allstop.v1.RaftConfiguration.members:type_name -> allstop.v1.RaftMember
-	3, // 2: allstop.v1.RaftConfigurationChange.members:type_name -> allstop.v1.RaftMember
-	6, // 3: allstop.v1.RaftBatch.id:type_name -> allstop.v1.RaftBatchID
-	2, // 4: allstop.v1.RaftSnapshot.configuration:type_name -> allstop.v1.RaftConfiguration
-	8, // 5: allstop.v1.RaftSnapshot.applied_batches:type_name -> allstop.v1.RaftSnapshot.AppliedBatchesEntry
-	6, // 6: allstop.v1.RaftSnapshot.AppliedBatchesEntry.value:type_name -> allstop.v1.RaftBatchID
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3, // 0: allstop.v1.RaftRequest.sender:type_name -> allstop.v1.RaftMember
+	2, // 1: allstop.v1.RaftStatus.configuration:type_name -> allstop.v1.RaftConfiguration
+	9, // 2: allstop.v1.RaftStatus.history:type_name -> allstop.v1.PoolHistory
+	3, // 3: allstop.v1.RaftConfiguration.members:type_name -> allstop.v1.RaftMember
+	3, // 4: allstop.v1.RaftConfigurationChange.members:type_name -> allstop.v1.RaftMember
+	6, // 5: allstop.v1.RaftBatch.id:type_name -> allstop.v1.RaftBatchID
+	2, // 6: allstop.v1.RaftSnapshot.configuration:type_name -> allstop.v1.RaftConfiguration
+	8, // 7: allstop.v1.RaftSnapshot.applied_batches:type_name -> allstop.v1.RaftSnapshot.AppliedBatchesEntry
+	6, // 8: allstop.v1.RaftSnapshot.AppliedBatchesEntry.value:type_name -> allstop.v1.RaftBatchID
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_consensus_proto_init() }
@@ -629,9 +670,11 @@ func file_allstop_v1_consensus_proto_init() {
 	if File_allstop_v1_consensus_proto != nil {
 		return
 	}
+	file_allstop_v1_membership_proto_init()
 	file_allstop_v1_consensus_proto_msgTypes[0].OneofWrappers = []any{
 		(*RaftRequest_Message)(nil),
 		(*RaftRequest_FenceTerm)(nil),
+		(*RaftRequest_Sender)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -33,6 +33,7 @@ type NodeSessionFrame struct {
 	//	*NodeSessionFrame_Heartbeat
 	//	*NodeSessionFrame_Subscription
 	//	*NodeSessionFrame_Build
+	//	*NodeSessionFrame_HistoryRequest
 	Kind          isNodeSessionFrame_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -111,6 +112,15 @@ func (x *NodeSessionFrame) GetBuild() *NodeFrame {
 	return nil
 }
 
+func (x *NodeSessionFrame) GetHistoryRequest() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*NodeSessionFrame_HistoryRequest); ok {
+			return x.HistoryRequest
+		}
+	}
+	return false
+}
+
 type isNodeSessionFrame_Kind interface {
 	isNodeSessionFrame_Kind()
 }
@@ -132,6 +142,11 @@ type NodeSessionFrame_Build struct {
 	Build *NodeFrame `protobuf:"bytes,4,opt,name=build,oneof"`
 }
 
+type NodeSessionFrame_HistoryRequest struct {
+	// In place of a hello. The controller answers with its history, if it has a quorum.
+	HistoryRequest bool `protobuf:"varint,5,opt,name=history_request,json=historyRequest,oneof"`
+}
+
 func (*NodeSessionFrame_Hello) isNodeSessionFrame_Kind() {}
 
 func (*NodeSessionFrame_Heartbeat) isNodeSessionFrame_Kind() {}
@@ -139,6 +154,8 @@ func (*NodeSessionFrame_Heartbeat) isNodeSessionFrame_Kind() {}
 func (*NodeSessionFrame_Subscription) isNodeSessionFrame_Kind() {}
 
 func (*NodeSessionFrame_Build) isNodeSessionFrame_Kind() {}
+
+func (*NodeSessionFrame_HistoryRequest) isNodeSessionFrame_Kind() {}
 
 // ControllerSessionFrame goes from a controller to a node.
 type ControllerSessionFrame struct {
@@ -148,6 +165,7 @@ type ControllerSessionFrame struct {
 	//	*ControllerSessionFrame_Heartbeat
 	//	*ControllerSessionFrame_View
 	//	*ControllerSessionFrame_Build
+	//	*ControllerSessionFrame_History
 	Kind          isControllerSessionFrame_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -217,6 +235,15 @@ func (x *ControllerSessionFrame) GetBuild() *ControllerFrame {
 	return nil
 }
 
+func (x *ControllerSessionFrame) GetHistory() *PoolHistory {
+	if x != nil {
+		if x, ok := x.Kind.(*ControllerSessionFrame_History); ok {
+			return x.History
+		}
+	}
+	return nil
+}
+
 type isControllerSessionFrame_Kind interface {
 	isControllerSessionFrame_Kind()
 }
@@ -233,18 +260,26 @@ type ControllerSessionFrame_Build struct {
 	Build *ControllerFrame `protobuf:"bytes,3,opt,name=build,oneof"`
 }
 
+type ControllerSessionFrame_History struct {
+	// Answers a history request, or refuses a hello with an incompatible history.
+	History *PoolHistory `protobuf:"bytes,4,opt,name=history,oneof"`
+}
+
 func (*ControllerSessionFrame_Heartbeat) isControllerSessionFrame_Kind() {}
 
 func (*ControllerSessionFrame_View) isControllerSessionFrame_Kind() {}
 
 func (*ControllerSessionFrame_Build) isControllerSessionFrame_Kind() {}
 
+func (*ControllerSessionFrame_History) isControllerSessionFrame_Kind() {}
+
 type SessionHello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random; pairs the two links.
 	Session uint64 `protobuf:"varint,1,opt,name=session" json:"session,omitempty"`
 	// On the control link only.
-	Record        *NodeRecord `protobuf:"bytes,2,opt,name=record" json:"record,omitempty"`
+	Record        *NodeRecord  `protobuf:"bytes,2,opt,name=record" json:"record,omitempty"`
+	History       *PoolHistory `protobuf:"bytes,3,opt,name=history" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +324,13 @@ func (x *SessionHello) GetSession() uint64 {
 func (x *SessionHello) GetRecord() *NodeRecord {
 	if x != nil {
 		return x.Record
+	}
+	return nil
+}
+
+func (x *SessionHello) GetHistory() *PoolHistory {
+	if x != nil {
+		return x.History
 	}
 	return nil
 }
@@ -536,8 +578,10 @@ type PoolView struct {
 	// Only ever appended to; a delta lists the new ones.
 	Revocations         []*Revocation `protobuf:"bytes,9,rep,name=revocations" json:"revocations,omitempty"`
 	ControllerAddresses []string      `protobuf:"bytes,10,rep,name=controller_addresses,json=controllerAddresses" json:"controller_addresses,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// As in PoolHistory. A delta has all of them if they have changed, and otherwise none.
+	Markers       []*HistoryMarker `protobuf:"bytes,11,rep,name=markers" json:"markers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PoolView) Reset() {
@@ -640,26 +684,225 @@ func (x *PoolView) GetControllerAddresses() []string {
 	return nil
 }
 
+func (x *PoolView) GetMarkers() []*HistoryMarker {
+	if x != nil {
+		return x.Markers
+	}
+	return nil
+}
+
+// PoolHistory identifies a state of the pool.
+type PoolHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first marker, whose id identifies the pool, and the latest ones, oldest first.
+	Markers []*HistoryMarker `protobuf:"bytes,1,rep,name=markers" json:"markers,omitempty"`
+	// The state includes the commands up to this Raft index.
+	Index         uint64    `protobuf:"varint,2,opt,name=index" json:"index,omitempty"`
+	LastBuild     ids.Build `protobuf:"varint,3,opt,name=last_build,json=lastBuild" json:"last_build,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PoolHistory) Reset() {
+	*x = PoolHistory{}
+	mi := &file_allstop_v1_membership_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PoolHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PoolHistory) ProtoMessage() {}
+
+func (x *PoolHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_membership_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PoolHistory.ProtoReflect.Descriptor instead.
+func (*PoolHistory) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PoolHistory) GetMarkers() []*HistoryMarker {
+	if x != nil {
+		return x.Markers
+	}
+	return nil
+}
+
+func (x *PoolHistory) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *PoolHistory) GetLastBuild() ids.Build {
+	if x != nil {
+		return x.LastBuild
+	}
+	return 0
+}
+
+// HistoryMarker is the first command of a controller's process.
+type HistoryMarker struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id" json:"id,omitempty"`
+	// Counts the pool's markers, from 0.
+	Number uint64 `protobuf:"varint,2,opt,name=number" json:"number,omitempty"`
+	// The Raft index after that of the previous command; 0 for the first marker.
+	FirstIndex uint64 `protobuf:"varint,3,opt,name=first_index,json=firstIndex" json:"first_index,omitempty"`
+	// The highest build id that was allocated before the marker.
+	LastBuild     ids.Build `protobuf:"varint,4,opt,name=last_build,json=lastBuild" json:"last_build,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryMarker) Reset() {
+	*x = HistoryMarker{}
+	mi := &file_allstop_v1_membership_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryMarker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryMarker) ProtoMessage() {}
+
+func (x *HistoryMarker) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_membership_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryMarker.ProtoReflect.Descriptor instead.
+func (*HistoryMarker) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HistoryMarker) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *HistoryMarker) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *HistoryMarker) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *HistoryMarker) GetLastBuild() ids.Build {
+	if x != nil {
+		return x.LastBuild
+	}
+	return 0
+}
+
+// StoredPoolHistory is the content of pool.json in a node's data directory.
+type StoredPoolHistory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion" json:"format_version,omitempty"`
+	History       *PoolHistory           `protobuf:"bytes,2,opt,name=history" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredPoolHistory) Reset() {
+	*x = StoredPoolHistory{}
+	mi := &file_allstop_v1_membership_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredPoolHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredPoolHistory) ProtoMessage() {}
+
+func (x *StoredPoolHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_membership_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredPoolHistory.ProtoReflect.Descriptor instead.
+func (*StoredPoolHistory) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StoredPoolHistory) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *StoredPoolHistory) GetHistory() *PoolHistory {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 var File_allstop_v1_membership_proto protoreflect.FileDescriptor
 
 const file_allstop_v1_membership_proto_rawDesc = "" +
 	"\n" +
 	"\x1ballstop/v1/membership.proto\x12\n" +
-	"allstop.v1\x1a\x1dallstop/v1/coordination.proto\x1a\x15allstop/v1/pool.proto\"\xf5\x01\n" +
+	"allstop.v1\x1a\x1dallstop/v1/coordination.proto\x1a\x15allstop/v1/pool.proto\"\xa0\x02\n" +
 	"\x10NodeSessionFrame\x120\n" +
 	"\x05hello\x18\x01 \x01(\v2\x18.allstop.v1.SessionHelloH\x00R\x05hello\x124\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x14.allstop.v1.NodeLoadH\x00R\theartbeat\x12B\n" +
 	"\fsubscription\x18\x03 \x01(\v2\x1c.allstop.v1.ViewSubscriptionH\x00R\fsubscription\x12-\n" +
-	"\x05build\x18\x04 \x01(\v2\x15.allstop.v1.NodeFrameH\x00R\x05buildB\x06\n" +
-	"\x04kind\"\xc2\x01\n" +
+	"\x05build\x18\x04 \x01(\v2\x15.allstop.v1.NodeFrameH\x00R\x05build\x12)\n" +
+	"\x0fhistory_request\x18\x05 \x01(\bH\x00R\x0ehistoryRequestB\x06\n" +
+	"\x04kind\"\xf7\x01\n" +
 	"\x16ControllerSessionFrame\x12?\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1f.allstop.v1.ControllerHeartbeatH\x00R\theartbeat\x12*\n" +
 	"\x04view\x18\x02 \x01(\v2\x14.allstop.v1.PoolViewH\x00R\x04view\x123\n" +
-	"\x05build\x18\x03 \x01(\v2\x1b.allstop.v1.ControllerFrameH\x00R\x05buildB\x06\n" +
-	"\x04kind\"X\n" +
+	"\x05build\x18\x03 \x01(\v2\x1b.allstop.v1.ControllerFrameH\x00R\x05build\x123\n" +
+	"\ahistory\x18\x04 \x01(\v2\x17.allstop.v1.PoolHistoryH\x00R\ahistoryB\x06\n" +
+	"\x04kind\"\x8b\x01\n" +
 	"\fSessionHello\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12.\n" +
-	"\x06record\x18\x02 \x01(\v2\x16.allstop.v1.NodeRecordR\x06record\"[\n" +
+	"\x06record\x18\x02 \x01(\v2\x16.allstop.v1.NodeRecordR\x06record\x121\n" +
+	"\ahistory\x18\x03 \x01(\v2\x17.allstop.v1.PoolHistoryR\ahistory\"[\n" +
 	"\x13ControllerHeartbeat\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12.\n" +
 	"\x06shares\x18\x02 \x01(\v2\x16.allstop.v1.PoolSharesR\x06shares\"[\n" +
@@ -675,7 +918,7 @@ const file_allstop_v1_membership_proto_rawDesc = "" +
 	"Revocation\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
-	"\x06serial\x18\x03 \x01(\tR\x06serial\"\x8c\x03\n" +
+	"\x06serial\x18\x03 \x01(\tR\x06serial\"\xc1\x03\n" +
 	"\bPoolView\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05delta\x18\x02 \x01(\bR\x05delta\x12,\n" +
@@ -688,7 +931,23 @@ const file_allstop_v1_membership_proto_rawDesc = "" +
 	"\x0eexpired_builds\x18\b \x03(\x04R\rexpiredBuilds\x128\n" +
 	"\vrevocations\x18\t \x03(\v2\x16.allstop.v1.RevocationR\vrevocations\x121\n" +
 	"\x14controller_addresses\x18\n" +
-	" \x03(\tR\x13controllerAddressesB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	" \x03(\tR\x13controllerAddresses\x123\n" +
+	"\amarkers\x18\v \x03(\v2\x19.allstop.v1.HistoryMarkerR\amarkers\"w\n" +
+	"\vPoolHistory\x123\n" +
+	"\amarkers\x18\x01 \x03(\v2\x19.allstop.v1.HistoryMarkerR\amarkers\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1d\n" +
+	"\n" +
+	"last_build\x18\x03 \x01(\x04R\tlastBuild\"w\n" +
+	"\rHistoryMarker\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1f\n" +
+	"\vfirst_index\x18\x03 \x01(\x04R\n" +
+	"firstIndex\x12\x1d\n" +
+	"\n" +
+	"last_build\x18\x04 \x01(\x04R\tlastBuild\"m\n" +
+	"\x11StoredPoolHistory\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x121\n" +
+	"\ahistory\x18\x02 \x01(\v2\x17.allstop.v1.PoolHistoryR\ahistoryB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_membership_proto_rawDescOnce sync.Once
@@ -702,7 +961,7 @@ func file_allstop_v1_membership_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_membership_proto_rawDescData
 }
 
-var file_allstop_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_allstop_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_allstop_v1_membership_proto_goTypes = []any{
 	(*NodeSessionFrame)(nil),       // 0: allstop.v1.NodeSessionFrame
 	(*ControllerSessionFrame)(nil), // 1: allstop.v1.ControllerSessionFrame
@@ -712,29 +971,37 @@ var file_allstop_v1_membership_proto_goTypes = []any{
 	(*ViewSubscription)(nil),       // 5: allstop.v1.ViewSubscription
 	(*Revocation)(nil),             // 6: allstop.v1.Revocation
 	(*PoolView)(nil),               // 7: allstop.v1.PoolView
-	(*NodeLoad)(nil),               // 8: allstop.v1.NodeLoad
-	(*NodeFrame)(nil),              // 9: allstop.v1.NodeFrame
-	(*ControllerFrame)(nil),        // 10: allstop.v1.ControllerFrame
-	(*NodeRecord)(nil),             // 11: allstop.v1.NodeRecord
-	(*NodeStatus)(nil),             // 12: allstop.v1.NodeStatus
+	(*PoolHistory)(nil),            // 8: allstop.v1.PoolHistory
+	(*HistoryMarker)(nil),          // 9: allstop.v1.HistoryMarker
+	(*StoredPoolHistory)(nil),      // 10: allstop.v1.StoredPoolHistory
+	(*NodeLoad)(nil),               // 11: allstop.v1.NodeLoad
+	(*NodeFrame)(nil),              // 12: allstop.v1.NodeFrame
+	(*ControllerFrame)(nil),        // 13: allstop.v1.ControllerFrame
+	(*NodeRecord)(nil),             // 14: allstop.v1.NodeRecord
+	(*NodeStatus)(nil),             // 15: allstop.v1.NodeStatus
 }
 var file_allstop_v1_membership_proto_depIdxs = []int32{
 	2,  // 0: allstop.v1.NodeSessionFrame.hello:type_name -> allstop.v1.SessionHello
-	8,  // 1: allstop.v1.NodeSessionFrame.heartbeat:type_name -> allstop.v1.NodeLoad
+	11, // 1: allstop.v1.NodeSessionFrame.heartbeat:type_name -> allstop.v1.NodeLoad
 	5,  // 2: allstop.v1.NodeSessionFrame.subscription:type_name -> allstop.v1.ViewSubscription
-	9,  // 3: allstop.v1.NodeSessionFrame.build:type_name -> allstop.v1.NodeFrame
+	12, // 3: allstop.v1.NodeSessionFrame.build:type_name -> allstop.v1.NodeFrame
 	3,  // 4: allstop.v1.ControllerSessionFrame.heartbeat:type_name -> allstop.v1.ControllerHeartbeat
 	7,  // 5: allstop.v1.ControllerSessionFrame.view:type_name -> allstop.v1.PoolView
-	10, // 6: allstop.v1.ControllerSessionFrame.build:type_name -> allstop.v1.ControllerFrame
-	11, // 7: allstop.v1.SessionHello.record:type_name -> allstop.v1.NodeRecord
-	4,  // 8: allstop.v1.ControllerHeartbeat.shares:type_name -> allstop.v1.PoolShares
-	12, // 9: allstop.v1.PoolView.nodes:type_name -> allstop.v1.NodeStatus
-	6,  // 10: allstop.v1.PoolView.revocations:type_name -> allstop.v1.Revocation
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	13, // 6: allstop.v1.ControllerSessionFrame.build:type_name -> allstop.v1.ControllerFrame
+	8,  // 7: allstop.v1.ControllerSessionFrame.history:type_name -> allstop.v1.PoolHistory
+	14, // 8: allstop.v1.SessionHello.record:type_name -> allstop.v1.NodeRecord
+	8,  // 9: allstop.v1.SessionHello.history:type_name -> allstop.v1.PoolHistory
+	4,  // 10: allstop.v1.ControllerHeartbeat.shares:type_name -> allstop.v1.PoolShares
+	15, // 11: allstop.v1.PoolView.nodes:type_name -> allstop.v1.NodeStatus
+	6,  // 12: allstop.v1.PoolView.revocations:type_name -> allstop.v1.Revocation
+	9,  // 13: allstop.v1.PoolView.markers:type_name -> allstop.v1.HistoryMarker
+	9,  // 14: allstop.v1.PoolHistory.markers:type_name -> allstop.v1.HistoryMarker
+	8,  // 15: allstop.v1.StoredPoolHistory.history:type_name -> allstop.v1.PoolHistory
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_membership_proto_init() }
@@ -749,11 +1016,13 @@ func file_allstop_v1_membership_proto_init() {
 		(*NodeSessionFrame_Heartbeat)(nil),
 		(*NodeSessionFrame_Subscription)(nil),
 		(*NodeSessionFrame_Build)(nil),
+		(*NodeSessionFrame_HistoryRequest)(nil),
 	}
 	file_allstop_v1_membership_proto_msgTypes[1].OneofWrappers = []any{
 		(*ControllerSessionFrame_Heartbeat)(nil),
 		(*ControllerSessionFrame_View)(nil),
 		(*ControllerSessionFrame_Build)(nil),
+		(*ControllerSessionFrame_History)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -761,7 +1030,7 @@ func file_allstop_v1_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_membership_proto_rawDesc), len(file_allstop_v1_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

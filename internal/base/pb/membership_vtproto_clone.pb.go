@@ -83,6 +83,13 @@ func (m *PoolView) CloneVT() *PoolView {
 		copy(tmpContainer, rhs)
 		r.ControllerAddresses = tmpContainer
 	}
+	if rhs := m.Markers; rhs != nil {
+		tmpContainer := make([]*HistoryMarker, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Markers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -91,6 +98,26 @@ func (m *PoolView) CloneVT() *PoolView {
 }
 
 func (m *PoolView) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *HistoryMarker) CloneVT() *HistoryMarker {
+	if m == nil {
+		return (*HistoryMarker)(nil)
+	}
+	r := new(HistoryMarker)
+	r.Id = m.Id
+	r.Number = m.Number
+	r.FirstIndex = m.FirstIndex
+	r.LastBuild = m.LastBuild
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *HistoryMarker) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -213,11 +240,56 @@ func (this *PoolView) EqualVT(that *PoolView) bool {
 			return false
 		}
 	}
+	if len(this.Markers) != len(that.Markers) {
+		return false
+	}
+	for i, vx := range this.Markers {
+		vy := that.Markers[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &HistoryMarker{}
+			}
+			if q == nil {
+				q = &HistoryMarker{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *PoolView) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*PoolView)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *HistoryMarker) EqualVT(that *HistoryMarker) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Id != that.Id {
+		return false
+	}
+	if this.Number != that.Number {
+		return false
+	}
+	if this.FirstIndex != that.FirstIndex {
+		return false
+	}
+	if this.LastBuild != that.LastBuild {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *HistoryMarker) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*HistoryMarker)
 	if !ok {
 		return false
 	}

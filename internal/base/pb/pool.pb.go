@@ -269,7 +269,9 @@ type NodeRecord struct {
 	// The memory that the node divides between commands.
 	MemoryMib uint32 `protobuf:"varint,10,opt,name=memory_mib,json=memoryMib" json:"memory_mib,omitempty"`
 	// The node only routes messages. It is always draining.
-	Router        bool `protobuf:"varint,11,opt,name=router" json:"router,omitempty"`
+	Router bool `protobuf:"varint,11,opt,name=router" json:"router,omitempty"`
+	// The highest build id that the node knew at its start. The pool allocates only higher ones.
+	LastBuild     ids.Build `protobuf:"varint,13,opt,name=last_build,json=lastBuild" json:"last_build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +346,13 @@ func (x *NodeRecord) GetRouter() bool {
 		return x.Router
 	}
 	return false
+}
+
+func (x *NodeRecord) GetLastBuild() ids.Build {
+	if x != nil {
+		return x.LastBuild
+	}
+	return 0
 }
 
 // NodeLoad covers all builds on a node.
@@ -1560,7 +1569,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\x98\x02\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xb7\x02\n" +
 	"\n" +
 	"NodeRecord\x12$\n" +
 	"\x04peer\x18\x01 \x01(\v2\x10.allstop.v1.PeerR\x04peer\x12:\n" +
@@ -1570,7 +1579,9 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\n" +
 	"memory_mib\x18\n" +
 	" \x01(\rR\tmemoryMib\x12\x16\n" +
-	"\x06router\x18\v \x01(\bR\x06router\x1a9\n" +
+	"\x06router\x18\v \x01(\bR\x06router\x12\x1d\n" +
+	"\n" +
+	"last_build\x18\r \x01(\x04R\tlastBuild\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\f\x10\r\"\x94\x03\n" +

@@ -45,6 +45,7 @@ type PoolCommand struct {
 	//	*PoolCommand_Revoke
 	//	*PoolCommand_Audit
 	//	*PoolCommand_WithdrawAuditRecord
+	//	*PoolCommand_AddMarker
 	Kind isPoolCommand_Kind `protobuf_oneof:"kind"`
 	// Kept if the command succeeds. The state machine sets its build.
 	AuditRecord   *AuditRecord `protobuf:"bytes,14,opt,name=audit_record,json=auditRecord" json:"audit_record,omitempty"`
@@ -213,6 +214,15 @@ func (x *PoolCommand) GetWithdrawAuditRecord() *AuditRecord {
 	return nil
 }
 
+func (x *PoolCommand) GetAddMarker() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*PoolCommand_AddMarker); ok {
+			return x.AddMarker
+		}
+	}
+	return 0
+}
+
 func (x *PoolCommand) GetAuditRecord() *AuditRecord {
 	if x != nil {
 		return x.AuditRecord
@@ -278,6 +288,11 @@ type PoolCommand_WithdrawAuditRecord struct {
 	WithdrawAuditRecord *AuditRecord `protobuf:"bytes,15,opt,name=withdraw_audit_record,json=withdrawAuditRecord,oneof"`
 }
 
+type PoolCommand_AddMarker struct {
+	// The id of a new HistoryMarker.
+	AddMarker uint64 `protobuf:"fixed64,16,opt,name=add_marker,json=addMarker,oneof"`
+}
+
 func (*PoolCommand_RegisterNode) isPoolCommand_Kind() {}
 
 func (*PoolCommand_DrainNode) isPoolCommand_Kind() {}
@@ -303,6 +318,8 @@ func (*PoolCommand_Revoke) isPoolCommand_Kind() {}
 func (*PoolCommand_Audit) isPoolCommand_Kind() {}
 
 func (*PoolCommand_WithdrawAuditRecord) isPoolCommand_Kind() {}
+
+func (*PoolCommand_AddMarker) isPoolCommand_Kind() {}
 
 // BuildReservation ties a build id to an upload, so that artifacts can be pinned before the submission.
 type BuildReservation struct {
@@ -623,8 +640,11 @@ type PoolSnapshot struct {
 	Builds           []*BuildRecord         `protobuf:"bytes,7,rep,name=builds" json:"builds,omitempty"`
 	Revocations      []*Revocation          `protobuf:"bytes,8,rep,name=revocations" json:"revocations,omitempty"`
 	AuditRecords     []*AuditRecord         `protobuf:"bytes,9,rep,name=audit_records,json=auditRecords" json:"audit_records,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Markers          []*HistoryMarker       `protobuf:"bytes,10,rep,name=markers" json:"markers,omitempty"`
+	// The Raft index of the last command.
+	CommandIndex  uint64 `protobuf:"varint,11,opt,name=command_index,json=commandIndex" json:"command_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PoolSnapshot) Reset() {
@@ -720,12 +740,26 @@ func (x *PoolSnapshot) GetAuditRecords() []*AuditRecord {
 	return nil
 }
 
+func (x *PoolSnapshot) GetMarkers() []*HistoryMarker {
+	if x != nil {
+		return x.Markers
+	}
+	return nil
+}
+
+func (x *PoolSnapshot) GetCommandIndex() uint64 {
+	if x != nil {
+		return x.CommandIndex
+	}
+	return 0
+}
+
 var File_allstop_v1_pool_state_proto protoreflect.FileDescriptor
 
 const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1ballstop/v1/pool_state.proto\x12\n" +
-	"allstop.v1\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/pool_api.proto\"\xdb\a\n" +
+	"allstop.v1\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/pool_api.proto\"\xfc\a\n" +
 	"\vPoolCommand\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12=\n" +
@@ -745,7 +779,9 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\rexpire_builds\x18\v \x01(\v2\x17.allstop.v1.BuildExpiryH\x00R\fexpireBuilds\x120\n" +
 	"\x06revoke\x18\f \x01(\v2\x16.allstop.v1.RevocationH\x00R\x06revoke\x123\n" +
 	"\x05audit\x18\r \x01(\v2\x1b.allstop.v1.AuditRecordListH\x00R\x05audit\x12M\n" +
-	"\x15withdraw_audit_record\x18\x0f \x01(\v2\x17.allstop.v1.AuditRecordH\x00R\x13withdrawAuditRecord\x12:\n" +
+	"\x15withdraw_audit_record\x18\x0f \x01(\v2\x17.allstop.v1.AuditRecordH\x00R\x13withdrawAuditRecord\x12\x1f\n" +
+	"\n" +
+	"add_marker\x18\x10 \x01(\x06H\x00R\taddMarker\x12:\n" +
 	"\faudit_record\x18\x0e \x01(\v2\x17.allstop.v1.AuditRecordR\vauditRecordB\x06\n" +
 	"\x04kind\"}\n" +
 	"\x10BuildReservation\x12\x14\n" +
@@ -768,7 +804,7 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\x04user\x18\x02 \x01(\tR\x04user\"u\n" +
 	"\vBuildExpiry\x12/\n" +
 	"\x14ended_before_unix_ms\x18\x01 \x01(\x03R\x11endedBeforeUnixMs\x125\n" +
-	"\x17reserved_before_unix_ms\x18\x02 \x01(\x03R\x14reservedBeforeUnixMs\"\xba\x03\n" +
+	"\x17reserved_before_unix_ms\x18\x02 \x01(\x03R\x14reservedBeforeUnixMs\"\x94\x04\n" +
 	"\fPoolSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -780,7 +816,10 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\freservations\x18\x06 \x03(\v2\x1c.allstop.v1.BuildReservationR\freservations\x12/\n" +
 	"\x06builds\x18\a \x03(\v2\x17.allstop.v1.BuildRecordR\x06builds\x128\n" +
 	"\vrevocations\x18\b \x03(\v2\x16.allstop.v1.RevocationR\vrevocations\x12<\n" +
-	"\raudit_records\x18\t \x03(\v2\x17.allstop.v1.AuditRecordR\fauditRecordsB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\raudit_records\x18\t \x03(\v2\x17.allstop.v1.AuditRecordR\fauditRecords\x123\n" +
+	"\amarkers\x18\n" +
+	" \x03(\v2\x19.allstop.v1.HistoryMarkerR\amarkers\x12#\n" +
+	"\rcommand_index\x18\v \x01(\x04R\fcommandIndexB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_pool_state_proto_rawDescOnce sync.Once
@@ -813,6 +852,7 @@ var file_allstop_v1_pool_state_proto_goTypes = []any{
 	(*AuditRecord)(nil),             // 14: allstop.v1.AuditRecord
 	(*SubmitBuildRequest)(nil),      // 15: allstop.v1.SubmitBuildRequest
 	(*BuildRecord)(nil),             // 16: allstop.v1.BuildRecord
+	(*HistoryMarker)(nil),           // 17: allstop.v1.HistoryMarker
 }
 var file_allstop_v1_pool_state_proto_depIdxs = []int32{
 	7,  // 0: allstop.v1.PoolCommand.register_node:type_name -> allstop.v1.NodeRecord
@@ -835,11 +875,12 @@ var file_allstop_v1_pool_state_proto_depIdxs = []int32{
 	16, // 17: allstop.v1.PoolSnapshot.builds:type_name -> allstop.v1.BuildRecord
 	12, // 18: allstop.v1.PoolSnapshot.revocations:type_name -> allstop.v1.Revocation
 	14, // 19: allstop.v1.PoolSnapshot.audit_records:type_name -> allstop.v1.AuditRecord
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	17, // 20: allstop.v1.PoolSnapshot.markers:type_name -> allstop.v1.HistoryMarker
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_pool_state_proto_init() }
@@ -864,6 +905,7 @@ func file_allstop_v1_pool_state_proto_init() {
 		(*PoolCommand_Revoke)(nil),
 		(*PoolCommand_Audit)(nil),
 		(*PoolCommand_WithdrawAuditRecord)(nil),
+		(*PoolCommand_AddMarker)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

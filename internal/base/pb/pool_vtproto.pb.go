@@ -103,6 +103,11 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastBuild != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastBuild))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.Router {
 		i--
 		if m.Router {
@@ -922,6 +927,9 @@ func (m *NodeRecord) SizeVT() (n int) {
 	if m.Router {
 		n += 2
 	}
+	if m.LastBuild != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastBuild))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1606,6 +1614,25 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Router = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastBuild", wireType)
+			}
+			m.LastBuild = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastBuild |= ids.Build(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

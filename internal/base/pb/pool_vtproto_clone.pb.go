@@ -45,6 +45,7 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.Draining = m.Draining
 	r.MemoryMib = m.MemoryMib
 	r.Router = m.Router
+	r.LastBuild = m.LastBuild
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -231,6 +232,9 @@ func (this *NodeRecord) EqualVT(that *NodeRecord) bool {
 		return false
 	}
 	if this.Router != that.Router {
+		return false
+	}
+	if this.LastBuild != that.LastBuild {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

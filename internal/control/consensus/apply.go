@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/base/pb"
+	"allstop/internal/base/poolhistory"
 )
 
 // snapshotLogSize is the size of applied entries that causes a snapshot, whatever their number.
@@ -26,9 +27,16 @@ type appliedState struct {
 
 // applyEntries applies committed entries, and then reports that to Raft with responses.
 func (n *Node) applyEntries(entries []*raftpb.Entry, responses []*raftpb.Message) error {
+	previousMarkers := n.getHistory().GetMarkers()
 	for _, entry := range entries {
 		if err := n.applyEntry(entry); err != nil {
 			return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
+		}
+	}
+	if !poolhistory.HasSameMarkers(previousMarkers, n.getHistory().GetMarkers()) {
+		// Every transaction writes the commit index, so the next start applies the marker before it meets a peer.
+		if err := n.enqueueWrite(newLogUpdate(&raftpb.Snapshot{}, nil), nil); err != nil {
+			return err
 		}
 	}
 	return n.sendMessages(responses)

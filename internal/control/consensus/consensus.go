@@ -11,6 +11,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,6 +70,8 @@ type Config struct {
 	// Addresses maps the names of the members, this one included, to addresses. It names the first
 	// members of a new group. Later it only helps to find the group, whose log holds the members.
 	Addresses map[string]string
+	// AdvertiseAddress is where this member is reached now, whatever the log holds. It defaults to the one in Addresses.
+	AdvertiseAddress string
 	// Bootstrap allows the creation of a group, if no member of Addresses has any state.
 	Bootstrap bool
 	// TrustDisk asserts that Directory has lost nothing, so that a bare quorum can start. It is off
@@ -80,6 +83,8 @@ type Config struct {
 	Listener           net.Listener
 	Dialer             *transport.Dialer
 	StateMachine       StateMachine
+	// History is nil if all states of StateMachine count as one history.
+	History History
 }
 
 // Node is one member of the group.
@@ -106,6 +111,8 @@ type Node struct {
 	recovery  recovery
 	proposals proposalQueue
 	reads     readQueue
+	// markerOutcome is full once the marker of this process has been applied.
+	markerOutcome chan outcome
 }
 
 // OpenNode loads the member's storage and restores the state machine from its snapshot. The caller must
@@ -114,6 +121,7 @@ func OpenNode(config Config) (*Node, error) {
 	if config.SnapshotEntryCount == 0 {
 		config.SnapshotEntryCount = defaultSnapshotEntryCount
 	}
+	config.AdvertiseAddress = cmp.Or(config.AdvertiseAddress, config.Addresses[config.Name])
 	storage, err := openStorage(config.Directory, len(config.Addresses) > 1)
 	if err != nil {
 		return nil, err
@@ -125,11 +133,11 @@ func OpenNode(config Config) (*Node, error) {
 		status:        &Status{WaitingReason: "starting"},
 		statusChanged: make(chan struct{}),
 		storage:       storage,
-		network:       network{peers: map[string]*peer{}, subscribers: map[chan *pb.RaftStatus]struct{}{}},
+		network:       network{peers: map[string]*peer{}, announcedAddresses: map[string]string{}, subscribers: map[chan *pb.RaftStatus]struct{}{}},
 		writes:        writeQueue{results: make(chan error, 1), synced: storage.getState()},
 		reads:         readQueue{process: rand.Uint64(), origin: time.Now()},
 	}
-	if err := n.startRaft(); err != nil {
+	if err := errors.Join(n.startRaft(), n.proposeMarker()); err != nil {
 		storage.close()
 		return nil, err
 	}
@@ -215,6 +223,9 @@ func (n *Node) handleTick() {
 
 // advanceRaft does all work that the latest events allow.
 func (n *Node) advanceRaft(ctx context.Context) error {
+	if n.isDiskReplaceable() {
+		return n.setDiskAside()
+	}
 	n.updatePeers(ctx)
 	if err := n.advanceRecovery(); err != nil {
 		return err

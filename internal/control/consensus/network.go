@@ -40,6 +40,8 @@ const (
 // network is the state of all streams. RunMember owns it.
 type network struct {
 	peers map[string]*peer
+	// announcedAddresses has, by name, the address that each member gave when it last dialled this one.
+	announcedAddresses map[string]string
 	// newestConfiguration is the newest one in any peer's status.
 	newestConfiguration *pb.RaftConfiguration
 	// subscribers holds a channel with a buffer of one for each accepted stream.
@@ -49,10 +51,10 @@ type network struct {
 	sentTick   uint64
 }
 
-// peer is another member. RunMember owns status and unreadyTicks; the other fields are constant.
+// peer is another member. RunMember owns the fields from status on; the others are constant.
 type peer struct {
 	name string
-	// addresses are tried in turn: either the stored or the configured one may be out of date.
+	// addresses are tried in turn: each of the stored, configured and announced one may be out of date.
 	addresses []string
 	requests  chan *pb.RaftRequest
 	cancel    context.CancelFunc
@@ -60,6 +62,9 @@ type peer struct {
 	status *pb.RaftStatus
 	// unreadyTicks is the time since the last status that was ready.
 	unreadyTicks int
+	// refusal is the reason for ignoring the peer, and refusedStatus its last status. status is then nil.
+	refusal       error
+	refusedStatus *pb.RaftStatus
 }
 
 func (p *peer) sendRequest(request *pb.RaftRequest) {
@@ -69,15 +74,17 @@ func (p *peer) sendRequest(request *pb.RaftRequest) {
 	}
 }
 
-// updatePeers keeps a stream to every member and, until the group is known, to every configured address.
+// updatePeers keeps a stream to every member and, until the group is known, to every configured or announced address.
 func (n *Node) updatePeers(ctx context.Context) {
 	addresses := map[string][]string{}
 	for _, member := range n.getNewestConfiguration().GetMembers() {
 		addresses[member.Name] = []string{member.Address}
 	}
-	for name, address := range n.config.Addresses {
-		if addresses[name] != nil || !n.recovery.complete {
-			addresses[name] = slices.Compact(append(addresses[name], address))
+	for _, candidates := range []map[string]string{n.config.Addresses, n.network.announcedAddresses} {
+		for name, address := range candidates {
+			if (addresses[name] != nil || !n.recovery.complete) && !slices.Contains(addresses[name], address) {
+				addresses[name] = append(addresses[name], address)
+			}
 		}
 	}
 	delete(addresses, n.config.Name)
@@ -109,6 +116,11 @@ func (n *Node) hasPeerStatus() bool {
 }
 
 func (n *Node) handleStatus(peer *peer, status *pb.RaftStatus) {
+	if err := n.checkPeerHistory(status); err != nil {
+		n.refuseStatus(peer, status, err)
+		return
+	}
+	peer.refusal, peer.refusedStatus = nil, nil
 	if status.Ready {
 		peer.unreadyTicks = 0
 	} else if peer.status.GetReady() {
@@ -179,6 +191,9 @@ func (n *Node) maintainStream(ctx context.Context, peer *peer) {
 		stream, err := n.config.Dialer.DialStream(dialCtx, target, transport.LaneRaft)
 		cancel()
 		if wasConnected = err == nil; wasConnected {
+			sender := &pb.RaftMember{Name: n.config.Name, Address: n.config.AdvertiseAddress}
+			// A failure of this write also ends exchangeMessages.
+			_, _ = protodelim.MarshalTo(stream, &pb.RaftRequest{Kind: &pb.RaftRequest_Sender{Sender: sender}})
 			err = exchangeMessages(ctx, stream, peer.requests, streamTimeout, func(status *pb.RaftStatus) error {
 				return n.submitAction(ctx, func() { n.handleStatus(peer, status) })
 			})
@@ -211,6 +226,9 @@ func (n *Node) serveStream(ctx context.Context, stream net.Conn) {
 	}
 	// Followers have no requests for each other, so there is no read timeout; a failed write ends the stream.
 	err := exchangeMessages(ctx, stream, statuses, 0, func(request *pb.RaftRequest) error {
+		if sender := request.GetSender(); sender != nil {
+			return n.submitAction(ctx, func() { n.network.announcedAddresses[sender.Name] = sender.Address })
+		}
 		if term := request.GetFenceTerm(); term != 0 {
 			return n.submitAction(ctx, func() { n.raiseTerm(term) })
 		}

@@ -184,7 +184,7 @@ func (n *Node) isRecovered() bool {
 // stepMessage passes a peer's message to Raft, unless recovery forbids it.
 func (n *Node) stepMessage(message *raftpb.Message) {
 	isVoteRequest := message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
-	if !n.recovery.complete ||
+	if !n.recovery.complete || n.isRefusedMember(message.GetFrom()) ||
 		isVoteRequest && compareLogPositions(logPosition{message.GetLogTerm(), message.GetIndex()}, n.recovery.watermark) < 0 {
 		return
 	}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"reflect"
@@ -89,15 +90,21 @@ func (n *Node) publishStatus() {
 		logStatusChange(n.config.Name, n.status, status)
 		n.setStatus(status)
 	}
+	n.network.broadcastStatus(n.tickCount, n.buildPeerStatus(status.Ready))
+}
+
+func (n *Node) buildPeerStatus(isReady bool) *pb.RaftStatus {
 	synced := n.writes.synced
-	n.network.broadcastStatus(n.tickCount, &pb.RaftStatus{
+	return &pb.RaftStatus{
 		Term:          synced.term,
 		LastLogTerm:   synced.last.term,
 		LastLogIndex:  synced.last.index,
 		Recovered:     n.isRecovered(),
-		Ready:         status.Ready,
+		Ready:         isReady,
 		Configuration: n.applied.configuration,
-	})
+		History:       n.getHistory(),
+		Fenced:        n.recovery.complete,
+	}
 }
 
 // getWaitingReason returns an empty string if this member is ready.
@@ -105,12 +112,12 @@ func (n *Node) getWaitingReason() string {
 	members := n.getNewestConfiguration().GetMembers()
 	switch {
 	case !n.recovery.complete:
-		return n.recovery.waitingReason
+		return cmp.Or(n.describeRefusals(), n.recovery.waitingReason)
 	case findMember(members, n.config.Name) == nil:
 		return n.describeNonMembership()
 	case !n.isRecovered():
 		return fmt.Sprintf("catching up to log index %d", n.recovery.watermark.index)
-	case n.reads.hasQuorum():
+	case n.reads.hasQuorum() && n.hasAppliedMarker():
 		return ""
 	default:
 		return "waiting for a majority of " + strings.Join(listVoters(members), ", ")

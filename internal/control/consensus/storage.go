@@ -30,6 +30,7 @@ import (
 const (
 	storageFileName      = "raft.db"
 	lockFileName         = "raft.lock"
+	unidentifiedSuffix   = ".unidentified"
 	damagedSuffix        = ".damaged"
 	storageFormatVersion = "1"
 	// lockTimeout lets the previous process on the directory finish exiting.

@@ -87,6 +87,14 @@ type controller struct {
 
 // RunDaemon serves until ctx ends, and then returns nil.
 func RunDaemon(ctx context.Context, config Config) error {
+	for {
+		if err := runController(ctx, config); !errors.Is(err, consensus.ErrDiskSetAside) {
+			return err
+		}
+	}
+}
+
+func runController(ctx context.Context, config Config) error {
 	if config.Retention < 0 || config.MaxRunningBuilds < 0 {
 		return fmt.Errorf("retention %v and running build limit %d must not be negative", config.Retention, config.MaxRunningBuilds)
 	}
@@ -155,14 +163,16 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 	}
 	var err error
 	c.raft, err = consensus.OpenNode(consensus.Config{
-		Name:         name,
-		Directory:    config.DataDirectory,
-		Addresses:    addresses,
-		Bootstrap:    config.Bootstrap,
-		TrustDisk:    config.TrustDisk,
-		Listener:     server.ListenStreams(transport.LaneRaft, []identity.Role{identity.RoleController}),
-		Dialer:       dialer,
-		StateMachine: c.state,
+		Name:             name,
+		Directory:        config.DataDirectory,
+		Addresses:        addresses,
+		Bootstrap:        config.Bootstrap,
+		TrustDisk:        config.TrustDisk,
+		Listener:         server.ListenStreams(transport.LaneRaft, []identity.Role{identity.RoleController}),
+		Dialer:           dialer,
+		StateMachine:     c.state,
+		History:          c.state,
+		AdvertiseAddress: config.AdvertiseAddress,
 	})
 	if err != nil {
 		return nil, err

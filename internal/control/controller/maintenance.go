@@ -47,7 +47,6 @@ func (c *controller) runMaintenance(ctx context.Context) {
 		if isTick {
 			commands = slices.Concat(commands, c.planHandovers(ctx), c.planExpiry(status))
 			c.updateOwnAddress(ctx, status)
-			c.reportLostState(ctx)
 		}
 		if len(commands) > 0 {
 			c.applyCommands(ctx, commands)
@@ -122,15 +121,5 @@ func (c *controller) updateOwnAddress(ctx context.Context, status *consensus.Sta
 	defer cancel()
 	if err := c.raft.AddMember(ctx, c.name, c.config.AdvertiseAddress); err != nil {
 		slog.Warn("cannot store the advertised address", "address", c.config.AdvertiseAddress, "error", err)
-	}
-}
-
-// reportLostState logs an error if a node has seen a newer state than the quorum has. That happens only
-// if no disk kept it, as when the sole controller was restored from a backup.
-func (c *controller) reportLostState(ctx context.Context) {
-	nodeIndex := c.registry.GetHighestSubscribedIndex()
-	if nodeIndex > c.state.GetViewIndex() && c.SynchronizeState(ctx) == nil && nodeIndex > c.state.GetViewIndex() {
-		slog.Error("the controllers have lost state that a node has seen; restore it, or restart all nodes to accept the loss",
-			"node_view_index", nodeIndex, "view_index", c.state.GetViewIndex())
 	}
 }

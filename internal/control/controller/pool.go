@@ -16,6 +16,7 @@ import (
 	"allstop/internal/control/coordinator"
 	"allstop/internal/control/poolstate"
 	"allstop/internal/net/identity"
+	"allstop/internal/net/membership"
 	"allstop/internal/net/transport"
 )
 
@@ -122,9 +123,24 @@ func (c *controller) ReserveBuild(ctx context.Context, user identity.Identity, u
 	if build, found := c.state.FindReservation(user.Name, uploadID); found {
 		return build, nil
 	}
+	if err := c.checkBuildIDsConfirmed(); err != nil {
+		return 0, err
+	}
 	reservation := &pb.BuildReservation{Owner: user.Name, UploadId: uploadID}
 	result, err := c.applyClientCommand(ctx, &pb.PoolCommand{Kind: &pb.PoolCommand_ReserveBuild{ReserveBuild: reservation}})
 	return result.Build, err
+}
+
+// checkBuildIDsConfirmed precedes the allocation of a build id, so that restored controllers allocate none twice.
+func (c *controller) checkBuildIDsConfirmed() error {
+	if err := c.checkReady(); err != nil {
+		return c.convertError(fmt.Errorf("%w: %w", consensus.ErrNotReady, err))
+	}
+	err := c.registry.CheckBuildIDsConfirmed()
+	if err != nil && !errors.Is(err, membership.ErrNoNodeSession) {
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
+	return c.convertError(err)
 }
 
 func (c *controller) CanReadBuild(user identity.Identity, build ids.Build) bool {

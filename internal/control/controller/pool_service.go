@@ -57,11 +57,13 @@ func (s *poolService) checkSubmission(ctx context.Context, user identity.Identit
 	if size := proto.Size(request); size > limits.SubmissionSize {
 		return status.Errorf(codes.InvalidArgument, "the program and its parameters have %d bytes, and the limit is %d", size, limits.SubmissionSize)
 	}
-	if request.Program.Workspace == nil {
-		return nil
-	}
 	build, found := s.controller.state.FindReservation(user.Name, request.UploadId)
-	if !found {
+	switch {
+	case request.Program.Workspace == nil && found:
+		return nil
+	case request.Program.Workspace == nil:
+		return s.controller.checkBuildIDsConfirmed()
+	case !found:
 		return status.Errorf(codes.FailedPrecondition, "upload %q of the workspace is unknown or has expired; run the build again", request.UploadId)
 	}
 	return s.controller.artifacts.CheckWorkspace(ctx, build, request.Program.Workspace)

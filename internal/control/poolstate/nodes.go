@@ -33,6 +33,8 @@ func (s *State) registerNode(record *pb.NodeRecord) {
 	previous := s.nodes[record.Peer.Name]
 	record.Draining = record.Router || previous.GetDraining() && !previous.GetRouter()
 	s.nodes[record.Peer.Name] = record
+	// After a restore from a backup, the node knows of ids that this state does not. They must not be allocated again.
+	s.lastBuild = max(s.lastBuild, record.LastBuild)
 }
 
 func (s *State) drainNode(request *pb.DrainNodeRequest) error {

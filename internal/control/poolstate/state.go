@@ -18,10 +18,12 @@ import (
 	"allstop/internal/base/ids"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
+	"allstop/internal/base/poolhistory"
 	"allstop/internal/base/wakeup"
 )
 
-const snapshotFormatVersion = 1
+// Format 1 lacks only fields, so it needs no conversion.
+const snapshotFormatVersion = 2
 
 // The classes of refusals in Result.Err.
 var (
@@ -48,7 +50,10 @@ type State struct {
 
 	mu sync.RWMutex
 	// viewIndex is the index of the last command that changed the result of GetView.
-	viewIndex        uint64
+	viewIndex uint64
+	// commandIndex is the index of the last command that was not refused.
+	commandIndex     uint64
+	markers          []*pb.HistoryMarker
 	lastBuild        ids.Build
 	maxRunningBuilds uint32
 	nodes            map[ids.Node]*pb.NodeRecord
@@ -90,6 +95,8 @@ func (s *State) ApplyCommand(index uint64, data []byte) (any, error) {
 	var result Result
 	changesView := true
 	switch kind := command.Kind.(type) {
+	case *pb.PoolCommand_AddMarker:
+		s.markers = poolhistory.AppendMarker(s.getHistory(), kind.AddMarker)
 	case *pb.PoolCommand_RegisterNode:
 		s.registerNode(kind.RegisterNode)
 	case *pb.PoolCommand_DrainNode:
@@ -126,6 +133,9 @@ func (s *State) ApplyCommand(index uint64, data []byte) (any, error) {
 	default:
 		return nil, errors.New("unknown pool command; a newer version of allstop has written it")
 	}
+	if result.Err == nil {
+		s.commandIndex = index
+	}
 	if changesView && result.Err == nil {
 		s.viewIndex = index
 	}
@@ -161,7 +171,7 @@ func (s *State) GetViewIndex() uint64 {
 func (s *State) GetView() *pb.PoolView {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	view := &pb.PoolView{Index: s.viewIndex, LastBuild: s.lastBuild, Revocations: s.revocations}
+	view := &pb.PoolView{Index: s.viewIndex, LastBuild: s.lastBuild, Revocations: s.revocations, Markers: s.markers}
 	for _, record := range listValues(s.nodes) {
 		view.Nodes = append(view.Nodes, &pb.NodeStatus{Record: record})
 	}
@@ -206,6 +216,8 @@ func (s *State) EncodeSnapshot() ([]byte, error) {
 		Builds:           listValues(s.builds),
 		Revocations:      s.revocations,
 		AuditRecords:     s.auditRecords,
+		Markers:          s.markers,
+		CommandIndex:     s.commandIndex,
 	})
 }
 
@@ -215,7 +227,7 @@ func (s *State) RestoreSnapshot(data []byte) error {
 	if err := proto.Unmarshal(data, snapshot); err != nil {
 		return fmt.Errorf("decode pool snapshot: %w", err)
 	}
-	if snapshot.FormatVersion != snapshotFormatVersion {
+	if snapshot.FormatVersion != snapshotFormatVersion && snapshot.FormatVersion != 1 {
 		return fmt.Errorf("pool snapshot has format version %d, but this program reads version %d", snapshot.FormatVersion, snapshotFormatVersion)
 	}
 	s.loadSnapshot(snapshot)
@@ -228,6 +240,7 @@ func (s *State) loadSnapshot(snapshot *pb.PoolSnapshot) {
 	defer s.mu.Unlock()
 	s.viewIndex, s.lastBuild, s.maxRunningBuilds = snapshot.ViewIndex, snapshot.LastBuild, snapshot.MaxRunningBuilds
 	s.revocations, s.auditRecords = snapshot.Revocations, snapshot.AuditRecords
+	s.markers, s.commandIndex = snapshot.Markers, snapshot.CommandIndex
 	s.nodes = map[ids.Node]*pb.NodeRecord{}
 	for _, record := range snapshot.Nodes {
 		s.nodes[record.Peer.Name] = record

@@ -221,9 +221,9 @@ func TestNodeKeepsDrainingFlagAndIsRemovedOnlyWhenUnused(t *testing.T) {
 func TestUnknownFormatsAreRefused(t *testing.T) {
 	_, err := New().ApplyCommand(1, nil)
 	require.ErrorContains(t, err, "unknown pool command")
-	data, err := proto.Marshal(&pb.PoolSnapshot{FormatVersion: 2})
+	data, err := proto.Marshal(&pb.PoolSnapshot{FormatVersion: 3})
 	require.NoError(t, err)
-	require.ErrorContains(t, New().RestoreSnapshot(data), "format version 2, but this program reads version 1")
+	require.ErrorContains(t, New().RestoreSnapshot(data), "format version 3, but this program reads version 2")
 }
 
 func drawCommand(t *rapid.T) *pb.PoolCommand {

@@ -42,6 +42,8 @@ type Agent struct {
 	// view is always a full view. It is replaced under mu.
 	view             atomic.Pointer[pb.PoolView]
 	addressesChanged wakeup.Signal
+	// refusal is why the history of a controller was last refused, if one was since the last full view.
+	refusal atomic.Pointer[error]
 
 	mu sync.Mutex
 	// sessions is indexed by controller name.
@@ -82,6 +84,9 @@ func (a *Agent) IsPinExpired(build ids.Build) bool {
 func (a *Agent) CheckHealth() error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if refusal := a.refusal.Load(); !a.hasFullView && refusal != nil {
+		return *refusal
+	}
 	if !a.hasFullView {
 		return errors.New("no session with a controller that has a quorum")
 	}
@@ -105,15 +110,19 @@ func (a *Agent) MaintainSessions(ctx context.Context) {
 	}
 }
 
+func newSessionRedialer(address string) transport.Redialer {
+	reportOutage := func(err error) { slog.Warn("no session with controller", "address", address, "error", err) }
+	return transport.Redialer{MinDelay: 10 * time.Millisecond, MaxDelay: 500 * time.Millisecond, ReportOutage: reportOutage}
+}
+
 // keepSession starts one session after another with the controller at address, until ctx ends.
 func (a *Agent) keepSession(ctx context.Context, address string) {
-	reportOutage := func(err error) { slog.Warn("no session with controller", "address", address, "error", err) }
-	redialer := transport.Redialer{MinDelay: 10 * time.Millisecond, MaxDelay: 500 * time.Millisecond, ReportOutage: reportOutage}
+	redialer := newSessionRedialer(address)
 	redialer.KeepConnected(ctx, func() (hasLasted bool, err error) {
 		startTime := time.Now()
 		err = a.runSession(ctx, address)
 		if hasLasted = time.Since(startTime) > 2*handshakeTimeout; hasLasted && ctx.Err() == nil {
-			reportOutage(err)
+			redialer.ReportOutage(err)
 		}
 		return hasLasted, err
 	})
@@ -181,6 +190,11 @@ func (a *Agent) acceptView(session *Session, view *pb.PoolView) bool {
 	}
 	if view.Delta {
 		view = applyDelta(previous, view)
+	} else if err := a.checkControllerHistory(getViewHistory(view)); err != nil {
+		session.cancel(err)
+		return false
+	} else {
+		a.refusal.Store(nil)
 	}
 	a.view.Store(view)
 	a.hasFullView = true

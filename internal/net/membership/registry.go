@@ -13,6 +13,7 @@ import (
 	"allstop/internal/base/ids"
 	"allstop/internal/base/metrics"
 	"allstop/internal/base/pb"
+	"allstop/internal/base/poolhistory"
 	"allstop/internal/base/wakeup"
 	"allstop/internal/net/identity"
 	"allstop/internal/net/transport"
@@ -55,6 +56,11 @@ type Registry struct {
 	// pool is the replicated part of the view. Its nodes have no health.
 	pool  *pb.PoolView
 	ready bool
+	// hasQuorum is closed while ready is set.
+	hasQuorum chan struct{}
+	// refusal is why the history of a node was refused, if one was since the last session began.
+	refusal              error
+	hasConfirmedBuildIDs bool
 	// shares goes to the nodes in heartbeats, and is immutable.
 	shares *pb.PoolShares
 	// viewIsStale is set if pool or a node has changed since publishView last ran.
@@ -87,7 +93,7 @@ type nodeEntry struct {
 
 // NewRegistry returns a registry that accepts node sessions once server serves.
 func NewRegistry(server *transport.Server, config RegistryConfig) *Registry {
-	r := &Registry{config: config, viewChanged: wakeup.NewSignal(), nodes: map[ids.Node]*nodeEntry{}, pool: &pb.PoolView{}}
+	r := &Registry{config: config, viewChanged: wakeup.NewSignal(), nodes: map[ids.Node]*nodeEntry{}, pool: &pb.PoolView{}, hasQuorum: make(chan struct{})}
 	r.pacer = newPacer()
 	roles := []identity.Role{identity.RoleNode}
 	server.HandleLinks(transport.LaneControl, roles, r.serveControlLink)
@@ -124,7 +130,11 @@ func (r *Registry) SetPool(pool *pb.PoolView) {
 		}
 		entry.registered, changed = node.Record, true
 	}
+	hasNewMarker := !poolhistory.HasSameMarkers(r.pool.Markers, pool.Markers)
 	r.pool = pool
+	if hasNewMarker {
+		r.closeDivergedSessionsLocked()
+	}
 	r.invalidateViewLocked()
 	r.mu.Unlock()
 	if changed {
@@ -147,7 +157,11 @@ func (r *Registry) updateReadiness(ready bool) (resetNodes []ids.Node) {
 	if r.ready == ready {
 		return nil
 	}
-	r.ready = ready
+	if r.ready = ready; ready {
+		close(r.hasQuorum)
+	} else {
+		r.hasQuorum = make(chan struct{})
+	}
 	for name, entry := range r.nodes {
 		if !ready {
 			entry.wasDeadWithQuorum = entry.health == pb.NodeHealth_NODE_HEALTH_DEAD
@@ -191,7 +205,7 @@ func (r *Registry) ListUnregistered() []*pb.NodeRecord {
 	defer r.mu.RUnlock()
 	var records []*pb.NodeRecord
 	for _, entry := range r.nodes {
-		if entry.session != nil && !entry.announced.Peer.EqualVT(entry.registered.GetPeer()) {
+		if entry.session != nil && !wakeup.IsClosed(entry.session.closed) && !entry.announced.Peer.EqualVT(entry.registered.GetPeer()) {
 			records = append(records, entry.announced)
 		}
 	}
@@ -317,6 +331,7 @@ func (r *Registry) updateHealth(elapsed time.Duration) {
 		}
 		r.invalidateViewLocked()
 	}
+	r.confirmBuildIDsLocked()
 	r.statuses.Store(nil) // The loads have changed.
 	r.mu.Unlock()
 	if len(changes) > 0 {

@@ -28,6 +28,8 @@ var sessionCount = metrics.Factory.NewCounter(prometheus.CounterOpts{
 type nodeSession struct {
 	id      uint64
 	control *transport.Link
+	// history is that of the node's hello.
+	history *pb.PoolHistory
 	// readers counts the goroutines that read the links.
 	readers sync.WaitGroup
 	// started closes when HandleSessionStart has returned, and closed when the links close.
@@ -64,13 +66,21 @@ func (r *Registry) serveControlLink(link *transport.Link) {
 	if err != nil {
 		return
 	}
+	if frame.GetHistoryRequest() {
+		r.serveHistoryRequest(link)
+		return
+	}
 	hello := frame.GetHello()
 	if err := checkRecord(link.GetPeer(), hello.GetRecord()); err != nil {
 		slog.Warn("refused node session", "node", name, "error", err)
 		return
 	}
-	session := &nodeSession{id: hello.Session, control: link, started: make(chan struct{}), closed: make(chan struct{})}
+	session := &nodeSession{id: hello.Session, control: link, history: hello.History, started: make(chan struct{}), closed: make(chan struct{})}
 	entry := r.addSession(session, hello.Record)
+	if entry == nil {
+		r.sendHistory(link)
+		return
+	}
 	err = readFrames(link, &entry.silence, func(frame *pb.NodeSessionFrame) { r.handleSessionFrame(name, session, frame) })
 	slog.Debug("node session ended", "node", name, "error", err)
 
@@ -102,10 +112,16 @@ func checkRecord(holder identity.Identity, record *pb.NodeRecord) error {
 }
 
 // addSession makes session the current one of its node, marks the node alive, and sends the first heartbeat.
+// It returns nil, and does none of that, if the node has another history.
 func (r *Registry) addSession(session *nodeSession, record *pb.NodeRecord) *nodeEntry {
 	const alive = pb.NodeHealth_NODE_HEALTH_ALIVE
 	session.readers.Add(1)
 	r.mu.Lock()
+	if r.checkNodeHistoryLocked(record.Peer.Name, session.history) != nil {
+		r.mu.Unlock()
+		return nil
+	}
+	r.refusal = nil
 	entry := r.getEntryLocked(record.Peer.Name)
 	previous, returned := entry.session, entry.health != alive
 	if previous != nil {

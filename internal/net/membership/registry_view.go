@@ -46,6 +46,7 @@ func (r *Registry) publishView(previous *pb.PoolView) *pb.PoolView {
 			RetainedBuilds:      r.pool.RetainedBuilds,
 			Revocations:         r.pool.Revocations,
 			ControllerAddresses: r.pool.ControllerAddresses,
+			Markers:             r.pool.Markers,
 		}
 	}
 	for _, entry := range r.nodes {
@@ -65,19 +66,6 @@ func (r *Registry) publishView(previous *pb.PoolView) *pb.PoolView {
 		broadcastView(deltaLinks, computeDelta(previous, view))
 	}
 	return view
-}
-
-// GetHighestSubscribedIndex returns the index of the newest view that a subscriber already had.
-func (r *Registry) GetHighestSubscribedIndex() uint64 {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	var index uint64
-	for _, entry := range r.nodes {
-		if entry.session != nil {
-			index = max(index, entry.session.subscription.GetMinimumIndex())
-		}
-	}
-	return index
 }
 
 // broadcastView encodes view once for all links.

@@ -6,6 +6,7 @@ import (
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
+	"allstop/internal/base/poolhistory"
 	"allstop/internal/net/identity"
 )
 
@@ -39,6 +40,9 @@ func computeDelta(previous, next *pb.PoolView) *pb.PoolView {
 		Revocations:         next.Revocations[len(previous.Revocations):],
 		ControllerAddresses: next.ControllerAddresses,
 	}
+	if !poolhistory.HasSameMarkers(previous.Markers, next.Markers) {
+		delta.Markers = next.Markers
+	}
 	for _, node := range next.Nodes {
 		if index, found := findNode(previous.Nodes, getNodeName(node)); !found || !previous.Nodes[index].EqualVT(node) {
 			delta.Nodes = append(delta.Nodes, node)
@@ -67,8 +71,13 @@ func applyDelta(previous, delta *pb.PoolView) *pb.PoolView {
 			}
 		}
 	}
+	markers := previous.Markers
+	if len(delta.Markers) > 0 {
+		markers = delta.Markers
+	}
 	return &pb.PoolView{
 		Index:               delta.Index,
+		Markers:             markers,
 		Nodes:               nodes,
 		LastBuild:           delta.LastBuild,
 		UnendedBuilds:       subtractBuilds(mergeBuilds(previous.UnendedBuilds, delta.UnendedBuilds), delta.RetainedBuilds, delta.ExpiredBuilds),

@@ -1,0 +1,123 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/base/poolhistory"
+)
+
+// Raft takes two logs for equal up to an entry with the same index and term. That holds only within one
+// history: another pool, or this one before a restore, may have used the same numbers. A member therefore
+// ignores a peer whose state is not a prefix or an extension of its own. A starting member with such a disk
+// finds no fence peers, and so takes no part in the group.
+
+// ErrDiskSetAside means that RunMember has renamed a file that it cannot verify. The caller must open the member again.
+var ErrDiskSetAside = errors.New("the data directory has no pool identity, but the other controllers have one")
+
+var errUnidentified = errors.New("only one of them has a pool identity")
+
+// History gives the state machine an identity; see package poolhistory.
+type History interface {
+	// EncodeMarkerCommand returns a command that adds a new marker.
+	EncodeMarkerCommand() ([]byte, error)
+	// GetHistory describes the applied commands.
+	GetHistory() *pb.PoolHistory
+}
+
+// proposeMarker makes a marker the first command of this process. The member is not ready until it is applied.
+func (n *Node) proposeMarker() error {
+	if n.config.History == nil {
+		return nil
+	}
+	command, err := n.config.History.EncodeMarkerCommand()
+	n.markerOutcome = make(chan outcome, 1)
+	n.proposals.waiting = []proposal{{ctx: context.Background(), command: command, done: n.markerOutcome}}
+	return err
+}
+
+func (n *Node) hasAppliedMarker() bool { return len(n.markerOutcome) == cap(n.markerOutcome) }
+
+func (n *Node) getHistory() *pb.PoolHistory {
+	if n.config.History == nil {
+		return nil
+	}
+	return n.config.History.GetHistory()
+}
+
+// isUnidentified reports whether a starting member has log entries of which nothing tells the pool.
+func isUnidentified(status *pb.RaftStatus) bool {
+	return !status.Fenced && status.LastLogIndex > 1 && len(status.History.GetMarkers()) == 0
+}
+
+// checkPeerHistory returns the reason why this member must ignore a peer with that status, if there is one.
+func (n *Node) checkPeerHistory(status *pb.RaftStatus) error {
+	own := n.buildPeerStatus(false)
+	if isUnidentified(own) && len(status.History.GetMarkers()) > 0 || isUnidentified(status) && len(own.History.GetMarkers()) > 0 {
+		return errUnidentified
+	}
+	return poolhistory.CheckCompatible(own.History, status.History)
+}
+
+// refuseStatus stops counting peer as a member, until it sends a status that is acceptable.
+func (n *Node) refuseStatus(peer *peer, status *pb.RaftStatus, reason error) {
+	if peer.refusal == nil && !errors.Is(reason, errUnidentified) {
+		slog.Error("the data directories of two controllers do not match", "controller", n.config.Name, "peer", peer.name, "error", reason)
+	}
+	peer.status, peer.refusedStatus, peer.refusal = nil, status, reason
+}
+
+func (n *Node) isRefusedMember(id uint64) bool {
+	for name, peer := range n.network.peers {
+		if peer.refusal != nil && computeMemberID(name) == id {
+			return true
+		}
+	}
+	return false
+}
+
+// describeRefusals returns an empty string if this member ignores no peer.
+func (n *Node) describeRefusals() string {
+	var reasons []string
+	for _, name := range slices.Sorted(maps.Keys(n.network.peers)) {
+		if refusal := n.network.peers[name].refusal; refusal != nil {
+			reasons = append(reasons, fmt.Sprintf("the data directories of %s and %s do not match: %v", n.config.Name, name, refusal))
+		}
+	}
+	if len(reasons) == 0 {
+		return ""
+	}
+	return strings.Join(reasons, "; ") + "; stop the controller that has the wrong one, and start it with an empty directory"
+}
+
+// isDiskReplaceable reports whether this member's disk has no identity, while enough peers to overlap
+// every quorum agree on one. The disk may be of their pool or of another, and an empty one is safe in both cases.
+func (n *Node) isDiskReplaceable() bool {
+	peerCounts := map[uint64]int{}
+	for _, peer := range n.network.peers {
+		if markers := peer.refusedStatus.GetHistory().GetMarkers(); errors.Is(peer.refusal, errUnidentified) && len(markers) > 0 {
+			peerCounts[markers[0].Id]++
+			if voterCount := len(listVoters(peer.refusedStatus.Configuration.GetMembers())); peerCounts[markers[0].Id] >= (voterCount+1)/2 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// setDiskAside keeps the file under another name. A transaction in flight writes to the renamed file.
+func (n *Node) setDiskAside() error {
+	path := n.storage.path + unidentifiedSuffix
+	if err := os.Rename(n.storage.path, path); err != nil {
+		return err
+	}
+	slog.Warn("starting with an empty disk", "error", ErrDiskSetAside, "unidentified_file", path)
+	return ErrDiskSetAside
+}

@@ -1,0 +1,25 @@
+package poolstate
+
+import (
+	"math/rand/v2"
+
+	"google.golang.org/protobuf/proto"
+
+	"allstop/internal/base/pb"
+)
+
+// EncodeMarkerCommand returns a command that adds a new marker to the history.
+func (*State) EncodeMarkerCommand() ([]byte, error) {
+	return proto.Marshal(&pb.PoolCommand{Kind: &pb.PoolCommand_AddMarker{AddMarker: rand.Uint64()}})
+}
+
+// GetHistory describes the applied commands.
+func (s *State) GetHistory() *pb.PoolHistory {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.getHistory()
+}
+
+func (s *State) getHistory() *pb.PoolHistory {
+	return &pb.PoolHistory{Markers: s.markers, Index: s.commandIndex, LastBuild: s.lastBuild}
+}

@@ -1,0 +1,173 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/base/poolhistory"
+	"allstop/internal/base/wakeup"
+	"allstop/internal/net/identity"
+	"allstop/internal/net/transport"
+)
+
+// Build ids and view indexes have a meaning only within one history of one pool. A node therefore learns the
+// pool's history before its first session, and has sessions only with controllers whose history is compatible.
+
+func getViewHistory(view *pb.PoolView) *pb.PoolHistory {
+	return &pb.PoolHistory{Markers: view.Markers, Index: view.Index, LastBuild: view.LastBuild}
+}
+
+// checkSessionHistory returns the reason why a running node and a controller can have no session, if there is one.
+func checkSessionHistory(node ids.Node, nodeHistory, controllerHistory *pb.PoolHistory) error {
+	err := poolhistory.CheckCompatible(nodeHistory, controllerHistory)
+	if _, hasDiverged := errors.AsType[*poolhistory.DivergenceError](err); hasDiverged {
+		return fmt.Errorf("the controllers have lost state that node %s has seen: %w; give them their newest data directories, or restart all nodes to accept the loss", node, err)
+	}
+	if err != nil {
+		return fmt.Errorf("the data directories of node %s and the controllers do not match: %w", node, err)
+	}
+	return nil
+}
+
+// JoinPool returns true once accept has returned nil for the history of a controller that has a quorum, and
+// false if ctx ends first. It must precede MaintainSessions. The calls of accept do not overlap.
+func (a *Agent) JoinPool(ctx context.Context, accept func(*pb.PoolHistory) error) (hasJoined bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var group sync.WaitGroup
+	var acceptMu sync.Mutex
+	for _, address := range a.config.Controllers {
+		group.Go(func() {
+			newSessionRedialer(address).KeepConnected(ctx, func() (bool, error) {
+				history, err := a.fetchHistory(ctx, address)
+				acceptMu.Lock()
+				defer acceptMu.Unlock()
+				if err != nil || hasJoined {
+					return false, err
+				}
+				if err := accept(history); err != nil {
+					return false, a.recordRefusal(err)
+				}
+				hasJoined = true
+				a.view.Store(&pb.PoolView{Markers: history.Markers, Index: history.Index})
+				a.refusal.Store(nil)
+				cancel()
+				return true, nil
+			})
+		})
+	}
+	group.Wait()
+	return hasJoined
+}
+
+func (a *Agent) fetchHistory(ctx context.Context, address string) (*pb.PoolHistory, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	link, err := a.dialLink(ctx, transport.Target{Address: address, Role: identity.RoleController}, transport.LaneControl)
+	if err != nil {
+		return nil, err
+	}
+	link.SendMessage(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_HistoryRequest{HistoryRequest: true}})
+	frame, err := receiveFirstFrame[pb.ControllerSessionFrame](link)
+	if frame.GetHistory() == nil {
+		return nil, errors.Join(errors.New("the controller has no quorum"), err)
+	}
+	return frame.GetHistory(), nil
+}
+
+// GetHistory describes the view that the agent has.
+func (a *Agent) GetHistory() *pb.PoolHistory { return getViewHistory(a.view.Load()) }
+
+func (a *Agent) checkControllerHistory(history *pb.PoolHistory) error {
+	if err := checkSessionHistory(a.config.Self.Peer.Name, a.GetHistory(), history); err != nil {
+		return a.recordRefusal(err)
+	}
+	return nil
+}
+
+// recordRefusal makes err, which it returns, the result of CheckHealth while the agent has no view.
+func (a *Agent) recordRefusal(err error) error {
+	if previous := a.refusal.Swap(&err); previous == nil {
+		slog.Error("cannot join the pool", "error", err)
+	}
+	return err
+}
+
+// serveHistoryRequest answers once this controller has a quorum. A node that it leaves without an answer asks again.
+func (r *Registry) serveHistoryRequest(link *transport.Link) {
+	r.mu.RLock()
+	hasQuorum := r.hasQuorum
+	r.mu.RUnlock()
+	select {
+	case <-hasQuorum:
+		r.sendHistory(link)
+	case <-time.After(UnreachableTimeout):
+	}
+}
+
+// sendHistory returns once the node has closed link, because a link that closes drops its queue.
+func (r *Registry) sendHistory(link *transport.Link) {
+	r.mu.RLock()
+	history := getViewHistory(r.pool)
+	r.mu.RUnlock()
+	link.SendMessage(&pb.ControllerSessionFrame{Kind: &pb.ControllerSessionFrame_History{History: history}})
+	_, _ = receiveFirstFrame[pb.NodeSessionFrame](link)
+}
+
+// checkNodeHistoryLocked returns the reason why a node with history can have no session, if there is one.
+func (r *Registry) checkNodeHistoryLocked(node ids.Node, history *pb.PoolHistory) error {
+	err := checkSessionHistory(node, history, getViewHistory(r.pool))
+	if err != nil {
+		if r.refusal == nil {
+			slog.Error("refused node session", "node", node, "error", err)
+		}
+		r.refusal = err
+	}
+	return err
+}
+
+// closeDivergedSessionsLocked follows a change of the markers: a session may have begun before the marker of this controller's start.
+func (r *Registry) closeDivergedSessionsLocked() {
+	for name, entry := range r.nodes {
+		if entry.session != nil && r.checkNodeHistoryLocked(name, entry.session.history) != nil {
+			entry.session.close()
+		}
+	}
+}
+
+// ErrNoNodeSession means that no node has had a session since the controller's start.
+var ErrNoNodeSession = errors.New("no node has connected since the controller started")
+
+// CheckBuildIDsConfirmed returns nil once the pool's last build id is at least that of some node, which a state
+// restored from a backup need not be. Until then it returns ErrNoNodeSession, or the reason for refusing a node.
+func (r *Registry) CheckBuildIDsConfirmed() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.confirmBuildIDsLocked()
+	switch {
+	case r.hasConfirmedBuildIDs:
+		return nil
+	case r.refusal != nil:
+		return r.refusal
+	case len(r.pool.Nodes) > 0:
+		return ErrNoNodeSession
+	}
+	return nil
+}
+
+func (r *Registry) confirmBuildIDsLocked() {
+	if r.hasConfirmedBuildIDs || !r.ready {
+		return
+	}
+	for _, entry := range r.nodes {
+		if session := entry.session; session != nil && !wakeup.IsClosed(session.closed) && entry.announced.LastBuild <= r.pool.LastBuild {
+			r.hasConfirmedBuildIDs = true
+		}
+	}
+}

@@ -1,0 +1,25 @@
+# operator-11: disks had no pool identity
+Ids: operator-11, operator-2, operator-7. Tier 1. Status: fixed
+
+**Found by** an independent model that tested the operator's tools.
+
+**Symptom.** One controller with the disk of an earlier pool was healthy, served that pool's results, and made nodes delete synced artifacts. A node that moved with its directory served its old pool's artifacts.
+
+**Cause.** Raft takes two logs for equal up to an entry with the same index and term, and two pools use the same numbers. A node's pins named only a build's number.
+
+**Fix.** Each controller process commits a marker with a random id before its first command (`base/poolhistory`). The first marker is the pool's id.
+Controllers compare histories in each status, and ignore a peer that does not match, so a foreign disk never completes recovery and publishes no view.
+A node stores the history in `pool.json`, and neither serves nor deletes anything until a controller with a quorum has shown a compatible one.
+
+Migration: the first start commits the first marker, and nodes adopt it. A controller that later comes with a disk without markers cannot show which pool it is from.
+Once a majority of the others agree on an id, it keeps the file as `raft.db.unidentified` and catches up from an empty disk.
+
+**Test.** `TestMembersRefuseDisksOfAnotherPool` (test/operations), `TestReleasedDiskJoinsMigratedPool` and `TestReleasedPoolOpensWhole` for all three releases (test/upgrade), `TestCheckCompatible`.
+
+**Cost.** One Raft entry for each start of a controller, and one more connection to each controller for each start of a node. A node that starts serves nothing until the controllers have a quorum.
+At most one synced write of `pool.json` a second. Wire protocol 5, pool snapshot 2. The nodes of a pool that is created anew need empty directories.
+
+**Limits.** Data from before the upgrade has no identity: a foreign disk that is already in place at the upgrade, or a node directory of an earlier release that is given to another upgraded pool, is adopted.
+A node with a damaged `pool.json` adopts the pool that it meets, so that this one fault costs no availability.
+
+**Rejected.** A random id in the bootstrap snapshot: controllers bootstrap concurrently and must store the same snapshot. A pool id alone: it does not tell a restored history from the lost one (operator-4).
