@@ -59,6 +59,10 @@ func (s Stamp) GetType() fs.FileMode {
 // GetChangeTime returns a time that also advances if the file is renamed, or gets an old modification time.
 func (s Stamp) GetChangeTime() time.Time { return time.Unix(0, s.ChangedNs) }
 
+// IsUnique reports whether the kernel's clock has set ChangedNs. A file system image, such as SquashFS, stores that time in whole seconds,
+// so a file of another image may have the same stamp. What derives from such a file must not outlive a build.
+func (s Stamp) IsUnique() bool { return s.ChangedNs%int64(time.Second) != 0 }
+
 // IsRacy reports whether the file may still change without a change of its stamp.
 // Call it after reading the stamp and before reading the content.
 func (s Stamp) IsRacy() bool {

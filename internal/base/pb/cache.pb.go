@@ -159,7 +159,9 @@ type CacheEntry struct {
 	// Its node holds the outputs.
 	Result *CommandResult `protobuf:"bytes,2,opt,name=result" json:"result,omitempty"`
 	// A run on a user's files has this instead of dependencies.
-	SharedRun     *SharedRun `protobuf:"bytes,3,opt,name=shared_run,json=sharedRun" json:"shared_run,omitempty"`
+	SharedRun *SharedRun `protobuf:"bytes,3,opt,name=shared_run,json=sharedRun" json:"shared_run,omitempty"`
+	// The key of its record. It is inside the checksum, so that a record at the wrong place is a miss.
+	Key           []byte `protobuf:"bytes,4,opt,name=key" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +213,13 @@ func (x *CacheEntry) GetResult() *CommandResult {
 func (x *CacheEntry) GetSharedRun() *SharedRun {
 	if x != nil {
 		return x.SharedRun
+	}
+	return nil
+}
+
+func (x *CacheEntry) GetKey() []byte {
+	if x != nil {
+		return x.Key
 	}
 	return nil
 }
@@ -804,13 +813,14 @@ const file_allstop_v1_cache_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1f\n" +
 	"\vhas_content\x18\x02 \x01(\bR\n" +
 	"hasContent\x12\x14\n" +
-	"\x05state\x18\x03 \x01(\fR\x05state\"\xb1\x01\n" +
+	"\x05state\x18\x03 \x01(\fR\x05state\"\xc3\x01\n" +
 	"\n" +
 	"CacheEntry\x12:\n" +
 	"\fdependencies\x18\x01 \x03(\v2\x16.allstop.v1.DependencyR\fdependencies\x121\n" +
 	"\x06result\x18\x02 \x01(\v2\x19.allstop.v1.CommandResultR\x06result\x124\n" +
 	"\n" +
-	"shared_run\x18\x03 \x01(\v2\x15.allstop.v1.SharedRunR\tsharedRun\"\xfd\x01\n" +
+	"shared_run\x18\x03 \x01(\v2\x15.allstop.v1.SharedRunR\tsharedRun\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\fR\x03key\"\xfd\x01\n" +
 	"\tSharedRun\x12\x1c\n" +
 	"\tvariables\x18\x01 \x03(\tR\tvariables\x12'\n" +
 	"\x05trace\x18\x02 \x01(\v2\x11.allstop.v1.TraceR\x05trace\x12.\n" +

@@ -108,6 +108,13 @@ func (m *CacheEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Key) > 0 {
+		i -= len(m.Key)
+		copy(dAtA[i:], m.Key)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Key)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.SharedRun != nil {
 		size, err := m.SharedRun.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -749,8 +756,10 @@ func (m *CacheEntry) ResetVT() {
 			mm.ResetVT()
 		}
 		f0 := m.Dependencies[:0]
+		f1 := m.Key[:0]
 		m.Reset()
 		m.Dependencies = f0
+		m.Key = f1
 	}
 }
 func (m *CacheEntry) ReturnToVTPool() {
@@ -801,6 +810,10 @@ func (m *CacheEntry) SizeVT() (n int) {
 	}
 	if m.SharedRun != nil {
 		l = m.SharedRun.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Key)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1319,6 +1332,40 @@ func (m *CacheEntry) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.SharedRun.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Key", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Key = append(m.Key[:0], dAtA[iNdEx:postIndex]...)
+			if m.Key == nil {
+				m.Key = []byte{}
 			}
 			iNdEx = postIndex
 		default:

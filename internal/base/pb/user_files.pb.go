@@ -163,9 +163,11 @@ type FileFact struct {
 	// The next two describe a change. is_update is set if the command has read the path or appended to it before it replaced it.
 	IsUpdate bool `protobuf:"varint,14,opt,name=is_update,json=isUpdate" json:"is_update,omitempty"`
 	// For a regular file, the number of distinct earlier modification times among the files that the command has written.
-	TimeRank      uint32 `protobuf:"varint,15,opt,name=time_rank,json=timeRank" json:"time_rank,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeRank uint32 `protobuf:"varint,15,opt,name=time_rank,json=timeRank" json:"time_rank,omitempty"`
+	// The user may not write to this file or directory, or does not own this file.
+	IsWriteProtected bool `protobuf:"varint,16,opt,name=is_write_protected,json=isWriteProtected" json:"is_write_protected,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FileFact) Reset() {
@@ -294,6 +296,13 @@ func (x *FileFact) GetTimeRank() uint32 {
 		return x.TimeRank
 	}
 	return 0
+}
+
+func (x *FileFact) GetIsWriteProtected() bool {
+	if x != nil {
+		return x.IsWriteProtected
+	}
+	return false
 }
 
 type DirectoryEntry struct {
@@ -1128,7 +1137,7 @@ var File_allstop_v1_user_files_proto protoreflect.FileDescriptor
 const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\n" +
 	"\x1ballstop/v1/user_files.proto\x12\n" +
-	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\xc8\x03\n" +
+	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\xf6\x03\n" +
 	"\bFileFact\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12(\n" +
@@ -1145,7 +1154,8 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x0fartifact_offset\x18\f \x01(\rR\x0eartifactOffset\x12\x1f\n" +
 	"\acontent\x18\r \x01(\fB\x05\xaa\x01\x02\b\x01R\acontent\x12\x1b\n" +
 	"\tis_update\x18\x0e \x01(\bR\bisUpdate\x12\x1b\n" +
-	"\ttime_rank\x18\x0f \x01(\rR\btimeRank\"N\n" +
+	"\ttime_rank\x18\x0f \x01(\rR\btimeRank\x12,\n" +
+	"\x12is_write_protected\x18\x10 \x01(\bR\x10isWriteProtected\"N\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.allstop.v1.FileKindR\x04kind\"B\n" +

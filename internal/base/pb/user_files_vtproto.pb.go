@@ -49,6 +49,18 @@ func (m *FileFact) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsWriteProtected {
+		i--
+		if m.IsWriteProtected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.TimeRank != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeRank))
 		i--
@@ -993,6 +1005,9 @@ func (m *FileFact) SizeVT() (n int) {
 	if m.TimeRank != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeRank))
 	}
+	if m.IsWriteProtected {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1701,6 +1716,26 @@ func (m *FileFact) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWriteProtected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWriteProtected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

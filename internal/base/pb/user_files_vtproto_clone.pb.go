@@ -32,6 +32,7 @@ func (m *FileFact) CloneVT() *FileFact {
 	r.ArtifactOffset = m.ArtifactOffset
 	r.IsUpdate = m.IsUpdate
 	r.TimeRank = m.TimeRank
+	r.IsWriteProtected = m.IsWriteProtected
 	if rhs := m.Proof; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -165,6 +166,9 @@ func (this *FileFact) EqualVT(that *FileFact) bool {
 		return false
 	}
 	if this.TimeRank != that.TimeRank {
+		return false
+	}
+	if this.IsWriteProtected != that.IsWriteProtected {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

@@ -3,6 +3,7 @@ package userfiles
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"path"
@@ -92,6 +93,11 @@ func (j *Job) EncodeHints() ([]byte, error) {
 	s, config := j.server, &j.config
 	if runtime.GOOS != "linux" {
 		return nil, fmt.Errorf("the client runs %s, and nodes run linux", runtime.GOOS)
+	}
+	for _, output := range config.ReplacedOutputs {
+		if restriction := findWriteRestriction(j.getAbsolutePath(output)); restriction != "" {
+			return nil, errors.New(restriction)
+		}
 	}
 	j.outputTimeNs, j.startNs, j.startTime = readFileClock()-1, time.Now().UnixNano(), readClock()
 	hints := &pb.FileHints{
@@ -295,5 +301,5 @@ func (j *Job) checkChange(change *pb.FileFact) (fallbackReason string, err error
 	if resolved := s.findNode(directory); !s.canWrite(resolved, name, j.replacedOutputs[resolved.getChild(name)], j.startTime) {
 		return fmt.Sprintf("it wrote to %q, which is outside the directories that it may use on a node", change.Path), nil
 	}
-	return "", nil
+	return findWriteRestriction(change.Path), nil
 }

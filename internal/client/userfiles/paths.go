@@ -188,7 +188,7 @@ func (s *Server) observeLocked(node *pathNode, parentAccess *directoryAccess, no
 
 // isSameFact ignores the time of a link, which only a pending link has.
 func isSameFact(a, b *pb.FileFact) bool {
-	return a != nil && a.Kind == b.Kind && a.Permissions == b.Permissions && a.Size == b.Size &&
+	return a != nil && a.Kind == b.Kind && a.Permissions == b.Permissions && a.Size == b.Size && a.IsWriteProtected == b.IsWriteProtected &&
 		(a.ModifiedNs == b.ModifiedNs || a.Kind == pb.FileKind_FILE_KIND_LINK) && a.Text == b.Text && bytes.Equal(a.Proof, b.Proof)
 }
 
@@ -278,8 +278,13 @@ func (s *Server) describeFile(node *pathNode, parentAccess *directoryAccess) *pb
 		if fact.Permissions = 0; parentAccess.isRevealed || parentAccess.isPublic {
 			s.policy.revealLinkTarget(node.path)
 		}
+	case pb.FileKind_FILE_KIND_DIRECTORY:
+		fact.IsWriteProtected = isWriteProtected(node.path, true)
 	case pb.FileKind_FILE_KIND_REGULAR:
-		if stamp.Size > limits.ArtifactSize {
+		if stamp.Mode&0o111 != 0 && isExecutableByUser(node.path) != (stamp.Mode&0o100 != 0) {
+			return newWithheldFact("your permission to execute it differs from its owner's, which a command has on a node")
+		}
+		if fact.IsWriteProtected = isWriteProtected(node.path, false); stamp.Size > limits.ArtifactSize {
 			return newWithheldFact("it is larger than an artifact may be")
 		}
 		fact.Size, fact.ModifiedNs = stamp.Size, stamp.ModifiedNs

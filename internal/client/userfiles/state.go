@@ -80,8 +80,8 @@ func (f *stateFile) loadContent() *stateFile {
 			return
 		}
 		for _, file := range state.Files {
-			if file.Artifact != nil {
-				stamp := filestamp.Stamp{Device: file.Device, Inode: file.Inode, Size: file.Artifact.Size, ModifiedNs: file.ModifiedNs, ChangedNs: file.ChangedNs}
+			stamp := filestamp.Stamp{Device: file.Device, Inode: file.Inode, Size: file.Artifact.GetSize(), ModifiedNs: file.ModifiedNs, ChangedNs: file.ChangedNs}
+			if file.Artifact != nil && stamp.IsUnique() {
 				f.files.AddValue(file.Path, stamp, file)
 			}
 		}

@@ -6,3 +6,7 @@ package userfiles
 
 func readFileClock() int64 { return 0 }
 func readUmask() uint32    { return 0 }
+
+func isExecutableByUser(string) bool     { return false }
+func isWriteProtected(string, bool) bool { return true }
+func findWriteRestriction(string) string { return "" }

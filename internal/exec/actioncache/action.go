@@ -3,6 +3,7 @@ package actioncache
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"google.golang.org/grpc/status"
@@ -42,7 +43,7 @@ func (a *Action) FindResult(ctx context.Context, tree *filetree.Tree, forceReaso
 	if tree != nil {
 		roots = tree.Roots
 	}
-	a.key = new(ComputeKey(a.User, a.Request, roots))
+	a.key = new(ComputeKey(fmt.Sprint(a.User, " ", describeAccount(a.Views.Sandbox)), a.Request, roots))
 	if reason := cmp.Or(a.Request.ForceReason, forceReason); reason != "" {
 		return nil, reason
 	}

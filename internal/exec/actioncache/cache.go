@@ -6,6 +6,7 @@
 package actioncache
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -98,7 +99,7 @@ func (c *Cache) findEntry(ctx context.Context, request *pb.ListEntriesRequest, b
 	}
 	for _, packed := range record.GetEntries() {
 		entry, err := unpackEntry(packed)
-		if err != nil {
+		if err != nil || !bytes.Equal(entry.Key, request.Key) && (len(request.SecondKey) == 0 || !bytes.Equal(entry.Key, request.SecondKey)) {
 			reason = cmp.Or(reason, "its entry in the cache is damaged")
 		} else if difference := findDifference(entry); difference != "" {
 			reason = cmp.Or(reason, difference)
@@ -171,6 +172,7 @@ func (c *Cache) keepOutputs(result *pb.CommandResult) error {
 
 // sendEntry gives entry to the owner of key.
 func (c *Cache) sendEntry(ctx context.Context, key Key, selector uint64, entry *pb.CacheEntry) error {
+	entry.Key = key[:]
 	conditions := &pb.CacheEntry{Dependencies: entry.Dependencies}
 	if run := entry.SharedRun; run != nil {
 		conditions.SharedRun = &pb.SharedRun{Variables: run.Variables, Trace: run.Trace}

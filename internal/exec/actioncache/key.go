@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"allstop/internal/base/pb"
+	"allstop/internal/exec/command"
 )
 
 // Key identifies all that is known about a command before it runs.
@@ -25,6 +26,14 @@ func ComputeKey(user string, request *pb.CommandRequest, roots []string) Key {
 		fmt.Fprintf(hash, " %q %x %t %d", input.Path, input.Artifact.Digest, input.Artifact.Executable, input.Artifact.Kind)
 	}
 	return Key(hash.Sum(nil))
+}
+
+// describeAccount returns the ids of the account that runs commands, which decide what files they can use.
+func describeAccount(sandbox command.Sandbox) string {
+	if sandbox.HasOwnAccount {
+		return fmt.Sprint(sandbox.UID, sandbox.GID)
+	}
+	return fmt.Sprint(os.Geteuid(), os.Getegid())
 }
 
 // describeProcessor returns what a command can learn without a system call, as cc -march=native does.

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -101,12 +102,27 @@ func selectCgroups(config Config) (*cgroupFactory, error) {
 
 func newSandbox(config Config, commandAccount *kernel.Account) (*supervisor.Sandbox, error) {
 	s := &supervisor.Sandbox{}
-	for _, path := range append([]string{config.Directory}, config.HiddenPaths...) {
-		path, err := resolveHiddenPath(path)
+	directory, err := resolveHiddenPath(config.Directory)
+	if err != nil {
+		return nil, err
+	}
+	s.HiddenPaths = []string{directory}
+	for _, path := range config.HiddenPaths {
+		target, err := resolveHiddenPath(path)
 		if err != nil {
 			return nil, err
 		}
-		s.HiddenPaths = append(s.HiddenPaths, path)
+		// Nobody replaces the directory of a running agent.
+		if filetree.IsWithin(directory, target) {
+			s.HiddenPaths = append(s.HiddenPaths, target)
+			continue
+		}
+		path, _ = filepath.Abs(path) // resolveHiddenPath has done the same.
+		parent, err := resolveHiddenPath(filepath.Dir(path))
+		if err != nil {
+			return nil, err
+		}
+		s.ReplaceablePaths = append(s.ReplaceablePaths, target, filepath.Join(parent, filepath.Base(path)))
 	}
 	// Sorting puts each directory before its descendants, which need no mount of their own once it is hidden.
 	slices.Sort(s.HiddenPaths)
@@ -259,7 +275,7 @@ func RunHelperIfRequested() {
 }
 
 func (p *linuxPlatform) describeSandbox() Sandbox {
-	description := Sandbox{IsIsolated: p.isIsolated(), NewHostFilter: p.sandbox.NewHostFilter, GetCorePath: getCorePath}
+	description := Sandbox{IsIsolated: p.isIsolated(), NewHostFilter: p.sandbox.NewHostFilter, IsHiddenByOperator: p.sandbox.IsHiddenByOperator, GetCorePath: getCorePath}
 	if p.account != nil {
 		description.HasOwnAccount, description.UID, description.GID = true, int(p.account.Uid), int(p.account.Gid)
 		description.CanExecute = p.account.CanExecute

@@ -26,8 +26,10 @@ type Sandbox struct {
 	CanExecute func(path string) bool
 	// NewHostFilter returns a function that reports whether an isolated command with argv and env
 	// sees the host's file at path, which must contain no link. The result is false within private
-	// directories, hidden paths and the kernel's file systems.
+	// directories, hidden paths, /proc and /dev.
 	NewHostFilter func(argv, env []string) func(path string) bool
+	// IsHiddenByOperator reports whether path, which must contain no link, is hidden here but may be visible on another node.
+	IsHiddenByOperator func(path string) bool
 	// GetCorePath returns the path that the supervisor looks up before it observes a command, or "".
 	GetCorePath func(workPath string) string
 }

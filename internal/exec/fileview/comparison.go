@@ -41,7 +41,10 @@ func (s *Store) observeHost(dependency *pb.Dependency, requestTime time.Time) st
 		return latest.state
 	}
 	name, startTime := string(dependency.Path), time.Now()
-	state := s.computeHostState(name, filestamp.ReadStamp(name), dependency.HasContent)
+	state := hiddenState
+	if !s.Sandbox.IsHiddenByOperator(name) {
+		state = s.computeHostState(name, filestamp.ReadStamp(name), dependency.HasContent)
+	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.latest == nil || len(o.latest) == maxObservationCount {

@@ -22,6 +22,8 @@ const (
 	// deniedState is that of a directory that the commands' account cannot search.
 	deniedState  = "x"
 	specialState = "s"
+	// hiddenState is that of a path that the node hides. No entry has it.
+	hiddenState = "h"
 )
 
 func appendFileState(state []byte, permissions uint32, size int64) []byte {

@@ -53,8 +53,10 @@ type cachedFile struct {
 	path string
 	// secret is zero unless key.owner is empty.
 	secret userfilecache.Secret
-	// checksum lets later builds detect corruption of the file on disk.
+	// checksum detects corruption of the file on disk.
 	checksum uint32
+	// isDamaged is set once the file has not matched checksum.
+	isDamaged atomic.Bool
 	// results holds what has been derived from the content.
 	results sync.Map
 }
@@ -135,15 +137,34 @@ func (s *Store) provideFile(ctx context.Context, request fileRequest) (*cachedFi
 
 // isIntact reports whether file, which has a hard link at path, matches its checksum. Each build reads a file only once for that.
 func (s *Store) isIntact(file *cachedFile, path string) bool {
-	if _, isVerified := s.intactFiles.Load(file); isVerified {
-		return true
+	if _, isVerified := s.intactFiles.Load(file); !isVerified {
+		file.verifyContent(path)
+		s.intactFiles.Store(file, nil)
 	}
-	checksum, err := computeChecksum(path)
-	if err != nil || checksum != file.checksum {
-		return false
+	return !file.isDamaged.Load()
+}
+
+// verifyContent sets isDamaged unless the hard link at path matches the checksum.
+func (f *cachedFile) verifyContent(path string) {
+	if checksum, err := computeChecksum(path); err != nil || checksum != f.checksum {
+		f.isDamaged.Store(true)
 	}
-	s.intactFiles.Store(file, nil)
-	return true
+}
+
+// ErrDamagedInput means that a command may have read other bytes than those of its input. Its next run gets a new copy.
+var ErrDamagedInput = errors.New("the node's copy of it is damaged")
+
+// verifyInputs follows the end of the command, since a file may be damaged at any time before that. It needs the lock of s.
+func (s *Session) verifyInputs() (err error) {
+	for _, e := range s.entries {
+		if !e.hasContent || e.layerNode == nil || e.layerNode.file == nil || s.layer == nil {
+			continue
+		}
+		if e.layerNode.file.verifyContent(e.diskPath); e.layerNode.file.isDamaged.Load() {
+			err = &InputError{Path: e.path, cause: ErrDamagedInput}
+		}
+	}
+	return err
 }
 
 var getChecksumTable = sync.OnceValue(func() *crc32.Table { return crc32.MakeTable(crc32.Castagnoli) })

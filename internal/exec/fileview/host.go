@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"allstop/internal/base/filestamp"
+	"allstop/internal/base/filetree"
 )
 
 // maxHostDigestCount bounds the memory of Service.hostDigests to about 150 MB.
@@ -26,11 +27,13 @@ func (s *Service) isDenied(name string, stamp filestamp.Stamp) bool {
 }
 
 // computeHostState returns pb.Dependency.State for the path name on this node, which has stamp.
-func (s *Service) computeHostState(name string, stamp filestamp.Stamp, hasContent bool) string {
+func (s *Store) computeHostState(name string, stamp filestamp.Stamp, hasContent bool) string {
 	if stamp.IsDirectory() && s.isDenied(name, stamp) {
 		return deniedState
 	}
-	state, computeDigest := directoryState, computeListingDigest
+	// The files of /sys change without a change of their stamps, and reading one that is restricted may have side effects.
+	isKernelFile, permissions := filetree.IsWithin(name, "/sys"), stamp.Mode&^filestamp.TypeMask
+	state, computeDigest := directoryState+strconv.FormatUint(uint64(permissions), 8)+" ", computeListingDigest
 	switch stamp.Mode & filestamp.TypeMask {
 	case 0:
 		return ""
@@ -38,19 +41,28 @@ func (s *Service) computeHostState(name string, stamp filestamp.Stamp, hasConten
 		target, _ := os.Readlink(name)
 		return linkState + target
 	case filestamp.TypeRegular:
+		if isKernelFile && permissions&0o004 == 0 {
+			return specialState
+		}
 		computeDigest = computeFileDigest
-		if state = string(appendFileState(nil, stamp.Mode&^filestamp.TypeMask, stamp.Size)); !hasContent {
+		if state = string(appendFileState(nil, permissions, stamp.Size)); !hasContent && !isKernelFile {
 			// The modification time substitutes for the digest, so that ls -l /usr/lib does not hash every file.
-			return state + strconv.FormatInt(stamp.ModifiedNs, 10)
+			state += strconv.FormatInt(stamp.ModifiedNs, 10)
 		}
 	case filestamp.TypeDirectory:
 	default:
 		return specialState
 	}
-	if !hasContent {
+	if state += s.describeAttributes(name, stamp); !hasContent {
 		return state
 	}
-	digest, err := s.hostDigests.ComputeValue(name, stamp, computeDigest)
+	digests := &s.hostDigests
+	if isKernelFile {
+		digests = &filestamp.Cache[string]{}
+	} else if !stamp.IsUnique() {
+		digests = &s.imageDigests
+	}
+	digest, err := digests.ComputeValue(name, stamp, computeDigest)
 	if err == nil {
 		return state + digest
 	}
@@ -60,6 +72,25 @@ func (s *Service) computeHostState(name string, stamp filestamp.Stamp, hasConten
 	}
 	// This state equals no other.
 	return state + strconv.FormatInt(time.Now().UnixNano(), 10)
+}
+
+// describeAttributes returns the extended attributes of the path name, and the link count of a file. Their change also changes stamp.
+func (s *Service) describeAttributes(name string, stamp filestamp.Stamp) string {
+	description, found := s.hostAttributes.FindValue(name, stamp)
+	if found {
+		return description
+	}
+	isRacy := stamp.IsRacy()
+	if info, err := os.Lstat(name); err == nil && stamp.IsRegular() {
+		description = fmt.Sprintf(" %d ", filestamp.CountLinks(info))
+	}
+	if attributes := formatExtendedAttributes(name); attributes != "" {
+		description += fmt.Sprintf("%x ", sha256.Sum256([]byte(attributes)))
+	}
+	if !isRacy {
+		s.hostAttributes.AddValue(name, stamp, description)
+	}
+	return description
 }
 
 func computeFileDigest(file *os.File) (string, error) {

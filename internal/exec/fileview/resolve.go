@@ -99,6 +99,9 @@ func (s *Session) usePath(tid int, name string, effect intercept.Effect) (*entry
 	if e == nil || err != nil {
 		return nil, err
 	}
+	if err := e.checkWriteProtection(effect); err != nil {
+		return nil, err
+	}
 	e.contentUse = e.contentUse.addEffect(effect)
 	e.isWritten = e.isWritten || effect&intercept.Writes != 0
 	e.mayBeRemoved = e.mayBeRemoved || effect&intercept.Relinks != 0
@@ -322,14 +325,16 @@ func (s *Session) addChild(parent *entry, name, remainingPath string) (e *entry,
 	case s.top.zone != zoneProvided && s.isHostPath(e.path):
 		e.zone, e.diskPath, e.stamp = zoneHost, e.path, filestamp.ReadStamp(e.path)
 		e.hostState = s.store.computeHostState(e.path, e.stamp, false)
-		e.isDirectory = e.hostState == directoryState
+		e.isDirectory = strings.HasPrefix(e.hostState, directoryState)
 		if target, isLink := strings.CutPrefix(e.hostState, linkState); isLink {
 			e.link = target
 		}
 	case s.tracer != nil && parent.path == "/dev/shm":
 		return nil, &InputError{Path: e.path, cause: errors.New("a node has its own /dev/shm, in which the user's files would seem absent")}
 	default:
-		e.zone, e.isDirectory = zonePrivate, true
+		if e.zone, e.isDirectory = zonePrivate, true; s.userFiles == nil && s.store.Sandbox.IsHiddenByOperator(e.path) {
+			s.recordSideEffect("it looked up " + strconv.Quote(e.path) + ", which this node hides")
+		}
 	}
 	if e.zone == zoneProvided && parent.isDirectory {
 		if e.fact, err = s.source.findFile(s.ctx, e, remainingPath); err != nil {

@@ -31,7 +31,9 @@ type Service struct {
 	capacity  int64
 	artifacts Artifacts
 	// hostDigests has the digests of the node's own files, such as its compilers.
-	hostDigests    filestamp.Cache[string]
+	hostDigests filestamp.Cache[string]
+	// hostAttributes caches describeAttributes.
+	hostAttributes filestamp.Cache[string]
 	files          fileCache
 	layers         layerPool
 	lastPathNumber atomic.Uint64
@@ -49,7 +51,7 @@ func OpenService(config ServiceConfig) (*Service, error) {
 	durablefile.SpreadSubdirectories(directory)
 	return &Service{
 		Sandbox: config.Sandbox, directory: directory, capacity: config.Capacity, artifacts: config.Artifacts,
-		hostDigests: filestamp.Cache[string]{MaxCount: maxHostDigestCount},
+		hostDigests: filestamp.Cache[string]{MaxCount: maxHostDigestCount}, hostAttributes: filestamp.Cache[string]{MaxCount: maxHostDigestCount},
 	}, nil
 }
 

@@ -278,12 +278,16 @@ func (s *Session) failCommand(err error) {
 	s.killProcesses()
 }
 
-// EndTransfers must follow the end of the command. It returns the error for which the session has killed the command, or nil.
+// EndTransfers must follow the end of the command. It returns the error for which the session has killed the command, or
+// one that wraps ErrDamagedInput, or nil.
 func (s *Session) EndTransfers() error {
 	s.cancel()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.failure
+	if s.failure != nil {
+		return s.failure
+	}
+	return s.verifyInputs()
 }
 
 // Close removes the command's upper layer, and returns its lower layer to the pool. It may be called more than once.

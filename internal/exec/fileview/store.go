@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"allstop/internal/base/filestamp"
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
@@ -60,6 +61,8 @@ type Store struct {
 	packs                      packCache
 	// intactFiles is the set of each *cachedFile that the build has written or verified.
 	intactFiles sync.Map
+	// imageDigests is Service.hostDigests for the files whose stamps are not unique.
+	imageDigests filestamp.Cache[string]
 	// trees maps a treeKey to its *filetree.Tree. loadLock serializes additions.
 	trees    sync.Map
 	loadLock *semaphore.Weighted

@@ -1,7 +1,10 @@
 package fileview
 
 import (
+	"fmt"
 	"os"
+	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,4 +19,21 @@ func hasOpaqueAttribute(directory *os.File) bool {
 
 func createEmptyFile(name string) error {
 	return os.NewSyscallError("mknod", unix.Mknod(name, unix.S_IFREG|0o600, 0))
+}
+
+// formatExtendedAttributes returns the names and values of the extended attributes of path, or as many as can be read.
+func formatExtendedAttributes(path string) string {
+	// The kernel limits the list of names, and each value, to maxSize bytes.
+	const maxSize = 64 << 10
+	if size, _ := unix.Llistxattr(path, nil); size <= 0 {
+		return ""
+	}
+	buffer := make([]byte, maxSize)
+	size, _ := unix.Llistxattr(path, buffer)
+	var text strings.Builder
+	for _, name := range slices.Sorted(strings.SplitSeq(string(buffer[:max(size, 0)]), "\x00")) {
+		size, _ := unix.Lgetxattr(path, name, buffer)
+		fmt.Fprintf(&text, "%q=%q ", name, buffer[:max(size, 0)])
+	}
+	return text.String()
 }

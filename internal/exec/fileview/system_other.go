@@ -9,5 +9,6 @@ import (
 
 // Nodes run on Linux only, so nothing calls these functions.
 
-func createEmptyFile(string) error     { return errors.ErrUnsupported }
-func hasOpaqueAttribute(*os.File) bool { return false }
+func createEmptyFile(string) error           { return errors.ErrUnsupported }
+func hasOpaqueAttribute(*os.File) bool       { return false }
+func formatExtendedAttributes(string) string { return "" }

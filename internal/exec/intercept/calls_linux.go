@@ -16,7 +16,7 @@ const lastKnownCall = unix.SYS_MSEAL
 const multiplexedSocketCall = lastKnownCall + 1
 
 // multiplexedSocketCalls maps the first argument of socketcall to a native call.
-var multiplexedSocketCalls = map[uint32]uint32{1: unix.SYS_SOCKET, 2: unix.SYS_BIND, 3: unix.SYS_CONNECT}
+var multiplexedSocketCalls = map[uint32]uint32{1: unix.SYS_SOCKET, 2: unix.SYS_BIND, 3: unix.SYS_CONNECT, 8: unix.SYS_SOCKETPAIR}
 
 // noArgument is the index of an argument that a call does not have.
 const noArgument = -1
@@ -28,6 +28,8 @@ type pathArgument struct {
 	// adjustEffect, unless nil, applies the argument at flagsIndex to effect.
 	adjustEffect func(effect Effect, flags uint64) Effect
 	flagsIndex   int
+	// hasAccessMode is set if the argument after the path is the mode of access(2).
+	hasAccessMode bool
 }
 
 // callKind says how a call is handled.
@@ -65,6 +67,11 @@ func newPathAt(directoryIndex int, effect Effect) pathArgument {
 
 func (p pathArgument) addFlags(flagsIndex int, adjustEffect func(Effect, uint64) Effect) pathArgument {
 	p.flagsIndex, p.adjustEffect = flagsIndex, adjustEffect
+	return p
+}
+
+func (p pathArgument) addAccessMode() pathArgument {
+	p.hasAccessMode = true
 	return p
 }
 
@@ -107,8 +114,8 @@ var callTable = func() map[uint32]callDescription {
 		unix.SYS_OPENAT:            {kindOpen, []pathArgument{newPathAt(0, 0).addFlags(2, applyOpenFlags)}},
 		unix.SYS_NEWFSTATAT:        describePaths(newPathAt(0, 0).addFlags(3, applyNoFollowFlag)),
 		unix.SYS_STATX:             describePaths(newPathAt(0, 0).addFlags(2, applyNoFollowFlag)),
-		unix.SYS_FACCESSAT:         describePaths(newPathAt(0, FollowsLink)),
-		unix.SYS_FACCESSAT2:        describePaths(newPathAt(0, 0).addFlags(3, applyNoFollowFlag)),
+		unix.SYS_FACCESSAT:         describePaths(newPathAt(0, FollowsLink).addAccessMode()),
+		unix.SYS_FACCESSAT2:        describePaths(newPathAt(0, 0).addFlags(3, applyNoFollowFlag).addAccessMode()),
 		unix.SYS_READLINKAT:        describePaths(newPathAt(0, 0)),
 		unix.SYS_GETDENTS64:        describePaths(listedDescriptor),
 		unix.SYS_EXECVE:            describePaths(newPath(0, executesFile|FollowsLink)),
@@ -139,6 +146,7 @@ var callTable = func() map[uint32]callDescription {
 		unix.SYS_CHDIR:             {kindChangeDirectory, []pathArgument{newPath(0, FollowsLink)}},
 		unix.SYS_FCHDIR:            {kindChangeDirectory, []pathArgument{{directoryIndex: 0, pathIndex: noArgument}}},
 		unix.SYS_SOCKET:            {kind: kindSocket},
+		unix.SYS_SOCKETPAIR:        {kind: kindSocket},
 		unix.SYS_BIND:              {kind: kindSocketAddress},
 		unix.SYS_CONNECT:           {kind: kindSocketAddress},
 		multiplexedSocketCall:      {kind: kindMultiplexedSocket},

@@ -63,8 +63,6 @@ func filterCall(number uint32, report unix.SockFilter) []unix.SockFilter {
 	switch callTable[number].kind {
 	case kindRefused:
 		return []unix.SockFilter{refuseCall}
-	case kindSocket:
-		return selectFirstArguments(report, unix.AF_INET, unix.AF_INET6)
 	case kindMultiplexedSocket:
 		return selectFirstArguments(report, slices.Sorted(maps.Keys(multiplexedSocketCalls))...)
 	case kindTrace:

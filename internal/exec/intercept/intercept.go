@@ -22,7 +22,7 @@ type Config struct {
 }
 
 // Effect is a set of things that a system call may do with its path, in addition to examining it.
-type Effect uint8
+type Effect uint16
 
 const (
 	// FollowsLink is set if a link in the last component is followed.
@@ -41,13 +41,15 @@ const (
 	Creates
 	// Appends is set in addition to Reads and Writes if the caller can only add data at the end of the file.
 	Appends
+	// ChecksWriteAccess is set if the call only asks whether the caller may write.
+	ChecksWriteAccess
 )
 
 // Handler receives the calls of one process tree, one at a time. If a method returns an error, the system call fails with EIO.
 type Handler interface {
 	// HandlePath receives an absolute path, which may contain ".", ".." and links. tid is the calling thread.
 	HandlePath(tid int, path string, effect Effect) error
-	// HandleNetwork reports the creation of an Internet socket.
+	// HandleNetwork reports the creation of a socket that can reach another process without a path that HandlePath receives.
 	HandleNetwork()
 	// HandleUnobservable reports that paths may go unreported from now on, for the given cause.
 	HandleUnobservable(cause error) error

@@ -74,7 +74,9 @@ func (s *Server) reportCall(c call) error {
 	}
 	switch description := callTable[c.number]; description.kind {
 	case kindSocket:
-		if family := int32(c.arguments[0]); family == unix.AF_INET || family == unix.AF_INET6 {
+		// A datagram needs no connect, which would report its receiver.
+		kind := c.arguments[1] &^ (unix.SOCK_CLOEXEC | unix.SOCK_NONBLOCK)
+		if int32(c.arguments[0]) != unix.AF_UNIX || kind != unix.SOCK_STREAM && kind != unix.SOCK_SEQPACKET {
 			handler.HandleNetwork()
 		}
 		return nil
@@ -105,6 +107,9 @@ func (s *Server) reportPaths(c *call, description callDescription) error {
 		effect := argument.effect
 		if argument.adjustEffect != nil {
 			effect = argument.adjustEffect(effect, c.arguments[argument.flagsIndex])
+		}
+		if argument.hasAccessMode && c.arguments[argument.pathIndex+1]&unix.W_OK != 0 {
+			effect |= ChecksWriteAccess
 		}
 		name, err := s.memory.readName(c, argument)
 		var path string

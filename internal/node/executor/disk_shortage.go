@@ -20,7 +20,7 @@ func (e *Executor) executeWithDiskSpace(ctx context.Context, job *Job) (result *
 			e.ReleaseJob(ctx, job, false)
 			job.subject = nil
 		}
-		result, err = e.executeInSlot(ctx, job)
+		result, err = e.executeWithIntactInputs(ctx, job)
 		hasFailed = !job.hasExceededDiskLimit && (err != nil || describeFailure(job.Request, result) != "")
 		return hasFailed, hasFailed && hasNoSpaceMessage(result, err)
 	})

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -39,6 +40,8 @@ var (
 // Sandbox describes what the commands of a Runner must not see. Its paths are absolute and have no links.
 type Sandbox struct {
 	HiddenPaths []string
+	// ReplaceablePaths are hidden even if they are replaced while a command runs. Their last component may be a link.
+	ReplaceablePaths []string
 	// ReplaceableFile is hidden even if it is replaced while a command runs. It may be empty.
 	ReplaceableFile string
 }
@@ -79,12 +82,20 @@ func mirrorEntry(source, target string, mode fs.FileMode) (err error) {
 
 // mirrorDirectory mounts on target a read-only directory with the entries of source. It leaves out
 // omittedNames, and has an empty directory for each of addedNames that is not a directory of source.
-func mirrorDirectory(source, target string, omittedNames, addedNames []string) error {
+// It has an empty file or directory for each entry among emptiedNames.
+func mirrorDirectory(source, target string, omittedNames, addedNames []string, emptiedNames ...string) error {
 	entries, err := os.ReadDir(source)
-	if err != nil {
+	var status unix.Stat_t
+	if err = cmp.Or(err, unix.Stat(source, &status)); err != nil {
 		return err
 	}
-	if err := mountFileSystem("tmpfs", target, 0, "mode=755"); err != nil {
+	// A mirror must open nothing to commands of another account. Its owner needs to create the entries.
+	options := fmt.Sprintf("mode=%o", status.Mode&0o7777|0o700)
+	if err := mountFileSystem("tmpfs", target, 0, options); err != nil {
+		return err
+	}
+	// In a user namespace, the supervisor and the commands have the only account.
+	if err := os.Chown(target, int(status.Uid), int(status.Gid)); err != nil && !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.EPERM) {
 		return err
 	}
 	for _, name := range addedNames {
@@ -97,7 +108,15 @@ func mirrorDirectory(source, target string, omittedNames, addedNames []string) e
 		if slices.Contains(omittedNames, name) || slices.Contains(addedNames, name) && !entry.IsDir() {
 			continue
 		}
-		err := mirrorEntry(filepath.Join(source, name), filepath.Join(target, name), entry.Type())
+		var err error
+		switch {
+		case !slices.Contains(emptiedNames, name):
+			err = mirrorEntry(filepath.Join(source, name), filepath.Join(target, name), entry.Type())
+		case entry.IsDir():
+			err = os.Mkdir(filepath.Join(target, name), 0o755)
+		default:
+			err = unix.Mknod(filepath.Join(target, name), unix.S_IFREG, 0)
+		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -114,7 +133,7 @@ func (s *Sandbox) replaceRoot() error {
 	// The new root is assembled on /proc, the only directory of the host that it does not mirror.
 	const assemblyPath = "/proc"
 	omittedNames := []string{"proc", strings.TrimPrefix(s.ReplaceableFile, "/")}
-	if err := mirrorDirectory("/", assemblyPath, omittedNames, []string{"proc", SandboxPath[1:]}); err != nil {
+	if err := mirrorDirectory("/", assemblyPath, omittedNames, []string{"proc", SandboxPath[1:]}, listChildNames("/", s.ReplaceablePaths)...); err != nil {
 		return err
 	}
 	if err := mountFileSystem("proc", assemblyPath+"/proc", unix.MS_NODEV|unix.MS_NOEXEC, ""); err != nil {
@@ -155,6 +174,7 @@ func (s *Sandbox) mountView(request *PrepareRequest) error {
 		return s.mountKernelView(request)
 	}
 	var namedEntries []*os.File
+	replaceablePaths := s.listReplaceablePaths()
 	argv := request.Argv
 	if request.Session != nil {
 		argv = request.Session.Argv
@@ -169,13 +189,14 @@ func (s *Sandbox) mountView(request *PrepareRequest) error {
 		return err
 	}
 	for _, handle := range namedEntries {
-		if info, err := handle.Stat(); err != nil || info.Mode()&fs.ModeSymlink != 0 || handle.Name() == s.ReplaceableFile {
+		if info, err := handle.Stat(); err != nil || info.Mode()&fs.ModeSymlink != 0 || handle.Name() == s.ReplaceableFile ||
+			slices.Contains(replaceablePaths, handle.Name()) {
 			continue
 		} else if err := mirrorEntry(kernel.GetHandlePath(handle), handle.Name(), info.Mode()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	return s.hidePaths(func(string) bool { return true })
+	return s.hidePaths(replaceablePaths, request.Account, func(string) bool { return true })
 }
 
 // mountKernelView is mountView for a command that will see nothing of the host but the KernelDirectories.
@@ -183,7 +204,7 @@ func (s *Sandbox) mountKernelView(request *PrepareRequest) error {
 	if err := mountPrivatePaths(request, []string{sharedMemoryPath}); err != nil {
 		return err
 	}
-	return s.hidePaths(func(path string) bool {
+	return s.hidePaths(s.listReplaceablePaths(), request.Account, func(path string) bool {
 		return slices.ContainsFunc(KernelDirectories, func(directory string) bool { return filetree.IsWithin(path, directory) })
 	})
 }
@@ -231,9 +252,12 @@ func mountPrivatePaths(request *PrepareRequest, paths []string) error {
 
 // hidePaths covers each hidden directory with an empty one, and each hidden file with a device that cannot be opened.
 // It skips the paths that the command cannot reach anyway.
-func (s *Sandbox) hidePaths(isReachable func(path string) bool) error {
+func (s *Sandbox) hidePaths(replaceablePaths []string, owner *kernel.Account, isReachable func(path string) bool) error {
+	if err := mirrorAncestors(slices.DeleteFunc(slices.Clone(replaceablePaths), func(path string) bool { return !isReachable(path) }), owner); err != nil {
+		return err
+	}
 	var emptyPath string
-	for _, path := range slices.Concat(s.HiddenPaths, systemHiddenPaths) {
+	for _, path := range slices.Concat(s.HiddenPaths, replaceablePaths, systemHiddenPaths) {
 		if !isReachable(path) {
 			continue
 		}
@@ -260,12 +284,7 @@ func (s *Sandbox) hidePaths(isReachable func(path string) bool) error {
 	if _, err := os.Lstat(s.ReplaceableFile); err != nil || !isReachable(s.ReplaceableFile) {
 		return nil //nolint:nilerr // The command cannot reach the file either.
 	}
-	parent, err := kernel.OpenPath(filepath.Dir(s.ReplaceableFile))
-	if err != nil {
-		return err
-	}
-	defer parent.Close()
-	return mirrorDirectory(kernel.GetHandlePath(parent), parent.Name(), []string{filepath.Base(s.ReplaceableFile)}, nil)
+	return mirrorInPlace(filepath.Dir(s.ReplaceableFile), []string{filepath.Base(s.ReplaceableFile)}, nil)
 }
 
 // dropCapabilities limits the capabilities that children of the calling thread have

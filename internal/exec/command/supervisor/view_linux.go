@@ -18,10 +18,10 @@ import (
 // NewHostFilter implements command.Sandbox.NewHostFilter.
 func (s *Sandbox) NewHostFilter(argv, env []string) func(string) bool {
 	namedEntries := findNamedEntries(slices.Concat(argv, env))
-	excludedPaths := slices.Concat([]string{SandboxPath, "/proc", "/sys"}, s.HiddenPaths, systemHiddenPaths)
+	excludedPaths := slices.Concat([]string{SandboxPath, "/proc"}, systemHiddenPaths)
 	return func(path string) bool {
 		isWithin := func(directory string) bool { return filetree.IsWithin(path, directory) }
-		if slices.ContainsFunc(excludedPaths, isWithin) || path == s.ReplaceableFile {
+		if slices.ContainsFunc(excludedPaths, isWithin) || s.IsHiddenByOperator(path) {
 			return false
 		}
 		return !isWithin("/dev") && !slices.ContainsFunc(privatePaths, isWithin) || slices.ContainsFunc(namedEntries, isWithin)
