@@ -7,6 +7,7 @@ package outputdownload
 import (
 	"cmp"
 	"context"
+	"io/fs"
 	"os"
 	"sync"
 
@@ -24,6 +25,8 @@ const (
 type stagedChange struct {
 	*pb.FileFact
 	stagingPath string
+	// presentMode, unless nil, is that of the file on the disk, whose mode the run has not changed.
+	presentMode *fs.FileMode
 }
 
 // StagedChanges are the changes of one run, ready for installation.

@@ -1,7 +1,6 @@
 package outputdownload
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,60 +12,260 @@ import (
 
 	"allstop/internal/base/filestamp"
 	"allstop/internal/base/pb"
-	"allstop/internal/base/sparse"
+	"allstop/internal/client/userfiles"
 )
 
-// InstallChanges moves staged to their paths. Their run began at runTime, and isOutput is the set of its declared outputs.
+// InstallChanges moves staged, the changes of the acceptance a, to their paths. Their run began at runTime, and isOutput is the set of
+// its declared outputs. After an error nothing but declared outputs has changed, unless the error wraps ErrPartlyInstalled.
 //
-// A path that the user has changed since runTime stays as it is, as if the run had come first. If that path is a declared output, or if
-// its new content derives from the old, InstallChanges changes nothing and fails instead.
-// The declared outputs come last, so that an edge whose installation is interrupted stays out of date.
-func (t *WriteTable) InstallChanges(staged StagedChanges, isOutput map[string]bool, runTime time.Time) error {
+// A path whose content is not what the run has found stays as it is, as if the run had come first, and notices names it. If that path
+// is a declared output, or if its new content derives from the old, InstallChanges fails instead.
+func (t *WriteTable) InstallChanges(a *Acceptance, staged StagedChanges, area *StagingArea, isOutput map[string]bool, runTime time.Time) (notices []string, err error) {
 	if index := slices.IndexFunc(staged, func(change stagedChange) bool { return change.IsUpdate && !isOutput[change.Path] }); index >= 0 {
 		t.localMutex.Lock()
 		defer t.localMutex.Unlock()
 		if t.localCommandCount > 0 {
-			return fmt.Errorf("it updates %s, which a command on this machine may have open", staged[index].Path)
+			return nil, fmt.Errorf("it updates %s, which a command on this machine may have open", staged[index].Path)
 		}
 	}
-	var removals []string
-	var sideChanges, outputChanges []*stagedChange
+	plan := newInstallationPlan(t, a.Verification, isOutput, runTime)
 	for index := range staged {
-		change := &staged[index]
-		isDeclared, isDirectory := isOutput[change.Path], change.Kind == pb.FileKind_FILE_KIND_DIRECTORY
-		if info, err := os.Lstat(change.Path); err == nil && (!info.IsDir() || !isDirectory) {
-			switch changeTime := filestamp.NewStamp(info).GetChangeTime(); {
-			case info.IsDir():
-			case changeTime.Before(runTime) || t.hasInstalled(change.Path, info):
-				if change.Kind == pb.FileKind_FILE_KIND_REGULAR && filestamp.CountLinks(info) > 1 {
-					return fmt.Errorf("%s has further hard links", change.Path)
-				}
-			case isDeclared || isDirectory || change.IsUpdate || changeTime.Equal(runTime):
-				return fmt.Errorf("%s has changed on this machine meanwhile", change.Path)
-			default:
-				continue
-			}
-			if info.IsDir() || change.stagingPath == "" {
-				removals = append(removals, change.Path)
-			}
-		}
-		if isDeclared && change.Artifact != nil {
-			outputChanges = append(outputChanges, change)
-		} else if change.Kind != pb.FileKind_FILE_KIND_UNSPECIFIED {
-			sideChanges = append(sideChanges, change)
+		if err := plan.addChange(&staged[index]); err != nil {
+			return nil, err
 		}
 	}
-	for _, removal := range removals {
-		if err := t.removeUnchanged(removal, runTime); err != nil {
+	x := &transaction{backups: preservedFiles{area: area}}
+	if err := x.finishTransaction(plan.applyChanges(x, staged, &preservedFiles{area: area})); err != nil {
+		return nil, err
+	}
+	return plan.notices, nil
+}
+
+// installationPlan compares the changes of a run with the disk, and orders them.
+type installationPlan struct {
+	table    *WriteTable
+	used     userfiles.UsedFacts
+	isOutput map[string]bool
+	runTime  time.Time
+
+	// The steps are applied in the order of these fields. Content gets its new name before it loses its old one. The declared outputs
+	// come last, so that an edge whose installation is interrupted stays out of date.
+	creations, replacements, removals, outputs []installationStep
+	// directories get their modes at the end, because those may forbid the other steps.
+	directories []*stagedChange
+	// superseded are the changes to files that another process has written meanwhile.
+	superseded []*stagedChange
+	notices    []string
+
+	isNewDirectory map[string]bool
+	// displacedProofs identify the contents that the steps replace or remove.
+	displacedProofs map[string]bool
+}
+
+type installationStep func(*transaction) error
+
+func newInstallationPlan(table *WriteTable, verification *userfiles.Verification, isOutput map[string]bool, runTime time.Time) *installationPlan {
+	return &installationPlan{
+		table: table, used: verification.IndexUsedFacts(), isOutput: isOutput, runTime: runTime,
+		isNewDirectory: map[string]bool{}, displacedProofs: map[string]bool{},
+	}
+}
+
+func (p *installationPlan) listSteps() []installationStep {
+	return slices.Concat(p.creations, p.replacements, p.removals, p.outputs)
+}
+
+// readStatus returns nil if filePath is absent.
+func readStatus(filePath string) (fs.FileInfo, error) {
+	info, err := os.Lstat(filePath)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return nil, nil
+	}
+	return info, err
+}
+
+func newChangedError(filePath string) error {
+	return fmt.Errorf("%s has changed on this machine meanwhile", filePath)
+}
+
+func (p *installationPlan) addChange(change *stagedChange) (err error) {
+	var info fs.FileInfo
+	// The parent may still be a link, which Lstat would follow.
+	if !p.isNewDirectory[path.Dir(change.Path)] {
+		if info, err = readStatus(change.Path); err != nil {
 			return err
 		}
 	}
-	for _, change := range append(sideChanges, outputChanges...) {
-		if err := change.installEntry(); err != nil {
+	found, isDeclared := p.used.GetFact(change.Path), p.isOutput[change.Path]
+	switch {
+	case info == nil && found != nil && change.IsUpdate:
+		return newChangedError(change.Path)
+	case info == nil:
+	case change.Kind == pb.FileKind_FILE_KIND_DIRECTORY && info.IsDir():
+		// The run's mkdir would have failed. The client itself creates the directories of declared outputs.
+		if found.GetKind() != change.Kind && !p.used.IsExpected(change.Path) {
+			return newChangedError(change.Path)
+		}
+		p.directories = append(p.directories, change)
+		return nil
+	case isDeclared && found == nil && info.Mode().IsRegular() && change.Kind == pb.FileKind_FILE_KIND_REGULAR:
+		// The hints have hidden the old output from the run.
+		if !filestamp.NewStamp(info).GetChangeTime().Before(p.runTime) && !p.table.hasInstalled(change.Path, info) {
+			return newChangedError(change.Path)
+		}
+		p.addEntry(change, &p.replacements, func(*transaction) error { return change.installEntry() })
+		return checkLinkCount(change.Path, info)
+	case !p.used.HasSameContent(change.Path, filestamp.NewStamp(info)):
+		return p.addSupersededChange(change, info)
+	case change.Kind == pb.FileKind_FILE_KIND_UNSPECIFIED:
+		_, err := p.addRemoval(change.Path, info, &p.removals)
+		return err
+	case change.Kind != pb.FileKind_FILE_KIND_DIRECTORY && !info.IsDir():
+		return p.addReplacement(change, info)
+	default:
+		// The path changes its type.
+		if isRemoved, err := p.addRemoval(change.Path, info, &p.creations); err != nil {
+			return err
+		} else if !isRemoved {
+			return newChangedError(change.Path)
+		}
+	}
+	if change.Kind == pb.FileKind_FILE_KIND_DIRECTORY {
+		p.isNewDirectory[change.Path], p.directories = true, append(p.directories, change)
+		p.creations = append(p.creations, func(x *transaction) error { return x.createDirectory(change.Path, change.getMode()|0o700) })
+	} else if change.Kind != pb.FileKind_FILE_KIND_UNSPECIFIED {
+		p.addEntry(change, &p.creations, func(x *transaction) error { return x.createEntry(change) })
+	}
+	return nil
+}
+
+// addEntry appends step to steps, unless change is a declared output.
+func (p *installationPlan) addEntry(change *stagedChange, steps *[]installationStep, step installationStep) {
+	if p.isOutput[change.Path] && change.Artifact != nil {
+		steps = &p.outputs
+	}
+	*steps = append(*steps, step)
+}
+
+// addSupersededChange handles a path that another process has written, and that now has info.
+func (p *installationPlan) addSupersededChange(change *stagedChange, info fs.FileInfo) error {
+	switch {
+	case p.isOutput[change.Path] || change.IsUpdate:
+	case change.Kind == pb.FileKind_FILE_KIND_UNSPECIFIED:
+		p.addKeptPath(change.Path)
+		return nil
+	case change.Kind == pb.FileKind_FILE_KIND_REGULAR && info.Mode().IsRegular():
+		p.superseded = append(p.superseded, change)
+		return nil
+	}
+	return newChangedError(change.Path)
+}
+
+func (p *installationPlan) addKeptPath(filePath string) {
+	p.notices = append(p.notices, fmt.Sprintf("%s is not removed, because another process has written it meanwhile", filePath))
+}
+
+func checkLinkCount(filePath string, info fs.FileInfo) error {
+	if filestamp.CountLinks(info) > 1 {
+		return fmt.Errorf("%s has further hard links", filePath)
+	}
+	return nil
+}
+
+// addReplacement fails if a new inode at the path of change would differ from a write to the old one, which has info.
+func (p *installationPlan) addReplacement(change *stagedChange, info fs.FileInfo) error {
+	found := p.used.GetFact(change.Path)
+	if change.Kind == pb.FileKind_FILE_KIND_REGULAR && info.Mode().IsRegular() {
+		if err := checkLinkCount(change.Path, info); err != nil {
+			return err
+		}
+		if change.Permissions == found.Permissions {
+			change.presentMode = new(info.Mode().Perm())
+		}
+	}
+	p.displacedProofs[string(found.Proof)] = true
+	p.addEntry(change, &p.replacements, func(x *transaction) error { return x.displaceEntry(change.Path, info, change.installEntry) })
+	return checkExclusiveUse(change.Path, info)
+}
+
+// addRemoval appends to steps the removal of what the run has found at filePath, which has info, and below it. It reports whether that is all.
+func (p *installationPlan) addRemoval(filePath string, info fs.FileInfo, steps *[]installationStep) (isRemoved bool, err error) {
+	found := p.used.GetFact(filePath)
+	if !p.used.HasSameContent(filePath, filestamp.NewStamp(info)) {
+		p.addKeptPath(filePath)
+		return false, nil
+	}
+	if !info.IsDir() {
+		p.displacedProofs[string(found.Proof)] = true
+		*steps = append(*steps, func(x *transaction) error {
+			return x.displaceEntry(filePath, info, func() error { return os.Remove(filePath) })
+		})
+		return true, checkExclusiveUse(filePath, info)
+	}
+	entries, err := os.ReadDir(filePath)
+	if err != nil {
+		return false, err
+	}
+	isRemoved = true
+	for _, entry := range entries {
+		entryInfo, err := entry.Info()
+		if err != nil {
+			return false, err
+		}
+		isEntryRemoved, err := p.addRemoval(path.Join(filePath, entry.Name()), entryInfo, steps)
+		if err != nil {
+			return false, err
+		}
+		isRemoved = isRemoved && isEntryRemoved
+	}
+	if isRemoved {
+		*steps = append(*steps, func(x *transaction) error { return x.removeDirectory(filePath, info.Mode()) })
+	}
+	return isRemoved, nil
+}
+
+// applyChanges moves the superseded changes to preserved.
+func (p *installationPlan) applyChanges(x *transaction, staged StagedChanges, preserved *preservedFiles) error {
+	for _, change := range staged {
+		// The command may have renamed the file, whose content a power loss would not have taken.
+		if change.Kind == pb.FileKind_FILE_KIND_REGULAR && change.Size > 0 && p.displacedProofs[string(change.Proof)] {
+			if err := syncFile(change.stagingPath); err != nil {
+				return err
+			}
+		}
+	}
+	for _, step := range p.listSteps() {
+		if err := step(x); err != nil {
 			return err
 		}
 	}
-	return setDirectoryTimes(staged, isOutput, runTime)
+	for _, change := range p.superseded {
+		preservedPath, err := preserved.newPath(change.Path)
+		if err != nil {
+			return err
+		}
+		if err := os.Rename(change.stagingPath, preservedPath); err != nil {
+			return err
+		}
+		p.notices = append(p.notices, fmt.Sprintf("another process has written %s meanwhile, so the command's version is in %s", change.Path, preservedPath))
+	}
+	if err := setDirectoryTimes(staged, p.isOutput, p.runTime); err != nil {
+		return err
+	}
+	for _, change := range slices.Backward(p.directories) {
+		if err := x.setDirectoryPermissions(change.Path, change.getMode()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func syncFile(filePath string) error {
+	file, err := os.Open(filePath)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }
 
 // setDirectoryTimes makes the directories that belong to a run no newer than the outputs of the runs that have followed it.
@@ -86,67 +285,4 @@ func setDirectoryTimes(staged StagedChanges, isOutput map[string]bool, runTime t
 		}
 	}
 	return nil
-}
-
-// removeUnchanged is os.RemoveAll for what the user has not changed since runTime.
-func (t *WriteTable) removeUnchanged(filePath string, runTime time.Time) error {
-	info, err := os.Lstat(filePath)
-	if err == nil && info.IsDir() {
-		var entries []fs.DirEntry
-		entries, err = os.ReadDir(filePath)
-		for index := 0; index < len(entries) && err == nil; index++ {
-			err = t.removeUnchanged(path.Join(filePath, entries[index].Name()), runTime)
-		}
-	}
-	if err == nil && (info.IsDir() || !filestamp.NewStamp(info).GetChangeTime().After(runTime) || t.hasInstalled(filePath, info)) {
-		err = os.Remove(filePath)
-	}
-	// ErrExist stands for a directory that is not empty.
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist) {
-		return nil
-	}
-	return err
-}
-
-func (c *stagedChange) createLink(linkPath string) error {
-	return cmp.Or(os.Symlink(c.Text, linkPath), filestamp.SetModificationTime(linkPath, c.ModifiedNs))
-}
-
-func (c *stagedChange) installEntry() error {
-	mode, modified := fs.FileMode(c.Permissions).Perm(), time.Unix(0, c.ModifiedNs)
-	switch c.Kind {
-	case pb.FileKind_FILE_KIND_DIRECTORY:
-		if err := os.Mkdir(c.Path, mode); !errors.Is(err, fs.ErrExist) {
-			return err
-		}
-		return os.Chmod(c.Path, mode)
-	case pb.FileKind_FILE_KIND_REGULAR:
-		if err := cmp.Or(os.Chmod(c.stagingPath, mode), os.Chtimes(c.stagingPath, modified, modified)); err != nil {
-			return err
-		}
-	}
-	err := os.Rename(c.stagingPath, c.Path)
-	if errors.Is(err, syscall.EXDEV) {
-		return c.copyEntry(mode, modified)
-	}
-	if err == nil {
-		c.stagingPath = ""
-	}
-	return err
-}
-
-// copyEntry installs a file or link on another file system than that of the build directory.
-func (c *stagedChange) copyEntry(mode fs.FileMode, modified time.Time) error {
-	temporaryPath := path.Join(path.Dir(c.Path), fmt.Sprintf(".allstop-%d-%s", os.Getpid(), path.Base(c.stagingPath)))
-	defer os.Remove(temporaryPath)
-	var err error
-	if c.Kind == pb.FileKind_FILE_KIND_LINK {
-		err = c.createLink(temporaryPath)
-	} else if err = sparse.CopyFile(c.stagingPath, temporaryPath); err == nil {
-		err = cmp.Or(os.Chmod(temporaryPath, mode), os.Chtimes(temporaryPath, modified, modified))
-	}
-	if err != nil {
-		return err
-	}
-	return os.Rename(temporaryPath, c.Path)
 }

@@ -32,8 +32,8 @@ type WriteTable struct {
 type pathWrites struct {
 	// pending has the changes that are not finalized, in the order of their acceptances. The last counts as present.
 	pending []pendingChange
-	// fileTime is the Time of the last acceptance that has changed the path to anything but a directory.
-	fileTime uint64
+	// lastTime is the Time of the last acceptance that has changed the path.
+	lastTime uint64
 	// installed is the last change that was installed there, or nil.
 	installed *pb.FileFact
 }
@@ -67,7 +67,7 @@ func NewWriteTable(files *userfiles.Server) *WriteTable {
 // ConflictError means that another run has changed the same path.
 type ConflictError struct {
 	path string
-	// IsStale is set if the run has updated content that the other run has replaced. A repetition can then succeed.
+	// IsStale is set if the run may not have seen the change of the other. A repetition can then succeed.
 	IsStale bool
 }
 
@@ -117,7 +117,8 @@ func (t *WriteTable) AcceptRun(verification *userfiles.Verification, hintTime ui
 	isChanged := make(map[string]bool, len(verification.Changes))
 	for _, change := range verification.Changes {
 		isChanged[change.Path] = true
-		if writes := t.paths[change.Path]; writes != nil && writes.fileTime > hintTime && change.IsUpdate {
+		// The verification may have preceded that acceptance, after which the run could have acted otherwise, as mkdir does.
+		if writes := t.paths[change.Path]; writes != nil && writes.lastTime > hintTime {
 			return nil, &ConflictError{path: change.Path, IsStale: true}
 		}
 		for _, neededPath := range []string{change.Path, path.Dir(change.Path)} {
@@ -140,9 +141,8 @@ func (t *WriteTable) AcceptRun(verification *userfiles.Verification, hintTime ui
 			writes = &pathWrites{}
 			t.paths[change.Path] = writes
 		}
-		if writes.pending = append(writes.pending, pendingChange{a, change}); !isDirectoryChange(change) {
-			writes.fileTime, a.Size = t.clock+1, a.Size+change.Artifact.GetSize()
-		}
+		writes.pending, writes.lastTime = append(writes.pending, pendingChange{a, change}), t.clock+1
+		a.Size += change.Artifact.GetSize()
 	}
 	t.files.AddPendingOutputs(verification)
 	t.clock++

@@ -143,7 +143,10 @@ func (r *NodeRun) AcceptChanges(verification *userfiles.Verification, isReleased
 	}
 	for _, change := range verification.Changes {
 		if change.Kind == pb.FileKind_FILE_KIND_REGULAR || change.Kind == pb.FileKind_FILE_KIND_LINK {
-			change.ModifiedNs = verification.Time.UnixNano() + int64(change.TimeRank)
+			// A test may have set a time of its own.
+			if !r.FileConfig.IsTest || change.ModifiedNs == 0 {
+				change.ModifiedNs = verification.Time.UnixNano() + int64(change.TimeRank)
+			}
 		}
 	}
 	r.Accepted, err = r.Writes.AcceptRun(verification, r.hintTime, isReleased, r.Downloads.ExpediteDownloads)
@@ -185,11 +188,19 @@ func (r *NodeRun) InstallAcceptedChanges(ctx context.Context, isOutput map[strin
 	} else if !isValid {
 		return r.RestartRuns("a command that wrote the same file has run again")
 	}
-	if gateErr := r.RunEffect(ctx, func() { err = r.Writes.InstallChanges(staged, isOutput, r.runTime) }); gateErr != nil {
+	var notices []string
+	gateErr := r.RunEffect(ctx, func() { notices, err = r.Writes.InstallChanges(r.Accepted, staged, r.Staging, isOutput, r.runTime) })
+	switch {
+	case gateErr != nil:
 		return gateErr
-	} else if err != nil {
+	case errors.Is(err, outputdownload.ErrPartlyInstalled):
+		return fmt.Errorf("%s: %w", r.name, err)
+	case err != nil:
 		return NewFallbackError("%v", err)
 	}
 	r.finalizeChanges(true)
+	for _, notice := range notices {
+		r.PrintNotice(ctx, "allstop: %s: %s", r.name, notice)
+	}
 	return nil
 }

@@ -1,0 +1,38 @@
+package outputdownload
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"allstop/internal/base/filestamp"
+)
+
+// checkExclusiveUse fails if the file at filePath, which has info, belongs to another account or is open in any process.
+// A new inode would have another owner, and would not get the later writes of that process.
+func checkExclusiveUse(filePath string, info fs.FileInfo) error {
+	if !info.Mode().IsRegular() {
+		return nil
+	}
+	if owner := info.Sys().(*syscall.Stat_t).Uid; int(owner) != os.Geteuid() {
+		return fmt.Errorf("%s belongs to the user id %d", filePath, owner)
+	}
+	file, err := filestamp.OpenFile(filePath)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	// The kernel grants a write lease only to the sole open file description of an inode.
+	descriptor := file.Fd()
+	if _, err = unix.FcntlInt(descriptor, unix.F_SETLEASE, unix.F_WRLCK); errors.Is(err, unix.EAGAIN) {
+		return fmt.Errorf("a process on this machine has %s open", filePath)
+	} else if err != nil {
+		return fmt.Errorf("the file system does not tell whether %s is open: %w", filePath, err)
+	}
+	_, err = unix.FcntlInt(descriptor, unix.F_SETLEASE, unix.F_UNLCK)
+	return err
+}

@@ -1,0 +1,10 @@
+//go:build !linux
+
+package outputdownload
+
+import (
+	"errors"
+	"io/fs"
+)
+
+func checkExclusiveUse(string, fs.FileInfo) error { return errors.ErrUnsupported }

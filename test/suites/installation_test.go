@@ -1,0 +1,82 @@
+//go:build linux
+
+package suites_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness"
+)
+
+func TestWriteProtectedDirectoriesLoseNoFile(t *testing.T) {
+	newComparison(t).requireResultsOfCTest("", "mkdir archive; chmod 555 archive; echo only >samples",
+		scriptTest{name: "moves", script: "chmod u+w archive && cp samples archive && chmod u-w archive && rm samples"},
+		scriptTest{name: "protects", script: "echo run >>log && mkdir -p cache && echo 1 >cache/module && chmod 555 cache", properties: "DEPENDS moves"})
+}
+
+// waitForProcess returns once a process has marker as its last argument.
+func waitForProcess(t *testing.T, marker string) {
+	harness.WaitUntil(t, "a process has the argument "+marker, func() bool {
+		paths, _ := filepath.Glob("/proc/[0-9]*/cmdline")
+		for _, path := range paths {
+			if line, _ := os.ReadFile(path); strings.HasSuffix(string(line), "\x00"+marker+"\x00") {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+func TestChangesOfOtherProcessesDuringATestSurvive(t *testing.T) {
+	c, duration := newComparison(t), fmt.Sprintf("3.0%d", os.Getpid())
+	directory := c.createCMakeProject("", "mkdir latest measurements; echo old | tee latest/old result log; echo only >measurements/run",
+		scriptTest{name: "removes", script: "rm -rf latest; sleep 0" + duration},
+		scriptTest{name: "overwrites", script: "echo new >result; sleep 00" + duration},
+		scriptTest{name: "truncates", script: "echo test >log"})
+	log, err := os.OpenFile(directory+"/data/log", os.O_WRONLY|os.O_APPEND, 0)
+	require.NoError(t, err)
+	defer log.Close()
+	var output strings.Builder
+	command := c.newTestCommand(directory)
+	command.Stderr = &output
+	require.NoError(t, command.Start())
+	waitForProcess(t, "0"+duration)
+	waitForProcess(t, "00"+duration)
+	harness.RunCommand(t, c.newCommand(directory, "sh", "-ec", "cd data; rm -rf latest; mv measurements latest; chmod u+w result")).RequireSuccess(t)
+	require.NoError(t, command.Wait(), &output)
+	_, err = log.WriteString("server\n")
+	require.NoError(t, err)
+	for name, expected := range map[string]string{"result": "new\n", "log": "test\nserver\n"} {
+		require.Equal(t, expected, harness.ReadFile(t, directory+"/data/"+name), &output)
+	}
+	// A run that is repeated counts as later than the rename.
+	if !strings.Contains(output.String(), "removes: it runs again") {
+		require.Equal(t, "only\n", harness.ReadFile(t, directory+"/data/latest/run"), &output)
+	}
+}
+
+func TestKilledClientLosesNoMovedFile(t *testing.T) {
+	const fileCount = 1000
+	c := newComparison(t)
+	directory := c.createCMakeProject("", fmt.Sprintf("mkdir inbox processed; for name in $(seq 1000 %d); do echo $name >inbox/$name; done", 999+fileCount),
+		scriptTest{name: "moves", script: "cp inbox/* processed && rm inbox/*"})
+	command := c.newTestCommand(directory, "--label", "os=linux")
+	require.NoError(t, command.Start())
+	// The installation takes milliseconds, so the poll must not pause.
+	for ctx := harness.NewContext(t); ctx.Err() == nil; {
+		if _, err := os.Stat(directory + "/data/inbox/1000"); err != nil {
+			break
+		}
+	}
+	require.NoError(t, command.Process.Kill())
+	_ = command.Wait() // It may have ended before the signal.
+	names := harness.RunCommand(t, exec.Command("sh", "-c", `find "$0" -type f -exec cat {} + | sort -u`, directory+"/data")).RequireSuccess(t)
+	require.Equal(t, fileCount, strings.Count(names, "\n"))
+}
