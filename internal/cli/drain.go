@@ -24,14 +24,11 @@ Ctrl-C ends the waiting, not the draining. For administrators.`,
 		Args: cobra.ExactArgs(1),
 		RunE: app.wrapPoolRun(func(ctx context.Context, pool *client.Client, arguments []string) error {
 			request := &pb.DrainNodeRequest{Node: ids.Node(arguments[0]), Draining: !undo}
-			for printedState := ""; ; {
-				response, err := client.CallMethod(ctx, pool, pb.NewAdministrationServiceClient, pb.AdministrationServiceClient.DrainNode, request)
-				if err != nil {
-					return err
-				}
-				if undo {
-					return writeText(app.Stdout, string(request.Node)+": in service")
-				}
+			response, err := client.CallMethod(ctx, pool, pb.NewAdministrationServiceClient, pb.AdministrationServiceClient.DrainNode, request)
+			if err == nil && undo {
+				return writeText(app.Stdout, string(request.Node)+": in service")
+			}
+			for printedState := ""; err == nil; {
 				state := describeDraining(response)
 				if response.Drained || detach {
 					return writeText(app.Stdout, string(request.Node)+": "+state)
@@ -41,7 +38,10 @@ Ctrl-C ends the waiting, not the draining. For administrators.`,
 					_ = writeText(app.Stderr, string(request.Node)+": "+state)
 				}
 				time.Sleep(drainPollInterval)
+				response, err = client.CallMethod(ctx, pool, pb.NewAdministrationServiceClient, pb.AdministrationServiceClient.GetDrainProgress,
+					&pb.DrainProgressRequest{Node: request.Node})
 			}
+			return err
 		}),
 	}
 	command.Flags().BoolVar(&undo, "undo", false, "return the node to service")

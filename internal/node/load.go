@@ -9,7 +9,7 @@ import "allstop/internal/base/pb"
 func (n *node) getLoad() *pb.NodeLoad {
 	load := &pb.NodeLoad{
 		SlotDemand: uint32(n.runner.GetSlotDemand()), FreeSlots: n.countFreeSlots(), UserDemands: map[string]float32{},
-		ArtifactsDrained: n.artifacts.IsDrained(), Impairment: n.health.GetImpairment(),
+		Impairment: n.health.GetImpairment(),
 	}
 	for _, b := range n.listBuilds() {
 		if count := b.threadCount.Load(); count > 0 {

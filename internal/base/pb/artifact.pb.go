@@ -1099,8 +1099,10 @@ type ArtifactReplica struct {
 	// If not 0, the fingerprint of the nodes where the replicas belong. The sender is one of them, and
 	// repeats its requests until all have confirmed.
 	CommittedPlacement uint64 `protobuf:"fixed64,4,opt,name=committed_placement,json=committedPlacement" json:"committed_placement,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A draining node hands over an unsynced copy. The receiver pins it as produced, without fsync, and may evict it once its builds have ended.
+	IsHandover    bool `protobuf:"varint,5,opt,name=is_handover,json=isHandover" json:"is_handover,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArtifactReplica) Reset() {
@@ -1161,6 +1163,58 @@ func (x *ArtifactReplica) GetCommittedPlacement() uint64 {
 	return 0
 }
 
+func (x *ArtifactReplica) GetIsHandover() bool {
+	if x != nil {
+		return x.IsHandover
+	}
+	return false
+}
+
+type CheckDrainedResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node is draining, and other nodes have confirmed all its copies that a build or a guarantee may need.
+	IsDrained     bool `protobuf:"varint,1,opt,name=is_drained,json=isDrained" json:"is_drained,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckDrainedResponse) Reset() {
+	*x = CheckDrainedResponse{}
+	mi := &file_allstop_v1_artifact_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckDrainedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckDrainedResponse) ProtoMessage() {}
+
+func (x *CheckDrainedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_artifact_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckDrainedResponse.ProtoReflect.Descriptor instead.
+func (*CheckDrainedResponse) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *CheckDrainedResponse) GetIsDrained() bool {
+	if x != nil {
+		return x.IsDrained
+	}
+	return false
+}
+
 type PersistResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Failures      []*PersistFailure      `protobuf:"bytes,1,rep,name=failures" json:"failures,omitempty"`
@@ -1170,7 +1224,7 @@ type PersistResponse struct {
 
 func (x *PersistResponse) Reset() {
 	*x = PersistResponse{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[16]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1236,7 @@ func (x *PersistResponse) String() string {
 func (*PersistResponse) ProtoMessage() {}
 
 func (x *PersistResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[16]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1249,7 @@ func (x *PersistResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersistResponse.ProtoReflect.Descriptor instead.
 func (*PersistResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PersistResponse) GetFailures() []*PersistFailure {
@@ -1220,7 +1274,7 @@ type PersistFailure struct {
 
 func (x *PersistFailure) Reset() {
 	*x = PersistFailure{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[17]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1286,7 @@ func (x *PersistFailure) String() string {
 func (*PersistFailure) ProtoMessage() {}
 
 func (x *PersistFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[17]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1299,7 @@ func (x *PersistFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersistFailure.ProtoReflect.Descriptor instead.
 func (*PersistFailure) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PersistFailure) GetIndex() uint32 {
@@ -1286,7 +1340,7 @@ type UploadRequest struct {
 
 func (x *UploadRequest) Reset() {
 	*x = UploadRequest{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[18]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1352,7 @@ func (x *UploadRequest) String() string {
 func (*UploadRequest) ProtoMessage() {}
 
 func (x *UploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[18]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1365,7 @@ func (x *UploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRequest.ProtoReflect.Descriptor instead.
 func (*UploadRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{18}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UploadRequest) GetUploadId() string {
@@ -1338,7 +1392,7 @@ type UploadedArtifact struct {
 
 func (x *UploadedArtifact) Reset() {
 	*x = UploadedArtifact{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[19]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1404,7 @@ func (x *UploadedArtifact) String() string {
 func (*UploadedArtifact) ProtoMessage() {}
 
 func (x *UploadedArtifact) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[19]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1417,7 @@ func (x *UploadedArtifact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadedArtifact.ProtoReflect.Descriptor instead.
 func (*UploadedArtifact) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{19}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UploadedArtifact) GetArtifact() *ArtifactRef {
@@ -1390,7 +1444,7 @@ type ReuseResponse struct {
 
 func (x *ReuseResponse) Reset() {
 	*x = ReuseResponse{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[20]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1456,7 @@ func (x *ReuseResponse) String() string {
 func (*ReuseResponse) ProtoMessage() {}
 
 func (x *ReuseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[20]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1469,7 @@ func (x *ReuseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReuseResponse.ProtoReflect.Descriptor instead.
 func (*ReuseResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{20}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReuseResponse) GetMissingIndexes() []uint32 {
@@ -1436,7 +1490,7 @@ type DownloadRequest struct {
 
 func (x *DownloadRequest) Reset() {
 	*x = DownloadRequest{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[21]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1502,7 @@ func (x *DownloadRequest) String() string {
 func (*DownloadRequest) ProtoMessage() {}
 
 func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[21]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1515,7 @@ func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadRequest.ProtoReflect.Descriptor instead.
 func (*DownloadRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{21}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DownloadRequest) GetDigest() []byte {
@@ -1491,7 +1545,7 @@ type ArtifactReferral struct {
 
 func (x *ArtifactReferral) Reset() {
 	*x = ArtifactReferral{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[22]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1557,7 @@ func (x *ArtifactReferral) String() string {
 func (*ArtifactReferral) ProtoMessage() {}
 
 func (x *ArtifactReferral) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[22]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1570,7 @@ func (x *ArtifactReferral) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArtifactReferral.ProtoReflect.Descriptor instead.
 func (*ArtifactReferral) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{22}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ArtifactReferral) GetArtifact() *ArtifactRef {
@@ -1613,12 +1667,17 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\x0fmissing_indexes\x18\x02 \x03(\rR\x0emissingIndexes\"\x7f\n" +
 	"\x0ePersistRequest\x127\n" +
 	"\breplicas\x18\x02 \x03(\v2\x1b.allstop.v1.ArtifactReplicaR\breplicas\x124\n" +
-	"\apurpose\x18\x03 \x01(\x0e2\x1a.allstop.v1.PersistPurposeR\apurpose\"\xb5\x01\n" +
+	"\apurpose\x18\x03 \x01(\x0e2\x1a.allstop.v1.PersistPurposeR\apurpose\"\xd6\x01\n" +
 	"\x0fArtifactReplica\x123\n" +
 	"\bartifact\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12\x1b\n" +
 	"\tbuild_set\x18\x02 \x01(\fR\bbuildSet\x12\x1f\n" +
 	"\acontent\x18\x03 \x01(\fB\x05\xaa\x01\x02\b\x01R\acontent\x12/\n" +
-	"\x13committed_placement\x18\x04 \x01(\x06R\x12committedPlacement\"I\n" +
+	"\x13committed_placement\x18\x04 \x01(\x06R\x12committedPlacement\x12\x1f\n" +
+	"\vis_handover\x18\x05 \x01(\bR\n" +
+	"isHandover\"5\n" +
+	"\x14CheckDrainedResponse\x12\x1d\n" +
+	"\n" +
+	"is_drained\x18\x01 \x01(\bR\tisDrained\"I\n" +
 	"\x0fPersistResponse\x126\n" +
 	"\bfailures\x18\x01 \x03(\v2\x1a.allstop.v1.PersistFailureR\bfailures\"u\n" +
 	"\x0ePersistFailure\x12\x14\n" +
@@ -1649,14 +1708,15 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\x0ePersistPurpose\x12\x1f\n" +
 	"\x1bPERSIST_PURPOSE_UNSPECIFIED\x10\x00\x12#\n" +
 	"\x1fPERSIST_PURPOSE_REQUIRED_REPAIR\x10\x01\x12#\n" +
-	"\x1fPERSIST_PURPOSE_OPTIONAL_REPAIR\x10\x022\xe2\x02\n" +
+	"\x1fPERSIST_PURPOSE_OPTIONAL_REPAIR\x10\x022\xa7\x03\n" +
 	"\x14ArtifactStoreService\x12?\n" +
 	"\x06Locate\x12\x19.allstop.v1.LocateRequest\x1a\x1a.allstop.v1.LocateResponse\x12>\n" +
 	"\x05Write\x12 .allstop.v1.WriteArtifactRequest\x1a\x11.allstop.v1.Empty(\x01\x128\n" +
 	"\x03Pin\x12\x16.allstop.v1.PinRequest\x1a\x19.allstop.v1.ReuseResponse\x12K\n" +
 	"\n" +
 	"ReadRanges\x12\x1d.allstop.v1.ReadRangesRequest\x1a\x1e.allstop.v1.ReadRangesResponse\x12B\n" +
-	"\aPersist\x12\x1a.allstop.v1.PersistRequest\x1a\x1b.allstop.v1.PersistResponse2\x89\x04\n" +
+	"\aPersist\x12\x1a.allstop.v1.PersistRequest\x1a\x1b.allstop.v1.PersistResponse\x12C\n" +
+	"\fCheckDrained\x12\x11.allstop.v1.Empty\x1a .allstop.v1.CheckDrainedResponse2\x89\x04\n" +
 	"\x16ArtifactGatewayService\x12=\n" +
 	"\x05Reuse\x12\x19.allstop.v1.UploadRequest\x1a\x19.allstop.v1.ReuseResponse\x12;\n" +
 	"\vUploadBatch\x12\x19.allstop.v1.UploadRequest\x1a\x11.allstop.v1.Empty\x12E\n" +
@@ -1679,7 +1739,7 @@ func file_allstop_v1_artifact_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_artifact_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_allstop_v1_artifact_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_allstop_v1_artifact_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_allstop_v1_artifact_proto_goTypes = []any{
 	(ChunkCodec)(0),              // 0: allstop.v1.ChunkCodec
 	(PersistPurpose)(0),          // 1: allstop.v1.PersistPurpose
@@ -1699,62 +1759,65 @@ var file_allstop_v1_artifact_proto_goTypes = []any{
 	(*PlaceInputsResponse)(nil),  // 15: allstop.v1.PlaceInputsResponse
 	(*PersistRequest)(nil),       // 16: allstop.v1.PersistRequest
 	(*ArtifactReplica)(nil),      // 17: allstop.v1.ArtifactReplica
-	(*PersistResponse)(nil),      // 18: allstop.v1.PersistResponse
-	(*PersistFailure)(nil),       // 19: allstop.v1.PersistFailure
-	(*UploadRequest)(nil),        // 20: allstop.v1.UploadRequest
-	(*UploadedArtifact)(nil),     // 21: allstop.v1.UploadedArtifact
-	(*ReuseResponse)(nil),        // 22: allstop.v1.ReuseResponse
-	(*DownloadRequest)(nil),      // 23: allstop.v1.DownloadRequest
-	(*ArtifactReferral)(nil),     // 24: allstop.v1.ArtifactReferral
-	(*ArtifactRef)(nil),          // 25: allstop.v1.ArtifactRef
-	(*Empty)(nil),                // 26: allstop.v1.Empty
+	(*CheckDrainedResponse)(nil), // 18: allstop.v1.CheckDrainedResponse
+	(*PersistResponse)(nil),      // 19: allstop.v1.PersistResponse
+	(*PersistFailure)(nil),       // 20: allstop.v1.PersistFailure
+	(*UploadRequest)(nil),        // 21: allstop.v1.UploadRequest
+	(*UploadedArtifact)(nil),     // 22: allstop.v1.UploadedArtifact
+	(*ReuseResponse)(nil),        // 23: allstop.v1.ReuseResponse
+	(*DownloadRequest)(nil),      // 24: allstop.v1.DownloadRequest
+	(*ArtifactReferral)(nil),     // 25: allstop.v1.ArtifactReferral
+	(*ArtifactRef)(nil),          // 26: allstop.v1.ArtifactRef
+	(*Empty)(nil),                // 27: allstop.v1.Empty
 }
 var file_allstop_v1_artifact_proto_depIdxs = []int32{
 	4,  // 0: allstop.v1.LocateResponse.locations:type_name -> allstop.v1.ArtifactLocation
 	0,  // 1: allstop.v1.ArtifactChunk.codec:type_name -> allstop.v1.ChunkCodec
-	25, // 2: allstop.v1.WriteArtifactRequest.artifacts:type_name -> allstop.v1.ArtifactRef
+	26, // 2: allstop.v1.WriteArtifactRequest.artifacts:type_name -> allstop.v1.ArtifactRef
 	7,  // 3: allstop.v1.WriteArtifactRequest.chunk:type_name -> allstop.v1.ArtifactChunk
-	25, // 4: allstop.v1.PinRequest.artifacts:type_name -> allstop.v1.ArtifactRef
+	26, // 4: allstop.v1.PinRequest.artifacts:type_name -> allstop.v1.ArtifactRef
 	11, // 5: allstop.v1.ReadRangesRequest.ranges:type_name -> allstop.v1.ArtifactRange
 	0,  // 6: allstop.v1.ReadRangesRequest.codec:type_name -> allstop.v1.ChunkCodec
 	13, // 7: allstop.v1.ReadRangesResponse.ranges:type_name -> allstop.v1.RangeContent
 	7,  // 8: allstop.v1.RangeContent.chunks:type_name -> allstop.v1.ArtifactChunk
-	25, // 9: allstop.v1.PlaceInputsRequest.artifacts:type_name -> allstop.v1.ArtifactRef
-	25, // 10: allstop.v1.PlaceInputsResponse.handles:type_name -> allstop.v1.ArtifactRef
+	26, // 9: allstop.v1.PlaceInputsRequest.artifacts:type_name -> allstop.v1.ArtifactRef
+	26, // 10: allstop.v1.PlaceInputsResponse.handles:type_name -> allstop.v1.ArtifactRef
 	17, // 11: allstop.v1.PersistRequest.replicas:type_name -> allstop.v1.ArtifactReplica
 	1,  // 12: allstop.v1.PersistRequest.purpose:type_name -> allstop.v1.PersistPurpose
-	25, // 13: allstop.v1.ArtifactReplica.artifact:type_name -> allstop.v1.ArtifactRef
-	19, // 14: allstop.v1.PersistResponse.failures:type_name -> allstop.v1.PersistFailure
-	21, // 15: allstop.v1.UploadRequest.artifacts:type_name -> allstop.v1.UploadedArtifact
-	25, // 16: allstop.v1.UploadedArtifact.artifact:type_name -> allstop.v1.ArtifactRef
+	26, // 13: allstop.v1.ArtifactReplica.artifact:type_name -> allstop.v1.ArtifactRef
+	20, // 14: allstop.v1.PersistResponse.failures:type_name -> allstop.v1.PersistFailure
+	22, // 15: allstop.v1.UploadRequest.artifacts:type_name -> allstop.v1.UploadedArtifact
+	26, // 16: allstop.v1.UploadedArtifact.artifact:type_name -> allstop.v1.ArtifactRef
 	7,  // 17: allstop.v1.UploadedArtifact.chunks:type_name -> allstop.v1.ArtifactChunk
-	25, // 18: allstop.v1.ArtifactReferral.artifact:type_name -> allstop.v1.ArtifactRef
+	26, // 18: allstop.v1.ArtifactReferral.artifact:type_name -> allstop.v1.ArtifactRef
 	2,  // 19: allstop.v1.ArtifactStoreService.Locate:input_type -> allstop.v1.LocateRequest
 	8,  // 20: allstop.v1.ArtifactStoreService.Write:input_type -> allstop.v1.WriteArtifactRequest
 	9,  // 21: allstop.v1.ArtifactStoreService.Pin:input_type -> allstop.v1.PinRequest
 	10, // 22: allstop.v1.ArtifactStoreService.ReadRanges:input_type -> allstop.v1.ReadRangesRequest
 	16, // 23: allstop.v1.ArtifactStoreService.Persist:input_type -> allstop.v1.PersistRequest
-	20, // 24: allstop.v1.ArtifactGatewayService.Reuse:input_type -> allstop.v1.UploadRequest
-	20, // 25: allstop.v1.ArtifactGatewayService.UploadBatch:input_type -> allstop.v1.UploadRequest
-	8,  // 26: allstop.v1.ArtifactGatewayService.UploadStream:input_type -> allstop.v1.WriteArtifactRequest
-	23, // 27: allstop.v1.ArtifactGatewayService.Download:input_type -> allstop.v1.DownloadRequest
-	14, // 28: allstop.v1.ArtifactGatewayService.PlaceInputs:input_type -> allstop.v1.PlaceInputsRequest
-	8,  // 29: allstop.v1.ArtifactGatewayService.UploadInputs:input_type -> allstop.v1.WriteArtifactRequest
-	10, // 30: allstop.v1.ArtifactGatewayService.DownloadRanges:input_type -> allstop.v1.ReadRangesRequest
-	3,  // 31: allstop.v1.ArtifactStoreService.Locate:output_type -> allstop.v1.LocateResponse
-	26, // 32: allstop.v1.ArtifactStoreService.Write:output_type -> allstop.v1.Empty
-	22, // 33: allstop.v1.ArtifactStoreService.Pin:output_type -> allstop.v1.ReuseResponse
-	12, // 34: allstop.v1.ArtifactStoreService.ReadRanges:output_type -> allstop.v1.ReadRangesResponse
-	18, // 35: allstop.v1.ArtifactStoreService.Persist:output_type -> allstop.v1.PersistResponse
-	22, // 36: allstop.v1.ArtifactGatewayService.Reuse:output_type -> allstop.v1.ReuseResponse
-	26, // 37: allstop.v1.ArtifactGatewayService.UploadBatch:output_type -> allstop.v1.Empty
-	26, // 38: allstop.v1.ArtifactGatewayService.UploadStream:output_type -> allstop.v1.Empty
-	7,  // 39: allstop.v1.ArtifactGatewayService.Download:output_type -> allstop.v1.ArtifactChunk
-	15, // 40: allstop.v1.ArtifactGatewayService.PlaceInputs:output_type -> allstop.v1.PlaceInputsResponse
-	26, // 41: allstop.v1.ArtifactGatewayService.UploadInputs:output_type -> allstop.v1.Empty
-	12, // 42: allstop.v1.ArtifactGatewayService.DownloadRanges:output_type -> allstop.v1.ReadRangesResponse
-	31, // [31:43] is the sub-list for method output_type
-	19, // [19:31] is the sub-list for method input_type
+	27, // 24: allstop.v1.ArtifactStoreService.CheckDrained:input_type -> allstop.v1.Empty
+	21, // 25: allstop.v1.ArtifactGatewayService.Reuse:input_type -> allstop.v1.UploadRequest
+	21, // 26: allstop.v1.ArtifactGatewayService.UploadBatch:input_type -> allstop.v1.UploadRequest
+	8,  // 27: allstop.v1.ArtifactGatewayService.UploadStream:input_type -> allstop.v1.WriteArtifactRequest
+	24, // 28: allstop.v1.ArtifactGatewayService.Download:input_type -> allstop.v1.DownloadRequest
+	14, // 29: allstop.v1.ArtifactGatewayService.PlaceInputs:input_type -> allstop.v1.PlaceInputsRequest
+	8,  // 30: allstop.v1.ArtifactGatewayService.UploadInputs:input_type -> allstop.v1.WriteArtifactRequest
+	10, // 31: allstop.v1.ArtifactGatewayService.DownloadRanges:input_type -> allstop.v1.ReadRangesRequest
+	3,  // 32: allstop.v1.ArtifactStoreService.Locate:output_type -> allstop.v1.LocateResponse
+	27, // 33: allstop.v1.ArtifactStoreService.Write:output_type -> allstop.v1.Empty
+	23, // 34: allstop.v1.ArtifactStoreService.Pin:output_type -> allstop.v1.ReuseResponse
+	12, // 35: allstop.v1.ArtifactStoreService.ReadRanges:output_type -> allstop.v1.ReadRangesResponse
+	19, // 36: allstop.v1.ArtifactStoreService.Persist:output_type -> allstop.v1.PersistResponse
+	18, // 37: allstop.v1.ArtifactStoreService.CheckDrained:output_type -> allstop.v1.CheckDrainedResponse
+	23, // 38: allstop.v1.ArtifactGatewayService.Reuse:output_type -> allstop.v1.ReuseResponse
+	27, // 39: allstop.v1.ArtifactGatewayService.UploadBatch:output_type -> allstop.v1.Empty
+	27, // 40: allstop.v1.ArtifactGatewayService.UploadStream:output_type -> allstop.v1.Empty
+	7,  // 41: allstop.v1.ArtifactGatewayService.Download:output_type -> allstop.v1.ArtifactChunk
+	15, // 42: allstop.v1.ArtifactGatewayService.PlaceInputs:output_type -> allstop.v1.PlaceInputsResponse
+	27, // 43: allstop.v1.ArtifactGatewayService.UploadInputs:output_type -> allstop.v1.Empty
+	12, // 44: allstop.v1.ArtifactGatewayService.DownloadRanges:output_type -> allstop.v1.ReadRangesResponse
+	32, // [32:45] is the sub-list for method output_type
+	19, // [19:32] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
 	19, // [19:19] is the sub-list for extension extendee
 	0,  // [0:19] is the sub-list for field type_name
@@ -1773,7 +1836,7 @@ func file_allstop_v1_artifact_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_artifact_proto_rawDesc), len(file_allstop_v1_artifact_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -21,11 +21,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	ArtifactStoreService_Locate_FullMethodName     = "/allstop.v1.ArtifactStoreService/Locate"
-	ArtifactStoreService_Write_FullMethodName      = "/allstop.v1.ArtifactStoreService/Write"
-	ArtifactStoreService_Pin_FullMethodName        = "/allstop.v1.ArtifactStoreService/Pin"
-	ArtifactStoreService_ReadRanges_FullMethodName = "/allstop.v1.ArtifactStoreService/ReadRanges"
-	ArtifactStoreService_Persist_FullMethodName    = "/allstop.v1.ArtifactStoreService/Persist"
+	ArtifactStoreService_Locate_FullMethodName       = "/allstop.v1.ArtifactStoreService/Locate"
+	ArtifactStoreService_Write_FullMethodName        = "/allstop.v1.ArtifactStoreService/Write"
+	ArtifactStoreService_Pin_FullMethodName          = "/allstop.v1.ArtifactStoreService/Pin"
+	ArtifactStoreService_ReadRanges_FullMethodName   = "/allstop.v1.ArtifactStoreService/ReadRanges"
+	ArtifactStoreService_Persist_FullMethodName      = "/allstop.v1.ArtifactStoreService/Persist"
+	ArtifactStoreService_CheckDrained_FullMethodName = "/allstop.v1.ArtifactStoreService/CheckDrained"
 )
 
 // ArtifactStoreServiceClient is the client API for ArtifactStoreService service.
@@ -43,6 +44,8 @@ type ArtifactStoreServiceClient interface {
 	ReadRanges(ctx context.Context, in *ReadRangesRequest, opts ...grpc.CallOption) (*ReadRangesResponse, error)
 	// Returns once the files, their directory and their pins are on disk. Idempotent.
 	Persist(ctx context.Context, in *PersistRequest, opts ...grpc.CallOption) (*PersistResponse, error)
+	// Examines every copy that the node has now.
+	CheckDrained(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*CheckDrainedResponse, error)
 }
 
 type artifactStoreServiceClient struct {
@@ -106,6 +109,16 @@ func (c *artifactStoreServiceClient) Persist(ctx context.Context, in *PersistReq
 	return out, nil
 }
 
+func (c *artifactStoreServiceClient) CheckDrained(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*CheckDrainedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CheckDrainedResponse)
+	err := c.cc.Invoke(ctx, ArtifactStoreService_CheckDrained_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ArtifactStoreServiceServer is the server API for ArtifactStoreService service.
 // All implementations must embed UnimplementedArtifactStoreServiceServer
 // for forward compatibility.
@@ -121,6 +134,8 @@ type ArtifactStoreServiceServer interface {
 	ReadRanges(context.Context, *ReadRangesRequest) (*ReadRangesResponse, error)
 	// Returns once the files, their directory and their pins are on disk. Idempotent.
 	Persist(context.Context, *PersistRequest) (*PersistResponse, error)
+	// Examines every copy that the node has now.
+	CheckDrained(context.Context, *Empty) (*CheckDrainedResponse, error)
 	mustEmbedUnimplementedArtifactStoreServiceServer()
 }
 
@@ -145,6 +160,9 @@ func (UnimplementedArtifactStoreServiceServer) ReadRanges(context.Context, *Read
 }
 func (UnimplementedArtifactStoreServiceServer) Persist(context.Context, *PersistRequest) (*PersistResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Persist not implemented")
+}
+func (UnimplementedArtifactStoreServiceServer) CheckDrained(context.Context, *Empty) (*CheckDrainedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckDrained not implemented")
 }
 func (UnimplementedArtifactStoreServiceServer) mustEmbedUnimplementedArtifactStoreServiceServer() {}
 func (UnimplementedArtifactStoreServiceServer) testEmbeddedByValue()                              {}
@@ -246,6 +264,24 @@ func _ArtifactStoreService_Persist_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ArtifactStoreService_CheckDrained_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ArtifactStoreServiceServer).CheckDrained(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ArtifactStoreService_CheckDrained_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ArtifactStoreServiceServer).CheckDrained(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ArtifactStoreService_ServiceDesc is the grpc.ServiceDesc for ArtifactStoreService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -268,6 +304,10 @@ var ArtifactStoreService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Persist",
 			Handler:    _ArtifactStoreService_Persist_Handler,
+		},
+		{
+			MethodName: "CheckDrained",
+			Handler:    _ArtifactStoreService_CheckDrained_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

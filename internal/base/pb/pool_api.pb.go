@@ -737,11 +737,55 @@ func (x *DrainNodeRequest) GetDraining() bool {
 	return false
 }
 
+type DrainProgressRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          ids.Node               `protobuf:"bytes,1,opt,name=node" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainProgressRequest) Reset() {
+	*x = DrainProgressRequest{}
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainProgressRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainProgressRequest) ProtoMessage() {}
+
+func (x *DrainProgressRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainProgressRequest.ProtoReflect.Descriptor instead.
+func (*DrainProgressRequest) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *DrainProgressRequest) GetNode() ids.Node {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
 type DrainNodeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The unended builds that have a shard or a backup on the node.
 	Builds []ids.Build `protobuf:"varint,1,rep,packed,name=builds" json:"builds,omitempty"`
-	// No build uses the node, and it is dead or other nodes have copies of all its artifacts.
+	// No build uses the node, and it is dead or has since confirmed that other nodes have copies of all its artifacts.
 	Drained       bool `protobuf:"varint,2,opt,name=drained" json:"drained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -749,7 +793,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +805,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +818,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DrainNodeResponse) GetBuilds() []ids.Build {
@@ -800,7 +844,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +856,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +869,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RemoveNodeRequest) GetNode() ids.Node {
@@ -845,7 +889,7 @@ type AddControllerRequest struct {
 
 func (x *AddControllerRequest) Reset() {
 	*x = AddControllerRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +901,7 @@ func (x *AddControllerRequest) String() string {
 func (*AddControllerRequest) ProtoMessage() {}
 
 func (x *AddControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +914,7 @@ func (x *AddControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddControllerRequest.ProtoReflect.Descriptor instead.
 func (*AddControllerRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AddControllerRequest) GetName() string {
@@ -896,7 +940,7 @@ type RemoveControllerRequest struct {
 
 func (x *RemoveControllerRequest) Reset() {
 	*x = RemoveControllerRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[16]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +952,7 @@ func (x *RemoveControllerRequest) String() string {
 func (*RemoveControllerRequest) ProtoMessage() {}
 
 func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[16]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +965,7 @@ func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveControllerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveControllerRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RemoveControllerRequest) GetName() string {
@@ -985,7 +1029,9 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x17.allstop.v1.AuditRecordR\arecords\"B\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
-	"\bdraining\x18\x02 \x01(\bR\bdraining\"E\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\"*\n" +
+	"\x14DrainProgressRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"E\n" +
 	"\x11DrainNodeResponse\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\x04R\x06builds\x12\x18\n" +
 	"\adrained\x18\x02 \x01(\bR\adrained\"'\n" +
@@ -1007,9 +1053,10 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\x0fWatchController\x12\x11.allstop.v1.Empty\x1a\x1c.allstop.v1.ControllerReport0\x01\x12K\n" +
 	"\n" +
 	"ShareBuild\x12\x1d.allstop.v1.ShareBuildRequest\x1a\x1e.allstop.v1.ShareBuildResponse\x12I\n" +
-	"\x10ListAuditRecords\x12\x18.allstop.v1.BuildRequest\x1a\x1b.allstop.v1.AuditRecordList2\x84\x03\n" +
+	"\x10ListAuditRecords\x12\x18.allstop.v1.BuildRequest\x1a\x1b.allstop.v1.AuditRecordList2\xd9\x03\n" +
 	"\x15AdministrationService\x12H\n" +
-	"\tDrainNode\x12\x1c.allstop.v1.DrainNodeRequest\x1a\x1d.allstop.v1.DrainNodeResponse\x12>\n" +
+	"\tDrainNode\x12\x1c.allstop.v1.DrainNodeRequest\x1a\x1d.allstop.v1.DrainNodeResponse\x12S\n" +
+	"\x10GetDrainProgress\x12 .allstop.v1.DrainProgressRequest\x1a\x1d.allstop.v1.DrainNodeResponse\x12>\n" +
 	"\n" +
 	"RemoveNode\x12\x1d.allstop.v1.RemoveNodeRequest\x1a\x11.allstop.v1.Empty\x12=\n" +
 	"\x10RevokeCredential\x12\x16.allstop.v1.Revocation\x1a\x11.allstop.v1.Empty\x12M\n" +
@@ -1033,7 +1080,7 @@ func file_allstop_v1_pool_api_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_pool_api_proto_rawDescData
 }
 
-var file_allstop_v1_pool_api_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_allstop_v1_pool_api_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_allstop_v1_pool_api_proto_goTypes = []any{
 	(*NodeSessionList)(nil),          // 0: allstop.v1.NodeSessionList
 	(*CoordinatedBuildsRequest)(nil), // 1: allstop.v1.CoordinatedBuildsRequest
@@ -1048,68 +1095,71 @@ var file_allstop_v1_pool_api_proto_goTypes = []any{
 	(*AuditRecord)(nil),              // 10: allstop.v1.AuditRecord
 	(*AuditRecordList)(nil),          // 11: allstop.v1.AuditRecordList
 	(*DrainNodeRequest)(nil),         // 12: allstop.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),        // 13: allstop.v1.DrainNodeResponse
-	(*RemoveNodeRequest)(nil),        // 14: allstop.v1.RemoveNodeRequest
-	(*AddControllerRequest)(nil),     // 15: allstop.v1.AddControllerRequest
-	(*RemoveControllerRequest)(nil),  // 16: allstop.v1.RemoveControllerRequest
-	nil,                              // 17: allstop.v1.NodeSessionList.HealthStatesEntry
-	(*Program)(nil),                  // 18: allstop.v1.Program
-	(*BuildOptions)(nil),             // 19: allstop.v1.BuildOptions
-	(*BuildStatus)(nil),              // 20: allstop.v1.BuildStatus
-	(*NodeStatus)(nil),               // 21: allstop.v1.NodeStatus
-	(NodeHealth)(0),                  // 22: allstop.v1.NodeHealth
-	(*BuildRequest)(nil),             // 23: allstop.v1.BuildRequest
-	(*Empty)(nil),                    // 24: allstop.v1.Empty
-	(*Revocation)(nil),               // 25: allstop.v1.Revocation
-	(*DebugStateCopy)(nil),           // 26: allstop.v1.DebugStateCopy
+	(*DrainProgressRequest)(nil),     // 13: allstop.v1.DrainProgressRequest
+	(*DrainNodeResponse)(nil),        // 14: allstop.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),        // 15: allstop.v1.RemoveNodeRequest
+	(*AddControllerRequest)(nil),     // 16: allstop.v1.AddControllerRequest
+	(*RemoveControllerRequest)(nil),  // 17: allstop.v1.RemoveControllerRequest
+	nil,                              // 18: allstop.v1.NodeSessionList.HealthStatesEntry
+	(*Program)(nil),                  // 19: allstop.v1.Program
+	(*BuildOptions)(nil),             // 20: allstop.v1.BuildOptions
+	(*BuildStatus)(nil),              // 21: allstop.v1.BuildStatus
+	(*NodeStatus)(nil),               // 22: allstop.v1.NodeStatus
+	(NodeHealth)(0),                  // 23: allstop.v1.NodeHealth
+	(*BuildRequest)(nil),             // 24: allstop.v1.BuildRequest
+	(*Empty)(nil),                    // 25: allstop.v1.Empty
+	(*Revocation)(nil),               // 26: allstop.v1.Revocation
+	(*DebugStateCopy)(nil),           // 27: allstop.v1.DebugStateCopy
 }
 var file_allstop_v1_pool_api_proto_depIdxs = []int32{
-	17, // 0: allstop.v1.NodeSessionList.health_states:type_name -> allstop.v1.NodeSessionList.HealthStatesEntry
-	18, // 1: allstop.v1.SubmitBuildRequest.program:type_name -> allstop.v1.Program
-	19, // 2: allstop.v1.SubmitBuildRequest.options:type_name -> allstop.v1.BuildOptions
-	20, // 3: allstop.v1.BuildList.builds:type_name -> allstop.v1.BuildStatus
-	21, // 4: allstop.v1.NodeList.nodes:type_name -> allstop.v1.NodeStatus
+	18, // 0: allstop.v1.NodeSessionList.health_states:type_name -> allstop.v1.NodeSessionList.HealthStatesEntry
+	19, // 1: allstop.v1.SubmitBuildRequest.program:type_name -> allstop.v1.Program
+	20, // 2: allstop.v1.SubmitBuildRequest.options:type_name -> allstop.v1.BuildOptions
+	21, // 3: allstop.v1.BuildList.builds:type_name -> allstop.v1.BuildStatus
+	22, // 4: allstop.v1.NodeList.nodes:type_name -> allstop.v1.NodeStatus
 	6,  // 5: allstop.v1.ControllerList.controllers:type_name -> allstop.v1.ControllerStatus
 	10, // 6: allstop.v1.AuditRecordList.records:type_name -> allstop.v1.AuditRecord
-	22, // 7: allstop.v1.NodeSessionList.HealthStatesEntry.value:type_name -> allstop.v1.NodeHealth
+	23, // 7: allstop.v1.NodeSessionList.HealthStatesEntry.value:type_name -> allstop.v1.NodeHealth
 	2,  // 8: allstop.v1.PoolService.SubmitBuild:input_type -> allstop.v1.SubmitBuildRequest
-	23, // 9: allstop.v1.PoolService.GetBuild:input_type -> allstop.v1.BuildRequest
-	23, // 10: allstop.v1.PoolService.LocateBuild:input_type -> allstop.v1.BuildRequest
-	24, // 11: allstop.v1.PoolService.ListBuilds:input_type -> allstop.v1.Empty
-	24, // 12: allstop.v1.PoolService.ListNodes:input_type -> allstop.v1.Empty
-	24, // 13: allstop.v1.PoolService.ListControllers:input_type -> allstop.v1.Empty
-	24, // 14: allstop.v1.PoolService.WatchController:input_type -> allstop.v1.Empty
+	24, // 9: allstop.v1.PoolService.GetBuild:input_type -> allstop.v1.BuildRequest
+	24, // 10: allstop.v1.PoolService.LocateBuild:input_type -> allstop.v1.BuildRequest
+	25, // 11: allstop.v1.PoolService.ListBuilds:input_type -> allstop.v1.Empty
+	25, // 12: allstop.v1.PoolService.ListNodes:input_type -> allstop.v1.Empty
+	25, // 13: allstop.v1.PoolService.ListControllers:input_type -> allstop.v1.Empty
+	25, // 14: allstop.v1.PoolService.WatchController:input_type -> allstop.v1.Empty
 	8,  // 15: allstop.v1.PoolService.ShareBuild:input_type -> allstop.v1.ShareBuildRequest
-	23, // 16: allstop.v1.PoolService.ListAuditRecords:input_type -> allstop.v1.BuildRequest
+	24, // 16: allstop.v1.PoolService.ListAuditRecords:input_type -> allstop.v1.BuildRequest
 	12, // 17: allstop.v1.AdministrationService.DrainNode:input_type -> allstop.v1.DrainNodeRequest
-	14, // 18: allstop.v1.AdministrationService.RemoveNode:input_type -> allstop.v1.RemoveNodeRequest
-	25, // 19: allstop.v1.AdministrationService.RevokeCredential:input_type -> allstop.v1.Revocation
-	15, // 20: allstop.v1.AdministrationService.AddController:input_type -> allstop.v1.AddControllerRequest
-	16, // 21: allstop.v1.AdministrationService.RemoveController:input_type -> allstop.v1.RemoveControllerRequest
-	1,  // 22: allstop.v1.ControllerService.ListCoordinatedBuilds:input_type -> allstop.v1.CoordinatedBuildsRequest
-	23, // 23: allstop.v1.ControllerService.WaitForCoordinator:input_type -> allstop.v1.BuildRequest
-	24, // 24: allstop.v1.ControllerService.ListNodeSessions:input_type -> allstop.v1.Empty
-	26, // 25: allstop.v1.ControllerService.ExchangeDebugState:input_type -> allstop.v1.DebugStateCopy
-	20, // 26: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
-	20, // 27: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
-	20, // 28: allstop.v1.PoolService.LocateBuild:output_type -> allstop.v1.BuildStatus
-	3,  // 29: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
-	4,  // 30: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
-	5,  // 31: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
-	7,  // 32: allstop.v1.PoolService.WatchController:output_type -> allstop.v1.ControllerReport
-	9,  // 33: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
-	11, // 34: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
-	13, // 35: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
-	24, // 36: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
-	24, // 37: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
-	5,  // 38: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
-	5,  // 39: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
-	3,  // 40: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
-	24, // 41: allstop.v1.ControllerService.WaitForCoordinator:output_type -> allstop.v1.Empty
-	0,  // 42: allstop.v1.ControllerService.ListNodeSessions:output_type -> allstop.v1.NodeSessionList
-	26, // 43: allstop.v1.ControllerService.ExchangeDebugState:output_type -> allstop.v1.DebugStateCopy
-	26, // [26:44] is the sub-list for method output_type
-	8,  // [8:26] is the sub-list for method input_type
+	13, // 18: allstop.v1.AdministrationService.GetDrainProgress:input_type -> allstop.v1.DrainProgressRequest
+	15, // 19: allstop.v1.AdministrationService.RemoveNode:input_type -> allstop.v1.RemoveNodeRequest
+	26, // 20: allstop.v1.AdministrationService.RevokeCredential:input_type -> allstop.v1.Revocation
+	16, // 21: allstop.v1.AdministrationService.AddController:input_type -> allstop.v1.AddControllerRequest
+	17, // 22: allstop.v1.AdministrationService.RemoveController:input_type -> allstop.v1.RemoveControllerRequest
+	1,  // 23: allstop.v1.ControllerService.ListCoordinatedBuilds:input_type -> allstop.v1.CoordinatedBuildsRequest
+	24, // 24: allstop.v1.ControllerService.WaitForCoordinator:input_type -> allstop.v1.BuildRequest
+	25, // 25: allstop.v1.ControllerService.ListNodeSessions:input_type -> allstop.v1.Empty
+	27, // 26: allstop.v1.ControllerService.ExchangeDebugState:input_type -> allstop.v1.DebugStateCopy
+	21, // 27: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
+	21, // 28: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
+	21, // 29: allstop.v1.PoolService.LocateBuild:output_type -> allstop.v1.BuildStatus
+	3,  // 30: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
+	4,  // 31: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
+	5,  // 32: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
+	7,  // 33: allstop.v1.PoolService.WatchController:output_type -> allstop.v1.ControllerReport
+	9,  // 34: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
+	11, // 35: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
+	14, // 36: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
+	14, // 37: allstop.v1.AdministrationService.GetDrainProgress:output_type -> allstop.v1.DrainNodeResponse
+	25, // 38: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
+	25, // 39: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
+	5,  // 40: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
+	5,  // 41: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
+	3,  // 42: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
+	25, // 43: allstop.v1.ControllerService.WaitForCoordinator:output_type -> allstop.v1.Empty
+	0,  // 44: allstop.v1.ControllerService.ListNodeSessions:output_type -> allstop.v1.NodeSessionList
+	27, // 45: allstop.v1.ControllerService.ExchangeDebugState:output_type -> allstop.v1.DebugStateCopy
+	27, // [27:46] is the sub-list for method output_type
+	8,  // [8:27] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1131,7 +1181,7 @@ func file_allstop_v1_pool_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_pool_api_proto_rawDesc), len(file_allstop_v1_pool_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -446,6 +446,7 @@ var PoolService_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	AdministrationService_DrainNode_FullMethodName        = "/allstop.v1.AdministrationService/DrainNode"
+	AdministrationService_GetDrainProgress_FullMethodName = "/allstop.v1.AdministrationService/GetDrainProgress"
 	AdministrationService_RemoveNode_FullMethodName       = "/allstop.v1.AdministrationService/RemoveNode"
 	AdministrationService_RevokeCredential_FullMethodName = "/allstop.v1.AdministrationService/RevokeCredential"
 	AdministrationService_AddController_FullMethodName    = "/allstop.v1.AdministrationService/AddController"
@@ -458,8 +459,10 @@ const (
 //
 // AdministrationService is for administrators. Every method may be repeated.
 type AdministrationServiceClient interface {
-	// Returns at once. Repeat the call until the node is drained.
+	// Starts or ends the draining, and does not wait for it.
 	DrainNode(ctx context.Context, in *DrainNodeRequest, opts ...grpc.CallOption) (*DrainNodeResponse, error)
+	// Changes nothing. Repeat the call until the node is drained. FAILED_PRECONDITION if it is not draining.
+	GetDrainProgress(ctx context.Context, in *DrainProgressRequest, opts ...grpc.CallOption) (*DrainNodeResponse, error)
 	// FAILED_PRECONDITION while the node's agent is connected or a build uses the node.
 	RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Cannot be undone.
@@ -482,6 +485,16 @@ func (c *administrationServiceClient) DrainNode(ctx context.Context, in *DrainNo
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DrainNodeResponse)
 	err := c.cc.Invoke(ctx, AdministrationService_DrainNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *administrationServiceClient) GetDrainProgress(ctx context.Context, in *DrainProgressRequest, opts ...grpc.CallOption) (*DrainNodeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DrainNodeResponse)
+	err := c.cc.Invoke(ctx, AdministrationService_GetDrainProgress_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -534,8 +547,10 @@ func (c *administrationServiceClient) RemoveController(ctx context.Context, in *
 //
 // AdministrationService is for administrators. Every method may be repeated.
 type AdministrationServiceServer interface {
-	// Returns at once. Repeat the call until the node is drained.
+	// Starts or ends the draining, and does not wait for it.
 	DrainNode(context.Context, *DrainNodeRequest) (*DrainNodeResponse, error)
+	// Changes nothing. Repeat the call until the node is drained. FAILED_PRECONDITION if it is not draining.
+	GetDrainProgress(context.Context, *DrainProgressRequest) (*DrainNodeResponse, error)
 	// FAILED_PRECONDITION while the node's agent is connected or a build uses the node.
 	RemoveNode(context.Context, *RemoveNodeRequest) (*Empty, error)
 	// Cannot be undone.
@@ -556,6 +571,9 @@ type UnimplementedAdministrationServiceServer struct{}
 
 func (UnimplementedAdministrationServiceServer) DrainNode(context.Context, *DrainNodeRequest) (*DrainNodeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DrainNode not implemented")
+}
+func (UnimplementedAdministrationServiceServer) GetDrainProgress(context.Context, *DrainProgressRequest) (*DrainNodeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetDrainProgress not implemented")
 }
 func (UnimplementedAdministrationServiceServer) RemoveNode(context.Context, *RemoveNodeRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveNode not implemented")
@@ -604,6 +622,24 @@ func _AdministrationService_DrainNode_Handler(srv interface{}, ctx context.Conte
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdministrationServiceServer).DrainNode(ctx, req.(*DrainNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdministrationService_GetDrainProgress_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DrainProgressRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdministrationServiceServer).GetDrainProgress(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdministrationService_GetDrainProgress_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdministrationServiceServer).GetDrainProgress(ctx, req.(*DrainProgressRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -690,6 +726,10 @@ var AdministrationService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DrainNode",
 			Handler:    _AdministrationService_DrainNode_Handler,
+		},
+		{
+			MethodName: "GetDrainProgress",
+			Handler:    _AdministrationService_GetDrainProgress_Handler,
 		},
 		{
 			MethodName: "RemoveNode",

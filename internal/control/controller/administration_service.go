@@ -46,9 +46,10 @@ func (s *administrationService) DrainNode(ctx context.Context, request *pb.Drain
 			return nil, err
 		}
 	}
-	node, builds := s.findNode(request.Node), c.state.ListBuildsOnNode(request.Node)
-	hasNoArtifacts := node.GetLoad().GetArtifactsDrained() || node.GetHealth() == pb.NodeHealth_NODE_HEALTH_DEAD
-	return &pb.DrainNodeResponse{Builds: builds, Drained: request.Draining && len(builds) == 0 && hasNoArtifacts}, nil
+	if !request.Draining {
+		return &pb.DrainNodeResponse{}, nil
+	}
+	return c.checkDrainProgress(ctx, request.Node), nil
 }
 
 func (s *administrationService) findNode(name ids.Node) *pb.NodeStatus {

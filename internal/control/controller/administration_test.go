@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -13,9 +14,22 @@ import (
 	"allstop/internal/net/identity"
 )
 
+// drainedStore is the artifact store of a node that has no copies.
+type drainedStore struct {
+	pb.UnimplementedArtifactStoreServiceServer
+}
+
+func (drainedStore) CheckDrained(context.Context, *pb.Empty) (*pb.CheckDrainedResponse, error) {
+	return &pb.CheckDrainedResponse{IsDrained: true}, nil
+}
+
 func TestNodeIsDrainedAndRemoved(t *testing.T) {
 	t.Parallel()
 	pool, ctx := startPool(t, 1, Config{}), t.Context()
+	member := pool.authority.NewMember(identity.RoleNode, "node-0")
+	pb.RegisterArtifactStoreServiceServer(member.Server.GetRegistrar(), drainedStore{})
+	member.StartServer()
+	pool.nodeAddresses = map[ids.Node]string{"node-0": member.Peer.Address}
 	nodes, build := pool.startNodes(3), pool.submitBuild().Build
 	waitForTerm(t, nodes, build, 1)
 	client := pool.controllers[0].connectClient(pool.administrator)

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -63,6 +64,8 @@ type testPool struct {
 	controllers []*testController
 	// owner and administrator are dialers of the users ada and root.
 	owner, administrator *transport.Dialer
+	// nodeAddresses has the address of each node that serves calls.
+	nodeAddresses map[ids.Node]string
 }
 
 type testController struct {
@@ -198,11 +201,11 @@ func (p *testPool) newNode(name ids.Node) *testNode {
 	p.t.Cleanup(dialer.Close)
 	node.Agent = membership.NewAgent(membership.AgentConfig{
 		ConnectRouter:    func(context.Context, transport.Target) error { return nil },
-		Self:             &pb.NodeRecord{Peer: &pb.Peer{Name: name, Address: "127.0.0.1:1", Incarnation: rand.Uint64()}, Slots: 1},
+		Self:             &pb.NodeRecord{Peer: &pb.Peer{Name: name, Address: cmp.Or(p.nodeAddresses[name], "127.0.0.1:1"), Incarnation: rand.Uint64()}, Slots: 1},
 		Controllers:      []string{p.controllers[0].proxy.GetAddress()},
 		Dialer:           dialer,
 		Credentials:      credentials,
-		GetLoad:          func() *pb.NodeLoad { return &pb.NodeLoad{ArtifactsDrained: true} },
+		GetLoad:          func() *pb.NodeLoad { return &pb.NodeLoad{} },
 		HandleViewChange: func() {},
 		HandleFrame: func(session *membership.Session, frame *pb.ControllerFrame) {
 			node.terms.Store(frame.Build, frame.Term)

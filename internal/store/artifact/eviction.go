@@ -20,7 +20,7 @@ const (
 // evictor bounds the copies that only save a later build an upload or a fetch, long before the disk is short.
 type evictor struct {
 	service *Service
-	// ended and evictableSize are as of the last pass. Only the end of a build adds evictable copies.
+	// ended and evictableSize are as of the last pass. Only the end of a build or a handover adds evictable copies.
 	ended         buildSet
 	evictableSize int64
 }
@@ -29,7 +29,7 @@ type evictor struct {
 func (e *evictor) evictCopies() {
 	s := e.service
 	ended := s.store.selectBuilds(s.pool.HasBuildEnded)
-	if s.hasSpace == nil || ended == e.ended && (e.evictableSize == 0 || s.hasSpace(freeSpaceFactor*e.evictableSize, false)) {
+	if s.hasSpace == nil || !s.hasNewHandover.Swap(false) && ended == e.ended && (e.evictableSize == 0 || s.hasSpace(freeSpaceFactor*e.evictableSize, false)) {
 		return
 	}
 	type candidate struct {

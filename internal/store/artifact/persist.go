@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
@@ -38,12 +40,23 @@ func (s *Service) persistReplicas(ctx context.Context, request *pb.PersistReques
 	}
 	s.pendingReplicas.Store(request, pins)
 	defer s.pendingReplicas.Delete(request)
+	// IsDrained sees every request that passes this check. The sender tries again, until its view has the draining too.
+	if self := s.remote.getView().membersByName[s.name]; self != nil && self.isDraining {
+		return nil, status.Errorf(codes.FailedPrecondition, "node %s is draining", s.name)
+	}
 
 	results := make([]error, len(replicas))
 	var volatileIndexes []int
 	var group errgroup.Group
 	group.SetLimit(persistConcurrency)
 	for index, replica := range replicas {
+		if replica.GetIsHandover() {
+			group.Go(func() error {
+				results[index] = s.acceptHandover(ctx, pins[index], replica, request.GetPurpose())
+				return ctx.Err()
+			})
+			continue
+		}
 		if s.store.isDurable(pins[index]) {
 			continue
 		}
@@ -76,9 +89,12 @@ func (s *Service) persistReplicas(ctx context.Context, request *pb.PersistReques
 	for _, replica := range replicas {
 		s.store.recordDelegation(replica)
 	}
-	response := &pb.PersistResponse{}
 	for _, index := range volatileIndexes {
-		if err := cmp.Or(results[index], durabilityError); err != nil {
+		results[index] = cmp.Or(results[index], durabilityError)
+	}
+	response := &pb.PersistResponse{}
+	for index, err := range results {
+		if err != nil {
 			response.Failures = append(response.Failures,
 				&pb.PersistFailure{Index: uint32(index), Lost: errors.Is(err, ErrLost), LacksSpace: errors.Is(err, errNoSpace), Message: err.Error()})
 		}

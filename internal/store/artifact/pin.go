@@ -37,6 +37,9 @@ func (p *groupPins) raisePins(kind pinKind, addBuilds func(buildSet) buildSet) {
 func (p *groupPins) replaceSets(replace func(buildSet) buildSet) {
 	p.raisePins(pinSynced, replace)
 	p.durable, p.initiated, p.delegated = replace(p.durable), replace(p.initiated), replace(p.delegated)
+	if p.handover != nil {
+		p.handover.builds = replace(p.handover.builds)
+	}
 	for index := range p.confirmations {
 		p.confirmations[index].builds = replace(p.confirmations[index].builds)
 	}

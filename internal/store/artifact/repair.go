@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,14 +41,13 @@ func (s *expiringSet) containsKey(name ids.Node) bool {
 	return found && time.Now().Before(deadline.(time.Time))
 }
 
-// repairer keeps replicaCount copies of every synced artifact that this node holds, and of every
-// produced one while the node is draining. Requests are idempotent; replication determines their sender.
+// repairer keeps replicaCount copies of every synced artifact that this node holds, and hands over
+// the unsynced ones while the node is draining. Requests are idempotent; replication determines their sender.
 // An object is examined when it changes, and all objects when the pool does.
 type repairer struct {
 	service   *Service
 	excluded  expiringSet
 	declining expiringSet // nodes that have refused an optional request for lack of space
-	isDrained atomic.Bool
 
 	// fingerprint covers the eligible nodes at the last examination of all objects.
 	fingerprint uint64
@@ -67,15 +65,7 @@ func (r *repairer) repairReplicas(ctx context.Context) {
 		store.verifyProducedCopies(ctx)
 	}
 	r.wasDraining = self.isDraining
-	plan := newRepairPlan(view, self)
-	for _, m := range view.members {
-		if r.excluded.containsKey(m.GetName()) {
-			plan.excluded = append(plan.excluded, m)
-		}
-	}
-	// Where the other nodes do not suffice, one that is nearly full is asked until it refuses.
-	plan.excludeIfUnneeded(view.fullMembers)
-	purpose := r.excludeDecliningNodes(plan)
+	plan, purpose := r.preparePlan(view, self)
 	fingerprint := view.fingerprint + membership.MixBits(computeFingerprint(plan.excluded...))
 	names := store.takeChanged()
 	if fingerprint != r.fingerprint {
@@ -92,7 +82,6 @@ func (r *repairer) repairReplicas(ctx context.Context) {
 		})
 	}
 	pendingRepairs.Set(float64(pendingCount))
-	r.isDrained.Store(self.isDraining && pendingCount == 0 && len(view.selectReplicas(digest{}, groupByDigest, plan.isEligible)) >= 2)
 
 	var group errgroup.Group
 	group.SetLimit(repairConcurrency)
@@ -108,6 +97,22 @@ func (r *repairer) repairReplicas(ctx context.Context) {
 	if err := group.Wait(); err != nil {
 		slog.Debug("artifact repair is incomplete", "error", err)
 	}
+}
+
+// preparePlan returns a plan without requests, and the purpose of those that it will have.
+func (r *repairer) preparePlan(view *poolView, self *member) (*repairPlan, pb.PersistPurpose) {
+	plan := newRepairPlan(view, self)
+	for _, m := range view.members {
+		if r.excluded.containsKey(m.GetName()) {
+			plan.excluded = append(plan.excluded, m)
+		}
+	}
+	if self.isDraining {
+		plan.ended = r.service.store.selectBuilds(r.service.pool.HasBuildEnded)
+	}
+	// Where the other nodes do not suffice, one that is nearly full is asked until it refuses.
+	plan.excludeIfUnneeded(view.fullMembers)
+	return plan, r.excludeDecliningNodes(plan)
 }
 
 // excludeDecliningNodes returns the purpose of the requests of plan. They are optional until so many
@@ -132,6 +137,8 @@ type repairPlan struct {
 	// excluded lists nodes that keep the replicas that they have, and get no further ones.
 	excluded []*member
 	requests map[*member][]*pb.ArtifactReplica
+	// ended holds the ended builds, if self is draining.
+	ended buildSet
 	// encodeBuilds lets the requests share the encodings of equal sets.
 	encodeBuilds func(buildSet) []byte
 }
@@ -159,16 +166,13 @@ func (plan *repairPlan) excludeIfUnneeded(members []*member) bool {
 // addObject reports whether the object needs any request.
 func (plan *repairPlan) addObject(name digest, o *object) (isPending bool) {
 	self := plan.self
+	isPending = plan.addHandovers(name, o)
 	for index := range o.pins {
 		p := &o.pins[index]
 		builds := p.getBuilds(pinSynced)
-		switch {
-		case !self.isDraining:
+		// Each request for an unsynced artifact without a copy would be a search of all nodes.
+		if !self.isDraining || o.copy != nil {
 			builds = builds.addBuilds(p.initiated)
-		// Each request for an unsynced artifact without a copy would be a search of all nodes. A batch
-		// of those exceeds its timeout, and the drain would never end.
-		case o.copy != nil:
-			builds = p.getBuilds(pinProduced).addBuilds(p.initiated)
 		}
 		if builds.isEmpty() {
 			continue

@@ -149,7 +149,7 @@ func TestDrainingMovesFlushedArtifacts(t *testing.T) {
 	c := startCluster(t, 4)
 	c.startMaintenance()
 	drained := c.nodes[0]
-	refs := append(syncMany(drained, 4), drained.putContent([]byte("only flushed")))
+	refs, flushed := syncMany(drained, 4), drained.putContent([]byte("only flushed"))
 	require.False(t, drained.IsDrained())
 	drained.updateStatus(func(status *pb.NodeStatus) { status.Record.Draining = true })
 	c.waitUntil("the node is drained", drained.IsDrained)
@@ -157,6 +157,8 @@ func TestDrainingMovesFlushedArtifacts(t *testing.T) {
 	for _, ref := range refs {
 		require.Len(t, c.listHolders(ref, testBuild), replicaCount)
 	}
+	require.Empty(t, c.listHolders(flushed, testBuild), "a drain must not sync")
+	c.nodes[1].requireContent(flushed, []byte("only flushed"))
 }
 
 // Other nodes would search for each of them, for up to lossGracePeriod.

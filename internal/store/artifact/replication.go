@@ -21,6 +21,8 @@ type replication struct {
 	// initiated holds the builds for which this process has asked for replicas. It ignores their
 	// delegation, so two holders never wait for each other.
 	initiated buildSet
+	// handover is nil until another node has accepted the unsynced copy of this draining node.
+	handover *handover
 }
 
 // confirmation lists the builds for which one incarnation of a node has a durable replica.
@@ -82,9 +84,13 @@ func (s *store) visitReplication(replica *pb.ArtifactReplica, visit func(*replic
 	})
 }
 
-// recordConfirmation notes that holder has replica durably.
+// recordConfirmation notes that holder has replica, durably unless that is a handover.
 func (s *store) recordConfirmation(replica *pb.ArtifactReplica, holder *member) {
 	s.visitReplication(replica, func(r *replication, builds buildSet) {
+		if replica.GetIsHandover() {
+			r.recordHandover(holder, builds)
+			return
+		}
 		next := confirmation{holder.nameHash, holder.GetIncarnation(), r.getConfirmedBuilds(holder).addBuilds(builds)}
 		r.confirmations = append(slices.DeleteFunc(r.confirmations, func(c confirmation) bool { return c.nameHash == holder.nameHash }), next)
 	})

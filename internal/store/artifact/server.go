@@ -71,6 +71,13 @@ func (s *storeServer) Persist(ctx context.Context, request *pb.PersistRequest) (
 	return response, convertToStatus(err)
 }
 
+func (s *storeServer) CheckDrained(ctx context.Context, _ *pb.Empty) (*pb.CheckDrainedResponse, error) {
+	if _, err := transport.RequireRole(ctx, identity.RoleController); err != nil {
+		return nil, err
+	}
+	return &pb.CheckDrainedResponse{IsDrained: s.service.IsDrained()}, nil
+}
+
 func (s *storeServer) Write(stream uploadReceiver) error {
 	if _, err := transport.RequireRole(stream.Context(), memberRoles...); err != nil {
 		return err

@@ -60,6 +60,8 @@ type Service struct {
 	hasSpace func(size int64, keepsReserve bool) bool
 	// admittedSize is the size of the copies that admitCopy is obtaining.
 	admittedSize atomic.Int64
+	// hasNewHandover is set until the evictor has examined the copies that draining nodes have handed over.
+	hasNewHandover atomic.Bool
 	// pendingReplicas holds the requests in progress, whose copies have no synced pin yet.
 	pendingReplicas sync.Map // *pb.PersistRequest -> []replicaPins
 }
@@ -102,12 +104,6 @@ func (s *Service) RunMaintenance(ctx context.Context) {
 	startTask(evictionInterval, evict.evictCopies)
 	startTask(orphanLifetime, func() { s.store.collectGarbage(s.remote.pool.IsPinExpired, true) })
 	group.Wait()
-}
-
-// IsDrained reports whether this node is draining, and other nodes have confirmed replicas of all
-// that it produced or held as a replica.
-func (s *Service) IsDrained() bool {
-	return s.repairer.isDrained.Load()
 }
 
 // PutContent stores content on this node, without fsync.

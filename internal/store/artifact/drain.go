@@ -1,0 +1,121 @@
+package artifact
+
+import (
+	"context"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+)
+
+// Repair moves the replicas of a draining node. Any of its unsynced copies may be the last one, so it hands each
+// to one other node, where the copy stays unsynced: a drain changes neither a guarantee nor what can be evicted.
+
+// handover names the node that has accepted an unsynced copy, and the builds for which it has.
+type handover struct {
+	holder *member
+	builds buildSet
+}
+
+func (r *replication) recordHandover(holder *member, builds buildSet) {
+	if r.handover != nil && isSameIncarnation(r.handover.holder, holder) {
+		builds = builds.addBuilds(r.handover.builds)
+	}
+	r.handover = &handover{holder, builds}
+}
+
+// addHandovers reports whether the object needs any handover. Only its copies that ended builds have fetched need none.
+func (plan *repairPlan) addHandovers(name digest, o *object) (isPending bool) {
+	if !plan.self.isDraining || plan.self.isRouter || o.copy == nil {
+		return false
+	}
+	synced := o.getBuilds(pinSynced)
+	for index := range o.pins {
+		p := &o.pins[index]
+		builds := p.getBuilds(pinFetched).removeBuilds(plan.ended).addBuilds(p.getBuilds(pinProduced)).removeBuilds(synced).removeBuilds(p.initiated)
+		holder := plan.findHandoverHolder(p)
+		if holder != nil {
+			builds = builds.removeBuilds(p.handover.builds)
+		}
+		if builds.isEmpty() {
+			continue
+		}
+		if isPending = true; holder == nil || !plan.isEligible(holder) {
+			holder = plan.selectHandoverTarget(plan.view.resolveGroup(name, p.group), o.copy.source)
+		}
+		if holder != nil {
+			plan.requests[holder] = append(plan.requests[holder], &pb.ArtifactReplica{
+				Artifact: locationHint{plan.self.GetName(), p.group}.newRef(contentID{name, o.size}),
+				BuildSet: plan.encodeBuilds(builds), IsHandover: true,
+			})
+		}
+	}
+	return isPending
+}
+
+// findHandoverHolder returns the node that has accepted the copy, or nil if there is none or it has since failed or begun to drain.
+func (plan *repairPlan) findHandoverHolder(p *groupPins) *member {
+	if p.handover == nil || !plan.view.isCurrent(p.handover.holder) {
+		return nil
+	}
+	if current := plan.view.membersByName[p.handover.holder.GetName()]; current.acceptsReplicas() {
+		return current
+	}
+	return nil
+}
+
+// selectHandoverTarget returns nil if no node is eligible. It avoids source, which may be nil, so that a fetched artifact keeps two copies.
+func (plan *repairPlan) selectHandoverTarget(group replicaGroup, source *member) *member {
+	isNewHolder := func(m *member) bool { return plan.isEligible(m) && (source == nil || !isSameIncarnation(m, source)) }
+	if target := plan.view.selectMember(group, isNewHolder); target != nil {
+		return target
+	}
+	return plan.view.selectMember(group, plan.isEligible)
+}
+
+// acceptHandover stores and pins a copy. It omits one of ended builds that the evictor would delete for lack of space.
+func (s *Service) acceptHandover(ctx context.Context, pins replicaPins, replica *pb.ArtifactReplica, purpose pb.PersistPurpose) error {
+	isEvictable := true
+	for build := range pins.builds.iterateBuilds() {
+		isEvictable = isEvictable && s.pool.HasBuildEnded(build)
+	}
+	if isEvictable && s.hasSpace != nil && !s.hasSpace(s.admittedSize.Load()+(freeSpaceFactor+1)*pins.id.size+pinSpaceSize, true) {
+		return nil
+	}
+	err := s.admitCopy(pins.id, purpose, func() error { return s.FetchArtifact(ctx, pins.builds.getNewestBuild(), replica.GetArtifact()) })
+	for build := range pins.builds.iterateBuilds() {
+		if err == nil {
+			err = s.store.pinCopy(pins.id, pinKey{build, pins.group}, pinProduced)
+		}
+	}
+	s.hasNewHandover.Store(true)
+	return err
+}
+
+// IsDrained reports whether this node is draining, and other nodes have confirmed all its present copies. It examines
+// each of them, and has repair send those that are missing.
+func (s *Service) IsDrained() bool {
+	view := s.remote.getView()
+	self := view.membersByName[s.name]
+	if self == nil || !self.isDraining {
+		return false
+	}
+	plan, _ := s.repairer.preparePlan(view, self)
+	isDrained := len(view.selectReplicas(digest{}, groupByDigest, plan.isEligible)) >= 2
+	for range s.pendingReplicas.Range {
+		isDrained = false
+	}
+	s.store.visitObjects(func(name digest, o *object) {
+		if o.copy != nil && plan.addObject(name, o) {
+			isDrained = false
+			s.store.markChanged(name)
+			clear(plan.requests)
+		}
+	})
+	return isDrained
+}
+
+// CheckDrained returns the result of IsDrained on the node name. The error is transport.ErrNodeDead if that is dead and answers on no path.
+func (r *Remote) CheckDrained(ctx context.Context, name ids.Node) (bool, error) {
+	response, err := callStore(ctx, r, name, pb.ArtifactStoreServiceClient.CheckDrained, &pb.Empty{})
+	return response.GetIsDrained(), err
+}
