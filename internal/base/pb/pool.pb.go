@@ -362,8 +362,6 @@ type NodeLoad struct {
 	SlotDemand  uint32 `protobuf:"varint,1,opt,name=slot_demand,json=slotDemand" json:"slot_demand,omitempty"`
 	ThreadCount uint32 `protobuf:"varint,2,opt,name=thread_count,json=threadCount" json:"thread_count,omitempty"`
 	BuildCount  uint32 `protobuf:"varint,3,opt,name=build_count,json=buildCount" json:"build_count,omitempty"`
-	// The node is draining, and other nodes have copies of all its artifacts.
-	ArtifactsDrained bool `protobuf:"varint,4,opt,name=artifacts_drained,json=artifactsDrained" json:"artifacts_drained,omitempty"`
 	// Absent while the node takes work.
 	Impairment *Impairment `protobuf:"bytes,5,opt,name=impairment" json:"impairment,omitempty"`
 	FreeSlots  *FreeSlots  `protobuf:"bytes,20,opt,name=free_slots,json=freeSlots" json:"free_slots,omitempty"`
@@ -422,13 +420,6 @@ func (x *NodeLoad) GetBuildCount() uint32 {
 		return x.BuildCount
 	}
 	return 0
-}
-
-func (x *NodeLoad) GetArtifactsDrained() bool {
-	if x != nil {
-		return x.ArtifactsDrained
-	}
-	return false
 }
 
 func (x *NodeLoad) GetImpairment() *Impairment {
@@ -1584,14 +1575,13 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"last_build\x18\r \x01(\x04R\tlastBuild\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\f\x10\r\"\x94\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\f\x10\r\"\xed\x02\n" +
 	"\bNodeLoad\x12\x1f\n" +
 	"\vslot_demand\x18\x01 \x01(\rR\n" +
 	"slotDemand\x12!\n" +
 	"\fthread_count\x18\x02 \x01(\rR\vthreadCount\x12\x1f\n" +
 	"\vbuild_count\x18\x03 \x01(\rR\n" +
-	"buildCount\x12+\n" +
-	"\x11artifacts_drained\x18\x04 \x01(\bR\x10artifactsDrained\x126\n" +
+	"buildCount\x126\n" +
 	"\n" +
 	"impairment\x18\x05 \x01(\v2\x16.allstop.v1.ImpairmentR\n" +
 	"impairment\x124\n" +
@@ -1600,7 +1590,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\fuser_demands\x18\x15 \x03(\v2%.allstop.v1.NodeLoad.UserDemandsEntryR\vuserDemands\x1a>\n" +
 	"\x10UserDemandsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01\";\n" +
+	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01J\x04\b\x04\x10\x05\";\n" +
 	"\tFreeSlots\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"T\n" +

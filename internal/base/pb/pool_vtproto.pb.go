@@ -242,16 +242,6 @@ func (m *NodeLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2a
 	}
-	if m.ArtifactsDrained {
-		i--
-		if m.ArtifactsDrained {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.BuildCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BuildCount))
 		i--
@@ -948,9 +938,6 @@ func (m *NodeLoad) SizeVT() (n int) {
 	}
 	if m.BuildCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BuildCount))
-	}
-	if m.ArtifactsDrained {
-		n += 2
 	}
 	if m.Impairment != nil {
 		l = m.Impairment.SizeVT()
@@ -1741,26 +1728,6 @@ func (m *NodeLoad) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ArtifactsDrained", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ArtifactsDrained = bool(v != 0)
 		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Impairment", wireType)

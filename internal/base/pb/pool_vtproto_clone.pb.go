@@ -72,7 +72,6 @@ func (m *NodeLoad) CloneVT() *NodeLoad {
 	r.SlotDemand = m.SlotDemand
 	r.ThreadCount = m.ThreadCount
 	r.BuildCount = m.BuildCount
-	r.ArtifactsDrained = m.ArtifactsDrained
 	r.Impairment = m.Impairment.CloneVT()
 	r.FreeSlots = m.FreeSlots.CloneVT()
 	if rhs := m.UserDemands; rhs != nil {
@@ -260,9 +259,6 @@ func (this *NodeLoad) EqualVT(that *NodeLoad) bool {
 		return false
 	}
 	if this.BuildCount != that.BuildCount {
-		return false
-	}
-	if this.ArtifactsDrained != that.ArtifactsDrained {
 		return false
 	}
 	if !this.Impairment.EqualVT(that.Impairment) {

@@ -128,7 +128,7 @@ func serveRequests(ctx context.Context, config Config, credentials *identity.Cre
 	group.Go(func() error {
 		return metrics.ServeMetrics(ctx, config.MetricsAddress, c.checkReady, metrics.NewExpiryGauge(credentials.GetExpiryTime))
 	})
-	for _, run := range []func(context.Context){c.registry.MonitorNodes, c.runReconciliation, c.runMaintenance, c.runGauges} {
+	for _, run := range []func(context.Context){c.registry.MonitorNodes, c.runReconciliation, c.runMaintenance, c.runGauges, c.monitorPeerSessions} {
 		group.Go(func() error {
 			run(ctx)
 			return nil
@@ -191,7 +191,7 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 	})
 	c.router = mesh.NewRouter(server, dialer, ids.Node(name), cmp.Or(config.PacketBudget, mesh.DefaultPacketBudget*runtime.NumCPU()))
 	c.peers = transport.NewPeers(dialer, c)
-	c.artifacts = artifact.NewRemote(c.peers, c)
+	c.artifacts = artifact.NewRemote(c.peers, artifactPool{c})
 
 	artifact.RegisterGateway(server, c.artifacts, c)
 	pb.RegisterPoolServiceServer(server.GetRegistrar(), &poolService{controller: c})

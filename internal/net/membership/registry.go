@@ -63,6 +63,8 @@ type Registry struct {
 	hasConfirmedBuildIDs bool
 	// shares goes to the nodes in heartbeats, and is immutable.
 	shares *pb.PoolShares
+	// peerSessions is the argument of SetPeerSessions.
+	peerSessions map[ids.Node]bool
 	// viewIsStale is set if pool or a node has changed since publishView last ran.
 	viewIsStale bool
 }

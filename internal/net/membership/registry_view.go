@@ -40,7 +40,7 @@ func (r *Registry) publishView(previous *pb.PoolView) *pb.PoolView {
 		r.viewIsStale = false
 		view = &pb.PoolView{
 			Index:               r.pool.Index,
-			Nodes:               r.buildStatusesLocked(),
+			Nodes:               r.applyPeerSessionsLocked(r.buildStatusesLocked()),
 			LastBuild:           r.pool.LastBuild,
 			UnendedBuilds:       r.pool.UnendedBuilds,
 			RetainedBuilds:      r.pool.RetainedBuilds,
