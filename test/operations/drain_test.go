@@ -16,7 +16,7 @@ func TestWaitingDrainEndsAfterAnUndo(t *testing.T) {
 	drain, stderr := client.NewCommand("drain", "node-0"), &strings.Builder{}
 	drain.Stderr = stderr
 	require.NoError(t, drain.Start())
-	defer drain.Process.Kill()
+	t.Cleanup(func() { _ = drain.Process.Kill() })
 	result := make(chan error, 1)
 	go func() { result <- drain.Wait() }()
 	isDraining := func() bool { return strings.Contains(client.RunAllstop("nodes").RequireSuccess(t), "draining") }
