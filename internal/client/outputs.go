@@ -34,7 +34,7 @@ func (c *Client) WriteOutputs(ctx context.Context, result *pb.Value, directory s
 }
 
 // writeOutputs downloads outputs into directory. No path can write outside it, by ".." or through a
-// symbolic link, and no file is replaced until all paths have been checked and all downloads have succeeded.
+// symbolic link, and no file is replaced until all paths have been checked and all downloads have succeeded. An error leaves directory as it was.
 func writeOutputs(ctx context.Context, download downloadFunction, outputs map[string]*pb.ArtifactRef, directory string) error {
 	root, err := os.OpenRoot(directory)
 	if err != nil {
@@ -72,30 +72,36 @@ func writeOutputs(ctx context.Context, download downloadFunction, outputs map[st
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	for _, visit := range []func(*os.Root, string, string, bool) error{checkReplacement, replaceEntry} {
-		for index, path := range paths {
-			if err := walkStagedOutput(root, filepath.Base(stagingDirectory)+"/"+strconv.Itoa(index), path, visit); err != nil {
-				return newWriteError(path, err)
-			}
+	var entries []outputEntry
+	for index, path := range paths {
+		err := walkStagedOutput(root, filepath.Base(stagingDirectory)+"/"+strconv.Itoa(index), path, func(entry outputEntry) error {
+			entries = append(entries, entry)
+			return checkReplacement(root, entry.destination, entry.isDirectory)
+		})
+		if err != nil {
+			return newWriteError(path, err)
 		}
+	}
+	if path, err := installOutputs(root, entries); err != nil {
+		return newWriteError(path, err)
 	}
 	return nil
 }
 
 // walkStagedOutput visits the output at stagedPath and all below it, each with its destination below path.
-func walkStagedOutput(root *os.Root, stagedPath, path string, visit func(root *os.Root, source, destination string, isDirectory bool) error) error {
+func walkStagedOutput(root *os.Root, stagedPath, path string, visit func(outputEntry) error) error {
 	absolutePath := filepath.Join(root.Name(), stagedPath)
 	return filepath.WalkDir(absolutePath, func(child string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return err
 		}
 		suffix := child[len(absolutePath):]
-		return visit(root, stagedPath+suffix, path+suffix, entry.IsDir())
+		return visit(outputEntry{stagedPath + suffix, filepath.Clean(path + suffix), entry.IsDir()})
 	})
 }
 
-// checkReplacement refuses to replace a directory with anything else, which would remove the user's files.
-func checkReplacement(root *os.Root, _, destination string, isDirectory bool) error {
+// checkReplacement refuses to replace a directory with anything else, which would remove the user's files, and to replace a special file.
+func checkReplacement(root *os.Root, destination string, isDirectory bool) error {
 	switch info, err := root.Lstat(destination); {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
@@ -105,19 +111,10 @@ func checkReplacement(root *os.Root, _, destination string, isDirectory bool) er
 		return fmt.Errorf("a directory has the path %q; remove it", destination)
 	case !info.IsDir() && isDirectory:
 		return fmt.Errorf("a file has the path %q; remove it", destination)
+	case info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket|fs.ModeDevice) != 0:
+		return fmt.Errorf("a FIFO, socket or device has the path %q; remove it", destination)
 	}
 	return nil
-}
-
-// replaceEntry merges a directory into an existing one.
-func replaceEntry(root *os.Root, source, destination string, isDirectory bool) error {
-	if isDirectory {
-		return root.MkdirAll(destination, 0o777)
-	}
-	if err := root.MkdirAll(filepath.Dir(destination), 0o777); err != nil {
-		return err
-	}
-	return root.Rename(source, destination)
 }
 
 // checkOutputPath checks that path can be an output of kind in root. It creates an empty file with that path below
@@ -126,7 +123,7 @@ func checkOutputPath(root *os.Root, trialDirectory, path string, kind pb.Artifac
 	if !filepath.IsLocal(path) || filepath.Clean(path) == "." {
 		return errors.New("expected a relative path that stays inside its directory")
 	}
-	if err := checkReplacement(root, "", path, kind == pb.ArtifactKind_ARTIFACT_KIND_DIRECTORY); err != nil {
+	if err := checkReplacement(root, path, kind == pb.ArtifactKind_ARTIFACT_KIND_DIRECTORY); err != nil {
 		return err
 	}
 	trialPath := filepath.Join(trialDirectory, path)
