@@ -4,6 +4,7 @@ package durablefile
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -11,14 +12,29 @@ import (
 	"runtime"
 )
 
-// ReplaceFile writes content to path, whether or not that exists.
+// ReplaceFile writes content to path, which must be absent or a regular file.
 func ReplaceFile(path string, content []byte, mode fs.FileMode) error {
 	return ReplaceFileWith(path, mode, newContentWriter(content))
 }
 
 // ReplaceFileWith is ReplaceFile for the content that write produces. If write fails, path does not change.
 func ReplaceFileWith(path string, mode fs.FileMode, write func(io.Writer) error) error {
+	if err := CheckReplaceable(path); err != nil {
+		return err
+	}
 	return writeFile(path, write, mode, os.Rename)
+}
+
+// CheckReplaceable returns an error unless path is absent or a regular file. A rename would remove a link, FIFO or device instead of writing to it.
+func CheckReplaceable(path string) error {
+	info, err := os.Lstat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil && !info.Mode().IsRegular() {
+		err = fmt.Errorf("%s is a link, directory or special file (mode %s); expected a regular file or a new path", path, info.Mode())
+	}
+	return err
 }
 
 func newContentWriter(content []byte) func(io.Writer) error {
