@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 
 	"allstop/internal/base/durablefile"
 )
@@ -16,11 +17,18 @@ import (
 // damaged, and copies without a pin are deleted.
 const formatVersion = "2"
 
+// substituteSuffix names a copy whose usual name leads to a damaged inode, which can be neither removed nor replaced.
+const substituteSuffix = ".substitute"
+
 // disk is the directory layout of a store, and the operations that tests intercept.
 type disk struct {
 	objectDirectory    string
 	pinDirectory       string
 	temporaryDirectory string
+
+	objectSyncs, pinSyncs directorySyncs
+	// substituted holds each digest whose file has substituteSuffix.
+	substituted sync.Map
 
 	writeAt  func(file *os.File, content []byte, offset int64) (int, error)
 	syncFile func(file *os.File) error
@@ -76,7 +84,11 @@ func openDisk(directory string) (*disk, error) {
 }
 
 func (d *disk) getObjectPath(name digest) string {
-	return filepath.Join(d.objectDirectory, name.String())
+	path := filepath.Join(d.objectDirectory, name.String())
+	if _, isSubstituted := d.substituted.Load(name); isSubstituted {
+		return path + substituteSuffix
+	}
+	return path
 }
 
 // syncPath runs fsync on a file or directory.

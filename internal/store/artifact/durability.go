@@ -38,7 +38,11 @@ func (s *store) makeDurable(replicas []replicaPins) error {
 	copies := make([]*storedCopy, len(replicas))
 	var volatileIndexes []int
 	records := map[ids.Build][]pinRecord{}
+	failureCount := s.disk.objectSyncs.failureCount.Load()
 	for index, replica := range replicas {
+		if err := s.renewDirectoryEntry(replica.id, failureCount); err != nil {
+			return err
+		}
 		s.visitObject(replica.id.digest, func(o *object) {
 			copies[index] = o.copy
 			if o.copy != nil && !o.copy.isDurable {
@@ -60,7 +64,7 @@ func (s *store) makeDurable(replicas []replicaPins) error {
 		group.Go(func() error { return s.getPinLog(build).appendDurably(buildRecords...) })
 	}
 	if len(volatileIndexes) > 0 {
-		group.Go(func() error { return s.disk.syncPath(s.disk.objectDirectory) })
+		group.Go(func() error { return s.disk.syncDirectory(s.disk.objectDirectory, &s.disk.objectSyncs, failureCount) })
 	}
 	for _, index := range volatileIndexes {
 		group.Go(func() error { return s.syncCopy(replicas[index].id, copies[index]) })
@@ -86,7 +90,7 @@ func (s *store) syncLoadedPins() {
 	}
 	var group errgroup.Group
 	group.SetLimit(syncConcurrency)
-	group.Go(func() error { return s.disk.syncPath(s.disk.pinDirectory) })
+	group.Go(func() error { return s.disk.syncDirectory(s.disk.pinDirectory, &s.disk.pinSyncs, 0) })
 	for _, build := range s.loadedBuilds {
 		group.Go(func() error {
 			if err := s.disk.syncPath(newPinLog(s.disk, build).path); !errors.Is(err, fs.ErrNotExist) {

@@ -72,13 +72,18 @@ type pinLog struct {
 	disk           *disk
 	path           string
 	isEntryDurable atomic.Bool // the directory entry has been synced
-	mutex          sync.Mutex
-	endOffset      int64    // after the last complete record
-	file           *os.File // nil while closed
+	// renewalMutex excludes appendDurably while the file is replaced, and guards syncFailureCount,
+	// which is that of the pin directory before the file got its name.
+	renewalMutex     sync.RWMutex
+	syncFailureCount uint64
+
+	mutex     sync.Mutex
+	endOffset int64    // after the last complete record
+	file      *os.File // nil while closed
 }
 
 func newPinLog(d *disk, build ids.Build) *pinLog {
-	return &pinLog{disk: d, path: filepath.Join(d.pinDirectory, strconv.FormatUint(uint64(build), 10))}
+	return &pinLog{disk: d, syncFailureCount: d.pinSyncs.failureCount.Load(), path: filepath.Join(d.pinDirectory, strconv.FormatUint(uint64(build), 10))}
 }
 
 func (l *pinLog) loadRecords() ([]pinRecord, error) {
@@ -118,6 +123,11 @@ func (l *pinLog) closeFile() {
 // appendDurably writes records and runs fsync. Its descriptor is older than the write, because the kernel
 // hides a writeback error from a descriptor opened after a concurrent fsync has reported it.
 func (l *pinLog) appendDurably(records ...pinRecord) error {
+	if err := l.renewDirectoryEntry(); err != nil {
+		return err
+	}
+	l.renewalMutex.RLock()
+	defer l.renewalMutex.RUnlock()
 	file, err := l.disk.createFile(l.path)
 	if err != nil {
 		return err
@@ -129,7 +139,7 @@ func (l *pinLog) appendDurably(records ...pinRecord) error {
 	if err := l.disk.syncFile(file); err != nil || l.isEntryDurable.Load() {
 		return err
 	}
-	if err := l.disk.syncPath(l.disk.pinDirectory); err != nil {
+	if err := l.disk.syncDirectory(l.disk.pinDirectory, &l.disk.pinSyncs, l.syncFailureCount); err != nil {
 		return err
 	}
 	l.isEntryDurable.Store(true)

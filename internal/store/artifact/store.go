@@ -5,9 +5,11 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
+	"io/fs"
 	"log/slog"
 	"os"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,6 +25,8 @@ type storedCopy struct {
 	modifiedTime time.Time // of the file when it was last verified
 	verifiedTime time.Time
 	source       *member // the node that had a copy when this one was fetched, or nil
+	// syncFailureCount is that of the object directory before the file got its name.
+	syncFailureCount uint64
 }
 
 // partition holds the objects with one first digest byte. Its lock also covers renaming and
@@ -74,8 +78,11 @@ func (s *store) loadPins() error {
 		}
 		build := ids.Build(number)
 		records, err := s.getPinLog(build).loadRecords()
-		if err != nil {
+		// The lost records are like damaged ones. An operator can correct a permission, and then nothing is lost.
+		if errors.Is(err, fs.ErrPermission) || isResourceShortage(err) {
 			return err
+		} else if err != nil {
+			slog.Warn("cannot read all pins of a build", "build", build, "error", err)
 		}
 		addBuild := memoizeSets(newBuildSet(build).addBuilds)
 		for _, record := range records {
@@ -94,17 +101,36 @@ func (s *store) loadCopies() error {
 		return err
 	}
 	for _, entry := range entries {
-		name, err := hex.DecodeString(entry.Name())
-		if err != nil || len(name) != len(digest{}) {
-			continue
-		}
-		info, err := entry.Info()
-		if err != nil {
-			return err
-		}
-		s.ensureObjectLocked(contentID{digest(name), info.Size()}).attachCopy(&storedCopy{modifiedTime: info.ModTime()})
+		s.loadCopy(entry)
 	}
 	return nil
+}
+
+// loadCopy skips a file with a damaged inode, whose pins make repair restore it. A substitute must follow its original.
+func (s *store) loadCopy(entry fs.DirEntry) {
+	text, isSubstitute := strings.CutSuffix(entry.Name(), substituteSuffix)
+	raw, err := hex.DecodeString(text)
+	if err != nil || len(raw) != len(digest{}) {
+		return
+	}
+	name := digest(raw)
+	info, err := entry.Info()
+	if err != nil {
+		slog.Warn("skipping damaged artifact", "digest", name, "error", err)
+		corruptCopies.Inc()
+		if !isSubstitute {
+			s.disk.substituted.Store(name, true)
+		}
+		return
+	}
+	o := s.ensureObjectLocked(contentID{name, info.Size()})
+	if isSubstitute {
+		if o.copy != nil {
+			s.deleteCopyLocked(name, o) // A check of the file system has restored the original.
+		}
+		s.disk.substituted.Store(name, true)
+	}
+	o.attachCopy(&storedCopy{modifiedTime: info.ModTime()})
 }
 
 func (s *store) ensureObjectLocked(id contentID) *object {
@@ -137,6 +163,14 @@ func (o *object) attachCopy(stored *storedCopy) {
 func (s *store) deleteCopyLocked(name digest, o *object) {
 	if err := removeFile(s.disk.getObjectPath(name)); err != nil {
 		slog.Error("cannot delete artifact", "error", err)
+	}
+	s.detachCopyLocked(name, o)
+}
+
+// detachCopyLocked removes the copy from the index, and makes room for another if its file is still in the way.
+func (s *store) detachCopyLocked(name digest, o *object) {
+	if _, err := os.Lstat(s.disk.getObjectPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.disk.substituted.Store(name, true)
 	}
 	o.copy = nil
 	storedFiles.Dec()
@@ -305,10 +339,19 @@ func (s *store) commitCopy(temporary *temporaryFile, id contentID, source *membe
 	if err := s.addPinLocked(id, o, key, kind); err != nil || o.copy != nil {
 		return err
 	}
+	if err := s.renameCopyLocked(temporary, id, info, source); err != nil {
+		return err
+	}
+	o.attachCopy(temporary.stored)
+	return nil
+}
+
+// renameCopyLocked gives temporary, whose metadata is info, the name of id, and completes temporary.stored.
+func (s *store) renameCopyLocked(temporary *temporaryFile, id contentID, info fs.FileInfo, source *member) error {
+	failureCount := s.disk.objectSyncs.failureCount.Load()
 	if err := temporary.renameFile(s.disk.getObjectPath(id.digest)); err != nil {
 		return err
 	}
-	*temporary.stored = storedCopy{modifiedTime: info.ModTime(), verifiedTime: time.Now(), source: source}
-	o.attachCopy(temporary.stored)
+	*temporary.stored = storedCopy{modifiedTime: info.ModTime(), verifiedTime: time.Now(), source: source, syncFailureCount: failureCount}
 	return nil
 }

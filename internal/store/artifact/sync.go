@@ -77,15 +77,25 @@ func (t *syncTask) countPromising(r *Remote) int {
 // isSynced first discards the answers of nodes that have since died or restarted.
 func (t *syncTask) isSynced(view *poolView) bool {
 	t.attempts = slices.DeleteFunc(t.attempts, func(a *attempt) bool { return !view.isCurrent(a.target) })
-	confirmed := t.listTargets(attemptConfirmed)
-	return slices.ContainsFunc(confirmed, func(m *member) bool { return !view.shareDomain(m, confirmed[0]) })
+	return view.spanDomains(t.listTargets(attemptConfirmed))
+}
+
+// spanDomains reports whether members are in at least two failure domains.
+func (v *poolView) spanDomains(members []*member) bool {
+	return slices.ContainsFunc(members, func(m *member) bool { return !v.shareDomain(m, members[0]) })
+}
+
+// needsAttempt reports whether t is below its goal, or could not complete even if all its attempts were confirmed.
+func (t *syncTask) needsAttempt(r *Remote, view *poolView) bool {
+	return t.countPromising(r) < t.goal && len(t.listTargets(attemptPending)) < maxPendingCopyCount ||
+		!view.spanDomains(t.listTargets(attemptPending, attemptConfirmed))
 }
 
 // selectTarget returns the next node to ask, or nil. The node that has the content comes first, then
 // the placement. A node is useful only outside the failure domain that is already covered.
 func (t *syncTask) selectTarget(r *Remote, view *poolView) *member {
 	covered := t.listTargets(attemptConfirmed)
-	if pending := t.listTargets(attemptPending); len(covered) == 0 && len(pending) == 1 {
+	if pending := t.listTargets(attemptPending); len(covered) == 0 && !view.spanDomains(pending) {
 		covered = pending
 	}
 	isUseful := func(m *member) bool {
@@ -188,7 +198,7 @@ func (r *Remote) syncReplicas(ctx context.Context, replicas ...*pb.ArtifactRepli
 func (r *Remote) startAttempts(ctx context.Context, view *poolView, tasks []*syncTask, outcomes chan<- persistOutcome) error {
 	batches := map[*member][]*attempt{}
 	for _, t := range tasks {
-		for t.countPromising(r) < t.goal && len(t.listTargets(attemptPending)) < maxPendingCopyCount {
+		for t.needsAttempt(r, view) {
 			target := t.selectTarget(r, view)
 			if target == nil {
 				break

@@ -72,23 +72,37 @@ func (s *store) readCopy(id contentID, destination io.Writer) error {
 	return opened.verifyContent(destination)
 }
 
-// discardIfDamaged deletes stored and returns errAbsent if cause is a fault of the file. It returns
-// any other cause, such as a lack of descriptors, unchanged.
+// isResourceShortage reports whether err is a condition of the process or the machine, and says nothing about a file.
+func isResourceShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
+// discardIfDamaged stops using stored and returns errAbsent if cause is a fault of the file. It returns any other
+// cause unchanged. A file that may be intact, as with a wrong owner, stays on the disk until a verified copy replaces it.
 func (s *store) discardIfDamaged(id contentID, stored *storedCopy, cause error) error {
-	if !errors.Is(cause, ErrCorrupt) && !errors.Is(cause, fs.ErrNotExist) && !errors.Is(cause, syscall.EIO) {
+	switch _, isFileError := errors.AsType[*fs.PathError](cause); {
+	case errors.Is(cause, ErrCorrupt), errors.Is(cause, fs.ErrNotExist), errors.Is(cause, syscall.EIO):
+		s.discardCopy(id, stored, cause)
+	case isFileError && !isResourceShortage(cause):
+		s.dropCopy(id, stored, cause, s.detachCopyLocked)
+	default:
 		return cause
 	}
-	s.discardCopy(id, stored, cause)
 	return errAbsent
 }
 
 // discardCopy deletes stored but keeps the pins, so that repair restores a replica.
 func (s *store) discardCopy(id contentID, stored *storedCopy, cause error) {
+	s.dropCopy(id, stored, cause, s.deleteCopyLocked)
+}
+
+// dropCopy calls removeLocked unless stored has been replaced.
+func (s *store) dropCopy(id contentID, stored *storedCopy, cause error, removeLocked func(digest, *object)) {
 	s.visitObject(id.digest, func(o *object) {
 		if o.copy == stored {
 			slog.Warn("discarding damaged artifact", "digest", id.digest, "error", cause)
 			corruptCopies.Inc()
-			s.deleteCopyLocked(id.digest, o)
+			removeLocked(id.digest, o)
 			s.markChanged(id.digest)
 		}
 	})
