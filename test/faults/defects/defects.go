@@ -42,8 +42,8 @@ var All = []Defect{
 	},
 	{
 		Promise: "P4", Name: "sync-with-one-copy", Path: "internal/store/artifact/sync.go",
-		Original:    "return slices.ContainsFunc(confirmed, func(m *member) bool { return !view.shareDomain(m, confirmed[0]) })",
-		Replacement: "return len(confirmed) > 0",
+		Original:    "return view.spanDomains(t.listTargets(attemptConfirmed))",
+		Replacement: "return len(t.listTargets(attemptConfirmed)) > 0",
 	},
 	{
 		Promise: "P4", Name: "read-without-verification", Path: "internal/store/artifact/verification.go",
