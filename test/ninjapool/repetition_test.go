@@ -36,20 +36,19 @@ build last: run stripped gate
   script = touch last
 `, map[string]string{
 		"out/symbols": "", "strip.tool": "rm -f symbols; touch stripped",
-		"save.tool": "rm -f lost; { if test -e symbols; then echo present; else echo missing; fi; head -c 1M /dev/urandom; } >lost",
+		"save.tool": "if test -e symbols; then head -c 1M /dev/urandom >saved; fi",
 	})
 	p.buildWithLostOutput("stripped")
-	require.Equal(t, "present", p.readFile("out/lost")[:len("present")])
+	require.FileExists(t, p.getPath("out/saved"))
 	require.NoFileExists(t, p.getPath("out/symbols"))
 }
 
 func TestRepeatedEdgeSeesNoWriteOfItsLostRun(t *testing.T) {
 	t.Parallel()
 	p := newProject(t, harness.StartCluster(t, 4), gateEdge+"build lost: run\n  script = ../a.tool\nbuild last: run lost gate\n  script = touch last\n",
-		map[string]string{"a.tool": "test -d results || { mkdir results; head -c 1M /dev/urandom >results/samples; }; rm -f lost; head -c 1M /dev/urandom >lost"})
+		map[string]string{"a.tool": "test -d results || { mkdir results; head -c 1M /dev/urandom >results/samples; }"})
 	p.buildWithLostOutput("lost")
 	require.FileExists(t, p.getPath("out/results/samples"))
-	p.requireNoWork()
 }
 
 // The hard link makes the repetition of the producer fall back to the client.

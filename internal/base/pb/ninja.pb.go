@@ -83,7 +83,7 @@ func (NinjaFileKind) EnumDescriptor() ([]byte, []int) {
 	return file_allstop_v1_ninja_proto_rawDescGZIP(), []int{0}
 }
 
-// NinjaRun is one record of .allstop/state in format version 2: a successful run of an edge. It counts only while
+// NinjaRun is one record of .allstop/state in format versions 2 and 3: a successful run of an edge. It counts only while
 // it is also the last run in .ninja_log.
 type NinjaRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -96,8 +96,7 @@ type NinjaRun struct {
 	CommandHash uint64 `protobuf:"fixed64,5,opt,name=command_hash,json=commandHash" json:"command_hash,omitempty"`
 	// The modification time of the first output, which `ninja -t restat` puts in place of log_time_ns.
 	OutputTimeNs int64 `protobuf:"fixed64,6,opt,name=output_time_ns,json=outputTimeNs" json:"output_time_ns,omitempty"`
-	// The outputs reflect the changes of inputs until this time. It is 0 if the run answered a change during the run
-	// before, which the command itself may have made.
+	// The outputs reflect the changes of inputs until this time. It may be 0 in version 2 and after a migration.
 	InputTimeNs int64 `protobuf:"fixed64,7,opt,name=input_time_ns,json=inputTimeNs" json:"input_time_ns,omitempty"`
 	// Of the values of --env; 0 without any.
 	EnvironmentHash uint64 `protobuf:"fixed64,8,opt,name=environment_hash,json=environmentHash" json:"environment_hash,omitempty"`
@@ -108,7 +107,13 @@ type NinjaRun struct {
 	// The paths that the command used or missed, as the differences between ascending indexes into that list.
 	VersionDeltas []uint32 `protobuf:"varint,11,rep,packed,name=version_deltas,json=versionDeltas" json:"version_deltas,omitempty"`
 	// Set if those paths come from a run of this command on the pool, and not only from a depfile.
-	IsObserved    bool `protobuf:"varint,12,opt,name=is_observed,json=isObserved" json:"is_observed,omitempty"`
+	IsObserved bool `protobuf:"varint,12,opt,name=is_observed,json=isObserved" json:"is_observed,omitempty"`
+	// The latest modification time after input_time_ns of a source whose version a local command is known to have read, or 0.
+	SourceTimeNs int64 `protobuf:"fixed64,13,opt,name=source_time_ns,json=sourceTimeNs" json:"source_time_ns,omitempty"`
+	// If not empty, a path that has changed while the command ran, so that the edge is out of date.
+	ChangedPath []byte `protobuf:"bytes,14,opt,name=changed_path,json=changedPath" json:"changed_path,omitempty"`
+	// The first outputs of the other edges whose files were altered while the command ran. If that recurs, the command is the cause.
+	AlteredEdges  [][]byte `protobuf:"bytes,15,rep,name=altered_edges,json=alteredEdges" json:"altered_edges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +230,27 @@ func (x *NinjaRun) GetIsObserved() bool {
 		return x.IsObserved
 	}
 	return false
+}
+
+func (x *NinjaRun) GetSourceTimeNs() int64 {
+	if x != nil {
+		return x.SourceTimeNs
+	}
+	return 0
+}
+
+func (x *NinjaRun) GetChangedPath() []byte {
+	if x != nil {
+		return x.ChangedPath
+	}
+	return nil
+}
+
+func (x *NinjaRun) GetAlteredEdges() [][]byte {
+	if x != nil {
+		return x.AlteredEdges
+	}
+	return nil
 }
 
 // NinjaOutput is a declared output, a file in one that is a directory, or a discovered input that the command has written.
@@ -628,7 +654,7 @@ var File_allstop_v1_ninja_proto protoreflect.FileDescriptor
 const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/ninja.proto\x12\n" +
-	"allstop.v1\"\xc4\x03\n" +
+	"allstop.v1\"\xb2\x04\n" +
 	"\bNinjaRun\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x19\n" +
 	"\bstart_ms\x18\x02 \x01(\x05R\astartMs\x12\x15\n" +
@@ -643,7 +669,10 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	" \x03(\v2\x1c.allstop.v1.NinjaPathVersionR\vnewVersions\x12%\n" +
 	"\x0eversion_deltas\x18\v \x03(\rR\rversionDeltas\x12\x1f\n" +
 	"\vis_observed\x18\f \x01(\bR\n" +
-	"isObserved\"\x97\x01\n" +
+	"isObserved\x12$\n" +
+	"\x0esource_time_ns\x18\r \x01(\x10R\fsourceTimeNs\x12!\n" +
+	"\fchanged_path\x18\x0e \x01(\fR\vchangedPath\x12#\n" +
+	"\raltered_edges\x18\x0f \x03(\fR\falteredEdges\"\x97\x01\n" +
 	"\vNinjaOutput\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x17\n" +

@@ -49,6 +49,28 @@ func (m *NinjaRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AlteredEdges) > 0 {
+		for iNdEx := len(m.AlteredEdges) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AlteredEdges[iNdEx])
+			copy(dAtA[i:], m.AlteredEdges[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AlteredEdges[iNdEx])))
+			i--
+			dAtA[i] = 0x7a
+		}
+	}
+	if len(m.ChangedPath) > 0 {
+		i -= len(m.ChangedPath)
+		copy(dAtA[i:], m.ChangedPath)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ChangedPath)))
+		i--
+		dAtA[i] = 0x72
+	}
+	if m.SourceTimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SourceTimeNs))
+		i--
+		dAtA[i] = 0x69
+	}
 	if m.IsObserved {
 		i--
 		if m.IsObserved {
@@ -326,6 +348,19 @@ func (m *NinjaRun) SizeVT() (n int) {
 	}
 	if m.IsObserved {
 		n += 2
+	}
+	if m.SourceTimeNs != 0 {
+		n += 9
+	}
+	l = len(m.ChangedPath)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.AlteredEdges) > 0 {
+		for _, b := range m.AlteredEdges {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -695,6 +730,82 @@ func (m *NinjaRun) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsObserved = bool(v != 0)
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceTimeNs", wireType)
+			}
+			m.SourceTimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SourceTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangedPath", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChangedPath = append(m.ChangedPath[:0], dAtA[iNdEx:postIndex]...)
+			if m.ChangedPath == nil {
+				m.ChangedPath = []byte{}
+			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AlteredEdges", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AlteredEdges = append(m.AlteredEdges, make([]byte, postIndex-iNdEx))
+			copy(m.AlteredEdges[len(m.AlteredEdges)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -276,6 +276,10 @@ func (b *build) loadGraph() error {
 		if err := b.migrateState(); err != nil {
 			return err
 		}
+	} else if b.state.hasVersion2 {
+		if err := b.migrateStateV2(); err != nil {
+			return err
+		}
 	}
 	return errors.Join(b.logs.compactLogs(b.graph, false), b.state.compactState(b.logs.build))
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"allstop/internal/base/filestamp"
+	"allstop/internal/base/pb"
 	"allstop/internal/language/ninja"
 )
 
@@ -146,6 +147,8 @@ type Result struct {
 	// These are the absolute paths that a remote command has found, listed and not found. The edge is out of date once one of
 	// them changes. The engine ignores the job's depfile and response file among them, and the outputs of all edges.
 	UsedPaths, ListedPaths, MissedPaths []string
+	// Changes are the paths that a remote command has written or removed.
+	Changes []*pb.FileFact
 	// HasChanged reports whether one of UsedPaths, which now has stamp, differs from what the command has found. It is nil for a local command.
 	HasChanged func(path string, stamp filestamp.Stamp) bool
 }

@@ -31,6 +31,9 @@ type jobRun struct {
 	generatedInputs map[string]bool
 	// createdInputs are the discovered inputs that the last run has written itself.
 	createdInputs []string
+	// knownInputs are those of a local command. The first declaredInputCount are declared sources.
+	knownInputs        []string
+	declaredInputCount int
 
 	// The goroutine of the job sets the rest before it sends eventReturned.
 	result *Result
@@ -42,6 +45,13 @@ type jobRun struct {
 	versions   []pathVersion
 	// createdInputTime is the latest modification time of the discovered inputs that the command writes itself, or 0.
 	createdInputTime int64
+	// inputVersions has knownInputs as they were before the command, and editedInputs the inputs that have changed during it.
+	inputVersions map[string]inputVersion
+	editedInputs  []string
+	// sourceTime is as in pb.NinjaRun.
+	sourceTime int64
+	// installedFiles are those that a remote command has written.
+	installedFiles []fileIdentity
 }
 
 func (r *jobRun) markPrerequisitesFinished() {
@@ -91,6 +101,7 @@ func (r *scheduler) newJobRun(t *task) *jobRun {
 		select {
 		case err := <-run.switched:
 			job.StartTime = r.clock.readTime()
+			r.versions.readKnownInputs(r.files, run)
 			return err
 		case <-ctx.Done():
 			return ctx.Err()
@@ -106,6 +117,9 @@ func (r *scheduler) startJob(t *task) error {
 	run, job := t.run, &t.run.job
 	if t.queue == LocalQueue {
 		run.inheritedPaths = r.listObservedPaths(t.Edge)
+	}
+	if t.queue == LocalQueue && !r.IsDryRun {
+		run.knownInputs, run.declaredInputCount = r.listKnownInputs(t)
 	}
 	if t.queue == RemoteQueue || len(run.inheritedPaths) > 0 {
 		run.generatedInputs = r.listGeneratedInputs(t.Edge)
@@ -133,6 +147,7 @@ func (r *scheduler) startJob(t *task) error {
 	}
 	r.activeCount++
 	go func() {
+		r.versions.readKnownInputs(r.files, run)
 		run.result, run.err = r.executor.RunJob(r.jobContext, job)
 		if run.endTime = time.Now(); run.err == nil && run.result.ExitCode == exitInterrupted {
 			run.err = ErrInterrupted

@@ -44,7 +44,10 @@ func (r *scheduler) examineResult(run *jobRun) {
 		run.statuses = append(run.statuses, status)
 	}
 	run.outputs = r.files.appendCreatedInputs(run.outputs, run)
-	run.versions = r.versions.listVersions(r.files, run)
+	run.versions, run.installedFiles = r.versions.listVersions(r.files, run), r.files.listInstalledFiles(result.Changes)
+	if !result.IsRemote {
+		r.files.findEditedInputs(run)
+	}
 }
 
 // readDepfile takes a missing file for an empty one.
@@ -109,7 +112,7 @@ func (r *scheduler) finishJob(t *task) error {
 // discardResult frees the memory that only the logs and the printer needed.
 func (r *jobRun) discardResult() {
 	r.result, r.discovered, r.outputs, r.versions = &Result{ExitCode: r.result.ExitCode}, nil, nil, nil
-	r.inheritedPaths, r.generatedInputs = nil, nil
+	r.inheritedPaths, r.generatedInputs, r.knownInputs, r.inputVersions, r.editedInputs, r.installedFiles = nil, nil, nil, nil, nil, nil
 }
 
 // logJob writes .ninja_log last, so that the edge is out of date if the process is killed before all is written.

@@ -4,7 +4,6 @@ import (
 	"io/fs"
 	"path"
 	"slices"
-	"strings"
 
 	"allstop/internal/base/pb"
 	"allstop/internal/language/ninja"
@@ -119,11 +118,8 @@ func (s *scan) findModifiedOutput(edge *ninja.Edge, run *pb.NinjaRun) string {
 		state, _ := s.examineNode(node) // A file that cannot be examined counts as removed.
 		return state.status
 	}
-	// Ninja has built here since Allstop, and one of its edges may have made the change.
-	precedesNinja := func(_ string, status fileStatus) bool {
-		return !s.hasBegun && s.state.file.status.time < status.changeTime && status.changeTime <= s.logs.buildFile.status.time
-	}
-	if modified := s.acceptOutputChanges(edge, run, getStatus, precedesNinja); modified != "" {
+	isAccepted := func(name string, status fileStatus) bool { return s.isChangedByNinja(edge, name, status) }
+	if modified := s.acceptOutputChanges(edge, run, getStatus, isAccepted); modified != "" {
 		return "output " + modified + wasAltered
 	}
 	return ""
@@ -133,102 +129,4 @@ func (s *scan) saveAcceptedOutputs() error {
 	runs := slices.DeleteFunc(s.acceptedRuns, func(run *pb.NinjaRun) bool { return s.state.runs[string(run.Name)] != run })
 	s.acceptedRuns = nil
 	return s.state.appendRuns(runs...)
-}
-
-// attribution decides whether a job of a plan has changed a file. Local commands are not observed, so it goes by time.
-type attribution struct {
-	*scan
-	jobs []*task
-	// neededEdges caches, for a job, the edges that it needs directly or not.
-	neededEdges map[*task]map[*ninja.Edge]bool
-}
-
-// acceptChangesByJobs accepts what later edges have done to the files of earlier ones, as strip does, or both would run in every build.
-func (s *scan) acceptChangesByJobs() error {
-	if s.files.isStateReadOnly {
-		return nil
-	}
-	a := attribution{scan: s, neededEdges: map[*task]map[*ninja.Edge]bool{}}
-	for _, t := range s.tasks {
-		if t.run != nil && !t.run.endTime.IsZero() {
-			a.jobs = append(a.jobs, t)
-			s.acceptRecurringChange(t)
-		}
-	}
-	statuses := s.files.statNodes(s.graph.Nodes)
-	s.finalStatuses = statuses
-	getStatus := func(node *ninja.Node) fileStatus {
-		if node.Index < len(statuses) {
-			return statuses[node.Index]
-		}
-		return s.files.statFile(node.Path)
-	}
-	for _, edge := range s.graph.Edges {
-		run := s.edges[edge.Index].history.run
-		if s.edges[edge.Index].task != nil {
-			run = s.state.findRun(edge, s.logs.build)
-		}
-		if run != nil {
-			s.acceptOutputChanges(edge, run, getStatus, func(name string, status fileStatus) bool { return a.isChangedByJob(edge, name, status) })
-		}
-	}
-	return s.saveAcceptedOutputs()
-}
-
-// isChangedByJob reports whether, when the output name of producer got its status, a job was running that names it or needs it.
-// A job that has it as a direct input without naming it counts only if the producer has just run because of an alteration.
-// That run makes the job run again, and a job that is the cause then repeats its change.
-func (a *attribution) isChangedByJob(producer *ninja.Edge, name string, status fileStatus) bool {
-	// A removal changes the directory.
-	for directory := name; !status.exists() && directory != path.Dir(directory); {
-		directory = path.Dir(directory)
-		status = a.files.statFile(directory)
-	}
-	var candidates []*task
-	for _, t := range a.jobs {
-		if t.Edge != producer && t.run.job.StartTime.UnixNano() <= status.changeTime && status.changeTime <= t.run.endTime.UnixNano() {
-			if candidates = append(candidates, t); containsWord(t.run.job.Command, path.Base(name)) {
-				return true
-			}
-		}
-	}
-	producerTask := a.edges[producer.Index].task
-	isRepaired := producerTask != nil && producerTask.run != nil && strings.HasSuffix(producerTask.run.job.Reason, wasAltered)
-	return slices.ContainsFunc(candidates, func(t *task) bool {
-		if slices.ContainsFunc(slices.Concat(t.Inputs, t.ImplicitInputs), func(input *ninja.Node) bool { return input.Path == name }) {
-			return isRepaired
-		}
-		if a.neededEdges[t] == nil {
-			a.neededEdges[t] = map[*ninja.Edge]bool{}
-			a.addNeededEdges(t.Edge, a.neededEdges[t])
-		}
-		return a.neededEdges[t][producer]
-	})
-}
-
-// containsWord reports whether word occurs in command between characters that are not part of file names.
-func containsWord(command, word string) bool {
-	isBoundary := func(index int) bool {
-		return index < 0 || index >= len(command) || strings.IndexByte(" \t\n/'\"=<>;&|(),:", command[index]) >= 0
-	}
-	for start := 0; ; start++ {
-		offset := strings.Index(command[start:], word)
-		if offset < 0 {
-			return false
-		}
-		if start += offset; isBoundary(start-1) && isBoundary(start+len(word)) {
-			return true
-		}
-	}
-}
-
-func (s *scan) addNeededEdges(edge *ninja.Edge, isNeeded map[*ninja.Edge]bool) {
-	for _, inputs := range s.listInputs(edge) {
-		for _, input := range inputs {
-			if producer := input.Producer; producer != nil && !isNeeded[producer] {
-				isNeeded[producer] = true
-				s.addNeededEdges(producer, isNeeded)
-			}
-		}
-	}
 }

@@ -16,7 +16,7 @@ import (
 
 // The ends of reasons that begin with a path.
 const (
-	// changedDuringRun is for an input that is newer than the start of the command, but not than its outputs.
+	// changedDuringRun is for an input that the command may have read before its last change.
 	changedDuringRun = " changed while the command ran"
 	hasChanged       = " changed"
 	wasAdded         = " was added"
@@ -41,6 +41,9 @@ type reasonState struct {
 	searchedFiles map[string][]searchedFile
 	// acceptedRuns have outputs with a new status, and have yet to be saved.
 	acceptedRuns []*pb.NinjaRun
+	// neededEdges caches, for an edge, those that it needs directly or not.
+	neededEdges   map[*ninja.Edge]map[*ninja.Edge]bool
+	remoteChanges remoteChanges
 }
 
 // computeFingerprint returns a hash of the kind, permissions, size and modification time in status.
@@ -71,14 +74,22 @@ func (s *scan) examineVersions() {
 
 // findAdditionalReason returns why edge, which Ninja would not run, is out of date, or "".
 func (s *scan) findAdditionalReason(edge *ninja.Edge, newestInputTime int64) string {
-	run := s.edges[edge.Index].history.run
+	history := &s.edges[edge.Index].history
+	if run := s.state.runs[edge.GetName()]; history.run == nil && run != nil && matchesEntry(run, history.firstEntry) && newestInputTime <= getSourceTime(run) {
+		// `ninja -t restat` has logged the time of an altered output. Ninja has had no newer input for which to run the edge.
+		history.run = run
+	}
+	run := history.run
 	if run == nil {
 		return ""
 	}
 	if run.EnvironmentHash != s.environmentHash {
 		return "--env changed for " + edge.GetName()
 	}
-	if run.InputTimeNs != 0 && newestInputTime > run.InputTimeNs {
+	if len(run.ChangedPath) > 0 {
+		return string(run.ChangedPath) + changedDuringRun
+	}
+	if run.InputTimeNs != 0 && newestInputTime > getSourceTime(run) {
 		if source := s.findSourceEditedDuringRun(edge, run); source != nil {
 			return source.Path + changedDuringRun
 		}
@@ -100,11 +111,14 @@ func (s *scan) findAdditionalReason(edge *ninja.Edge, newestInputTime int64) str
 	return s.findModifiedOutput(edge, run)
 }
 
+// getSourceTime returns the modification time after which a source has changed since run has read it.
+func getSourceTime(run *pb.NinjaRun) int64 { return max(run.InputTimeNs, run.SourceTimeNs) }
+
 // findSourceEditedDuringRun returns nil unless a source that the command has not written is newer than the start of run.
 func (s *scan) findSourceEditedDuringRun(edge *ninja.Edge, run *pb.NinjaRun) *ninja.Node {
 	lists, createdInputs := s.listInputs(edge), s.listCreatedInputs(edge)
 	for _, input := range slices.Concat(lists[:orderOnlyIndex]...) {
-		if status := s.getNode(input).status; input.Producer == nil && status.kind == kindRegular && status.time > run.InputTimeNs && !slices.Contains(createdInputs, input.Path) {
+		if status := s.getNode(input).status; input.Producer == nil && status.kind == kindRegular && status.time > getSourceTime(run) && !slices.Contains(createdInputs, input.Path) {
 			return input
 		}
 	}
@@ -125,10 +139,10 @@ func (s *scan) findVersionReason(index uint32, edge *ninja.Edge, run *pb.NinjaRu
 		return ""
 	case version.fingerprint != 0:
 		return version.path + hasChanged
-	case state.contents == nil:
+	case state.contents == nil, run.IsObserved && s.mayHaveMissedPath(version.path, state.contents):
 		return version.path + wasAdded
 	}
-	// Builds create many directories of search paths. One matters only if it has a file that the command has found elsewhere.
+	// Otherwise the directory matters only if it has a file that the command has found elsewhere.
 	usedPaths := ninja.ListPaths(s.edges[edge.Index].discovered)
 	for _, used := range listVersions(run, s.state.versions) {
 		if used.fingerprint != 0 {
@@ -145,26 +159,19 @@ func (s *scan) findVersionReason(index uint32, edge *ninja.Edge, run *pb.NinjaRu
 	return ""
 }
 
-// acceptRecurringChange ends a cycle: t has run because of a path that it uses, and the plan has changed that path again.
-func (s *scan) acceptRecurringChange(t *task) {
-	name, isCandidate := strings.CutSuffix(t.run.job.Reason, hasChanged)
-	run := s.state.findRun(t.Edge, s.logs.build)
-	if !isCandidate || run == nil || !t.isFinished {
-		return
-	}
-	versions := listVersions(run, s.state.versions)
-	index := slices.IndexFunc(versions, func(version pathVersion) bool { return version.path == name })
-	if index < 0 || s.files.matchesVersion(versions[index], s.files.statLink(name)) {
-		return
-	}
-	var cache versionCache
-	for index, version := range versions {
-		if version.fingerprint != 0 {
-			versions[index] = cache.computeVersion(s.files, version.path, s.files.statLink(version.path))
+// mayHaveMissedPath reports whether the new directory, with contents as in versionState, may have a path that a command has missed
+// on the pool. A node reports only the first missing component. Builds create many directories of search paths for their outputs.
+func (s *scan) mayHaveMissedPath(directory string, contents map[string][]string) bool {
+	for name := range contents {
+		if extension := path.Ext(name); extension != ".d" && extension != ".rsp" {
+			return true
 		}
 	}
-	s.state.setVersions(run, versions)
-	s.acceptedRuns = append(s.acceptedRuns, run)
+	if s.files.containsPath(directory) {
+		return false
+	}
+	entries, _ := os.ReadDir(s.files.resolvePath(directory)) // An unreadable directory counts as empty.
+	return len(entries) == 0
 }
 
 // listSources returns the relative paths of the files below directory that no edge generates, by their base names.
@@ -194,11 +201,11 @@ func (b *build) isGenerated(name string) bool {
 
 // recordRun adds a successful job, whose line in .ninja_log is entry, to the state.
 func (r *scheduler) recordRun(t *task, entry ninja.LogEntry) error {
+	editedSource := r.selectEditedSource(t.run)
 	run := r.newRun(t.Edge, entry, t.run.statuses[0], t.run.outputs, t.run.versions)
 	run.IsObserved = t.run.result.IsRemote || len(t.run.inheritedPaths) > 0
-	if !strings.HasSuffix(t.run.job.Reason, changedDuringRun) {
-		run.InputTimeNs = t.run.getInputTime()
-	}
+	run.InputTimeNs, run.SourceTimeNs, run.ChangedPath = t.run.getInputTime(), t.run.sourceTime, []byte(editedSource)
+	r.remoteChanges.addRun(t.run)
 	return r.state.appendRuns(run)
 }
 

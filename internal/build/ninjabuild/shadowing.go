@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"os"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -18,20 +19,43 @@ import (
 const searchedSuffix = "/."
 
 // forEachLookup calls visit with the name under which each header may have been included, and with the directories
-// that the compiler has searched without finding it. inputs has the source and then the headers.
+// of the include path that the compiler has searched without finding it. inputs has the source and then the headers.
 func forEachLookup(command string, inputs []string, visit func(directories []string, includeName string)) {
-	// The directory of the source precedes the include path for names in quotes.
-	directories := append([]string{path.Dir(inputs[0])}, listIncludeDirectories(command)...)
+	directories := listIncludeDirectories(command)
 	for _, header := range inputs[1:] {
-		for index, directory := range directories[1:] {
+		for index, directory := range directories {
 			if includeName, isBelow := cutDirectory(header, directory); isBelow {
-				visit(directories[:index+1], includeName)
+				visit(directories[:index], includeName)
 			}
 		}
 		if includeName := getSystemIncludeName(header); includeName != "" {
-			visit(directories[1:], includeName)
+			visit(directories, includeName)
 		}
 	}
+}
+
+// listIncluderDirectories returns the directories of inputs. That of a file precedes the include path for the names that it has in quotes.
+func listIncluderDirectories(inputs []string) (directories []string) {
+	for _, input := range inputs {
+		if directory := path.Dir(input); !slices.Contains(directories, directory) {
+			directories = append(directories, directory)
+		}
+	}
+	return directories
+}
+
+// macroIncludePattern matches a directive whose name is computed.
+var macroIncludePattern = regexp.MustCompile(`#\s*(include|import)\s+\w`)
+
+// hasQuotedInclude reports whether one of the inputs in directory may include includeName in quotes.
+func (s *scan) hasQuotedInclude(inputs []string, directory, includeName string) bool {
+	return slices.ContainsFunc(inputs, func(input string) bool {
+		if path.Dir(input) != directory {
+			return false
+		}
+		text, err := s.files.readText(input, nil)
+		return err != nil || strings.Contains(text, includeName+`"`) || macroIncludePattern.MatchString(text)
+	})
 }
 
 // listSearchedDirectories returns a version for each directory of a failed lookup, or for its first missing ancestor.
@@ -55,17 +79,18 @@ func (c *versionCache) listSearchedDirectories(files *directory, run *jobRun) (v
 		exists[location{directory, subdirectory}] = isPresent
 		return isPresent
 	}
-	// searchedCounts has the longest list of directories for each subdirectory, by the first of the list.
-	searchedCounts := map[location]int{}
+	// searchedCounts has the longest list of directories for each subdirectory.
+	searchedCounts, includers := map[string]int{}, listIncluderDirectories(run.discovered)
 	forEachLookup(run.job.Command+" "+run.job.ResponseFileContent, run.discovered, func(directories []string, includeName string) {
-		if len(directories) == 0 {
-			return
+		subdirectory := path.Dir(includeName)
+		searchedCount, isKnown := searchedCounts[subdirectory]
+		for index := 0; index < len(includers) && !isKnown; index++ {
+			addLocation(includers[index], subdirectory)
 		}
-		key := location{directories[0], path.Dir(includeName)}
-		for index := searchedCounts[key]; index < len(directories); index++ {
-			addLocation(directories[index], key.subdirectory)
-			searchedCounts[key] = index + 1
+		for index := searchedCount; index < len(directories); index++ {
+			addLocation(directories[index], subdirectory)
 		}
+		searchedCounts[subdirectory] = max(searchedCount, len(directories))
 	})
 	return versions
 }
@@ -111,9 +136,12 @@ func (s *scan) findShadowingHeader(edge *ninja.Edge, run *pb.NinjaRun) (reason s
 	if candidates == nil {
 		return ""
 	}
-	forEachLookup(edge.GetVariable("command")+" "+edge.GetVariable("rspfile_content"), ninja.ListPaths(discovered), func(directories []string, includeName string) {
-		for _, directory := range directories {
-			if name := path.Join(directory, includeName); slices.Contains(candidates, name) {
+	inputs := ninja.ListPaths(discovered)
+	includers := listIncluderDirectories(inputs)
+	forEachLookup(edge.GetVariable("command")+" "+edge.GetVariable("rspfile_content"), inputs, func(directories []string, includeName string) {
+		for index, directory := range slices.Concat(directories, includers) {
+			name := path.Join(directory, includeName)
+			if slices.Contains(candidates, name) && (index < len(directories) || s.hasQuotedInclude(inputs, directory, includeName)) {
 				reason = name + wasAdded
 			}
 		}

@@ -2,6 +2,7 @@ package ninjabuild
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -26,7 +28,13 @@ const (
 	// stateDirectory is relative to the build directory.
 	stateDirectory    = ".allstop"
 	stateHeaderPrefix = "# allstop state v"
-	stateHeader       = stateHeaderPrefix + "2\n"
+	stateHeader       = stateHeaderPrefix + "3\n"
+	// stateHeaderV2 precedes the same records. Its writer has left wrong outputs with valid lines in .ninja_log.
+	stateHeaderV2 = stateHeaderPrefix + "2\n"
+	stateName     = stateDirectory + "/state"
+	lockName      = stateDirectory + "/lock"
+	// holderName describes the process that has the lock.
+	holderName = stateDirectory + "/holder"
 	// frameHeaderSize is that of the length and the CRC-32 before each encoded pb.NinjaRun.
 	frameHeaderSize = 8
 )
@@ -50,6 +58,8 @@ type state struct {
 	recordCount    int
 	// previous is set if the file has format version 1.
 	previous *pb.NinjaStateV1
+	// hasVersion2 is set until a file of format version 2 is migrated.
+	hasVersion2 bool
 }
 
 // lockState waits until no other process builds in the directory. A build that one of its commands has started, and one
@@ -63,11 +73,11 @@ func (b *build) lockState(ctx context.Context) (unlock func(), err error) {
 	if os.Mkdir(directory, 0o777) == nil {
 		_ = os.WriteFile(directory+"/.gitignore", []byte("*\n"), 0o666) // The lock file has the same errors.
 	}
-	lock := flock.New(directory+"/lock", flock.SetPermissions(0o666))
+	lock, ancestry := flock.New(b.files.resolvePath(lockName), flock.SetPermissions(0o666)), listAncestry()
 	isLocked, err := lock.TryLock()
 	if err == nil && !isLocked {
-		content, _ := os.ReadFile(lock.Path())
-		if holder, _ := strconv.Atoi(string(content)); isAncestor(holder) {
+		content, _ := os.ReadFile(b.files.resolvePath(holderName))
+		if len(ancestry) > 1 && slices.Contains(ancestry[1:], string(content)) {
 			return func() {}, nil
 		}
 		b.printer.printWarning("waiting for another allstop process that is building in " + b.files.path)
@@ -76,7 +86,11 @@ func (b *build) lockState(ctx context.Context) (unlock func(), err error) {
 		}
 	}
 	if err == nil {
-		err = os.WriteFile(lock.Path(), []byte(strconv.Itoa(os.Getpid())), 0o666)
+		err = b.markStateV2()
+	}
+	if err == nil {
+		holder := strings.Join(ancestry[:min(len(ancestry), 1)], "")
+		err = cmp.Or(os.WriteFile(b.files.resolvePath(holderName), []byte(holder), 0o666), os.WriteFile(lock.Path(), []byte(strconv.Itoa(os.Getpid())), 0o666))
 	}
 	if b.files.isStateReadOnly = err != nil; err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS) {
 		return nil, &InputError{error: errors.Join(err, lock.Close())}
@@ -85,13 +99,16 @@ func (b *build) lockState(ctx context.Context) (unlock func(), err error) {
 }
 
 func loadState(files *directory) (*state, error) {
-	s := &state{file: logFile{files: files, name: stateDirectory + "/state", isReadOnly: files.isStateReadOnly}, versionIndexes: map[pathVersion]uint32{}}
+	s := &state{file: logFile{files: files, name: stateName, isReadOnly: files.isStateReadOnly}, versionIndexes: map[pathVersion]uint32{}}
 	content, err := s.file.readContent()
 	rest, hasHeader := bytes.CutPrefix(content, []byte(stateHeader))
 	if !hasHeader {
+		rest, s.hasVersion2 = bytes.CutPrefix(content, []byte(stateHeaderV2))
+	}
+	if !hasHeader && !s.hasVersion2 {
 		if version, isNewer := bytes.CutPrefix(content, []byte(stateHeaderPrefix)); isNewer && bytes.Contains(version, []byte("\n")) {
 			version, _, _ = bytes.Cut(version, []byte("\n"))
-			err = fmt.Errorf("%s has format version %.10q, expected 1 or 2; remove it, or use a newer allstop", files.resolvePath(s.file.name), version)
+			err = fmt.Errorf("%s has format version %.10q, expected 1 to 3; remove it, or use a newer allstop", files.resolvePath(s.file.name), version)
 		}
 		s.runs, s.previous = map[string]*pb.NinjaRun{}, parseStateV1(content)
 		return s, err
@@ -197,11 +214,15 @@ func (s *state) findRun(edge *ninja.Edge, log *ninja.BuildLog) *pb.NinjaRun {
 		return nil
 	}
 	entry := log.Entries[edge.GetName()]
-	isInvalidated, hasSameTime := entry.CommandHash == 0, entry.TimeNs == run.LogTimeNs || entry.TimeNs == run.OutputTimeNs
-	if entry.StartMs != run.StartMs || entry.EndMs != run.EndMs || !isInvalidated && (entry.CommandHash != run.CommandHash || !hasSameTime) {
+	if !matchesEntry(run, entry) || entry.CommandHash != 0 && entry.TimeNs != run.LogTimeNs && entry.TimeNs != run.OutputTimeNs {
 		return nil
 	}
 	return run
+}
+
+// matchesEntry compares the fields of entry that `ninja -t restat` keeps. An invalidated entry stands for the run before it.
+func matchesEntry(run *pb.NinjaRun, entry ninja.LogEntry) bool {
+	return entry.StartMs == run.StartMs && entry.EndMs == run.EndMs && (entry.CommandHash == run.CommandHash || entry.CommandHash == 0)
 }
 
 // compactState rewrites the file if most of its records are superseded.
@@ -209,6 +230,11 @@ func (s *state) compactState(log *ninja.BuildLog) error {
 	if s.recordCount <= max(100, 2*len(s.runs)) {
 		return nil
 	}
+	return s.rewriteState(log)
+}
+
+// rewriteState keeps the last run of each edge in log.
+func (s *state) rewriteState(log *ninja.BuildLog) error {
 	runs, versions, encoded := s.runs, s.versions, []byte(stateHeader)
 	s.runs, s.versions, s.versionIndexes = map[string]*pb.NinjaRun{}, nil, map[pathVersion]uint32{}
 	for _, output := range slices.Sorted(maps.Keys(runs)) {

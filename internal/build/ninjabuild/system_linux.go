@@ -2,6 +2,7 @@ package ninjabuild
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"time"
 
@@ -70,18 +71,19 @@ func readAvailable(file *os.File, buffer []byte) (count int) {
 	return max(count, 0)
 }
 
-// isAncestor reports whether this process descends from the process pid.
-func isAncestor(pid int) bool {
-	for ancestor := os.Getppid(); ancestor > 0; {
-		if ancestor == pid {
-			return true
+// describeProcess returns the id and the start time of a process. The id alone is not unique among PID namespaces.
+func describeProcess(status procfs.ProcStat) string {
+	return fmt.Sprint(status.PID, " ", status.Starttime)
+}
+
+// listAncestry describes this process, and then each of its ancestors that /proc shows.
+func listAncestry() (descriptions []string) {
+	for process, err := procfs.Self(); err == nil; {
+		var status procfs.ProcStat
+		if status, err = process.Stat(); err == nil {
+			descriptions = append(descriptions, describeProcess(status))
+			process, err = procfs.NewProc(status.PPID)
 		}
-		process, err := procfs.NewProc(ancestor)
-		if err != nil {
-			return false
-		}
-		status, _ := process.Stat() // After an error the parent is 0.
-		ancestor = status.PPID
 	}
-	return false
+	return descriptions
 }

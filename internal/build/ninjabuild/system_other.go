@@ -13,4 +13,4 @@ func statAt(int, string, bool) fileStatus { return fileStatus{} }
 func readBirthTime(int, string) int64     { return 0 }
 func touchFile(*os.File) (int64, error)   { return 0, errors.ErrUnsupported }
 func readAvailable(*os.File, []byte) int  { return 0 }
-func isAncestor(int) bool                 { return false }
+func listAncestry() []string              { return nil }

@@ -1,6 +1,7 @@
 package ninjabuild
 
 import (
+	"io/fs"
 	"slices"
 	"strings"
 	"sync"
@@ -143,7 +144,16 @@ func (s *scan) listObservedPaths(edge *ninja.Edge) (paths []string) {
 		isDiscovered[ninja.ResolvePath(s.files.path, input.Path)] = true
 	}
 	for _, version := range listVersions(state.history.run, s.state.versions) {
-		if !isDiscovered[version.path] && !strings.HasSuffix(version.path, searchedSuffix) {
+		switch {
+		case isDiscovered[version.path] || strings.HasSuffix(version.path, searchedSuffix):
+		case version.fingerprint == 0 && !s.files.containsPath(version.path) && s.files.statFile(version.path).kind == kindDirectory:
+			// The run has missed the directory, so it is unknown what the command looks up there. All names in it count.
+			s.files.walkFiles(version.path, func(name string, entry fs.DirEntry) {
+				if entry.IsDir() {
+					paths = append(paths, name+"/")
+				}
+			})
+		default:
 			paths = append(paths, version.path)
 		}
 	}

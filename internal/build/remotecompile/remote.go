@@ -107,7 +107,7 @@ func (r *jobRun) runAndInstall(ctx context.Context, run *poolsession.NodeRun) (*
 	if err := r.installOutputs(ctx, run, result); err != nil {
 		return nil, err
 	}
-	result.InputTime, result.HasChanged = verification.Time, verification.HasChanged
+	result.InputTime, result.HasChanged, result.Changes = verification.Time, verification.HasChanged, verification.Changes
 	result.UsedPaths, result.ListedPaths, result.MissedPaths = listInputs(verification), verification.ListedPaths, verification.MissedPaths
 	return result, nil
 }

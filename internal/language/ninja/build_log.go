@@ -74,9 +74,9 @@ func (l *BuildLog) AddEntry(encoded []byte, output string, entry LogEntry) []byt
 	return fmt.Appendf(encoded, "%d\t%d\t%d\t%s\t%x\n", entry.StartMs, entry.EndMs, entry.TimeNs, output, entry.CommandHash)
 }
 
-// NeedsCompaction reports whether Ninja would rewrite the log, because most of its lines are superseded.
+// NeedsCompaction reports whether most lines of the log are superseded. Ninja waits for two thirds, but writes only one line for each run.
 func (l *BuildLog) NeedsCompaction() bool {
-	return l.lineCount > 100 && l.lineCount > 3*len(l.Entries)
+	return l.lineCount > 100 && l.lineCount > 2*len(l.Entries)
 }
 
 // EncodeLog returns a whole file with one line for each entry.

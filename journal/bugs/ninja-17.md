@@ -1,0 +1,15 @@
+# ninja-17: the directory's lock is ignored beside a container
+
+Ids: ninja-17. Tier 1. Status: fixed
+
+**Found by** an independent model that tested Ninja builds.
+
+**Symptom** A second build did not wait for one that was process 1 of a PID namespace, and both wrote one output.
+
+**Cause** A descendant of the holder does not wait. The lock file had only the holder's id, and 1 is an ancestor of every process.
+
+**Fix** `.allstop/holder` has the id and the start time, as `/proc` shows them. The content of the lock file is documented, and stays.
+
+**Test** `TestBuildWaitsForProcess1OfAContainer` in `test/ninjaparity`.
+
+**Cost** None.

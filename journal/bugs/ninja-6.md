@@ -1,0 +1,15 @@
+# ninja-6: a new header or an altered output is not noticed
+
+Ids: ninja-6, ninja-11, ninja-12. Tier 1. Status: fixed
+
+**Found by** an independent model that tested Ninja builds.
+
+**Symptom** "No work to do" after a header appeared in a directory that a command had missed, after one appeared beside its includer, and after CMake had reconfigured a directory with a truncated program.
+
+**Cause** A missed directory counted only if it held a file that the command had found elsewhere. Only the directory of the source preceded the include path. Any newer `.ninja_log` was taken for proof that Ninja had run an edge, and after `ninja -t restat` an altered output no longer matched its run.
+
+**Fix** For a run on the pool, any new file in a missed directory counts, unless an edge declares it or it is a depfile or response file. The directory of each input is searched, and a file there counts if a neighbor includes that name in quotes. An alteration is Ninja's only if the log has an edge that Ninja was running at that time, and that names or needs the output. A run stays valid across `-t restat`.
+
+**Test** `TestHeaderThatWasMissedWithItsDirectoryIsNoticed`, `TestHeaderBesideItsIncluderHidesAnother` and `TestRewriteOfTheLogValidatesNoAlteredOutput` in `test/ninjaparity`.
+
+**Cost** A build that writes undeclared files into a new directory of a search path causes one further build, since a node reports only the first missing component.
