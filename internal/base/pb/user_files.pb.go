@@ -487,6 +487,8 @@ type FileHints struct {
 	IsTest        bool `protobuf:"varint,20,opt,name=is_test,json=isTest" json:"is_test,omitempty"`
 	IsLookupOnly  bool `protobuf:"varint,21,opt,name=is_lookup_only,json=isLookupOnly" json:"is_lookup_only,omitempty"`
 	HasClientSlot bool `protobuf:"varint,22,opt,name=has_client_slot,json=hasClientSlot" json:"has_client_slot,omitempty"`
+	// Set with is_test.
+	TestOptions *TestOptions `protobuf:"bytes,30,opt,name=test_options,json=testOptions" json:"test_options,omitempty"`
 	// That of the directory of a compilation's source, in which the compiler looks first.
 	Filters       []*NameFilter `protobuf:"bytes,11,rep,name=filters" json:"filters,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -614,11 +616,89 @@ func (x *FileHints) GetHasClientSlot() bool {
 	return false
 }
 
+func (x *FileHints) GetTestOptions() *TestOptions {
+	if x != nil {
+		return x.TestOptions
+	}
+	return nil
+}
+
 func (x *FileHints) GetFilters() []*NameFilter {
 	if x != nil {
 		return x.Filters
 	}
 	return nil
+}
+
+// TestOptions brings a test on a node closer to one on its client.
+type TestOptions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, the node ends the test before it opens a network socket.
+	ForbidsNetwork bool `protobuf:"varint,1,opt,name=forbids_network,json=forbidsNetwork" json:"forbids_network,omitempty"`
+	// As in command.Process.
+	SplitsOutput  bool   `protobuf:"varint,2,opt,name=splits_output,json=splitsOutput" json:"splits_output,omitempty"`
+	ProcessIdSeed uint32 `protobuf:"varint,3,opt,name=process_id_seed,json=processIdSeed" json:"process_id_seed,omitempty"`
+	StackLimit    uint64 `protobuf:"varint,4,opt,name=stack_limit,json=stackLimit" json:"stack_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TestOptions) Reset() {
+	*x = TestOptions{}
+	mi := &file_allstop_v1_user_files_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TestOptions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TestOptions) ProtoMessage() {}
+
+func (x *TestOptions) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_user_files_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TestOptions.ProtoReflect.Descriptor instead.
+func (*TestOptions) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TestOptions) GetForbidsNetwork() bool {
+	if x != nil {
+		return x.ForbidsNetwork
+	}
+	return false
+}
+
+func (x *TestOptions) GetSplitsOutput() bool {
+	if x != nil {
+		return x.SplitsOutput
+	}
+	return false
+}
+
+func (x *TestOptions) GetProcessIdSeed() uint32 {
+	if x != nil {
+		return x.ProcessIdSeed
+	}
+	return 0
+}
+
+func (x *TestOptions) GetStackLimit() uint64 {
+	if x != nil {
+		return x.StackLimit
+	}
+	return 0
 }
 
 // FileQuery goes from a node to the coordinator, and on to the client unless the coordinator has the answer.
@@ -644,7 +724,7 @@ type FileQuery struct {
 
 func (x *FileQuery) Reset() {
 	*x = FileQuery{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[5]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +736,7 @@ func (x *FileQuery) String() string {
 func (*FileQuery) ProtoMessage() {}
 
 func (x *FileQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[5]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +749,7 @@ func (x *FileQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileQuery.ProtoReflect.Descriptor instead.
 func (*FileQuery) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FileQuery) GetKind() FileQueryKind {
@@ -748,7 +828,7 @@ type FileAnswer struct {
 
 func (x *FileAnswer) Reset() {
 	*x = FileAnswer{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[6]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +840,7 @@ func (x *FileAnswer) String() string {
 func (*FileAnswer) ProtoMessage() {}
 
 func (x *FileAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[6]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +853,7 @@ func (x *FileAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileAnswer.ProtoReflect.Descriptor instead.
 func (*FileAnswer) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FileAnswer) GetFacts() []*FileFact {
@@ -810,7 +890,7 @@ type FileAnswerBatch struct {
 
 func (x *FileAnswerBatch) Reset() {
 	*x = FileAnswerBatch{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[7]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +902,7 @@ func (x *FileAnswerBatch) String() string {
 func (*FileAnswerBatch) ProtoMessage() {}
 
 func (x *FileAnswerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[7]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +915,7 @@ func (x *FileAnswerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileAnswerBatch.ProtoReflect.Descriptor instead.
 func (*FileAnswerBatch) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FileAnswerBatch) GetAnswers() [][]byte {
@@ -874,15 +954,19 @@ type FileReport struct {
 	// What it has written or removed, parents first. A regular file has an artifact, except for the depfile, which has content.
 	Changes []*FileFact `protobuf:"bytes,6,rep,name=changes" json:"changes,omitempty"`
 	// Set if a signal has ended the command, and if it has opened a network socket.
-	IsSignaled    bool `protobuf:"varint,20,opt,name=is_signaled,json=isSignaled" json:"is_signaled,omitempty"`
-	UsedNetwork   bool `protobuf:"varint,21,opt,name=used_network,json=usedNetwork" json:"used_network,omitempty"`
+	IsSignaled  bool `protobuf:"varint,20,opt,name=is_signaled,json=isSignaled" json:"is_signaled,omitempty"`
+	UsedNetwork bool `protobuf:"varint,21,opt,name=used_network,json=usedNetwork" json:"used_network,omitempty"`
+	// The result's stdout has this many bytes of the command's stdout, and then its stderr, unless the two were merged.
+	StdoutSize uint32 `protobuf:"varint,30,opt,name=stdout_size,json=stdoutSize" json:"stdout_size,omitempty"`
+	// Set if the command has left a process, or a file in its TMPDIR. The node has discarded both.
+	HasLeftState  bool `protobuf:"varint,31,opt,name=has_left_state,json=hasLeftState" json:"has_left_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileReport) Reset() {
 	*x = FileReport{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[8]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +978,7 @@ func (x *FileReport) String() string {
 func (*FileReport) ProtoMessage() {}
 
 func (x *FileReport) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[8]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +991,7 @@ func (x *FileReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileReport.ProtoReflect.Descriptor instead.
 func (*FileReport) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FileReport) GetFallbackReason() string {
@@ -966,6 +1050,20 @@ func (x *FileReport) GetUsedNetwork() bool {
 	return false
 }
 
+func (x *FileReport) GetStdoutSize() uint32 {
+	if x != nil {
+		return x.StdoutSize
+	}
+	return 0
+}
+
+func (x *FileReport) GetHasLeftState() bool {
+	if x != nil {
+		return x.HasLeftState
+	}
+	return false
+}
+
 // FileState is what a client keeps about its files between builds. The file holds it as one Zstandard frame.
 type FileState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -982,7 +1080,7 @@ type FileState struct {
 
 func (x *FileState) Reset() {
 	*x = FileState{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[9]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1092,7 @@ func (x *FileState) String() string {
 func (*FileState) ProtoMessage() {}
 
 func (x *FileState) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[9]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1105,7 @@ func (x *FileState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileState.ProtoReflect.Descriptor instead.
 func (*FileState) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FileState) GetFormatVersion() uint32 {
@@ -1055,7 +1153,7 @@ type HashedFile struct {
 
 func (x *HashedFile) Reset() {
 	*x = HashedFile{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[10]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1165,7 @@ func (x *HashedFile) String() string {
 func (*HashedFile) ProtoMessage() {}
 
 func (x *HashedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[10]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1178,7 @@ func (x *HashedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashedFile.ProtoReflect.Descriptor instead.
 func (*HashedFile) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HashedFile) GetPath() string {
@@ -1165,7 +1263,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x06hashes\x18\x02 \x03(\aR\x06hashes\"H\n" +
 	"\rInvalidations\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12!\n" +
-	"\frecent_paths\x18\x02 \x03(\tR\vrecentPaths\"\x8e\x04\n" +
+	"\frecent_paths\x18\x02 \x03(\tR\vrecentPaths\"\xca\x04\n" +
 	"\tFileHints\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05umask\x18\x02 \x01(\rR\x05umask\x12*\n" +
@@ -1181,8 +1279,15 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	" \x01(\x06R\tinputHash\x12\x17\n" +
 	"\ais_test\x18\x14 \x01(\bR\x06isTest\x12$\n" +
 	"\x0eis_lookup_only\x18\x15 \x01(\bR\fisLookupOnly\x12&\n" +
-	"\x0fhas_client_slot\x18\x16 \x01(\bR\rhasClientSlot\x120\n" +
-	"\afilters\x18\v \x03(\v2\x16.allstop.v1.NameFilterR\afilters\"\xd0\x02\n" +
+	"\x0fhas_client_slot\x18\x16 \x01(\bR\rhasClientSlot\x12:\n" +
+	"\ftest_options\x18\x1e \x01(\v2\x17.allstop.v1.TestOptionsR\vtestOptions\x120\n" +
+	"\afilters\x18\v \x03(\v2\x16.allstop.v1.NameFilterR\afilters\"\xa4\x01\n" +
+	"\vTestOptions\x12'\n" +
+	"\x0fforbids_network\x18\x01 \x01(\bR\x0eforbidsNetwork\x12#\n" +
+	"\rsplits_output\x18\x02 \x01(\bR\fsplitsOutput\x12&\n" +
+	"\x0fprocess_id_seed\x18\x03 \x01(\rR\rprocessIdSeed\x12\x1f\n" +
+	"\vstack_limit\x18\x04 \x01(\x04R\n" +
+	"stackLimit\"\xd0\x02\n" +
 	"\tFileQuery\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.allstop.v1.FileQueryKindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12%\n" +
@@ -1204,7 +1309,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\aanswers\x18\x01 \x03(\fR\aanswers\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12\x1d\n" +
 	"\n" +
-	"log_length\x18\x03 \x01(\rR\tlogLength\"\xb6\x02\n" +
+	"log_length\x18\x03 \x01(\rR\tlogLength\"\xfd\x02\n" +
 	"\n" +
 	"FileReport\x12'\n" +
 	"\x0ffallback_reason\x18\x01 \x01(\tR\x0efallbackReason\x12\x1b\n" +
@@ -1215,7 +1320,10 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\achanges\x18\x06 \x03(\v2\x14.allstop.v1.FileFactR\achanges\x12\x1f\n" +
 	"\vis_signaled\x18\x14 \x01(\bR\n" +
 	"isSignaled\x12!\n" +
-	"\fused_network\x18\x15 \x01(\bR\vusedNetwork\"\x99\x01\n" +
+	"\fused_network\x18\x15 \x01(\bR\vusedNetwork\x12\x1f\n" +
+	"\vstdout_size\x18\x1e \x01(\rR\n" +
+	"stdoutSize\x12$\n" +
+	"\x0ehas_left_state\x18\x1f \x01(\bR\fhasLeftState\"\x99\x01\n" +
 	"\tFileState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12,\n" +
@@ -1258,7 +1366,7 @@ func file_allstop_v1_user_files_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_user_files_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_allstop_v1_user_files_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_allstop_v1_user_files_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_allstop_v1_user_files_proto_goTypes = []any{
 	(FileKind)(0),           // 0: allstop.v1.FileKind
 	(FileQueryKind)(0),      // 1: allstop.v1.FileQueryKind
@@ -1267,34 +1375,36 @@ var file_allstop_v1_user_files_proto_goTypes = []any{
 	(*NameFilter)(nil),      // 4: allstop.v1.NameFilter
 	(*Invalidations)(nil),   // 5: allstop.v1.Invalidations
 	(*FileHints)(nil),       // 6: allstop.v1.FileHints
-	(*FileQuery)(nil),       // 7: allstop.v1.FileQuery
-	(*FileAnswer)(nil),      // 8: allstop.v1.FileAnswer
-	(*FileAnswerBatch)(nil), // 9: allstop.v1.FileAnswerBatch
-	(*FileReport)(nil),      // 10: allstop.v1.FileReport
-	(*FileState)(nil),       // 11: allstop.v1.FileState
-	(*HashedFile)(nil),      // 12: allstop.v1.HashedFile
-	(*ArtifactRef)(nil),     // 13: allstop.v1.ArtifactRef
+	(*TestOptions)(nil),     // 7: allstop.v1.TestOptions
+	(*FileQuery)(nil),       // 8: allstop.v1.FileQuery
+	(*FileAnswer)(nil),      // 9: allstop.v1.FileAnswer
+	(*FileAnswerBatch)(nil), // 10: allstop.v1.FileAnswerBatch
+	(*FileReport)(nil),      // 11: allstop.v1.FileReport
+	(*FileState)(nil),       // 12: allstop.v1.FileState
+	(*HashedFile)(nil),      // 13: allstop.v1.HashedFile
+	(*ArtifactRef)(nil),     // 14: allstop.v1.ArtifactRef
 }
 var file_allstop_v1_user_files_proto_depIdxs = []int32{
 	0,  // 0: allstop.v1.FileFact.kind:type_name -> allstop.v1.FileKind
 	3,  // 1: allstop.v1.FileFact.entries:type_name -> allstop.v1.DirectoryEntry
-	13, // 2: allstop.v1.FileFact.artifact:type_name -> allstop.v1.ArtifactRef
+	14, // 2: allstop.v1.FileFact.artifact:type_name -> allstop.v1.ArtifactRef
 	0,  // 3: allstop.v1.DirectoryEntry.kind:type_name -> allstop.v1.FileKind
 	2,  // 4: allstop.v1.FileHints.facts:type_name -> allstop.v1.FileFact
 	5,  // 5: allstop.v1.FileHints.invalidations:type_name -> allstop.v1.Invalidations
-	4,  // 6: allstop.v1.FileHints.filters:type_name -> allstop.v1.NameFilter
-	1,  // 7: allstop.v1.FileQuery.kind:type_name -> allstop.v1.FileQueryKind
-	13, // 8: allstop.v1.FileQuery.lost_artifact:type_name -> allstop.v1.ArtifactRef
-	2,  // 9: allstop.v1.FileAnswer.facts:type_name -> allstop.v1.FileFact
-	4,  // 10: allstop.v1.FileAnswer.filters:type_name -> allstop.v1.NameFilter
-	2,  // 11: allstop.v1.FileReport.changes:type_name -> allstop.v1.FileFact
-	12, // 12: allstop.v1.FileState.files:type_name -> allstop.v1.HashedFile
-	13, // 13: allstop.v1.HashedFile.artifact:type_name -> allstop.v1.ArtifactRef
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	7,  // 6: allstop.v1.FileHints.test_options:type_name -> allstop.v1.TestOptions
+	4,  // 7: allstop.v1.FileHints.filters:type_name -> allstop.v1.NameFilter
+	1,  // 8: allstop.v1.FileQuery.kind:type_name -> allstop.v1.FileQueryKind
+	14, // 9: allstop.v1.FileQuery.lost_artifact:type_name -> allstop.v1.ArtifactRef
+	2,  // 10: allstop.v1.FileAnswer.facts:type_name -> allstop.v1.FileFact
+	4,  // 11: allstop.v1.FileAnswer.filters:type_name -> allstop.v1.NameFilter
+	2,  // 12: allstop.v1.FileReport.changes:type_name -> allstop.v1.FileFact
+	13, // 13: allstop.v1.FileState.files:type_name -> allstop.v1.HashedFile
+	14, // 14: allstop.v1.HashedFile.artifact:type_name -> allstop.v1.ArtifactRef
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_user_files_proto_init() }
@@ -1309,7 +1419,7 @@ func file_allstop_v1_user_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_user_files_proto_rawDesc), len(file_allstop_v1_user_files_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,7 @@
 package clientagent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,8 +22,8 @@ import (
 // CommandResult is the end of a command that ran on the client.
 type CommandResult struct {
 	command.Exit
-	// Output holds stdout and stderr, merged.
-	Output []byte
+	// Output holds stdout and stderr, merged. With command.Process.SplitsOutput, it is Stdout followed by stderr.
+	Output, Stdout []byte
 	// TimedOut is set if RunCommandUntil has ended the command.
 	TimedOut bool
 }
@@ -44,8 +45,8 @@ func (c localCommand) getRecord() *pb.RecordedCommand {
 	if c.final != nil {
 		return c.final
 	}
-	output, _ := c.process.ReadOutput()
-	return newRecordedCommand(c.argv, output)
+	stdout, stderr := c.process.ReadOutput()
+	return newRecordedCommand(c.argv, slices.Concat(stdout, stderr))
 }
 
 func newRecordedCommand(argv []string, output []byte) *pb.RecordedCommand {
@@ -83,8 +84,11 @@ func (a *Agent) RunCommandUntil(ctx context.Context, call *Call, process command
 	err = local.process.StartProcess(ctx, process)
 	result.TimedOut = waitForCommand(ctx, local.process, expired)
 	local.process.SaveCrashes()
-	result.Exit = local.process.GetExit()
-	result.Output, _ = local.process.ReadOutput()
+	if result.Exit = local.process.GetExit(); result.TimedOut {
+		result.Code = cmp.Or(result.Code, command.KilledExitCode)
+	}
+	stdout, stderr := local.process.ReadOutput()
+	result.Stdout, result.Output = stdout, append(slices.Clip(stdout), stderr...)
 	// The gate opens at the latest when the agent has ended.
 	_ = a.RunEffect(context.Background(), func() {
 		a.calls.finishCommand(local, result)
@@ -120,8 +124,9 @@ func waitForCommand(ctx context.Context, process *command.Command, expired <-cha
 		process.KillProcesses()
 	case <-process.Done():
 	}
+	// The exit code says nothing, because the first process may have exited long before a descendant that kept the output open.
 	<-process.Done()
-	return process.GetExit().Code != 0
+	return true
 }
 
 // interruptTimeout bounds the wait for commands to exit after the signal of SetEndSignal.

@@ -47,6 +47,8 @@ type JobConfig struct {
 	PreprocessorArgv []string
 	// IsTest is set for a command that is never cached. It sees PATH unchanged, and also reports what it has written if it fails.
 	IsTest bool
+	// TestOptions is set with IsTest.
+	TestOptions *pb.TestOptions
 	// IsLookupOnly is set for a command that runs on the client unless the cache has its result.
 	IsLookupOnly bool
 	// HasClientSlot is set if the client has reserved a core for the command. The node then ends one that recording slows severalfold.
@@ -103,7 +105,7 @@ func (j *Job) EncodeHints() ([]byte, error) {
 	hints := &pb.FileHints{
 		Platform: runtime.GOOS + "/" + runtime.GOARCH, Umask: s.umask, Roots: s.roots,
 		UsesFileTimes: config.UsesFileTimes, IsRelocatable: config.IsRelocatable, PreprocessorArgv: config.PreprocessorArgv,
-		IsTest: config.IsTest, IsLookupOnly: config.IsLookupOnly, HasClientSlot: config.HasClientSlot,
+		IsTest: config.IsTest, TestOptions: config.TestOptions, IsLookupOnly: config.IsLookupOnly, HasClientSlot: config.HasClientSlot,
 	}
 	isHinted := map[*pathNode]bool{}
 	addFact := func(node *pathNode, fact *pb.FileFact) {
@@ -182,8 +184,9 @@ type Verification struct {
 	// UsedPaths are the files and links that it used, ListedPaths the directories that it listed, and MissedPaths the
 	// absent paths that it looked up and did not create. None has a link among its ancestors.
 	UsedPaths, ListedPaths, MissedPaths []string
-	// IsSignaled and UsedNetwork are as in pb.FileReport.
-	IsSignaled, UsedNetwork bool
+	// The next four are as in pb.FileReport.
+	IsSignaled, UsedNetwork, HasLeftState bool
+	StdoutSize                            int
 
 	server *Server
 	// factIDs is sorted.
@@ -228,6 +231,7 @@ func (j *Job) VerifyReport(encoded []byte) (*Verification, error) {
 		}
 	}
 	v.Time, v.IsSignaled, v.UsedNetwork = time.Unix(0, j.outputTimeNs), report.IsSignaled, report.UsedNetwork
+	v.HasLeftState, v.StdoutSize = report.HasLeftState, int(report.StdoutSize)
 	v.server, v.factIDs = j.server, report.FactIds
 	slices.Sort(v.factIDs)
 	return v, nil

@@ -28,6 +28,12 @@ type Process struct {
 	// MergesOutput gives the command one pipe as stdout and stderr, which ReadOutput returns as stdout. As under Ninja, the
 	// command then ends only when its first process has exited and no process has the pipe open.
 	MergesOutput bool
+	// SplitsOutput gives such a command a second pipe as stderr.
+	SplitsOutput bool
+	// ProcessIDSeed, unless 0, selects the pid of the first process in a PID namespace. Consecutive seeds give distant pids.
+	ProcessIDSeed uint32
+	// StackLimit, unless 0, is the soft RLIMIT_STACK of a command that is not in place.
+	StackLimit uint64
 	// IsConsole gives an in-place command the stdin, stdout, stderr and process group of the
 	// calling process. The command ends when its first process exits.
 	IsConsole bool
@@ -112,6 +118,12 @@ func (c *Command) CreateDirectory(getKey func() []byte) (err error) {
 // GetDirectory returns the agent's path of the command's working directory. The caller puts inputs there before StartProcess.
 func (c *Command) GetDirectory() string {
 	return c.directory.GetWorkPath()
+}
+
+// HasTemporaryFiles reports whether the command's own temporary directory has an entry.
+func (c *Command) HasTemporaryFiles() bool {
+	entries, err := os.ReadDir(c.directory.GetTemporaryPath())
+	return err != nil || len(entries) > 0
 }
 
 // GetVisibleDirectory returns the path under which the command sees GetDirectory.

@@ -50,10 +50,11 @@ func (r *pathRecorder) HandlePath(_ int, path string, _ intercept.Effect) error 
 	return nil
 }
 
-func (r *pathRecorder) HandleNetwork() {
+func (r *pathRecorder) HandleNetwork() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.hasNetwork = true
+	return nil
 }
 
 func (r *pathRecorder) HandleUnobservable(cause error) error {

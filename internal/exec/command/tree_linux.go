@@ -42,8 +42,9 @@ type supervisedTree struct {
 	// crashes is nil if the kernel writes the core files, or if none are written.
 	crashes *inspector.CrashRecorder
 	// stderr is nil if the output is merged. Both are nil if the command uses the caller's streams.
-	stdout, stderr *outputPipe
-	exit           chan Exit
+	stdout, stderr  *outputPipe
+	awaitsOutputEnd bool
+	exit            chan Exit
 	// The following are set before startProcess fails or exit delivers.
 	isSupervisorBroken, hasSurvivors, hasDaemons bool
 }
@@ -69,13 +70,17 @@ func (t *supervisedTree) openStreams(process Process, request *supervisor.Prepar
 	if t.stdout, err = newOutputPipe(sizeLimit); err != nil {
 		return nil, err
 	}
-	if request.AwaitsOutputEnd = process.MergesOutput; process.MergesOutput {
+	t.awaitsOutputEnd = process.MergesOutput
+	if request.AwaitsOutputEnd = process.MergesOutput; process.MergesOutput && !process.SplitsOutput {
 		return []*os.File{t.stdout.writer, t.stdout.writer, t.stdout.reader}, nil
 	}
 	if t.stderr, err = newOutputPipe(sizeLimit); err != nil {
 		return nil, err
 	}
-	return []*os.File{t.stdout.writer, t.stderr.writer}, nil
+	if streams = []*os.File{t.stdout.writer, t.stderr.writer}; request.AwaitsOutputEnd {
+		streams = append(streams, t.stdout.reader)
+	}
+	return streams, nil
 }
 
 func (t *supervisedTree) acquireSupervisor() (err error) {
@@ -118,8 +123,8 @@ func (t *supervisedTree) prepareSandboxed(process Process) error {
 	request := &supervisor.PrepareRequest{
 		Argv: process.Argv, Env: view.BuildEnvironment(process.Env), Directory: t.directory, WorkPath: process.WorkPath,
 		Account: t.platform.account, MemoryLimit: cmp.Or(process.MemoryLimit, math.MaxInt64), Session: process.session,
-		Priority: process.priority,
-		Overlay:  process.Overlay, IsObserved: process.Observer != nil, ThreadLimits: t.platform.computeThreadLimits(process.slotCount),
+		Priority: process.priority, ProcessIDSeed: process.ProcessIDSeed, StackLimit: process.StackLimit,
+		Overlay: process.Overlay, IsObserved: process.Observer != nil, ThreadLimits: t.platform.computeThreadLimits(process.slotCount),
 		CorePattern: kernel.ReadCorePattern(),
 	}
 	if !filepath.IsAbs(request.WorkPath) {
@@ -142,7 +147,7 @@ func (t *supervisedTree) prepareSandboxed(process Process) error {
 func (t *supervisedTree) startProcess(killed <-chan struct{}, freezeRequested wakeup.Signal) error {
 	// If the supervisor is gone, receiveReplies notices.
 	_ = t.supervisor.socket.SendMessage(supervisor.Request{Prepare: t.pendingPreparation, Start: true}, t.pendingStreams...)
-	if t.stdout != nil && t.stderr == nil {
+	if t.awaitsOutputEnd {
 		// The supervisor waits until the pipe has no writer.
 		t.stdout.writer.Close()
 	}
@@ -218,6 +223,7 @@ func (t *supervisedTree) receiveReplies(started chan<- error) {
 		cmp.Or(t.stderr, t.stdout).appendNotice(reply.Exit.Survivors)
 		slog.Warn("a killed command has not exited", "program", t.program, "reason", reply.Exit.Survivors)
 	}
+	reply.Exit.HasLeftProcesses = reply.Exit.HasLeftProcesses || reply.HasDaemons
 	reply.Exit.IsOutputTruncated = t.stdout.isTruncated() || t.stderr.isTruncated()
 	t.exit <- reply.Exit
 }

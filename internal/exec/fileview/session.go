@@ -75,6 +75,8 @@ type Session struct {
 	// sideEffect describes the command's first action that neither its dependencies nor its outputs account for.
 	sideEffect  string
 	usedNetwork bool
+	// renamedEntry is the source of a rename whose destination is the next path, or nil.
+	renamedEntry *entry
 }
 
 func (s *Store) newSession(ctx context.Context) *Session {
@@ -219,8 +221,8 @@ func (s *Session) HandlePath(tid int, name string, effect intercept.Effect) erro
 	if err := cmp.Or(s.failure, s.ctx.Err()); err != nil {
 		return err
 	}
-	_, err := s.observePath(tid, name, effect)
-	if err = cmp.Or(err, s.countCall()); err != nil && s.ctx.Err() == nil {
+	e, err := s.observePath(tid, name, effect)
+	if err = cmp.Or(err, s.countCall(), s.checkRename(e, effect)); err != nil && s.ctx.Err() == nil {
 		s.failCommand(err)
 	}
 	return err
@@ -252,11 +254,16 @@ func (s *Session) observePath(tid int, name string, effect intercept.Effect) (*e
 }
 
 // HandleNetwork implements intercept.Handler.
-func (s *Session) HandleNetwork() {
+func (s *Session) HandleNetwork() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if err := s.checkNetworkUse(); err != nil {
+		s.failCommand(err)
+		return err
+	}
 	s.usedNetwork = true
 	s.recordSideEffect("it opened a network socket")
+	return nil
 }
 
 // HandleUnobservable implements intercept.Handler.

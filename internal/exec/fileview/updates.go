@@ -58,9 +58,10 @@ func (s *Session) ListUpdates(changes []*pb.TreeEntry) (updates []*pb.FileUpdate
 
 // annotateChanges sets the fields of changes that a client needs to merge them with the changes of other commands,
 // and replaces ModifiedNs with TimeRank. It fails if the command has set a modification time explicitly, because
-// that time may derive from an input's and cannot be cached. s.mutex must be held.
+// that time may derive from an input's and cannot be cached. The file of a test keeps such a time instead. s.mutex must be held.
 func (s *Session) annotateChanges(changes []*pb.FileFact) (err error) {
 	var times []int64
+	keepsTime := map[*pb.FileFact]bool{}
 	for _, change := range changes {
 		e := s.findEntry(change.Path)
 		change.IsUpdate = e != nil && (e.contentUse == contentAppended || e.contentUse == contentRead)
@@ -68,15 +69,20 @@ func (s *Session) annotateChanges(changes []*pb.FileFact) (err error) {
 			continue
 		}
 		times = append(times, change.ModifiedNs)
-		if modified := time.Unix(0, change.ModifiedNs); modified.Before(s.startTime.Add(-filestamp.FineResolution)) || modified.After(time.Now()) {
+		switch modified := time.Unix(0, change.ModifiedNs); {
+		case !modified.Before(s.startTime.Add(-filestamp.FineResolution)) && !modified.After(time.Now()):
+		case s.getTestOptions() != nil && change.ModifiedNs != 0:
+			keepsTime[change] = true
+		default:
 			err = fmt.Errorf("it has given %q a modification time other than the present", change.Path)
 		}
 	}
 	slices.Sort(times)
 	times = slices.Compact(times)
 	for _, change := range changes {
-		rank, _ := slices.BinarySearch(times, change.ModifiedNs)
-		change.ModifiedNs, change.TimeRank = 0, uint32(rank)
+		if rank, _ := slices.BinarySearch(times, change.ModifiedNs); !keepsTime[change] {
+			change.ModifiedNs, change.TimeRank = 0, uint32(rank)
+		}
 	}
 	return err
 }

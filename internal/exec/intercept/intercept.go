@@ -50,7 +50,7 @@ type Handler interface {
 	// HandlePath receives an absolute path, which may contain ".", ".." and links. tid is the calling thread.
 	HandlePath(tid int, path string, effect Effect) error
 	// HandleNetwork reports the creation of a socket that can reach another process without a path that HandlePath receives.
-	HandleNetwork()
+	HandleNetwork() error
 	// HandleUnobservable reports that paths may go unreported from now on, for the given cause.
 	HandleUnobservable(cause error) error
 }

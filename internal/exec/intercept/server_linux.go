@@ -77,7 +77,7 @@ func (s *Server) reportCall(c call) error {
 		// A datagram needs no connect, which would report its receiver.
 		kind := c.arguments[1] &^ (unix.SOCK_CLOEXEC | unix.SOCK_NONBLOCK)
 		if int32(c.arguments[0]) != unix.AF_UNIX || kind != unix.SOCK_STREAM && kind != unix.SOCK_SEQPACKET {
-			handler.HandleNetwork()
+			return handler.HandleNetwork()
 		}
 		return nil
 	case kindSocketAddress:
@@ -173,9 +173,9 @@ func (s *Server) reportSocketAddress(c *call) error {
 	if len(address) > familySize && binary.NativeEndian.Uint16(address) == unix.AF_UNIX {
 		if name, _, _ := bytes.Cut(address[familySize:], []byte{0}); len(name) > 0 {
 			path, err = s.getAbsolutePath(c.tid, unix.AT_FDCWD, string(name))
-		} else {
+		} else if err := s.config.Handler.HandleNetwork(); err != nil {
 			// An abstract address belongs to the node's network.
-			s.config.Handler.HandleNetwork()
+			return err
 		}
 	}
 	defer s.blockingCalls.recordCall(c, "", "")

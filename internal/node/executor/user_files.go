@@ -22,10 +22,10 @@ type userRun struct {
 	action *actioncache.SharedAction
 	// unconfirmedResult, unless nil, is a cached result that needs confirmation. The job then runs the preprocessor instead of its command.
 	unconfirmedResult *pb.CommandResult
-	// isSignaled, session and outputs describe the job's last process. outputs is nil if its changes are to be discarded.
-	isSignaled bool
-	session    *fileview.Session
-	outputs    *actioncache.Outputs
+	// The next four fields describe the job's last process. outputs is nil if its changes are to be discarded.
+	isSignaled, hasLeftState bool
+	session                  *fileview.Session
+	outputs                  *actioncache.Outputs
 }
 
 // runOnUserFiles runs job on the files of its client. If the command cannot run on this node, the reason
@@ -61,6 +61,7 @@ func (e *Executor) runOnUserFiles(ctx context.Context, job *Job) (*pb.CommandRes
 	} else if report.IsSignaled = run.isSignaled; run.outputs != nil && (result.ExitCode == 0 || run.files.Hints.IsTest) {
 		report.Changes = run.outputs.Changes
 	}
+	report.HasLeftState, report.StdoutSize = run.hasLeftState, uint32(len(result.Stdout))
 	result.Stdout, result.Stderr, result.Report = append(result.Stdout, result.Stderr...), nil, userfilecache.EncodeMessage(report)
 	return result, nil
 }
@@ -105,6 +106,8 @@ func (r *userRun) startSession(ctx context.Context, process *command.Command, de
 	if description.MergesOutput, r.outputs = true, nil; r.unconfirmedResult != nil {
 		description.Argv = r.files.Hints.PreprocessorArgv
 	}
+	options := r.files.Hints.TestOptions
+	description.SplitsOutput, description.ProcessIDSeed, description.StackLimit = options.GetSplitsOutput(), options.GetProcessIdSeed(), options.GetStackLimit()
 	r.session, err = r.files.StartSession(ctx, description, process.KillProcesses)
 	return r.session, err
 }
@@ -114,6 +117,7 @@ func (r *userRun) startSession(ctx context.Context, process *command.Command, de
 func (e *Executor) storeUserChanges(ctx context.Context, job *Job, process *command.Command, result *pb.CommandResult) (err error) {
 	run := job.userRun
 	result.DurationMs, run.isSignaled = uint32(time.Since(job.startTime).Milliseconds()), process.GetExit().Signal != 0
+	run.hasLeftState = run.files.Hints.IsTest && (process.GetExit().HasLeftProcesses || process.HasTemporaryFiles())
 	switch {
 	case process.GetExit().IsOutputTruncated:
 		return fmt.Errorf("its output exceeds the limit of %d bytes", limits.CommandOutputSize)

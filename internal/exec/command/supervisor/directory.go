@@ -49,6 +49,9 @@ func (d Directory) GetWorkPath() string { return filepath.Join(string(d), "work"
 
 func (d Directory) getHomePath() string { return filepath.Join(string(d), "home") }
 
+// GetTemporaryPath returns the temporary directory.
+func (d Directory) GetTemporaryPath() string { return d.getTemporaryPath() }
+
 func (d Directory) getTemporaryPath() string { return filepath.Join(string(d), "tmp") }
 
 // ListChildren returns the working, home and temporary directories.

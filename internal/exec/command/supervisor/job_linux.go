@@ -176,6 +176,7 @@ func (j *job) awaitEnd() Reply {
 		select {
 		case reply := <-j.finished:
 			reply.Exit.IsOutOfMemory = reply.Exit.Code == KilledExitCode && j.memory.hasKernelKilled()
+			reply.Exit.HasLeftProcesses = hasChildren()
 			// The first process may have failed because the kernel refused a fork, before a sample has shown the excess.
 			if reply.Exit.Code != 0 && j.countThreads() >= j.request.ThreadLimits.Command {
 				return j.killForThreadLimit(&reply)

@@ -45,7 +45,7 @@ func (j *job) startProcess() (pid int, err error) {
 		return 0, err
 	}
 	if !j.IsInPlace {
-		if err := errors.Join(kernel.LowerPriority(unix.Gettid(), request.Priority), j.limitCoreSize(), j.limitThreads()); err != nil {
+		if err := errors.Join(kernel.LowerPriority(unix.Gettid(), request.Priority), j.limitCoreSize(), j.limitStackSize(), j.limitThreads()); err != nil {
 			return 0, err
 		}
 	}
@@ -60,7 +60,7 @@ func (j *job) startProcess() (pid int, err error) {
 	}
 	err = kernel.RetryWhile(unix.ETXTBSY, busyExecutableTimeout, func() (err error) {
 		if j.IsIsolated {
-			setNextProcessID(FirstProcessID)
+			setNextProcessID(selectFirstProcessID(request.ProcessIDSeed))
 		}
 		pid, err = syscall.ForkExec(path, request.Argv, attributes)
 		return err
@@ -156,6 +156,14 @@ func (j *job) limitCoreSize() error {
 	}
 	limit.Cur = min(limit.Cur, limit.Max)
 	return resourceLimits{unix.RLIMIT_CORE: limit}.applyLimits()
+}
+
+// limitStackSize sets the RLIMIT_STACK that the command inherits, if it asks for one.
+func (j *job) limitStackSize() error {
+	if j.request.StackLimit == 0 {
+		return nil
+	}
+	return resourceLimits{unix.RLIMIT_STACK: {Cur: j.request.StackLimit, Max: j.limits[unix.RLIMIT_STACK].Max}}.applyLimits()
 }
 
 // installFilter runs on the launcher thread, and must be its last step before the start.

@@ -1,8 +1,11 @@
 package supervisor
 
 import (
+	"cmp"
+	"os"
 	"runtime"
 	"strconv"
+	"strings"
 	"sync"
 
 	"allstop/internal/exec/command/kernel"
@@ -18,6 +21,18 @@ const (
 	// reservedThreadCount covers the supervisor's GOMAXPROCS, the network poller, and the goroutines of a job that block in system calls.
 	reservedThreadCount = 10
 )
+
+// selectFirstProcessID takes command.Process.ProcessIDSeed.
+func selectFirstProcessID(seed uint32) int {
+	// The stride is prime, so that seeds repeat a pid only after they have used all.
+	const stride, defaultPIDLimit = 1021, 32768
+	if seed == 0 {
+		return FirstProcessID
+	}
+	text, _ := os.ReadFile("/proc/sys/kernel/pid_max")
+	pidLimit, _ := strconv.Atoi(strings.TrimSpace(string(text)))
+	return FirstProcessID + int(uint64(seed)*stride%uint64(cmp.Or(pidLimit, defaultPIDLimit)-FirstProcessID))
+}
 
 // setNextProcessID gives the next process or thread of the namespace the lowest free id from id on.
 func setNextProcessID(id int) {

@@ -44,6 +44,9 @@ type PrepareRequest struct {
 	ThreadLimits ThreadLimits
 	Overlay      *Overlay
 	CorePattern  kernel.CorePattern
+	// ProcessIDSeed and StackLimit are as in command.Process.
+	ProcessIDSeed uint32
+	StackLimit    uint64
 	// IsObserved requests the interception of all calls that name a path.
 	IsObserved bool
 	// Session is nil for a command of a build.
