@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -74,8 +73,9 @@ func (app *application) runTestCommand(ctx context.Context, flags *testFlags) (e
 	if flags.retryCount < 0 || flags.selection.Timeout < 0 {
 		return newUsageError("--retries is %d and --timeout is %v, expected at least 0", flags.retryCount, flags.selection.Timeout)
 	}
-	if _, err := os.Stat(filepath.Dir(flags.junitPath)); err != nil {
-		return newUsageError("--junit: %v", err)
+	// Whatever ends this run early must not leave the report of an earlier one.
+	if err := flags.writeJUnit(nil); err != nil {
+		return err
 	}
 	if flags.detach && !flags.isBackgroundCopy {
 		return app.startBackgroundCopy(ctx)
@@ -101,20 +101,37 @@ func (app *application) runTestCommand(ctx context.Context, flags *testFlags) (e
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}
-	resultCount := 0
-	results, status, err := app.runTestSuite(ctx, flags, link, suite, testsuite.Options{RetryCount: flags.retryCount, HandleResult: func(result *testsuite.Result) {
+	defer suite.Close()
+	var junitErr error
+	resultCount, options := 0, testsuite.Options{RetryCount: flags.retryCount}
+	options.HandleResult = func(result *testsuite.Result) {
 		resultCount++
 		_, _ = io.WriteString(output, testsuite.FormatResult(result, resultCount, len(suite.Tests)))
-	}})
-	summary, elapsed := testsuite.SummarizeResults(results), time.Since(start)
-	_, _ = io.WriteString(output, summary.FormatText(elapsed))
+	}
 	if flags.junitPath != "" {
-		document, junitErr := suite.FormatJUnit(results, elapsed)
-		if junitErr = cmp.Or(junitErr, os.WriteFile(flags.junitPath, document, 0o666)); junitErr != nil {
-			return withExitCode(exitUsage, junitErr)
+		options.WriteReport = func(results []*testsuite.Result) error {
+			document, err := suite.FormatJUnit(results, time.Since(start))
+			junitErr = cmp.Or(err, flags.writeJUnit(document))
+			return junitErr
 		}
 	}
+	results, status, err := app.runTestSuite(ctx, flags, link, suite, options)
+	summary := testsuite.SummarizeResults(results)
+	if _, _ = io.WriteString(output, summary.FormatText(time.Since(start))); junitErr != nil {
+		return junitErr
+	}
 	return app.reportTestResult(ctx, summary, status, err)
+}
+
+// writeJUnit does nothing without --junit. A nil document empties a regular file, and leaves a FIFO or a device alone.
+func (flags *testFlags) writeJUnit(document []byte) error {
+	if info, err := os.Stat(flags.junitPath); flags.junitPath == "" || document == nil && err == nil && !info.Mode().IsRegular() {
+		return nil
+	}
+	if err := os.WriteFile(flags.junitPath, document, 0o666); err != nil {
+		return withExitCode(exitUsage, fmt.Errorf("--junit: %w", err))
+	}
+	return nil
 }
 
 // buildMesonTests brings the tests' programs up to date first, as meson test does and ctest does not.
@@ -125,6 +142,7 @@ func (app *application) buildMesonTests(ctx context.Context, flags *testFlags) e
 	build := flags.ninjaFlags
 	build.isBackgroundCopy, build.options = false, ninjabuild.Options{
 		Directory: flags.selection.Directory, File: "build.ninja", Targets: []string{"all", "meson-test-prereq"}, FailureLimit: 1, Stdout: app.Stderr, Stderr: app.Stderr,
+		Env: flags.options.Env,
 	}
 	_, _, err := app.runNinjaBuild(ctx, &build)
 	if _, isFailure := errors.AsType[*ninjabuild.FailureError](err); isFailure {
@@ -171,6 +189,9 @@ func (app *application) reportTestResult(ctx context.Context, result *testsuite.
 	}
 	if err != nil {
 		summary.Error = new(err.Error())
+	}
+	if failure, isFailure := errors.AsType[*testsuite.FailureError](err); isFailure && failure.Cause != nil {
+		app.printNotice(failure.Cause.Error())
 	}
 	return app.exitWithSummary(summary, exitCode)
 }

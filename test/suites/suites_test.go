@@ -157,7 +157,7 @@ endforeach
 `, "meson", "setup", "build")
 		result := runTests("-C", directory)
 		require.Equal(t, 1, result.ExitCode, result.Stderr)
-		expected := readReference(t, directory, `(?m)^ *\d+/\d+ (?:p / )?(\w+) +([A-Z]+) `, map[string]string{"OK": "passed", "EXPECTEDFAIL": "passed", "SKIP": "skipped"}, "meson", "test")
+		expected := readReference(t, directory, `(?m)^ *\d+/\d+ (?:p / |p:)?(\w+) +([A-Z]+) `, map[string]string{"OK": "passed", "EXPECTEDFAIL": "passed", "SKIP": "skipped"}, "meson", "test")
 		require.Len(t, expected, 14)
 		require.Equal(t, expected, harness.DecodeJSON[summary](t, result.Stdout).getStatuses(), result.Stderr)
 	})

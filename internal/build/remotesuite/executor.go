@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path"
 	"path/filepath"
@@ -14,13 +15,12 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"go.starlark.net/starlark"
 	"golang.org/x/sync/semaphore"
 
-	"allstop/internal/base/keyvalue"
 	"allstop/internal/base/pb"
-	"allstop/internal/build/commandclassifier"
 	"allstop/internal/build/poolsession"
 	"allstop/internal/build/testsuite"
 	"allstop/internal/client"
@@ -36,12 +36,8 @@ const (
 	exitNotExecutable, exitNotFound = 126, 127
 )
 
-var (
-	// accountVariables reach the tests on nodes, in addition to those that reach compilers.
-	accountVariables = []string{"HOME", "USER", "LOGNAME", "SHELL"}
-	// nodeVariables have a default on a node.
-	nodeVariables = []string{"PATH", "HOME", "TMPDIR"}
-)
+// nodeVariables have a default on a node.
+var nodeVariables = []string{"PATH", "HOME", "TMPDIR"}
 
 // Executor implements testsuite.Executor for one suite.
 type Executor struct {
@@ -54,7 +50,12 @@ type Executor struct {
 	// localSlots bounds the tests that run on the client, and reservedSlots those that a node may return for their speed alone.
 	localSlots, reservedSlots *semaphore.Weighted
 	localSlotCount            int
-	testCount, failureCount   atomic.Int64
+	failureCount              atomic.Int64
+	// lastProcessIDSeed gives each test on a node other pids, which programs put in the names of their files.
+	lastProcessIDSeed atomic.Uint32
+	// leavesState is indexed by Test.Index. It is set for a test that has left what a node cannot see, and for its successors.
+	leavesState []atomic.Bool
+	startTime   time.Time
 }
 
 // NewExecutor returns an executor that has not connected to anything.
@@ -69,7 +70,9 @@ func NewExecutor(config poolsession.Config) *Executor {
 func (e *Executor) BeginSuite(ctx context.Context, suite *testsuite.Suite) error {
 	directories := map[string]bool{}
 	for _, test := range suite.Tests {
-		directories[test.Directory], directories[path.Dir(cmp.Or(test.File, "."))] = false, false
+		if directories[path.Dir(cmp.Or(test.File, "."))] = false; test.LocalReason == "" {
+			directories[test.Directory] = false
+		}
 	}
 	if source := suite.SourceDirectory; source != "" {
 		directories[source] = true
@@ -78,13 +81,9 @@ func (e *Executor) BeginSuite(ctx context.Context, suite *testsuite.Suite) error
 	if err != nil {
 		return &client.ProgramError{Err: err}
 	}
-	variables, problem := commandclassifier.SelectVariables(commandclassifier.Config{Environment: os.Environ(), AddedVariables: e.config.Variables})
-	for _, name := range accountVariables {
-		if value, isSet := os.LookupEnv(name); isSet && variables[name] == "" {
-			variables[name] = value
-		}
-	}
-	e.nodeEnvironment, e.environmentProblem = keyvalue.FormatEntries(variables), problem
+	e.nodeEnvironment, e.environmentProblem = selectNodeEnvironment(e.config.Variables)
+	e.leavesState, e.startTime = make([]atomic.Bool, len(suite.Tests)), time.Now()
+	e.lastProcessIDSeed.Store(1 + rand.Uint32N(1<<31))
 	s := poolsession.New(e.config, suite.Directory)
 	if err := s.StartBuild(ctx, poolsession.BuildDescription{
 		Roots: roots, Variables: map[string]string{}, EntryFunction: "run_test",
@@ -138,10 +137,11 @@ func (e *Executor) GetCapacity() (slotCount, queuedCount int) {
 }
 
 // EndSuite implements testsuite.Executor.
-func (e *Executor) EndSuite(ctx context.Context, outcome error) error {
+func (e *Executor) EndSuite(ctx context.Context, summary *testsuite.Summary, outcome error) error {
 	var end *poolsession.BuildOutcome
 	if _, isFailure := errors.AsType[*testsuite.FailureError](outcome); outcome == nil || isFailure {
-		if end = (&poolsession.BuildOutcome{Result: map[string]int{"tests": int(e.testCount.Load())}}); isFailure && e.failureCount.Load() == 0 {
+		end = &poolsession.BuildOutcome{Result: map[string]int{"tests": len(summary.Tests), "passed": summary.Passed, "failed": summary.Failed, "skipped": summary.Skipped}}
+		if isFailure && e.failureCount.Load() == 0 {
 			end.Failure = outcome.Error()
 		}
 	}
@@ -161,11 +161,13 @@ type testRun struct {
 
 // RunTest implements testsuite.Executor. After a debugger has restarted a thread at its failure, it calls decide again.
 func (e *Executor) RunTest(ctx context.Context, test *testsuite.Test, decide func(*testsuite.Run) testsuite.Decision) error {
-	r := &testRun{executor: e, test: test, localReason: e.environmentProblem}
+	r := &testRun{executor: e, test: test, localReason: cmp.Or(test.LocalReason, e.environmentProblem)}
 	r.Task = e.NewTask(test.Name, r.listTestVariables)
 	defer r.CloseTask(ctx)
-	e.testCount.Add(1)
 	switch {
+	case e.followsLocalState(test, map[*testsuite.Test]bool{}):
+		r.localReason = "an earlier test has left a process or a temporary file here"
+		e.leavesState[test.Index].Store(true)
 	case test.IsSetup:
 		r.localReason = "it is a fixture, which may start or end a process"
 	case slices.ContainsFunc(test.UnsetNames, func(name string) bool { return slices.Contains(nodeVariables, name) }):
@@ -187,7 +189,8 @@ func (e *Executor) RunTest(ctx context.Context, test *testsuite.Test, decide fun
 		}
 		// A tracer can change an outcome, so it only follows the run that counts. A fixture must not run twice.
 		if r.hasCrashedUntraced && !test.IsSetup {
-			if _, err := r.runLocally(ctx, true); err != nil {
+			// What the crash has left, such as a lock file, may block this run.
+			if _, err := r.runLocally(ctx, true, cmp.Or(min(test.Timeout, computeRecordingTimeout(run)), computeRecordingTimeout(run))); err != nil {
 				return err
 			}
 		}
@@ -197,6 +200,22 @@ func (e *Executor) RunTest(ctx context.Context, test *testsuite.Test, decide fun
 			return err
 		}
 	}
+}
+
+// computeRecordingTimeout bounds the run that repeats crashed for its core file.
+func computeRecordingTimeout(crashed *testsuite.Run) time.Duration {
+	return 10*time.Second + 4*crashed.Duration
+}
+
+// followsLocalState reports whether a test that has ended before test has leavesState. isVisited is the set of those that it has asked.
+func (e *Executor) followsLocalState(test *testsuite.Test, isVisited map[*testsuite.Test]bool) bool {
+	return slices.ContainsFunc(test.ListPredecessors(), func(predecessor *testsuite.Test) bool {
+		if isVisited[predecessor] {
+			return false
+		}
+		isVisited[predecessor] = true
+		return e.leavesState[predecessor.Index].Load() || e.followsLocalState(predecessor, isVisited)
+	})
 }
 
 // listTestVariables returns the arguments of run_test.
@@ -216,6 +235,9 @@ func (r *testRun) getTimeout() starlark.Value {
 
 func (r *testRun) runOnce(ctx context.Context) (run *testsuite.Run, err error) {
 	if r.localReason == "" {
+		if len(r.test.ListPredecessors()) > 0 {
+			r.Files.RefreshCaches(r.executor.startTime)
+		}
 		attempts := r.newNodeRun()
 		// Labels ask for certain nodes. Without a free core, a slow run on a node ends before one that waits on the client.
 		if slotCount := int64(max(r.test.CPUCount, 1)); len(r.Config.Labels) == 0 && r.executor.reservedSlots.TryAcquire(slotCount) {
@@ -227,8 +249,12 @@ func (r *testRun) runOnce(ctx context.Context) (run *testsuite.Run, err error) {
 			return err
 		})
 	}
-	if r.localReason != "" {
-		return r.runLocally(ctx, false)
+	switch {
+	case r.localReason == "" || err != nil:
+	case run != nil && run.IsInconclusive:
+		// The next call runs the test on the client.
+	default:
+		return r.runLocally(ctx, false, r.test.Timeout)
 	}
 	return run, err
 }
@@ -243,6 +269,10 @@ func (r *testRun) newNodeRun() *poolsession.NodeRun {
 	// The server would reveal a directory that a variable names, so it gets only those of the test.
 	files := userfiles.JobConfig{
 		Directory: test.Directory, Programs: test.Argv[:1], Arguments: test.Argv[1:], IsTest: true, UsesFileTimes: true,
+		// Labels ask for the network of certain nodes.
+		TestOptions: &pb.TestOptions{
+			ForbidsNetwork: len(r.Config.Labels) == 0, SplitsOutput: test.SplitsOutput, ProcessIdSeed: r.executor.lastProcessIDSeed.Add(1), StackLimit: readStackLimit(),
+		},
 		Env: slices.DeleteFunc(environment, func(entry string) bool { return strings.HasPrefix(entry, "HOME=") && !slices.Contains(test.Env, entry) }),
 	}
 	return &poolsession.NodeRun{
@@ -251,7 +281,7 @@ func (r *testRun) newNodeRun() *poolsession.NodeRun {
 	}
 }
 
-// runAndInstall is one attempt on a node.
+// runAndInstall is one attempt on a node. With an error, it also returns a failed run that must be reported.
 func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeRun) (*testsuite.Run, error) {
 	proceed := func(context.Context) error { return nil }
 	call, verification, err := attempts.RunAndVerify(ctx, proceed)
@@ -262,26 +292,38 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 		ExitCode: call.GetInteger("exit_code"), IsSignaled: verification.IsSignaled, TimedOut: call.GetField("timed_out") == starlark.True,
 		Output: []byte(call.GetText("stdout")), Duration: call.GetDuration(), Node: call.Node, Thread: uint32(call.Thread),
 	}
+	run.Stdout = run.Output[:min(verification.StdoutSize, len(run.Output))]
 	switch {
 	case run.ExitCode == exitNotExecutable || run.ExitCode == exitNotFound:
 		return nil, poolsession.NewFallbackError("%s could not start it, or a program that it runs", call.Node)
-	case run.ExitCode != 0 && verification.UsedNetwork:
-		return nil, poolsession.NewFallbackError("it failed on %s, whose network it used", call.Node)
-	case run.ExitCode != 0 && r.test.NeedsFixture():
-		return nil, poolsession.NewFallbackError("it failed on %s, which lacks the processes of its fixtures", call.Node)
+	case r.test.HasDependents && verification.HasLeftState && !run.TimedOut:
+		r.executor.leavesState[r.test.Index].Store(true)
+		err = poolsession.NewFallbackError("it left a process or a temporary file on %s, which a later test may need", call.Node)
+	case verification.UsedNetwork && r.hasFailed(run):
+		err = poolsession.NewFallbackError("it failed on %s, whose network it used", call.Node)
+	case r.test.NeedsFixture() && r.hasFailed(run):
+		err = poolsession.NewFallbackError("it failed on %s, which may lack a part of its fixtures", call.Node)
+	default:
+		if _, err = attempts.AcceptChanges(verification, false); err == nil {
+			err = attempts.InstallAcceptedChanges(ctx, nil, proceed)
+		}
 	}
-	if _, err := attempts.AcceptChanges(verification, false); err != nil {
-		return nil, err
-	}
-	if err := attempts.InstallAcceptedChanges(ctx, nil, proceed); err != nil {
+	if err != nil {
+		if run.IsInconclusive = r.hasFailed(run); run.IsInconclusive {
+			return run, err
+		}
 		return nil, err
 	}
 	r.ExplainRun(ctx, "it ran on %s", call.Node)
 	return run, nil
 }
 
+func (r *testRun) hasFailed(run *testsuite.Run) bool {
+	return r.test.EvaluateRun(run).Status == testsuite.StatusFailed
+}
+
 // runLocally takes recordsCrashes as command.Process does.
-func (r *testRun) runLocally(ctx context.Context, recordsCrashes bool) (*testsuite.Run, error) {
+func (r *testRun) runLocally(ctx context.Context, recordsCrashes bool, timeout time.Duration) (*testsuite.Run, error) {
 	test, slots := r.test, r.executor.localSlots
 	slotCount := int64(min(max(test.CPUCount, 1), r.executor.localSlotCount))
 	if err := slots.Acquire(ctx, slotCount); err != nil {
@@ -293,16 +335,19 @@ func (r *testRun) runLocally(ctx context.Context, recordsCrashes bool) (*testsui
 	} else {
 		r.ExplainRun(ctx, "it runs on this machine, because %s", r.localReason)
 	}
-	process := command.Process{Argv: test.Argv, Env: test.ApplyEnvironment(os.Environ()), WorkPath: test.Directory, RecordsCrashes: recordsCrashes}
-	result, err := r.RunOnClient(ctx, process, test.Timeout, func() {})
+	process := command.Process{Argv: test.Argv, Env: test.ApplyEnvironment(os.Environ()), WorkPath: test.Directory, RecordsCrashes: recordsCrashes, SplitsOutput: test.SplitsOutput}
+	result, err := r.RunOnClient(ctx, process, timeout, func() {})
 	if failure, isStartError := errors.AsType[*poolsession.StartError](err); isStartError {
 		return &testsuite.Run{StartError: failure.Cause.Error(), Thread: uint32(r.GetThreadID())}, nil
 	} else if err != nil {
 		return nil, err
 	}
+	if result.HasLeftProcesses && test.HasDependents {
+		r.executor.leavesState[test.Index].Store(true)
+	}
 	r.hasCrashedUntraced = !recordsCrashes && !result.TimedOut && command.HasCrashed(result.Exit)
 	return &testsuite.Run{
-		ExitCode: result.Code, IsSignaled: result.Signal != 0, TimedOut: result.TimedOut, Output: result.Output, Duration: result.Duration,
+		ExitCode: result.Code, IsSignaled: result.Signal != 0, TimedOut: result.TimedOut, Output: result.Output, Stdout: result.Stdout, Duration: result.Duration,
 		Thread: uint32(r.GetThreadID()),
 	}, nil
 }

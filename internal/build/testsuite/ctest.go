@@ -1,16 +1,21 @@
 package testsuite
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"reflect"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -52,44 +57,96 @@ type ctestProperties struct {
 	Timeout                 *float64 `json:"TIMEOUT"`
 	WillFail                bool     `json:"WILL_FAIL"`
 	WorkingDirectory        string   `json:"WORKING_DIRECTORY"`
+	GeneratedResourceFile   string   `json:"GENERATED_RESOURCE_SPEC_FILE"`
+	ResourceGroups          []any    `json:"RESOURCE_GROUPS"`
+	// unknownName is one of the test's other properties, unless all are harmless.
+	unknownName string
 }
 
-func loadCTestTests(ctx context.Context, selection Selection) ([]*Test, error) {
+// harmlessCTestProperties affect no outcome, or only with an option of ctest that allstop test lacks.
+var harmlessCTestProperties = []string{
+	"ATTACHED_FILES", "ATTACHED_FILES_ON_FAIL", "DEF_SOURCE_LINE", "FIXTURE_REPEAT_MODE", "LABELS", "MEASUREMENT",
+}
+
+// isKnownProperty is false for one that a project or a later version of CMake has added.
+func isKnownProperty(name string) bool {
+	return slices.Contains(harmlessCTestProperties, name) ||
+		slices.ContainsFunc(reflect.VisibleFields(reflect.TypeFor[ctestProperties]()), func(field reflect.StructField) bool { return field.Tag.Get("json") == name })
+}
+
+// listCTestTests also runs the project's commands that precede its tests. hasInvalidPattern is set if ctest cannot compile some pattern.
+func listCTestTests(ctx context.Context, directory *ctestDirectory, pattern string) (listing ctestListing, hasInvalidPattern bool, err error) {
 	argv := []string{"ctest", "--show-only=json-v1"}
-	if selection.Pattern != "" {
-		argv = append(argv, "-R", selection.Pattern)
+	if pattern != "" {
+		argv = append(argv, "-R", pattern)
 	}
-	output, err := readToolOutput(ctx, selection.Directory, argv...)
+	if err := cmp.Or(directory.runHook(ctx, preTestVariable), directory.includeTests(ctestRecordingScript)); err != nil {
+		return listing, false, err
+	}
+	output, err := readToolOutput(ctx, directory.path, argv...)
 	if err != nil {
-		return nil, err
+		return listing, false, err
 	}
-	var listing ctestListing
-	if err := json.Unmarshal(output, &listing); err != nil {
-		return nil, fmt.Errorf("ctest cannot list the tests: %.300s", output)
+	// The project's scripts may print before the listing.
+	start := max(bytes.LastIndex(output, []byte("{\n  \"backtraceGraph\"")), 0)
+	if err := json.Unmarshal(output[start:], &listing); err != nil {
+		return listing, false, fmt.Errorf("ctest cannot list the tests: %.300s", output)
+	}
+	return listing, bytes.Contains(output[:start], []byte("RegularExpression::compile")), nil
+}
+
+func (s *Suite) loadCTestTests(ctx context.Context, selection Selection) (err error) {
+	if s.ctestDirectory, err = createCTestDirectory(selection.Directory); err != nil {
+		return err
+	}
+	listing, hasInvalidPattern, err := listCTestTests(ctx, s.ctestDirectory, selection.Pattern)
+	if err != nil {
+		return err
+	}
+	settings, err := s.ctestDirectory.readSettings()
+	if err != nil {
+		return err
 	}
 	defaultTimeout, durations := cmp.Or(selection.Timeout, readDashboardTimeout(selection.Directory)), readCostData(selection.Directory)
 	tests, properties := make([]*Test, len(listing.Tests)), make([]ctestProperties, len(listing.Tests))
 	for index, listed := range listing.Tests {
-		test := &Test{Name: listed.Name, Argv: listed.Command, Directory: selection.Directory, Timeout: defaultTimeout, Duration: durations[listed.Name]}
+		tests[index] = &Test{Name: listed.Name, Argv: listed.Command, Directory: selection.Directory, defaultTimeout: defaultTimeout, Duration: durations[listed.Name]}
 		if graph := listing.BacktraceGraph; listed.Backtrace != nil {
 			node := graph.Nodes[*listed.Backtrace]
-			test.File, test.Line = graph.Files[node.File], node.Line
+			tests[index].File, tests[index].Line = graph.Files[node.File], node.Line
 		}
 		values := map[string]json.RawMessage{}
 		for _, property := range listed.Properties {
-			values[property.Name] = property.Value
+			if isKnownProperty(property.Name) {
+				values[property.Name] = property.Value
+			} else {
+				properties[index].unknownName = property.Name
+			}
 		}
 		encoded, err := json.Marshal(values)
-		if err = cmp.Or(err, json.Unmarshal(encoded, &properties[index])); err == nil {
-			err = properties[index].configureTest(test)
+		if err = cmp.Or(err, json.Unmarshal(encoded, &properties[index])); err != nil {
+			return fmt.Errorf("test %s: %w", listed.Name, err)
 		}
-		if err != nil {
-			return nil, fmt.Errorf("test %s: %w", test.Name, err)
+		settings.resourceFile = cmp.Or(settings.resourceFile, properties[index].GeneratedResourceFile)
+	}
+	var finalScript strings.Builder
+	for index, test := range tests {
+		reason, resourceFile := properties[index].configureTest(test, settings, hasInvalidPattern), ""
+		if properties[index].ResourceGroups != nil && settings.resourceFile != "" {
+			// Each ctest process assumes that all resources are free.
+			reason, resourceFile = "it has the property RESOURCE_GROUPS", resolvePath(selection.Directory, settings.resourceFile)
+			test.locks = append(test.locks, resourceFile)
 		}
-		tests[index] = test
+		if reason != "" {
+			if !filepath.IsAbs(properties[index].WorkingDirectory) {
+				fmt.Fprintf(&finalScript, "set_tests_properties(%s PROPERTIES WORKING_DIRECTORY %s)\n", quoteCMakeArgument(test.Name), quoteCMakeArgument(test.Directory))
+			}
+			s.ctestDirectory.delegateTest(test, reason, resourceFile)
+		}
 	}
 	linkCTestTests(tests, properties)
-	return tests, nil
+	s.Tests, s.isSequential = tests, os.Getenv("CTEST_PARALLEL_LEVEL") == "1"
+	return s.ctestDirectory.includeTests(finalScript.String())
 }
 
 // linkCTestTests relies on ctest, which has added the order that fixtures imply to DEPENDS.
@@ -105,38 +162,91 @@ func linkCTestTests(tests []*Test, properties []ctestProperties) {
 		for _, name := range properties[index].Depends {
 			test.predecessors = append(test.predecessors, testsByName[name]...)
 		}
+		for _, predecessor := range test.predecessors {
+			predecessor.HasDependents = true
+		}
 		for _, fixture := range properties[index].FixturesRequired {
 			test.setups = append(test.setups, setups[fixture]...)
 		}
 	}
 }
 
-func (p *ctestProperties) configureTest(test *Test) (err error) {
-	test.Directory, test.CPUCount, test.IsSetup = cmp.Or(p.WorkingDirectory, test.Directory), max(p.Processors, 1), len(p.FixturesSetup)+len(p.FixturesCleanup) > 0
-	test.priority, test.locks, test.requiredFiles, test.isSerial, test.isDisabled = p.Cost, p.ResourceLock, p.RequiredFiles, p.RunSerial, p.Disabled
-	if p.Timeout != nil {
-		test.Timeout = max(convertSeconds(*p.Timeout), 0)
+// configureTest returns the reason if only ctest itself can run the test.
+func (p *ctestProperties) configureTest(test *Test, settings *ctestSettings, hasInvalidPattern bool) (delegationReason string) {
+	test.Directory, test.CPUCount, test.IsSetup = resolvePath(test.Directory, p.WorkingDirectory), max(p.Processors, 1), len(p.FixturesSetup)+len(p.FixturesCleanup) > 0
+	test.priority, test.locks, test.requiredFiles, test.Timeout = p.Cost, p.ResourceLock, p.RequiredFiles, test.defaultTimeout
+	if test.isSerial = p.RunSerial; p.Disabled {
+		test.skipReason = "it is disabled"
 	}
-	if err := p.modifyEnvironment(test); err != nil {
-		return err
+	if p.Timeout != nil && *p.Timeout >= 0 {
+		test.Timeout = convertSeconds(*p.Timeout)
+	}
+	if err := p.modifyEnvironment(test, settings.environment); err != nil {
+		return err.Error()
 	}
 	var patterns [3][]*regexp.Regexp
 	for index, texts := range [][]string{p.PassPatterns, p.FailPatterns, p.SkipPatterns} {
 		for _, text := range texts {
 			pattern, err := compileCMakePattern(text)
-			if err != nil {
-				return err
+			if err != nil || hasInvalidPattern {
+				return fmt.Sprintf("its pattern %q may be invalid", text)
 			}
 			patterns[index] = append(patterns[index], pattern)
 		}
 	}
 	test.evaluateRun = func(run *Run) Outcome { return p.evaluateRun(run, patterns[0], patterns[1], patterns[2]) }
-	return nil
+	switch {
+	case p.unknownName != "":
+		return "it has the property " + p.unknownName
+	case len(test.Argv) == 0:
+		return "its program has not been built yet"
+	case isScriptWithoutInterpreter(resolvePath(test.Directory, test.Argv[0])):
+		return "its script does not begin with #!"
+	}
+	return ""
+}
+
+// isScriptWithoutInterpreter reports whether ctest passes the program at path to /bin/sh.
+func isScriptWithoutInterpreter(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	head, err := io.ReadAll(io.LimitReader(file, 64))
+	return err == nil && !bytes.HasPrefix(head, []byte("#!")) && !bytes.Contains(head, []byte{0})
+}
+
+var ctestTagPattern = regexp.MustCompile(`<CTestDetails>.*</CTestDetails>|<CTestLabel>.*</CTestLabel>`)
+
+// normalizeOutput returns the text that ctest matches with patterns. A NUL also ends a line there.
+func normalizeOutput(output []byte) string {
+	var text strings.Builder
+	for line := range bytes.Lines(bytes.ReplaceAll(output, []byte{0}, []byte("\n"))) {
+		if body, isComplete := bytes.CutSuffix(line, []byte("\n")); isComplete {
+			line = bytes.TrimRight(body, "\r")
+		}
+		if !bytes.Contains(line, []byte("<CTest")) || !ctestTagPattern.Match(line) {
+			text.Write(line)
+			text.WriteByte('\n')
+		}
+	}
+	return widenBytes(text.String())
+}
+
+// widenBytes turns each byte into one character, because CMake's patterns match bytes.
+func widenBytes(text string) string {
+	var widened strings.Builder
+	for index := range len(text) {
+		widened.WriteRune(rune(text[index]))
+	}
+	return widened.String()
 }
 
 func (p *ctestProperties) evaluateRun(run *Run, passPatterns, failPatterns, skipPatterns []*regexp.Regexp) Outcome {
+	getOutput := sync.OnceValue(func() string { return normalizeOutput(run.Output) })
 	findMatch := func(patterns []*regexp.Regexp) int {
-		return slices.IndexFunc(patterns, func(pattern *regexp.Regexp) bool { return pattern.Match(run.Output) })
+		return slices.IndexFunc(patterns, func(pattern *regexp.Regexp) bool { return pattern.MatchString(getOutput()) })
 	}
 	outcome := Outcome{Status: StatusPassed}
 	switch {
@@ -165,7 +275,7 @@ var cmakePatternToken = regexp.MustCompile(`(?s)\\.|\[\^?\]?[^\]]*\]|[{}]`)
 
 // compileCMakePattern translates CMake's syntax, in which a dot matches a line end, and braces, any escaped character and a backslash in brackets are literal.
 func compileCMakePattern(text string) (*regexp.Regexp, error) {
-	return regexp.Compile("(?s)" + cmakePatternToken.ReplaceAllStringFunc(text, func(token string) string {
+	return regexp.Compile("(?s)" + cmakePatternToken.ReplaceAllStringFunc(widenBytes(text), func(token string) string {
 		if body, isBracket := strings.CutPrefix(token, "["); isBracket {
 			return "[" + strings.NewReplacer(`\`, `\\`, "[", `\[`).Replace(body)
 		}
@@ -173,10 +283,10 @@ func compileCMakePattern(text string) (*regexp.Regexp, error) {
 	}))
 }
 
-// modifyEnvironment applies ENVIRONMENT, and then ENVIRONMENT_MODIFICATION.
-func (p *ctestProperties) modifyEnvironment(test *Test) error {
+// modifyEnvironment applies inherited, ENVIRONMENT, and then ENVIRONMENT_MODIFICATION.
+func (p *ctestProperties) modifyEnvironment(test *Test, inherited map[string]*string) error {
 	// A nil value is an unset variable.
-	initial, values := map[string]*string{}, map[string]*string{}
+	initial, values := maps.Clone(inherited), maps.Clone(inherited)
 	for _, entry := range p.Environment {
 		name, value, isSet := strings.Cut(entry, "=")
 		if initial[name], values[name] = &value, &value; !isSet {

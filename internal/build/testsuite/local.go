@@ -1,6 +1,7 @@
 package testsuite
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -32,7 +33,7 @@ func (LocalExecutor) RunEffect(_ context.Context, effect func()) error {
 }
 
 // EndSuite implements Executor.
-func (LocalExecutor) EndSuite(context.Context, error) error { return nil }
+func (LocalExecutor) EndSuite(context.Context, *Summary, error) error { return nil }
 
 // RunTest implements Executor.
 func (LocalExecutor) RunTest(ctx context.Context, test *Test, decide func(*Run) Decision) error {
@@ -57,7 +58,10 @@ func runProcess(ctx context.Context, test *Test) *Run {
 	defer reader.Close()
 	command, run, start := exec.Command(test.Argv[0], test.Argv[1:]...), &Run{}, time.Now()
 	command.Dir, command.Env, command.SysProcAttr = test.Directory, test.ApplyEnvironment(os.Environ()), processgroup.NewAttributes()
-	command.Stdout, command.Stderr = writer, writer
+	var stderr bytes.Buffer
+	if command.Stdout, command.Stderr = writer, writer; test.SplitsOutput {
+		command.Stderr, command.WaitDelay = &stderr, outputTimeout
+	}
 	if err := errors.Join(command.Start(), writer.Close()); err != nil {
 		return &Run{StartError: err.Error()}
 	}
@@ -69,6 +73,7 @@ func runProcess(ctx context.Context, test *Test) *Run {
 	if err := command.Wait(); command.ProcessState == nil {
 		run.StartError = err.Error()
 	}
+	run.Stdout, run.Output = run.Output, append(run.Output, stderr.Bytes()...)
 	if run.TimedOut, run.Duration = !cancelKill() && errors.Is(ctx.Err(), context.DeadlineExceeded), time.Since(start); run.StartError != "" {
 		return run
 	}

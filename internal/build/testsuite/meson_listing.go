@@ -7,12 +7,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
 	"allstop/internal/base/durablefile"
+	"allstop/internal/base/filestamp"
 )
 
 // mesonListingFile is relative to the build directory. It spares a run the start of Meson, which takes longer than all the rest of a short
@@ -35,6 +37,11 @@ type mesonListing struct {
 func hashListingInputs(directory string) string {
 	hash := sha256.New()
 	fmt.Fprintf(hash, "%d %q", mesonListingVersion, mesonDetailsScript)
+	// Another version of Meson sets other variables.
+	if program, err := exec.LookPath("meson"); err == nil {
+		program, _ = filepath.EvalSymlinks(program)
+		fmt.Fprint(hash, filestamp.ReadStamp(program))
+	}
 	for _, name := range mesonListingInputs {
 		content, _ := os.ReadFile(filepath.Join(directory, name)) // Meson reports a missing file.
 		fmt.Fprintf(hash, " %x", sha256.Sum256(content))
@@ -64,7 +71,7 @@ func loadMesonListing(ctx context.Context, directory string) (*mesonListing, err
 	listing = &mesonListing{}
 	detailsErr := make(chan error, 1)
 	go func() {
-		detailsErr <- readMesonJSON(ctx, directory, &listing.Details, "runpython", "-c", mesonDetailsScript)
+		detailsErr <- readMesonJSON(ctx, directory, &listing.Details, listPythonArguments(mesonDetailsScript)...)
 	}()
 	if err := cmp.Or(readMesonJSON(ctx, directory, &listing.Tests, "introspect", "--tests", "."), <-detailsErr); err != nil {
 		return nil, err
@@ -82,6 +89,11 @@ func loadMesonListing(ctx context.Context, directory string) (*mesonListing, err
 
 func (l *mesonListing) isConsistent() bool {
 	return slices.EqualFunc(l.Tests, l.Details, func(test mesonTest, details mesonDetails) bool { return test.Name == details.Name })
+}
+
+// listPythonArguments returns the arguments of meson that run script, whose functions then see its other names.
+func listPythonArguments(script string) []string {
+	return []string{"runpython", "-c", fmt.Sprintf("exec(%q, {})", script)}
 }
 
 func readMesonJSON(ctx context.Context, directory string, result any, arguments ...string) error {

@@ -50,10 +50,36 @@ func (s *Suite) saveDurations(results []*Result) error {
 	return durablefile.ReplaceFile(path, content, 0o644)
 }
 
+// chainTests makes each test wait for the previous one, in the order of ctest -j1: by priority, and each after its predecessors.
+func (s *Suite) chainTests() {
+	var previous *Test
+	isVisited := map[*Test]bool{}
+	var appendTest func(*Test)
+	appendTest = func(test *Test) {
+		if isVisited[test] {
+			return
+		}
+		isVisited[test] = true
+		for _, predecessor := range test.predecessors {
+			appendTest(predecessor)
+		}
+		if previous != nil {
+			test.predecessors, previous.HasDependents = append(slices.Clip(test.predecessors), previous), true
+		}
+		previous = test
+	}
+	for _, test := range slices.SortedStableFunc(slices.Values(s.Tests), func(left, right *Test) int { return cmp.Compare(right.priority, left.priority) }) {
+		appendTest(test)
+	}
+}
+
 // sortTests orders by priority, and then by the time until the end of the last test that waits. Tests that
 // have never run come first, by their timeouts.
 func (s *Suite) sortTests() {
 	const unknownDuration = 24 * time.Hour
+	if s.isSequential {
+		s.chainTests()
+	}
 	durationsMs, successors := s.readHistory().DurationsMs, map[*Test][]*Test{}
 	for _, test := range s.Tests {
 		if durationMs, isKnown := durationsMs[test.Name]; isKnown {

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 )
@@ -40,6 +38,8 @@ type Options struct {
 	RetryCount int
 	// HandleResult is called for one result at a time, and never during a stop.
 	HandleResult func(*Result)
+	// WriteReport, unless nil, gets the results before the build ends, so that whoever waits for that finds the report. An error fails the suite.
+	WriteReport func([]*Result) error
 }
 
 // scheduler starts each test once its predecessors, its locks and the capacity allow. One goroutine owns it.
@@ -78,12 +78,18 @@ func RunSuite(ctx context.Context, suite *Suite, executor Executor, options Opti
 			failure.Names = append(failure.Names, result.Test.Name)
 		}
 	}
-	if outcome == nil && len(failure.Names) > 0 {
+	if outcome == nil && suite.ctestDirectory != nil && suite.ctestDirectory.findCustomFile() != "" {
+		outcome = executor.RunEffect(ctx, func() { failure.Cause = suite.ctestDirectory.runHook(ctx, postTestVariable) })
+	}
+	if options.WriteReport != nil {
+		failure.Cause = cmp.Or(options.WriteReport(results), failure.Cause)
+	}
+	if outcome == nil && (len(failure.Names) > 0 || failure.Cause != nil) {
 		outcome = failure
 	}
 	// The durations only order the next run, and a build directory may be read-only.
 	_ = suite.saveDurations(results)
-	endErr := executor.EndSuite(context.WithoutCancel(ctx), outcome)
+	endErr := executor.EndSuite(context.WithoutCancel(ctx), SummarizeResults(results), outcome)
 	return results, cmp.Or(outcome, endErr)
 }
 
@@ -141,8 +147,8 @@ func (s *scheduler) changeUse(test *Test, change int) {
 
 // checkPreconditions returns the outcome of a test that must not run, and otherwise the zero value.
 func (s *scheduler) checkPreconditions(test *Test) Outcome {
-	if test.isDisabled {
-		return Outcome{StatusSkipped, "it is disabled"}
+	if test.skipReason != "" {
+		return Outcome{StatusSkipped, test.skipReason}
 	}
 	for _, setup := range test.setups {
 		if result := s.results[setup.Index]; result != nil && result.Status == StatusFailed {
@@ -150,15 +156,9 @@ func (s *scheduler) checkPreconditions(test *Test) Outcome {
 		}
 	}
 	for _, path := range test.requiredFiles {
-		if !filepath.IsAbs(path) {
-			path = filepath.Join(test.Directory, path)
-		}
-		if _, err := os.Stat(path); err != nil {
+		if path = resolvePath(test.Directory, path); !isPresent(path) {
 			return newFailure("it has not run, because it requires %s", path)
 		}
-	}
-	if len(test.Argv) == 0 {
-		return newFailure("it has not run, because its program was not found; build it first")
 	}
 	return Outcome{}
 }
@@ -168,23 +168,18 @@ func (s *scheduler) runTest(ctx context.Context, result *Result) error {
 	if result.Status != "" {
 		return nil
 	}
-	test := result.Test
+	test, retryCount := result.Test, s.RetryCount
 	return s.executor.RunTest(ctx, test, func(run *Run) Decision {
 		if result.Status == StatusFailed {
 			result.Failures = append(result.Failures, result.Reason)
 		}
 		result.Runs = append(result.Runs, run)
-		switch {
-		case run.StartError != "":
-			result.Outcome = newFailure("it cannot be started: %s", run.StartError)
-		case run.TimedOut:
-			result.Outcome = newFailure("timed out after %v", test.Timeout)
-		default:
-			result.Outcome = test.evaluateRun(run)
+		if result.Outcome = test.EvaluateRun(run); run.IsInconclusive {
+			retryCount++
 		}
 		if result.Status != StatusFailed {
 			return Decision{}
-		} else if len(result.Runs) <= s.RetryCount {
+		} else if len(result.Runs) <= retryCount {
 			return Decision{Repeats: true}
 		}
 		return Decision{Failure: result.Reason}

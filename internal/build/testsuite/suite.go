@@ -4,6 +4,7 @@
 package testsuite
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -27,6 +28,18 @@ type Suite struct {
 	SourceDirectory string
 	// Tests is in the order in which they should start, the longest first.
 	Tests []*Test
+
+	// isSequential is set if the user has asked the project's tool for one test at a time, in its own order.
+	isSequential bool
+	// ctestDirectory is nil for Meson.
+	ctestDirectory *ctestDirectory
+}
+
+// Close removes the suite's temporary files. s may be nil.
+func (s *Suite) Close() {
+	if s != nil && s.ctestDirectory != nil {
+		_ = os.RemoveAll(s.ctestDirectory.path) // What stays takes only space.
+	}
 }
 
 // Test is one test. Its exported fields are constant.
@@ -46,18 +59,42 @@ type Test struct {
 	CPUCount          int
 	// IsSetup is set for the setup or cleanup of a fixture, which may start or end a process that outlives it.
 	IsSetup bool
+	// LocalReason, unless empty, says why the test must run on this machine.
+	LocalReason string
+	// SplitsOutput is set if the outcome depends on stdout alone, which Run.Stdout must then have.
+	SplitsOutput bool
+	// HasDependents is set if a later test may rely on the processes or temporary files that this one leaves.
+	HasDependents bool
 
+	// defaultTimeout applies unless the test has a timeout of its own.
+	defaultTimeout time.Duration
+	// skipReason, unless empty, says why the test does not run.
+	skipReason string
 	// priority orders tests before their durations do.
 	priority float64
 	// A test waits for predecessors, and does not run unless its setups among them have passed.
 	predecessors, setups []*Test
 	locks, requiredFiles []string
-	isSerial, isDisabled bool
+	isSerial             bool
 	evaluateRun          func(*Run) Outcome
 }
 
 // NeedsFixture reports whether the test requires one that has IsSetup.
 func (t *Test) NeedsFixture() bool { return len(t.setups) > 0 }
+
+// ListPredecessors returns the tests that end before t starts, apart from their own predecessors.
+func (t *Test) ListPredecessors() []*Test { return t.predecessors }
+
+// EvaluateRun returns the outcome that run gives the test.
+func (t *Test) EvaluateRun(run *Run) Outcome {
+	switch {
+	case run.StartError != "":
+		return newFailure("it cannot be started: %s", run.StartError)
+	case run.TimedOut:
+		return newFailure("timed out after %v", t.Timeout)
+	}
+	return t.evaluateRun(run)
+}
 
 // Run is the end of one run of a test's command.
 type Run struct {
@@ -66,9 +103,11 @@ type Run struct {
 	IsSignaled, TimedOut bool
 	// StartError, unless empty, says why the command has not run.
 	StartError string
-	// Output is stdout and stderr, merged.
-	Output   []byte
-	Duration time.Duration
+	// Output is stdout and stderr, merged. If Test.SplitsOutput is set, it is Stdout followed by stderr.
+	Output, Stdout []byte
+	// IsInconclusive is set for a failed run that the executor repeats on this machine. That uses up no retry.
+	IsInconclusive bool
+	Duration       time.Duration
 	// Node is where the command ran, and empty for this machine. Thread is 0 without a pool.
 	Node   ids.Node
 	Thread uint32
@@ -91,19 +130,24 @@ type Executor interface {
 	RunTest(ctx context.Context, test *Test, decide func(*Run) Decision) error
 	// RunEffect calls effect, and waits first while the build is stopped. An error means that effect was not called.
 	RunEffect(ctx context.Context, effect func()) error
-	// EndSuite follows a successful BeginSuite once every RunTest has returned. outcome is nil if no test has failed, a
+	// EndSuite follows a successful BeginSuite once every RunTest has returned and the report is written. outcome is nil if no test has failed, a
 	// *FailureError if some have, and otherwise the cause of the end. ctx outlives an interrupt.
-	EndSuite(ctx context.Context, outcome error) error
+	EndSuite(ctx context.Context, summary *Summary, outcome error) error
 }
 
 // FailureError is the outcome of a suite in which tests have failed.
 type FailureError struct {
 	Names     []string
 	TestCount int
+	// Cause, unless nil, is why the suite has failed whatever the outcomes of its tests.
+	Cause error
 }
 
 func (e *FailureError) Error() string {
 	const maxNameCount = 10
+	if e.Cause != nil {
+		return e.Cause.Error()
+	}
 	names := strings.Join(e.Names[:min(len(e.Names), maxNameCount)], ", ")
 	if len(e.Names) > maxNameCount {
 		names += ", ..."
@@ -130,7 +174,15 @@ func isPresent(path string) bool {
 	return err == nil
 }
 
-// LoadSuite asks ctest or meson for the tests. It fails if there is none.
+// resolvePath returns path if it is absolute, and otherwise the path below directory.
+func resolvePath(directory, path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(directory, path)
+}
+
+// LoadSuite asks ctest or meson for the tests. It fails if there is none. Close must follow.
 func LoadSuite(ctx context.Context, selection Selection) (*Suite, error) {
 	directory, err := filetree.ResolveRealPath(selection.Directory)
 	if err != nil {
@@ -142,18 +194,22 @@ func LoadSuite(ctx context.Context, selection Selection) (*Suite, error) {
 	case IsMesonDirectory(suite.Directory):
 		suite.SourceDirectory = readMesonSourceDirectory(suite.Directory)
 		suite.Tests, err = loadMesonTests(ctx, selection)
+		suite.isSequential = cmp.Or(os.Getenv("MESON_NUM_PROCESSES"), os.Getenv("MESON_TESTTHREADS")) == "1"
 	case isPresent(filepath.Join(suite.Directory, "CTestTestfile.cmake")):
-		suite.Tests, err = loadCTestTests(ctx, selection)
+		err = suite.loadCTestTests(ctx, selection)
 	default:
 		err = fmt.Errorf("%s has neither CTestTestfile.cmake nor meson-info, expected a CMake build directory with enable_testing() or one of Meson", suite.Directory)
 	}
 	switch {
 	case err != nil:
-		return nil, err
 	case len(suite.Tests) == 0 && selection.Pattern != "":
-		return nil, fmt.Errorf("no test of %s matches %q", suite.Directory, selection.Pattern)
+		err = fmt.Errorf("no test of %s matches %q", suite.Directory, selection.Pattern)
 	case len(suite.Tests) == 0:
-		return nil, fmt.Errorf("%s has no tests", suite.Directory)
+		err = fmt.Errorf("%s has no tests", suite.Directory)
+	}
+	if err != nil {
+		suite.Close()
+		return nil, err
 	}
 	suite.sortTests()
 	return suite, nil

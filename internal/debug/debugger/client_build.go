@@ -116,6 +116,7 @@ func runTests(ctx context.Context, submission client.Submission, config poolsess
 	if err != nil {
 		return &client.ProgramError{Err: err}
 	}
+	defer suite.Close()
 	startTime, resultCount := time.Now(), 0
 	results, err := testsuite.RunSuite(ctx, suite, remotesuite.NewExecutor(config), testsuite.Options{HandleResult: func(result *testsuite.Result) {
 		resultCount++
