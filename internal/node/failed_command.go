@@ -16,8 +16,8 @@ func preservesFailedJob(request *pb.Request) bool {
 		*pb.Request_ReadArtifact, *pb.Request_WriteArtifact, *pb.Request_FlushArtifact, *pb.Request_SyncArtifact:
 		return true
 	case *pb.Request_ClientCall:
-		// The client decides whether the failure is that of the thread. A run on the client supersedes it.
-		return !request.GetClientCall().IsCommand
+		// The client decides whether the failure is that of the thread.
+		return true
 	}
 	return false
 }

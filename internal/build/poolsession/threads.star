@@ -33,15 +33,29 @@ def take_steps(start, argv, directory):
       The last step.
     """
     serial, step = start
+    node_exit_code = 0
     while step.kind != "end":
         if step.kind == "remote":
             options = {"argv": argv, "env": SETTINGS["env"]} | step.options
-            step = call_client((serial, step.kind, run_on_user_files(cwd = directory, **options)), activity = "artifact")
+            run = run_on_user_files(cwd = directory, **options)
+            node_exit_code = run.exit_code
+            step = call_client((serial, step.kind, run), activity = "artifact")
         elif step.kind == "local":
+            # A test that has timed out on the node still has its ports.
+            if node_exit_code and SETTINGS["entry_function"] == "run_test":
+                release_failed_command()
             step = run_on_client((serial, step.kind, None))
         else:
             step = call_client((serial, step.kind, None), activity = "artifact")
+
+    # Only a node can export a failed edge, so it keeps its run if that has failed as the client's has.
+    if node_exit_code and step.result and step.result.exit_code != node_exit_code:
+        release_failed_command()
     return step
+
+def release_failed_command():
+    """Makes the node drop the thread's failed command, which debuggers would show in place of the client's."""
+    sleep_ms(0)
 
 def finish_thread(end):
     if end.failure:
