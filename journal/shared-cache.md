@@ -52,7 +52,7 @@ fmt's tests missed because `/usr/src/googletest` counted as a directory of the p
 GLib took 2.8 s instead of 29, at a load average of 70. Its 35 links ran again.
 
 A second check found `-fsanitize-undefined-strip-path-components`, which keeps only a part of the directory. Flags that shorten or match paths now keep an entry in its directory, and so do plugins and
-`-Xclang`. So does a relative `-isystem` for GCC, which makes such a path absolute if that is shorter. This is a list of known flags, and a compiler may gain another.
+`-Xclang`. So does a relative `-isystem` for GCC, which makes such a path absolute if that is shorter. That list of unsafe flags, and the omission of unused functions, gave wrong hits, and were [replaced](bugs/K4.md).
 
 ### Prefix maps
 

@@ -54,7 +54,7 @@ func testOtherDirectories(t *testing.T, compiler string) {
 	for arguments, expectsHit := range map[string]bool{
 		"-ISRC/include -c SRC/plain.c": true, "-I../src/include -c ../src/plain.c": true, "-ISRC/include -c SRC/warning.c": true, "-c SRC/unused.c": true,
 		"-c ../src/length.c": true, "-ffile-prefix-map=SRC=. -c SRC/literal.c": true, "-c SRC/message.c": false, "-DROOT='\"SRC\"' -c SRC/unused.c": true,
-		"-O2 -c SRC/inline.c": true, "-O2 -DUSED -c SRC/inline.c": false,
+		"-O2 -c SRC/inline.c": false, "-O2 -DUSED -c SRC/inline.c": false,
 		"-DROOT=__FILE__ -c SRC/defined.c": false, "-c SRC/pasted.c": false, "-O2 -c SRC/lambda.cc": compiler == "gcc",
 		"-isystem ../src/include -c ../src/plain.c": compiler == "clang", "-fsanitize=undefined -c SRC/unused.c": false,
 		"-g -c SRC/unused.c": false, "-g -gz -c ../src/unused.c": false, "-c SRC/literal.c": false, "-c SRC/length.c": false, "-c SRC/wide.c": false,

@@ -82,6 +82,8 @@ func TestMapThatMatchesMoreForOneUserMisses(t *testing.T) {
 	for _, p := range []*project{first, second} {
 		p.writeFiles(files{"src/system-headers/n.h": "-> " + header, "src/main.c": "#include <n.h>\nint f(void) { return n; }\n"})
 		o = p.requireLocalResult(p.expandParent("gcc -g -ffile-prefix-map=PARENT=. -isystem SRC/system-headers -c SRC/main.c"))
+		require.False(t, o.isCached)
+		o = p.requireLocalResult(p.expandParent("gcc -g -ffile-prefix-map=PARENT=. -ISRC/system-headers -c SRC/main.c"))
 	}
 	require.Equal(t, fmt.Sprintf("a prefix map also matches %q, which is outside the project", header), o.reason)
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -21,16 +22,17 @@ import (
 // bit-packed sections of link-time optimization, and names with the hash of a path.
 var encodedPathMarkers = []string{
 	".gnu.lto_", ".llvm.lto", ".llvmbc", ".zdebug", ".__uniq.", "__clangast", ".llvm.offloading", "_cuid_", "__llvm_prf", "__llvm_cov",
-	"__omp_offloading_",
+	"__omp_offloading_", ".gnu.offload_lto_",
 }
 
 // symbolReplacer turns a root into the part of a symbol that tools derive from it.
 var symbolReplacer = strings.NewReplacer("/", "_", ".", "_", "+", "_", "@", "_", "-", "_")
 
-// maxPreprocessedSize bounds the memory of one confirmation.
-const maxPreprocessedSize = 16 << 20
-
-var errSearchPathInOutput = errors.New("it contains the value of PATH, which differs on a node")
+var (
+	errSearchPathInOutput = errors.New("it contains the value of PATH, which differs on a node")
+	// searchPathExpansionPattern matches the use of PATH by a shell. A compiler may store that value in pieces, which no search finds.
+	searchPathExpansionPattern = regexp.MustCompile(`\$(\{#?)?PATH\b`)
+)
 
 // Outputs are the changes of one run on a user's files.
 type Outputs struct {
@@ -50,10 +52,12 @@ func (a *SharedAction) StoreOutputs(session *fileview.Session, output []byte, st
 	if bytes.Contains(output, []byte(fileview.SearchMarker)) {
 		return nil, fmt.Errorf("the command's output: %w", errSearchPathInOutput)
 	}
-	if a.isCompilation() {
-		if path := session.FindEqualHeader(); path != "" {
-			return nil, fmt.Errorf("it read %q and a file with equal content, which #pragma once tells apart by their times or inodes", path)
-		}
+	if !a.files.Hints.IsTest && slices.ContainsFunc(a.request.Argv, searchPathExpansionPattern.MatchString) {
+		return nil, fmt.Errorf("the command: %w", errSearchPathInOutput)
+	}
+	// Any command may have run a compiler.
+	if path := session.FindEqualHeader(); path != "" {
+		return nil, fmt.Errorf("it read %q and a file with equal content, which #pragma once tells apart by their times or inodes", path)
 	}
 	outputs := &Outputs{secrets: map[string]userfilecache.Secret{}}
 	var err error
@@ -77,9 +81,8 @@ func (a *SharedAction) StoreOutputs(session *fileview.Session, output []byte, st
 }
 
 func (a *SharedAction) inspectOutput(outputs *Outputs, content *io.SectionReader) (err error) {
-	if !a.files.Hints.IsRelocatable && !a.files.Hints.IsTest {
-		// No known tool writes PATH.
-		if hasMarker, err := fileview.ContainsText(content, []string{fileview.SearchMarker}); hasMarker || err != nil {
+	if !a.files.Hints.IsTest {
+		if hasMarker, err := fileview.ContainsText(io.NewSectionReader(content, 0, content.Size()), []string{fileview.SearchMarker}); hasMarker || err != nil {
 			return cmp.Or(err, errSearchPathInOutput)
 		}
 	}
@@ -91,9 +94,19 @@ func (a *SharedAction) inspectOutput(outputs *Outputs, content *io.SectionReader
 		for _, root := range a.relocation.GetRoots() {
 			texts = append(texts, symbolReplacer.Replace(root))
 		}
+		// A thin archive has the paths from itself to its members, which may pass through the name of a root.
+		if isThinArchive(content) {
+			texts = append(texts, "../")
+		}
 		outputs.mayDependOnRoots, err = fileview.ContainsText(content, texts)
 	}
 	return err
+}
+
+func isThinArchive(content io.ReaderAt) bool {
+	var magic [8]byte
+	_, _ = content.ReadAt(magic[:], 0) // The rest of a short file stays zero.
+	return string(magic[:]) == "!<thin>\n"
 }
 
 // hasCompressedSection also returns true for an ELF file that is malformed.
@@ -114,9 +127,8 @@ func (a *SharedAction) findExpansion(session *fileview.Session) (isFound bool) {
 	_, err := session.ScanChanges(func(change *pb.FileFact, file *os.File) (err error) {
 		if change.Path != a.files.Hints.Depfile && !isFound {
 			fileCount++
-			var source []byte
-			source, err = io.ReadAll(io.LimitReader(file, maxPreprocessedSize))
-			isFound = len(source) == maxPreprocessedSize || fileview.IsObjectCode(file) || compilesText(strings.Join(a.request.Argv, " "), source, texts)
+			isFound, err = fileview.ContainsText(file, texts)
+			isFound = isFound || fileview.IsObjectCode(file)
 		}
 		return err
 	})

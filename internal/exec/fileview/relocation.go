@@ -137,17 +137,21 @@ func IsObjectCode(content io.ReaderAt) bool {
 	return string(head[:4]) == "\x7fELF" || string(head[:]) == "!<arch>\n" || string(head[:]) == "!<thin>\n"
 }
 
-// containsText reports whether the file of e contains any of texts. It returns
-// false for object code, and true if the file cannot be read.
-func (e *entry) containsText(texts []string) bool {
-	isFound, err := deriveResult(e.layerNode.file, e.diskPath, strings.Join(texts, "\x00"), func(file *os.File) (bool, error) {
-		if IsObjectCode(file) {
-			return false, nil
-		}
-		return ContainsText(file, texts)
-	})
+// isObjectCode returns false if the file of e cannot be read.
+func (e *entry) isObjectCode() bool {
+	isObject, _ := deriveResult(e.layerNode.file, e.diskPath, "object code", func(file *os.File) (bool, error) { return IsObjectCode(file), nil })
+	return isObject
+}
+
+// containsBytes reports whether the file of e contains any of texts, or cannot be read.
+func (e *entry) containsBytes(texts []string) bool {
+	name := "\x00" + strings.Join(texts, "\x00")
+	isFound, err := deriveResult(e.layerNode.file, e.diskPath, name, func(file *os.File) (bool, error) { return ContainsText(file, texts) })
 	return isFound || err != nil
 }
+
+// containsText is containsBytes, but returns false for object code.
+func (e *entry) containsText(texts []string) bool { return !e.isObjectCode() && e.containsBytes(texts) }
 
 // IsIndependentOfRoots reports whether the ended command would have found the same files in other roots, and mapped the same paths.
 func (s *Session) IsIndependentOfRoots(relocation Relocation) bool {
@@ -166,11 +170,19 @@ func (s *Session) IsIndependentOfRoots(relocation Relocation) bool {
 			slices.ContainsFunc(roots, func(root string) bool { return filetree.IsWithin(root, prefix) }) {
 			return false
 		}
-		if e.isInRoot && e.containsText(roots) || relocation.hasPrefixMap && e.hasAbsoluteDirective() {
+		// A script may add any flag. A path in any file, also in object code, names the same directory for all users.
+		if e.isExecuted && !e.isObjectCode() || e.containsBytes(roots) || relocation.hasPrefixMap && e.hasAbsoluteDirective() {
 			return false
 		}
 	}
-	return !s.tracer.hasLeftRoots
+	return !s.tracer.hasLeftRoots && !s.tracer.isTiedToRoots
+}
+
+// HasUsedLinkInRoots reports whether the command has looked up a link within a root.
+func (s *Session) HasUsedLinkInRoots() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.entries, func(e *entry) bool { return e.isInRoot && e.link != "" })
 }
 
 // HasReadFile reports whether the command has read or executed a file whose path matches pattern.
@@ -187,10 +199,15 @@ func (s *Session) HasReadText(texts ...string) bool {
 	return slices.ContainsFunc(s.entries, func(e *entry) bool { return e.hasContent && e.isFile() && e.containsText(texts) })
 }
 
-// FindEqualHeader returns the path of a file that the command has read, that may contain #pragma once, and whose content
+// compilerPattern matches the programs and libraries that preprocess C and its relatives.
+var compilerPattern = regexp.MustCompile(`/(cc1\w*|f951|(lib)?clang[^/]*)$`)
+
+// FindEqualHeader returns the path of a file that the command has read, that a compiler may include only once, and whose content
 // equals that of another file that it has read. Otherwise it returns "". Compilers treat two such files as one if their
 // modification times or inodes are equal, and neither a view nor a trace preserves that.
 func (s *Session) FindEqualHeader() string {
+	// The directive may also come from a macro. Other programs read equal files with those words for other reasons.
+	hasCompiler := s.HasReadFile(compilerPattern)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	isRead := make(map[string]bool, len(s.entries))
@@ -198,7 +215,8 @@ func (s *Session) FindEqualHeader() string {
 		if !e.hasContent || !e.isFile() {
 			continue
 		}
-		if isRead[string(e.fact.Proof)] && e.containsText([]string{"once", "import"}) {
+		if isRead[string(e.fact.Proof)] && (e.containsText([]string{"once"}) && e.containsText([]string{"ragma"}) ||
+			hasCompiler && e.containsText([]string{"once", "ONCE", "import"})) {
 			return e.path
 		}
 		isRead[string(e.fact.Proof)] = true

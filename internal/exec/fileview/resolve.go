@@ -184,6 +184,7 @@ func (s *Session) useInterpreter(tid int, e *entry) error {
 // resolvePath resolves the absolute path name as the kernel is about to, and marks each entry on the way as used. It
 // returns nil if the lookup fails before the last component. tid is 0 before the command has a process.
 func (s *Session) resolvePath(tid int, name string, followsLink bool) (*entry, error) {
+	s.tracer.beginLookup(name)
 	defer s.tracer.endExternalPath()
 	// A compiler names the same few directories in thousands of calls.
 	slash := strings.LastIndexByte(name, '/') + 1
@@ -237,6 +238,7 @@ func (s *Session) walkPath(tid int, current *entry, name, nextName string, follo
 		if linkCount++; linkCount > maxLinkCount {
 			return nil, nil
 		}
+		s.tracer.followLink(child, target)
 		if name = target; hasSlash {
 			name += "/" + rest
 		}

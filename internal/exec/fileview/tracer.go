@@ -44,6 +44,10 @@ type tracer struct {
 	// root. hasLeftRoots is set if one has ended elsewhere.
 	externalPaths map[string]bool
 	hasLeftRoots  bool
+	// spelledPath is the absolute path that the current lookup follows: its argument, or the target of its last link.
+	spelledPath string
+	// isTiedToRoots is set if a lookup has entered a root by a path that would not lead into another user's root.
+	isTiedToRoots bool
 	libraryTracer
 }
 
@@ -93,10 +97,31 @@ func (t *tracer) enterChild(e *entry) {
 	}
 	if t.externalPath != "" {
 		t.extendExternalPath(e)
+	} else if e.rootNumber > 0 && !filetree.IsWithin(t.spelledPath, e.path) {
+		t.isTiedToRoots = true
 	}
 	if !e.isTraced && e.zone == zoneProvided {
 		e.isTraced = true
 		t.addStep(pb.TraceStepKind_TRACE_STEP_KIND_UNSPECIFIED, e, "", "")
+	}
+}
+
+func (t *tracer) beginLookup(name string) {
+	if t != nil {
+		t.spelledPath = name
+	}
+}
+
+// followLink ties the result to the roots if the link e leads into one by an absolute path. A tool that resolves it
+// learns of the root, although the command does not name it.
+func (t *tracer) followLink(e *entry, target string) {
+	if t == nil || t.isPaused {
+		return
+	}
+	leadsIntoRoot := slices.ContainsFunc(t.roots, func(root string) bool { return filetree.IsWithin(target, root) })
+	// The links of /proc lead to the command's own working directory and descriptors.
+	if t.spelledPath = target; e.zone == zoneProvided && leadsIntoRoot {
+		t.isTiedToRoots = true
 	}
 }
 
