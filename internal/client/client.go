@@ -145,7 +145,8 @@ func (c *Client) KillBuild(ctx context.Context, build ids.Build) (status *pb.Bui
 func (c *Client) WatchBuild(ctx context.Context, request *pb.WatchBuildRequest, handle func(*pb.BuildProgress)) (*pb.BuildStatus, error) {
 	lineCounts := map[uint32]uint64{}
 	maps.Copy(lineCounts, request.ReceivedLineCounts)
-	request = &pb.WatchBuildRequest{Build: request.Build, Logs: request.Logs, Follow: request.Follow, Spans: request.Spans, ReceivedLineCounts: lineCounts}
+	request = proto.CloneOf(request)
+	request.ReceivedLineCounts = lineCounts
 	var lastStatus *pb.BuildStatus
 	err := c.CallBuild(ctx, request.Build, func(ctx context.Context, connection grpc.ClientConnInterface) error {
 		stream, err := pb.NewBuildServiceClient(connection).WatchBuild(ctx, proto.CloneOf(request))

@@ -90,8 +90,8 @@ type build struct {
 	breakpoints *pb.BreakpointSet
 
 	threads map[ids.Thread]*thread
-	// recoveringCount is the number of threads with isRecovering.
-	recoveringCount int
+	// recoveringCount is the number of threads with isRecovering, and concurrentPassCount of those with isPassConcurrent.
+	recoveringCount, concurrentPassCount int
 	// stepper is the thread whose interpreter is set to step.
 	stepper *thread
 	// sortedMessages caches listMessages until the next report or change of phase.

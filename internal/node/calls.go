@@ -164,8 +164,7 @@ func (t *threadRun) sleepUntil(deadlineNs int64) error {
 }
 
 func (t *threadRun) printLine(request *pb.Request, call *pb.CallRecord) error {
-	hasCapacity := func() bool { return t.host.shard.GetUnsavedLogSize() < maxUnsavedLogSize }
-	if err := t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{isMet: hasCapacity, waiters: &t.host.lineWaiters}); err != nil {
+	if err := t.waitForLogCapacity(); err != nil {
 		return err
 	}
 	call.Line = &pb.LogLine{Node: t.build.node.record.Peer.Name, ClockNs: t.build.clock.ReadNs(), Text: request.GetPrint(), Attachment: request.Attachment}

@@ -21,7 +21,7 @@ func (b *build) answerRequest(request *pb.NodeRequest) {
 	uncommittedIndex := slices.IndexFunc(b.shards.hosts, func(host *shardHost) bool { return host.isReported && !host.isCommitted() })
 	switch {
 	case request.GetRestartThread() != 0:
-		respond(b.restartThread(ids.Thread(request.GetRestartThread())))
+		b.restartThread(ids.Thread(request.GetRestartThread()), respond)
 	case b.gate.GetPhase() != gate.Closed || b.participant.GetRunCount() != request.RunCount:
 		respond(&pb.NodeResponse{Error: fmt.Sprintf("%s has resumed since that stop", b.node.record.Peer.Name)})
 	case uncommittedIndex >= 0:
@@ -36,16 +36,18 @@ func (b *build) answerRequest(request *pb.NodeRequest) {
 	}
 }
 
-func (b *build) restartThread(id ids.Thread) *pb.NodeResponse {
+// restartThread responds once a recovery would restore the request.
+func (b *build) restartThread(id ids.Thread, respond func(*pb.NodeResponse)) {
 	t := b.threads[id]
 	if t == nil {
-		return &pb.NodeResponse{Error: fmt.Sprintf("thread %d has ended or has not started", id)}
+		respond(&pb.NodeResponse{Error: fmt.Sprintf("thread %d has ended or has not started", id)})
+		return
 	}
-	t.isRestartRequested = true
+	t.host.applyEffects(t.host.shard.RecordRestart(t.id))
 	t.wakeIfRunnable()
 	// This precedes the response on the same link, and therefore any resume that follows the restart.
 	t.host.applyEffects(t.host.shard.WithdrawPassive())
-	return &pb.NodeResponse{}
+	t.host.runAfterCommit(func() { respond(&pb.NodeResponse{}) })
 }
 
 // listMessages returns the messages of the shards in the last report, sorted once for all pages.

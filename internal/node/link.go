@@ -3,6 +3,8 @@ package node
 import (
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
@@ -23,8 +25,6 @@ type coordinatorLink struct {
 	// changes to that state, so they are sent on no other.
 	syncedSession *membership.Session
 	eventSequence uint64
-	// logpointSequence is that of the last events with a logpoint output that were sent on syncedSession, or 0.
-	logpointSequence uint64
 
 	fatalError    string
 	lastRequestID uint64
@@ -54,9 +54,9 @@ func (l *coordinatorLink) isSynced() bool { return l.session == l.syncedSession 
 
 // beginResync sends the link's own part of the whole state. The caller sends the rest before it releases the lock.
 func (l *coordinatorLink) beginResync() {
-	l.syncedSession, l.logpointSequence = l.session, 0
-	for _, request := range l.requests {
-		l.sendFrame(request.frame)
+	l.syncedSession = l.session
+	for _, id := range slices.Sorted(maps.Keys(l.requests)) {
+		l.sendFrame(l.requests[id].frame)
 	}
 	if l.fatalError != "" {
 		l.sendEvents(&pb.BuildEvents{FatalError: l.fatalError})
@@ -73,9 +73,6 @@ func (l *coordinatorLink) sendEvents(events *pb.BuildEvents) {
 	if l.isSynced() {
 		l.eventSequence++
 		events.Sequence = l.eventSequence
-		if events.LogpointOutput != nil {
-			l.logpointSequence = events.Sequence
-		}
 		l.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Events{Events: events}})
 	}
 }

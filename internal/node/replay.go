@@ -26,7 +26,10 @@ type replay struct {
 }
 
 func (t *threadRun) beginReplay() {
-	t.replay = replay{end: shard.GetHistorySize(t.image), passedSiteCount: t.image.TrapSiteCount}
+	t.replay = replay{end: shard.GetHistorySize(t.image), passedSiteCount: shard.GetPassedSiteCount(t.image)}
+	if hit := t.image.UnconsumedHit; hit != nil {
+		t.interpreter.RepeatTrap(t.image.TrapSiteCount, interpreter.Trap{Reason: hit.Reason, BreakpointIDs: hit.BreakpointIds, Text: hit.Text})
+	}
 	if t.image.PassedBreakpoints {
 		t.replay.passedSiteCount = math.MaxUint64
 	}

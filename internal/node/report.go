@@ -8,7 +8,7 @@ import (
 	"allstop/internal/node/scheduler"
 )
 
-// CanReport is false while the text of a hit or logpoint awaits a commit. It is also false while a command without a
+// CanReport is false while the text of a hit awaits a commit. It is also false while a command without a
 // thread, such as a regeneration, has not frozen, because a report can name only threads as unconfirmed.
 // The coordinator shows a node that does not report as unconfirmed as a whole.
 func (b *build) CanReport() bool {
@@ -28,9 +28,6 @@ func (b *build) CanReport() bool {
 // DescribeState adds every running shard to report, with all its threads and unacknowledged envelopes. It leaves out
 // a shard that is still opening or being recovered; describeShard in package epoch decides what that means.
 func (b *build) DescribeState(report *pb.Report) {
-	if b.link.isSynced() {
-		report.LogpointSequence = b.link.logpointSequence
-	}
 	b.sortedMessages = nil
 	for host := range b.shards.iterateRunningHosts {
 		host.isReported = true

@@ -43,7 +43,7 @@ type shardHost struct {
 	isSpilling bool
 	// commitWaiters are in order of index.
 	commitWaiters []commitWaiter
-	// lastOutputIndex is the last record that the text of a hit or logpoint may depend on.
+	// lastOutputIndex is the last record that the text of a hit may depend on.
 	lastOutputIndex uint64
 
 	threads map[ids.Thread]*thread

@@ -152,10 +152,10 @@ func (h *shardHost) runAfterCommit(run func()) {
 	h.writer.FlushEntries()
 }
 
-// releaseOutput is runAfterCommit for text that a debugger shows. It also delays the node's report until the commit.
-func (h *shardHost) releaseOutput(send func()) {
+// holdReport delays the node's report until the records so far are committed, for text that a debugger shows.
+func (h *shardHost) holdReport() {
 	h.lastOutputIndex = h.shard.GetLastIndex()
-	h.runAfterCommit(send)
+	h.runAfterCommit(func() {})
 }
 
 func (h *shardHost) hasHeldOutput() bool {

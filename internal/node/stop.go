@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,6 +24,9 @@ func (t *threadRun) HandleTrap(trap interpreter.Trap) {
 		activity = pb.Activity_ACTIVITY_FAILED
 	}
 	hit := &pb.Hit{Thread: t.image.Info.Id, Reason: trap.Reason, BreakpointIds: trap.BreakpointIDs, Text: trap.Text}
+	if earlier := t.image.UnconsumedHit; trap.IsRepeated {
+		hit.FirstId = cmp.Or(earlier.GetFirstId(), earlier.GetId())
+	}
 	if trap.CompletesStep {
 		if t.stepID == entryStepID {
 			hit.Reason = pb.HitReason_HIT_REASON_ENTRY
@@ -40,12 +44,17 @@ func (t *threadRun) HandleTrap(trap interpreter.Trap) {
 	_ = t.passGate(activity)
 }
 
-// recordHit writes the thread's hit to the event log, so that the thread does not repeat it after a recovery.
-// It is called only when a report includes the hit. If the node fails before that, the recovered thread hits again.
+// recordHit writes the thread's hit to the event log, so that the coordinator recognizes its repetition after a recovery.
+// It is called only when a report includes the hit. If the node fails before that, the recovered thread hits anew.
 func (t *thread) recordHit() {
 	if siteCount := t.unrecordedHitSiteCount; t.hit != nil && siteCount != 0 && !t.isInterrupted() {
 		t.unrecordedHitSiteCount = 0
-		t.host.applyEffects(t.host.shard.RecordTrap(t.id, siteCount))
+		// A recovery cancels a step, and a recovered thread fails anew.
+		repeated := t.hit
+		if repeated.Reason == pb.HitReason_HIT_REASON_STEP || repeated.Reason == pb.HitReason_HIT_REASON_FAILURE {
+			repeated = nil
+		}
+		t.host.applyEffects(t.host.shard.RecordTrap(t.id, siteCount, repeated))
 		// A debugger asks for this thread's variables first, and the answer waits for the commit.
 		t.host.writer.FlushEntries()
 	}
@@ -56,7 +65,7 @@ func (t *thread) addHit(hit *pb.Hit) {
 	if hit.Text != "" {
 		for host := range t.build.shards.iterateRunningHosts {
 			// The text can quote any value, so the report waits until every shard has committed its records.
-			host.releaseOutput(func() {})
+			host.holdReport()
 		}
 	}
 	var wakerShard *uint32
@@ -85,7 +94,9 @@ func (b *build) AcceptDirective(directive *pb.Directive, consumed []*pb.Hit) {
 	}
 	for _, hit := range consumed {
 		if t := b.threads[ids.Thread(hit.Thread)]; t != nil && t.hit == hit {
-			t.hit = nil
+			if t.hit = nil; t.image.UnconsumedHit != nil {
+				t.host.applyEffects(t.host.shard.RecordConsumption(t.id))
+			}
 		}
 	}
 }

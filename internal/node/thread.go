@@ -43,8 +43,7 @@ type thread struct {
 	hasWholeSlice bool
 
 	// isClosed is set once the thread no longer belongs to its shard.
-	isClosed           bool
-	isRestartRequested bool
+	isClosed bool
 	// move is the order that the thread is carrying out. isPinned is set once it cannot move.
 	move     *pb.MoveOrder
 	isPinned bool
@@ -65,6 +64,8 @@ type thread struct {
 	hit *pb.Hit
 	// unrecordedHitSiteCount is the position of hit, until the event log has it.
 	unrecordedHitSiteCount uint64
+	// isPassConcurrent is set while the coordinator counts a pass that the thread has made in its first time slice since a wakeup.
+	isPassConcurrent bool
 	// stepID is the last debugger step that the thread has begun.
 	stepID uint64
 	// frames caches the stack until the thread runs again.
@@ -158,7 +159,7 @@ func (t *thread) runAttempt() *pb.ThreadResult {
 		return nil
 	case image.Cancelled:
 		return &pb.ThreadResult{Thread: t.image.Info.Id, Cancelled: true, Error: t.describeThread() + " was cancelled"}
-	case t.isRestartRequested:
+	case image.IsRestartRequested:
 		t.restartAttempt("")
 		return nil
 	case t.move != nil:
@@ -191,7 +192,7 @@ func (t *thread) failWithoutRunning(reason string) *pb.ThreadResult {
 
 // restartAttempt uses one of the thread's retries, unless failure is empty.
 func (t *thread) restartAttempt(failure string) {
-	t.isRestartRequested, t.move = false, nil
+	t.move = nil
 	err := t.rewindHistory(&pb.RewindRecord{Offset: t.image.CheckpointOffset, NewAttempt: true, UsesRetry: failure != ""}, failure)
 	if err == nil && !t.task.HasPermit() {
 		_ = t.passGate(pb.Activity_ACTIVITY_CODE)

@@ -32,7 +32,7 @@ type condition struct {
 }
 
 func (t *thread) isInterrupted() bool {
-	return t.isClosed || t.image.Cancelled || t.isRestartRequested || t.move != nil || t.memoryError != nil
+	return t.isClosed || t.image.Cancelled || t.image.IsRestartRequested || t.move != nil || t.memoryError != nil
 }
 
 func (t *thread) hasReasonToRun() bool {
@@ -54,7 +54,7 @@ func (t *thread) mayRun() bool {
 }
 
 func (t *thread) isAdmittedByGate() bool {
-	return t.hit == nil && (t.build.gate.AdmitsThread(t.id, t.task.IsFresh()) || t.mayReplayInStop())
+	return t.hit == nil && (t.build.gate.AdmitsThread(t.id, t.task.IsFresh() || t.isPassConcurrent) || t.mayReplayInStop())
 }
 
 // wakeIfRunnable makes the thread active if it has a reason to run, now or as soon as the gate lets it.

@@ -16,6 +16,8 @@ const (
 	ThreadLogSize = 64 << 20
 	// BuildLogSize bounds the text of all prints of a build.
 	BuildLogSize = 256 << 20
+	// LogpointSize bounds the messages of all logpoints of a build, which are stored with its log.
+	LogpointSize = 256 << 20
 	// TraceSize bounds the trace of a build: about 500,000 spans. Later ones are left out.
 	TraceSize = 64 << 20
 	// DiagnosticSize bounds the text of one warning or failure in a trace.

@@ -307,7 +307,9 @@ type WatchBuildRequest struct {
 	// For each shard, the sequence of the last line that the client already has.
 	ReceivedLineCounts map[uint32]uint64 `protobuf:"bytes,4,rep,name=received_line_counts,json=receivedLineCounts" json:"received_line_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// If set, the stream carries the build's trace from its start.
-	Spans         bool `protobuf:"varint,5,opt,name=spans" json:"spans,omitempty"`
+	Spans bool `protobuf:"varint,5,opt,name=spans" json:"spans,omitempty"`
+	// The logpoints whose messages the client gets among the lines.
+	LogpointIds   []uint32 `protobuf:"varint,20,rep,packed,name=logpoint_ids,json=logpointIds" json:"logpoint_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -375,6 +377,13 @@ func (x *WatchBuildRequest) GetSpans() bool {
 		return x.Spans
 	}
 	return false
+}
+
+func (x *WatchBuildRequest) GetLogpointIds() []uint32 {
+	if x != nil {
+		return x.LogpointIds
+	}
+	return nil
 }
 
 type BuildProgress struct {
@@ -621,10 +630,11 @@ type DebugEvent struct {
 	//	*DebugEvent_Stopped
 	//	*DebugEvent_Running
 	//	*DebugEvent_Logs
-	//	*DebugEvent_LogpointOutput
 	//	*DebugEvent_Notice
 	//	*DebugEvent_Ended
-	Kind          isDebugEvent_Kind `protobuf_oneof:"kind"`
+	Kind isDebugEvent_Kind `protobuf_oneof:"kind"`
+	// In the first event of a stream: for each shard, the sequence of the last log line that precedes the stream.
+	LineCounts    map[uint32]uint64 `protobuf:"bytes,7,rep,name=line_counts,json=lineCounts" json:"line_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -693,15 +703,6 @@ func (x *DebugEvent) GetLogs() *LogSegment {
 	return nil
 }
 
-func (x *DebugEvent) GetLogpointOutput() *LogpointOutput {
-	if x != nil {
-		if x, ok := x.Kind.(*DebugEvent_LogpointOutput); ok {
-			return x.LogpointOutput
-		}
-	}
-	return nil
-}
-
 func (x *DebugEvent) GetNotice() string {
 	if x != nil {
 		if x, ok := x.Kind.(*DebugEvent_Notice); ok {
@@ -716,6 +717,13 @@ func (x *DebugEvent) GetEnded() *BuildStatus {
 		if x, ok := x.Kind.(*DebugEvent_Ended); ok {
 			return x.Ended
 		}
+	}
+	return nil
+}
+
+func (x *DebugEvent) GetLineCounts() map[uint32]uint64 {
+	if x != nil {
+		return x.LineCounts
 	}
 	return nil
 }
@@ -738,10 +746,6 @@ type DebugEvent_Logs struct {
 	Logs *LogSegment `protobuf:"bytes,3,opt,name=logs,oneof"`
 }
 
-type DebugEvent_LogpointOutput struct {
-	LogpointOutput *LogpointOutput `protobuf:"bytes,4,opt,name=logpoint_output,json=logpointOutput,oneof"`
-}
-
 type DebugEvent_Notice struct {
 	// For the debug console: late confirmations, a cancelled step, another user's resume.
 	Notice string `protobuf:"bytes,5,opt,name=notice,oneof"`
@@ -757,8 +761,6 @@ func (*DebugEvent_Stopped) isDebugEvent_Kind() {}
 func (*DebugEvent_Running) isDebugEvent_Kind() {}
 
 func (*DebugEvent_Logs) isDebugEvent_Kind() {}
-
-func (*DebugEvent_LogpointOutput) isDebugEvent_Kind() {}
 
 func (*DebugEvent_Notice) isDebugEvent_Kind() {}
 
@@ -1265,13 +1267,14 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\x11stop_time_unix_ms\x18\x10 \x01(\x03R\x0estopTimeUnixMs\x12\x1c\n" +
 	"\tdebuggers\x18\x11 \x03(\tR\tdebuggers\x12\x16\n" +
 	"\x06queued\x18\x12 \x01(\bR\x06queued\x12*\n" +
-	"\x11client_key_digest\x18\x1e \x01(\fR\x0fclientKeyDigest\"\x9b\x02\n" +
+	"\x11client_key_digest\x18\x1e \x01(\fR\x0fclientKeyDigest\"\xbe\x02\n" +
 	"\x11WatchBuildRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04logs\x18\x02 \x01(\bR\x04logs\x12\x16\n" +
 	"\x06follow\x18\x03 \x01(\bR\x06follow\x12g\n" +
 	"\x14received_line_counts\x18\x04 \x03(\v25.allstop.v1.WatchBuildRequest.ReceivedLineCountsEntryR\x12receivedLineCounts\x12\x14\n" +
-	"\x05spans\x18\x05 \x01(\bR\x05spans\x1aE\n" +
+	"\x05spans\x18\x05 \x01(\bR\x05spans\x12!\n" +
+	"\flogpoint_ids\x18\x14 \x03(\rR\vlogpointIds\x1aE\n" +
 	"\x17ReceivedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x98\x01\n" +
@@ -1289,16 +1292,20 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\rDetachRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\x12!\n" +
-	"\fstay_stopped\x18\x03 \x01(\bR\vstayStopped\"\xa2\x02\n" +
+	"\fstay_stopped\x18\x03 \x01(\bR\vstayStopped\"\xe9\x02\n" +
 	"\n" +
 	"DebugEvent\x120\n" +
 	"\astopped\x18\x01 \x01(\v2\x14.allstop.v1.SnapshotH\x00R\astopped\x12\x1a\n" +
 	"\arunning\x18\x02 \x01(\x04H\x00R\arunning\x12,\n" +
-	"\x04logs\x18\x03 \x01(\v2\x16.allstop.v1.LogSegmentH\x00R\x04logs\x12E\n" +
-	"\x0flogpoint_output\x18\x04 \x01(\v2\x1a.allstop.v1.LogpointOutputH\x00R\x0elogpointOutput\x12\x18\n" +
+	"\x04logs\x18\x03 \x01(\v2\x16.allstop.v1.LogSegmentH\x00R\x04logs\x12\x18\n" +
 	"\x06notice\x18\x05 \x01(\tH\x00R\x06notice\x12/\n" +
-	"\x05ended\x18\x06 \x01(\v2\x17.allstop.v1.BuildStatusH\x00R\x05endedB\x06\n" +
-	"\x04kind\"\xcd\x01\n" +
+	"\x05ended\x18\x06 \x01(\v2\x17.allstop.v1.BuildStatusH\x00R\x05ended\x12G\n" +
+	"\vline_counts\x18\a \x03(\v2&.allstop.v1.DebugEvent.LineCountsEntryR\n" +
+	"lineCounts\x1a=\n" +
+	"\x0fLineCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x06\n" +
+	"\x04kindJ\x04\b\x04\x10\x05\"\xcd\x01\n" +
 	"\x15SetBreakpointsRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\x128\n" +
@@ -1364,7 +1371,7 @@ func file_allstop_v1_build_api_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_build_api_proto_rawDescData
 }
 
-var file_allstop_v1_build_api_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_allstop_v1_build_api_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_allstop_v1_build_api_proto_goTypes = []any{
 	(*Empty)(nil),                  // 0: allstop.v1.Empty
 	(*BuildRequest)(nil),           // 1: allstop.v1.BuildRequest
@@ -1384,13 +1391,13 @@ var file_allstop_v1_build_api_proto_goTypes = []any{
 	(*RestartThreadRequest)(nil),   // 15: allstop.v1.RestartThreadRequest
 	(*ThreadList)(nil),             // 16: allstop.v1.ThreadList
 	nil,                            // 17: allstop.v1.WatchBuildRequest.ReceivedLineCountsEntry
-	(BuildState)(0),                // 18: allstop.v1.BuildState
-	(*BuildEnd)(nil),               // 19: allstop.v1.BuildEnd
-	(*LogLine)(nil),                // 20: allstop.v1.LogLine
-	(*SpanBatch)(nil),              // 21: allstop.v1.SpanBatch
-	(*Snapshot)(nil),               // 22: allstop.v1.Snapshot
-	(*LogSegment)(nil),             // 23: allstop.v1.LogSegment
-	(*LogpointOutput)(nil),         // 24: allstop.v1.LogpointOutput
+	nil,                            // 18: allstop.v1.DebugEvent.LineCountsEntry
+	(BuildState)(0),                // 19: allstop.v1.BuildState
+	(*BuildEnd)(nil),               // 20: allstop.v1.BuildEnd
+	(*LogLine)(nil),                // 21: allstop.v1.LogLine
+	(*SpanBatch)(nil),              // 22: allstop.v1.SpanBatch
+	(*Snapshot)(nil),               // 23: allstop.v1.Snapshot
+	(*LogSegment)(nil),             // 24: allstop.v1.LogSegment
 	(*Breakpoint)(nil),             // 25: allstop.v1.Breakpoint
 	(StepKind)(0),                  // 26: allstop.v1.StepKind
 	(*PendingMessage)(nil),         // 27: allstop.v1.PendingMessage
@@ -1401,16 +1408,16 @@ var file_allstop_v1_build_api_proto_goTypes = []any{
 	(*Program)(nil),                // 32: allstop.v1.Program
 }
 var file_allstop_v1_build_api_proto_depIdxs = []int32{
-	18, // 0: allstop.v1.BuildStatus.state:type_name -> allstop.v1.BuildState
-	19, // 1: allstop.v1.BuildStatus.end:type_name -> allstop.v1.BuildEnd
+	19, // 0: allstop.v1.BuildStatus.state:type_name -> allstop.v1.BuildState
+	20, // 1: allstop.v1.BuildStatus.end:type_name -> allstop.v1.BuildEnd
 	17, // 2: allstop.v1.WatchBuildRequest.received_line_counts:type_name -> allstop.v1.WatchBuildRequest.ReceivedLineCountsEntry
-	20, // 3: allstop.v1.BuildProgress.lines:type_name -> allstop.v1.LogLine
+	21, // 3: allstop.v1.BuildProgress.lines:type_name -> allstop.v1.LogLine
 	2,  // 4: allstop.v1.BuildProgress.status:type_name -> allstop.v1.BuildStatus
-	21, // 5: allstop.v1.BuildProgress.spans:type_name -> allstop.v1.SpanBatch
-	22, // 6: allstop.v1.DebugEvent.stopped:type_name -> allstop.v1.Snapshot
-	23, // 7: allstop.v1.DebugEvent.logs:type_name -> allstop.v1.LogSegment
-	24, // 8: allstop.v1.DebugEvent.logpoint_output:type_name -> allstop.v1.LogpointOutput
-	2,  // 9: allstop.v1.DebugEvent.ended:type_name -> allstop.v1.BuildStatus
+	22, // 5: allstop.v1.BuildProgress.spans:type_name -> allstop.v1.SpanBatch
+	23, // 6: allstop.v1.DebugEvent.stopped:type_name -> allstop.v1.Snapshot
+	24, // 7: allstop.v1.DebugEvent.logs:type_name -> allstop.v1.LogSegment
+	2,  // 8: allstop.v1.DebugEvent.ended:type_name -> allstop.v1.BuildStatus
+	18, // 9: allstop.v1.DebugEvent.line_counts:type_name -> allstop.v1.DebugEvent.LineCountsEntry
 	25, // 10: allstop.v1.SetBreakpointsRequest.breakpoints:type_name -> allstop.v1.Breakpoint
 	26, // 11: allstop.v1.ResumeRequest.step_kind:type_name -> allstop.v1.StepKind
 	27, // 12: allstop.v1.MessageList.messages:type_name -> allstop.v1.PendingMessage
@@ -1439,10 +1446,10 @@ var file_allstop_v1_build_api_proto_depIdxs = []int32{
 	0,  // 35: allstop.v1.DebugService.Detach:output_type -> allstop.v1.Empty
 	10, // 36: allstop.v1.DebugService.SetBreakpoints:output_type -> allstop.v1.SetBreakpointsResponse
 	0,  // 37: allstop.v1.DebugService.Start:output_type -> allstop.v1.Empty
-	22, // 38: allstop.v1.DebugService.Pause:output_type -> allstop.v1.Snapshot
+	23, // 38: allstop.v1.DebugService.Pause:output_type -> allstop.v1.Snapshot
 	0,  // 39: allstop.v1.DebugService.Resume:output_type -> allstop.v1.Empty
-	22, // 40: allstop.v1.DebugService.GetSnapshot:output_type -> allstop.v1.Snapshot
-	22, // 41: allstop.v1.DebugService.Refresh:output_type -> allstop.v1.Snapshot
+	23, // 40: allstop.v1.DebugService.GetSnapshot:output_type -> allstop.v1.Snapshot
+	23, // 41: allstop.v1.DebugService.Refresh:output_type -> allstop.v1.Snapshot
 	13, // 42: allstop.v1.DebugService.ListMessages:output_type -> allstop.v1.MessageList
 	31, // 43: allstop.v1.DebugService.QueryThread:output_type -> allstop.v1.QueryResult
 	0,  // 44: allstop.v1.DebugService.RestartThread:output_type -> allstop.v1.Empty
@@ -1469,7 +1476,6 @@ func file_allstop_v1_build_api_proto_init() {
 		(*DebugEvent_Stopped)(nil),
 		(*DebugEvent_Running)(nil),
 		(*DebugEvent_Logs)(nil),
-		(*DebugEvent_LogpointOutput)(nil),
 		(*DebugEvent_Notice)(nil),
 		(*DebugEvent_Ended)(nil),
 	}
@@ -1479,7 +1485,7 @@ func file_allstop_v1_build_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_build_api_proto_rawDesc), len(file_allstop_v1_build_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1113,11 +1113,9 @@ type BuildEvents struct {
 	Sequence uint64         `protobuf:"varint,1,opt,name=sequence" json:"sequence,omitempty"`
 	Shards   []*ShardEvents `protobuf:"bytes,2,rep,name=shards" json:"shards,omitempty"`
 	// If set, the build fails with this error, unless shards names a generation that has been replaced.
-	FatalError string `protobuf:"bytes,3,opt,name=fatal_error,json=fatalError" json:"fatal_error,omitempty"`
-	// Sent once the event log has committed what precedes it.
-	LogpointOutput *LogpointOutput `protobuf:"bytes,4,opt,name=logpoint_output,json=logpointOutput" json:"logpoint_output,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	FatalError    string `protobuf:"bytes,3,opt,name=fatal_error,json=fatalError" json:"fatal_error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BuildEvents) Reset() {
@@ -1171,13 +1169,6 @@ func (x *BuildEvents) GetFatalError() string {
 	return ""
 }
 
-func (x *BuildEvents) GetLogpointOutput() *LogpointOutput {
-	if x != nil {
-		return x.LogpointOutput
-	}
-	return nil
-}
-
 // ShardEvents holds changes that the shard's event log has committed.
 type ShardEvents struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1209,8 +1200,10 @@ type ShardEvents struct {
 	Spans []*SpanBatch   `protobuf:"bytes,16,rep,name=spans" json:"spans,omitempty"`
 	// With full: the number of earlier spans, which are left out because a coordinator has saved them.
 	SavedSpanCount uint64 `protobuf:"varint,17,opt,name=saved_span_count,json=savedSpanCount" json:"saved_span_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With full: for each breakpoint, the highest ordinal of a pass that a coordinator has answered.
+	AnsweredPassCounts map[uint32]uint64 `protobuf:"bytes,30,rep,name=answered_pass_counts,json=answeredPassCounts" json:"answered_pass_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ShardEvents) Reset() {
@@ -1360,6 +1353,13 @@ func (x *ShardEvents) GetSavedSpanCount() uint64 {
 		return x.SavedSpanCount
 	}
 	return 0
+}
+
+func (x *ShardEvents) GetAnsweredPassCounts() map[uint32]uint64 {
+	if x != nil {
+		return x.AnsweredPassCounts
+	}
+	return nil
 }
 
 // MovedThread is a thread that has left the shard of its address.
@@ -1637,13 +1637,12 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x12LogAcknowledgement\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12(\n" +
 	"\x10saved_line_count\x18\x02 \x01(\x04R\x0esavedLineCount\x12(\n" +
-	"\x10saved_span_count\x18\x03 \x01(\x04R\x0esavedSpanCount\"\xc0\x01\n" +
+	"\x10saved_span_count\x18\x03 \x01(\x04R\x0esavedSpanCount\"\x81\x01\n" +
 	"\vBuildEvents\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12/\n" +
 	"\x06shards\x18\x02 \x03(\v2\x17.allstop.v1.ShardEventsR\x06shards\x12\x1f\n" +
 	"\vfatal_error\x18\x03 \x01(\tR\n" +
-	"fatalError\x12C\n" +
-	"\x0flogpoint_output\x18\x04 \x01(\v2\x1a.allstop.v1.LogpointOutputR\x0elogpointOutput\"\x8f\x05\n" +
+	"fatalErrorJ\x04\b\x04\x10\x05\"\xb9\x06\n" +
 	"\vShardEvents\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1e\n" +
 	"\n" +
@@ -1664,7 +1663,11 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x0erecovery_error\x18\x0e \x01(\tR\rrecoveryError\x12-\n" +
 	"\x05moved\x18\x0f \x03(\v2\x17.allstop.v1.MovedThreadR\x05moved\x12+\n" +
 	"\x05spans\x18\x10 \x03(\v2\x15.allstop.v1.SpanBatchR\x05spans\x12(\n" +
-	"\x10saved_span_count\x18\x11 \x01(\x04R\x0esavedSpanCount\"T\n" +
+	"\x10saved_span_count\x18\x11 \x01(\x04R\x0esavedSpanCount\x12a\n" +
+	"\x14answered_pass_counts\x18\x1e \x03(\v2/.allstop.v1.ShardEvents.AnsweredPassCountsEntryR\x12answeredPassCounts\x1aE\n" +
+	"\x17AnsweredPassCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"T\n" +
 	"\vMovedThread\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12\x19\n" +
 	"\bto_shard\x18\x02 \x01(\rR\atoShard\"a\n" +
@@ -1690,7 +1693,7 @@ func file_allstop_v1_coordination_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_coordination_proto_rawDescData
 }
 
-var file_allstop_v1_coordination_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_allstop_v1_coordination_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_allstop_v1_coordination_proto_goTypes = []any{
 	(*NodeFrame)(nil),          // 0: allstop.v1.NodeFrame
 	(*ControllerFrame)(nil),    // 1: allstop.v1.ControllerFrame
@@ -1709,65 +1712,65 @@ var file_allstop_v1_coordination_proto_goTypes = []any{
 	(*ThreadResult)(nil),       // 14: allstop.v1.ThreadResult
 	nil,                        // 15: allstop.v1.LeaseRequest.SelectorEntry
 	nil,                        // 16: allstop.v1.SlotStatus.MovableCountsEntry
-	(*GateStatus)(nil),         // 17: allstop.v1.GateStatus
-	(*StopRequest)(nil),        // 18: allstop.v1.StopRequest
-	(*StepBlocked)(nil),        // 19: allstop.v1.StepBlocked
-	(*Report)(nil),             // 20: allstop.v1.Report
-	(*NodeResponse)(nil),       // 21: allstop.v1.NodeResponse
-	(*HitCountRequest)(nil),    // 22: allstop.v1.HitCountRequest
-	(*StoredPart)(nil),         // 23: allstop.v1.StoredPart
-	(*ClientRequest)(nil),      // 24: allstop.v1.ClientRequest
-	(*ClientAnswer)(nil),       // 25: allstop.v1.ClientAnswer
-	(*Directive)(nil),          // 26: allstop.v1.Directive
-	(*NodeRequest)(nil),        // 27: allstop.v1.NodeRequest
-	(*HitCountResponse)(nil),   // 28: allstop.v1.HitCountResponse
-	(*Program)(nil),            // 29: allstop.v1.Program
-	(*Shard)(nil),              // 30: allstop.v1.Shard
-	(*FreeSlots)(nil),          // 31: allstop.v1.FreeSlots
-	(*LogpointOutput)(nil),     // 32: allstop.v1.LogpointOutput
+	nil,                        // 17: allstop.v1.ShardEvents.AnsweredPassCountsEntry
+	(*GateStatus)(nil),         // 18: allstop.v1.GateStatus
+	(*StopRequest)(nil),        // 19: allstop.v1.StopRequest
+	(*StepBlocked)(nil),        // 20: allstop.v1.StepBlocked
+	(*Report)(nil),             // 21: allstop.v1.Report
+	(*NodeResponse)(nil),       // 22: allstop.v1.NodeResponse
+	(*HitCountRequest)(nil),    // 23: allstop.v1.HitCountRequest
+	(*StoredPart)(nil),         // 24: allstop.v1.StoredPart
+	(*ClientRequest)(nil),      // 25: allstop.v1.ClientRequest
+	(*ClientAnswer)(nil),       // 26: allstop.v1.ClientAnswer
+	(*Directive)(nil),          // 27: allstop.v1.Directive
+	(*NodeRequest)(nil),        // 28: allstop.v1.NodeRequest
+	(*HitCountResponse)(nil),   // 29: allstop.v1.HitCountResponse
+	(*Program)(nil),            // 30: allstop.v1.Program
+	(*Shard)(nil),              // 31: allstop.v1.Shard
+	(*FreeSlots)(nil),          // 32: allstop.v1.FreeSlots
 	(*ThreadInfo)(nil),         // 33: allstop.v1.ThreadInfo
 	(*LogLine)(nil),            // 34: allstop.v1.LogLine
 	(*SpanBatch)(nil),          // 35: allstop.v1.SpanBatch
 	(*Value)(nil),              // 36: allstop.v1.Value
 }
 var file_allstop_v1_coordination_proto_depIdxs = []int32{
-	17, // 0: allstop.v1.NodeFrame.gate_status:type_name -> allstop.v1.GateStatus
-	18, // 1: allstop.v1.NodeFrame.stop_request:type_name -> allstop.v1.StopRequest
-	19, // 2: allstop.v1.NodeFrame.step_blocked:type_name -> allstop.v1.StepBlocked
-	20, // 3: allstop.v1.NodeFrame.report:type_name -> allstop.v1.Report
+	18, // 0: allstop.v1.NodeFrame.gate_status:type_name -> allstop.v1.GateStatus
+	19, // 1: allstop.v1.NodeFrame.stop_request:type_name -> allstop.v1.StopRequest
+	20, // 2: allstop.v1.NodeFrame.step_blocked:type_name -> allstop.v1.StepBlocked
+	21, // 3: allstop.v1.NodeFrame.report:type_name -> allstop.v1.Report
 	10, // 4: allstop.v1.NodeFrame.events:type_name -> allstop.v1.BuildEvents
 	5,  // 5: allstop.v1.NodeFrame.lease_request:type_name -> allstop.v1.LeaseRequest
-	21, // 6: allstop.v1.NodeFrame.response:type_name -> allstop.v1.NodeResponse
-	22, // 7: allstop.v1.NodeFrame.hit_count_request:type_name -> allstop.v1.HitCountRequest
+	22, // 6: allstop.v1.NodeFrame.response:type_name -> allstop.v1.NodeResponse
+	23, // 7: allstop.v1.NodeFrame.hit_count_request:type_name -> allstop.v1.HitCountRequest
 	7,  // 8: allstop.v1.NodeFrame.slot_status:type_name -> allstop.v1.SlotStatus
-	23, // 9: allstop.v1.NodeFrame.cut:type_name -> allstop.v1.StoredPart
-	24, // 10: allstop.v1.NodeFrame.client_request:type_name -> allstop.v1.ClientRequest
-	25, // 11: allstop.v1.NodeFrame.client_answer:type_name -> allstop.v1.ClientAnswer
-	26, // 12: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
+	24, // 9: allstop.v1.NodeFrame.cut:type_name -> allstop.v1.StoredPart
+	25, // 10: allstop.v1.NodeFrame.client_request:type_name -> allstop.v1.ClientRequest
+	26, // 11: allstop.v1.NodeFrame.client_answer:type_name -> allstop.v1.ClientAnswer
+	27, // 12: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
 	4,  // 13: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
 	6,  // 14: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
-	27, // 15: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
-	28, // 16: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
+	28, // 15: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
+	29, // 16: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
 	9,  // 17: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
 	8,  // 18: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
 	3,  // 19: allstop.v1.ControllerFrame.tunnel_offer:type_name -> allstop.v1.TunnelOffer
-	25, // 20: allstop.v1.ControllerFrame.client_answer:type_name -> allstop.v1.ClientAnswer
-	24, // 21: allstop.v1.ControllerFrame.client_request:type_name -> allstop.v1.ClientRequest
+	26, // 20: allstop.v1.ControllerFrame.client_answer:type_name -> allstop.v1.ClientAnswer
+	25, // 21: allstop.v1.ControllerFrame.client_request:type_name -> allstop.v1.ClientRequest
 	2,  // 22: allstop.v1.ControllerFrame.ended_threads:type_name -> allstop.v1.EndedThreads
-	29, // 23: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
-	30, // 24: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
+	30, // 23: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
+	31, // 24: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
 	15, // 25: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
-	31, // 26: allstop.v1.SlotStatus.free_slots:type_name -> allstop.v1.FreeSlots
+	32, // 26: allstop.v1.SlotStatus.free_slots:type_name -> allstop.v1.FreeSlots
 	16, // 27: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
 	11, // 28: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
-	32, // 29: allstop.v1.BuildEvents.logpoint_output:type_name -> allstop.v1.LogpointOutput
-	33, // 30: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
-	33, // 31: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
-	14, // 32: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
-	34, // 33: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
-	13, // 34: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
-	12, // 35: allstop.v1.ShardEvents.moved:type_name -> allstop.v1.MovedThread
-	35, // 36: allstop.v1.ShardEvents.spans:type_name -> allstop.v1.SpanBatch
+	33, // 29: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
+	33, // 30: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
+	14, // 31: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
+	34, // 32: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
+	13, // 33: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
+	12, // 34: allstop.v1.ShardEvents.moved:type_name -> allstop.v1.MovedThread
+	35, // 35: allstop.v1.ShardEvents.spans:type_name -> allstop.v1.SpanBatch
+	17, // 36: allstop.v1.ShardEvents.answered_pass_counts:type_name -> allstop.v1.ShardEvents.AnsweredPassCountsEntry
 	33, // 37: allstop.v1.MovedThread.info:type_name -> allstop.v1.ThreadInfo
 	36, // 38: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
 	39, // [39:39] is the sub-list for method output_type
@@ -1824,7 +1827,7 @@ func file_allstop_v1_coordination_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_coordination_proto_rawDesc), len(file_allstop_v1_coordination_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -31,14 +31,14 @@ type DebugState struct {
 	// Sorted by id.
 	Sessions         []*DebugSession `protobuf:"bytes,2,rep,name=sessions" json:"sessions,omitempty"`
 	LastBreakpointId uint32          `protobuf:"varint,3,opt,name=last_breakpoint_id,json=lastBreakpointId" json:"last_breakpoint_id,omitempty"`
-	// The passes so far of each breakpoint with a hit condition.
-	PassCounts map[uint32]uint64 `protobuf:"bytes,4,rep,name=pass_counts,json=passCounts" json:"pass_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Epoch      *EpochState       `protobuf:"bytes,5,opt,name=epoch" json:"epoch,omitempty"`
+	Epoch            *EpochState     `protobuf:"bytes,5,opt,name=epoch" json:"epoch,omitempty"`
 	// While stopped: for each shard, the sequence of the last log line that was published.
 	PublishedLineCounts map[uint32]uint64 `protobuf:"bytes,6,rep,name=published_line_counts,json=publishedLineCounts" json:"published_line_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Orders the states of a build. version rises within a term.
-	Term          ids.Term `protobuf:"varint,7,opt,name=term" json:"term,omitempty"`
-	Version       uint64   `protobuf:"varint,8,opt,name=version" json:"version,omitempty"`
+	Term    ids.Term `protobuf:"varint,7,opt,name=term" json:"term,omitempty"`
+	Version uint64   `protobuf:"varint,8,opt,name=version" json:"version,omitempty"`
+	// The part of the build's log that logpoints have written, in bytes.
+	LogpointSize  int64 `protobuf:"varint,9,opt,name=logpoint_size,json=logpointSize" json:"logpoint_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -94,13 +94,6 @@ func (x *DebugState) GetLastBreakpointId() uint32 {
 	return 0
 }
 
-func (x *DebugState) GetPassCounts() map[uint32]uint64 {
-	if x != nil {
-		return x.PassCounts
-	}
-	return nil
-}
-
 func (x *DebugState) GetEpoch() *EpochState {
 	if x != nil {
 		return x.Epoch
@@ -125,6 +118,13 @@ func (x *DebugState) GetTerm() ids.Term {
 func (x *DebugState) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *DebugState) GetLogpointSize() int64 {
+	if x != nil {
+		return x.LogpointSize
 	}
 	return 0
 }
@@ -544,24 +544,20 @@ var File_allstop_v1_debug_state_proto protoreflect.FileDescriptor
 const file_allstop_v1_debug_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1callstop/v1/debug_state.proto\x12\n" +
-	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\x1a\x19allstop/v1/snapshot.proto\"\xa8\x04\n" +
+	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\x1a\x19allstop/v1/snapshot.proto\"\xcb\x03\n" +
 	"\n" +
 	"DebugState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x124\n" +
 	"\bsessions\x18\x02 \x03(\v2\x18.allstop.v1.DebugSessionR\bsessions\x12,\n" +
-	"\x12last_breakpoint_id\x18\x03 \x01(\rR\x10lastBreakpointId\x12G\n" +
-	"\vpass_counts\x18\x04 \x03(\v2&.allstop.v1.DebugState.PassCountsEntryR\n" +
-	"passCounts\x12,\n" +
+	"\x12last_breakpoint_id\x18\x03 \x01(\rR\x10lastBreakpointId\x12,\n" +
 	"\x05epoch\x18\x05 \x01(\v2\x16.allstop.v1.EpochStateR\x05epoch\x12c\n" +
 	"\x15published_line_counts\x18\x06 \x03(\v2/.allstop.v1.DebugState.PublishedLineCountsEntryR\x13publishedLineCounts\x12\x12\n" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12\x18\n" +
-	"\aversion\x18\b \x01(\x04R\aversion\x1a=\n" +
-	"\x0fPassCountsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aF\n" +
+	"\aversion\x18\b \x01(\x04R\aversion\x12#\n" +
+	"\rlogpoint_size\x18\t \x01(\x03R\flogpointSize\x1aF\n" +
 	"\x18PublishedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"h\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x04\x10\x05\"h\n" +
 	"\x0eDebugStateCopy\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
@@ -609,7 +605,7 @@ func file_allstop_v1_debug_state_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_debug_state_proto_rawDescData
 }
 
-var file_allstop_v1_debug_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_allstop_v1_debug_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_allstop_v1_debug_state_proto_goTypes = []any{
 	(*DebugState)(nil),     // 0: allstop.v1.DebugState
 	(*DebugStateCopy)(nil), // 1: allstop.v1.DebugStateCopy
@@ -617,27 +613,25 @@ var file_allstop_v1_debug_state_proto_goTypes = []any{
 	(*EpochState)(nil),     // 3: allstop.v1.EpochState
 	(*HitCursor)(nil),      // 4: allstop.v1.HitCursor
 	(*StopRecord)(nil),     // 5: allstop.v1.StopRecord
-	nil,                    // 6: allstop.v1.DebugState.PassCountsEntry
-	nil,                    // 7: allstop.v1.DebugState.PublishedLineCountsEntry
-	(*Breakpoint)(nil),     // 8: allstop.v1.Breakpoint
-	(*StopTiming)(nil),     // 9: allstop.v1.StopTiming
+	nil,                    // 6: allstop.v1.DebugState.PublishedLineCountsEntry
+	(*Breakpoint)(nil),     // 7: allstop.v1.Breakpoint
+	(*StopTiming)(nil),     // 8: allstop.v1.StopTiming
 }
 var file_allstop_v1_debug_state_proto_depIdxs = []int32{
-	2,  // 0: allstop.v1.DebugState.sessions:type_name -> allstop.v1.DebugSession
-	6,  // 1: allstop.v1.DebugState.pass_counts:type_name -> allstop.v1.DebugState.PassCountsEntry
-	3,  // 2: allstop.v1.DebugState.epoch:type_name -> allstop.v1.EpochState
-	7,  // 3: allstop.v1.DebugState.published_line_counts:type_name -> allstop.v1.DebugState.PublishedLineCountsEntry
-	0,  // 4: allstop.v1.DebugStateCopy.state:type_name -> allstop.v1.DebugState
-	8,  // 5: allstop.v1.DebugSession.breakpoints:type_name -> allstop.v1.Breakpoint
-	4,  // 6: allstop.v1.EpochState.consumed_hits:type_name -> allstop.v1.HitCursor
-	5,  // 7: allstop.v1.EpochState.stop:type_name -> allstop.v1.StopRecord
-	4,  // 8: allstop.v1.StopRecord.published_hits:type_name -> allstop.v1.HitCursor
-	9,  // 9: allstop.v1.StopRecord.timing:type_name -> allstop.v1.StopTiming
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	2, // 0: allstop.v1.DebugState.sessions:type_name -> allstop.v1.DebugSession
+	3, // 1: allstop.v1.DebugState.epoch:type_name -> allstop.v1.EpochState
+	6, // 2: allstop.v1.DebugState.published_line_counts:type_name -> allstop.v1.DebugState.PublishedLineCountsEntry
+	0, // 3: allstop.v1.DebugStateCopy.state:type_name -> allstop.v1.DebugState
+	7, // 4: allstop.v1.DebugSession.breakpoints:type_name -> allstop.v1.Breakpoint
+	4, // 5: allstop.v1.EpochState.consumed_hits:type_name -> allstop.v1.HitCursor
+	5, // 6: allstop.v1.EpochState.stop:type_name -> allstop.v1.StopRecord
+	4, // 7: allstop.v1.StopRecord.published_hits:type_name -> allstop.v1.HitCursor
+	8, // 8: allstop.v1.StopRecord.timing:type_name -> allstop.v1.StopTiming
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_debug_state_proto_init() }
@@ -653,7 +647,7 @@ func file_allstop_v1_debug_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_debug_state_proto_rawDesc), len(file_allstop_v1_debug_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -675,8 +675,10 @@ type Hit struct {
 	// The failure, or the error in a breakpoint's condition.
 	Text string `protobuf:"bytes,5,opt,name=text" json:"text,omitempty"`
 	// Set if this hit completes that step.
-	StepId        uint64 `protobuf:"varint,6,opt,name=step_id,json=stepId" json:"step_id,omitempty"`
-	TimeUnixNs    int64  `protobuf:"varint,7,opt,name=time_unix_ns,json=timeUnixNs" json:"time_unix_ns,omitempty"`
+	StepId     uint64 `protobuf:"varint,6,opt,name=step_id,json=stepId" json:"step_id,omitempty"`
+	TimeUnixNs int64  `protobuf:"varint,7,opt,name=time_unix_ns,json=timeUnixNs" json:"time_unix_ns,omitempty"`
+	// Set if a recovered thread repeats a hit that no directive had consumed: the id that it had at first.
+	FirstId       uint64 `protobuf:"varint,8,opt,name=first_id,json=firstId" json:"first_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -756,6 +758,13 @@ func (x *Hit) GetStepId() uint64 {
 func (x *Hit) GetTimeUnixNs() int64 {
 	if x != nil {
 		return x.TimeUnixNs
+	}
+	return 0
+}
+
+func (x *Hit) GetFirstId() uint64 {
+	if x != nil {
+		return x.FirstId
 	}
 	return 0
 }
@@ -1164,8 +1173,6 @@ type Report struct {
 	// All unconsumed hits.
 	Hits   []*Hit         `protobuf:"bytes,5,rep,name=hits" json:"hits,omitempty"`
 	Shards []*ShardReport `protobuf:"bytes,6,rep,name=shards" json:"shards,omitempty"`
-	// The sequence of the last BuildEvents with a logpoint output, which the coordinator applies first.
-	LogpointSequence uint64 `protobuf:"varint,7,opt,name=logpoint_sequence,json=logpointSequence" json:"logpoint_sequence,omitempty"`
 	// Durations from the receipt of the directive until the threads had parked, the commands had frozen and the report was sent.
 	ParkNs   int64 `protobuf:"varint,8,opt,name=park_ns,json=parkNs" json:"park_ns,omitempty"`
 	FreezeNs int64 `protobuf:"varint,9,opt,name=freeze_ns,json=freezeNs" json:"freeze_ns,omitempty"`
@@ -1246,13 +1253,6 @@ func (x *Report) GetShards() []*ShardReport {
 		return x.Shards
 	}
 	return nil
-}
-
-func (x *Report) GetLogpointSequence() uint64 {
-	if x != nil {
-		return x.LogpointSequence
-	}
-	return 0
 }
 
 func (x *Report) GetParkNs() int64 {
@@ -1767,9 +1767,12 @@ func (x *NodeResponse) GetDump() *StoredPart {
 
 // HitCountRequest asks whether a pass of a breakpoint satisfies its hit condition.
 type HitCountRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
-	BreakpointId  uint32                 `protobuf:"varint,2,opt,name=breakpoint_id,json=breakpointId" json:"breakpoint_id,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Id           uint64                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
+	BreakpointId uint32                 `protobuf:"varint,2,opt,name=breakpoint_id,json=breakpointId" json:"breakpoint_id,omitempty"`
+	Shard        uint32                 `protobuf:"varint,3,opt,name=shard" json:"shard,omitempty"`
+	// Counts the shard's passes of that breakpoint, from 1.
+	Ordinal       uint64 `protobuf:"varint,4,opt,name=ordinal" json:"ordinal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1814,6 +1817,20 @@ func (x *HitCountRequest) GetId() uint64 {
 func (x *HitCountRequest) GetBreakpointId() uint32 {
 	if x != nil {
 		return x.BreakpointId
+	}
+	return 0
+}
+
+func (x *HitCountRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *HitCountRequest) GetOrdinal() uint64 {
+	if x != nil {
+		return x.Ordinal
 	}
 	return 0
 }
@@ -1870,67 +1887,6 @@ func (x *HitCountResponse) GetSatisfied() bool {
 	return false
 }
 
-// LogpointOutput is the interpolated message of a logpoint.
-type LogpointOutput struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BreakpointId  uint32                 `protobuf:"varint,1,opt,name=breakpoint_id,json=breakpointId" json:"breakpoint_id,omitempty"`
-	Thread        uint32                 `protobuf:"varint,2,opt,name=thread" json:"thread,omitempty"`
-	Text          string                 `protobuf:"bytes,3,opt,name=text" json:"text,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LogpointOutput) Reset() {
-	*x = LogpointOutput{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LogpointOutput) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LogpointOutput) ProtoMessage() {}
-
-func (x *LogpointOutput) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LogpointOutput.ProtoReflect.Descriptor instead.
-func (*LogpointOutput) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *LogpointOutput) GetBreakpointId() uint32 {
-	if x != nil {
-		return x.BreakpointId
-	}
-	return 0
-}
-
-func (x *LogpointOutput) GetThread() uint32 {
-	if x != nil {
-		return x.Thread
-	}
-	return 0
-}
-
-func (x *LogpointOutput) GetText() string {
-	if x != nil {
-		return x.Text
-	}
-	return ""
-}
-
 var File_allstop_v1_epoch_proto protoreflect.FileDescriptor
 
 const file_allstop_v1_epoch_proto_rawDesc = "" +
@@ -1970,7 +1926,7 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\vwaker_shard\x18\x05 \x01(\rB\x05\xaa\x01\x02\b\x01R\n" +
 	"wakerShardJ\x04\b\x04\x10\x05\"&\n" +
 	"\vStepBlocked\x12\x17\n" +
-	"\astep_id\x18\x01 \x01(\x04R\x06stepId\"\xd2\x01\n" +
+	"\astep_id\x18\x01 \x01(\x04R\x06stepId\"\xed\x01\n" +
 	"\x03Hit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06thread\x18\x02 \x01(\rR\x06thread\x12-\n" +
@@ -1979,7 +1935,8 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\x04text\x18\x05 \x01(\tR\x04text\x12\x17\n" +
 	"\astep_id\x18\x06 \x01(\x04R\x06stepId\x12 \n" +
 	"\ftime_unix_ns\x18\a \x01(\x03R\n" +
-	"timeUnixNs\"\xa4\x01\n" +
+	"timeUnixNs\x12\x19\n" +
+	"\bfirst_id\x18\b \x01(\x04R\afirstId\"\xa4\x01\n" +
 	"\n" +
 	"ThreadInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -2018,20 +1975,19 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\baccepted\x18\x05 \x03(\x04R\baccepted\x12B\n" +
 	"\x0eunacknowledged\x18\x06 \x03(\v2\x1a.allstop.v1.EnvelopeHeaderR\x0eunacknowledged\x12\x1d\n" +
 	"\n" +
-	"line_count\x18\a \x01(\x04R\tlineCount\"\xf7\x02\n" +
+	"line_count\x18\a \x01(\x04R\tlineCount\"\xd0\x02\n" +
 	"\x06Report\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\trun_count\x18\x03 \x01(\x04R\brunCount\x12\x19\n" +
 	"\bclock_ns\x18\x04 \x01(\x03R\aclockNs\x12#\n" +
 	"\x04hits\x18\x05 \x03(\v2\x0f.allstop.v1.HitR\x04hits\x12/\n" +
-	"\x06shards\x18\x06 \x03(\v2\x17.allstop.v1.ShardReportR\x06shards\x12+\n" +
-	"\x11logpoint_sequence\x18\a \x01(\x04R\x10logpointSequence\x12\x17\n" +
+	"\x06shards\x18\x06 \x03(\v2\x17.allstop.v1.ShardReportR\x06shards\x12\x17\n" +
 	"\apark_ns\x18\b \x01(\x03R\x06parkNs\x12\x1b\n" +
 	"\tfreeze_ns\x18\t \x01(\x03R\bfreezeNs\x12\x19\n" +
 	"\btotal_ns\x18\n" +
 	" \x01(\x03R\atotalNs\x12/\n" +
-	"\x13unconfirmed_threads\x18\x14 \x03(\rR\x12unconfirmedThreads\"\xf5\x01\n" +
+	"\x13unconfirmed_threads\x18\x14 \x03(\rR\x12unconfirmedThreadsJ\x04\b\a\x10\b\"\xf5\x01\n" +
 	"\x0ePendingMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12\x1a\n" +
@@ -2066,17 +2022,15 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\x05query\x18\x03 \x01(\v2\x17.allstop.v1.QueryResultR\x05query\x126\n" +
 	"\bmessages\x18\x04 \x03(\v2\x1a.allstop.v1.PendingMessageR\bmessages\x12\x12\n" +
 	"\x04more\x18\x05 \x01(\bR\x04more\x12*\n" +
-	"\x04dump\x18\x14 \x01(\v2\x16.allstop.v1.StoredPartR\x04dump\"F\n" +
+	"\x04dump\x18\x14 \x01(\v2\x16.allstop.v1.StoredPartR\x04dump\"v\n" +
 	"\x0fHitCountRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
-	"\rbreakpoint_id\x18\x02 \x01(\rR\fbreakpointId\"@\n" +
+	"\rbreakpoint_id\x18\x02 \x01(\rR\fbreakpointId\x12\x14\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x18\n" +
+	"\aordinal\x18\x04 \x01(\x04R\aordinal\"@\n" +
 	"\x10HitCountResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
-	"\tsatisfied\x18\x02 \x01(\bR\tsatisfied\"a\n" +
-	"\x0eLogpointOutput\x12#\n" +
-	"\rbreakpoint_id\x18\x01 \x01(\rR\fbreakpointId\x12\x16\n" +
-	"\x06thread\x18\x02 \x01(\rR\x06thread\x12\x12\n" +
-	"\x04text\x18\x03 \x01(\tR\x04text*X\n" +
+	"\tsatisfied\x18\x02 \x01(\bR\tsatisfied*X\n" +
 	"\x04Mode\x12\x14\n" +
 	"\x10MODE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2123,7 +2077,7 @@ func file_allstop_v1_epoch_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_epoch_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_allstop_v1_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_allstop_v1_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_allstop_v1_epoch_proto_goTypes = []any{
 	(Mode)(0),                // 0: allstop.v1.Mode
 	(HitReason)(0),           // 1: allstop.v1.HitReason
@@ -2148,19 +2102,18 @@ var file_allstop_v1_epoch_proto_goTypes = []any{
 	(*NodeResponse)(nil),     // 20: allstop.v1.NodeResponse
 	(*HitCountRequest)(nil),  // 21: allstop.v1.HitCountRequest
 	(*HitCountResponse)(nil), // 22: allstop.v1.HitCountResponse
-	(*LogpointOutput)(nil),   // 23: allstop.v1.LogpointOutput
-	(*BreakpointSet)(nil),    // 24: allstop.v1.BreakpointSet
-	(StepKind)(0),            // 25: allstop.v1.StepKind
-	(*Value)(nil),            // 26: allstop.v1.Value
-	(*Query)(nil),            // 27: allstop.v1.Query
-	(*ArtifactRef)(nil),      // 28: allstop.v1.ArtifactRef
-	(*QueryResult)(nil),      // 29: allstop.v1.QueryResult
+	(*BreakpointSet)(nil),    // 23: allstop.v1.BreakpointSet
+	(StepKind)(0),            // 24: allstop.v1.StepKind
+	(*Value)(nil),            // 25: allstop.v1.Value
+	(*Query)(nil),            // 26: allstop.v1.Query
+	(*ArtifactRef)(nil),      // 27: allstop.v1.ArtifactRef
+	(*QueryResult)(nil),      // 28: allstop.v1.QueryResult
 }
 var file_allstop_v1_epoch_proto_depIdxs = []int32{
 	0,  // 0: allstop.v1.Directive.mode:type_name -> allstop.v1.Mode
 	5,  // 1: allstop.v1.Directive.step:type_name -> allstop.v1.Step
-	24, // 2: allstop.v1.Directive.breakpoints:type_name -> allstop.v1.BreakpointSet
-	25, // 3: allstop.v1.Step.kind:type_name -> allstop.v1.StepKind
+	23, // 2: allstop.v1.Directive.breakpoints:type_name -> allstop.v1.BreakpointSet
+	24, // 3: allstop.v1.Step.kind:type_name -> allstop.v1.StepKind
 	0,  // 4: allstop.v1.GateStatus.mode:type_name -> allstop.v1.Mode
 	1,  // 5: allstop.v1.Hit.reason:type_name -> allstop.v1.HitReason
 	10, // 6: allstop.v1.ThreadReport.info:type_name -> allstop.v1.ThreadInfo
@@ -2171,13 +2124,13 @@ var file_allstop_v1_epoch_proto_depIdxs = []int32{
 	12, // 11: allstop.v1.ShardReport.unacknowledged:type_name -> allstop.v1.EnvelopeHeader
 	9,  // 12: allstop.v1.Report.hits:type_name -> allstop.v1.Hit
 	13, // 13: allstop.v1.Report.shards:type_name -> allstop.v1.ShardReport
-	26, // 14: allstop.v1.PendingMessage.value:type_name -> allstop.v1.Value
-	27, // 15: allstop.v1.NodeRequest.query:type_name -> allstop.v1.Query
+	25, // 14: allstop.v1.PendingMessage.value:type_name -> allstop.v1.Value
+	26, // 15: allstop.v1.NodeRequest.query:type_name -> allstop.v1.Query
 	19, // 16: allstop.v1.NodeRequest.messages:type_name -> allstop.v1.MessageFilter
 	17, // 17: allstop.v1.NodeRequest.dump:type_name -> allstop.v1.DumpRequest
-	28, // 18: allstop.v1.StoredPart.artifact:type_name -> allstop.v1.ArtifactRef
+	27, // 18: allstop.v1.StoredPart.artifact:type_name -> allstop.v1.ArtifactRef
 	15, // 19: allstop.v1.MessageFilter.after:type_name -> allstop.v1.PendingMessage
-	29, // 20: allstop.v1.NodeResponse.query:type_name -> allstop.v1.QueryResult
+	28, // 20: allstop.v1.NodeResponse.query:type_name -> allstop.v1.QueryResult
 	15, // 21: allstop.v1.NodeResponse.messages:type_name -> allstop.v1.PendingMessage
 	18, // 22: allstop.v1.NodeResponse.dump:type_name -> allstop.v1.StoredPart
 	23, // [23:23] is the sub-list for method output_type
@@ -2205,7 +2158,7 @@ func file_allstop_v1_epoch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_epoch_proto_rawDesc), len(file_allstop_v1_epoch_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   20,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

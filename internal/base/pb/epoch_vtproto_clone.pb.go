@@ -27,6 +27,7 @@ func (m *Hit) CloneVT() *Hit {
 	r.Text = m.Text
 	r.StepId = m.StepId
 	r.TimeUnixNs = m.TimeUnixNs
+	r.FirstId = m.FirstId
 	if rhs := m.BreakpointIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -173,7 +174,6 @@ func (m *Report) CloneVT() *Report {
 	r.Epoch = m.Epoch
 	r.RunCount = m.RunCount
 	r.ClockNs = m.ClockNs
-	r.LogpointSequence = m.LogpointSequence
 	r.ParkNs = m.ParkNs
 	r.FreezeNs = m.FreezeNs
 	r.TotalNs = m.TotalNs
@@ -238,6 +238,9 @@ func (this *Hit) EqualVT(that *Hit) bool {
 		return false
 	}
 	if this.TimeUnixNs != that.TimeUnixNs {
+		return false
+	}
+	if this.FirstId != that.FirstId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -504,9 +507,6 @@ func (this *Report) EqualVT(that *Report) bool {
 				return false
 			}
 		}
-	}
-	if this.LogpointSequence != that.LogpointSequence {
-		return false
 	}
 	if this.ParkNs != that.ParkNs {
 		return false

@@ -1408,7 +1408,9 @@ type LogLine struct {
 	ClockNs    int64    `protobuf:"varint,6,opt,name=clock_ns,json=clockNs" json:"clock_ns,omitempty"`
 	Text       []byte   `protobuf:"bytes,7,opt,name=text" json:"text,omitempty"`
 	// Data for the client that submitted the build.
-	Attachment    *Value `protobuf:"bytes,20,opt,name=attachment" json:"attachment,omitempty"`
+	Attachment *Value `protobuf:"bytes,20,opt,name=attachment" json:"attachment,omitempty"`
+	// Set for the message of a logpoint, which only the session of that breakpoint gets.
+	LogpointId    uint32 `protobuf:"varint,30,opt,name=logpoint_id,json=logpointId" json:"logpoint_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1497,6 +1499,13 @@ func (x *LogLine) GetAttachment() *Value {
 		return x.Attachment
 	}
 	return nil
+}
+
+func (x *LogLine) GetLogpointId() uint32 {
+	if x != nil {
+		return x.LogpointId
+	}
+	return 0
 }
 
 type LogSegment struct {
@@ -1693,7 +1702,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x13trace_segment_index\x18\f \x01(\rR\x11traceSegmentIndex\x1aB\n" +
 	"\x14SavedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xea\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8b\x02\n" +
 	"\aLogLine\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
@@ -1705,7 +1714,9 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x04text\x18\a \x01(\fR\x04text\x121\n" +
 	"\n" +
 	"attachment\x18\x14 \x01(\v2\x11.allstop.v1.ValueR\n" +
-	"attachment\"^\n" +
+	"attachment\x12\x1f\n" +
+	"\vlogpoint_id\x18\x1e \x01(\rR\n" +
+	"logpointId\"^\n" +
 	"\n" +
 	"LogSegment\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +

@@ -760,6 +760,13 @@ func (m *LogLine) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LogpointId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogpointId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Attachment != nil {
 		size, err := m.Attachment.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1173,6 +1180,9 @@ func (m *LogLine) SizeVT() (n int) {
 	if m.Attachment != nil {
 		l = m.Attachment.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LogpointId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogpointId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3428,6 +3438,25 @@ func (m *LogLine) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogpointId", wireType)
+			}
+			m.LogpointId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogpointId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

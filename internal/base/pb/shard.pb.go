@@ -185,7 +185,7 @@ func (x SpillRecord_Log) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SpillRecord_Log.Descriptor instead.
 func (SpillRecord_Log) EnumDescriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{13, 0}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type RegenerateRequest struct {
@@ -746,8 +746,14 @@ type ThreadImage struct {
 	OpenClientCall Operation `protobuf:"varint,42,opt,name=open_client_call,json=openClientCall,enum=allstop.v1.Operation" json:"open_client_call,omitempty"`
 	// The offset in history of the last one. The client may have seen what the earlier steps produced.
 	ClientCallOffset uint64 `protobuf:"varint,43,opt,name=client_call_offset,json=clientCallOffset" json:"client_call_offset,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The hit at trap_site_count, until a directive has consumed it. A recovered thread repeats it.
+	UnconsumedHit *Hit `protobuf:"bytes,60,opt,name=unconsumed_hit,json=unconsumedHit" json:"unconsumed_hit,omitempty"`
+	// The passes since the thread's last step that have the highest site count.
+	Passes []*BreakpointPass `protobuf:"bytes,61,rep,name=passes" json:"passes,omitempty"`
+	// Set from a debugger's restart until the rewind for it.
+	IsRestartRequested bool `protobuf:"varint,62,opt,name=is_restart_requested,json=isRestartRequested" json:"is_restart_requested,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ThreadImage) Reset() {
@@ -955,6 +961,166 @@ func (x *ThreadImage) GetClientCallOffset() uint64 {
 	return 0
 }
 
+func (x *ThreadImage) GetUnconsumedHit() *Hit {
+	if x != nil {
+		return x.UnconsumedHit
+	}
+	return nil
+}
+
+func (x *ThreadImage) GetPasses() []*BreakpointPass {
+	if x != nil {
+		return x.Passes
+	}
+	return nil
+}
+
+func (x *ThreadImage) GetIsRestartRequested() bool {
+	if x != nil {
+		return x.IsRestartRequested
+	}
+	return false
+}
+
+// BreakpointPass is the pass of one logpoint, or breakpoint with a hit condition, at one site.
+type BreakpointPass struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	BreakpointId uint32                 `protobuf:"varint,1,opt,name=breakpoint_id,json=breakpointId" json:"breakpoint_id,omitempty"`
+	SiteCount    uint64                 `protobuf:"varint,2,opt,name=site_count,json=siteCount" json:"site_count,omitempty"`
+	// That of the HitCountRequest, or 0 if there is none.
+	Ordinal     uint64 `protobuf:"varint,3,opt,name=ordinal" json:"ordinal,omitempty"`
+	IsAnswered  bool   `protobuf:"varint,4,opt,name=is_answered,json=isAnswered" json:"is_answered,omitempty"`
+	IsSatisfied bool   `protobuf:"varint,5,opt,name=is_satisfied,json=isSatisfied" json:"is_satisfied,omitempty"`
+	// Set once the log has the logpoint's message.
+	IsWritten     bool `protobuf:"varint,6,opt,name=is_written,json=isWritten" json:"is_written,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BreakpointPass) Reset() {
+	*x = BreakpointPass{}
+	mi := &file_allstop_v1_shard_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BreakpointPass) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BreakpointPass) ProtoMessage() {}
+
+func (x *BreakpointPass) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_shard_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BreakpointPass.ProtoReflect.Descriptor instead.
+func (*BreakpointPass) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *BreakpointPass) GetBreakpointId() uint32 {
+	if x != nil {
+		return x.BreakpointId
+	}
+	return 0
+}
+
+func (x *BreakpointPass) GetSiteCount() uint64 {
+	if x != nil {
+		return x.SiteCount
+	}
+	return 0
+}
+
+func (x *BreakpointPass) GetOrdinal() uint64 {
+	if x != nil {
+		return x.Ordinal
+	}
+	return 0
+}
+
+func (x *BreakpointPass) GetIsAnswered() bool {
+	if x != nil {
+		return x.IsAnswered
+	}
+	return false
+}
+
+func (x *BreakpointPass) GetIsSatisfied() bool {
+	if x != nil {
+		return x.IsSatisfied
+	}
+	return false
+}
+
+func (x *BreakpointPass) GetIsWritten() bool {
+	if x != nil {
+		return x.IsWritten
+	}
+	return false
+}
+
+type PassRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pass          *BreakpointPass        `protobuf:"bytes,1,opt,name=pass" json:"pass,omitempty"`
+	Line          *LogLine               `protobuf:"bytes,2,opt,name=line" json:"line,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PassRecord) Reset() {
+	*x = PassRecord{}
+	mi := &file_allstop_v1_shard_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PassRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PassRecord) ProtoMessage() {}
+
+func (x *PassRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_shard_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PassRecord.ProtoReflect.Descriptor instead.
+func (*PassRecord) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PassRecord) GetPass() *BreakpointPass {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+func (x *PassRecord) GetLine() *LogLine {
+	if x != nil {
+		return x.Line
+	}
+	return nil
+}
+
 // Redo holds the steps of earlier attempts that a restarted thread has yet to repeat.
 type Redo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -970,7 +1136,7 @@ type Redo struct {
 
 func (x *Redo) Reset() {
 	*x = Redo{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[7]
+	mi := &file_allstop_v1_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1148,7 @@ func (x *Redo) String() string {
 func (*Redo) ProtoMessage() {}
 
 func (x *Redo) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[7]
+	mi := &file_allstop_v1_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1161,7 @@ func (x *Redo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redo.ProtoReflect.Descriptor instead.
 func (*Redo) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Redo) GetSteps() *TieredLog {
@@ -1037,7 +1203,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[8]
+	mi := &file_allstop_v1_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1215,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[8]
+	mi := &file_allstop_v1_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1228,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Channel) GetSequence() uint64 {
@@ -1096,7 +1262,7 @@ type HistoryStep struct {
 
 func (x *HistoryStep) Reset() {
 	*x = HistoryStep{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[9]
+	mi := &file_allstop_v1_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1274,7 @@ func (x *HistoryStep) String() string {
 func (*HistoryStep) ProtoMessage() {}
 
 func (x *HistoryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[9]
+	mi := &file_allstop_v1_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1287,7 @@ func (x *HistoryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryStep.ProtoReflect.Descriptor instead.
 func (*HistoryStep) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HistoryStep) GetOperation() Operation {
@@ -1180,7 +1346,12 @@ type Record struct {
 	//	*Record_Move
 	//	*Record_Spill
 	//	*Record_ClientCall
+	//	*Record_Consume
+	//	*Record_Pass
+	//	*Record_Restart
 	Kind isRecord_Kind `protobuf_oneof:"kind"`
+	// With trap: the new ThreadImage.unconsumed_hit.
+	Hit *Hit `protobuf:"bytes,63,opt,name=hit" json:"hit,omitempty"`
 	// Set in the first record of a log, which may have no image.
 	FormatVersion uint32 `protobuf:"varint,15,opt,name=format_version,json=formatVersion" json:"format_version,omitempty"`
 	// With end: the fields of the thread's recording that its image does not have.
@@ -1195,7 +1366,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[10]
+	mi := &file_allstop_v1_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1378,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[10]
+	mi := &file_allstop_v1_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1391,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Record) GetThread() uint32 {
@@ -1372,6 +1543,40 @@ func (x *Record) GetClientCall() Operation {
 	return Operation_OPERATION_UNSPECIFIED
 }
 
+func (x *Record) GetConsume() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Consume); ok {
+			return x.Consume
+		}
+	}
+	return false
+}
+
+func (x *Record) GetPass() *PassRecord {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Pass); ok {
+			return x.Pass
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetRestart() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Restart); ok {
+			return x.Restart
+		}
+	}
+	return false
+}
+
+func (x *Record) GetHit() *Hit {
+	if x != nil {
+		return x.Hit
+	}
+	return nil
+}
+
 func (x *Record) GetFormatVersion() uint32 {
 	if x != nil {
 		return x.FormatVersion
@@ -1473,6 +1678,20 @@ type Record_ClientCall struct {
 	ClientCall Operation `protobuf:"varint,30,opt,name=client_call,json=clientCall,enum=allstop.v1.Operation,oneof"`
 }
 
+type Record_Consume struct {
+	// A directive has consumed the thread's hit.
+	Consume bool `protobuf:"varint,60,opt,name=consume,oneof"`
+}
+
+type Record_Pass struct {
+	Pass *PassRecord `protobuf:"bytes,61,opt,name=pass,oneof"`
+}
+
+type Record_Restart struct {
+	// A debugger restarts the thread.
+	Restart bool `protobuf:"varint,62,opt,name=restart,oneof"`
+}
+
 func (*Record_Call) isRecord_Kind() {}
 
 func (*Record_Redo) isRecord_Kind() {}
@@ -1503,6 +1722,12 @@ func (*Record_Spill) isRecord_Kind() {}
 
 func (*Record_ClientCall) isRecord_Kind() {}
 
+func (*Record_Consume) isRecord_Kind() {}
+
+func (*Record_Pass) isRecord_Kind() {}
+
+func (*Record_Restart) isRecord_Kind() {}
+
 type CallRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Operation Operation              `protobuf:"varint,1,opt,name=operation,enum=allstop.v1.Operation" json:"operation,omitempty"`
@@ -1530,7 +1755,7 @@ type CallRecord struct {
 
 func (x *CallRecord) Reset() {
 	*x = CallRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[11]
+	mi := &file_allstop_v1_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1767,7 @@ func (x *CallRecord) String() string {
 func (*CallRecord) ProtoMessage() {}
 
 func (x *CallRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[11]
+	mi := &file_allstop_v1_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1780,7 @@ func (x *CallRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallRecord.ProtoReflect.Descriptor instead.
 func (*CallRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CallRecord) GetOperation() Operation {
@@ -1640,7 +1865,7 @@ type RedoRecord struct {
 
 func (x *RedoRecord) Reset() {
 	*x = RedoRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[12]
+	mi := &file_allstop_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1877,7 @@ func (x *RedoRecord) String() string {
 func (*RedoRecord) ProtoMessage() {}
 
 func (x *RedoRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[12]
+	mi := &file_allstop_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1890,7 @@ func (x *RedoRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoRecord.ProtoReflect.Descriptor instead.
 func (*RedoRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RedoRecord) GetStep() *HistoryStep {
@@ -1694,7 +1919,7 @@ type SpillRecord struct {
 
 func (x *SpillRecord) Reset() {
 	*x = SpillRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[13]
+	mi := &file_allstop_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1931,7 @@ func (x *SpillRecord) String() string {
 func (*SpillRecord) ProtoMessage() {}
 
 func (x *SpillRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[13]
+	mi := &file_allstop_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1944,7 @@ func (x *SpillRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpillRecord.ProtoReflect.Descriptor instead.
 func (*SpillRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SpillRecord) GetLog() SpillRecord_Log {
@@ -1747,7 +1972,7 @@ type AcceptRecord struct {
 
 func (x *AcceptRecord) Reset() {
 	*x = AcceptRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[14]
+	mi := &file_allstop_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1984,7 @@ func (x *AcceptRecord) String() string {
 func (*AcceptRecord) ProtoMessage() {}
 
 func (x *AcceptRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[14]
+	mi := &file_allstop_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1997,7 @@ func (x *AcceptRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRecord.ProtoReflect.Descriptor instead.
 func (*AcceptRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AcceptRecord) GetFromShard() uint32 {
@@ -1799,7 +2024,7 @@ type AcknowledgeRecord struct {
 
 func (x *AcknowledgeRecord) Reset() {
 	*x = AcknowledgeRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[15]
+	mi := &file_allstop_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +2036,7 @@ func (x *AcknowledgeRecord) String() string {
 func (*AcknowledgeRecord) ProtoMessage() {}
 
 func (x *AcknowledgeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[15]
+	mi := &file_allstop_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +2049,7 @@ func (x *AcknowledgeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRecord.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AcknowledgeRecord) GetToShard() uint32 {
@@ -1860,7 +2085,7 @@ type RewindRecord struct {
 
 func (x *RewindRecord) Reset() {
 	*x = RewindRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[16]
+	mi := &file_allstop_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +2097,7 @@ func (x *RewindRecord) String() string {
 func (*RewindRecord) ProtoMessage() {}
 
 func (x *RewindRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[16]
+	mi := &file_allstop_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +2110,7 @@ func (x *RewindRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewindRecord.ProtoReflect.Descriptor instead.
 func (*RewindRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RewindRecord) GetOffset() uint64 {
@@ -1960,14 +2185,17 @@ type ShardImage struct {
 	Archive             *RecordingArchive `protobuf:"bytes,25,opt,name=archive" json:"archive,omitempty"`
 	DroppedMessageCount uint64            `protobuf:"varint,11,opt,name=dropped_message_count,json=droppedMessageCount" json:"dropped_message_count,omitempty"`
 	// For each thread that has moved away, the shard that its envelopes are forwarded to.
-	Forwards      map[uint32]uint32 `protobuf:"bytes,12,rep,name=forwards" json:"forwards,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Forwards map[uint32]uint32 `protobuf:"bytes,12,rep,name=forwards" json:"forwards,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// By breakpoint: the highest ordinal of all passes, and of the answered ones.
+	PassCounts         map[uint32]uint64 `protobuf:"bytes,60,rep,name=pass_counts,json=passCounts" json:"pass_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	AnsweredPassCounts map[uint32]uint64 `protobuf:"bytes,61,rep,name=answered_pass_counts,json=answeredPassCounts" json:"answered_pass_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ShardImage) Reset() {
 	*x = ShardImage{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[17]
+	mi := &file_allstop_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2207,7 @@ func (x *ShardImage) String() string {
 func (*ShardImage) ProtoMessage() {}
 
 func (x *ShardImage) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[17]
+	mi := &file_allstop_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2220,7 @@ func (x *ShardImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardImage.ProtoReflect.Descriptor instead.
 func (*ShardImage) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardImage) GetFormatVersion() uint32 {
@@ -2128,6 +2356,20 @@ func (x *ShardImage) GetForwards() map[uint32]uint32 {
 	return nil
 }
 
+func (x *ShardImage) GetPassCounts() map[uint32]uint64 {
+	if x != nil {
+		return x.PassCounts
+	}
+	return nil
+}
+
+func (x *ShardImage) GetAnsweredPassCounts() map[uint32]uint64 {
+	if x != nil {
+		return x.AnsweredPassCounts
+	}
+	return nil
+}
+
 type LinkImage struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Acknowledged uint64                 `protobuf:"varint,1,opt,name=acknowledged" json:"acknowledged,omitempty"`
@@ -2140,7 +2382,7 @@ type LinkImage struct {
 
 func (x *LinkImage) Reset() {
 	*x = LinkImage{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[18]
+	mi := &file_allstop_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2394,7 @@ func (x *LinkImage) String() string {
 func (*LinkImage) ProtoMessage() {}
 
 func (x *LinkImage) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[18]
+	mi := &file_allstop_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2407,7 @@ func (x *LinkImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkImage.ProtoReflect.Descriptor instead.
 func (*LinkImage) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LinkImage) GetAcknowledged() uint64 {
@@ -2201,7 +2443,7 @@ type LineageOffset struct {
 
 func (x *LineageOffset) Reset() {
 	*x = LineageOffset{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[19]
+	mi := &file_allstop_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2213,7 +2455,7 @@ func (x *LineageOffset) String() string {
 func (*LineageOffset) ProtoMessage() {}
 
 func (x *LineageOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[19]
+	mi := &file_allstop_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2226,7 +2468,7 @@ func (x *LineageOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageOffset.ProtoReflect.Descriptor instead.
 func (*LineageOffset) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LineageOffset) GetDigest() []byte {
@@ -2285,7 +2527,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x03ref\x18\x03 \x01(\v2\x17.allstop.v1.LogEntryRefR\x03ref\"8\n" +
 	"\x06Credit\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\rR\breceiver\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xb4\t\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xd2\n" +
+	"\n" +
 	"\vThreadImage\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12'\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.allstop.v1.EntryR\x05entry\x12#\n" +
@@ -2316,13 +2559,30 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\bwatchers\x18\x13 \x03(\rR\bwatchers\x12*\n" +
 	"\x11client_call_count\x18) \x01(\x04R\x0fclientCallCount\x12?\n" +
 	"\x10open_client_call\x18* \x01(\x0e2\x15.allstop.v1.OperationR\x0eopenClientCall\x12,\n" +
-	"\x12client_call_offset\x18+ \x01(\x04R\x10clientCallOffset\x1aP\n" +
+	"\x12client_call_offset\x18+ \x01(\x04R\x10clientCallOffset\x126\n" +
+	"\x0eunconsumed_hit\x18< \x01(\v2\x0f.allstop.v1.HitR\runconsumedHit\x122\n" +
+	"\x06passes\x18= \x03(\v2\x1a.allstop.v1.BreakpointPassR\x06passes\x120\n" +
+	"\x14is_restart_requested\x18> \x01(\bR\x12isRestartRequested\x1aP\n" +
 	"\rChannelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.allstop.v1.ChannelR\x05value:\x028\x01\x1a=\n" +
 	"\x0fUncreditedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x95\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd1\x01\n" +
+	"\x0eBreakpointPass\x12#\n" +
+	"\rbreakpoint_id\x18\x01 \x01(\rR\fbreakpointId\x12\x1d\n" +
+	"\n" +
+	"site_count\x18\x02 \x01(\x04R\tsiteCount\x12\x18\n" +
+	"\aordinal\x18\x03 \x01(\x04R\aordinal\x12\x1f\n" +
+	"\vis_answered\x18\x04 \x01(\bR\n" +
+	"isAnswered\x12!\n" +
+	"\fis_satisfied\x18\x05 \x01(\bR\visSatisfied\x12\x1d\n" +
+	"\n" +
+	"is_written\x18\x06 \x01(\bR\tisWritten\"e\n" +
+	"\n" +
+	"PassRecord\x12.\n" +
+	"\x04pass\x18\x01 \x01(\v2\x1a.allstop.v1.BreakpointPassR\x04pass\x12'\n" +
+	"\x04line\x18\x02 \x01(\v2\x13.allstop.v1.LogLineR\x04line\"\x95\x01\n" +
 	"\x04Redo\x12+\n" +
 	"\x05steps\x18\x01 \x01(\v2\x15.allstop.v1.TieredLogR\x05steps\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12#\n" +
@@ -2336,7 +2596,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x13.allstop.v1.RequestR\arequest\x12-\n" +
 	"\aoutcome\x18\x03 \x01(\v2\x13.allstop.v1.OutcomeR\aoutcome\x123\n" +
 	"\amessage\x18\x04 \x01(\v2\x19.allstop.v1.ThreadMessageR\amessage\x12\x1b\n" +
-	"\ttext_hash\x18\x05 \x01(\x06R\btextHash\"\xef\x06\n" +
+	"\ttext_hash\x18\x05 \x01(\x06R\btextHash\"\xf8\a\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x12,\n" +
 	"\x04call\x18\x02 \x01(\v2\x16.allstop.v1.CallRecordH\x00R\x04call\x12,\n" +
@@ -2355,7 +2615,11 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x04move\x18\x0e \x01(\rH\x00R\x04move\x12/\n" +
 	"\x05spill\x18\x10 \x01(\v2\x17.allstop.v1.SpillRecordH\x00R\x05spill\x128\n" +
 	"\vclient_call\x18\x1e \x01(\x0e2\x15.allstop.v1.OperationH\x00R\n" +
-	"clientCall\x12%\n" +
+	"clientCall\x12\x1a\n" +
+	"\aconsume\x18< \x01(\bH\x00R\aconsume\x12,\n" +
+	"\x04pass\x18= \x01(\v2\x16.allstop.v1.PassRecordH\x00R\x04pass\x12\x1a\n" +
+	"\arestart\x18> \x01(\bH\x00R\arestart\x12!\n" +
+	"\x03hit\x18? \x01(\v2\x0f.allstop.v1.HitR\x03hit\x12%\n" +
 	"\x0eformat_version\x18\x0f \x01(\rR\rformatVersion\x129\n" +
 	"\trecording\x18\x19 \x01(\v2\x1b.allstop.v1.ThreadRecordingR\trecording\x12+\n" +
 	"\x05spans\x18\x11 \x01(\v2\x15.allstop.v1.SpanBatchR\x05spans\x12(\n" +
@@ -2403,7 +2667,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"uses_retry\x18\x03 \x01(\bR\tusesRetry\x12$\n" +
 	"\x04redo\x18\x04 \x01(\v2\x10.allstop.v1.RedoR\x04redo\x125\n" +
 	"\breturned\x18\x05 \x03(\v2\x19.allstop.v1.ThreadMessageR\breturned\x12\x18\n" +
-	"\aprinted\x18\x06 \x03(\x06R\aprinted\"\x9b\a\n" +
+	"\aprinted\x18\x06 \x03(\x06R\aprinted\"\xcc\t\n" +
 	"\n" +
 	"ShardImage\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x121\n" +
@@ -2427,10 +2691,19 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x0flineage_offsets\x18\x10 \x03(\v2\x19.allstop.v1.LineageOffsetR\x0elineageOffsets\x126\n" +
 	"\aarchive\x18\x19 \x01(\v2\x1c.allstop.v1.RecordingArchiveR\aarchive\x122\n" +
 	"\x15dropped_message_count\x18\v \x01(\x04R\x13droppedMessageCount\x12@\n" +
-	"\bforwards\x18\f \x03(\v2$.allstop.v1.ShardImage.ForwardsEntryR\bforwards\x1a;\n" +
+	"\bforwards\x18\f \x03(\v2$.allstop.v1.ShardImage.ForwardsEntryR\bforwards\x12G\n" +
+	"\vpass_counts\x18< \x03(\v2&.allstop.v1.ShardImage.PassCountsEntryR\n" +
+	"passCounts\x12`\n" +
+	"\x14answered_pass_counts\x18= \x03(\v2..allstop.v1.ShardImage.AnsweredPassCountsEntryR\x12answeredPassCounts\x1a;\n" +
 	"\rForwardsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"y\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a=\n" +
+	"\x0fPassCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aE\n" +
+	"\x17AnsweredPassCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"y\n" +
 	"\tLinkImage\x12\"\n" +
 	"\facknowledged\x18\x01 \x01(\x04R\facknowledged\x12,\n" +
 	"\x06outbox\x18\x02 \x03(\v2\x14.allstop.v1.EnvelopeR\x06outbox\x12\x1a\n" +
@@ -2478,7 +2751,7 @@ func file_allstop_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_allstop_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_allstop_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_allstop_v1_shard_proto_goTypes = []any{
 	(Operation)(0),            // 0: allstop.v1.Operation
 	(SpillRecord_Log)(0),      // 1: allstop.v1.SpillRecord.Log
@@ -2489,103 +2762,116 @@ var file_allstop_v1_shard_proto_goTypes = []any{
 	(*ResultEntry)(nil),       // 6: allstop.v1.ResultEntry
 	(*Credit)(nil),            // 7: allstop.v1.Credit
 	(*ThreadImage)(nil),       // 8: allstop.v1.ThreadImage
-	(*Redo)(nil),              // 9: allstop.v1.Redo
-	(*Channel)(nil),           // 10: allstop.v1.Channel
-	(*HistoryStep)(nil),       // 11: allstop.v1.HistoryStep
-	(*Record)(nil),            // 12: allstop.v1.Record
-	(*CallRecord)(nil),        // 13: allstop.v1.CallRecord
-	(*RedoRecord)(nil),        // 14: allstop.v1.RedoRecord
-	(*SpillRecord)(nil),       // 15: allstop.v1.SpillRecord
-	(*AcceptRecord)(nil),      // 16: allstop.v1.AcceptRecord
-	(*AcknowledgeRecord)(nil), // 17: allstop.v1.AcknowledgeRecord
-	(*RewindRecord)(nil),      // 18: allstop.v1.RewindRecord
-	(*ShardImage)(nil),        // 19: allstop.v1.ShardImage
-	(*LinkImage)(nil),         // 20: allstop.v1.LinkImage
-	(*LineageOffset)(nil),     // 21: allstop.v1.LineageOffset
-	nil,                       // 22: allstop.v1.ThreadImage.ChannelsEntry
-	nil,                       // 23: allstop.v1.ThreadImage.UncreditedEntry
-	nil,                       // 24: allstop.v1.ShardImage.ForwardsEntry
-	(*ArtifactRef)(nil),       // 25: allstop.v1.ArtifactRef
-	(*ThreadRef)(nil),         // 26: allstop.v1.ThreadRef
-	(*Value)(nil),             // 27: allstop.v1.Value
-	(*ThreadResult)(nil),      // 28: allstop.v1.ThreadResult
-	(*LogEntryRef)(nil),       // 29: allstop.v1.LogEntryRef
-	(*ThreadInfo)(nil),        // 30: allstop.v1.ThreadInfo
-	(*Entry)(nil),             // 31: allstop.v1.Entry
-	(*TieredLog)(nil),         // 32: allstop.v1.TieredLog
-	(*Request)(nil),           // 33: allstop.v1.Request
-	(*Outcome)(nil),           // 34: allstop.v1.Outcome
-	(*ThreadRecording)(nil),   // 35: allstop.v1.ThreadRecording
-	(*SpanBatch)(nil),         // 36: allstop.v1.SpanBatch
-	(*LogLine)(nil),           // 37: allstop.v1.LogLine
-	(*RecordingArchive)(nil),  // 38: allstop.v1.RecordingArchive
+	(*BreakpointPass)(nil),    // 9: allstop.v1.BreakpointPass
+	(*PassRecord)(nil),        // 10: allstop.v1.PassRecord
+	(*Redo)(nil),              // 11: allstop.v1.Redo
+	(*Channel)(nil),           // 12: allstop.v1.Channel
+	(*HistoryStep)(nil),       // 13: allstop.v1.HistoryStep
+	(*Record)(nil),            // 14: allstop.v1.Record
+	(*CallRecord)(nil),        // 15: allstop.v1.CallRecord
+	(*RedoRecord)(nil),        // 16: allstop.v1.RedoRecord
+	(*SpillRecord)(nil),       // 17: allstop.v1.SpillRecord
+	(*AcceptRecord)(nil),      // 18: allstop.v1.AcceptRecord
+	(*AcknowledgeRecord)(nil), // 19: allstop.v1.AcknowledgeRecord
+	(*RewindRecord)(nil),      // 20: allstop.v1.RewindRecord
+	(*ShardImage)(nil),        // 21: allstop.v1.ShardImage
+	(*LinkImage)(nil),         // 22: allstop.v1.LinkImage
+	(*LineageOffset)(nil),     // 23: allstop.v1.LineageOffset
+	nil,                       // 24: allstop.v1.ThreadImage.ChannelsEntry
+	nil,                       // 25: allstop.v1.ThreadImage.UncreditedEntry
+	nil,                       // 26: allstop.v1.ShardImage.ForwardsEntry
+	nil,                       // 27: allstop.v1.ShardImage.PassCountsEntry
+	nil,                       // 28: allstop.v1.ShardImage.AnsweredPassCountsEntry
+	(*ArtifactRef)(nil),       // 29: allstop.v1.ArtifactRef
+	(*ThreadRef)(nil),         // 30: allstop.v1.ThreadRef
+	(*Value)(nil),             // 31: allstop.v1.Value
+	(*ThreadResult)(nil),      // 32: allstop.v1.ThreadResult
+	(*LogEntryRef)(nil),       // 33: allstop.v1.LogEntryRef
+	(*ThreadInfo)(nil),        // 34: allstop.v1.ThreadInfo
+	(*Entry)(nil),             // 35: allstop.v1.Entry
+	(*TieredLog)(nil),         // 36: allstop.v1.TieredLog
+	(*Hit)(nil),               // 37: allstop.v1.Hit
+	(*LogLine)(nil),           // 38: allstop.v1.LogLine
+	(*Request)(nil),           // 39: allstop.v1.Request
+	(*Outcome)(nil),           // 40: allstop.v1.Outcome
+	(*ThreadRecording)(nil),   // 41: allstop.v1.ThreadRecording
+	(*SpanBatch)(nil),         // 42: allstop.v1.SpanBatch
+	(*RecordingArchive)(nil),  // 43: allstop.v1.RecordingArchive
 }
 var file_allstop_v1_shard_proto_depIdxs = []int32{
-	25, // 0: allstop.v1.RegenerateRequest.artifact:type_name -> allstop.v1.ArtifactRef
+	29, // 0: allstop.v1.RegenerateRequest.artifact:type_name -> allstop.v1.ArtifactRef
 	4,  // 1: allstop.v1.EnvelopeBatch.envelopes:type_name -> allstop.v1.Envelope
 	5,  // 2: allstop.v1.Envelope.message:type_name -> allstop.v1.ThreadMessage
 	8,  // 3: allstop.v1.Envelope.spawn:type_name -> allstop.v1.ThreadImage
 	6,  // 4: allstop.v1.Envelope.result:type_name -> allstop.v1.ResultEntry
 	7,  // 5: allstop.v1.Envelope.credit:type_name -> allstop.v1.Credit
-	26, // 6: allstop.v1.ThreadMessage.from:type_name -> allstop.v1.ThreadRef
-	27, // 7: allstop.v1.ThreadMessage.value:type_name -> allstop.v1.Value
-	28, // 8: allstop.v1.ResultEntry.result:type_name -> allstop.v1.ThreadResult
-	29, // 9: allstop.v1.ResultEntry.ref:type_name -> allstop.v1.LogEntryRef
-	30, // 10: allstop.v1.ThreadImage.info:type_name -> allstop.v1.ThreadInfo
-	31, // 11: allstop.v1.ThreadImage.entry:type_name -> allstop.v1.Entry
-	32, // 12: allstop.v1.ThreadImage.history:type_name -> allstop.v1.TieredLog
-	9,  // 13: allstop.v1.ThreadImage.redo:type_name -> allstop.v1.Redo
+	30, // 6: allstop.v1.ThreadMessage.from:type_name -> allstop.v1.ThreadRef
+	31, // 7: allstop.v1.ThreadMessage.value:type_name -> allstop.v1.Value
+	32, // 8: allstop.v1.ResultEntry.result:type_name -> allstop.v1.ThreadResult
+	33, // 9: allstop.v1.ResultEntry.ref:type_name -> allstop.v1.LogEntryRef
+	34, // 10: allstop.v1.ThreadImage.info:type_name -> allstop.v1.ThreadInfo
+	35, // 11: allstop.v1.ThreadImage.entry:type_name -> allstop.v1.Entry
+	36, // 12: allstop.v1.ThreadImage.history:type_name -> allstop.v1.TieredLog
+	11, // 13: allstop.v1.ThreadImage.redo:type_name -> allstop.v1.Redo
 	5,  // 14: allstop.v1.ThreadImage.mailbox:type_name -> allstop.v1.ThreadMessage
-	22, // 15: allstop.v1.ThreadImage.channels:type_name -> allstop.v1.ThreadImage.ChannelsEntry
-	23, // 16: allstop.v1.ThreadImage.uncredited:type_name -> allstop.v1.ThreadImage.UncreditedEntry
+	24, // 15: allstop.v1.ThreadImage.channels:type_name -> allstop.v1.ThreadImage.ChannelsEntry
+	25, // 16: allstop.v1.ThreadImage.uncredited:type_name -> allstop.v1.ThreadImage.UncreditedEntry
 	0,  // 17: allstop.v1.ThreadImage.open_client_call:type_name -> allstop.v1.Operation
-	32, // 18: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
-	0,  // 19: allstop.v1.HistoryStep.operation:type_name -> allstop.v1.Operation
-	33, // 20: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
-	34, // 21: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
-	5,  // 22: allstop.v1.HistoryStep.message:type_name -> allstop.v1.ThreadMessage
-	13, // 23: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
-	14, // 24: allstop.v1.Record.redo:type_name -> allstop.v1.RedoRecord
-	16, // 25: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
-	17, // 26: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
-	28, // 27: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
-	18, // 28: allstop.v1.Record.rewind:type_name -> allstop.v1.RewindRecord
-	26, // 29: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
-	8,  // 30: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
-	15, // 31: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
-	0,  // 32: allstop.v1.Record.client_call:type_name -> allstop.v1.Operation
-	35, // 33: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
-	36, // 34: allstop.v1.Record.spans:type_name -> allstop.v1.SpanBatch
-	0,  // 35: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
-	33, // 36: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
-	34, // 37: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
-	8,  // 38: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
-	37, // 39: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
-	11, // 40: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
-	1,  // 41: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
-	32, // 42: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
-	4,  // 43: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
-	9,  // 44: allstop.v1.RewindRecord.redo:type_name -> allstop.v1.Redo
-	5,  // 45: allstop.v1.RewindRecord.returned:type_name -> allstop.v1.ThreadMessage
-	8,  // 46: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
-	32, // 47: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
-	28, // 48: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
-	20, // 49: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
-	37, // 50: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
-	36, // 51: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
-	32, // 52: allstop.v1.ShardImage.lineage:type_name -> allstop.v1.TieredLog
-	21, // 53: allstop.v1.ShardImage.lineage_offsets:type_name -> allstop.v1.LineageOffset
-	38, // 54: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
-	24, // 55: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
-	4,  // 56: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
-	10, // 57: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
-	2,  // 58: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
-	25, // 59: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
-	59, // [59:60] is the sub-list for method output_type
-	58, // [58:59] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	37, // 18: allstop.v1.ThreadImage.unconsumed_hit:type_name -> allstop.v1.Hit
+	9,  // 19: allstop.v1.ThreadImage.passes:type_name -> allstop.v1.BreakpointPass
+	9,  // 20: allstop.v1.PassRecord.pass:type_name -> allstop.v1.BreakpointPass
+	38, // 21: allstop.v1.PassRecord.line:type_name -> allstop.v1.LogLine
+	36, // 22: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
+	0,  // 23: allstop.v1.HistoryStep.operation:type_name -> allstop.v1.Operation
+	39, // 24: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
+	40, // 25: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
+	5,  // 26: allstop.v1.HistoryStep.message:type_name -> allstop.v1.ThreadMessage
+	15, // 27: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
+	16, // 28: allstop.v1.Record.redo:type_name -> allstop.v1.RedoRecord
+	18, // 29: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
+	19, // 30: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
+	32, // 31: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
+	20, // 32: allstop.v1.Record.rewind:type_name -> allstop.v1.RewindRecord
+	30, // 33: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
+	8,  // 34: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
+	17, // 35: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
+	0,  // 36: allstop.v1.Record.client_call:type_name -> allstop.v1.Operation
+	10, // 37: allstop.v1.Record.pass:type_name -> allstop.v1.PassRecord
+	37, // 38: allstop.v1.Record.hit:type_name -> allstop.v1.Hit
+	41, // 39: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
+	42, // 40: allstop.v1.Record.spans:type_name -> allstop.v1.SpanBatch
+	0,  // 41: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
+	39, // 42: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
+	40, // 43: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
+	8,  // 44: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
+	38, // 45: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
+	13, // 46: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
+	1,  // 47: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
+	36, // 48: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
+	4,  // 49: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
+	11, // 50: allstop.v1.RewindRecord.redo:type_name -> allstop.v1.Redo
+	5,  // 51: allstop.v1.RewindRecord.returned:type_name -> allstop.v1.ThreadMessage
+	8,  // 52: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
+	36, // 53: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
+	32, // 54: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
+	22, // 55: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
+	38, // 56: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
+	42, // 57: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
+	36, // 58: allstop.v1.ShardImage.lineage:type_name -> allstop.v1.TieredLog
+	23, // 59: allstop.v1.ShardImage.lineage_offsets:type_name -> allstop.v1.LineageOffset
+	43, // 60: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
+	26, // 61: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
+	27, // 62: allstop.v1.ShardImage.pass_counts:type_name -> allstop.v1.ShardImage.PassCountsEntry
+	28, // 63: allstop.v1.ShardImage.answered_pass_counts:type_name -> allstop.v1.ShardImage.AnsweredPassCountsEntry
+	4,  // 64: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
+	12, // 65: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
+	2,  // 66: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
+	29, // 67: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
+	67, // [67:68] is the sub-list for method output_type
+	66, // [66:67] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_shard_proto_init() }
@@ -2608,7 +2894,7 @@ func file_allstop_v1_shard_proto_init() {
 		(*Envelope_Cancel)(nil),
 		(*Envelope_Credit)(nil),
 	}
-	file_allstop_v1_shard_proto_msgTypes[10].OneofWrappers = []any{
+	file_allstop_v1_shard_proto_msgTypes[12].OneofWrappers = []any{
 		(*Record_Call)(nil),
 		(*Record_Redo)(nil),
 		(*Record_Accept)(nil),
@@ -2624,6 +2910,9 @@ func file_allstop_v1_shard_proto_init() {
 		(*Record_Move)(nil),
 		(*Record_Spill)(nil),
 		(*Record_ClientCall)(nil),
+		(*Record_Consume)(nil),
+		(*Record_Pass)(nil),
+		(*Record_Restart)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2631,7 +2920,7 @@ func file_allstop_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_shard_proto_rawDesc), len(file_allstop_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -204,6 +204,8 @@ func (m *ThreadImage) CloneVT() *ThreadImage {
 	r.ClientCallCount = m.ClientCallCount
 	r.OpenClientCall = m.OpenClientCall
 	r.ClientCallOffset = m.ClientCallOffset
+	r.UnconsumedHit = m.UnconsumedHit.CloneVT()
+	r.IsRestartRequested = m.IsRestartRequested
 	if rhs := m.Printed; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -235,6 +237,13 @@ func (m *ThreadImage) CloneVT() *ThreadImage {
 		copy(tmpContainer, rhs)
 		r.Watchers = tmpContainer
 	}
+	if rhs := m.Passes; rhs != nil {
+		tmpContainer := make([]*BreakpointPass, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Passes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -243,6 +252,28 @@ func (m *ThreadImage) CloneVT() *ThreadImage {
 }
 
 func (m *ThreadImage) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *BreakpointPass) CloneVT() *BreakpointPass {
+	if m == nil {
+		return (*BreakpointPass)(nil)
+	}
+	r := new(BreakpointPass)
+	r.BreakpointId = m.BreakpointId
+	r.SiteCount = m.SiteCount
+	r.Ordinal = m.Ordinal
+	r.IsAnswered = m.IsAnswered
+	r.IsSatisfied = m.IsSatisfied
+	r.IsWritten = m.IsWritten
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *BreakpointPass) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -715,11 +746,68 @@ func (this *ThreadImage) EqualVT(that *ThreadImage) bool {
 	if this.ClientCallOffset != that.ClientCallOffset {
 		return false
 	}
+	if !this.UnconsumedHit.EqualVT(that.UnconsumedHit) {
+		return false
+	}
+	if len(this.Passes) != len(that.Passes) {
+		return false
+	}
+	for i, vx := range this.Passes {
+		vy := that.Passes[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &BreakpointPass{}
+			}
+			if q == nil {
+				q = &BreakpointPass{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.IsRestartRequested != that.IsRestartRequested {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *ThreadImage) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*ThreadImage)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *BreakpointPass) EqualVT(that *BreakpointPass) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.BreakpointId != that.BreakpointId {
+		return false
+	}
+	if this.SiteCount != that.SiteCount {
+		return false
+	}
+	if this.Ordinal != that.Ordinal {
+		return false
+	}
+	if this.IsAnswered != that.IsAnswered {
+		return false
+	}
+	if this.IsSatisfied != that.IsSatisfied {
+		return false
+	}
+	if this.IsWritten != that.IsWritten {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *BreakpointPass) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*BreakpointPass)
 	if !ok {
 		return false
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // vendorMarkers are texts of which every program of GCC, GNU Binutils, LLVM and mold has one, and a project's own program none.
-var vendorMarkers = []string{"Free Software Foundation", "LLVM", "_ZN4llvm", "mold "}
+var vendorMarkers = []string{"Free Software Foundation", "LLVM", "_ZN4llvm", "mold ", "liblto_plugin.so"}
 
 // multiCallTools are the programs that a tool of another name is a link to.
 var multiCallTools = []string{"llvm", "llvm-readobj"}

@@ -235,6 +235,12 @@ func (a *analysis) checkTool(kind toolKind, found *executable, words []word) err
 	endsCommand := words[len(words)-1].end == len(strings.TrimRight(a.request.Command, " "))
 	a.result.IsCompilation = a.toolCount == 1 && kind == compiler && endsCommand && slices.Contains(arguments, "-c")
 	a.result.IsArchiving = (a.toolCount == 1 || a.result.IsArchiving) && (kind == archiver || kind == indexer)
+	if _, started, isStarter := strings.Cut(name, "gcc-"); isStarter && kind != compiler {
+		// gcc-ar, gcc-nm and gcc-ranlib start the tool of that name.
+		if started, _, _ = strings.Cut(started, "-"); !a.findExecutable(started).isKnownTool() {
+			a.requirePattern(started)
+		}
+	}
 	switch kind {
 	case compiler:
 		tool.checkSubprograms(arguments)

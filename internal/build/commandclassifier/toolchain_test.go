@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -104,5 +105,15 @@ func TestCompilerCacheIsSkippedOnlyWithNeutralSettings(t *testing.T) {
 		require.Equal(t, expected, getLocalReason(classifier, "ccache gcc -c a.c"), variable)
 		require.Equal(t, expected, getLocalReason(classifier, "../links/gcc -c a.c"), variable)
 		require.Equal(t, "it sets CCACHE_COMPILER", getLocalReason(classifier, "CCACHE_COMPILER=clang ccache gcc -c a.c"))
+	}
+}
+
+func TestInstalledToolsAreKnown(t *testing.T) {
+	classifier, err := NewClassifier(Config{Directory: t.TempDir(), Environment: []string{"PATH=/usr/bin"}})
+	require.NoError(t, err)
+	for _, command := range []string{"gcc a.o", "g++ -c a.cc", "clang a.o", "gfortran -c a.f", "gcc-ar csrD a.a a.o", "gcc-ranlib -D a.a", "gcc-nm a.o", "strip a", "ld.gold a.o"} {
+		if program, _, _ := strings.Cut(command, " "); examineExecutable("/usr/bin/"+program) != nil {
+			require.Empty(t, getLocalReason(classifier, command), command)
+		}
 	}
 }

@@ -133,12 +133,12 @@ func (c *Coordinator) admitLeaseRequest(node ids.Node, request *pb.LeaseRequest)
 	c.placementSignal.NotifyReceiver()
 }
 
-// releaseReport passes the node's held report on once the log lines and logpoint outputs that precede it have arrived,
+// releaseReport passes the node's held report on once the log lines that precede it have arrived,
 // so that they reach clients before the stop does. A report can overtake them, because they wait for the event log
 // and use the bulk link.
 func (c *Coordinator) releaseReport(node ids.Node, m *member) {
 	report := m.heldReport
-	if report == nil || report.LogpointSequence > m.eventSequence || slices.ContainsFunc(report.Shards, func(shard *pb.ShardReport) bool {
+	if report == nil || slices.ContainsFunc(report.Shards, func(shard *pb.ShardReport) bool {
 		return shard.LineCount > c.log.receivedCounts[shard.Shard] && int(shard.Shard) < len(c.shards) && c.shards[shard.Shard].Current.GetOwner().GetName() == node
 	}) {
 		return
@@ -154,9 +154,6 @@ func (c *Coordinator) applyEvents(node ids.Node, m *member, events *pb.BuildEven
 	m.eventSequence = events.Sequence
 	if events.FatalError != "" {
 		c.decideEnd(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: events.FatalError})
-	}
-	if events.LogpointOutput != nil {
-		c.debug.AdmitLogpointOutput(events.LogpointOutput)
 	}
 	for _, shardEvents := range events.Shards {
 		// A build that is ending takes only a whole state, which has all unsaved lines and spans (requestLastState).
@@ -195,6 +192,7 @@ func (c *Coordinator) applyShardEvents(node ids.Node, events *pb.ShardEvents) {
 		c.addSpans(events)
 		if events.Full {
 			c.acknowledgeLines(shard)
+			c.debug.AddPassCounts(events)
 			c.debug.HandleShardState(shard, time.Now())
 			delete(c.awaitedShards, shard)
 		}

@@ -81,8 +81,8 @@ func (c *Coordinator) appendLines(lines []*pb.LogLine) {
 	if c.log.tailSize >= urgentTailSize {
 		c.logFlushSignal.NotifyReceiver()
 	}
-	if c.log.totalSize > limits.BuildLogSize {
-		reason := fmt.Sprintf("the build's log has %d bytes; the limit is %d", c.log.totalSize, limits.BuildLogSize)
+	if printedSize := c.log.totalSize - c.debug.GetLogpointSize(); printedSize > limits.BuildLogSize {
+		reason := fmt.Sprintf("the build's log has %d bytes; the limit is %d", printedSize, limits.BuildLogSize)
 		c.decideEnd(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: reason})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/status"
@@ -53,12 +54,13 @@ type watcher struct {
 	// receivedCounts holds, for each shard, the sequence of the last line that the client has.
 	receivedCounts         map[uint32]uint64
 	logCursor, traceCursor listCursor
+	logpointIDs            []uint32
 	// traceErr is set once a trace segment was unreadable. The watcher then reads no other.
 	traceErr error
 }
 
 func newWatcher(store messageStore, request *pb.WatchBuildRequest, send func(*pb.BuildProgress) error) *watcher {
-	return &watcher{store: store, send: send, receivedCounts: maps.Collect(maps.All(request.ReceivedLineCounts))}
+	return &watcher{store: store, send: send, logpointIDs: request.LogpointIds, receivedCounts: maps.Collect(maps.All(request.ReceivedLineCounts))}
 }
 
 func (w *watcher) sendNewLines(ctx context.Context, log buildLog) error {
@@ -76,7 +78,7 @@ func (w *watcher) sendNewLines(ctx context.Context, log buildLog) error {
 func (w *watcher) sendLines(lines []*pb.LogLine) error {
 	var unsent []*pb.LogLine
 	for _, line := range lines {
-		if line.Sequence > w.receivedCounts[line.Shard] {
+		if line.Sequence > w.receivedCounts[line.Shard] && (line.LogpointId == 0 || slices.Contains(w.logpointIDs, line.LogpointId)) {
 			w.receivedCounts[line.Shard], unsent = line.Sequence, append(unsent, line)
 		}
 	}

@@ -10,15 +10,12 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/base/hitcondition"
-	"allstop/internal/base/ids"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
 	"allstop/internal/control/eventloop"
 )
 
 const (
-	// maxAnswerCount bounds the answers to hit count requests that are kept for each node.
-	maxAnswerCount = 256
 	// breakpointTimeout bounds the wait for nodes to confirm breakpoints. An attach sets them more than once, and must take under a second.
 	breakpointTimeout = 250 * time.Millisecond
 )
@@ -28,13 +25,9 @@ type activeBreakpoint struct {
 	session *session
 	// hitCondition is zero for a breakpoint without one. Nodes send no hit count request for such a breakpoint.
 	hitCondition hitcondition.Condition
-	passCount    uint64
-}
-
-// answerHistory lets a request that a node repeats after a lost connection count once.
-type answerHistory struct {
-	incarnation uint64
-	answers     []*pb.HitCountResponse
+	// passCount is the sum of the counts in shardPasses.
+	passCount   uint64
+	shardPasses map[uint32]*shardPasses
 }
 
 // SetBreakpoints replaces the session's breakpoints. An unchanged one keeps its id and pass count.
@@ -127,7 +120,7 @@ func (s *Server) indexBreakpoints() {
 			if active == nil {
 				// validateBreakpoints has refused every error but that for an empty condition.
 				condition, _ := hitcondition.ParseCondition(breakpoint.HitCondition)
-				active = &activeBreakpoint{session: session, hitCondition: condition}
+				active = &activeBreakpoint{session: session, hitCondition: condition, shardPasses: map[uint32]*shardPasses{}}
 			}
 			s.breakpoints[breakpoint.Id] = active
 		}
@@ -142,25 +135,9 @@ func (s *Server) mergeBreakpoints() *pb.BreakpointSet {
 		merged.StopOnEntry = merged.StopOnEntry || session.saved.StopOnEntry
 		merged.Breakpoints = append(merged.Breakpoints, session.saved.Breakpoints...)
 	}
+	if s.output.isLogpointLimitReached() {
+		merged.Breakpoints = slices.DeleteFunc(merged.Breakpoints, func(b *pb.Breakpoint) bool { return b.LogMessage != "" })
+	}
 	slices.SortFunc(merged.Breakpoints, func(a, b *pb.Breakpoint) int { return cmp.Compare(a.Id, b.Id) })
 	return merged
-}
-
-func (s *Server) answerHitCount(node ids.Node, request *pb.HitCountRequest) {
-	incarnation, history := s.GetIncarnation(node), s.hitCountAnswers[node]
-	if history == nil || history.incarnation != incarnation {
-		history = &answerHistory{incarnation: incarnation}
-		s.hitCountAnswers[node] = history
-	}
-	index := slices.IndexFunc(history.answers, func(answer *pb.HitCountResponse) bool { return answer.Id == request.Id })
-	if index < 0 {
-		answer := &pb.HitCountResponse{Id: request.Id}
-		if breakpoint := s.breakpoints[request.BreakpointId]; breakpoint != nil {
-			breakpoint.passCount++
-			answer.Satisfied = breakpoint.hitCondition.IsSatisfied(breakpoint.passCount)
-		}
-		history.answers = append(history.answers[max(len(history.answers)-maxAnswerCount+1, 0):], answer)
-		index = len(history.answers) - 1
-	}
-	s.sendFrame(node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_HitCountResponse{HitCountResponse: history.answers[index]}})
 }

@@ -361,9 +361,10 @@ func describeEvent(event *pb.DebugEvent) string {
 	case *pb.DebugEvent_Running:
 		return fmt.Sprint("running ", kind.Running)
 	case *pb.DebugEvent_Logs:
+		if first := kind.Logs.Lines[0]; first.LogpointId != 0 {
+			return fmt.Sprint("logpoint ", string(first.Text), ", lines to ", kind.Logs.Lines[len(kind.Logs.Lines)-1].Sequence)
+		}
 		return fmt.Sprint("lines to ", kind.Logs.Lines[len(kind.Logs.Lines)-1].Sequence)
-	case *pb.DebugEvent_LogpointOutput:
-		return "logpoint " + kind.LogpointOutput.Text
 	case *pb.DebugEvent_Ended:
 		return "ended"
 	}

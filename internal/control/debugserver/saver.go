@@ -105,7 +105,7 @@ func (s *Server) RunStateSaver(ctx context.Context, updateBuild func(context.Con
 // exportState returns a function that computes the present state outside the event loop.
 func (s *Server) exportState() func() *pb.DebugState {
 	state, computeEpochState := s.exportSessions(), s.ExportState()
-	state.Term, state.Version = s.config.Record.Term, s.saver.version
+	state.Term, state.Version, state.LogpointSize = s.config.Record.Term, s.saver.version, s.output.logpointSize
 	if s.output.isHolding {
 		state.PublishedLineCounts = maps.Clone(s.output.publishedLineCounts)
 	}

@@ -72,7 +72,7 @@ type Server struct {
 	sessions         map[string]*session
 	breakpoints      map[uint32]*activeBreakpoint
 	lastBreakpointID uint32
-	hitCountAnswers  map[ids.Node]*answerHistory
+	hitCountRequests []hitCountRequest
 
 	output   heldOutput
 	requests requestTable
@@ -88,9 +88,9 @@ func New(config Config) *Server {
 	record := config.Record
 	s := &Server{
 		config: config, loop: config.Loop, threads: config.Threads, options: record.Options, log: slog.With("build", record.Id, "term", record.Term),
-		hitCountAnswers: map[ids.Node]*answerHistory{}, inspectionCounts: map[string]int{},
-		requests: newRequestTable(), saver: saver{wake: wakeup.NewSignal(), copySignal: wakeup.NewSignal(), epochLimit: record.EpochLimit},
-		output: heldOutput{isHolding: record.Term > 1, publishedLineCounts: map[uint32]uint64{}},
+		inspectionCounts: map[string]int{},
+		requests:         newRequestTable(), saver: saver{wake: wakeup.NewSignal(), copySignal: wakeup.NewSignal(), epochLimit: record.EpochLimit},
+		output: heldOutput{isHolding: record.Term > 1},
 	}
 	state, err := loadState(record)
 	if err != nil {
@@ -110,8 +110,10 @@ func New(config Config) *Server {
 func (s *Server) restoreState(state *pb.DebugState) {
 	record := s.config.Record
 	s.restoreSessions(state)
-	clear(s.output.publishedLineCounts)
-	maps.Copy(s.output.publishedLineCounts, state.PublishedLineCounts)
+	s.output.publishedLineCounts, s.output.logpointSize = maps.Collect(maps.All(record.SavedLineCounts)), state.LogpointSize
+	for shard, count := range state.PublishedLineCounts {
+		s.output.publishedLineCounts[shard] = max(s.output.publishedLineCounts[shard], count)
+	}
 	s.Coordinator = epoch.NewCoordinator(epoch.Config{
 		Build: record.Id, Term: record.Term, EpochLimit: record.EpochLimit, State: state.Epoch,
 		Breakpoints: s.mergeBreakpoints(), MaxStopDuration: s.config.MaxStopDuration, Threads: s.threads,
@@ -120,6 +122,7 @@ func (s *Server) restoreState(state *pb.DebugState) {
 
 // TakeEffects publishes the state machine's events, and returns the effects of all events since the last call.
 func (s *Server) TakeEffects() Effects {
+	s.answerHitCounts()
 	s.effects.Effects = s.Coordinator.TakeEffects()
 	for _, event := range s.effects.Events {
 		s.publishEvent(event)
@@ -150,6 +153,7 @@ func (s *Server) publishEvent(event *pb.DebugEvent) {
 			observeStop(stopped)
 		}
 		if stopped.Revision > 1 {
+			s.releaseReportedLines()
 			s.saver.stopVersion = s.requestSave()
 			s.areStreamsHeld.Store(true)
 		}
@@ -212,7 +216,7 @@ func (s *Server) HandleFrame(node ids.Node, frame *pb.NodeFrame, now time.Time) 
 	case *pb.NodeFrame_Response:
 		s.requests.handleResponse(node, kind.Response)
 	case *pb.NodeFrame_HitCountRequest:
-		s.answerHitCount(node, kind.HitCountRequest)
+		s.hitCountRequests = append(s.hitCountRequests, hitCountRequest{node, kind.HitCountRequest})
 	}
 }
 

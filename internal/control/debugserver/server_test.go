@@ -200,7 +200,7 @@ func TestHitCountSpansNodesAndIgnoresRepeatedRequests(t *testing.T) {
 		require.NoError(t, err)
 		h.modifyState(func() {
 			for _, node := range []int{0, 0, 1} {
-				h.sendToServer(node, &pb.NodeFrame{Kind: &pb.NodeFrame_HitCountRequest{HitCountRequest: &pb.HitCountRequest{Id: 1, BreakpointId: ids[0]}}})
+				h.sendToServer(node, &pb.NodeFrame{Kind: &pb.NodeFrame_HitCountRequest{HitCountRequest: &pb.HitCountRequest{Id: 1, BreakpointId: ids[0], Shard: uint32(node), Ordinal: 1}}})
 			}
 		})
 		require.Equal(t, []bool{false, false}, h.nodes[0].hitAnswers)
@@ -215,13 +215,12 @@ func TestOutputWaitsForResume(t *testing.T) {
 		require.NoError(t, err)
 		h.admitLines([]*pb.LogLine{{Sequence: 1}})
 		h.pauseBuild()
-		h.admitLines([]*pb.LogLine{{Sequence: 2}})
-		h.loop.RunEvent(func() { h.server.AdmitLogpointOutput(&pb.LogpointOutput{BreakpointId: ids[0], Text: "x"}) })
+		h.admitLines([]*pb.LogLine{{Sequence: 2, LogpointId: ids[0], Text: []byte("x")}, {Sequence: 3}})
 		require.Equal(t, []string{"running 0", "lines to 1", "summary 1.1", "stopped 1.1"}, a.readEvents())
 		require.Len(t, h.lines, 1)
 		require.NoError(t, h.server.Resume(t.Context(), "ada", &pb.ResumeRequest{Session: "a"}))
 		h.saveLines()
-		require.Equal(t, []string{"running 1", "logpoint x", "lines to 2"}, a.readEvents())
+		require.Equal(t, []string{"running 1", "logpoint x, lines to 3"}, a.readEvents())
 	})
 }
 

@@ -103,7 +103,9 @@ func (s *Server) openStream(session *session, stream *eventStream) error {
 		session.stream.endStream(errStreamReplaced)
 	}
 	session.stream, session.expiryTime = stream, time.Time{}
-	s.enqueueEvent(session, s.describeState())
+	state := s.describeState()
+	state.LineCounts = maps.Clone(s.output.publishedLineCounts)
+	s.enqueueEvent(session, state)
 	if notice := s.DescribeMissingBreakpoints(); notice != "" {
 		s.enqueueEvent(session, newNotice("%s", notice))
 	}
@@ -169,20 +171,12 @@ func (s *Server) restoreSessions(state *pb.DebugState) {
 		s.addSession(saved)
 	}
 	s.indexBreakpoints()
-	for id, breakpoint := range s.breakpoints {
-		breakpoint.passCount = state.PassCounts[id]
-	}
 }
 
 func (s *Server) exportSessions() *pb.DebugState {
-	state := &pb.DebugState{LastBreakpointId: s.lastBreakpointID, PassCounts: map[uint32]uint64{}}
+	state := &pb.DebugState{LastBreakpointId: s.lastBreakpointID}
 	for _, id := range slices.Sorted(maps.Keys(s.sessions)) {
 		state.Sessions = append(state.Sessions, s.sessions[id].saved)
-	}
-	for id, breakpoint := range s.breakpoints {
-		if breakpoint.passCount > 0 {
-			state.PassCounts[id] = breakpoint.passCount
-		}
 	}
 	return state
 }

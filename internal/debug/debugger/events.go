@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -163,6 +164,9 @@ func (e *eventStream) receiveEvents(ctx context.Context, connection grpc.ClientC
 		e.handleReconnection(ctx, event)
 	} else {
 		e.isAttached = true
+		if !e.session.IsLaunched() {
+			maps.Copy(e.lineCounts, event.LineCounts)
+		}
 		e.attached <- nil
 		e.handleEvent(event)
 	}
@@ -223,19 +227,13 @@ func (e *eventStream) repeatResume(ctx context.Context, resume *resumeRequest, s
 	return status.Code(err) == codes.FailedPrecondition || err == nil && present.Epoch != snapshot.Epoch
 }
 
-// recoverLines fetches the log lines that were published while the session had no connection. An
-// attached session cannot distinguish those from earlier ones in a shard of which it has seen no line.
+// recoverLines fetches the log lines that were published while the session had no connection, with the messages of its logpoints.
 func (e *eventStream) recoverLines(ctx context.Context) {
 	request := &pb.WatchBuildRequest{Build: e.session.GetBuild(), Logs: true, ReceivedLineCounts: maps.Clone(e.lineCounts)}
-	_, err := e.session.pool.WatchBuild(ctx, request, func(progress *pb.BuildProgress) {
-		var lines []*pb.LogLine
-		for _, line := range progress.Lines {
-			if e.session.IsLaunched() || e.lineCounts[line.Shard] > 0 {
-				lines = append(lines, line)
-			}
-		}
-		e.handleLines(lines)
-	})
+	if installed := e.session.breakpoints.Load(); installed != nil {
+		request.LogpointIds = installed.coordinatorIDs
+	}
+	_, err := e.session.pool.WatchBuild(ctx, request, func(progress *pb.BuildProgress) { e.handleLines(progress.Lines) })
 	if err != nil {
 		e.handle(Event{Kind: EventNotice, Text: "Log lines may be missing here; `allstop logs` has all of them."})
 	}
@@ -249,8 +247,6 @@ func (e *eventStream) handleEvent(event *pb.DebugEvent) {
 		e.handleRunning(nil)
 	case *pb.DebugEvent_Logs:
 		e.handleLines(kind.Logs.Lines)
-	case *pb.DebugEvent_LogpointOutput:
-		e.handle(Event{Kind: EventLogpoint, Thread: kind.LogpointOutput.Thread, Text: kind.LogpointOutput.Text})
 	case *pb.DebugEvent_Notice:
 		e.handle(Event{Kind: EventNotice, Text: kind.Notice})
 	case *pb.DebugEvent_Ended:
@@ -266,6 +262,8 @@ func (e *eventStream) handleSnapshot(snapshot *pb.Snapshot) {
 	switch previous := e.session.GetStop(); {
 	case previous == nil:
 	case previous.snapshot.Epoch == snapshot.Epoch && previous.snapshot.Revision != snapshot.Revision:
+		// The lines of the nodes that a refresh has admitted precede its revision.
+		e.releaseLines()
 		kind = EventRevised
 	case previous.snapshot.Epoch == snapshot.Epoch && previous.snapshot.IsSummary:
 		kind = EventListed
@@ -297,10 +295,26 @@ func (e *eventStream) handleLines(lines []*pb.LogLine) {
 			e.heldLines = append(e.heldLines, line)
 		}
 	}
-	if len(e.heldLines) > 0 && e.session.GetStop() == nil {
-		e.handle(Event{Kind: EventLogs, Lines: e.heldLines})
-		e.heldLines = nil
+	if e.session.GetStop() == nil {
+		e.releaseLines()
 	}
+}
+
+// releaseLines reports the held lines in their order.
+func (e *eventStream) releaseLines() {
+	for lines := e.heldLines; len(lines) > 0; {
+		count := slices.IndexFunc(lines, func(line *pb.LogLine) bool { return line.LogpointId != 0 })
+		if count == 0 {
+			e.handle(Event{Kind: EventLogpoint, Thread: lines[0].Thread, Text: string(lines[0].Text)})
+			lines = lines[1:]
+			continue
+		} else if count < 0 {
+			count = len(lines)
+		}
+		e.handle(Event{Kind: EventLogs, Lines: lines[:count:count]})
+		lines = lines[count:]
+	}
+	e.heldLines = nil
 }
 
 func (e *eventStream) handleEnd(build *pb.BuildStatus) {

@@ -215,7 +215,9 @@ func TestSummaryAnnouncesStopOnlyIfAccepted(t *testing.T) {
 func TestFailoverRepeatsNeitherStopNorLogLine(t *testing.T) {
 	pool := newFakePool(t)
 	pool.savedLines = []*pb.LogLine{{Sequence: 1}, {Sequence: 2}, {Shard: 5, Sequence: 9}}
-	pool.sendEvents(newRunningEvent(), newLogEvent(1), newStoppedEvent(1, 1))
+	attachEvent := newRunningEvent()
+	attachEvent.LineCounts = map[uint32]uint64{5: 9}
+	pool.sendEvents(attachEvent, newLogEvent(1), newStoppedEvent(1, 1))
 	session, events := attachRecorder(t, pool)
 	expectSequence(t, events, "line 1", "stopped 1")
 	require.NoError(t, session.SetBreakpoints(t.Context(), Breakpoints{List: []*pb.Breakpoint{{Id: 1}}}))

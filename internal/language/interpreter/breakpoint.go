@@ -130,10 +130,29 @@ func (t *Thread) applyBreakpoint(b *breakpoint) (isHit bool, err error) {
 	return false, nil
 }
 
+// RepeatTrap makes the thread report trap when its replay reaches siteCount. It must precede RunEntry.
+func (t *Thread) RepeatTrap(siteCount uint64, trap Trap) {
+	trap.IsRepeated = true
+	t.repeatedTrap, t.repeatedSiteCount = &trap, siteCount
+}
+
+// takeRepeatedTrap returns the argument of RepeatTrap, once, if it belongs to the present site or call of breakpoint().
+func (t *Thread) takeRepeatedTrap(isInBuiltin bool) *Trap {
+	trap := t.repeatedTrap
+	if trap == nil || t.point.siteCount != t.repeatedSiteCount || isInBuiltin != (trap.Reason == pb.HitReason_HIT_REASON_BUILTIN) {
+		return nil
+	}
+	t.repeatedTrap = nil
+	return trap
+}
+
 // callBreakpoint implements breakpoint().
 func callBreakpoint(t *Thread, c call) (starlark.Value, error) {
 	if err := c.unpackArguments(); err != nil {
 		return nil, err
+	}
+	if trap := t.takeRepeatedTrap(true); trap != nil {
+		return starlark.None, t.trapToHost(*trap)
 	}
 	if !t.program.breakpointSet.Load().GetAttached() || t.host.IsReplaying() {
 		return starlark.None, nil

@@ -44,6 +44,8 @@ type Trap struct {
 	Text string
 	// CompletesStep is set if the step that SetStep began has ended.
 	CompletesStep bool
+	// IsRepeated is set for the argument of RepeatTrap.
+	IsRepeated bool
 }
 
 // Exit describes how a run of a thread ended. Exactly one field is set.
@@ -87,6 +89,10 @@ type Thread struct {
 	request *pb.Request
 	// awaitedThreads is the last argument of wait_any_thread, if that was a list or tuple.
 	awaitedThreads []value.Thread
+
+	// repeatedTrap is nil, or is due at repeatedSiteCount.
+	repeatedTrap      *Trap
+	repeatedSiteCount uint64
 
 	// stepKind is a pb.StepKind. stepDepth is the depth of the call stack at which the step began.
 	stepKind  atomic.Int32
@@ -229,6 +235,11 @@ func (t threadObserver) getProgram() *Program { return t.program }
 func (t threadObserver) ReachSite(site int) error {
 	if t.point.siteCount++; t.rerun != nil {
 		return t.rerun.reachSite(site)
+	}
+	if trap := t.takeRepeatedTrap(false); trap != nil {
+		if err := t.trapToHost(*trap); err != nil {
+			return err
+		}
 	}
 	breakpoints := t.program.siteBreakpoints[site].Load()
 	if breakpoints != nil || t.getStepKind() != pb.StepKind_STEP_KIND_UNSPECIFIED {

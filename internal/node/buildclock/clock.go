@@ -36,6 +36,8 @@ type Alarm struct {
 	fire       func()
 	sequence   uint64
 	hasFired   bool
+	// isTimeout is set for an alarm of SetAlarm.
+	isTimeout bool
 }
 
 // New returns a stopped clock. runLocked calls its argument with the build's lock held.
@@ -54,13 +56,33 @@ func (c *Clock) ReadNs() int64 {
 }
 
 // StartAt resumes the clock from the build's reading. A clock that is ahead of that, because its node
-// stopped late, stands still until the others have caught up.
+// stopped late, stands still until the others have caught up. One that is behind skips time in which nothing
+// on its node could run, so that time counts against no timeout.
 func (c *Clock) StartAt(readingNs int64) {
 	if c.startTime.IsZero() {
+		c.extendTimeouts(readingNs - c.baseNs)
 		c.startTime = time.Now().Add(time.Duration(max(c.baseNs-readingNs, 0)))
 		c.FireAlarms()
 	}
 	c.AdvanceTo(readingNs)
+}
+
+func (c *Clock) extendTimeouts(delayNs int64) {
+	if delayNs <= 0 {
+		return
+	}
+	var timeouts []*Alarm
+	c.alarms.Ascend(func(a *Alarm) bool {
+		if a.isTimeout {
+			timeouts = append(timeouts, a)
+		}
+		return true
+	})
+	for _, a := range timeouts {
+		c.alarms.Delete(a)
+		a.deadlineNs = AddDelayNs(a.deadlineNs, delayNs)
+		c.alarms.ReplaceOrInsert(a)
+	}
 }
 
 // StopClock keeps the reading constant until StartAt.
@@ -108,7 +130,9 @@ func AddDelayNs(startNs, delayNs int64) int64 {
 
 // SetAlarm calls fire after delayNs.
 func (c *Clock) SetAlarm(delayNs int64, fire func()) *Alarm {
-	return c.SetAlarmAt(AddDelayNs(c.ReadNs(), delayNs), fire)
+	a := c.SetAlarmAt(AddDelayNs(c.ReadNs(), delayNs), fire)
+	a.isTimeout = true
+	return a
 }
 
 // SetAlarmAt calls fire at the reading deadlineNs.

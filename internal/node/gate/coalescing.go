@@ -84,7 +84,7 @@ func (g *Gate) advanceCoalescing(now time.Time) {
 		c.isWaker = false
 		g.config.Host.BroadcastMarker(c.expectedMarker)
 	}
-	if g.phase == Closing && (g.config.Scheduler.CountFreshTasks() == 0 || c.runTime >= maxRunTime || !now.Before(c.deadline)) {
+	if g.phase == Closing && (g.config.Scheduler.CountFreshTasks() == 0 && !g.config.Host.HasConcurrentPasses() || c.runTime >= maxRunTime || !now.Before(c.deadline)) {
 		g.setPhase(Closed)
 	}
 	if g.phase != Closed {

@@ -43,6 +43,8 @@ type Host interface {
 	HasThreads() bool
 	// IsRecovering reports whether any thread has yet to replay its history, which it does also behind a closed gate.
 	IsRecovering() bool
+	// HasConcurrentPasses reports whether a thread waits, within its first time slice, for the coordinator to count its pass of a breakpoint.
+	HasConcurrentPasses() bool
 	// HostsShard reports whether the shard is on this node.
 	HostsShard(id ids.Shard) bool
 	// HasUnreleasedEnvelopes reports whether an envelope waits for the commit of its event log.

@@ -33,6 +33,7 @@ type fixture struct {
 func (f *fixture) AcceptDirective(*pb.Directive, []*pb.Hit) {}
 func (f *fixture) ApplyPhase(Phase)                         {}
 func (f *fixture) IsRecovering() bool                       { return false }
+func (f *fixture) HasConcurrentPasses() bool                { return false }
 func (f *fixture) HasThreads() bool                         { return f.hasThreads }
 func (f *fixture) CanReport() bool                          { return !f.hasHeldOutput }
 func (f *fixture) DescribeState(*pb.Report)                 {}

@@ -113,8 +113,10 @@ type Coordinator struct {
 	listingDeadline time.Time
 	// consumedHits outlives membership, since a node keeps its hits if it leaves and returns.
 	consumedHits map[nodeIncarnation]uint64
-	sequence     uint64
-	breakpoints  *pb.BreakpointSet
+	// shownHits holds the first id of each thread's last hit in an epoch that has ended.
+	shownHits   map[ids.Thread]uint64
+	sequence    uint64
+	breakpoints *pb.BreakpointSet
 
 	started bool
 	heldBy  string
@@ -136,7 +138,7 @@ func NewCoordinator(config Config, now time.Time) *Coordinator {
 	state := config.State
 	c := &Coordinator{
 		config: config, phase: PhaseRunning, breakpoints: config.Breakpoints,
-		consumedHits:   map[nodeIncarnation]uint64{},
+		consumedHits: map[nodeIncarnation]uint64{}, shownHits: map[ids.Thread]uint64{},
 		unlistedShards: map[ids.Shard]bool{}, listingDeadline: now.Add(ListingTimeout),
 		started: state.Started, heldBy: state.HeldBy,
 		nextEpoch: config.EpochLimit + 1, epochLimit: config.EpochLimit,
@@ -169,6 +171,9 @@ func (c *Coordinator) IsInEpoch() bool { return c.stop != nil }
 
 // GetEndedEpoch returns the last epoch that a step or resume ended.
 func (c *Coordinator) GetEndedEpoch() ids.Epoch { return c.endedEpoch }
+
+// HasUnlistedShards reports whether a shard of an earlier term has yet to send its state.
+func (c *Coordinator) HasUnlistedShards() bool { return len(c.unlistedShards) > 0 }
 
 // IsStarted reports whether main may start.
 func (c *Coordinator) IsStarted() bool { return c.started }

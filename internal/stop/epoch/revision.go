@@ -22,7 +22,7 @@ type revision struct {
 	// nodes is parallel to Snapshot.Nodes, and ownerships to Shards.
 	nodes      []revisionNode
 	ownerships []shardOwnership
-	// hitCursors covers every hit in the nodes' reports, stale ones included.
+	// hitCursors covers the hits in the nodes' reports, stale ones included, up to the first whose shard has left its node.
 	hitCursors []*pb.HitCursor
 }
 
@@ -130,16 +130,18 @@ func (c *Coordinator) mergeReports(r *revision, shards []snapshot.Shard, publish
 		if node.getLastHitID() == 0 {
 			continue
 		}
-		r.hitCursors = append(r.hitCursors, &pb.HitCursor{Node: node.name, Incarnation: node.incarnation, HitId: node.getLastHitID()})
-		seenID := c.consumedHits[node.nodeIncarnation]
-		if previous := c.stop.revision; previous != nil {
-			seenID = max(seenID, previous.nodes[index].getLastHitID())
-		}
+		seenID := max(c.consumedHits[node.nodeIncarnation], c.stop.revision.findCursor(node.nodeIncarnation))
 		for _, hit := range node.report.Hits {
-			if hit.Id > seenID && c.isHitCurrent(hit) && isHitOnNode(hit, node.report, uint32(index), shards) {
+			isNew := hit.Id > seenID && c.isHitCurrent(hit) && !c.isHitRepeated(hit)
+			if isNew && isHitDeparted(hit, node.report, uint32(index), shards) {
+				// A cursor cannot skip a hit, so the node's later hits wait for the next epoch.
+				break
+			}
+			if seenID = max(seenID, hit.Id); isNew && isHitOnNode(hit, node.report, uint32(index), shards) {
 				hits = append(hits, c.dropCancelledStep(hit))
 			}
 		}
+		r.hitCursors = append(r.hitCursors, &pb.HitCursor{Node: node.name, Incarnation: node.incarnation, HitId: seenID})
 	}
 	r.Revision = snapshot.NewRevision(shards, hits)
 	r.addClient()

@@ -152,14 +152,18 @@ func (s *state) printLine(thread *pb.ThreadImage, line *pb.LogLine) uint64 {
 	if removePrintedHash(thread, hash) {
 		return hash
 	}
+	s.appendLine(thread, line)
+	thread.LogSize += uint64(GetLineSize(line))
+	return hash
+}
+
+func (s *state) appendLine(thread *pb.ThreadImage, line *pb.LogLine) {
 	s.lineCount++
 	line.Shard, line.Sequence, line.Thread, line.ThreadName = uint32(s.id), s.lineCount, thread.Info.Id, thread.Info.Name
 	s.lines = append(s.lines, line)
 	s.unsavedLogSize += GetLineSize(line)
-	thread.LogSize += uint64(GetLineSize(line))
 	thread.LastLineSequence = line.Sequence
 	s.getEvents().Lines = []*pb.LogLine{line}
-	return hash
 }
 
 // setCheckpoint moves the restart point of thread to its present step. The node has synced its artifacts.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"maps"
 	"slices"
 
 	"allstop/internal/base/pb"
@@ -26,6 +27,8 @@ func (s *Shard) sendFullState() {
 		Results:        slices.Clone(s.state.reportedResults),
 		Lines:          slices.Clone(s.state.lines),
 		SavedSpanCount: s.countSavedSpans(),
+
+		AnsweredPassCounts: maps.Clone(s.state.answeredPassCounts),
 	}
 	for _, thread := range s.state.threads {
 		events.Started = append(events.Started, thread.Info)

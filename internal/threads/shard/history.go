@@ -14,7 +14,8 @@ func (s *state) appendStep(thread *pb.ThreadImage, step *pb.HistoryStep) {
 		thread.History = &pb.TieredLog{}
 	}
 	s.appendEntry(thread.History, step)
-	thread.TrapSiteCount, thread.PassedBreakpoints, thread.CrashCount = 0, false, 0
+	clearBreakpointState(thread)
+	thread.CrashCount = 0
 	thread.OpenClientCall = pb.Operation_OPERATION_UNSPECIFIED
 	if step.Request != nil {
 		thread.EffectOffset = GetHistorySize(thread)

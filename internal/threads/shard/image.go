@@ -79,6 +79,8 @@ func (s *state) loadImage(image *pb.ShardImage) {
 	}
 	s.spans, s.spanCount = image.Spans, image.SpanCount
 	s.droppedMessageCount = image.DroppedMessageCount
+	maps.Copy(s.passCounts, image.PassCounts)
+	maps.Copy(s.answeredPassCounts, image.AnsweredPassCounts)
 }
 
 // buildImage returns an image that shares memory with s. Equal states give equal images.
@@ -101,6 +103,8 @@ func (s *state) buildImage() *pb.ShardImage {
 		Spans:               s.spans,
 		SpanCount:           s.spanCount,
 		DroppedMessageCount: s.droppedMessageCount,
+		PassCounts:          s.passCounts,
+		AnsweredPassCounts:  s.answeredPassCounts,
 	}
 	for thread, toShard := range s.forwards {
 		image.Forwards[uint32(thread)] = uint32(toShard)

@@ -71,9 +71,9 @@ func (s *state) rewindThread(thread *pb.ThreadImage, rewind *pb.RewindRecord) {
 	thread.Mailbox = slices.Concat(rewind.Returned, thread.Mailbox)
 	thread.EffectOffset = min(thread.EffectOffset, rewind.Offset)
 	thread.ClientCallOffset, thread.OpenClientCall = min(thread.ClientCallOffset, rewind.Offset), pb.Operation_OPERATION_UNSPECIFIED
-	thread.TrapSiteCount, thread.PassedBreakpoints = 0, false
+	clearBreakpointState(thread)
 	if rewind.NewAttempt {
-		thread.Attempt++
+		thread.Attempt, thread.IsRestartRequested = thread.Attempt+1, false
 	}
 	if rewind.UsesRetry {
 		thread.RetriesLeft--

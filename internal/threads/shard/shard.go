@@ -129,9 +129,9 @@ func (s *Shard) RecordRedo(thread ids.Thread, redo *pb.RedoRecord) Effects {
 	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Redo{Redo: redo}})
 }
 
-// RecordTrap notes that the hit of thread at siteCount has been reported, so that a recovery does not repeat it.
-func (s *Shard) RecordTrap(thread ids.Thread, siteCount uint64) Effects {
-	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Trap{Trap: siteCount}})
+// RecordTrap notes that a hit of thread at siteCount has been reported. Until RecordConsumption, a recovery repeats hit, which may be nil.
+func (s *Shard) RecordTrap(thread ids.Thread, siteCount uint64, hit *pb.Hit) Effects {
+	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Trap{Trap: siteCount}, Hit: hit})
 }
 
 // RecordWait notes that thread waits for something. It is then not the cause of its node's crashes, whose count returns to 0.

@@ -53,6 +53,9 @@ type state struct {
 	// spillableSize is the size of the tails worth spilling, and outboxSize that of the spawns, results and messages in outboxes.
 	spillableSize, outboxSize int
 
+	// passCounts and answeredPassCounts are as in pb.ShardImage.
+	passCounts, answeredPassCounts map[uint32]uint64
+
 	// changes describes the last record applied.
 	changes changes
 }
@@ -85,6 +88,8 @@ func newState(id ids.Shard) *state {
 		lineage:        &pb.TieredLog{},
 		lineageOffsets: map[string]uint64{},
 		archive:        &pb.RecordingArchive{Log: &pb.TieredLog{}},
+
+		passCounts: map[uint32]uint64{}, answeredPassCounts: map[uint32]uint64{},
 	}
 }
 
@@ -123,7 +128,13 @@ func (s *state) applyRecord(record *pb.Record) {
 	case *pb.Record_Settle:
 		thread.CrashCount = 0
 	case *pb.Record_Trap:
-		thread.TrapSiteCount = kind.Trap
+		thread.TrapSiteCount, thread.UnconsumedHit = kind.Trap, record.Hit
+	case *pb.Record_Consume:
+		thread.UnconsumedHit = nil
+	case *pb.Record_Pass:
+		s.applyPass(thread, kind.Pass)
+	case *pb.Record_Restart:
+		thread.IsRestartRequested = true
 	case *pb.Record_ClientCall:
 		openClientCall(thread, kind.ClientCall)
 	case *pb.Record_Move:

@@ -117,11 +117,22 @@ func (c *checker) checkLogs(b *build) {
 		if previous != nil && previous.Epoch == inspection.Epoch {
 			changed := maps.Clone(inspection.Log)
 			maps.DeleteFunc(changed, func(id int, summary record.LogSummary) bool { return previous.Log[id] == summary })
-			c.checkRule(maps.Equal(previous.Log, inspection.Log), RuleLogFrozen, entry, "epoch %d: between revisions %d and %d, the lines of threads %v changed",
+			isFrozen := maps.Equal(previous.Log, inspection.Log) || b.haveLateThreadsPrinted(previous, inspection, changed)
+			c.checkRule(isFrozen, RuleLogFrozen, entry, "epoch %d: between revisions %d and %d, the lines of threads %v changed",
 				inspection.Epoch, previous.Revision, inspection.Revision, slices.Sorted(maps.Keys(changed)))
 		}
 		previous = inspection
 	}
+}
+
+// haveLateThreadsPrinted reports whether only a refresh separates two inspections, and changed has no thread that the first showed as stopped.
+func (b *build) haveLateThreadsPrinted(previous, next *record.Inspection, changed map[int]record.LogSummary) bool {
+	shown := b.revisions[revisionKey{previous.Epoch, previous.Revision}]
+	return shown != nil && !shown.Complete && next.Revision > previous.Revision && len(changed) > 0 &&
+		!slices.ContainsFunc(shown.Threads, func(thread dapclient.Thread) bool {
+			_, hasChanged := changed[thread.ID]
+			return hasChanged && isStopped(thread)
+		})
 }
 
 // collectTicks returns the executions in the tick file, and without a node those whose result a thread has printed.

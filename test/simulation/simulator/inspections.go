@@ -78,7 +78,11 @@ func (b *build) inspectVariables(ctx context.Context) error {
 // inspectLog reads the log of a running, stopped or ended build.
 func (b *build) inspectLog(ctx context.Context) error {
 	s := b.stop
-	var lines []string
+	var lines, printedKeys []string
+	var snapshot *pb.Snapshot
+	if s != nil {
+		printedKeys, snapshot = s.printedKeys, s.revision.GetSnapshot()
+	}
 	_, err := b.pool.client.WatchBuild(ctx, &pb.WatchBuildRequest{Build: b.id, Logs: true}, func(progress *pb.BuildProgress) {
 		lines = appendTexts(lines, progress.Lines)
 	})
@@ -91,15 +95,16 @@ func (b *build) inspectLog(ctx context.Context) error {
 	if b.savedLines = lines; s == nil || s != b.stop || b.hasEnded() {
 		return nil
 	}
-	if s.linesEpoch != 0 && !slices.Equal(s.lines, lines) {
-		// After a failover, a new epoch may have replaced a partial stop.
-		if present, err := debugger.GetStop(ctx, b.pool.client, b.id); err == nil && present.GetSnapshot().Epoch == s.linesEpoch {
-			reportViolation("P1 log changed", "during epoch %d the log was %q, and then %q", s.linesEpoch, s.lines, lines)
+	if earlier := s.linesSnapshot; earlier != nil && !slices.Equal(s.lines, lines) {
+		// After a failover, a new epoch may have replaced a partial stop. A refresh of one adds the lines of the late nodes.
+		present, err := debugger.GetStop(ctx, b.pool.client, b.id)
+		if err == nil && present.GetSnapshot().Epoch == earlier.Epoch && (earlier.Complete || present.GetSnapshot().Revision == earlier.Revision) {
+			reportViolation("P1 log changed", "during epoch %d the log was %q, and then %q", earlier.Epoch, s.lines, lines)
 		}
 	}
-	s.lines, s.linesEpoch = lines, s.revision.GetSnapshot().Epoch
+	s.lines, s.linesSnapshot = lines, snapshot
 	keys := listLineKeys(lines)
-	for _, key := range s.printedKeys {
+	for _, key := range printedKeys {
 		if !slices.Contains(keys, key) {
 			reportViolation("P1 log incomplete", "the line %s was printed before a complete stop, and the log has only %q", key, keys)
 		}

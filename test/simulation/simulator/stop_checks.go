@@ -23,14 +23,14 @@ type reportedStop struct {
 	revision *debugger.Stop
 	// stoppedThreads holds the threads that revision shows as stopped, by name.
 	stoppedThreads map[string]stoppedThread
-	// printedKeys holds the keys of the lines that must be in the log, if the first revision was complete.
+	// printedKeys holds the keys of the lines that must be in the log, once a revision is complete.
 	printedKeys []string
 	// completionTime is when the first revision arrived, if that was complete.
 	completionTime time.Time
-	// inspection is the first result of an inspection of revision, and lines the log as it was read in linesEpoch.
-	inspection []byte
-	lines      []string
-	linesEpoch ids.Epoch
+	// inspection is the first result of an inspection of revision, and lines the log as it was read in linesSnapshot.
+	inspection    []byte
+	lines         []string
+	linesSnapshot *pb.Snapshot
 }
 
 type stoppedThread struct {
@@ -63,8 +63,8 @@ func (b *build) checkRevision(revision *debugger.Stop) {
 		}
 	}
 	if snapshot.Complete {
-		if printedKeys := b.checkDescendantsListed("main", listedNames); isFirst {
-			s.printedKeys, s.completionTime = printedKeys, time.Now()
+		if s.printedKeys = b.checkDescendantsListed("main", listedNames); isFirst {
+			s.completionTime = time.Now()
 		}
 	} else {
 		b.checkKnownThreadsListed(listedNames)

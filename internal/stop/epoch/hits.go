@@ -1,0 +1,52 @@
+package epoch
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/stop/snapshot"
+)
+
+// A hit stays in the event log of its shard until a directive consumes it, and a recovered thread repeats it. The coordinator
+// therefore consumes no hit that it could not show because the shard has moved, and shows no repetition of one that it has shown.
+
+// isHitDeparted reports whether the hit's thread is in a shard of report that is no longer on that node.
+func isHitDeparted(hit *pb.Hit, report *snapshot.Report, nodeIndex uint32, shards []snapshot.Shard) bool {
+	return !isHitOnNode(hit, report, nodeIndex, shards) && slices.ContainsFunc(report.Shards, func(shard *pb.ShardReport) bool {
+		return report.FindShard(ids.Shard(shard.Shard)).HasThread(ids.Thread(hit.Thread))
+	})
+}
+
+// findCursor returns the id of the last hit of node that r covers, or 0. r may be nil.
+func (r *revision) findCursor(node nodeIncarnation) uint64 {
+	if r == nil {
+		return 0
+	}
+	for _, cursor := range r.hitCursors {
+		if cursor.Node == node.name && cursor.Incarnation == node.incarnation {
+			return cursor.HitId
+		}
+	}
+	return 0
+}
+
+// isHitRepeated reports whether an epoch has shown the hit that hit repeats.
+func (c *Coordinator) isHitRepeated(hit *pb.Hit) bool {
+	return hit.FirstId != 0 && c.shownHits[ids.Thread(hit.Thread)] == hit.FirstId
+}
+
+// recordShownHits takes the hits of an epoch that ends.
+func (c *Coordinator) recordShownHits(hits []*pb.Hit) {
+	if liveCount, _ := c.config.Threads.CountThreads(); len(c.shownHits) > 2*liveCount {
+		maps.DeleteFunc(c.shownHits, func(thread ids.Thread, _ uint64) bool {
+			_, isLive := c.config.Threads.FindThread(thread)
+			return !isLive
+		})
+	}
+	for _, hit := range hits {
+		c.shownHits[ids.Thread(hit.Thread)] = cmp.Or(hit.FirstId, hit.Id)
+	}
+}

@@ -1,0 +1,41 @@
+package epoch_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/internal/base/pb"
+)
+
+func TestHitIsNotConsumedWhileItsShardLeavesTheNode(t *testing.T) {
+	f := newFixture(t, 2)
+	f.shards = append(f.shards, &pb.Shard{Id: 2, Current: &pb.LogConfiguration{Generation: 1, Owner: f.nodes[1].Record.Peer}})
+	f.applyTopology()
+	f.requestStop(1)
+	f.shards[1].Current = &pb.LogConfiguration{Generation: 2, Owner: f.nodes[0].Record.Peer}
+	f.applyTopology()
+	f.confirmNodes(0)
+	f.sendReport(1, f.newReport(1, newHit(7, 2)))
+	f.advanceTime(1 << 30)
+
+	require.Equal(t, pb.Mode_MODE_RUN, f.getDirective(1).Mode)
+	require.Zero(t, f.getDirective(1).ConsumedHitId, "the previous owner would let the thread pass the breakpoint")
+}
+
+func TestRepeatedHitIsShownOnlyIfItsOriginalWasNot(t *testing.T) {
+	f := newFixture(t, 1)
+	reportHit := func(id, firstID uint64) {
+		hit := newHit(id, 1)
+		hit.FirstId = firstID
+		f.requestStop(0)
+		f.sendReport(0, f.newReport(0, hit))
+	}
+	reportHit(20, 10)
+	require.Len(t, f.requireStop(1, 1, "s").Hits, 1)
+	f.resumeBuild()
+
+	reportHit(30, 10)
+	require.False(t, f.IsStopped())
+	require.EqualValues(t, 30, f.getDirective(0).ConsumedHitId)
+}

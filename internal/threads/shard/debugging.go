@@ -1,0 +1,68 @@
+package shard
+
+import (
+	"slices"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+)
+
+// This file logs what a debugger does to a thread, so that a recovery or a handover neither loses nor repeats it.
+
+// RecordRestart notes that thread is to restart from its checkpoint. A rewind for a new attempt ends the request.
+func (s *Shard) RecordRestart(thread ids.Thread) Effects {
+	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Restart{Restart: true}})
+}
+
+// RecordConsumption notes that the epoch of the thread's unconsumed hit has ended.
+func (s *Shard) RecordConsumption(thread ids.Thread) Effects {
+	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Consume{Consume: true}})
+}
+
+// RecordPass replaces the thread's pass of the same breakpoint at the same site count. line is the message of a logpoint, or nil.
+// Both belong to the shard afterwards.
+func (s *Shard) RecordPass(thread ids.Thread, pass *pb.BreakpointPass, line *pb.LogLine) Effects {
+	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Pass{Pass: &pb.PassRecord{Pass: pass, Line: line}}})
+}
+
+// GetPassCount returns the highest ordinal of the shard's passes of a breakpoint.
+func (s *Shard) GetPassCount(breakpointID uint32) uint64 { return s.state.passCounts[breakpointID] }
+
+// CopyPass returns what thread has logged about its pass of a breakpoint at siteCount, which may be nothing.
+func CopyPass(thread *pb.ThreadImage, breakpointID uint32, siteCount uint64) *pb.BreakpointPass {
+	for _, pass := range thread.Passes {
+		if pass.BreakpointId == breakpointID && pass.SiteCount == siteCount {
+			return pass.CloneVT()
+		}
+	}
+	return &pb.BreakpointPass{BreakpointId: breakpointID, SiteCount: siteCount}
+}
+
+// GetPassedSiteCount returns the last site count at which thread is known to have dealt with all breakpoints since its last step.
+func GetPassedSiteCount(thread *pb.ThreadImage) uint64 {
+	if len(thread.Passes) == 0 {
+		return thread.TrapSiteCount
+	}
+	return max(thread.TrapSiteCount, thread.Passes[0].SiteCount-1)
+}
+
+func (s *state) applyPass(thread *pb.ThreadImage, record *pb.PassRecord) {
+	pass := record.Pass
+	thread.Passes = append(slices.DeleteFunc(thread.Passes, func(other *pb.BreakpointPass) bool {
+		return other.SiteCount != pass.SiteCount || other.BreakpointId == pass.BreakpointId
+	}), pass)
+	if pass.Ordinal > 0 {
+		s.passCounts[pass.BreakpointId] = max(s.passCounts[pass.BreakpointId], pass.Ordinal)
+	}
+	if pass.IsAnswered {
+		s.answeredPassCounts[pass.BreakpointId] = max(s.answeredPassCounts[pass.BreakpointId], pass.Ordinal)
+	}
+	if record.Line != nil {
+		s.appendLine(thread, record.Line)
+	}
+}
+
+// clearBreakpointState follows a change of the history, whose replay then decides which breakpoints thread has passed.
+func clearBreakpointState(thread *pb.ThreadImage) {
+	thread.TrapSiteCount, thread.UnconsumedHit, thread.Passes, thread.PassedBreakpoints = 0, nil, nil, false
+}
