@@ -35,7 +35,7 @@ controller is in contact with a quorum and has caught up.`,
 		Args:  cobra.ExactArgs(2),
 	}, func(ctx context.Context, pool *client.Client, arguments []string) (*pb.ControllerList, error) {
 		request := &pb.AddControllerRequest{Name: arguments[0], Address: arguments[1]}
-		return client.CallMethod(ctx, pool, pb.NewAdministrationServiceClient, pb.AdministrationServiceClient.AddController, request)
+		return client.CallChange(ctx, pool, pb.NewAdministrationServiceClient, pb.AdministrationServiceClient.AddController, request)
 	})
 	remove := app.newControllerListCommand(&cobra.Command{
 		Use:   "remove NAME",
@@ -52,7 +52,7 @@ controller is in contact with a quorum and has caught up.`,
 			return nil, newUsageError("controller %q not found", arguments[0])
 		}
 		request := &pb.RemoveControllerRequest{Name: arguments[0]}
-		return client.CallMethod(ctx, pool, pb.NewAdministrationServiceClient, pb.AdministrationServiceClient.RemoveController, request)
+		return client.CallChange(ctx, pool, pb.NewAdministrationServiceClient, pb.AdministrationServiceClient.RemoveController, request)
 	})
 	list.AddCommand(add, remove)
 	return list

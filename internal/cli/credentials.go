@@ -180,9 +180,15 @@ func (app *application) newRevokeCommand() *cobra.Command {
 certificate, and close their connections. This cannot be undone. For administrators.`,
 		Args:      cobra.ExactArgs(2),
 		ValidArgs: roleNames,
+		PreRunE: func(command *cobra.Command, _ []string) error {
+			if command.Flags().Changed("serial") && serial == "" {
+				return newUsageError("--serial is empty, expected a serial number; leave the flag out to revoke all credentials of the name")
+			}
+			return nil
+		},
 		RunE: app.wrapPoolRun(func(ctx context.Context, pool *client.Client, arguments []string) error {
 			request := &pb.Revocation{Role: arguments[0], Name: arguments[1], Serial: serial}
-			if _, err := client.CallMethod(ctx, pool, pb.NewAdministrationServiceClient, pb.AdministrationServiceClient.RevokeCredential, request); err != nil {
+			if _, err := client.CallChange(ctx, pool, pb.NewAdministrationServiceClient, pb.AdministrationServiceClient.RevokeCredential, request); err != nil {
 				return err
 			}
 			revoked := "all credentials"

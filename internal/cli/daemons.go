@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -72,6 +74,11 @@ controller that starts with an empty data directory and without --bootstrap catc
 			if config.Controllers, err = parseAssignments("controllers", flags.controllers); err != nil {
 				return err
 			}
+			if config.MaxRunningBuilds < 1 {
+				return newUsageError("--max-running-builds is %d, expected at least 1", config.MaxRunningBuilds)
+			}
+			// In a Config, 0 selects the default.
+			config.Retention = cmp.Or(config.Retention, time.Nanosecond)
 			if config.PacketBudget < 0 {
 				return newUsageError("--packet-budget is %d, expected at least 1", config.PacketBudget)
 			}

@@ -24,7 +24,7 @@ Ctrl-C ends the waiting, not the draining. For administrators.`,
 		Args: cobra.ExactArgs(1),
 		RunE: app.wrapPoolRun(func(ctx context.Context, pool *client.Client, arguments []string) error {
 			request := &pb.DrainNodeRequest{Node: ids.Node(arguments[0]), Draining: !undo}
-			response, err := client.CallMethod(ctx, pool, pb.NewAdministrationServiceClient, pb.AdministrationServiceClient.DrainNode, request)
+			response, err := client.CallChange(ctx, pool, pb.NewAdministrationServiceClient, pb.AdministrationServiceClient.DrainNode, request)
 			if err == nil && undo {
 				return writeText(app.Stdout, string(request.Node)+": in service")
 			}

@@ -67,7 +67,7 @@ func (app *application) newRemoveNodeCommand() *cobra.Command {
 it joins again when its agent starts. For administrators.`,
 		Args: cobra.ExactArgs(1),
 		RunE: app.wrapPoolRun(func(ctx context.Context, pool *client.Client, arguments []string) error {
-			_, err := client.CallMethod(ctx, pool, pb.NewAdministrationServiceClient, pb.AdministrationServiceClient.RemoveNode, &pb.RemoveNodeRequest{Node: ids.Node(arguments[0])})
+			_, err := client.CallChange(ctx, pool, pb.NewAdministrationServiceClient, pb.AdministrationServiceClient.RemoveNode, &pb.RemoveNodeRequest{Node: ids.Node(arguments[0])})
 			if err != nil {
 				return err
 			}

@@ -27,7 +27,7 @@ with whom it is shared. For the build's owner and administrators.`,
 		if remove {
 			request.AddedUsers, request.RemovedUsers = nil, users
 		}
-		response, err := client.CallMethod(ctx, pool, pb.NewPoolServiceClient, pb.PoolServiceClient.ShareBuild, request)
+		response, err := client.CallChange(ctx, pool, pb.NewPoolServiceClient, pb.PoolServiceClient.ShareBuild, request)
 		if err != nil {
 			return err
 		}

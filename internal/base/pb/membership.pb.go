@@ -166,6 +166,7 @@ type ControllerSessionFrame struct {
 	//	*ControllerSessionFrame_View
 	//	*ControllerSessionFrame_Build
 	//	*ControllerSessionFrame_History
+	//	*ControllerSessionFrame_EarlierAgentAddress
 	Kind          isControllerSessionFrame_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -244,6 +245,15 @@ func (x *ControllerSessionFrame) GetHistory() *PoolHistory {
 	return nil
 }
 
+func (x *ControllerSessionFrame) GetEarlierAgentAddress() string {
+	if x != nil {
+		if x, ok := x.Kind.(*ControllerSessionFrame_EarlierAgentAddress); ok {
+			return x.EarlierAgentAddress
+		}
+	}
+	return ""
+}
+
 type isControllerSessionFrame_Kind interface {
 	isControllerSessionFrame_Kind()
 }
@@ -265,6 +275,11 @@ type ControllerSessionFrame_History struct {
 	History *PoolHistory `protobuf:"bytes,4,opt,name=history,oneof"`
 }
 
+type ControllerSessionFrame_EarlierAgentAddress struct {
+	// Refuses a hello, because an earlier agent with the same name has a session. It has the address given here.
+	EarlierAgentAddress string `protobuf:"bytes,5,opt,name=earlier_agent_address,json=earlierAgentAddress,oneof"`
+}
+
 func (*ControllerSessionFrame_Heartbeat) isControllerSessionFrame_Kind() {}
 
 func (*ControllerSessionFrame_View) isControllerSessionFrame_Kind() {}
@@ -273,15 +288,19 @@ func (*ControllerSessionFrame_Build) isControllerSessionFrame_Kind() {}
 
 func (*ControllerSessionFrame_History) isControllerSessionFrame_Kind() {}
 
+func (*ControllerSessionFrame_EarlierAgentAddress) isControllerSessionFrame_Kind() {}
+
 type SessionHello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random; pairs the two links.
 	Session uint64 `protobuf:"varint,1,opt,name=session" json:"session,omitempty"`
 	// On the control link only.
-	Record        *NodeRecord  `protobuf:"bytes,2,opt,name=record" json:"record,omitempty"`
-	History       *PoolHistory `protobuf:"bytes,3,opt,name=history" json:"history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Record  *NodeRecord  `protobuf:"bytes,2,opt,name=record" json:"record,omitempty"`
+	History *PoolHistory `protobuf:"bytes,3,opt,name=history" json:"history,omitempty"`
+	// Of two agents with one name, every controller keeps the one that started first.
+	StartTimeUnixNs int64 `protobuf:"varint,4,opt,name=start_time_unix_ns,json=startTimeUnixNs" json:"start_time_unix_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SessionHello) Reset() {
@@ -333,6 +352,13 @@ func (x *SessionHello) GetHistory() *PoolHistory {
 		return x.History
 	}
 	return nil
+}
+
+func (x *SessionHello) GetStartTimeUnixNs() int64 {
+	if x != nil {
+		return x.StartTimeUnixNs
+	}
+	return 0
 }
 
 type ControllerHeartbeat struct {
@@ -892,17 +918,19 @@ const file_allstop_v1_membership_proto_rawDesc = "" +
 	"\fsubscription\x18\x03 \x01(\v2\x1c.allstop.v1.ViewSubscriptionH\x00R\fsubscription\x12-\n" +
 	"\x05build\x18\x04 \x01(\v2\x15.allstop.v1.NodeFrameH\x00R\x05build\x12)\n" +
 	"\x0fhistory_request\x18\x05 \x01(\bH\x00R\x0ehistoryRequestB\x06\n" +
-	"\x04kind\"\xf7\x01\n" +
+	"\x04kind\"\xad\x02\n" +
 	"\x16ControllerSessionFrame\x12?\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1f.allstop.v1.ControllerHeartbeatH\x00R\theartbeat\x12*\n" +
 	"\x04view\x18\x02 \x01(\v2\x14.allstop.v1.PoolViewH\x00R\x04view\x123\n" +
 	"\x05build\x18\x03 \x01(\v2\x1b.allstop.v1.ControllerFrameH\x00R\x05build\x123\n" +
-	"\ahistory\x18\x04 \x01(\v2\x17.allstop.v1.PoolHistoryH\x00R\ahistoryB\x06\n" +
-	"\x04kind\"\x8b\x01\n" +
+	"\ahistory\x18\x04 \x01(\v2\x17.allstop.v1.PoolHistoryH\x00R\ahistory\x124\n" +
+	"\x15earlier_agent_address\x18\x05 \x01(\tH\x00R\x13earlierAgentAddressB\x06\n" +
+	"\x04kind\"\xb8\x01\n" +
 	"\fSessionHello\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.allstop.v1.NodeRecordR\x06record\x121\n" +
-	"\ahistory\x18\x03 \x01(\v2\x17.allstop.v1.PoolHistoryR\ahistory\"[\n" +
+	"\ahistory\x18\x03 \x01(\v2\x17.allstop.v1.PoolHistoryR\ahistory\x12+\n" +
+	"\x12start_time_unix_ns\x18\x04 \x01(\x03R\x0fstartTimeUnixNs\"[\n" +
 	"\x13ControllerHeartbeat\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12.\n" +
 	"\x06shares\x18\x02 \x01(\v2\x16.allstop.v1.PoolSharesR\x06shares\"[\n" +
@@ -1023,6 +1051,7 @@ func file_allstop_v1_membership_proto_init() {
 		(*ControllerSessionFrame_View)(nil),
 		(*ControllerSessionFrame_Build)(nil),
 		(*ControllerSessionFrame_History)(nil),
+		(*ControllerSessionFrame_EarlierAgentAddress)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

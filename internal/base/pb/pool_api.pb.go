@@ -458,6 +458,60 @@ func (x *ControllerReport) GetNodeProblem() string {
 	return ""
 }
 
+type RequestStamp struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id" json:"id,omitempty"`
+	// The number of stamped requests that the pool had applied when this one began.
+	RequestCount  uint64 `protobuf:"varint,2,opt,name=request_count,json=requestCount" json:"request_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestStamp) Reset() {
+	*x = RequestStamp{}
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestStamp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestStamp) ProtoMessage() {}
+
+func (x *RequestStamp) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestStamp.ProtoReflect.Descriptor instead.
+func (*RequestStamp) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RequestStamp) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RequestStamp) GetRequestCount() uint64 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
+}
+
 type ShareBuildRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Build         ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
@@ -469,7 +523,7 @@ type ShareBuildRequest struct {
 
 func (x *ShareBuildRequest) Reset() {
 	*x = ShareBuildRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +535,7 @@ func (x *ShareBuildRequest) String() string {
 func (*ShareBuildRequest) ProtoMessage() {}
 
 func (x *ShareBuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +548,7 @@ func (x *ShareBuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareBuildRequest.ProtoReflect.Descriptor instead.
 func (*ShareBuildRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShareBuildRequest) GetBuild() ids.Build {
@@ -527,7 +581,7 @@ type ShareBuildResponse struct {
 
 func (x *ShareBuildResponse) Reset() {
 	*x = ShareBuildResponse{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +593,7 @@ func (x *ShareBuildResponse) String() string {
 func (*ShareBuildResponse) ProtoMessage() {}
 
 func (x *ShareBuildResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +606,7 @@ func (x *ShareBuildResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareBuildResponse.ProtoReflect.Descriptor instead.
 func (*ShareBuildResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShareBuildResponse) GetSharedWith() []string {
@@ -577,7 +631,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +643,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +656,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AuditRecord) GetTimeUnixMs() int64 {
@@ -649,7 +703,7 @@ type AuditRecordList struct {
 
 func (x *AuditRecordList) Reset() {
 	*x = AuditRecordList{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +715,7 @@ func (x *AuditRecordList) String() string {
 func (*AuditRecordList) ProtoMessage() {}
 
 func (x *AuditRecordList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +728,7 @@ func (x *AuditRecordList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecordList.ProtoReflect.Descriptor instead.
 func (*AuditRecordList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AuditRecordList) GetRecords() []*AuditRecord {
@@ -695,7 +749,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +761,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +774,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DrainNodeRequest) GetNode() ids.Node {
@@ -746,7 +800,7 @@ type DrainProgressRequest struct {
 
 func (x *DrainProgressRequest) Reset() {
 	*x = DrainProgressRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +812,7 @@ func (x *DrainProgressRequest) String() string {
 func (*DrainProgressRequest) ProtoMessage() {}
 
 func (x *DrainProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +825,7 @@ func (x *DrainProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainProgressRequest.ProtoReflect.Descriptor instead.
 func (*DrainProgressRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DrainProgressRequest) GetNode() ids.Node {
@@ -793,7 +847,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +859,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +872,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DrainNodeResponse) GetBuilds() []ids.Build {
@@ -844,7 +898,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +910,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +923,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RemoveNodeRequest) GetNode() ids.Node {
@@ -889,7 +943,7 @@ type AddControllerRequest struct {
 
 func (x *AddControllerRequest) Reset() {
 	*x = AddControllerRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[16]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +955,7 @@ func (x *AddControllerRequest) String() string {
 func (*AddControllerRequest) ProtoMessage() {}
 
 func (x *AddControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[16]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +968,7 @@ func (x *AddControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddControllerRequest.ProtoReflect.Descriptor instead.
 func (*AddControllerRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AddControllerRequest) GetName() string {
@@ -940,7 +994,7 @@ type RemoveControllerRequest struct {
 
 func (x *RemoveControllerRequest) Reset() {
 	*x = RemoveControllerRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[17]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1006,7 @@ func (x *RemoveControllerRequest) String() string {
 func (*RemoveControllerRequest) ProtoMessage() {}
 
 func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[17]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1019,7 @@ func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveControllerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveControllerRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RemoveControllerRequest) GetName() string {
@@ -1009,7 +1063,10 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"buildCount\"O\n" +
 	"\x10ControllerReport\x12\x18\n" +
 	"\achecked\x18\x01 \x01(\bR\achecked\x12!\n" +
-	"\fnode_problem\x18\x02 \x01(\tR\vnodeProblem\"o\n" +
+	"\fnode_problem\x18\x02 \x01(\tR\vnodeProblem\"C\n" +
+	"\fRequestStamp\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
+	"\rrequest_count\x18\x02 \x01(\x04R\frequestCount\"o\n" +
 	"\x11ShareBuildRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x1f\n" +
 	"\vadded_users\x18\x02 \x03(\tR\n" +
@@ -1041,7 +1098,7 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"-\n" +
 	"\x17RemoveControllerRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name2\xe4\x04\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name2\xa7\x05\n" +
 	"\vPoolService\x12F\n" +
 	"\vSubmitBuild\x12\x1e.allstop.v1.SubmitBuildRequest\x1a\x17.allstop.v1.BuildStatus\x12=\n" +
 	"\bGetBuild\x12\x18.allstop.v1.BuildRequest\x1a\x17.allstop.v1.BuildStatus\x12@\n" +
@@ -1050,7 +1107,8 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"ListBuilds\x12\x11.allstop.v1.Empty\x1a\x15.allstop.v1.BuildList\x124\n" +
 	"\tListNodes\x12\x11.allstop.v1.Empty\x1a\x14.allstop.v1.NodeList\x12@\n" +
 	"\x0fListControllers\x12\x11.allstop.v1.Empty\x1a\x1a.allstop.v1.ControllerList\x12D\n" +
-	"\x0fWatchController\x12\x11.allstop.v1.Empty\x1a\x1c.allstop.v1.ControllerReport0\x01\x12K\n" +
+	"\x0fWatchController\x12\x11.allstop.v1.Empty\x1a\x1c.allstop.v1.ControllerReport0\x01\x12A\n" +
+	"\x12CreateRequestStamp\x12\x11.allstop.v1.Empty\x1a\x18.allstop.v1.RequestStamp\x12K\n" +
 	"\n" +
 	"ShareBuild\x12\x1d.allstop.v1.ShareBuildRequest\x1a\x1e.allstop.v1.ShareBuildResponse\x12I\n" +
 	"\x10ListAuditRecords\x12\x18.allstop.v1.BuildRequest\x1a\x1b.allstop.v1.AuditRecordList2\xd9\x03\n" +
@@ -1080,7 +1138,7 @@ func file_allstop_v1_pool_api_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_pool_api_proto_rawDescData
 }
 
-var file_allstop_v1_pool_api_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_allstop_v1_pool_api_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_allstop_v1_pool_api_proto_goTypes = []any{
 	(*NodeSessionList)(nil),          // 0: allstop.v1.NodeSessionList
 	(*CoordinatedBuildsRequest)(nil), // 1: allstop.v1.CoordinatedBuildsRequest
@@ -1090,76 +1148,79 @@ var file_allstop_v1_pool_api_proto_goTypes = []any{
 	(*ControllerList)(nil),           // 5: allstop.v1.ControllerList
 	(*ControllerStatus)(nil),         // 6: allstop.v1.ControllerStatus
 	(*ControllerReport)(nil),         // 7: allstop.v1.ControllerReport
-	(*ShareBuildRequest)(nil),        // 8: allstop.v1.ShareBuildRequest
-	(*ShareBuildResponse)(nil),       // 9: allstop.v1.ShareBuildResponse
-	(*AuditRecord)(nil),              // 10: allstop.v1.AuditRecord
-	(*AuditRecordList)(nil),          // 11: allstop.v1.AuditRecordList
-	(*DrainNodeRequest)(nil),         // 12: allstop.v1.DrainNodeRequest
-	(*DrainProgressRequest)(nil),     // 13: allstop.v1.DrainProgressRequest
-	(*DrainNodeResponse)(nil),        // 14: allstop.v1.DrainNodeResponse
-	(*RemoveNodeRequest)(nil),        // 15: allstop.v1.RemoveNodeRequest
-	(*AddControllerRequest)(nil),     // 16: allstop.v1.AddControllerRequest
-	(*RemoveControllerRequest)(nil),  // 17: allstop.v1.RemoveControllerRequest
-	nil,                              // 18: allstop.v1.NodeSessionList.HealthStatesEntry
-	(*Program)(nil),                  // 19: allstop.v1.Program
-	(*BuildOptions)(nil),             // 20: allstop.v1.BuildOptions
-	(*BuildStatus)(nil),              // 21: allstop.v1.BuildStatus
-	(*NodeStatus)(nil),               // 22: allstop.v1.NodeStatus
-	(NodeHealth)(0),                  // 23: allstop.v1.NodeHealth
-	(*BuildRequest)(nil),             // 24: allstop.v1.BuildRequest
-	(*Empty)(nil),                    // 25: allstop.v1.Empty
-	(*Revocation)(nil),               // 26: allstop.v1.Revocation
-	(*DebugStateCopy)(nil),           // 27: allstop.v1.DebugStateCopy
+	(*RequestStamp)(nil),             // 8: allstop.v1.RequestStamp
+	(*ShareBuildRequest)(nil),        // 9: allstop.v1.ShareBuildRequest
+	(*ShareBuildResponse)(nil),       // 10: allstop.v1.ShareBuildResponse
+	(*AuditRecord)(nil),              // 11: allstop.v1.AuditRecord
+	(*AuditRecordList)(nil),          // 12: allstop.v1.AuditRecordList
+	(*DrainNodeRequest)(nil),         // 13: allstop.v1.DrainNodeRequest
+	(*DrainProgressRequest)(nil),     // 14: allstop.v1.DrainProgressRequest
+	(*DrainNodeResponse)(nil),        // 15: allstop.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),        // 16: allstop.v1.RemoveNodeRequest
+	(*AddControllerRequest)(nil),     // 17: allstop.v1.AddControllerRequest
+	(*RemoveControllerRequest)(nil),  // 18: allstop.v1.RemoveControllerRequest
+	nil,                              // 19: allstop.v1.NodeSessionList.HealthStatesEntry
+	(*Program)(nil),                  // 20: allstop.v1.Program
+	(*BuildOptions)(nil),             // 21: allstop.v1.BuildOptions
+	(*BuildStatus)(nil),              // 22: allstop.v1.BuildStatus
+	(*NodeStatus)(nil),               // 23: allstop.v1.NodeStatus
+	(NodeHealth)(0),                  // 24: allstop.v1.NodeHealth
+	(*BuildRequest)(nil),             // 25: allstop.v1.BuildRequest
+	(*Empty)(nil),                    // 26: allstop.v1.Empty
+	(*Revocation)(nil),               // 27: allstop.v1.Revocation
+	(*DebugStateCopy)(nil),           // 28: allstop.v1.DebugStateCopy
 }
 var file_allstop_v1_pool_api_proto_depIdxs = []int32{
-	18, // 0: allstop.v1.NodeSessionList.health_states:type_name -> allstop.v1.NodeSessionList.HealthStatesEntry
-	19, // 1: allstop.v1.SubmitBuildRequest.program:type_name -> allstop.v1.Program
-	20, // 2: allstop.v1.SubmitBuildRequest.options:type_name -> allstop.v1.BuildOptions
-	21, // 3: allstop.v1.BuildList.builds:type_name -> allstop.v1.BuildStatus
-	22, // 4: allstop.v1.NodeList.nodes:type_name -> allstop.v1.NodeStatus
+	19, // 0: allstop.v1.NodeSessionList.health_states:type_name -> allstop.v1.NodeSessionList.HealthStatesEntry
+	20, // 1: allstop.v1.SubmitBuildRequest.program:type_name -> allstop.v1.Program
+	21, // 2: allstop.v1.SubmitBuildRequest.options:type_name -> allstop.v1.BuildOptions
+	22, // 3: allstop.v1.BuildList.builds:type_name -> allstop.v1.BuildStatus
+	23, // 4: allstop.v1.NodeList.nodes:type_name -> allstop.v1.NodeStatus
 	6,  // 5: allstop.v1.ControllerList.controllers:type_name -> allstop.v1.ControllerStatus
-	10, // 6: allstop.v1.AuditRecordList.records:type_name -> allstop.v1.AuditRecord
-	23, // 7: allstop.v1.NodeSessionList.HealthStatesEntry.value:type_name -> allstop.v1.NodeHealth
+	11, // 6: allstop.v1.AuditRecordList.records:type_name -> allstop.v1.AuditRecord
+	24, // 7: allstop.v1.NodeSessionList.HealthStatesEntry.value:type_name -> allstop.v1.NodeHealth
 	2,  // 8: allstop.v1.PoolService.SubmitBuild:input_type -> allstop.v1.SubmitBuildRequest
-	24, // 9: allstop.v1.PoolService.GetBuild:input_type -> allstop.v1.BuildRequest
-	24, // 10: allstop.v1.PoolService.LocateBuild:input_type -> allstop.v1.BuildRequest
-	25, // 11: allstop.v1.PoolService.ListBuilds:input_type -> allstop.v1.Empty
-	25, // 12: allstop.v1.PoolService.ListNodes:input_type -> allstop.v1.Empty
-	25, // 13: allstop.v1.PoolService.ListControllers:input_type -> allstop.v1.Empty
-	25, // 14: allstop.v1.PoolService.WatchController:input_type -> allstop.v1.Empty
-	8,  // 15: allstop.v1.PoolService.ShareBuild:input_type -> allstop.v1.ShareBuildRequest
-	24, // 16: allstop.v1.PoolService.ListAuditRecords:input_type -> allstop.v1.BuildRequest
-	12, // 17: allstop.v1.AdministrationService.DrainNode:input_type -> allstop.v1.DrainNodeRequest
-	13, // 18: allstop.v1.AdministrationService.GetDrainProgress:input_type -> allstop.v1.DrainProgressRequest
-	15, // 19: allstop.v1.AdministrationService.RemoveNode:input_type -> allstop.v1.RemoveNodeRequest
-	26, // 20: allstop.v1.AdministrationService.RevokeCredential:input_type -> allstop.v1.Revocation
-	16, // 21: allstop.v1.AdministrationService.AddController:input_type -> allstop.v1.AddControllerRequest
-	17, // 22: allstop.v1.AdministrationService.RemoveController:input_type -> allstop.v1.RemoveControllerRequest
-	1,  // 23: allstop.v1.ControllerService.ListCoordinatedBuilds:input_type -> allstop.v1.CoordinatedBuildsRequest
-	24, // 24: allstop.v1.ControllerService.WaitForCoordinator:input_type -> allstop.v1.BuildRequest
-	25, // 25: allstop.v1.ControllerService.ListNodeSessions:input_type -> allstop.v1.Empty
-	27, // 26: allstop.v1.ControllerService.ExchangeDebugState:input_type -> allstop.v1.DebugStateCopy
-	21, // 27: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
-	21, // 28: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
-	21, // 29: allstop.v1.PoolService.LocateBuild:output_type -> allstop.v1.BuildStatus
-	3,  // 30: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
-	4,  // 31: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
-	5,  // 32: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
-	7,  // 33: allstop.v1.PoolService.WatchController:output_type -> allstop.v1.ControllerReport
-	9,  // 34: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
-	11, // 35: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
-	14, // 36: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
-	14, // 37: allstop.v1.AdministrationService.GetDrainProgress:output_type -> allstop.v1.DrainNodeResponse
-	25, // 38: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
-	25, // 39: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
-	5,  // 40: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
-	5,  // 41: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
-	3,  // 42: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
-	25, // 43: allstop.v1.ControllerService.WaitForCoordinator:output_type -> allstop.v1.Empty
-	0,  // 44: allstop.v1.ControllerService.ListNodeSessions:output_type -> allstop.v1.NodeSessionList
-	27, // 45: allstop.v1.ControllerService.ExchangeDebugState:output_type -> allstop.v1.DebugStateCopy
-	27, // [27:46] is the sub-list for method output_type
-	8,  // [8:27] is the sub-list for method input_type
+	25, // 9: allstop.v1.PoolService.GetBuild:input_type -> allstop.v1.BuildRequest
+	25, // 10: allstop.v1.PoolService.LocateBuild:input_type -> allstop.v1.BuildRequest
+	26, // 11: allstop.v1.PoolService.ListBuilds:input_type -> allstop.v1.Empty
+	26, // 12: allstop.v1.PoolService.ListNodes:input_type -> allstop.v1.Empty
+	26, // 13: allstop.v1.PoolService.ListControllers:input_type -> allstop.v1.Empty
+	26, // 14: allstop.v1.PoolService.WatchController:input_type -> allstop.v1.Empty
+	26, // 15: allstop.v1.PoolService.CreateRequestStamp:input_type -> allstop.v1.Empty
+	9,  // 16: allstop.v1.PoolService.ShareBuild:input_type -> allstop.v1.ShareBuildRequest
+	25, // 17: allstop.v1.PoolService.ListAuditRecords:input_type -> allstop.v1.BuildRequest
+	13, // 18: allstop.v1.AdministrationService.DrainNode:input_type -> allstop.v1.DrainNodeRequest
+	14, // 19: allstop.v1.AdministrationService.GetDrainProgress:input_type -> allstop.v1.DrainProgressRequest
+	16, // 20: allstop.v1.AdministrationService.RemoveNode:input_type -> allstop.v1.RemoveNodeRequest
+	27, // 21: allstop.v1.AdministrationService.RevokeCredential:input_type -> allstop.v1.Revocation
+	17, // 22: allstop.v1.AdministrationService.AddController:input_type -> allstop.v1.AddControllerRequest
+	18, // 23: allstop.v1.AdministrationService.RemoveController:input_type -> allstop.v1.RemoveControllerRequest
+	1,  // 24: allstop.v1.ControllerService.ListCoordinatedBuilds:input_type -> allstop.v1.CoordinatedBuildsRequest
+	25, // 25: allstop.v1.ControllerService.WaitForCoordinator:input_type -> allstop.v1.BuildRequest
+	26, // 26: allstop.v1.ControllerService.ListNodeSessions:input_type -> allstop.v1.Empty
+	28, // 27: allstop.v1.ControllerService.ExchangeDebugState:input_type -> allstop.v1.DebugStateCopy
+	22, // 28: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
+	22, // 29: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
+	22, // 30: allstop.v1.PoolService.LocateBuild:output_type -> allstop.v1.BuildStatus
+	3,  // 31: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
+	4,  // 32: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
+	5,  // 33: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
+	7,  // 34: allstop.v1.PoolService.WatchController:output_type -> allstop.v1.ControllerReport
+	8,  // 35: allstop.v1.PoolService.CreateRequestStamp:output_type -> allstop.v1.RequestStamp
+	10, // 36: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
+	12, // 37: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
+	15, // 38: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
+	15, // 39: allstop.v1.AdministrationService.GetDrainProgress:output_type -> allstop.v1.DrainNodeResponse
+	26, // 40: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
+	26, // 41: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
+	5,  // 42: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
+	5,  // 43: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
+	3,  // 44: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
+	26, // 45: allstop.v1.ControllerService.WaitForCoordinator:output_type -> allstop.v1.Empty
+	0,  // 46: allstop.v1.ControllerService.ListNodeSessions:output_type -> allstop.v1.NodeSessionList
+	28, // 47: allstop.v1.ControllerService.ExchangeDebugState:output_type -> allstop.v1.DebugStateCopy
+	28, // [28:48] is the sub-list for method output_type
+	8,  // [8:28] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1181,7 +1242,7 @@ func file_allstop_v1_pool_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_pool_api_proto_rawDesc), len(file_allstop_v1_pool_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -21,15 +21,16 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	PoolService_SubmitBuild_FullMethodName      = "/allstop.v1.PoolService/SubmitBuild"
-	PoolService_GetBuild_FullMethodName         = "/allstop.v1.PoolService/GetBuild"
-	PoolService_LocateBuild_FullMethodName      = "/allstop.v1.PoolService/LocateBuild"
-	PoolService_ListBuilds_FullMethodName       = "/allstop.v1.PoolService/ListBuilds"
-	PoolService_ListNodes_FullMethodName        = "/allstop.v1.PoolService/ListNodes"
-	PoolService_ListControllers_FullMethodName  = "/allstop.v1.PoolService/ListControllers"
-	PoolService_WatchController_FullMethodName  = "/allstop.v1.PoolService/WatchController"
-	PoolService_ShareBuild_FullMethodName       = "/allstop.v1.PoolService/ShareBuild"
-	PoolService_ListAuditRecords_FullMethodName = "/allstop.v1.PoolService/ListAuditRecords"
+	PoolService_SubmitBuild_FullMethodName        = "/allstop.v1.PoolService/SubmitBuild"
+	PoolService_GetBuild_FullMethodName           = "/allstop.v1.PoolService/GetBuild"
+	PoolService_LocateBuild_FullMethodName        = "/allstop.v1.PoolService/LocateBuild"
+	PoolService_ListBuilds_FullMethodName         = "/allstop.v1.PoolService/ListBuilds"
+	PoolService_ListNodes_FullMethodName          = "/allstop.v1.PoolService/ListNodes"
+	PoolService_ListControllers_FullMethodName    = "/allstop.v1.PoolService/ListControllers"
+	PoolService_WatchController_FullMethodName    = "/allstop.v1.PoolService/WatchController"
+	PoolService_CreateRequestStamp_FullMethodName = "/allstop.v1.PoolService/CreateRequestStamp"
+	PoolService_ShareBuild_FullMethodName         = "/allstop.v1.PoolService/ShareBuild"
+	PoolService_ListAuditRecords_FullMethodName   = "/allstop.v1.PoolService/ListAuditRecords"
 )
 
 // PoolServiceClient is the client API for PoolService service.
@@ -48,6 +49,9 @@ type PoolServiceClient interface {
 	ListControllers(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ControllerList, error)
 	// Sends a report twice a second, until the client cancels the call.
 	WatchController(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ControllerReport], error)
+	// For ShareBuild and the changes of AdministrationService, which take it in the metadata "allstop-stamp-bin". With one stamp, a request takes
+	// effect at most once. It fails with ABORTED, and needs a new stamp, if another request has since changed the same object.
+	CreateRequestStamp(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*RequestStamp, error)
 	// For the build's owner and administrators.
 	ShareBuild(ctx context.Context, in *ShareBuildRequest, opts ...grpc.CallOption) (*ShareBuildResponse, error)
 	// Oldest first. Only administrators may list the records of all builds, with build 0.
@@ -141,6 +145,16 @@ func (c *poolServiceClient) WatchController(ctx context.Context, in *Empty, opts
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type PoolService_WatchControllerClient = grpc.ServerStreamingClient[ControllerReport]
 
+func (c *poolServiceClient) CreateRequestStamp(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*RequestStamp, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RequestStamp)
+	err := c.cc.Invoke(ctx, PoolService_CreateRequestStamp_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *poolServiceClient) ShareBuild(ctx context.Context, in *ShareBuildRequest, opts ...grpc.CallOption) (*ShareBuildResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ShareBuildResponse)
@@ -177,6 +191,9 @@ type PoolServiceServer interface {
 	ListControllers(context.Context, *Empty) (*ControllerList, error)
 	// Sends a report twice a second, until the client cancels the call.
 	WatchController(*Empty, grpc.ServerStreamingServer[ControllerReport]) error
+	// For ShareBuild and the changes of AdministrationService, which take it in the metadata "allstop-stamp-bin". With one stamp, a request takes
+	// effect at most once. It fails with ABORTED, and needs a new stamp, if another request has since changed the same object.
+	CreateRequestStamp(context.Context, *Empty) (*RequestStamp, error)
 	// For the build's owner and administrators.
 	ShareBuild(context.Context, *ShareBuildRequest) (*ShareBuildResponse, error)
 	// Oldest first. Only administrators may list the records of all builds, with build 0.
@@ -211,6 +228,9 @@ func (UnimplementedPoolServiceServer) ListControllers(context.Context, *Empty) (
 }
 func (UnimplementedPoolServiceServer) WatchController(*Empty, grpc.ServerStreamingServer[ControllerReport]) error {
 	return status.Error(codes.Unimplemented, "method WatchController not implemented")
+}
+func (UnimplementedPoolServiceServer) CreateRequestStamp(context.Context, *Empty) (*RequestStamp, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateRequestStamp not implemented")
 }
 func (UnimplementedPoolServiceServer) ShareBuild(context.Context, *ShareBuildRequest) (*ShareBuildResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ShareBuild not implemented")
@@ -358,6 +378,24 @@ func _PoolService_WatchController_Handler(srv interface{}, stream grpc.ServerStr
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type PoolService_WatchControllerServer = grpc.ServerStreamingServer[ControllerReport]
 
+func _PoolService_CreateRequestStamp_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PoolServiceServer).CreateRequestStamp(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PoolService_CreateRequestStamp_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PoolServiceServer).CreateRequestStamp(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _PoolService_ShareBuild_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ShareBuildRequest)
 	if err := dec(in); err != nil {
@@ -424,6 +462,10 @@ var PoolService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListControllers",
 			Handler:    _PoolService_ListControllers_Handler,
+		},
+		{
+			MethodName: "CreateRequestStamp",
+			Handler:    _PoolService_CreateRequestStamp_Handler,
 		},
 		{
 			MethodName: "ShareBuild",

@@ -46,9 +46,12 @@ type PoolCommand struct {
 	//	*PoolCommand_Audit
 	//	*PoolCommand_WithdrawAuditRecord
 	//	*PoolCommand_AddMarker
+	//	*PoolCommand_SetMaxRunningBuilds
 	Kind isPoolCommand_Kind `protobuf_oneof:"kind"`
 	// Kept if the command succeeds. The state machine sets its build.
-	AuditRecord   *AuditRecord `protobuf:"bytes,14,opt,name=audit_record,json=auditRecord" json:"audit_record,omitempty"`
+	AuditRecord *AuditRecord `protobuf:"bytes,14,opt,name=audit_record,json=auditRecord" json:"audit_record,omitempty"`
+	// Absent if a late or repeated command is harmless, or has a precondition of its own.
+	Request       *StampedRequest `protobuf:"bytes,17,opt,name=request" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,9 +226,25 @@ func (x *PoolCommand) GetAddMarker() uint64 {
 	return 0
 }
 
+func (x *PoolCommand) GetSetMaxRunningBuilds() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*PoolCommand_SetMaxRunningBuilds); ok {
+			return x.SetMaxRunningBuilds
+		}
+	}
+	return 0
+}
+
 func (x *PoolCommand) GetAuditRecord() *AuditRecord {
 	if x != nil {
 		return x.AuditRecord
+	}
+	return nil
+}
+
+func (x *PoolCommand) GetRequest() *StampedRequest {
+	if x != nil {
+		return x.Request
 	}
 	return nil
 }
@@ -293,6 +312,11 @@ type PoolCommand_AddMarker struct {
 	AddMarker uint64 `protobuf:"fixed64,16,opt,name=add_marker,json=addMarker,oneof"`
 }
 
+type PoolCommand_SetMaxRunningBuilds struct {
+	// Replaces the pool's limit, and starts the queued builds that it admits.
+	SetMaxRunningBuilds uint32 `protobuf:"varint,18,opt,name=set_max_running_builds,json=setMaxRunningBuilds,oneof"`
+}
+
 func (*PoolCommand_RegisterNode) isPoolCommand_Kind() {}
 
 func (*PoolCommand_DrainNode) isPoolCommand_Kind() {}
@@ -321,6 +345,61 @@ func (*PoolCommand_WithdrawAuditRecord) isPoolCommand_Kind() {}
 
 func (*PoolCommand_AddMarker) isPoolCommand_Kind() {}
 
+func (*PoolCommand_SetMaxRunningBuilds) isPoolCommand_Kind() {}
+
+type StampedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Stamp *RequestStamp          `protobuf:"bytes,1,opt,name=stamp" json:"stamp,omitempty"`
+	// Identifies the object that the request changes.
+	SubjectHash   uint64 `protobuf:"fixed64,2,opt,name=subject_hash,json=subjectHash" json:"subject_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StampedRequest) Reset() {
+	*x = StampedRequest{}
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StampedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StampedRequest) ProtoMessage() {}
+
+func (x *StampedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StampedRequest.ProtoReflect.Descriptor instead.
+func (*StampedRequest) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StampedRequest) GetStamp() *RequestStamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
+func (x *StampedRequest) GetSubjectHash() uint64 {
+	if x != nil {
+		return x.SubjectHash
+	}
+	return 0
+}
+
 // BuildReservation ties a build id to an upload, so that artifacts can be pinned before the submission.
 type BuildReservation struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -335,7 +414,7 @@ type BuildReservation struct {
 
 func (x *BuildReservation) Reset() {
 	*x = BuildReservation{}
-	mi := &file_allstop_v1_pool_state_proto_msgTypes[1]
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +426,7 @@ func (x *BuildReservation) String() string {
 func (*BuildReservation) ProtoMessage() {}
 
 func (x *BuildReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_state_proto_msgTypes[1]
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +439,7 @@ func (x *BuildReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildReservation.ProtoReflect.Descriptor instead.
 func (*BuildReservation) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{1}
+	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BuildReservation) GetOwner() string {
@@ -405,7 +484,7 @@ type BuildSubmission struct {
 
 func (x *BuildSubmission) Reset() {
 	*x = BuildSubmission{}
-	mi := &file_allstop_v1_pool_state_proto_msgTypes[2]
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +496,7 @@ func (x *BuildSubmission) String() string {
 func (*BuildSubmission) ProtoMessage() {}
 
 func (x *BuildSubmission) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_state_proto_msgTypes[2]
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +509,7 @@ func (x *BuildSubmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildSubmission.ProtoReflect.Descriptor instead.
 func (*BuildSubmission) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{2}
+	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BuildSubmission) GetOwner() string {
@@ -474,7 +553,7 @@ type CoordinatorAssignment struct {
 
 func (x *CoordinatorAssignment) Reset() {
 	*x = CoordinatorAssignment{}
-	mi := &file_allstop_v1_pool_state_proto_msgTypes[3]
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +565,7 @@ func (x *CoordinatorAssignment) String() string {
 func (*CoordinatorAssignment) ProtoMessage() {}
 
 func (x *CoordinatorAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_state_proto_msgTypes[3]
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +578,7 @@ func (x *CoordinatorAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorAssignment.ProtoReflect.Descriptor instead.
 func (*CoordinatorAssignment) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{3}
+	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CoordinatorAssignment) GetBuild() ids.Build {
@@ -534,7 +613,7 @@ type QueuedBuildCancellation struct {
 
 func (x *QueuedBuildCancellation) Reset() {
 	*x = QueuedBuildCancellation{}
-	mi := &file_allstop_v1_pool_state_proto_msgTypes[4]
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +625,7 @@ func (x *QueuedBuildCancellation) String() string {
 func (*QueuedBuildCancellation) ProtoMessage() {}
 
 func (x *QueuedBuildCancellation) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_state_proto_msgTypes[4]
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +638,7 @@ func (x *QueuedBuildCancellation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuedBuildCancellation.ProtoReflect.Descriptor instead.
 func (*QueuedBuildCancellation) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *QueuedBuildCancellation) GetBuild() ids.Build {
@@ -587,7 +666,7 @@ type BuildExpiry struct {
 
 func (x *BuildExpiry) Reset() {
 	*x = BuildExpiry{}
-	mi := &file_allstop_v1_pool_state_proto_msgTypes[5]
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +678,7 @@ func (x *BuildExpiry) String() string {
 func (*BuildExpiry) ProtoMessage() {}
 
 func (x *BuildExpiry) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_state_proto_msgTypes[5]
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +691,7 @@ func (x *BuildExpiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildExpiry.ProtoReflect.Descriptor instead.
 func (*BuildExpiry) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BuildExpiry) GetEndedBeforeUnixMs() int64 {
@@ -642,14 +721,17 @@ type PoolSnapshot struct {
 	AuditRecords     []*AuditRecord         `protobuf:"bytes,9,rep,name=audit_records,json=auditRecords" json:"audit_records,omitempty"`
 	Markers          []*HistoryMarker       `protobuf:"bytes,10,rep,name=markers" json:"markers,omitempty"`
 	// The Raft index of the last command.
-	CommandIndex  uint64 `protobuf:"varint,11,opt,name=command_index,json=commandIndex" json:"command_index,omitempty"`
+	CommandIndex uint64 `protobuf:"varint,11,opt,name=command_index,json=commandIndex" json:"command_index,omitempty"`
+	// The last of the request_count stamped requests that have been applied.
+	Requests      []*StampedRequest `protobuf:"bytes,12,rep,name=requests" json:"requests,omitempty"`
+	RequestCount  uint64            `protobuf:"varint,13,opt,name=request_count,json=requestCount" json:"request_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PoolSnapshot) Reset() {
 	*x = PoolSnapshot{}
-	mi := &file_allstop_v1_pool_state_proto_msgTypes[6]
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +743,7 @@ func (x *PoolSnapshot) String() string {
 func (*PoolSnapshot) ProtoMessage() {}
 
 func (x *PoolSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_state_proto_msgTypes[6]
+	mi := &file_allstop_v1_pool_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +756,7 @@ func (x *PoolSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolSnapshot.ProtoReflect.Descriptor instead.
 func (*PoolSnapshot) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_pool_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PoolSnapshot) GetFormatVersion() uint32 {
@@ -754,12 +836,26 @@ func (x *PoolSnapshot) GetCommandIndex() uint64 {
 	return 0
 }
 
+func (x *PoolSnapshot) GetRequests() []*StampedRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+func (x *PoolSnapshot) GetRequestCount() uint64 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
+}
+
 var File_allstop_v1_pool_state_proto protoreflect.FileDescriptor
 
 const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1ballstop/v1/pool_state.proto\x12\n" +
-	"allstop.v1\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/pool_api.proto\"\xfc\a\n" +
+	"allstop.v1\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/pool_api.proto\"\xe9\b\n" +
 	"\vPoolCommand\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12=\n" +
@@ -781,9 +877,14 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\x05audit\x18\r \x01(\v2\x1b.allstop.v1.AuditRecordListH\x00R\x05audit\x12M\n" +
 	"\x15withdraw_audit_record\x18\x0f \x01(\v2\x17.allstop.v1.AuditRecordH\x00R\x13withdrawAuditRecord\x12\x1f\n" +
 	"\n" +
-	"add_marker\x18\x10 \x01(\x06H\x00R\taddMarker\x12:\n" +
-	"\faudit_record\x18\x0e \x01(\v2\x17.allstop.v1.AuditRecordR\vauditRecordB\x06\n" +
-	"\x04kind\"}\n" +
+	"add_marker\x18\x10 \x01(\x06H\x00R\taddMarker\x125\n" +
+	"\x16set_max_running_builds\x18\x12 \x01(\rH\x00R\x13setMaxRunningBuilds\x12:\n" +
+	"\faudit_record\x18\x0e \x01(\v2\x17.allstop.v1.AuditRecordR\vauditRecord\x124\n" +
+	"\arequest\x18\x11 \x01(\v2\x1a.allstop.v1.StampedRequestR\arequestB\x06\n" +
+	"\x04kind\"c\n" +
+	"\x0eStampedRequest\x12.\n" +
+	"\x05stamp\x18\x01 \x01(\v2\x18.allstop.v1.RequestStampR\x05stamp\x12!\n" +
+	"\fsubject_hash\x18\x02 \x01(\x06R\vsubjectHash\"}\n" +
 	"\x10BuildReservation\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1b\n" +
 	"\tupload_id\x18\x02 \x01(\tR\buploadId\x12\x14\n" +
@@ -804,7 +905,7 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\x04user\x18\x02 \x01(\tR\x04user\"u\n" +
 	"\vBuildExpiry\x12/\n" +
 	"\x14ended_before_unix_ms\x18\x01 \x01(\x03R\x11endedBeforeUnixMs\x125\n" +
-	"\x17reserved_before_unix_ms\x18\x02 \x01(\x03R\x14reservedBeforeUnixMs\"\x94\x04\n" +
+	"\x17reserved_before_unix_ms\x18\x02 \x01(\x03R\x14reservedBeforeUnixMs\"\xf1\x04\n" +
 	"\fPoolSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -819,7 +920,9 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\raudit_records\x18\t \x03(\v2\x17.allstop.v1.AuditRecordR\fauditRecords\x123\n" +
 	"\amarkers\x18\n" +
 	" \x03(\v2\x19.allstop.v1.HistoryMarkerR\amarkers\x12#\n" +
-	"\rcommand_index\x18\v \x01(\x04R\fcommandIndexB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\rcommand_index\x18\v \x01(\x04R\fcommandIndex\x126\n" +
+	"\brequests\x18\f \x03(\v2\x1a.allstop.v1.StampedRequestR\brequests\x12#\n" +
+	"\rrequest_count\x18\r \x01(\x04R\frequestCountB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_pool_state_proto_rawDescOnce sync.Once
@@ -833,54 +936,59 @@ func file_allstop_v1_pool_state_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_pool_state_proto_rawDescData
 }
 
-var file_allstop_v1_pool_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_allstop_v1_pool_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_allstop_v1_pool_state_proto_goTypes = []any{
 	(*PoolCommand)(nil),             // 0: allstop.v1.PoolCommand
-	(*BuildReservation)(nil),        // 1: allstop.v1.BuildReservation
-	(*BuildSubmission)(nil),         // 2: allstop.v1.BuildSubmission
-	(*CoordinatorAssignment)(nil),   // 3: allstop.v1.CoordinatorAssignment
-	(*QueuedBuildCancellation)(nil), // 4: allstop.v1.QueuedBuildCancellation
-	(*BuildExpiry)(nil),             // 5: allstop.v1.BuildExpiry
-	(*PoolSnapshot)(nil),            // 6: allstop.v1.PoolSnapshot
-	(*NodeRecord)(nil),              // 7: allstop.v1.NodeRecord
-	(*DrainNodeRequest)(nil),        // 8: allstop.v1.DrainNodeRequest
-	(*RemoveNodeRequest)(nil),       // 9: allstop.v1.RemoveNodeRequest
-	(*BuildUpdate)(nil),             // 10: allstop.v1.BuildUpdate
-	(*ShareBuildRequest)(nil),       // 11: allstop.v1.ShareBuildRequest
-	(*Revocation)(nil),              // 12: allstop.v1.Revocation
-	(*AuditRecordList)(nil),         // 13: allstop.v1.AuditRecordList
-	(*AuditRecord)(nil),             // 14: allstop.v1.AuditRecord
-	(*SubmitBuildRequest)(nil),      // 15: allstop.v1.SubmitBuildRequest
-	(*BuildRecord)(nil),             // 16: allstop.v1.BuildRecord
-	(*HistoryMarker)(nil),           // 17: allstop.v1.HistoryMarker
+	(*StampedRequest)(nil),          // 1: allstop.v1.StampedRequest
+	(*BuildReservation)(nil),        // 2: allstop.v1.BuildReservation
+	(*BuildSubmission)(nil),         // 3: allstop.v1.BuildSubmission
+	(*CoordinatorAssignment)(nil),   // 4: allstop.v1.CoordinatorAssignment
+	(*QueuedBuildCancellation)(nil), // 5: allstop.v1.QueuedBuildCancellation
+	(*BuildExpiry)(nil),             // 6: allstop.v1.BuildExpiry
+	(*PoolSnapshot)(nil),            // 7: allstop.v1.PoolSnapshot
+	(*NodeRecord)(nil),              // 8: allstop.v1.NodeRecord
+	(*DrainNodeRequest)(nil),        // 9: allstop.v1.DrainNodeRequest
+	(*RemoveNodeRequest)(nil),       // 10: allstop.v1.RemoveNodeRequest
+	(*BuildUpdate)(nil),             // 11: allstop.v1.BuildUpdate
+	(*ShareBuildRequest)(nil),       // 12: allstop.v1.ShareBuildRequest
+	(*Revocation)(nil),              // 13: allstop.v1.Revocation
+	(*AuditRecordList)(nil),         // 14: allstop.v1.AuditRecordList
+	(*AuditRecord)(nil),             // 15: allstop.v1.AuditRecord
+	(*RequestStamp)(nil),            // 16: allstop.v1.RequestStamp
+	(*SubmitBuildRequest)(nil),      // 17: allstop.v1.SubmitBuildRequest
+	(*BuildRecord)(nil),             // 18: allstop.v1.BuildRecord
+	(*HistoryMarker)(nil),           // 19: allstop.v1.HistoryMarker
 }
 var file_allstop_v1_pool_state_proto_depIdxs = []int32{
-	7,  // 0: allstop.v1.PoolCommand.register_node:type_name -> allstop.v1.NodeRecord
-	8,  // 1: allstop.v1.PoolCommand.drain_node:type_name -> allstop.v1.DrainNodeRequest
-	9,  // 2: allstop.v1.PoolCommand.remove_node:type_name -> allstop.v1.RemoveNodeRequest
-	1,  // 3: allstop.v1.PoolCommand.reserve_build:type_name -> allstop.v1.BuildReservation
-	2,  // 4: allstop.v1.PoolCommand.submit_build:type_name -> allstop.v1.BuildSubmission
-	3,  // 5: allstop.v1.PoolCommand.assign_coordinator:type_name -> allstop.v1.CoordinatorAssignment
-	10, // 6: allstop.v1.PoolCommand.update_build:type_name -> allstop.v1.BuildUpdate
-	4,  // 7: allstop.v1.PoolCommand.cancel_queued_build:type_name -> allstop.v1.QueuedBuildCancellation
-	11, // 8: allstop.v1.PoolCommand.share_build:type_name -> allstop.v1.ShareBuildRequest
-	5,  // 9: allstop.v1.PoolCommand.expire_builds:type_name -> allstop.v1.BuildExpiry
-	12, // 10: allstop.v1.PoolCommand.revoke:type_name -> allstop.v1.Revocation
-	13, // 11: allstop.v1.PoolCommand.audit:type_name -> allstop.v1.AuditRecordList
-	14, // 12: allstop.v1.PoolCommand.withdraw_audit_record:type_name -> allstop.v1.AuditRecord
-	14, // 13: allstop.v1.PoolCommand.audit_record:type_name -> allstop.v1.AuditRecord
-	15, // 14: allstop.v1.BuildSubmission.request:type_name -> allstop.v1.SubmitBuildRequest
-	7,  // 15: allstop.v1.PoolSnapshot.nodes:type_name -> allstop.v1.NodeRecord
-	1,  // 16: allstop.v1.PoolSnapshot.reservations:type_name -> allstop.v1.BuildReservation
-	16, // 17: allstop.v1.PoolSnapshot.builds:type_name -> allstop.v1.BuildRecord
-	12, // 18: allstop.v1.PoolSnapshot.revocations:type_name -> allstop.v1.Revocation
-	14, // 19: allstop.v1.PoolSnapshot.audit_records:type_name -> allstop.v1.AuditRecord
-	17, // 20: allstop.v1.PoolSnapshot.markers:type_name -> allstop.v1.HistoryMarker
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	8,  // 0: allstop.v1.PoolCommand.register_node:type_name -> allstop.v1.NodeRecord
+	9,  // 1: allstop.v1.PoolCommand.drain_node:type_name -> allstop.v1.DrainNodeRequest
+	10, // 2: allstop.v1.PoolCommand.remove_node:type_name -> allstop.v1.RemoveNodeRequest
+	2,  // 3: allstop.v1.PoolCommand.reserve_build:type_name -> allstop.v1.BuildReservation
+	3,  // 4: allstop.v1.PoolCommand.submit_build:type_name -> allstop.v1.BuildSubmission
+	4,  // 5: allstop.v1.PoolCommand.assign_coordinator:type_name -> allstop.v1.CoordinatorAssignment
+	11, // 6: allstop.v1.PoolCommand.update_build:type_name -> allstop.v1.BuildUpdate
+	5,  // 7: allstop.v1.PoolCommand.cancel_queued_build:type_name -> allstop.v1.QueuedBuildCancellation
+	12, // 8: allstop.v1.PoolCommand.share_build:type_name -> allstop.v1.ShareBuildRequest
+	6,  // 9: allstop.v1.PoolCommand.expire_builds:type_name -> allstop.v1.BuildExpiry
+	13, // 10: allstop.v1.PoolCommand.revoke:type_name -> allstop.v1.Revocation
+	14, // 11: allstop.v1.PoolCommand.audit:type_name -> allstop.v1.AuditRecordList
+	15, // 12: allstop.v1.PoolCommand.withdraw_audit_record:type_name -> allstop.v1.AuditRecord
+	15, // 13: allstop.v1.PoolCommand.audit_record:type_name -> allstop.v1.AuditRecord
+	1,  // 14: allstop.v1.PoolCommand.request:type_name -> allstop.v1.StampedRequest
+	16, // 15: allstop.v1.StampedRequest.stamp:type_name -> allstop.v1.RequestStamp
+	17, // 16: allstop.v1.BuildSubmission.request:type_name -> allstop.v1.SubmitBuildRequest
+	8,  // 17: allstop.v1.PoolSnapshot.nodes:type_name -> allstop.v1.NodeRecord
+	2,  // 18: allstop.v1.PoolSnapshot.reservations:type_name -> allstop.v1.BuildReservation
+	18, // 19: allstop.v1.PoolSnapshot.builds:type_name -> allstop.v1.BuildRecord
+	13, // 20: allstop.v1.PoolSnapshot.revocations:type_name -> allstop.v1.Revocation
+	15, // 21: allstop.v1.PoolSnapshot.audit_records:type_name -> allstop.v1.AuditRecord
+	19, // 22: allstop.v1.PoolSnapshot.markers:type_name -> allstop.v1.HistoryMarker
+	1,  // 23: allstop.v1.PoolSnapshot.requests:type_name -> allstop.v1.StampedRequest
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_pool_state_proto_init() }
@@ -906,6 +1014,7 @@ func file_allstop_v1_pool_state_proto_init() {
 		(*PoolCommand_Audit)(nil),
 		(*PoolCommand_WithdrawAuditRecord)(nil),
 		(*PoolCommand_AddMarker)(nil),
+		(*PoolCommand_SetMaxRunningBuilds)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -913,7 +1022,7 @@ func file_allstop_v1_pool_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_pool_state_proto_rawDesc), len(file_allstop_v1_pool_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,6 +25,8 @@ type process struct {
 	// StartTime is in clock ticks since the boot named by BootID.
 	StartTime uint64 `json:"start_time"`
 	BootID    string `json:"boot_id"`
+	// Directory identifies the cluster's directory, so that a copy of it has no processes. Earlier releases left it empty.
+	Directory string `json:"directory,omitempty"`
 }
 
 type processState int
@@ -130,12 +132,27 @@ func (m *member) loadProcess() (process, error) {
 	if err != nil {
 		return p, fmt.Errorf("read the process of %s from %s: %w", m.name, m.getProcessPath(), err)
 	}
+	if directory, err := m.cluster.identifyDirectory(); err != nil || p.Directory != "" && p.Directory != directory {
+		return process{}, err
+	}
 	return p, nil
+}
+
+// identifyDirectory returns the device and inode of the cluster's directory, which a rename keeps and a copy does not.
+func (c *cluster) identifyDirectory() (string, error) {
+	var stat unix.Stat_t
+	if err := unix.Stat(c.directory, &stat); err != nil {
+		return "", fmt.Errorf("stat %s: %w", c.directory, err)
+	}
+	return fmt.Sprintf("%d:%d", stat.Dev, stat.Ino), nil
 }
 
 func (m *member) saveProcess(pid int) error {
 	p, err := identifyProcess(pid)
 	if err != nil {
+		return err
+	}
+	if p.Directory, err = m.cluster.identifyDirectory(); err != nil {
 		return err
 	}
 	content, err := json.Marshal(p)

@@ -13,6 +13,7 @@ import (
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
+	"allstop/internal/control/consensus"
 	"allstop/internal/net/identity"
 	"allstop/internal/net/membership"
 	"allstop/internal/net/transport"
@@ -36,15 +37,18 @@ func (s *administrationService) DrainNode(ctx context.Context, request *pb.Drain
 	if err != nil {
 		return nil, err
 	}
+	// A request that changes nothing is applied too, so that a delayed earlier one cannot follow it.
+	var auditRecord *pb.AuditRecord
 	if node := s.findNode(request.Node); node == nil || node.Record.Draining != request.Draining {
 		action := "drain"
 		if !request.Draining {
 			action = "undrain"
 		}
-		command := &pb.PoolCommand{Kind: &pb.PoolCommand_DrainNode{DrainNode: request}}
-		if _, err := c.applyAuditedCommand(ctx, newAuditRecord(user, action, 0, string(request.Node)), command); err != nil {
-			return nil, err
-		}
+		auditRecord = newAuditRecord(user, action, 0, string(request.Node))
+	}
+	command := &pb.PoolCommand{Kind: &pb.PoolCommand_DrainNode{DrainNode: request}}
+	if err := c.applyRequest(ctx, formatNodeSubject(request.Node), auditRecord, command); err != nil {
+		return nil, err
 	}
 	if !request.Draining {
 		return &pb.DrainNodeResponse{}, nil
@@ -70,7 +74,7 @@ func (s *administrationService) RemoveNode(ctx context.Context, request *pb.Remo
 		return nil, status.Errorf(codes.FailedPrecondition, "node %q is connected and would register again; drain it, then stop its agent", request.Node)
 	}
 	auditRecord := newAuditRecord(user, "remove node", 0, string(request.Node))
-	_, err = c.applyAuditedCommand(ctx, auditRecord, &pb.PoolCommand{Kind: &pb.PoolCommand_RemoveNode{RemoveNode: request}})
+	err = c.applyRequest(ctx, formatNodeSubject(request.Node), auditRecord, &pb.PoolCommand{Kind: &pb.PoolCommand_RemoveNode{RemoveNode: request}})
 	return &pb.Empty{}, err
 }
 
@@ -94,7 +98,7 @@ func (s *administrationService) RevokeCredential(ctx context.Context, request *p
 		return nil, status.Errorf(codes.FailedPrecondition, "controller %s is a member of the pool; remove it first, or revoke one serial number", request.Name)
 	}
 	auditRecord := newAuditRecord(user, "revoke", 0, strings.TrimSpace(request.Role+" "+request.Name+" "+request.Serial))
-	_, err = c.applyAuditedCommand(ctx, auditRecord, &pb.PoolCommand{Kind: &pb.PoolCommand_Revoke{Revoke: request}})
+	err = c.applyRequest(ctx, "revocation "+auditRecord.Detail, auditRecord, &pb.PoolCommand{Kind: &pb.PoolCommand_Revoke{Revoke: request}})
 	return &pb.Empty{}, err
 }
 
@@ -107,17 +111,18 @@ func (s *administrationService) AddController(ctx context.Context, request *pb.A
 	if err := errors.Join(identity.ValidateSubject(identity.RoleController, request.Name), transport.CheckDialAddress(request.Address)); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	if err := c.saveAuditRecord(ctx, newAuditRecord(user, "add controller", 0, request.Name+" "+request.Address)); err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, memberChangeTimeout)
-	defer cancel()
-	err = c.raft.AddMember(ctx, request.Name, request.Address)
-	if errors.Is(err, context.DeadlineExceeded) {
-		return nil, status.Errorf(codes.FailedPrecondition, "controller %s at %s has not caught up within %v, and does not vote; check its log, then add it again or remove it",
-			request.Name, request.Address, memberChangeTimeout)
-	}
-	return c.listControllers(), c.convertError(err)
+	err = c.changeMember(ctx, request.Name, newAuditRecord(user, "add controller", 0, request.Name+" "+request.Address), func() (bool, error) {
+		ctx, cancel := context.WithTimeout(ctx, memberChangeTimeout)
+		defer cancel()
+		err := c.raft.AddMember(ctx, request.Name, request.Address)
+		if errors.Is(err, context.DeadlineExceeded) {
+			// The controller stays a learner, so this is no refusal.
+			return false, status.Errorf(codes.FailedPrecondition, "controller %s at %s has not caught up within %v, and does not vote; check its log, then add it again or remove it",
+				request.Name, request.Address, memberChangeTimeout)
+		}
+		return false, c.convertError(err)
+	})
+	return c.listControllers(), err
 }
 
 func (s *administrationService) RemoveController(ctx context.Context, request *pb.RemoveControllerRequest) (*pb.ControllerList, error) {
@@ -126,13 +131,11 @@ func (s *administrationService) RemoveController(ctx context.Context, request *p
 	if err != nil {
 		return nil, err
 	}
-	if err := c.saveAuditRecord(ctx, newAuditRecord(user, "remove controller", 0, request.Name)); err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
-	defer cancel()
-	if err := c.raft.RemoveMember(ctx, request.Name); err != nil {
-		return nil, c.convertError(err)
-	}
-	return c.listControllers(), nil
+	err = c.changeMember(ctx, request.Name, newAuditRecord(user, "remove controller", 0, request.Name), func() (bool, error) {
+		ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+		defer cancel()
+		err := c.raft.RemoveMember(ctx, request.Name)
+		return errors.Is(err, consensus.ErrUnsafeChange), c.convertError(err)
+	})
+	return c.listControllers(), err
 }

@@ -42,12 +42,12 @@ func newAuditRecord(user identity.Identity, action string, build ids.Build, deta
 	return &pb.AuditRecord{TimeUnixMs: time.Now().UnixMilli(), User: user.Name, Action: action, Build: build, Detail: detail}
 }
 
-// applyAuditedCommand is applyClientCommand, and keeps record if command succeeds.
+// applyAuditedCommand is applyClientCommand, and keeps record, unless it is nil, if command succeeds.
 func (c *controller) applyAuditedCommand(ctx context.Context, record *pb.AuditRecord, command *pb.PoolCommand) (poolstate.Result, error) {
 	command.AuditRecord = record
 	// A command outlives a client that cancels, so its record must still reach the log.
 	result, err := c.applyClientCommand(context.WithoutCancel(ctx), command)
-	if err == nil {
+	if err == nil && record != nil {
 		record.Build = result.Record.GetId()
 		logAuditRecord(record)
 	}

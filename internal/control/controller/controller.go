@@ -54,7 +54,7 @@ type Config struct {
 	// MaxStopDuration caps how long a build stays stopped; 0 for no limit.
 	MaxStopDuration time.Duration
 	// MaxRunningBuilds is the number of running builds past which new ones queue; 0 for the default.
-	// The value of the controller that received the latest submission applies.
+	// The value of the controller that received the latest submission applies, and the Raft leader's while builds are queued.
 	MaxRunningBuilds int
 	// PacketBudget is the packets a second that the router sends to nodes; 0 for a default for each CPU.
 	PacketBudget int

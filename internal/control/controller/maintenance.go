@@ -9,6 +9,7 @@ import (
 
 	"allstop/internal/base/pb"
 	"allstop/internal/control/consensus"
+	"allstop/internal/control/poolstate"
 )
 
 const (
@@ -41,11 +42,14 @@ func (c *controller) runMaintenance(ctx context.Context) {
 			continue
 		}
 		commands := c.planFailovers(status)
+		// The stamp keeps a delayed registration from undoing the removal of its node.
+		stamp := c.state.NewRequestStamp()
 		for _, record := range c.registry.ListUnregistered() {
-			commands = append(commands, &pb.PoolCommand{Kind: &pb.PoolCommand_RegisterNode{RegisterNode: record}})
+			request := poolstate.NewStampedRequest(stamp, formatNodeSubject(record.Peer.Name))
+			commands = append(commands, &pb.PoolCommand{Kind: &pb.PoolCommand_RegisterNode{RegisterNode: record}, Request: request})
 		}
 		if isTick {
-			commands = slices.Concat(commands, c.planHandovers(ctx), c.planExpiry(status))
+			commands = slices.Concat(commands, c.planHandovers(ctx), c.planExpiry(status), c.planAdmission(status))
 			c.updateOwnAddress(ctx, status)
 		}
 		if len(commands) > 0 {
@@ -110,6 +114,15 @@ func (c *controller) planExpiry(status *consensus.Status) []*pb.PoolCommand {
 		return nil
 	}
 	return []*pb.PoolCommand{{Kind: &pb.PoolCommand_ExpireBuilds{ExpireBuilds: expiry}}}
+}
+
+// planAdmission applies the leader's limit of running builds to the queued ones, which need not wait for a submission.
+func (c *controller) planAdmission(status *consensus.Status) []*pb.PoolCommand {
+	limit := uint32(c.config.MaxRunningBuilds)
+	if status.Leader != c.name || limit == c.state.GetMaxRunningBuilds() || !slices.ContainsFunc(c.state.ListUnendedBuilds(), (*pb.BuildRecord).GetQueued) {
+		return nil
+	}
+	return []*pb.PoolCommand{{Kind: &pb.PoolCommand_SetMaxRunningBuilds{SetMaxRunningBuilds: limit}}}
 }
 
 // updateOwnAddress stores the advertised address, which clients and nodes learn from the Raft group.

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -29,22 +30,34 @@ func (s *poolService) SubmitBuild(ctx context.Context, request *pb.SubmitBuildRe
 	if err != nil {
 		return nil, err
 	}
+	// The stamp refuses a delayed copy of this submission, even once its build has expired.
+	stamped := poolstate.NewStampedRequest(c.state.NewRequestStamp(), "upload "+user.Name+" "+request.UploadId)
+	if record := s.findSubmittedBuild(user, request.UploadId); record != nil {
+		return c.describeBuild(record), nil
+	}
 	if err := s.checkSubmission(ctx, user, request); err != nil {
 		return nil, err
 	}
 	request.Program.Owner = user.Name
 	raftStatus, _ := c.raft.GetStatus()
 	auditRecord := newAuditRecord(user, "submit", 0, poolstate.FormatBuildName(request.Program))
-	result, err := c.applyAuditedCommand(ctx, auditRecord, &pb.PoolCommand{Kind: &pb.PoolCommand_SubmitBuild{SubmitBuild: &pb.BuildSubmission{
+	result, err := c.applyAuditedCommand(ctx, auditRecord, &pb.PoolCommand{Request: stamped, Kind: &pb.PoolCommand_SubmitBuild{SubmitBuild: &pb.BuildSubmission{
 		Owner:            user.Name,
 		Request:          request,
 		Controllers:      c.listCoordinatorCandidates(raftStatus),
 		MaxRunningBuilds: uint32(c.config.MaxRunningBuilds),
 	}}})
-	if err != nil {
+	record := cmp.Or(result.Record, s.findSubmittedBuild(user, request.UploadId))
+	if record == nil {
 		return nil, err
 	}
-	return c.describeBuild(result.Record), nil
+	return c.describeBuild(record), nil
+}
+
+func (s *poolService) findSubmittedBuild(user identity.Identity, uploadID string) *pb.BuildRecord {
+	build, _ := s.controller.state.FindReservation(user.Name, uploadID)
+	record, _ := s.controller.state.FindBuild(build)
+	return record
 }
 
 func (s *poolService) checkSubmission(ctx context.Context, user identity.Identity, request *pb.SubmitBuildRequest) error {
@@ -167,11 +180,12 @@ func (s *poolService) ShareBuild(ctx context.Context, request *pb.ShareBuildRequ
 		}
 	}
 	auditRecord := newAuditRecord(access.user, "share", request.Build, fmt.Sprintf("added %v, removed %v", request.AddedUsers, request.RemovedUsers))
-	result, err := c.applyAuditedCommand(ctx, auditRecord, &pb.PoolCommand{Kind: &pb.PoolCommand_ShareBuild{ShareBuild: request}})
-	if err != nil {
+	command := &pb.PoolCommand{Kind: &pb.PoolCommand_ShareBuild{ShareBuild: request}}
+	if err := c.applyRequest(ctx, fmt.Sprint("shares ", request.Build), auditRecord, command); err != nil {
 		return nil, err
 	}
-	return &pb.ShareBuildResponse{SharedWith: result.Record.SharedWith}, nil
+	record, err := c.state.FindBuild(request.Build)
+	return &pb.ShareBuildResponse{SharedWith: record.GetSharedWith()}, c.convertError(err)
 }
 
 func (s *poolService) ListAuditRecords(ctx context.Context, request *pb.BuildRequest) (*pb.AuditRecordList, error) {

@@ -64,6 +64,9 @@ type State struct {
 	builds, unended map[ids.Build]*pb.BuildRecord
 	revocations     []*pb.Revocation
 	auditRecords    []*pb.AuditRecord
+	// requests has the last of the requestCount stamped requests.
+	requests     []*pb.StampedRequest
+	requestCount uint64
 }
 
 type uploadKey struct {
@@ -92,7 +95,10 @@ func (s *State) ApplyCommand(index uint64, data []byte) (any, error) {
 	defer s.changed.NotifyReceiver()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var result Result
+	result := Result{Err: s.checkRequest(command.Request)}
+	if result.Err != nil {
+		return result, nil
+	}
 	changesView := true
 	switch kind := command.Kind.(type) {
 	case *pb.PoolCommand_AddMarker:
@@ -121,6 +127,10 @@ func (s *State) ApplyCommand(index uint64, data []byte) (any, error) {
 	case *pb.PoolCommand_AssignCoordinator:
 		result.Record, result.Err = s.assignCoordinator(kind.AssignCoordinator)
 		changesView = false
+	case *pb.PoolCommand_SetMaxRunningBuilds:
+		s.maxRunningBuilds = kind.SetMaxRunningBuilds
+		s.admitBuilds()
+		changesView = false
 	case *pb.PoolCommand_ShareBuild:
 		result.Record, result.Err = s.shareBuild(kind.ShareBuild)
 		changesView = false
@@ -135,6 +145,7 @@ func (s *State) ApplyCommand(index uint64, data []byte) (any, error) {
 	}
 	if result.Err == nil {
 		s.commandIndex = index
+		s.recordRequest(command.Request)
 	}
 	if changesView && result.Err == nil {
 		s.viewIndex = index
@@ -158,6 +169,13 @@ func (s *State) withdrawAuditRecord(withdrawn *pb.AuditRecord) {
 			return
 		}
 	}
+}
+
+// GetMaxRunningBuilds returns the number of running builds past which new ones queue.
+func (s *State) GetMaxRunningBuilds() uint32 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.maxRunningBuilds
 }
 
 // GetViewIndex returns the index that GetView would have.
@@ -218,6 +236,8 @@ func (s *State) EncodeSnapshot() ([]byte, error) {
 		AuditRecords:     s.auditRecords,
 		Markers:          s.markers,
 		CommandIndex:     s.commandIndex,
+		Requests:         s.requests,
+		RequestCount:     s.requestCount,
 	})
 }
 
@@ -241,6 +261,7 @@ func (s *State) loadSnapshot(snapshot *pb.PoolSnapshot) {
 	s.viewIndex, s.lastBuild, s.maxRunningBuilds = snapshot.ViewIndex, snapshot.LastBuild, snapshot.MaxRunningBuilds
 	s.revocations, s.auditRecords = snapshot.Revocations, snapshot.AuditRecords
 	s.markers, s.commandIndex = snapshot.Markers, snapshot.CommandIndex
+	s.requests, s.requestCount = snapshot.Requests, snapshot.RequestCount
 	s.nodes = map[ids.Node]*pb.NodeRecord{}
 	for _, record := range snapshot.Nodes {
 		s.nodes[record.Peer.Name] = record

@@ -18,8 +18,7 @@ func WriteCredentials(path string, bundle []byte) error {
 	return nil
 }
 
-// readPrivateFile refuses a file that all users can access. Group bits pass, because they also show
-// the mask of an access control list, such as systemd gives a service's credentials.
+// readPrivateFile refuses a file that all users or a group can access.
 func readPrivateFile(path string) ([]byte, error) {
 	info, err := os.Stat(path)
 	if err != nil {
@@ -27,6 +26,9 @@ func readPrivateFile(path string) ([]byte, error) {
 	}
 	if mode := info.Mode().Perm(); mode&0o006 != 0 && runtime.GOOS != "windows" {
 		return nil, fmt.Errorf("%s has mode %04o, which exposes its private key to all users; run chmod 600 %[1]s", path, mode)
+	}
+	if mode := info.Mode().Perm(); mode&0o060 != 0 && runtime.GOOS != "windows" && !isGroupExcludedByACL(path) {
+		return nil, fmt.Errorf("%s has mode %04o, which exposes its private key to a group; run chmod 600 %[1]s", path, mode)
 	}
 	return os.ReadFile(path)
 }

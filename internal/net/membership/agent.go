@@ -38,11 +38,12 @@ type AgentConfig struct {
 
 // Agent keeps a node's sessions with all controllers, and its copy of the pool view.
 type Agent struct {
-	config AgentConfig
+	config    AgentConfig
+	startTime time.Time
 	// view is always a full view. It is replaced under mu.
 	view             atomic.Pointer[pb.PoolView]
 	addressesChanged wakeup.Signal
-	// refusal is why the history of a controller was last refused, if one was since the last full view.
+	// refusal is why this agent and a controller last refused each other, if they have since the last full view.
 	refusal atomic.Pointer[error]
 
 	mu sync.Mutex
@@ -56,7 +57,7 @@ type Agent struct {
 
 // NewAgent returns an agent with an empty view, and installs its revocation check.
 func NewAgent(config AgentConfig) *Agent {
-	a := &Agent{config: config, addressesChanged: wakeup.NewSignal(), sessions: map[string]*Session{}}
+	a := &Agent{config: config, startTime: time.Now(), addressesChanged: wakeup.NewSignal(), sessions: map[string]*Session{}}
 	a.view.Store(&pb.PoolView{})
 	config.Credentials.SetRevocationCheck(func(peer identity.Identity) bool {
 		return IsRevoked(a.view.Load().Revocations, peer)

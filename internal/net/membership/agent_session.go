@@ -124,11 +124,14 @@ func (a *Agent) runSession(ctx context.Context, address string) error {
 	if err := a.config.ConnectRouter(ctx, target); err != nil {
 		return fmt.Errorf("connect to the router: %w", err)
 	}
-	hello := &pb.SessionHello{Session: rand.Uint64(), Record: a.config.Self, History: a.GetHistory()}
+	hello := &pb.SessionHello{Session: rand.Uint64(), Record: a.config.Self, History: a.GetHistory(), StartTimeUnixNs: a.startTime.UnixNano()}
 	control.SendMessage(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Hello{Hello: hello}})
 	firstFrame, err := receiveFirstFrame[pb.ControllerSessionFrame](control)
 	if err != nil {
 		return fmt.Errorf("wait for the first heartbeat: %w", err)
+	}
+	if address := firstFrame.GetEarlierAgentAddress(); address != "" {
+		return a.recordRefusal(newDuplicateError(a.config.Self.Peer.Name, address))
 	}
 	if history := firstFrame.GetHistory(); history != nil {
 		return errors.Join(errors.New("the controller refused the session"), a.checkControllerHistory(history))

@@ -111,13 +111,12 @@ func (r *Registry) serveHistoryRequest(link *transport.Link) {
 	}
 }
 
-// sendHistory returns once the node has closed link, because a link that closes drops its queue.
+// sendHistory precedes the closing of link.
 func (r *Registry) sendHistory(link *transport.Link) {
 	r.mu.RLock()
 	history := getViewHistory(r.pool)
 	r.mu.RUnlock()
 	link.SendMessage(&pb.ControllerSessionFrame{Kind: &pb.ControllerSessionFrame_History{History: history}})
-	_, _ = receiveFirstFrame[pb.NodeSessionFrame](link)
 }
 
 // checkNodeHistoryLocked returns the reason why a node with history can have no session, if there is one.

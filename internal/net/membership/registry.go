@@ -93,6 +93,14 @@ type nodeEntry struct {
 	silence silenceTimer
 }
 
+// noteRestart makes a node whose agent has restarted as unstable as one that has fallen silent. It has just
+// lost its shards, so by load alone it would get them back, and lose them again at its next restart.
+func (e *nodeEntry) noteRestart(previous, next *pb.NodeRecord) {
+	if previous != nil && previous.Peer.Incarnation != next.Peer.Incarnation {
+		e.instability = max(e.instability, instabilityFactor*UnreachableTimeout)
+	}
+}
+
 // NewRegistry returns a registry that accepts node sessions once server serves.
 func NewRegistry(server *transport.Server, config RegistryConfig) *Registry {
 	r := &Registry{config: config, viewChanged: wakeup.NewSignal(), nodes: map[ids.Node]*nodeEntry{}, pool: &pb.PoolView{}, hasQuorum: make(chan struct{})}
@@ -129,6 +137,9 @@ func (r *Registry) SetPool(pool *pb.PoolView) {
 		}
 		if entry.session == nil && entry.registered.GetPeer().GetIncarnation() != node.Record.Peer.Incarnation {
 			entry.announced = nil
+		}
+		if r.ready {
+			entry.noteRestart(entry.registered, node.Record)
 		}
 		entry.registered, changed = node.Record, true
 	}

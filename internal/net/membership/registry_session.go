@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -28,8 +29,9 @@ var sessionCount = metrics.Factory.NewCounter(prometheus.CounterOpts{
 type nodeSession struct {
 	id      uint64
 	control *transport.Link
-	// history is that of the node's hello.
-	history *pb.PoolHistory
+	// history and startTimeUnixNs are those of the node's hello.
+	history         *pb.PoolHistory
+	startTimeUnixNs int64
 	// readers counts the goroutines that read the links.
 	readers sync.WaitGroup
 	// started closes when HandleSessionStart has returned, and closed when the links close.
@@ -75,7 +77,10 @@ func (r *Registry) serveControlLink(link *transport.Link) {
 		slog.Warn("refused node session", "node", name, "error", err)
 		return
 	}
-	session := &nodeSession{id: hello.Session, control: link, history: hello.History, started: make(chan struct{}), closed: make(chan struct{})}
+	if r.refuseDuplicateAgent(link, hello) {
+		return
+	}
+	session := &nodeSession{id: hello.Session, control: link, history: hello.History, startTimeUnixNs: hello.StartTimeUnixNs, started: make(chan struct{}), closed: make(chan struct{})}
 	entry := r.addSession(session, hello.Record)
 	if entry == nil {
 		r.sendHistory(link)
@@ -123,6 +128,7 @@ func (r *Registry) addSession(session *nodeSession, record *pb.NodeRecord) *node
 	}
 	r.refusal = nil
 	entry := r.getEntryLocked(record.Peer.Name)
+	entry.noteRestart(cmp.Or(entry.announced, entry.registered), record)
 	previous, returned := entry.session, entry.health != alive
 	if previous != nil {
 		previous.close()

@@ -35,6 +35,9 @@ const (
 	grpcConnectionWindowSize = 16 << 20
 )
 
+// RequestStampKey is the metadata key of an encoded pb.RequestStamp.
+const RequestStampKey = "allstop-stamp-bin"
+
 // RequireRole returns the identity of the caller of a gRPC handler, or a PERMISSION_DENIED error
 // unless it has one of roles.
 func RequireRole(ctx context.Context, roles ...identity.Role) (identity.Identity, error) {
