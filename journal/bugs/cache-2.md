@@ -8,7 +8,7 @@ Ids: cache-2. Tier 1. Status: fixed
 
 **Cause** `FindRoots` compared the resolved parent of the build directory with the unresolved `HOME`. An input directory that is a link to the home directory became a root too.
 
-**Fix** Shared directories are compared by device and inode (`userfiles.DirectorySet`), for roots and for named paths. The account's own home directory counts beside `HOME`.
+**Fix** Shared directories are compared by device and inode (`userfiles.DirectorySet`), for roots and for named paths. Beside `HOME`, the home directories of the account, of the caller of `sudo`, and of the owner of the build directory's parent count.
 
 **Test** `TestHomeBehindALinkIsNoRoot` in `internal/build/poolsession`.
 

@@ -17,8 +17,9 @@ import (
 var projectFiles = []string{"CMakeLists.txt", "meson.build", ".gn", commandclassifier.PatternFileName}
 
 // listSharedDirectories returns the directories that hold much more than one project.
-func listSharedDirectories() userfiles.DirectorySet {
-	return userfiles.NewAncestorSet(append(userfiles.ListHomeDirectories(), os.TempDir(), "/tmp", "/var/tmp", "/dev/shm", "/home", "/opt", "/usr/local")...)
+func listSharedDirectories(buildDirectory string) userfiles.DirectorySet {
+	homes := userfiles.ListHomeDirectories(path.Dir(buildDirectory))
+	return userfiles.NewAncestorSet(append(homes, os.TempDir(), "/tmp", "/var/tmp", "/dev/shm", "/home", "/opt", "/usr/local")...)
 }
 
 // FindRoots returns buildDirectory, and then addedDirectories and the top directories of the project that inputDirectories belong to.
@@ -32,7 +33,7 @@ func FindRoots(buildDirectory string, inputDirectories map[string]bool, addedDir
 		}
 		roots = append(roots, absolute)
 	}
-	tops, parent, shared := map[string]string{}, path.Dir(buildDirectory), listSharedDirectories()
+	tops, parent, shared := map[string]string{}, path.Dir(buildDirectory), listSharedDirectories(buildDirectory)
 	for directory, hasSource := range inputDirectories {
 		if directory = ninja.ResolvePath(buildDirectory, directory); isSystemDirectory(directory) {
 			continue
@@ -83,7 +84,7 @@ func findTopDirectory(directory string, shared userfiles.DirectorySet, tops map[
 
 // ReadPatterns returns the remote programs that the files in roots name. The parent of the build directory counts as a directory of sources.
 func ReadPatterns(roots []string) ([]string, error) {
-	if parent := path.Dir(roots[0]); !listSharedDirectories().ContainsPath(parent) && !slices.Contains(roots, parent) {
+	if parent := path.Dir(roots[0]); !listSharedDirectories(roots[0]).ContainsPath(parent) && !slices.Contains(roots, parent) {
 		roots = append(slices.Clip(roots), parent)
 	}
 	return commandclassifier.ReadPatterns(roots...)

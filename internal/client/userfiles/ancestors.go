@@ -6,15 +6,24 @@ import (
 	"os/user"
 	"path/filepath"
 	"slices"
+	"strconv"
 )
 
-// ListHomeDirectories returns the value of HOME and the account's own home directory, which differ under sudo. Either may be missing.
-func ListHomeDirectories() (homes []string) {
+// ListHomeDirectories returns the value of HOME, and the home directories of the account, of the one that has called sudo, and
+// of the owners of ownedPaths. Any of them may be missing.
+func ListHomeDirectories(ownedPaths ...string) (homes []string) {
 	if home, err := os.UserHomeDir(); err == nil {
 		homes = append(homes, home)
 	}
-	if account, err := user.Current(); err == nil && account.HomeDir != "" {
-		homes = append(homes, account.HomeDir)
+	ids := []string{strconv.Itoa(os.Getuid()), os.Getenv("SUDO_UID")}
+	for _, name := range ownedPaths {
+		ids = append(ids, readOwnerID(name))
+	}
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		if account, err := user.LookupId(id); err == nil && account.HomeDir != "" {
+			homes = append(homes, account.HomeDir)
+		}
 	}
 	return homes
 }

@@ -18,6 +18,15 @@ func isExecutableByUser(name string) bool { return hasAccess(name, unix.X_OK) }
 
 func isOwnedByUser(status *unix.Stat_t) bool { return int(status.Uid) == os.Geteuid() }
 
+// readOwnerID returns "" if name is absent.
+func readOwnerID(name string) string {
+	var status unix.Stat_t
+	if unix.Stat(name, &status) != nil {
+		return ""
+	}
+	return fmt.Sprint(status.Uid)
+}
+
 // isWriteProtected returns pb.FileFact.IsWriteProtected for the file or directory at name.
 func isWriteProtected(name string, isDirectory bool) bool {
 	var status unix.Stat_t

@@ -10,3 +10,4 @@ func readUmask() uint32    { return 0 }
 func isExecutableByUser(string) bool     { return false }
 func isWriteProtected(string, bool) bool { return true }
 func findWriteRestriction(string) string { return "" }
+func readOwnerID(string) string          { return "" }

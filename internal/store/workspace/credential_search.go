@@ -2,6 +2,8 @@ package workspace
 
 import (
 	"bytes"
+	"crypto/x509"
+	"encoding/asn1"
 	"errors"
 	"io"
 	"regexp"
@@ -11,32 +13,50 @@ import (
 const (
 	privateKeyHeader = `-----BEGIN [A-Z0-9 ]*PRIVATE KEY( BLOCK)?-----`
 	// searchOverlapSize exceeds the length of a match.
-	searchOverlapSize = 256
+	searchOverlapSize = 1024
 )
 
 var (
-	// pemKeyPattern does not match source code that merely quotes the header.
-	pemKeyPattern  = regexp.MustCompile(`(?m)(^|\r)[ \t\x{feff}]*` + privateKeyHeader + `[ \t]*(\r|$)`)
-	jsonKeyPattern = regexp.MustCompile(privateKeyHeader + `(\\r)?\\n[A-Za-z0-9+/\\]{20}`)
+	// pemKeyPattern matches a header on a line of its own. quotedKeyPattern matches one within any text, if the key follows
+	// after spaces, escapes and punctuation. Neither matches source code that merely quotes the header.
+	pemKeyPattern    = regexp.MustCompile(`(?m)(^|\r)[ \t\x{feff}]*` + privateKeyHeader + `[ \t]*(\r|$)`)
+	quotedKeyPattern = regexp.MustCompile(privateKeyHeader + `([\s"'\x60+,.#*>\\]|\\[rn]|//|&#\w+;|<br/?>)*` +
+		`(Proc-Type:|Version:|Comment:|([A-Za-z0-9+/]|\\/|\\u00){24})`)
 
 	searchBuffers = sync.Pool{New: func() any { return new([hashBufferSize]byte) }}
 )
 
-// IsCredentialContent reports whether head, the start of a file, has a private key in PEM format,
-// directly or in a JSON object such as an Allstop client configuration.
-func IsCredentialContent(head []byte) bool { return detectFormat(head).containsKey(head) }
+// IsCredentialContent reports whether head, the start of a file, is a private key, or has one in PEM format,
+// directly or within other text such as an Allstop client configuration.
+func IsCredentialContent(head []byte) bool {
+	return isKeyFile(head) || detectFormat(head).containsKey(head)
+}
+
+// isKeyFile reports whether head is a key in DER, PKCS #12 or PuTTY's format.
+func isKeyFile(head []byte) bool {
+	const sequenceTag = 0x30
+	if len(head) == 0 || head[0] != sequenceTag {
+		return bytes.HasPrefix(head, []byte("PuTTY-User-Key-File-"))
+	}
+	var archive struct {
+		Version int
+		Content struct{ Type asn1.ObjectIdentifier }
+	}
+	_, archiveErr := asn1.Unmarshal(head, &archive)
+	_, genericErr := x509.ParsePKCS8PrivateKey(head)
+	_, rsaErr := x509.ParsePKCS1PrivateKey(head)
+	_, curveErr := x509.ParseECPrivateKey(head)
+	return archiveErr == nil && archive.Version == 3 || genericErr == nil || rsaErr == nil || curveErr == nil
+}
 
 // contentFormat is what the start of a file says about the rest.
-type contentFormat struct{ isUTF16, isJSON, isObjectCode bool }
+type contentFormat struct{ isUTF16, isObjectCode bool }
 
 func detectFormat(head []byte) contentFormat {
-	format := contentFormat{
+	return contentFormat{
 		isUTF16:      bytes.HasPrefix(head, []byte("\xff\xfe")) || bytes.HasPrefix(head, []byte("\xfe\xff")),
 		isObjectCode: bytes.HasPrefix(head, []byte("\x7fELF")) || bytes.HasPrefix(head, []byte("!<arch>\n")),
 	}
-	text := bytes.TrimLeft(format.decodeText(head), "\ufeff \t\r\n[")
-	format.isJSON = bytes.HasPrefix(text, []byte("{"))
-	return format
 }
 
 // decodeText keeps only the ASCII bytes of UTF-16.
@@ -54,7 +74,7 @@ func (f contentFormat) decodeText(content []byte) (text []byte) {
 
 func (f contentFormat) containsKey(content []byte) bool {
 	text := f.decodeText(content)
-	return bytes.Contains(text, []byte("PRIVATE KEY")) && (pemKeyPattern.Match(text) || f.isJSON && jsonKeyPattern.Match(text))
+	return bytes.Contains(text, []byte("PRIVATE KEY")) && (pemKeyPattern.Match(text) || quotedKeyPattern.Match(text))
 }
 
 // ContainsCredential is IsCredentialContent for all of content, which it reads to the end unless it finds a key. Of object
@@ -70,7 +90,7 @@ func ContainsCredential(content io.Reader) (bool, error) {
 			format = detectFormat(chunk)
 		}
 		switch {
-		case (keptSize == 0 || !format.isObjectCode) && format.containsKey(chunk):
+		case keptSize == 0 && isKeyFile(chunk), (keptSize == 0 || !format.isObjectCode) && format.containsKey(chunk):
 			return true, nil
 		case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
 			return false, nil

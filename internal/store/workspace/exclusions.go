@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -33,4 +34,17 @@ func (e Exclusions) IsEmpty() bool { return len(e.rules) == 0 }
 func (e Exclusions) ExcludesPath(entryPath string, isDirectory bool) bool {
 	rule, _ := findRules(e.rules, entryPath, isDirectory)
 	return rule != nil && !rule.isNegated
+}
+
+// readAncestorExclusions returns the rules of the .allstopignore files above the absolute path directory.
+func readAncestorExclusions(directory string) (Exclusions, error) {
+	parent := filepath.Dir(directory)
+	if parent == directory {
+		return Exclusions{}, nil
+	}
+	outer, err := readAncestorExclusions(parent)
+	if err != nil {
+		return outer, err
+	}
+	return outer.EnterDirectory(filepath.ToSlash(parent))
 }

@@ -23,6 +23,8 @@ type gitEntry struct {
 	children map[string]*gitEntry
 	// isListed is true for a file, a submodule or a nested checkout, and false for their ancestors.
 	isListed bool
+	// isAdded is true for a listed entry that Git would add.
+	isAdded bool
 	// isTracked and isCheckedOut hold for the entry or for one below it. A file that a sparse
 	// checkout leaves out is tracked, but not checked out.
 	isTracked, isCheckedOut bool
@@ -64,7 +66,7 @@ func (e *gitEntry) addRecord(record string) {
 		e.isTracked = e.isTracked || tag != "?"
 		e.isCheckedOut = e.isCheckedOut || tag != "S"
 	}
-	e.isListed = true
+	e.isListed, e.isAdded = true, e.isAdded || tag == "?"
 }
 
 // findCheckoutRoot returns the nearest of directory and its ancestors that has a .git, or "".
@@ -108,7 +110,7 @@ func listGitFiles(directory, checkoutRoot string) (*gitEntry, error) {
 	output, err := runGit(directory, checkoutRoot, "ls-files", "-z", "-t", "--cached", "--others", "--exclude-standard")
 	switch {
 	case errors.Is(err, errNoRepository) && hasRepository(checkoutRoot):
-		return nil, fmt.Errorf("the files that Git ignores in %s are unknown; repair or remove its %s: %w", checkoutRoot, gitDirectoryName, err)
+		return nil, newRepositoryError(checkoutRoot, err)
 	case errors.Is(err, errNoRepository):
 		return nil, fmt.Errorf("%w: %w", errEmptyRepository, err)
 	case err != nil:

@@ -52,21 +52,29 @@ func readIgnoreFile(filePath string, origin ignoreFile) ([]ignoreRule, error) {
 }
 
 // readOuterRules returns the rules of the checkout at checkoutRoot that are not in directory or below it.
-// prefix is the path from the workspace to directory.
-func readOuterRules(checkoutRoot, directory, prefix string) (rules []ignoreRule, err error) {
-	addFile := func(base, name string) {
+// prefix is the path from the workspace to directory. globalPath is that of the global excludes, or empty.
+func readOuterRules(checkoutRoot, directory, prefix, globalPath string) (rules []ignoreRule, err error) {
+	excludePath, err := findExcludeFile(checkoutRoot)
+	if err != nil {
+		return nil, err
+	}
+	addFile := func(base, filePath string) {
 		relative, _ := filepath.Rel(base, directory) // Both are absolute.
 		origin := ignoreFile{prefix: prefix, outerPrefix: getPrefix(filepath.ToSlash(relative))}
-		fileRules, readErr := readIgnoreFile(filepath.Join(base, name), origin)
+		fileRules, readErr := readIgnoreFile(filePath, origin)
 		if !errors.Is(readErr, fs.ErrNotExist) && !errors.Is(readErr, syscall.ENOTDIR) {
 			rules, err = slices.Concat(fileRules, rules), errors.Join(err, readErr)
 		}
 	}
 	for base := directory; base != checkoutRoot; {
 		base = filepath.Dir(base)
-		addFile(base, gitIgnoreName)
+		addFile(base, filepath.Join(base, gitIgnoreName))
 	}
-	addFile(checkoutRoot, filepath.Join(gitDirectoryName, "info", "exclude"))
+	addFile(checkoutRoot, excludePath)
+	// Git skips global excludes that it cannot read, such as /dev/null.
+	if info, statErr := os.Stat(globalPath); statErr == nil && info.Mode().IsRegular() {
+		addFile(checkoutRoot, globalPath)
+	}
 	return rules, err
 }
 

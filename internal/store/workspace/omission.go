@@ -24,6 +24,7 @@ const (
 	ReasonSparse
 	ReasonSpecialFile
 	ReasonCluster
+	ReasonRepository
 	ReasonAllstopIgnore
 	ReasonGitIgnore
 )
@@ -39,6 +40,7 @@ var reasonTexts = map[Reason]string{
 	ReasonSparse:        "outside the sparse checkout",
 	ReasonSpecialFile:   "socket, pipe or device",
 	ReasonCluster:       "data of a local cluster",
+	ReasonRepository:    "data of a Git repository",
 	ReasonAllstopIgnore: "ignored by " + allstopIgnoreName,
 	ReasonGitIgnore:     "ignored by Git's rules",
 }

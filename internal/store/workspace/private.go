@@ -4,7 +4,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 )
+
+// repositoryNames are the entries by which Git recognizes a repository.
+var repositoryNames = []string{"HEAD", "objects", "refs"}
 
 // NewPrivateNameFilter returns a function that reports whether a name in directory is that of
 // credentials, of version control data or of a local cluster's files.
@@ -17,7 +21,7 @@ func NewPrivateNameFilter(directory string) func(name string) bool {
 		}
 	}
 	// The target of a .git that is a link or a file may have any name.
-	isRepository := hasEntry(directory, "HEAD") && hasEntry(directory, "objects") && hasEntry(directory, "refs")
+	isRepository := !slices.ContainsFunc(repositoryNames, func(name string) bool { return !hasEntry(directory, name) })
 	return func(name string) bool {
 		return isRepository || name == ".repo" || isMetadataName(name) || isCredentialName(name) || isCluster && isClusterDataName(name)
 	}

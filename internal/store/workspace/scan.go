@@ -39,6 +39,8 @@ type candidate struct {
 type scanner struct {
 	root   *os.Root
 	limits scanLimits
+	// outerExclusions come from above the workspace. They restore nothing, and a rule within the workspace prevails.
+	outerExclusions Exclusions
 
 	candidates []candidate
 	links      []string

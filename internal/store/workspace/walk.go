@@ -25,6 +25,9 @@ type selection struct {
 // walkWorkspace collects the candidates, links and omissions.
 func (s *scanner) walkWorkspace() (err error) {
 	var selected selection
+	if s.outerExclusions, err = readAncestorExclusions(s.root.Name()); err != nil {
+		return err
+	}
 	if checkoutRoot := findCheckoutRoot(s.root.Name()); checkoutRoot != "" {
 		if selected, err = s.enterCheckout(".", checkoutRoot, selected); err != nil {
 			return err
@@ -41,6 +44,7 @@ func (s *scanner) getAbsolutePath(entryPath string) string {
 // Git's rules of an enclosing directory end at a checkout, and those of .allstopignore go on.
 func (s *scanner) enterCheckout(directory, checkoutRoot string, outer selection) (selection, error) {
 	absolutePath := s.getAbsolutePath(directory)
+	var globalPath string
 	tree, err := listGitFiles(absolutePath, checkoutRoot)
 	if errors.Is(err, errGitMissing) || errors.Is(err, errForeignCheckout) || errors.Is(err, errEmptyRepository) {
 		s.warnings = append(s.warnings, fmt.Sprintf(
@@ -48,8 +52,10 @@ func (s *scanner) enterCheckout(directory, checkoutRoot string, outer selection)
 	} else if tree == nil {
 		outer.gitTree = nil
 		return outer, err
+	} else if globalPath, err = findGlobalExcludeFile(checkoutRoot); err != nil {
+		return outer, err
 	}
-	rules, err := readOuterRules(checkoutRoot, absolutePath, getPrefix(directory))
+	rules, err := readOuterRules(checkoutRoot, absolutePath, getPrefix(directory), globalPath)
 	return selection{rules: slices.Concat(rules, selectAllstopRules(outer.rules)), gitTree: tree, untrackedReason: outer.untrackedReason}, err
 }
 
@@ -69,6 +75,9 @@ func (s *scanner) walkDirectory(directory string, selected selection) error {
 	}
 	selected.rules = append(slices.Clip(selected.rules), rules...)
 	isCluster := isClusterDirectory(s.root, directory, entries)
+	if !slices.ContainsFunc(repositoryNames, func(name string) bool { return findEntry(entries, name) == nil }) {
+		selected.untrackedReason = ReasonRepository
+	}
 	for _, entry := range entries {
 		entrySelection := selected
 		if isCluster && isClusterDataName(entry.Name()) {
@@ -193,6 +202,11 @@ func (s *scanner) visitEntry(entryPath string, entry fs.DirEntry, selected selec
 		return nil
 	}
 	result := selected.classifyEntry(entryPath, entry)
+	if !s.outerExclusions.IsEmpty() && s.outerExclusions.ExcludesPath(filepath.ToSlash(s.getAbsolutePath(entryPath)), entry.IsDir()) {
+		if _, innerRule := findRules(selected.rules, entryPath, entry.IsDir()); innerRule == nil {
+			result.reason = ReasonAllstopIgnore
+		}
+	}
 	switch {
 	case !entry.IsDir() && !entry.Type().IsRegular() && entry.Type() != fs.ModeSymlink:
 		s.omitPath(entryPath, false, ReasonSpecialFile)
@@ -218,6 +232,14 @@ func (s *scanner) visitEntry(entryPath string, entry fs.DirEntry, selected selec
 // visitDirectory asks Git again in a submodule or a nested checkout, and then walks directory.
 func (s *scanner) visitDirectory(directory string, selected selection) (err error) {
 	tree := selected.gitTree
+	if tree != nil && tree.isListed && tree.children == nil && !tree.isAdded {
+		// The directory may have replaced a tracked file or link.
+		if isKnown, err := isSubmodule(s.getAbsolutePath(directory)); err != nil {
+			return err
+		} else if !isKnown {
+			tree, selected.gitTree = unlistedTree, unlistedTree
+		}
+	}
 	if tree == unlistedTree {
 		return s.visitUnlistedDirectory(directory, selected)
 	}
