@@ -81,7 +81,7 @@ func (s *Service) acceptHandover(ctx context.Context, pins replicaPins, replica 
 	if isEvictable && s.hasSpace != nil && !s.hasSpace(s.admittedSize.Load()+(freeSpaceFactor+1)*pins.id.size+pinSpaceSize, true) {
 		return nil
 	}
-	err := s.admitCopy(pins.id, purpose, func() error { return s.FetchArtifact(ctx, pins.builds.getNewestBuild(), replica.GetArtifact()) })
+	err := s.admitCopy(pins.id, purpose, func() error { return s.fetchForRepair(ctx, pins.builds.getNewestBuild(), replica.GetArtifact()) })
 	for build := range pins.builds.iterateBuilds() {
 		if err == nil {
 			err = s.store.pinCopy(pins.id, pinKey{build, pins.group}, pinProduced)

@@ -122,11 +122,17 @@ func (s *search) queryAllNodes(ctx context.Context) error {
 func (s *search) isAbsenceUncertain(view *poolView) bool {
 	producer := view.membersByName[s.hint.node]
 	if s.hint.node != "" && producer == nil {
-		return true
+		if since, _ := s.remote.unlistedTimes.LoadOrStore(s.hint.node, time.Now()); time.Since(since.(time.Time)) < lossGracePeriod {
+			return true
+		}
 	}
 	candidates := s.silent
 	// A node has the handle, and must not wait for unrelated dead nodes before it has the artifact regenerated.
 	if s.remote.local != nil && 2*len(s.silent) < len(view.members) {
+		// Nodes that have stayed dead for the grace period have had it.
+		if s.remote.local.pool.CheckHealth() == nil && time.Since(view.changeTime) > lossGracePeriod {
+			return false
+		}
 		likely := append(view.selectReplicas(s.digests[0], s.hint.group, func(*member) bool { return true }), producer)
 		candidates = slices.DeleteFunc(slices.Clone(candidates), func(m *member) bool { return !slices.Contains(likely, m) })
 	}

@@ -67,7 +67,7 @@ func (s *Service) persistReplicas(ctx context.Context, request *pb.PersistReques
 		}
 		group.Go(func() error {
 			results[index] = s.admitCopy(pins[index].id, request.GetPurpose(), func() error {
-				return s.ensureCopy(ctx, pins[index].id, pins[index].builds.getNewestBuild(), replica)
+				return s.ensureCopy(ctx, pins[index].id, pins[index].builds.getNewestBuild(), replica, request.GetPurpose())
 			})
 			return ctx.Err()
 		})
@@ -103,10 +103,13 @@ func (s *Service) persistReplicas(ctx context.Context, request *pb.PersistReques
 }
 
 // ensureCopy gives this node a verified and pinned copy, from the inline content if there is any.
-func (s *Service) ensureCopy(ctx context.Context, id contentID, build ids.Build, replica *pb.ArtifactReplica) error {
+func (s *Service) ensureCopy(ctx context.Context, id contentID, build ids.Build, replica *pb.ArtifactReplica, purpose pb.PersistPurpose) error {
 	if replica.Content == nil {
 		if id.size > inlineSize {
 			defer s.startWriteback(id)()
+		}
+		if purpose != pb.PersistPurpose_PERSIST_PURPOSE_UNSPECIFIED {
+			return s.fetchForRepair(ctx, build, replica.GetArtifact())
 		}
 		return s.FetchArtifact(ctx, build, replica.GetArtifact())
 	}
@@ -115,6 +118,22 @@ func (s *Service) ensureCopy(ctx context.Context, id contentID, build ids.Build,
 		err = s.store.receiveCopy(bytes.NewReader(replica.GetContent()), id, build, pinFetched)
 	}
 	return err
+}
+
+// fetchForRepair is FetchArtifact, but the transfer outlives ctx and ends only for lack of progress. The sender's timeout
+// cannot tell a slow link from a hung disk, and its next request joins the transfer.
+func (s *Service) fetchForRepair(ctx context.Context, build ids.Build, ref *pb.ArtifactRef) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	result := make(chan error, 1)
+	go func() { result <- s.FetchArtifact(s.repairContext, build, ref) }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // startWriteback has the disk write id while it is fetched or verified, which leaves little for

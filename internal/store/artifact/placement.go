@@ -2,6 +2,7 @@ package artifact
 
 import (
 	"slices"
+	"time"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
@@ -44,6 +45,8 @@ type poolView struct {
 	hasZones bool
 	// fingerprint changes whenever placement or the validity of a confirmed replica may.
 	fingerprint uint64
+	// changeTime is when this process first saw fingerprint.
+	changeTime time.Time
 	// fullMembers lists the nodes that report a full disk.
 	fullMembers []*member
 }

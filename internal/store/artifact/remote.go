@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -26,6 +27,8 @@ type Remote struct {
 	view    atomic.Pointer[poolView]
 	synced  syncCache
 	batcher syncBatcher
+	// unlistedTimes holds when a search first named a node that the view lacks, or the zero time for a removed node.
+	unlistedTimes sync.Map // ids.Node -> time.Time
 
 	readPermits sync.Map // readClass -> *readPermits
 }
@@ -117,9 +120,25 @@ func (r *Remote) getView() *poolView {
 	nodes := r.pool.ListNodes()
 	view := r.view.Load()
 	if view == nil || !slices.Equal(view.nodes, nodes) {
-		view = newPoolView(nodes)
-		r.view.Store(view)
+		view = r.replaceView(view, nodes)
 	}
+	return view
+}
+
+// replaceView stores the view of nodes. previous may be nil.
+func (r *Remote) replaceView(previous *poolView, nodes []*pb.NodeStatus) *poolView {
+	view := newPoolView(nodes)
+	if view.changeTime = time.Now(); previous != nil {
+		if previous.fingerprint == view.fingerprint {
+			view.changeTime = previous.changeTime
+		}
+		for _, m := range previous.members {
+			if view.membersByName[m.GetName()] == nil {
+				r.unlistedTimes.Store(m.GetName(), time.Time{})
+			}
+		}
+	}
+	r.view.Store(view)
 	return view
 }
 

@@ -46,7 +46,7 @@ func (s *Service) ReadChunk(ctx context.Context, build ids.Build, chunk *pb.LogC
 	}
 	// This replaces a damaged copy, and keeps one for the next chunk.
 	content, err := s.ReadArtifact(ctx, build, chunk.Segment)
-	if err != nil && !errors.Is(err, ErrLost) {
+	if errors.Is(err, ErrUnreachable) {
 		content, err = s.remote.ReadArtifact(ctx, build, chunk.Segment)
 	}
 	if err != nil {

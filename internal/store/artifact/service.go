@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"allstop/internal/base/ids"
@@ -56,6 +57,9 @@ type Service struct {
 	pool      NodePool
 	claims    sync.Map // claimKey -> *claim
 
+	// repairContext ends with RunMaintenance.
+	repairContext context.Context
+	cancelRepairs context.CancelFunc
 	// hasSpace is the argument of SetSpaceCheck, or nil.
 	hasSpace func(size int64, keepsReserve bool) bool
 	// admittedSize is the size of the copies that admitCopy is obtaining.
@@ -73,6 +77,7 @@ func NewService(config ServiceConfig) (*Service, error) {
 		return nil, fmt.Errorf("open artifact store %s: %w", config.Directory, err)
 	}
 	s := &Service{name: config.Self.GetName(), store: opened, pool: config.Pool}
+	s.repairContext, s.cancelRepairs = context.WithCancel(context.Background())
 	s.groups.nameHash = membership.HashName(s.name)
 	s.remote = NewRemote(config.Peers, config.Pool)
 	s.remote.local = s
@@ -88,6 +93,7 @@ func NewService(config ServiceConfig) (*Service, error) {
 
 // RunMaintenance repairs, scrubs and collects garbage until ctx ends.
 func (s *Service) RunMaintenance(ctx context.Context) {
+	defer s.cancelRepairs()
 	var group sync.WaitGroup
 	startTask := func(interval time.Duration, task func()) {
 		group.Go(func() {
@@ -137,7 +143,7 @@ func (s *Service) verifyLocalCopy(id contentID, build ids.Build) error {
 	return s.store.readCopy(id, io.Discard)
 }
 
-// ReadArtifact returns the verified content of ref, of up to limits.ReadSize bytes.
+// ReadArtifact returns the verified content of ref, of up to limits.ReadSize bytes. If the disk refuses a copy or a pin, it keeps none.
 func (s *Service) ReadArtifact(ctx context.Context, build ids.Build, ref *pb.ArtifactRef) ([]byte, error) {
 	id, buffer, err := prepareRead(ref)
 	if err != nil {
@@ -147,6 +153,9 @@ func (s *Service) ReadArtifact(ctx context.Context, build ids.Build, ref *pb.Art
 		buffer.Reset()
 		return write(buffer)
 	})
+	if _, isDiskError := errors.AsType[syscall.Errno](err); isDiskError {
+		return s.remote.ReadArtifact(ctx, build, ref)
+	}
 	if err != nil {
 		return nil, err
 	}
