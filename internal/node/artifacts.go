@@ -103,11 +103,30 @@ func (t *threadRun) loadArtifact(ctx context.Context, ref *pb.ArtifactRef) (cont
 	return content, err
 }
 
+// runAsOwner runs an operation that publishes artifacts, once a backup has committed a new record. The old copy of a
+// thread that has been recovered elsewhere therefore publishes nothing, even if its node has not heard of that.
+func (t *threadRun) runAsOwner(operation func(ctx context.Context) error) error {
+	h, committed := t.host, make(chan struct{})
+	index, effects := h.shard.RecordBarrier()
+	h.commitWaiters = append(h.commitWaiters, commitWaiter{index, func() { close(committed) }})
+	h.applyEffects(effects)
+	return t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) error {
+		select {
+		case <-committed:
+			return operation(ctx)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
+}
+
 func (t *threadRun) syncArtifacts(refs ...*pb.ArtifactRef) error {
 	if err := t.passGate(pb.Activity_ACTIVITY_ARTIFACT); err != nil || len(refs) == 0 {
 		return err
 	}
-	return t.useArtifacts(t.build.node.artifacts.SyncArtifact, refs...)
+	return t.runAsOwner(func(ctx context.Context) error {
+		return t.build.executor.UseArtifacts(ctx, t.build.node.artifacts.SyncArtifact, refs...)
+	})
 }
 
 // syncTreeMembers syncs the parent and files of a new tree to the nodes that their digests select. The manifest names
@@ -128,7 +147,7 @@ func (t *threadRun) syncCheckpointArtifacts(refs []*pb.ArtifactRef) ([]*pb.Artif
 		return nil, err
 	}
 	var losses map[*pb.ArtifactRef]error
-	err := t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) (err error) {
+	err := t.runAsOwner(func(ctx context.Context) (err error) {
 		losses, err = t.build.executor.UseAvailableArtifacts(ctx, t.build.node.artifacts.SyncArtifact, refs)
 		return err
 	})

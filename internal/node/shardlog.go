@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
 	"time"
@@ -15,15 +14,10 @@ import (
 
 // This file is the event log of a shard host: its recovery, its generations and its commits.
 
-// recoveryTimeout bounds the wait for the backups of a log that is to be recovered.
-const recoveryTimeout = time.Minute
-
 // recoverState seals the log of the shard's previous owner, which fences that node, and restores the state.
 func (h *shardHost) recoverState(source *pb.LogConfiguration) {
 	s := h.set
-	ctx, cancel := context.WithTimeout(h.ctx, recoveryTimeout)
-	defer cancel()
-	image, entries, err := s.logs.RecoverLog(ctx, h.getLogID(source), source.Backups)
+	image, entries, err := s.logs.RecoverLog(h.ctx, h.getLogID(source), source.Backups)
 	var restored *shard.Shard
 	if err == nil {
 		restored, err = shard.RestoreShard(h.id, h.appendRecord, image, entries)
@@ -74,6 +68,8 @@ func (h *shardHost) openLog(configuration *pb.LogConfiguration, image []byte) {
 		ID: h.getLogID(configuration), Backups: configuration.Backups, Image: image,
 		OnReady:  func() { runIfCurrent(func() { h.isReady = true; h.reportLogState() }) },
 		OnCommit: func(count uint64) { runIfCurrent(func() { h.handleCommit(count) }) },
+		// The coordinator may be unable to tell this node that the shard has moved.
+		OnFence: func() { runIfCurrent(func() { h.set.releaseShard(h); h.set.notifyCommit() }) },
 	})
 }
 

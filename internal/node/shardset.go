@@ -48,6 +48,8 @@ type shardSet struct {
 	// hasOpened holds every shard that this node has ever opened.
 	hasOpened      map[ids.Shard]bool
 	retainedImages map[ids.Shard]retainedImage
+	// refusedThreads holds every thread for whose write this node's disk has had no space.
+	refusedThreads map[ids.Thread]bool
 	// earlyBatches are for shards that do not run yet.
 	earlyBatches   []*pb.EnvelopeBatch
 	earlyBatchSize int
@@ -69,6 +71,7 @@ func newShardSet(services shardServices) *shardSet {
 	s := &shardSet{
 		shardServices: services,
 		table:         map[ids.Shard]*pb.Shard{}, hasOpened: map[ids.Shard]bool{}, retainedImages: map[ids.Shard]retainedImage{},
+		refusedThreads: map[ids.Thread]bool{},
 	}
 	s.scheduleTick = s.lock.newDelayedCall(shard.TickInterval, s.handleTick)
 	s.scheduleSpanFlush = s.lock.newDelayedCall(spanFlushDelay, s.flushSpans)
@@ -128,7 +131,8 @@ func (s *shardSet) applyRecord(record *pb.Shard) {
 	if active.GetGeneration() > s.retainedImages[id].generation {
 		delete(s.retainedImages, id)
 	}
-	if host == nil && isOwner {
+	// A record may be older than the fence that has released its generation.
+	if host == nil && isOwner && s.retainedImages[id].generation < current.Generation {
 		host = s.openShard(id, record)
 	}
 	if host != nil && host.shard != nil && !host.isActive && active.Generation == current.Generation {

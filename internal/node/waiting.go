@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"syscall"
 	"time"
 
 	"allstop/internal/base/ids"
@@ -187,6 +188,9 @@ func (t *thread) runOperation(activity pb.Activity, operation func(ctx context.C
 	t.wakeIfRunnable()
 	b.Unlock()
 	err := operation(ctx)
+	if errors.Is(err, syscall.ENOSPC) {
+		b.runLocked(t.reportRefusedWrite)
+	}
 	if err != nil {
 		b.waitForEviction(ctx)
 	}
@@ -205,6 +209,15 @@ func (t *thread) releasePermit() {
 
 // evictionTimeout is how long, on the build clock, a failure on a full disk waits for its thread to move.
 const evictionTimeout = 5 * time.Second
+
+// reportRefusedWrite has the node's threads moved, since another disk may have room for the write. It does so once
+// for each thread and node, so that a write that fits nowhere fails.
+func (t *thread) reportRefusedWrite() {
+	if refused := t.build.shards.refusedThreads; !refused[t.id] {
+		refused[t.id] = true
+		t.build.node.health.ReportRefusedWrite(evictionTimeout)
+	}
+}
 
 // waitForEviction delays the failure of an operation while the disk is full, since that may be its cause.
 // If another node can take the thread, ctx ends meanwhile, and the thread repeats the operation there.

@@ -36,6 +36,7 @@ type EventLogFrame struct {
 	//	*EventLogFrame_Seal
 	//	*EventLogFrame_SealResponse
 	//	*EventLogFrame_Drop
+	//	*EventLogFrame_FencedWriterId
 	Kind          isEventLogFrame_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -123,6 +124,15 @@ func (x *EventLogFrame) GetDrop() *EventLogAddress {
 	return nil
 }
 
+func (x *EventLogFrame) GetFencedWriterId() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*EventLogFrame_FencedWriterId); ok {
+			return x.FencedWriterId
+		}
+	}
+	return 0
+}
+
 type isEventLogFrame_Kind interface {
 	isEventLogFrame_Kind()
 }
@@ -148,6 +158,11 @@ type EventLogFrame_Drop struct {
 	Drop *EventLogAddress `protobuf:"bytes,5,opt,name=drop,oneof"`
 }
 
+type EventLogFrame_FencedWriterId struct {
+	// From a backup to the writer with this id: the log is sealed or dropped, so another owner has the shard.
+	FencedWriterId uint64 `protobuf:"fixed64,6,opt,name=fenced_writer_id,json=fencedWriterId,oneof"`
+}
+
 func (*EventLogFrame_Write) isEventLogFrame_Kind() {}
 
 func (*EventLogFrame_Acknowledgement) isEventLogFrame_Kind() {}
@@ -157,6 +172,8 @@ func (*EventLogFrame_Seal) isEventLogFrame_Kind() {}
 func (*EventLogFrame_SealResponse) isEventLogFrame_Kind() {}
 
 func (*EventLogFrame_Drop) isEventLogFrame_Kind() {}
+
+func (*EventLogFrame_FencedWriterId) isEventLogFrame_Kind() {}
 
 // EventLogAddress names the copy of one log on one incarnation of a backup.
 type EventLogAddress struct {
@@ -607,13 +624,14 @@ var File_allstop_v1_event_log_proto protoreflect.FileDescriptor
 const file_allstop_v1_event_log_proto_rawDesc = "" +
 	"\n" +
 	"\x1aallstop/v1/event_log.proto\x12\n" +
-	"allstop.v1\"\xcc\x02\n" +
+	"allstop.v1\"\xf8\x02\n" +
 	"\rEventLogFrame\x121\n" +
 	"\x05write\x18\x01 \x01(\v2\x19.allstop.v1.EventLogWriteH\x00R\x05write\x12T\n" +
 	"\x0facknowledgement\x18\x02 \x01(\v2(.allstop.v1.EventLogWriteAcknowledgementH\x00R\x0facknowledgement\x12.\n" +
 	"\x04seal\x18\x03 \x01(\v2\x18.allstop.v1.EventLogSealH\x00R\x04seal\x12G\n" +
 	"\rseal_response\x18\x04 \x01(\v2 .allstop.v1.EventLogSealResponseH\x00R\fsealResponse\x121\n" +
-	"\x04drop\x18\x05 \x01(\v2\x1b.allstop.v1.EventLogAddressH\x00R\x04dropB\x06\n" +
+	"\x04drop\x18\x05 \x01(\v2\x1b.allstop.v1.EventLogAddressH\x00R\x04drop\x12*\n" +
+	"\x10fenced_writer_id\x18\x06 \x01(\x06H\x00R\x0efencedWriterIdB\x06\n" +
 	"\x04kind\"\x8c\x01\n" +
 	"\x0fEventLogAddress\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x14\n" +
@@ -706,6 +724,7 @@ func file_allstop_v1_event_log_proto_init() {
 		(*EventLogFrame_Seal)(nil),
 		(*EventLogFrame_SealResponse)(nil),
 		(*EventLogFrame_Drop)(nil),
+		(*EventLogFrame_FencedWriterId)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

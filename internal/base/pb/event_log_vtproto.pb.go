@@ -157,6 +157,19 @@ func (m *EventLogFrame_Drop) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *EventLogFrame_FencedWriterId) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *EventLogFrame_FencedWriterId) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FencedWriterId))
+	i--
+	dAtA[i] = 0x31
+	return len(dAtA) - i, nil
+}
 func (m *EventLogAddress) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -594,6 +607,15 @@ func (m *EventLogFrame_Drop) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *EventLogFrame_FencedWriterId) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 9
+	return n
+}
 func (m *EventLogAddress) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -976,6 +998,17 @@ func (m *EventLogFrame) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &EventLogFrame_Drop{Drop: v}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedWriterId", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Kind = &EventLogFrame_FencedWriterId{FencedWriterId: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

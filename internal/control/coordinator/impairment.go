@@ -43,14 +43,38 @@ func preferUnimpaired(nodes []*pb.NodeStatus) []*pb.NodeStatus {
 	return slices.DeleteFunc(nodes, func(node *pb.NodeStatus) bool { return node.Impairment != nil })
 }
 
+// evictionKey separates the moves of a shard by their cause.
+type evictionKey struct {
+	shard ids.Shard
+	kind  pb.ImpairmentKind
+}
+
+// resetDiskEvictions lets each shard on a full disk move again if it has a thread that has not been on one.
+func (p *plan) resetDiskEvictions(listThreads func(ids.Shard) []*pb.ThreadInfo) {
+	const kind = pb.ImpairmentKind_IMPAIRMENT_KIND_DISK
+	for _, record := range p.shards {
+		if owner := record.Current.GetOwner(); owner == nil || p.nodes.findStatus(owner).GetImpairment().GetKind() != kind {
+			continue
+		}
+		id, threads := ids.Shard(record.Id), map[uint32]bool{}
+		for _, info := range listThreads(id) {
+			if threads[info.Id] = true; !p.evictedThreads[id][info.Id] {
+				delete(p.evictionCounts, evictionKey{id, kind})
+			}
+		}
+		p.evictedThreads[id] = threads
+	}
+}
+
 // chooseSuccessor returns the node that should have the shard of the live node owner, which may be owner.
 func (p *plan) chooseSuccessor(record *pb.Shard, owner *pb.NodeStatus) *pb.NodeStatus {
 	if owner.Record.Draining {
 		return cmp.Or(p.chooseOwner(record.Selector), owner)
 	}
 	kind := owner.Impairment.GetKind()
+	key := evictionKey{ids.Shard(record.Id), kind}
 	mayBeCausedByShard := kind != pb.ImpairmentKind_IMPAIRMENT_KIND_NETWORK
-	if owner.Impairment == nil || kind == pb.ImpairmentKind_IMPAIRMENT_KIND_MEMORY || mayBeCausedByShard && p.evictionCounts[ids.Shard(record.Id)] >= maxEvictionCount {
+	if owner.Impairment == nil || kind == pb.ImpairmentKind_IMPAIRMENT_KIND_MEMORY || mayBeCausedByShard && p.evictionCounts[key] >= maxEvictionCount {
 		return owner
 	}
 	successor := p.chooseOwner(record.Selector)
@@ -58,7 +82,7 @@ func (p *plan) chooseSuccessor(record *pb.Shard, owner *pb.NodeStatus) *pb.NodeS
 		return owner
 	}
 	if mayBeCausedByShard {
-		p.evictionCounts[ids.Shard(record.Id)]++
+		p.evictionCounts[key]++
 	}
 	return successor
 }

@@ -123,12 +123,21 @@ func (n nodeIndex) listLabels() string {
 	return cmp.Or(strings.Join(labels, ", "), "none")
 }
 
+// isAvoidedAsBackup reports whether node is impaired and others suffice. A full disk can keep a backup from taking a log's
+// image, without which the log never becomes active, so one other backup suffices then.
+func (n nodeIndex) isAvoidedAsBackup(node, owner *pb.NodeStatus) bool {
+	if node.Impairment.GetKind() == pb.ImpairmentKind_IMPAIRMENT_KIND_DISK {
+		return n.unimpairedCount > 1 || n.unimpairedCount == 1 && (owner.Impairment != nil || !isUsable(owner))
+	}
+	return node.Impairment != nil && n.unimpairedCount > backupCount
+}
+
 // chooseBackups keeps the usable ones of present, and adds others. It prefers other zones than the
 // owner's, then stable nodes, and then follows a rendezvous order, so that all logs of a node share the same two links.
 func (n nodeIndex) chooseBackups(owner *pb.NodeStatus, present []*pb.Peer) []*pb.Peer {
 	backups := slices.DeleteFunc(slices.Clone(present), func(peer *pb.Peer) bool {
 		node := n.findStatus(peer)
-		return !isUsable(node) || peer.Name == owner.Record.Peer.Name || node.Impairment != nil && n.unimpairedCount > backupCount
+		return !isUsable(node) || peer.Name == owner.Record.Peer.Name || n.isAvoidedAsBackup(node, owner)
 	})
 	for len(backups) < backupCount {
 		var best *pb.Peer
@@ -136,7 +145,7 @@ func (n nodeIndex) chooseBackups(owner *pb.NodeStatus, present []*pb.Peer) []*pb
 		ownerHash, ownerZone := membership.HashName(owner.Record.Peer.Name), getZone(owner)
 		for index, key := range n.listBackupKeys() {
 			score := key.stability<<62 | key.candidate.ComputeScore(ownerHash)>>2
-			if n.usable[index].Impairment != nil && n.unimpairedCount > backupCount {
+			if n.isAvoidedAsBackup(n.usable[index], owner) {
 				continue
 			}
 			if key.zone != ownerZone {

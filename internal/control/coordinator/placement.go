@@ -62,6 +62,7 @@ func (p *placer) runRound(ctx context.Context) error {
 		plan, isInEpoch = p.planner.newPlan(c.shards, nodes), c.debug.IsInEpoch()
 		requests, readyGenerations, plan.recoveryErrors = c.leaseRequests, maps.Clone(c.readyGenerations), maps.Clone(c.recoveryErrors)
 		c.leaseRequests, c.nodes = nil, plan.nodes
+		plan.resetDiskEvictions(c.threads.ListShardThreads)
 		c.checkTermination(c.debug.IsStopped())
 		c.slots.applyHeartbeats(plan.nodes)
 		c.balanceThreads()

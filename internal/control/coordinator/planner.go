@@ -23,7 +23,9 @@ type planner struct {
 	// unrecoverableTimes holds since when a shard has lacked both its owner and a backup.
 	unrecoverableTimes map[ids.Shard]time.Time
 	// evictionCounts holds how often each shard has left a full disk or a lagging node.
-	evictionCounts map[ids.Shard]int
+	evictionCounts map[evictionKey]int
+	// evictedThreads holds the threads that each shard had when it was last on a full disk.
+	evictedThreads map[ids.Shard]map[uint32]bool
 	silences       silenceTracker
 }
 
@@ -51,7 +53,10 @@ type recoveryError struct {
 }
 
 func newPlanner(maxNodeCount int) *planner {
-	return &planner{maxNodeCount: maxNodeCount, cursors: map[string]int{}, unrecoverableTimes: map[ids.Shard]time.Time{}, evictionCounts: map[ids.Shard]int{}}
+	return &planner{
+		maxNodeCount: maxNodeCount, cursors: map[string]int{}, unrecoverableTimes: map[ids.Shard]time.Time{},
+		evictionCounts: map[evictionKey]int{}, evictedThreads: map[ids.Shard]map[uint32]bool{},
+	}
 }
 
 func (p *planner) newPlan(shards []*pb.Shard, nodes []*pb.NodeStatus) *plan {

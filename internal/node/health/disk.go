@@ -28,6 +28,8 @@ type diskGuard struct {
 	mutex sync.Mutex
 	// killCount is the number of commands that CheckDisk has killed.
 	killCount atomic.Int64
+	// refusalEndTime is when the last ReportRefusedWrite expires.
+	refusalEndTime time.Time
 }
 
 // CheckDisk reports whether the disk is short of space. If it is, it first kills the commands of builds above limits.BuildDiskSize.
@@ -38,11 +40,21 @@ func (m *Monitor) CheckDisk() bool {
 	for {
 		reason := findDiskShortage(m.directory, m.isImpaired(kind))
 		if reason == "" || !m.disk.runner.EnforceDiskLimit(computeBuildLimit(m.directory)) {
+			if reason == "" && time.Now().Before(m.disk.refusalEndTime) {
+				reason = "its disk has too little space for an artifact"
+			}
 			m.setImpairment(kind, reason)
 			return reason != ""
 		}
 		m.disk.killCount.Add(1)
 	}
+}
+
+// ReportRefusedWrite makes the disk count as short for duration. A write that found no space has removed its file again, so no check would notice.
+func (m *Monitor) ReportRefusedWrite(duration time.Duration) {
+	m.disk.mutex.Lock()
+	defer m.disk.mutex.Unlock()
+	m.disk.refusalEndTime = time.Now().Add(duration)
 }
 
 // HasSpace reports whether size more bytes fit on the disk. With keepsReserve, they must leave more free than ends a shortage.

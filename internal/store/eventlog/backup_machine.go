@@ -26,6 +26,8 @@ type backupMachine struct {
 type logCopy struct {
 	writerID uint64
 	isSealed bool // A sealed copy is immutable, so reading it needs no lock.
+	// replyToWriter is nil until the Service has passed on a write.
+	replyToWriter func(*pb.EventLogFrame)
 
 	image        *pb.EventLogImage
 	imageContent spool
@@ -75,6 +77,12 @@ func (m *backupMachine) handleWrite(write *pb.EventLogWrite) *pb.EventLogWriteAc
 		PartialNumber: c.partial.GetNumber(),
 		PartialSize:   c.partialContent.end,
 	}
+}
+
+// findCopy returns nil for an unknown or dropped log. isFenced is set if the log accepts no more writes because it is sealed or dropped.
+func (m *backupMachine) findCopy(address *pb.EventLogAddress) (c *logCopy, isFenced bool) {
+	c, found := m.copies[getID(address)]
+	return c, found && (c == nil || c.isSealed)
 }
 
 func (c *logCopy) writeImage(write *pb.EventLogWrite) {

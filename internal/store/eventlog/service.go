@@ -64,6 +64,8 @@ type Service struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 	workers   sync.WaitGroup
+	// recoveryStallTimeout bounds a recovery's wait for its next content. A slow link may take any time for all of it.
+	recoveryStallTimeout time.Duration
 
 	writers    sync.Map // From writer id to *Writer.
 	recoveries sync.Map // From recovery id to chan sealResponse.
@@ -87,11 +89,12 @@ func NewService(directory string, self *pb.Peer, nodeMesh *mesh.Mesh) (*Service,
 		return nil, fmt.Errorf("prepare event log directory: %w", err)
 	}
 	s := &Service{
-		self:        self,
-		mesh:        nodeMesh,
-		startTime:   time.Now(),
-		sealAnswers: make(chan func(), maxPendingSealCount),
-		backups:     newBackupMachine(self.Incarnation, newBlockStore(directory)),
+		self:                 self,
+		mesh:                 nodeMesh,
+		startTime:            time.Now(),
+		recoveryStallTimeout: time.Minute,
+		sealAnswers:          make(chan func(), maxPendingSealCount),
+		backups:              newBackupMachine(self.Incarnation, newBlockStore(directory)),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.workers.Go(func() { s.backups.store.runSpiller(s.ctx) })
@@ -132,6 +135,10 @@ func (s *Service) handleFrame(from ids.Node, frame *pb.EventLogFrame, sendReply 
 		if w, found := s.writers.Load(kind.Acknowledgement.WriterId); found {
 			w.(*Writer).handleAcknowledgement(from, kind.Acknowledgement)
 		}
+	case *pb.EventLogFrame_FencedWriterId:
+		if w, found := s.writers.Load(kind.FencedWriterId); found && w.(*Writer).onFence != nil {
+			w.(*Writer).onFence()
+		}
 	case *pb.EventLogFrame_Seal:
 		s.handleSeal(kind.Seal, sendReply)
 	case *pb.EventLogFrame_SealResponse:
@@ -151,16 +158,32 @@ func (s *Service) handleFrame(from ids.Node, frame *pb.EventLogFrame, sendReply 
 func (s *Service) handleWrite(write *pb.EventLogWrite, sendReply func(*pb.EventLogFrame)) {
 	s.backupMutex.Lock()
 	acknowledgement := s.backups.handleWrite(write)
+	c, isFenced := s.backups.findCopy(write.Address)
+	if acknowledgement != nil {
+		c.replyToWriter = sendReply
+	}
 	s.backupMutex.Unlock()
 	if acknowledgement != nil {
 		sendReply(&pb.EventLogFrame{Kind: &pb.EventLogFrame_Acknowledgement{Acknowledgement: acknowledgement}})
+	} else if isFenced {
+		sendReply(newFenceFrame(write.WriterId))
 	}
+}
+
+func newFenceFrame(writerID uint64) *pb.EventLogFrame {
+	return &pb.EventLogFrame{Kind: &pb.EventLogFrame_FencedWriterId{FencedWriterId: writerID}}
 }
 
 func (s *Service) handleSeal(seal *pb.EventLogSeal, sendReply func(*pb.EventLogFrame)) {
 	s.backupMutex.Lock()
+	c, wasFenced := s.backups.findCopy(seal.Address)
 	computeResponse := s.backups.sealCopy(seal)
+	_, isFenced := s.backups.findCopy(seal.Address)
 	s.backupMutex.Unlock()
+	// An idle writer would not hear of the seal. The fields of a sealed copy need no lock.
+	if c != nil && !wasFenced && isFenced && c.replyToWriter != nil {
+		c.replyToWriter(newFenceFrame(c.writerID))
+	}
 	answer := func() {
 		sendReply(&pb.EventLogFrame{Kind: &pb.EventLogFrame_SealResponse{SealResponse: computeResponse()}})
 	}
@@ -182,7 +205,7 @@ func (s *Service) runSealAnswers() {
 }
 
 // RecoverLog seals the log on all backups, of which one may be this node, and returns the longest
-// copy: its image, or nil, and the entries after it. It retries until ctx ends.
+// copy: its image, or nil, and the entries after it. It retries until ctx ends, or it has received no content for recoveryStallTimeout.
 //
 // A backup that never saw the log seals it as empty. For a log with a WriterConfig.Image, the
 // result is therefore meaningful only after OnReady or OnCommit. Every successful call for one log
@@ -192,8 +215,13 @@ func (s *Service) RecoverLog(ctx context.Context, id ID, backups []*pb.Peer) (im
 	responses := make(chan sealResponse, 4*windowFrameCount)
 	s.recoveries.Store(machine.recoveryID, responses)
 	defer s.recoveries.Delete(machine.recoveryID)
-	for !machine.isDone() {
+	for progressTime, receivedSize := s.getTime(), 0; !machine.isDone(); {
 		now := s.getTime()
+		if len(machine.content) > receivedSize {
+			progressTime, receivedSize = now, len(machine.content)
+		} else if now-progressTime > s.recoveryStallTimeout {
+			return nil, nil, fmt.Errorf("recover %s: its backups have sent nothing for %v: %w", id, s.recoveryStallTimeout, context.DeadlineExceeded)
+		}
 		select {
 		case <-time.After(machine.advanceTime(now) - now):
 		case received := <-responses:

@@ -23,6 +23,8 @@ type WriterConfig struct {
 	OnReady func()
 	// OnCommit is called when one backup holds all entries up to index.
 	OnCommit func(index uint64)
+	// OnFence is called, perhaps repeatedly, when a backup reports that a recovery has sealed or dropped the log.
+	OnFence func()
 }
 
 // Writer appends to one log. Its methods are safe for concurrent use and never block.
@@ -31,6 +33,7 @@ type Writer struct {
 	service  *Service
 	onReady  func()
 	onCommit func(index uint64)
+	onFence  func()
 
 	mutex     sync.Mutex
 	machine   *writerMachine
@@ -47,6 +50,7 @@ func (s *Service) OpenWriter(config WriterConfig) *Writer {
 		service:   s,
 		onReady:   config.OnReady,
 		onCommit:  config.OnCommit,
+		onFence:   config.OnFence,
 		machine:   newWriterMachine(config.ID, rand.Uint64(), config.Backups, config.Image, s.sendFrame),
 		timerTime: never,
 	}

@@ -1,0 +1,15 @@
+# K15: an old copy of a thread publishes artifacts during a complete stop
+
+Ids: K15. Tier 1. Status: fixed
+
+**Found by** the project's own network tests; an independent model reproduced it on real processes
+
+**Symptom** A node is cut off from the controllers, and its threads are recovered elsewhere. During a later complete stop, the old copies go on running commands and syncing artifacts that users can download.
+
+**Cause** Only the coordinator told a node that its shard had moved. Sealed backups ignored its writes without an answer, and a sync does not depend on the event log.
+
+**Fix** A backup tells the writer when its log is sealed, and answers each later write in the same way; the node then releases the shard, which kills its commands. In case no notice arrives, a thread commits a new record before each sync, which a sealed log cannot do. A sync that began before the seal may still finish, like any transfer.
+
+**Test** `TestOldCopyOfAThreadEndsOnceItIsRecovered` in `test/network`, and `TestWriterHearsOfItsFence` in `internal/store/eventlog`. No test isolates the commit before a sync.
+
+**Cost** One round trip to a backup before each sync; not measured. Wire format: `EventLogFrame.fenced_writer_id`.
