@@ -77,10 +77,11 @@ type build struct {
 	link        *coordinatorLink
 	participant *epoch.Participant
 	gate        *gate.Gate
-	clock       *buildclock.Clock
-	scheduler   *scheduler.Scheduler
-	shards      *shardSet
-	balancer    *balancer
+	// commandClock runs only while the commands do. They freeze before clock stands still, and that also jumps.
+	clock, commandClock *buildclock.Clock
+	scheduler           *scheduler.Scheduler
+	shards              *shardSet
+	balancer            *balancer
 	// leases is keyed by the formatted label selector.
 	leases     map[string]*lease
 	suspension suspension
@@ -114,7 +115,7 @@ func newBuild(n *node, id ids.Build) *build {
 	b.executor = executor.New(executor.Config{Build: id, Node: n.record, Artifacts: n.artifacts, Commands: b.commands, Host: b, Shared: n.shared})
 	b.segments = segmentStore{ctx: b.ctx, build: id, artifacts: n.artifacts, readPermits: semaphore.NewWeighted(maxChunkReadCount)}
 	b.link = newCoordinatorLink(id, n.record.Peer.Name, firstSequence)
-	b.clock = buildclock.New(b.runLocked)
+	b.clock, b.commandClock = buildclock.New(b.runLocked), buildclock.New(b.runLocked)
 	b.scheduler = scheduler.New(&b.Mutex, n.interpreterPool, getMemoryBudget())
 	b.gate = gate.New(b.ctx, gate.Config{
 		Participant: b.participant, Host: b, Freezer: b.commands, Clock: b.clock, Scheduler: b.scheduler,
@@ -134,6 +135,7 @@ func (b *build) close() {
 		b.isClosed, b.link.session = true, nil
 		b.shards.close()
 		b.clock.StopClock()
+		b.commandClock.StopClock()
 		for _, timer := range b.timers {
 			timer.Stop()
 		}

@@ -77,11 +77,11 @@ func (t *thread) waitsForSlot() bool {
 func (b *build) StartTimeout(delayNs int64, expire func()) (stop func() bool) {
 	b.Lock()
 	defer b.Unlock()
-	timeout := b.clock.SetAlarm(delayNs, expire)
+	timeout := b.commandClock.SetAlarm(delayNs, expire)
 	return func() bool {
 		b.Lock()
 		defer b.Unlock()
-		defer b.clock.CancelAlarm(timeout)
+		defer b.commandClock.CancelAlarm(timeout)
 		return timeout.HasFired()
 	}
 }

@@ -110,7 +110,11 @@ func (b *build) ApplyPhase(phase gate.Phase) {
 		b.stepper.interpreter.ClearStep()
 		b.stepper = nil
 	}
-	b.shards.followsPeerClocks = phase == gate.Open
+	if b.shards.followsPeerClocks = phase == gate.Open; phase == gate.Open {
+		b.commandClock.StartAt(b.commandClock.ReadNs())
+	} else {
+		b.commandClock.StopClock()
+	}
 	b.updateShardAdmission()
 }
 

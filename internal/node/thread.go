@@ -130,8 +130,11 @@ func (t *thread) runGoroutine() {
 	defer b.Unlock()
 	defer t.enterSafePoint(scheduler.Ended)
 	defer t.task.ReleaseMemory()
-	_ = t.waitUntil(pb.Activity_ACTIVITY_QUEUED, condition{isMet: func() bool { return b.program != nil }})
-	for !t.isClosed {
+	for isFirstRun := true; !t.isClosed; isFirstRun = false {
+		// A restart interrupts this wait, so the program may still be loading in a later run.
+		if isFirstRun || b.program == nil {
+			_ = t.waitUntil(pb.Activity_ACTIVITY_QUEUED, condition{isMet: func() bool { return b.program != nil }})
+		}
 		if result := t.runAttempt(); result != nil {
 			t.endWithResult(result)
 		}
