@@ -176,6 +176,9 @@ func (s *Session) materializeEntry(e *entry) error {
 	if e.layerNode = node; node != nil {
 		e.diskPath = node.diskPath
 	}
+	if err := s.separateFile(e); err != nil {
+		return &InputError{Path: e.path, cause: err}
+	}
 	return nil
 }
 
@@ -265,7 +268,7 @@ func (s *Session) materializeListing(directory *entry) (err error) {
 	return nil
 }
 
-// materializeChildren materializes all children of a directory of a tree when the command opens it. The directory's
+// materializeChildren materializes all children of a directory of a tree, or of one that a test walks, when the command opens it. The directory's
 // times then stay the same, as tar expects. The children are not recorded as dependencies.
 func (s *Session) materializeChildren(directory *entry) error {
 	if directory.hasAllChildren {

@@ -116,7 +116,7 @@ func (s *Session) usePath(tid int, name string, effect intercept.Effect) (*entry
 			s.recordSideEffect("it read the special file " + strconv.Quote(e.path))
 		}
 	}
-	if e.isDirectory && e.node != nil && e.layerNode != nil && effect&intercept.Reads != 0 {
+	if e.isDirectory && (e.node != nil || s.isTreeWalk(effect)) && e.layerNode != nil && effect&intercept.Reads != 0 {
 		if err := s.materializeChildren(e); err != nil {
 			return nil, err
 		}

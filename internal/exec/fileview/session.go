@@ -77,6 +77,8 @@ type Session struct {
 	usedNetwork bool
 	// renamedEntry is the source of a rename whose destination is the next path, or nil.
 	renamedEntry *entry
+	// separatedEntries have copies in layer, which the file cache does not account for.
+	separatedEntries []*entry
 }
 
 func (s *Store) newSession(ctx context.Context) *Session {
@@ -304,6 +306,7 @@ func (s *Session) Close() {
 		return
 	}
 	s.mutex.Lock()
+	s.removeSeparatedFiles()
 	released, isIntact := s.layer, !s.isLayerDamaged
 	s.layer = nil
 	s.mutex.Unlock()

@@ -3,9 +3,12 @@ package fileview
 import (
 	"errors"
 	"fmt"
+	"os"
 
+	"allstop/internal/base/filestamp"
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/intercept"
+	"allstop/internal/exec/userfilecache"
 )
 
 // A test's failure on a node is its outcome. A test that is about to do what differs there from its client is therefore ended, before
@@ -44,4 +47,34 @@ func (s *Session) checkRename(e *entry, effect intercept.Effect) error {
 		s.renamedEntry = e
 	}
 	return nil
+}
+
+// isTreeWalk reports whether a test opens a directory with effect as tar does, which fails if the directory changes while it reads the entries.
+func (s *Session) isTreeWalk(effect intercept.Effect) bool {
+	return s.getTestOptions() != nil && effect&(intercept.FollowsLink|intercept.Writes|intercept.Relinks) == 0
+}
+
+// separateFile replaces the hard link of a test's data file e to the file cache with a copy, because gzip and others refuse a file with two links.
+func (s *Session) separateFile(e *entry) error {
+	if s.getTestOptions() == nil || !isRegular(e.fact) || e.isExecutable() || userfilecache.IsSystemPath(e.path) {
+		return nil
+	}
+	defer s.userFiles.waits.beginWait()()
+	s.separatedEntries = append(s.separatedEntries, e)
+	copyPath := s.store.newPath("file")
+	defer os.Remove(copyPath)
+	if err := copyFile(e.diskPath, copyPath); err != nil {
+		return err
+	}
+	if err := errors.Join(os.Chmod(copyPath, getPermissions(e.fact)), filestamp.SetModificationTime(copyPath, e.fact.ModifiedNs), s.store.setOwner(copyPath)); err != nil {
+		return err
+	}
+	return os.Rename(copyPath, e.diskPath)
+}
+
+// removeSeparatedFiles must precede the release of the layer.
+func (s *Session) removeSeparatedFiles() {
+	for _, e := range s.separatedEntries {
+		_ = s.removeNode(e.parent.layerNode, e.getName()) // It marks the layer as damaged.
+	}
 }

@@ -27,6 +27,7 @@ type UserFiles struct {
 	*userfilecache.View
 	store *Store
 	owner string
+	waits waitMeter
 }
 
 // OpenUserFiles returns the file system that hints describes. hints is the argument of run_on_user_files with that name.
@@ -65,10 +66,12 @@ func (u *UserFiles) FetchInputs(ctx context.Context) {
 }
 
 func (u *UserFiles) findFile(ctx context.Context, e *entry, remainingPath string) (*pb.FileFact, error) {
+	defer u.waits.beginWait()()
 	return u.FindFact(ctx, e.parent.path, e.getName(), remainingPath)
 }
 
 func (u *UserFiles) listDirectory(ctx context.Context, e *entry) ([]*pb.DirectoryEntry, error) {
+	defer u.waits.beginWait()()
 	listing, err := u.ListDirectory(ctx, e.path)
 	if e.listingID = listing.GetId(); listing.GetText() != "" {
 		err = errors.New(listing.Text)
@@ -77,6 +80,7 @@ func (u *UserFiles) listDirectory(ctx context.Context, e *entry) ([]*pb.Director
 }
 
 func (u *UserFiles) provideFile(ctx context.Context, fact *pb.FileFact, linkPath string) (*cachedFile, error) {
+	defer u.waits.beginWait()()
 	matchesContent := func(file *cachedFile) bool { return bytes.Equal(u.ComputeProof(file.secret), fact.Proof) }
 	verifyContent := func(file *cachedFile) error {
 		content, err := os.Open(file.path)

@@ -241,7 +241,7 @@ func (e *Executor) runProcess(ctx context.Context, job *Job, process *command.Co
 	expire, held := job.getTimeoutAction(process)
 	description.HandlePrepared = func() {
 		if job.HandleStart(); request.TimeoutNs >= 0 {
-			stopTimeout = e.Host.StartTimeout(request.TimeoutNs, expire)
+			stopTimeout = e.startTimeout(job, expire)
 		}
 	}
 	defer context.AfterFunc(ctx, process.KillProcesses)()
