@@ -3,6 +3,7 @@
 package suites_test
 
 import (
+	"crypto/rand"
 	"fmt"
 	"net"
 	"os"
@@ -133,4 +134,40 @@ func TestTestsOnNodesGetTheUsersLimitsAndSanitizerOptions(t *testing.T) {
 	c.variables = append(c.variables, "UBSAN_OPTIONS=halt_on_error=1")
 	log := c.requireResultsOfCTest("", "", scriptTest{name: "limit", script: "ulimit -s >limit"}, scriptTest{name: "options", script: "env | grep SAN_OPT >options"})
 	require.Equal(t, 2, strings.Count(log, "it ran on node-"), log)
+}
+
+func TestInputsHaveOneLinkAndTheirDirectoriesStayUnchanged(t *testing.T) {
+	harness.SkipWithoutPrograms(t, "gzip", "tar")
+	log := newComparison(t).requireResultsOfCTest("", "echo text >report; mkdir -p tree/inner; echo 1 | tee tree/a tree/inner/b",
+		scriptTest{name: "compresses", script: "gzip -n report"}, scriptTest{name: "archives", script: "tar -cf ../tree.tar tree"})
+	require.Equal(t, 2, strings.Count(log, "it ran on node-"), log)
+}
+
+func TestVariableThatNodesLackChangesNoOutcome(t *testing.T) {
+	c := newComparison(t)
+	c.variables = append(c.variables, "STRICT_MODE=1")
+	const setupScript = `echo 'test -z "$STRICT_MODE"' >library; echo '#include <stdlib.h>
+int main(void) { return getenv("STRICT_MODE") != 0; }' | cc -xc -o ../program -`
+	log := c.requireResultsOfCTest("", setupScript, scriptTest{name: "script", script: `test -z "$STRICT_MODE"`}, scriptTest{name: "library", script: ". ./library"},
+		scriptTest{name: "program", script: "../program"}, scriptTest{name: "overrides", script: "../program", properties: "ENVIRONMENT STRICT_MODE=2"})
+	require.Contains(t, log, "overrides: it ran on node-")
+}
+
+func TestTimeoutLeavesOutTheWaitForFiles(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.BorrowCluster(t), configureCMake(t, `script(reads "cat ../large >/dev/null" TIMEOUT 3)`)
+	// The upload takes 6 s.
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "../large"), []byte(createRandomText(6<<20)), 0o644))
+	result := runOnPool(t, cluster, directory, "", "test", "-C", directory, "--explain", "--config", cluster.WriteSlowConfig(640<<10))
+	result.RequireSuccess(t)
+	require.Contains(t, result.Stderr, "reads: it ran on node-")
+}
+
+// createRandomText returns size characters with five random bits each.
+func createRandomText(size int) string {
+	var text strings.Builder
+	for text.Len() < size {
+		text.WriteString(rand.Text())
+	}
+	return text.String()
 }

@@ -123,17 +123,20 @@ func TestFailureThatANodeMayHaveCausedIsRepeatedOnTheClient(t *testing.T) {
 	require.NoError(t, err)
 	defer listener.Close()
 	directory := configureCMake(t, fmt.Sprintf(`
-add_test(NAME network COMMAND bash -c "exec 3<>/dev/tcp/127.0.0.1/%d && test -n \"$IS_CLIENT\"")
+add_test(NAME network COMMAND bash -c "exec 3<>/dev/tcp/127.0.0.1/%d && test ! -d /allstop")
 script(withheld "cat ../.git/HEAD")
-script(plain "echo details >log && test -n \"$IS_CLIENT\"")
+script(plain "echo details >log && test ! -d /allstop")
+script(variable "test -n \"$IS_CLIENT\"")
 `, listener.Addr().(*net.TCPAddr).Port))
 	require.NoError(t, os.MkdirAll(filepath.Join(directory, "../.git"), 0o755))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "../.git/HEAD"), nil, 0o644))
 	cluster := harness.BorrowCluster(t)
 	result := runOnPool(t, cluster, directory, "", "test", "-C", directory, "--json")
-	require.Equal(t, map[string]string{"network": "passed", "withheld": "passed", "plain": "failed"}, harness.DecodeJSON[summary](t, result.Stdout).getStatuses(), result.Stderr)
+	require.Equal(t, map[string]string{"network": "passed", "withheld": "passed", "plain": "failed", "variable": "passed"}, harness.DecodeJSON[summary](t, result.Stdout).getStatuses(), result.Stderr)
 	require.FileExists(t, filepath.Join(directory, "log"))
-	runOnPool(t, cluster, directory, "", "test", "-C", directory, "-R", "plain", "--env", "IS_CLIENT=1").RequireSuccess(t)
+	result = runOnPool(t, cluster, directory, "", "test", "-C", directory, "-R", "variable", "--env", "IS_CLIENT=1", "--explain")
+	result.RequireSuccess(t)
+	require.Contains(t, result.Stderr, "variable: it ran on node-")
 }
 
 func TestTestOfManyFileSystemCallsMovesToAFreeCoreOfTheClient(t *testing.T) {

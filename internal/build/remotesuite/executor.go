@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -20,6 +21,7 @@ import (
 	"go.starlark.net/starlark"
 	"golang.org/x/sync/semaphore"
 
+	"allstop/internal/base/keyvalue"
 	"allstop/internal/base/pb"
 	"allstop/internal/build/poolsession"
 	"allstop/internal/build/testsuite"
@@ -45,6 +47,7 @@ type Executor struct {
 	*poolsession.Session
 	// nodeEnvironment is the part of the client's that reaches nodes. The caller has added Config.Variables to the latter.
 	nodeEnvironment []string
+	withheld        *withheldVariables
 	// environmentProblem, if set, keeps all tests on the client.
 	environmentProblem string
 	// localSlots bounds the tests that run on the client, and reservedSlots those that a node may return for their speed alone.
@@ -82,6 +85,7 @@ func (e *Executor) BeginSuite(ctx context.Context, suite *testsuite.Suite) error
 		return &client.ProgramError{Err: err}
 	}
 	e.nodeEnvironment, e.environmentProblem = selectNodeEnvironment(e.config.Variables)
+	e.withheld = newWithheldVariables(e.nodeEnvironment)
 	e.leavesState, e.startTime = make([]atomic.Bool, len(suite.Tests)), time.Now()
 	e.lastProcessIDSeed.Store(1 + rand.Uint32N(1<<31))
 	s := poolsession.New(e.config, suite.Directory)
@@ -174,6 +178,8 @@ func (e *Executor) RunTest(ctx context.Context, test *testsuite.Test, decide fun
 		r.localReason = "it removes a variable that a node always sets"
 	case !poolsession.IsText(slices.Concat(test.Argv, test.ApplyEnvironment(e.nodeEnvironment), []string{test.Directory})):
 		r.localReason = "its command is not UTF-8"
+	case r.localReason == "":
+		r.localReason = r.findWithheldVariable(slices.DeleteFunc(slices.Clone(test.Argv), func(word string) bool { return !path.IsAbs(word) }))
 	}
 	for {
 		run, err := r.runOnce(ctx)
@@ -292,6 +298,9 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 		ExitCode: call.GetInteger("exit_code"), IsSignaled: verification.IsSignaled, TimedOut: call.GetField("timed_out") == starlark.True,
 		Output: []byte(call.GetText("stdout")), Duration: call.GetDuration(), Node: call.Node, Thread: uint32(call.Thread),
 	}
+	if reason := r.findWithheldVariable(verification.UsedPaths); reason != "" {
+		return nil, poolsession.NewFallbackError("%s", reason)
+	}
 	run.Stdout = run.Output[:min(verification.StdoutSize, len(run.Output))]
 	switch {
 	case run.ExitCode == exitNotExecutable || run.ExitCode == exitNotFound:
@@ -316,6 +325,17 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 	}
 	r.ExplainRun(ctx, "it ran on %s", call.Node)
 	return run, nil
+}
+
+// findWithheldVariable returns the reason to run on the client if the test's command or one of the files at paths names a variable that nodes lack.
+func (r *testRun) findWithheldVariable(paths []string) string {
+	name, location := r.executor.withheld.findMention(r.test.Argv, paths, func(name string) bool {
+		return keyvalue.HasKey(r.test.Env, name) || slices.Contains(r.test.UnsetNames, name)
+	})
+	if name == "" {
+		return ""
+	}
+	return fmt.Sprintf("%s names your variable %s, which only --env sends to nodes", location, name)
 }
 
 func (r *testRun) hasFailed(run *testsuite.Run) bool {
