@@ -67,6 +67,16 @@ func (g *Group) SetNodeCount(count int) {
 	g.account.nodeCount = count
 }
 
+// AddBlockingWaits takes 1 when commands of the group begin to wait for something outside the node, and -1 when that wait ends.
+// Other groups may use the group's slots meanwhile. The two calls may come in either order.
+func (g *Group) AddBlockingWaits(delta int) {
+	g.runner.mutex.Lock()
+	defer g.runner.mutex.Unlock()
+	g.account.blockingWaitCount += delta
+	g.runner.slots.updateAccount(&g.account, g.account.usedCount, g.account.frozen, g.runner.slots.getTime())
+	g.runner.slots.grantRequests()
+}
+
 // FreezeCommands begins to freeze the group and lends its slots to other groups. It never blocks. The channel
 // closes once the kernel has confirmed that no process of the group runs; it never closes if ThawCommands comes
 // first. Repeated calls return the same channel until ThawCommands.

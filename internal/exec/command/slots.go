@@ -23,7 +23,8 @@ const (
 // Light users are served first. Ties go to the user with the smallest share, then to that user's account with the smallest
 // share, and then to the oldest request. Within an account, requests are served by ascending rank, and then by age. If the
 // next request does not fit, no other is granted, so that requests for many slots do not starve. The slots of a frozen
-// account count as free, so after a thaw more slots than capacity may be in use for a while.
+// account count as free, so after a thaw more slots than capacity may be in use for a while. So do those of an
+// account with a blocking wait, but only for other accounts.
 //
 // The command of a light user also gets a higher CPU priority than those of heavy users, and may take a slot beyond capacity.
 type slotScheduler struct {
@@ -59,7 +60,11 @@ type slotAccount struct {
 	usedCount, queuedCount int
 	queue                  list.List
 	frozen                 bool
+	// blockingWaitCount is the sum of the arguments of Group.AddBlockingWaits.
+	blockingWaitCount int
 }
+
+func (a *slotAccount) isLending() bool { return a.frozen || a.blockingWaitCount > 0 }
 
 // slotRequest is the request of one command for count slots.
 type slotRequest struct {
@@ -190,6 +195,9 @@ func (s *slotScheduler) findNextRequest() (next *slotRequest) {
 			continue
 		}
 		request := account.queue.Front().Value.(*slotRequest)
+		if account.isLending() && s.countActiveSlots()+account.usedCount+request.count > s.capacity {
+			continue
+		}
 		if next == nil {
 			next = request
 		} else if isLight := s.isLight(account); isLight != s.isLight(next.account) {
@@ -232,14 +240,14 @@ func (s *slotScheduler) countLightSlots() (count int) {
 }
 
 func (a *slotAccount) getDemand() int {
-	if a.frozen {
+	if a.isLending() {
 		return 0
 	}
 	return a.usedCount + a.queuedCount
 }
 
 func (a *slotAccount) countActiveSlots() int {
-	if a.frozen {
+	if a.isLending() {
 		return 0
 	}
 	return a.usedCount

@@ -102,31 +102,52 @@ type fileRequest struct {
 	linkPath string
 }
 
-// provideFile creates the requested file unless it is cached. Concurrent calls for one key create it once.
+// provideFile creates the requested file unless it is cached. Concurrent calls of one build for one key create it once.
+// The node's slot is not locked meanwhile, because the content may come from a suspended client.
 func (s *Store) provideFile(ctx context.Context, request fileRequest) (*cachedFile, error) {
 	if s.files.size.Load() > s.capacity || s.files.fileCount.Load() > maxCachedFileCount {
 		// Evicting a single file would free nothing while idle layers have hard links to it.
 		s.ReclaimSpace()
 	}
+	creation, err := s.creations.lockSlot(ctx, request.key)
+	if err != nil {
+		return nil, err
+	}
+	defer s.creations.removeFile(request.key)
+	defer creation.lock.Release(1)
+	if file, err := s.linkCachedFile(ctx, request, nil); file != nil || err != nil {
+		return file, err
+	}
+	created := &cachedFile{key: request.key, path: s.newPath("file")}
+	if err = request.writeContent(created); err == nil {
+		created.checksum, err = computeChecksum(created.path)
+		err = errors.Join(err, os.Chmod(created.path, created.key.permissions), filestamp.SetModificationTime(created.path, created.key.modifiedNs), s.setOwner(created.path))
+	}
+	var file *cachedFile
+	if err == nil {
+		file, err = s.linkCachedFile(ctx, request, created)
+	}
+	if file != created {
+		_ = os.Remove(created.path) // It may be absent.
+	}
+	return file, err
+}
+
+// linkCachedFile returns the cached file of request, with its link. If the cache lacks that, it adds created, or returns nil if that is nil.
+func (s *Store) linkCachedFile(ctx context.Context, request fileRequest, created *cachedFile) (*cachedFile, error) {
 	slot, err := s.files.lockSlot(ctx, request.key)
 	if err != nil {
 		return nil, err
 	}
 	defer slot.lock.Release(1)
 	if slot.file == nil || request.matchesContent != nil && !request.matchesContent(slot.file) || !s.isIntact(slot.file, slot.file.path) {
-		file := &cachedFile{key: request.key, path: s.newPath("file")}
-		if err = request.writeContent(file); err == nil {
-			file.checksum, err = computeChecksum(file.path)
-			err = errors.Join(err, os.Chmod(file.path, file.key.permissions), filestamp.SetModificationTime(file.path, file.key.modifiedNs), s.setOwner(file.path))
-		}
-		if err != nil {
-			_ = os.Remove(file.path) // It may be absent.
-			return nil, err
+		if created == nil {
+			return nil, nil
 		}
 		s.files.emptySlot(slot)
-		slot.file = file
-		s.intactFiles.Store(file, nil)
-		s.files.size.Add(file.key.size + blockSize)
+		slot.file = created
+		s.intactFiles.Store(created, nil)
+		s.files.size.Add(created.key.size + blockSize)
 		s.files.fileCount.Add(1)
 	}
 	if request.linkPath != "" {

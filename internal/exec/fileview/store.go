@@ -59,6 +59,8 @@ type Store struct {
 	toolSize                   atomic.Int64
 	observations               hostObservations
 	packs                      packCache
+	// creations has no files. Its slots serialize the calls of provideFile for one key.
+	creations fileCache
 	// intactFiles is the set of each *cachedFile that the build has written or verified.
 	intactFiles sync.Map
 	// imageDigests is Service.hostDigests for the files whose stamps are not unique.

@@ -28,7 +28,7 @@ func (e *Executor) SetSubmission(owner string, index *workspace.Index) {
 
 func (e *Executor) newViewStore() *fileview.Store {
 	return e.Shared.Views.NewStore(fileview.Config{
-		Build: e.Build, QueryClient: e.Host.QueryClient,
+		Build: e.Build, QueryClient: e.queryClient,
 		GetOwner:    func() string { return e.submission.Load().owner },
 		ListUploads: func() ([]*pb.WorkspaceFile, error) { return e.submission.Load().index.ListFiles() },
 		ReadManifest: func(ctx context.Context, ref *pb.ArtifactRef) (content []byte, err error) {
