@@ -39,6 +39,7 @@ func New(config *Config) (*Client, error) {
 		return nil, fmt.Errorf("credentials of the client configuration: %w", err)
 	}
 	dialer := transport.NewDialer(credentials)
+	dialer.UseControllerTunnels(config.Controllers)
 	connect := func(address string) (grpc.ClientConnInterface, error) {
 		return dialer.GetConnection(transport.Target{Address: address, Role: identity.RoleController})
 	}

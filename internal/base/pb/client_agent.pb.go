@@ -188,7 +188,7 @@ var File_allstop_v1_client_agent_proto protoreflect.FileDescriptor
 const file_allstop_v1_client_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x1dallstop/v1/client_agent.proto\x12\n" +
-	"allstop.v1\x1a\x1dallstop/v1/coordination.proto\"p\n" +
+	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x1dallstop/v1/coordination.proto\"p\n" +
 	"\x10ClientFrameBatch\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x17.allstop.v1.ClientHelloR\x05hello\x12-\n" +
 	"\x06frames\x18\x02 \x03(\v2\x15.allstop.v1.NodeFrameR\x06frames\"T\n" +
@@ -198,9 +198,10 @@ const file_allstop_v1_client_agent_proto_rawDesc = "" +
 	"\n" +
 	"is_control\x18\x03 \x01(\bR\tisControl\"K\n" +
 	"\x14ControllerFrameBatch\x123\n" +
-	"\x06frames\x18\x01 \x03(\v2\x1b.allstop.v1.ControllerFrameR\x06frames2e\n" +
+	"\x06frames\x18\x01 \x03(\v2\x1b.allstop.v1.ControllerFrameR\x06frames2\xa6\x01\n" +
 	"\x12ClientAgentService\x12O\n" +
-	"\tJoinBuild\x12\x1c.allstop.v1.ClientFrameBatch\x1a .allstop.v1.ControllerFrameBatch(\x010\x01B!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\tJoinBuild\x12\x1c.allstop.v1.ClientFrameBatch\x1a .allstop.v1.ControllerFrameBatch(\x010\x01\x12?\n" +
+	"\x10ReportSuspension\x12\x18.allstop.v1.BuildRequest\x1a\x11.allstop.v1.EmptyB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_client_agent_proto_rawDescOnce sync.Once
@@ -221,15 +222,19 @@ var file_allstop_v1_client_agent_proto_goTypes = []any{
 	(*ControllerFrameBatch)(nil), // 2: allstop.v1.ControllerFrameBatch
 	(*NodeFrame)(nil),            // 3: allstop.v1.NodeFrame
 	(*ControllerFrame)(nil),      // 4: allstop.v1.ControllerFrame
+	(*BuildRequest)(nil),         // 5: allstop.v1.BuildRequest
+	(*Empty)(nil),                // 6: allstop.v1.Empty
 }
 var file_allstop_v1_client_agent_proto_depIdxs = []int32{
 	1, // 0: allstop.v1.ClientFrameBatch.hello:type_name -> allstop.v1.ClientHello
 	3, // 1: allstop.v1.ClientFrameBatch.frames:type_name -> allstop.v1.NodeFrame
 	4, // 2: allstop.v1.ControllerFrameBatch.frames:type_name -> allstop.v1.ControllerFrame
 	0, // 3: allstop.v1.ClientAgentService.JoinBuild:input_type -> allstop.v1.ClientFrameBatch
-	2, // 4: allstop.v1.ClientAgentService.JoinBuild:output_type -> allstop.v1.ControllerFrameBatch
-	4, // [4:5] is the sub-list for method output_type
-	3, // [3:4] is the sub-list for method input_type
+	5, // 4: allstop.v1.ClientAgentService.ReportSuspension:input_type -> allstop.v1.BuildRequest
+	2, // 5: allstop.v1.ClientAgentService.JoinBuild:output_type -> allstop.v1.ControllerFrameBatch
+	6, // 6: allstop.v1.ClientAgentService.ReportSuspension:output_type -> allstop.v1.Empty
+	5, // [5:7] is the sub-list for method output_type
+	3, // [3:5] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
 	3, // [3:3] is the sub-list for extension extendee
 	0, // [0:3] is the sub-list for field type_name
@@ -240,6 +245,7 @@ func file_allstop_v1_client_agent_proto_init() {
 	if File_allstop_v1_client_agent_proto != nil {
 		return
 	}
+	file_allstop_v1_build_api_proto_init()
 	file_allstop_v1_coordination_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -21,7 +21,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	ClientAgentService_JoinBuild_FullMethodName = "/allstop.v1.ClientAgentService/JoinBuild"
+	ClientAgentService_JoinBuild_FullMethodName        = "/allstop.v1.ClientAgentService/JoinBuild"
+	ClientAgentService_ReportSuspension_FullMethodName = "/allstop.v1.ClientAgentService/ReportSuspension"
 )
 
 // ClientAgentServiceClient is the client API for ClientAgentService service.
@@ -31,6 +32,9 @@ type ClientAgentServiceClient interface {
 	// The agent keeps two of these streams, each on its own connection. The build's coordinator serves them.
 	// The control stream carries directives, reports, heartbeats and the end of the build, and the bulk stream the rest.
 	JoinBuild(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ClientFrameBatch, ControllerFrameBatch], error)
+	// The watchdog of the agent's process repeats this while that is suspended, so that its silence does not end the build.
+	// It fails with FAILED_PRECONDITION if the build has ended, or has no agent.
+	ReportSuspension(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type clientAgentServiceClient struct {
@@ -54,6 +58,16 @@ func (c *clientAgentServiceClient) JoinBuild(ctx context.Context, opts ...grpc.C
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ClientAgentService_JoinBuildClient = grpc.BidiStreamingClient[ClientFrameBatch, ControllerFrameBatch]
 
+func (c *clientAgentServiceClient) ReportSuspension(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, ClientAgentService_ReportSuspension_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ClientAgentServiceServer is the server API for ClientAgentService service.
 // All implementations must embed UnimplementedClientAgentServiceServer
 // for forward compatibility.
@@ -61,6 +75,9 @@ type ClientAgentServiceServer interface {
 	// The agent keeps two of these streams, each on its own connection. The build's coordinator serves them.
 	// The control stream carries directives, reports, heartbeats and the end of the build, and the bulk stream the rest.
 	JoinBuild(grpc.BidiStreamingServer[ClientFrameBatch, ControllerFrameBatch]) error
+	// The watchdog of the agent's process repeats this while that is suspended, so that its silence does not end the build.
+	// It fails with FAILED_PRECONDITION if the build has ended, or has no agent.
+	ReportSuspension(context.Context, *BuildRequest) (*Empty, error)
 	mustEmbedUnimplementedClientAgentServiceServer()
 }
 
@@ -73,6 +90,9 @@ type UnimplementedClientAgentServiceServer struct{}
 
 func (UnimplementedClientAgentServiceServer) JoinBuild(grpc.BidiStreamingServer[ClientFrameBatch, ControllerFrameBatch]) error {
 	return status.Error(codes.Unimplemented, "method JoinBuild not implemented")
+}
+func (UnimplementedClientAgentServiceServer) ReportSuspension(context.Context, *BuildRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportSuspension not implemented")
 }
 func (UnimplementedClientAgentServiceServer) mustEmbedUnimplementedClientAgentServiceServer() {}
 func (UnimplementedClientAgentServiceServer) testEmbeddedByValue()                            {}
@@ -102,13 +122,36 @@ func _ClientAgentService_JoinBuild_Handler(srv interface{}, stream grpc.ServerSt
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ClientAgentService_JoinBuildServer = grpc.BidiStreamingServer[ClientFrameBatch, ControllerFrameBatch]
 
+func _ClientAgentService_ReportSuspension_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BuildRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClientAgentServiceServer).ReportSuspension(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClientAgentService_ReportSuspension_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClientAgentServiceServer).ReportSuspension(ctx, req.(*BuildRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ClientAgentService_ServiceDesc is the grpc.ServiceDesc for ClientAgentService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var ClientAgentService_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "allstop.v1.ClientAgentService",
 	HandlerType: (*ClientAgentServiceServer)(nil),
-	Methods:     []grpc.MethodDesc{},
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "ReportSuspension",
+			Handler:    _ClientAgentService_ReportSuspension_Handler,
+		},
+	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "JoinBuild",

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"context"
 	"crypto/sha256"
 	"crypto/subtle"
 
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/base/pb"
+	"allstop/internal/control/coordinator"
 )
 
 // clientAgentService admits the process that has submitted a build as its client agent.
@@ -34,9 +36,27 @@ func (s *clientAgentService) JoinBuild(stream grpc.BidiStreamingServer[pb.Client
 	if access.user.Name != record.Owner || subtle.ConstantTimeCompare(digest[:], record.Options.GetClientKeyDigest()) != 1 {
 		return status.Errorf(codes.PermissionDenied, "only the process that submitted build b-%d can be its client agent", record.Id)
 	}
+	if record.End.GetError() == coordinator.DescribeClientLoss() {
+		// The client may then finish its work alone, as if it had stayed cut off.
+		return status.Error(codes.FailedPrecondition, record.End.Error)
+	}
 	if record.End != nil {
 		end := &pb.ControllerFrame{Build: record.Id, Term: record.Term, Kind: &pb.ControllerFrame_End{End: true}}
 		return stream.Send(&pb.ControllerFrameBatch{Frames: []*pb.ControllerFrame{end}})
 	}
 	return access.coordinator.ServeClient(stream, hello.GetIsControl())
+}
+
+func (s *clientAgentService) ReportSuspension(ctx context.Context, request *pb.BuildRequest) (*pb.Empty, error) {
+	access, err := s.controller.routeAdmittedBuild(ctx, request.Build)
+	switch record := access.record; {
+	case err != nil:
+		return nil, err
+	case access.user.Name != record.Owner:
+		return nil, status.Errorf(codes.PermissionDenied, "only the owner of build b-%d can report the suspension of its client", record.Id)
+	case record.End != nil || len(record.Options.GetClientKeyDigest()) == 0:
+		return nil, status.Errorf(codes.FailedPrecondition, "build b-%d has ended, or has no client agent", record.Id)
+	}
+	access.coordinator.RecordClientSuspension()
+	return &pb.Empty{}, nil
 }

@@ -181,6 +181,7 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 	c.ends = newEndConfirmations()
 	c.coordinators = newCoordinatorSet(ctx, name, c.newCoordinator, c.requestMaintenance)
 	server.HandleTunnels(c.offerTunnel)
+	server.HandleControllerTunnels(dialer, c.ListControllerAddresses)
 	c.registry = membership.NewRegistry(server, membership.RegistryConfig{
 		HandleSessionStart: c.coordinators.handleSessionStart,
 		HandleFrame:        c.handleFrame,

@@ -30,6 +30,8 @@ type clientLink struct {
 	term  ids.Term
 	// silentTickCount counts the ticks of monitorClient since the last message on the control stream.
 	silentTickCount atomic.Int64
+	// unreportedTickCount counts those since the last report of a suspension.
+	unreportedTickCount atomic.Int64
 	// isDisconnected is set when a reachable client closes its control stream, and cleared when it opens another.
 	isDisconnected atomic.Bool
 

@@ -21,10 +21,9 @@ const (
 	// ticks excludes the time for which this process was suspended.
 	clientTickInterval   = 125 * time.Millisecond
 	unreachableTickCount = int64(membership.UnreachableTimeout / clientTickInterval)
-	// disconnectionTimeout is how long a client that has closed its connection may take
-	// to open another. The client stops trying after the same time.
+	// disconnectionTimeout is how long a client may be silent, unless it is reported as suspended. The client stops trying after the same time.
 	disconnectionTimeout = 30 * time.Second
-	// suspensionTimeout is how long a client that has not closed its connection may be silent. The user may have suspended it.
+	// suspensionTimeout is how long a client may be suspended.
 	suspensionTimeout = time.Hour
 )
 
@@ -39,23 +38,33 @@ func (c *Coordinator) updateTopology() {
 	c.debug.SetTopology(c.shards, nodes, time.Now())
 }
 
-// monitorClient declares a silent client unreachable, and cancels the build of a dead one.
+// DescribeClientLoss returns the error of a build whose client has died or been cut off.
+func DescribeClientLoss() string { return describeClientSilence(disconnectionTimeout) }
+
+func describeClientSilence(timeout time.Duration) string {
+	return fmt.Sprintf("the client of the build has been silent for %v", timeout)
+}
+
+// monitorClient declares a silent client unreachable, and cancels the build of one that is dead or cut off.
 func (c *Coordinator) monitorClient(ctx context.Context) {
 	for c.client != nil && wakeup.SleepFor(ctx, clientTickInterval) {
 		tickCount, timeout := c.client.silentTickCount.Add(1), suspensionTimeout
-		if c.client.isDisconnected.Load() {
+		if time.Duration(c.client.unreportedTickCount.Add(1))*clientTickInterval >= disconnectionTimeout {
 			timeout = disconnectionTimeout
 		}
 		if tickCount == unreachableTickCount {
 			c.loop.PostEvent(eventloop.Control, c.updateClientHealth)
 		}
 		if time.Duration(tickCount)*clientTickInterval >= timeout {
-			end := &pb.BuildEnd{State: pb.BuildState_BUILD_STATE_CANCELLED, Error: fmt.Sprintf("the client of the build has been silent for %v", timeout)}
+			end := &pb.BuildEnd{State: pb.BuildState_BUILD_STATE_CANCELLED, Error: describeClientSilence(timeout)}
 			c.loop.RunEvent(func() { c.decideEnd(end) })
 			return
 		}
 	}
 }
+
+// RecordClientSuspension notes that the client is suspended, and not lost. The build must have a client agent.
+func (c *Coordinator) RecordClientSuspension() { c.client.unreportedTickCount.Store(0) }
 
 func (c *Coordinator) recordClientContact() {
 	if c.client.silentTickCount.Swap(0) >= unreachableTickCount {
@@ -125,6 +134,17 @@ func (c *Coordinator) endClient() (pending []*member) {
 		return nil
 	}
 	return []*member{&c.client.member}
+}
+
+// waitForClientEnd has the client kill its commands before a cancellation is recorded. No other controller could wait for that
+// afterwards. If the record is not written, the client repeats the cancellation.
+func (c *Coordinator) waitForClientEnd() {
+	var pending []*member
+	c.loop.RunEvent(func() { pending = c.endClient() })
+	if len(pending) > 0 {
+		// describeSurvivors names a client that has not confirmed by the timeout.
+		_ = c.loop.WaitUntil(c.done, eventloop.Condition{Timeout: EndTimeout, IsMet: func() bool { return c.client.ended || c.client.isSilent() }})
+	}
 }
 
 func (c *Coordinator) iterateMembersAndClient(yield func(name ids.Node, m *member) bool) {

@@ -109,7 +109,9 @@ func (c *Coordinator) finishBuild() {
 	if err := c.saveAllLines(logContext); err != nil {
 		slog.Warn("the last log lines of a build were not saved", "build", c.record.Id, "error", err)
 	}
-	writers.Wait()
+	if writers.Wait(); pendingEnd.State == pb.BuildState_BUILD_STATE_CANCELLED && c.client != nil {
+		c.waitForClientEnd()
+	}
 
 	pendingEnd.EndTimeUnixMs = time.Now().UnixMilli()
 	var err error

@@ -57,6 +57,8 @@ func StartTemporaryPool(ctx context.Context, nodeCount int) (*Pool, error) {
 		pool.ReleasePool()
 		return nil, fmt.Errorf("start a temporary cluster: %w", err)
 	}
+	started.updateTasks(func(t *tasks) { t.Config = config })
+	pool.ObserveCleanups(started.recordCleanup)
 	return pool, nil
 }
 

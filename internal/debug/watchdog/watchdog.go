@@ -3,6 +3,7 @@
 // A client starts a second process in a session of its own, and keeps it informed through a pipe of what
 // would be left behind. The kernel closes that pipe when the client dies, also after SIGKILL, and only
 // then: unlike a coordinator, the watchdog cannot mistake a suspended or disconnected client for a dead one.
+// While the client is suspended, the watchdog tells that to the coordinator of its build.
 package watchdog
 
 import (
@@ -29,7 +30,7 @@ const CommandName = "watchdog"
 
 // tasks is the whole state of a watchdog. Each message on the pipe replaces the previous one.
 type tasks struct {
-	// Config is nil for a temporary cluster, whose builds end with it.
+	// Config is nil until a temporary cluster has started.
 	Config *client.Config
 	// Submission, Build and Detach are the fields of a client.Cleanup. Submission is encoded.
 	Submission []byte
@@ -92,8 +93,11 @@ func (w *watchdog) stopProcess() {
 func AwaitClientExit(ctx context.Context, input io.Reader) (err error) {
 	var last tasks
 	for decoder := json.NewDecoder(input); ; {
+		reporting, stopReporting := context.WithCancel(ctx)
+		go reportSuspensions(reporting, last)
 		var next tasks
-		if decoder.Decode(&next) != nil {
+		err := decoder.Decode(&next)
+		if stopReporting(); err != nil {
 			break
 		}
 		last = next
@@ -102,9 +106,9 @@ func AwaitClientExit(ctx context.Context, input io.Reader) (err error) {
 		err = errors.Join(err, os.RemoveAll(directory))
 	}
 	if last.ClusterDirectory != "" {
+		// Its builds end with it.
 		err = errors.Join(err, localcluster.RemoveTemporary(ctx, last.ClusterDirectory))
-	}
-	if last.Config != nil {
+	} else if last.Config != nil {
 		err = errors.Join(err, releaseBuild(ctx, last))
 	}
 	return err

@@ -21,7 +21,7 @@ type Target struct {
 	Role    identity.Role
 	// Name is empty if any holder of Role is acceptable.
 	Name string
-	// TunnelAddress, if set, is that of a controller through which the node Name is reached, instead of at Address.
+	// TunnelAddress, if set, is that of a controller through which the node Name, or the controller at Address, is reached.
 	TunnelAddress string
 }
 
@@ -40,6 +40,8 @@ type Dialer struct {
 	*connectionSet
 	dialSocket  func(ctx context.Context, network, address string) (net.Conn, error)
 	dialPermits *semaphore.Weighted
+	// controllerAddresses is the argument of UseControllerTunnels.
+	controllerAddresses []string
 
 	mutex   sync.Mutex
 	clients map[Target]*sharedClient // Nil once closed.
@@ -128,6 +130,9 @@ func (d *Dialer) GetConnection(target Target) (*grpc.ClientConn, error) {
 		return client.ClientConn, nil
 	}
 	connection, err := newGRPCClient(target.Address, func(ctx context.Context, _ string) (net.Conn, error) {
+		if len(d.controllerAddresses) > 0 {
+			return d.dialAnyPath(ctx, target, laneGRPC)
+		}
 		return d.DialStream(ctx, target, laneGRPC)
 	})
 	if err != nil {

@@ -63,6 +63,8 @@ const (
 	laneStream       Lane = "stream"
 	laneTunnelCaller Lane = "tunnel-caller"
 	laneTunnelCallee Lane = "tunnel-callee"
+	// laneControllerTunnel carries a user's connection to another controller.
+	laneControllerTunnel Lane = "controller-tunnel"
 )
 
 func formatProtocol(version int, lane Lane) string {

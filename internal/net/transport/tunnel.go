@@ -67,9 +67,13 @@ func (d *Dialer) openSocket(ctx context.Context, target Target) (net.Conn, error
 	if target.TunnelAddress == "" {
 		return d.dialSocket(ctx, "tcp", target.Address)
 	}
-	c, err := d.dialTunnelEnd(ctx, target.TunnelAddress, laneTunnelCaller, target.Name)
+	lane, argument := laneTunnelCaller, target.Name
+	if target.Role == identity.RoleController {
+		lane, argument = laneControllerTunnel, target.Address
+	}
+	c, err := d.dialTunnelEnd(ctx, target.TunnelAddress, lane, argument)
 	if err != nil {
-		return nil, fmt.Errorf("open a tunnel to %s through %s: %w", target.Name, target.TunnelAddress, err)
+		return nil, fmt.Errorf("open a tunnel to %s through %s: %w", argument, target.TunnelAddress, err)
 	}
 	return c, nil
 }

@@ -83,6 +83,13 @@ func (b *build) runAgent(digests chan<- []byte, statuses <-chan *pb.BuildStatus)
 		return
 	}
 	agent.JoinBuild(status.Build)
+	watchdogCtx, stopWatchdog := context.WithCancel(context.Background())
+	defer stopWatchdog()
+	b.pool.agentHost.NewProcess().StartGoroutine(func() {
+		pool := requireValue(b.pool.client.Clone())
+		defer pool.Close()
+		pool.ReportSuspensions(watchdogCtx, status.Build, b.agent.process.IsPaused)
+	})
 	// A client also has effects that belong to no thread, such as printing.
 	for !wakeup.IsClosed(agent.Done()) && !b.agent.process.IsKilled {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
@@ -203,8 +210,6 @@ func drawAgentFault(isFailure bool) (faultKind, time.Duration) {
 func (d *driver) suspendAgent() {
 	b := d.build
 	d.activeFaults.Wait()
-	// A client that is suspended before it has replaced a broken connection cannot be told from a dead one.
-	time.Sleep(failureDetectionTimeout)
 	b.resumeBuild()
 	duration := rand.N(maxSuspensionDuration)
 	var faults sync.WaitGroup

@@ -1,0 +1,35 @@
+package watchdog
+
+import (
+	"context"
+
+	"github.com/prometheus/procfs"
+
+	"allstop/internal/client"
+)
+
+// isClientSuspended reports whether a signal or a debugger has stopped the parent of this process.
+func isClientSuspended() bool {
+	process, err := procfs.Self()
+	if err != nil {
+		return false
+	}
+	status, _ := process.Stat() // After an error the parent is 0, which does not exist.
+	if process, err = procfs.NewProc(status.PPID); err != nil {
+		return false
+	}
+	status, _ = process.Stat() // After an error the state is empty.
+	return status.State == "T" || status.State == "t"
+}
+
+// reportSuspensions keeps the build of current alive while its client is suspended. It returns when ctx ends, at the latest.
+func reportSuspensions(ctx context.Context, current tasks) {
+	if current.Config == nil || current.Build == 0 {
+		return
+	}
+	// The client has loaded the same configuration.
+	if pool, err := client.New(current.Config); err == nil {
+		defer pool.Close()
+		pool.ReportSuspensions(ctx, current.Build, isClientSuspended)
+	}
+}
