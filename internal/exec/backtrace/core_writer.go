@@ -11,98 +11,56 @@ import (
 	"strings"
 )
 
-// copyPageCount is the number of pages that one step copies from a process.
-const copyPageCount = 4096
+// maxProgramCount is the number of program headers that an ELF header can count.
+const maxProgramCount = math.MaxUint16 - 1
 
-// WriteCore writes a sparse core file of a stopped process, given its files mem and pagemap in /proc. The mappings of
-// image must come from smaps. It returns the value of Image.Segments for that file.
-func WriteCore(ctx context.Context, core *os.File, image *Image, memory, pageMap io.ReaderAt) ([]Segment, error) {
-	programCount := 1 + len(image.Mappings)
-	if programCount >= math.MaxUint16 {
-		return nil, fmt.Errorf("the process has %d mappings, and a core file holds %d", len(image.Mappings), math.MaxUint16-2)
+// WriteCore writes a sparse core file of a stopped process. The mappings of image must come from smaps. Memory with unknown
+// content has no segment, because GDB would read an empty one as zeros. It returns the value of Image.Segments for that file.
+func WriteCore(ctx context.Context, core *os.File, image *Image, memory ProcessMemory) ([]Segment, error) {
+	// spareCount is the number of segments that mappings may have beyond their first.
+	spareCount := maxProgramCount - 1 - len(image.Mappings)
+	if spareCount < 0 {
+		return nil, fmt.Errorf("the process has %d mappings, and a core file holds %d", len(image.Mappings), maxProgramCount-1)
 	}
 	headerSize, programSize := binary.Size(elf.Header64{}), binary.Size(elf.Prog64{})
 	notes, pageSize := image.encodeNotes(), uint64(os.Getpagesize())
-	programs := []elf.Prog64{{Type: uint32(elf.PT_NOTE), Off: uint64(headerSize + programCount*programSize), Filesz: uint64(len(notes))}}
+	programs := []elf.Prog64{{Type: uint32(elf.PT_NOTE), Off: uint64(headerSize + maxProgramCount*programSize), Filesz: uint64(len(notes))}}
 	var segments []Segment
 	size := alignUp(programs[0].Off+programs[0].Filesz, pageSize)
-	copier := pageCopier{core: core, memory: memory, pageMap: pageMap, pageSize: pageSize}
+	copier := pageCopier{ProcessMemory: memory, core: core, pageSize: pageSize}
 	for _, mapping := range image.Mappings {
 		program := elf.Prog64{Type: uint32(elf.PT_LOAD), Flags: uint32(mapping.Flags), Off: size, Vaddr: mapping.Start, Memsz: mapping.End - mapping.Start, Align: pageSize}
-		if mapping.HasOwnContent {
-			program.Filesz = program.Memsz
-		} else if mapping.isFile() && mapping.Offset == 0 && mapping.Flags&elf.PF_R != 0 {
-			// GDB compares the build id in the first page with that of the file.
-			program.Filesz = pageSize
+		if !mapping.IsExcluded && !mapping.HasOwnContent && !mapping.isFile() {
+			programs = append(programs, program)
+			continue
 		}
-		programs = append(programs, program)
-		if program.Filesz > 0 {
-			segment := Segment{Start: mapping.Start, End: mapping.Start + program.Filesz, Offset: size}
-			if err := copier.copySegment(ctx, segment, !mapping.isFile() && mapping.Path != vdsoPath); err != nil {
-				return nil, err
-			}
-			segments, size = append(segments, segment), size+program.Filesz
+		copied, err := copier.copyMapping(ctx, mapping, size)
+		if err != nil {
+			return nil, err
+		}
+		for index, segment := range copied[:min(len(copied), 1+spareCount)] {
+			program.Off, program.Vaddr, program.Filesz, program.Memsz = segment.Offset, segment.Start, segment.End-segment.Start, segment.End-segment.Start
+			programs, segments, spareCount = append(programs, program), append(segments, segment), spareCount-min(index, 1)
+		}
+		if len(copied) > 0 {
+			size += copied[len(copied)-1].End - mapping.Start
 		}
 	}
 	header := elf.Header64{
 		Ident: [elf.EI_NIDENT]byte{0x7f, 'E', 'L', 'F', byte(elf.ELFCLASS64), byte(elf.ELFDATA2LSB), byte(elf.EV_CURRENT)},
 		Type:  uint16(elf.ET_CORE), Machine: uint16(host.machine), Version: uint32(elf.EV_CURRENT),
-		Phoff: uint64(headerSize), Ehsize: uint16(headerSize), Phentsize: uint16(programSize), Phnum: uint16(programCount),
+		Phoff: uint64(headerSize), Ehsize: uint16(headerSize), Phentsize: uint16(programSize), Phnum: uint16(len(programs)),
 	}
 	output := io.NewOffsetWriter(core, 0)
-	for _, part := range []any{header, programs, notes} {
+	for _, part := range []any{header, programs} {
 		if err := binary.Write(output, byteOrder, part); err != nil {
 			return nil, err
 		}
 	}
+	if _, err := core.WriteAt(notes, int64(programs[0].Off)); err != nil {
+		return nil, err
+	}
 	return segments, core.Truncate(int64(size))
-}
-
-type pageCopier struct {
-	core            io.WriterAt
-	memory, pageMap io.ReaderAt
-	pageSize        uint64
-	buffer          []byte
-}
-
-// copySegment leaves a hole for each page of anonymous memory that was never touched. Reading one would map it.
-func (c *pageCopier) copySegment(ctx context.Context, segment Segment, isAnonymous bool) error {
-	const presentOrSwapped = 3 << 62
-	entries := make([]byte, copyPageCount*wordSize)
-	hasContent := func(index uint64) bool {
-		return !isAnonymous || byteOrder.Uint64(entries[index*wordSize:])&presentOrSwapped != 0
-	}
-	for address := segment.Start; address < segment.End && ctx.Err() == nil; address += copyPageCount * c.pageSize {
-		pageCount := min(copyPageCount, (segment.End-address)/c.pageSize)
-		if isAnonymous {
-			if _, err := c.pageMap.ReadAt(entries[:pageCount*wordSize], int64(address/c.pageSize*wordSize)); err != nil {
-				return fmt.Errorf("read the page map at address %#x: %w", address, err)
-			}
-		}
-		for first := uint64(0); first < pageCount; first++ {
-			end := first
-			for end < pageCount && hasContent(end) {
-				end++
-			}
-			if start := address + first*c.pageSize; end > first {
-				if err := c.copyRange(start, (end-first)*c.pageSize, segment.Offset+start-segment.Start); err != nil {
-					return err
-				}
-			}
-			first = end
-		}
-	}
-	return ctx.Err()
-}
-
-func (c *pageCopier) copyRange(address, size, offset uint64) error {
-	if uint64(len(c.buffer)) < size {
-		c.buffer = make([]byte, size)
-	}
-	// A mapping may extend past the end of its file, where the process cannot read either.
-	readSize, _ := c.memory.ReadAt(c.buffer[:size], int64(address))
-	_, err := c.core.WriteAt(c.buffer[:readSize], int64(offset))
-	return err
 }
 
 func appendNote(notes []byte, kind elf.NType, note []byte) []byte {

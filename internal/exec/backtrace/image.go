@@ -59,8 +59,10 @@ type Mapping struct {
 	Start, End, Offset uint64
 	Path               string
 	Flags              elf.ProgFlag
-	// HasOwnContent is set if the content is neither that of a file nor all zeros, and the process lets it be dumped.
+	// HasOwnContent is set if the content may be neither all zeros nor that of a file which a debugger can open.
 	HasOwnContent bool
+	// IsShared is set for MAP_SHARED, and IsExcluded if the process or a device forbids dumps of the content.
+	IsShared, IsExcluded bool
 }
 
 // Segment is a range of addresses that a core file holds from Offset.

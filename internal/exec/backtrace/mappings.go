@@ -10,7 +10,7 @@ import (
 // deletedSuffix follows the path of a mapping whose file has no name, as shared anonymous memory does.
 const deletedSuffix = " (deleted)"
 
-// ParseMappings parses /proc/PID/maps or /proc/PID/smaps. Only the second determines Mapping.HasOwnContent.
+// ParseMappings parses /proc/PID/maps or /proc/PID/smaps. Only the second determines Mapping.HasOwnContent and Mapping.IsExcluded.
 func ParseMappings(text string) []Mapping {
 	var mappings []Mapping
 	for line := range strings.Lines(text) {
@@ -31,10 +31,10 @@ func ParseMappings(text string) []Mapping {
 			mapping.HasOwnContent = mapping.HasOwnContent || fields[1] != "0"
 		case "Rss:":
 			isVolatileFile := strings.HasSuffix(mapping.Path, deletedSuffix) || strings.HasPrefix(mapping.Path, "/dev/shm/")
-			mapping.HasOwnContent = mapping.Path == vdsoPath || isVolatileFile && fields[1] != "0"
+			mapping.HasOwnContent = mapping.Path == vdsoPath || isVolatileFile
 		case "VmFlags:":
 			// Sanitizers exclude their terabytes of shadow memory from dumps.
-			mapping.HasOwnContent = mapping.HasOwnContent && !slices.Contains(fields, "dd") && !slices.Contains(fields, "io")
+			mapping.IsExcluded = slices.Contains(fields, "dd") || slices.Contains(fields, "io")
 		}
 	}
 	return mappings
@@ -50,6 +50,7 @@ func parseMapping(line string) Mapping {
 	}
 	start, end, _ := strings.Cut(fields[0], "-")
 	mapping := Mapping{Start: parseHexadecimal(start), End: parseHexadecimal(end), Offset: parseHexadecimal(fields[2]), Path: strings.TrimLeft(fields[5], " ")}
+	mapping.IsShared = strings.HasSuffix(fields[1], "s")
 	for letter, flag := range map[string]elf.ProgFlag{"r": elf.PF_R, "w": elf.PF_W, "x": elf.PF_X} {
 		if strings.Contains(fields[1], letter) {
 			mapping.Flags |= flag

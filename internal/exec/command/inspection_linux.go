@@ -3,8 +3,10 @@ package command
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
+	"allstop/internal/base/removal"
 	"allstop/internal/exec/backtrace"
 	"allstop/internal/exec/command/inspector"
 	"allstop/internal/exec/command/kernel"
@@ -102,6 +105,11 @@ func (p *linuxPlatform) saveProcesses(ctx context.Context, c *Command, state *st
 	for _, process := range capture.processes {
 		if err := process.WriteCore(ctx, string(c.directory)); err != nil {
 			return nil, err
+		}
+		// A core file also has the shared memory that its process has not touched.
+		corePath := filepath.Join(string(c.directory), inspector.CoreDirectory)
+		if size := p.measureTree(corePath).Size; size > limits.SavedMemorySize {
+			return nil, errors.Join(fmt.Errorf("the core files take at least %d bytes, which exceeds the limit of %d", size, limits.SavedMemorySize), removal.RemoveTree(corePath))
 		}
 		process.Summary.HostPid = 0
 		saved = append(saved, process.SavedProcess)

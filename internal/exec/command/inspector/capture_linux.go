@@ -124,7 +124,18 @@ func (p *CapturedProcess) WriteCore(ctx context.Context, directory string) error
 		return err
 	}
 	p.CorePath = path
-	p.Image.Segments, err = backtrace.WriteCore(ctx, core, p.Image, memory, pageMap)
+	p.Image.Segments, err = backtrace.WriteCore(ctx, core, p.Image, backtrace.ProcessMemory{Content: memory, PageMap: pageMap, OpenMappedFile: p.openMappedFile})
 	// The agent's umask must not hide the file from the command's account.
 	return errors.Join(err, root.Chmod(CoreDirectory, 0o755), core.Chmod(0o644), core.Close())
+}
+
+// openMappedFile implements backtrace.ProcessMemory. The kernel refuses it to an agent without CAP_SYS_ADMIN or CAP_CHECKPOINT_RESTORE.
+func (p *CapturedProcess) openMappedFile(mapping backtrace.Mapping) *os.File {
+	path := fmt.Sprintf("/proc/%d/map_files/%x-%x", p.Threads[0].TID, mapping.Start, mapping.End)
+	// Opening a device may have effects.
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	file, _ := os.Open(path)
+	return file
 }
