@@ -47,8 +47,17 @@ type Index struct {
 	Sites     []Site
 
 	functionIndexes map[syntax.Position]uint32
-	// comprehensions maps the position of each variable of a comprehension to its extent.
-	comprehensions map[syntax.Position][2]syntax.Position
+	// comprehensions maps the position of each variable of a comprehension to its scope.
+	comprehensions map[syntax.Position]comprehensionScope
+}
+
+// comprehensionScope is a comprehension without its first clause, whose iterable is evaluated in the enclosing scope.
+type comprehensionScope struct {
+	start, firstClauseStart, firstClauseEnd, end syntax.Position
+}
+
+func (s comprehensionScope) containsPosition(position syntax.Position) bool {
+	return isBefore(s.start, position) && isBefore(position, s.firstClauseStart) || !isBefore(position, s.firstClauseEnd) && isBefore(position, s.end)
 }
 
 // NewIndex parses and instruments modules.
@@ -56,7 +65,7 @@ func NewIndex(modules []*pb.Module) (*Index, error) {
 	index := &Index{
 		Files:           map[string]*syntax.File{},
 		functionIndexes: map[syntax.Position]uint32{},
-		comprehensions:  map[syntax.Position][2]syntax.Position{},
+		comprehensions:  map[syntax.Position]comprehensionScope{},
 	}
 	for _, module := range modules {
 		if module.IsTargetFile {
@@ -97,8 +106,8 @@ func (x *Index) FindFunction(position syntax.Position) (index uint32, found bool
 // GetScope reports whether the variable bound at binding belongs to a comprehension, and whether
 // it is visible at position.
 func (x *Index) GetScope(binding, position syntax.Position) (isComprehension, isVisible bool) {
-	extent, isComprehension := x.comprehensions[binding]
-	return isComprehension, !isComprehension || isBefore(extent[0], position) && isBefore(position, extent[1])
+	scope, isComprehension := x.comprehensions[binding]
+	return isComprehension, !isComprehension || scope.containsPosition(position)
 }
 
 func isBefore(a, b syntax.Position) bool { return a.Line < b.Line || a.Line == b.Line && a.Col < b.Col }
@@ -138,11 +147,13 @@ func (x *Index) addFile(file *syntax.File) {
 }
 
 func (x *Index) addComprehension(comprehension *syntax.Comprehension) {
+	scope := comprehensionScope{start: comprehension.Lbrack, end: comprehension.Rbrack}
+	scope.firstClauseStart, scope.firstClauseEnd = comprehension.Clauses[0].Span()
 	for _, clause := range comprehension.Clauses {
 		if loop, isLoop := clause.(*syntax.ForClause); isLoop {
 			syntax.Walk(loop.Vars, func(node syntax.Node) bool {
 				if variable, isVariable := node.(*syntax.Ident); isVariable {
-					x.comprehensions[variable.NamePos] = [2]syntax.Position{comprehension.Lbrack, comprehension.Rbrack}
+					x.comprehensions[variable.NamePos] = scope
 				}
 				return true
 			})
