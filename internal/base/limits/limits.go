@@ -68,6 +68,8 @@ const (
 const (
 	// SourceSize bounds one file of a build program.
 	SourceSize = 4 << 20
+	// SyntaxDepth bounds the depth of its syntax tree, to which each operator of a chain adds one.
+	SyntaxDepth = 100_000
 	// CallDepth bounds the call stack of a thread, which takes about 1.5 KB of Go stack for each call.
 	CallDepth = 10_000
 	// NestingDepth bounds the nesting of a value that is printed, compared, hashed or converted.

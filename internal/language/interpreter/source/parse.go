@@ -44,7 +44,42 @@ func ParseModule(module *pb.Module) (*syntax.File, error) {
 	if err := checkEncoding(module.GetPath(), text); err != nil {
 		return nil, err
 	}
-	return Options.Parse(module.GetPath(), text, 0)
+	file, err := Options.Parse(module.GetPath(), text, 0)
+	if err != nil {
+		return nil, err
+	}
+	return file, checkDepth(file)
+}
+
+// checkDepth refuses a tree that would overflow the stack of a recursive pass. The parser bounds nesting, but not chains such as a + b + c.
+func checkDepth(file *syntax.File) (err error) {
+	depth, position := 0, syntax.MakePosition(&file.Path, 1, 1)
+	syntax.Walk(file, func(node syntax.Node) bool {
+		// Node.Span is recursive too.
+		switch node := node.(type) {
+		case nil:
+			depth--
+			return true
+		case *syntax.BinaryExpr:
+			position = node.OpPos
+		case *syntax.CallExpr:
+			position = node.Lparen
+		case *syntax.DotExpr:
+			position = node.Dot
+		case *syntax.IndexExpr:
+			position = node.Lbrack
+		case *syntax.SliceExpr:
+			position = node.Lbrack
+		case *syntax.IfStmt:
+			position = node.If
+		}
+		if depth == limits.SyntaxDepth && err == nil {
+			err = fmt.Errorf("%s: the chain of operations exceeds the limit of %d; divide it into statements", position, limits.SyntaxDepth)
+		}
+		depth++
+		return err == nil
+	})
+	return err
 }
 
 // checkEncoding refuses what the scanner would silently misread: it takes NUL for the end of the file,
