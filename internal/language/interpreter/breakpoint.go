@@ -1,17 +1,13 @@
 package interpreter
 
 import (
-	"errors"
-	"fmt"
 	"strings"
 
 	"go.starlark.net/starlark"
 
 	"allstop/internal/base/hitcondition"
-	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
 	"allstop/internal/language/interpreter/source"
-	"allstop/internal/language/interpreter/value"
 )
 
 // breakpoint is a pb.Breakpoint at one site.
@@ -108,7 +104,7 @@ func (t *Thread) applyBreakpoint(b *breakpoint) (isHit bool, err error) {
 		return false, nil
 	}
 	if b.condition != nil {
-		if result, err := t.evaluateAtSite(b.condition); err != nil || !result.Truth() {
+		if isTrue, err := t.evaluateCondition(b.condition); !isTrue {
 			return false, err
 		}
 	}
@@ -118,15 +114,7 @@ func (t *Thread) applyBreakpoint(b *breakpoint) (isHit bool, err error) {
 	if b.message == nil {
 		return true, nil
 	}
-	text := ""
-	parts, err := t.evaluateAtSite(b.message)
-	if err == nil {
-		text, err = t.evaluator.meter.FormatArguments(parts.(starlark.Tuple), "", limits.LogLineSize)
-	}
-	if err != nil && !errors.Is(err, value.ErrTruncated) {
-		text = fmt.Sprintf("error in the log message: %s", formatEvaluationError(err))
-	}
-	t.host.WriteLogpoint(b.id, strings.ToValidUTF8(text, "\uFFFD"))
+	t.host.WriteLogpoint(b.id, t.formatLogMessage(b.message))
 	return false, nil
 }
 

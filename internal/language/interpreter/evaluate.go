@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"go.starlark.net/resolve"
@@ -13,6 +14,7 @@ import (
 	"allstop/internal/base/limits"
 	"allstop/internal/language/interpreter/guard"
 	"allstop/internal/language/interpreter/source"
+	"allstop/internal/language/interpreter/value"
 )
 
 // evaluator runs a debugger's expressions beside a thread. They cannot call impure builtins, mutate
@@ -54,6 +56,34 @@ func newSiteExpression(text string) *siteExpression {
 		return nil
 	}
 	return &siteExpression{text: text}
+}
+
+// evaluateCondition returns the truth of a breakpoint's condition.
+func (t *Thread) evaluateCondition(condition *siteExpression) (bool, error) {
+	defer t.endEvaluation()
+	result, err := t.evaluateAtSite(condition)
+	return err == nil && bool(result.Truth()), err
+}
+
+// formatLogMessage returns the text of a logpoint, or that of its error.
+func (t *Thread) formatLogMessage(message *siteExpression) (text string) {
+	defer t.endEvaluation()
+	parts, err := t.evaluateAtSite(message)
+	if err == nil {
+		text, err = t.evaluator.meter.FormatArguments(parts.(starlark.Tuple), "", limits.LogLineSize)
+	}
+	if err != nil && !errors.Is(err, value.ErrTruncated) {
+		text = fmt.Sprintf("error in the log message: %s", formatEvaluationError(err))
+	}
+	// The text may be a part of a large string, which it would keep in memory.
+	return strings.Clone(strings.ToValidUTF8(text, "\uFFFD"))
+}
+
+// endEvaluation must follow evaluateExpression before the thread blocks, because heap scans wait for it.
+func (t *Thread) endEvaluation() {
+	if t.evaluator != nil {
+		t.evaluator.meter.EndEvaluation()
+	}
 }
 
 func (t *Thread) evaluateAtSite(e *siteExpression) (starlark.Value, error) {

@@ -21,6 +21,7 @@ import (
 // bounded time, and gives the same answer to the same query until the thread runs again.
 func (t *Thread) AnswerQuery(query *pb.Query) *pb.QueryResult {
 	t.meter.WaitForOperation()
+	defer t.endEvaluation()
 	root, err := t.findRoot(query)
 	if err != nil {
 		return &pb.QueryResult{Error: formatEvaluationError(err)}

@@ -127,9 +127,9 @@ func (e *Enforcer) EnforceLimit(ctx context.Context) {
 func (e *Enforcer) reclaimMemory() (liveSize int) {
 	suspended := suspendedBuilds{}
 	defer suspended.setBuilds(nil)
-	builds := e.collectGarbage(suspended)
+	builds, liveSize := e.collectGarbage(suspended)
 	e.requestedSize.Store(0)
-	liveSize, limit, capacity := guard.GetLiveSize(), guard.GetHeapLimit(), guard.GetHeapCapacity()
+	limit, capacity := guard.GetHeapLimit(), guard.GetHeapCapacity()
 	usedSize := liveSize
 	for _, b := range builds {
 		usedSize = max(usedSize, liveSize+b.GetRequestedSize())
@@ -175,19 +175,19 @@ func (s suspendedBuilds) setBuilds(builds []Build) {
 	}
 }
 
-// collectGarbage suspends and returns all builds. It repeats while ended builds keep the heap over its limit,
+// collectGarbage suspends all builds, and returns them with the live size. It repeats while ended builds keep the heap over its limit,
 // because the others could take the whole limit in addition if they ran.
-func (e *Enforcer) collectGarbage(suspended suspendedBuilds) []Build {
+func (e *Enforcer) collectGarbage(suspended suspendedBuilds) ([]Build, int) {
 	for startTime := time.Now(); ; {
 		builds := e.listBuilds()
 		suspended.setBuilds(builds)
 		for deadline := time.Now().Add(suspensionTimeout); slices.ContainsFunc(builds, Build.HasUnsuspendedThreads) && time.Now().Before(deadline); {
 			time.Sleep(time.Millisecond)
 		}
-		runtime.GC()
+		liveSize := guard.MeasureLiveSize()
 		e.forgetCollectedBuilds()
-		if !e.expectsCollection() || guard.GetLiveSize() <= guard.GetHeapLimit() || time.Since(startTime) > collectionTimeout {
-			return builds
+		if !e.expectsCollection() || liveSize <= guard.GetHeapLimit() || time.Since(startTime) > collectionTimeout {
+			return builds, liveSize
 		}
 		time.Sleep(collectionPollInterval)
 	}
@@ -198,8 +198,7 @@ func (e *Enforcer) collectGarbage(suspended suspendedBuilds) []Build {
 func waitForDrain(liveSize, limit, capacity int) int {
 	for minSize, checkCount := liveSize, 0; checkCount < drainCheckCount && liveSize > limit/8*7 && liveSize <= capacity; checkCount++ {
 		time.Sleep(drainCheckInterval)
-		runtime.GC()
-		if liveSize = guard.GetLiveSize(); liveSize < minSize-minFailedThreadSize {
+		if liveSize = guard.MeasureLiveSize(); liveSize < minSize-minFailedThreadSize {
 			minSize, checkCount = liveSize, -1
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync/atomic"
@@ -91,10 +90,11 @@ func (m *Meter) checkHeap(size int) error {
 	// The live size may still include threads that have ended.
 	m.operationSize = 0
 	// Whether this collection happens depends on timing, so it counts as no step.
-	if _, err := m.awaitOperation(func() {}, func() (starlark.Value, error) { runtime.GC(); return starlark.None, nil }); err != nil {
+	liveSize := 0
+	if _, err := m.awaitOperation(func() {}, func() (starlark.Value, error) { liveSize = m.measureLiveSize(); return starlark.None, nil }); err != nil {
 		return err
 	}
-	if m.memory.isExceeded = GetLiveSize()+size > GetHeapLimit()/8*9; m.memory.isExceeded {
+	if m.memory.isExceeded = liveSize+size > GetHeapLimit()/8*9; m.memory.isExceeded {
 		return fmt.Errorf("the thread is allocating memory while its process holds more than the limit of %d bytes", GetHeapLimit())
 	}
 	return nil

@@ -89,6 +89,8 @@ type Meter struct {
 	retainedFrames []retainedFrame
 	protection     *protection
 	keyChanges     KeyChanges
+	// holdsEvaluationMutex is set from trackEvaluation to EndEvaluation.
+	holdsEvaluationMutex bool
 }
 
 // NewMeter returns a Meter whose executions report to observer.
@@ -216,6 +218,7 @@ func (m *Meter) pollObserver() error {
 	estimatedSize := int(m.Thread.Steps-m.polledSteps) * stepSize
 	m.chargedSize, m.polledSteps = 0, m.Thread.Steps
 	m.schedulePoll()
+	m.trackEvaluation()
 	if err := m.observer.PollThread(); err != nil {
 		return err
 	}
