@@ -30,6 +30,8 @@ func TestUsageErrorsExitWithTwo(t *testing.T) {
 		"ps":                                           "no client configuration",
 		"ps --config absent.json":                      "absent.json",
 		"run":                                          "accepts 1 arg",
+		"run .":                                        "expected a Starlark file",
+		"run build.ninja":                              "expected a Starlark file",
 		"run absent.star":                              "absent.star",
 		"run invalid.star":                             "invalid.star:2:12",
 		"run valid.star --detach":                      "--detach needs a cluster",

@@ -82,6 +82,9 @@ func (app *application) runBuild(ctx context.Context, file string, flags *runFla
 	if err != nil {
 		return err
 	}
+	if build == nil {
+		return newUsageError("%s is a Ninja manifest or a directory, expected a Starlark file; use `allstop ninja` or `allstop test`", file)
+	}
 	submission.Options.KeepGoing, build.Options.KeepGoing = flags.keepGoing, flags.keepGoing
 	if err := createOutputDirectory(flags.outputDirectory); err != nil {
 		return err
