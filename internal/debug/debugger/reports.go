@@ -123,7 +123,7 @@ func (s *Stop) writeSummary(text *strings.Builder) {
 	text.WriteString(s.DescribeWarnings())
 }
 
-// DescribeWarnings returns one line for each finding that the user must not miss: a deadlock, wait
+// DescribeWarnings returns one line for each finding that the user must not miss: the errors of hits other than the primary one, a deadlock, wait
 // cycles and violations of the cut. It is empty if there is none.
 func (s *Stop) DescribeWarnings() string {
 	if s.present != nil {
@@ -133,8 +133,22 @@ func (s *Stop) DescribeWarnings() string {
 	for _, violation := range s.snapshot.CutViolations {
 		fmt.Fprintf(&text, "INCONSISTENT CUT, a defect in Allstop: %s\n", safetext.EscapeLine(violation))
 	}
+	s.writeOtherErrors(&text)
 	s.writeDeadlock(&text, s.BuildWaitGraph())
 	return text.String()
+}
+
+// writeOtherErrors writes the first line of each failure and each error in a condition, unless that is the text of the primary hit.
+func (s *Stop) writeOtherErrors(text *strings.Builder) {
+	primary := s.GetPrimaryHit()
+	hits := slices.DeleteFunc(slices.Clone(s.snapshot.Hits), func(hit *pb.Hit) bool {
+		return hit == primary || hit.Text == "" || IsPropagatedFailure(hit) || s.isFailureCut()
+	})
+	writeRows(text, groupBy(hits, (*pb.Hit).GetText), func(group []*pb.Hit) {
+		firstLine, _, _ := strings.Cut(group[0].Text, "\n")
+		threads := joinSample(group, sampleSize, func(hit *pb.Hit) string { return s.FormatThread(hit.Thread) })
+		fmt.Fprintf(text, "Also in thread %s: %s\n", threads, safetext.EscapeLine(firstLine))
+	})
 }
 
 func (s *Stop) writeDeadlock(text *strings.Builder, graph *WaitGraph) {

@@ -12,6 +12,7 @@ import (
 	"allstop/internal/base/pb"
 	"allstop/internal/base/safetext"
 	"allstop/internal/debug/dump"
+	"allstop/internal/stop/snapshot"
 )
 
 // Frame is one Starlark call. File is relative to the workspace.
@@ -183,13 +184,13 @@ func (s *Stop) FindThread(text string) (*Thread, error) {
 }
 
 // GetHit returns the reason why a thread stopped the build, or nil if it did not hit.
-func (s *Stop) GetHit(thread uint32) *pb.Hit {
+func (s *Stop) GetHit(thread uint32) (found *pb.Hit) {
 	for _, hit := range s.snapshot.Hits {
-		if hit.Thread == thread {
-			return hit
+		if hit.Thread == thread && (found == nil || snapshot.RankHit(hit) > snapshot.RankHit(found)) {
+			found = hit
 		}
 	}
-	return nil
+	return found
 }
 
 // CountHits returns the number of threads that hit in this epoch.

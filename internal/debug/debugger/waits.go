@@ -30,7 +30,7 @@ type WaitRoot struct {
 
 // BuildWaitGraph analyses which threads wait for which.
 func (s *Stop) BuildWaitGraph() *WaitGraph {
-	threads := s.ListThreads(Filter{})
+	threads := slices.DeleteFunc(slices.Clone(s.ListThreads(Filter{})), s.hasEnded)
 	graph := &WaitGraph{}
 	waiters := map[uint32][]*Thread{}
 	// A thread is a candidate for a cycle if all the threads that can wake it are in the snapshot.
@@ -45,7 +45,7 @@ func (s *Stop) BuildWaitGraph() *WaitGraph {
 			candidates[thread.ID] = thread
 		}
 	}
-	graph.IsDeadlocked = len(threads) > 0 && len(graph.Blocked) == len(threads) && s.snapshot.InFlightCount == 0
+	graph.IsDeadlocked = len(threads) > 0 && s.snapshot.Complete && len(graph.Blocked) == len(threads) && s.snapshot.InFlightCount == 0
 
 	var wakeable []uint32
 	for _, thread := range threads {
@@ -71,15 +71,19 @@ func (s *Stop) BuildWaitGraph() *WaitGraph {
 }
 
 // isBlocked excludes a thread whose wake-up is in flight: a message to it, or the result of a thread that has ended.
+// The merge has done the same for credit.
 func (s *Stop) isBlocked(thread *Thread) bool {
 	if !thread.IsStopped() || !thread.Blocked || thread.Activity == pb.Activity_ACTIVITY_RECEIVE && thread.PendingCount > 0 {
 		return false
 	}
 	return !slices.ContainsFunc(thread.WaitsFor, func(id uint32) bool {
-		_, err := s.GetThread(id)
-		return err != nil
+		awaited, err := s.GetThread(id)
+		return err != nil || s.hasEnded(awaited)
 	})
 }
+
+// hasEnded reports whether thread had failed before the failure cut that lists it. Only such threads have a hit there.
+func (s *Stop) hasEnded(thread *Thread) bool { return thread.Hit && s.isFailureCut() }
 
 // findCycles follows, from each thread, the first edge that stays within candidates.
 func findCycles(threads []*Thread, candidates map[uint32]*Thread) [][]*Thread {

@@ -74,6 +74,7 @@ func (r *Revision) ListThreads() *Revision {
 		r.isListed, r.holdsMessages = true, make([]bool, len(r.Shards))
 		r.mergeThreads()
 		r.countPendingInFlight()
+		r.unblockCreditedSenders()
 		r.markHits()
 		r.chooseFocus()
 	}
@@ -151,6 +152,18 @@ func (r *Revision) countPendingInFlight() {
 	}
 }
 
+// unblockCreditedSenders clears Blocked of each thread that waits in a send while credit is in flight to it.
+func (r *Revision) unblockCreditedSenders() {
+	for _, envelope := range r.inFlight {
+		if !envelope.isCredit {
+			continue
+		}
+		if sender := r.FindThread(envelope.receiverID); sender.GetActivity() == pb.Activity_ACTIVITY_SEND {
+			sender.Blocked = false
+		}
+	}
+}
+
 func hasEndedThread(hit *pb.Hit) bool { return hit.Reason == pb.HitReason_HIT_REASON_STEP_ENDED }
 
 func (r *Revision) markHits() {
@@ -173,12 +186,24 @@ func (r *Revision) chooseFocus() {
 	}
 }
 
-// chooseFocusAmongHits returns the stopped thread that has completed a step, else the first that hit, else 0.
+// chooseFocusAmongHits returns the stopped thread of the first hit with the highest rank, or 0.
 func chooseFocusAmongHits(hits []*pb.Hit, isStopped func(ids.Thread) bool) (focus uint32) {
+	focusRank := -1
 	for _, hit := range hits {
-		if (focus == 0 || hit.StepId != 0) && isStopped(ids.Thread(hit.Thread)) {
-			focus = hit.Thread
+		if rank := RankHit(hit); rank > focusRank && isStopped(ids.Thread(hit.Thread)) {
+			focus, focusRank = hit.Thread, rank
 		}
 	}
 	return focus
+}
+
+// RankHit returns how well hit explains a stop. A failure outranks the end of a step, because the next resume ends its thread.
+func RankHit(hit *pb.Hit) (rank int) {
+	if hit.Reason == pb.HitReason_HIT_REASON_FAILURE {
+		rank += 2
+	}
+	if hit.StepId != 0 {
+		rank++
+	}
+	return rank
 }

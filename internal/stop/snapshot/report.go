@@ -75,6 +75,8 @@ type reportedEnvelope struct {
 	toShard      ids.Shard
 	receiverID   ids.Thread
 	messageCount uint32
+	// isCredit is set if it carries flow-control credit to that thread instead.
+	isCredit bool
 }
 
 type keyedStack struct {
@@ -152,6 +154,8 @@ func prepareShard(shard *pb.ShardReport) ShardReport {
 			envelope.receiverID, envelope.messageCount = ids.Thread(header.Spawn.Id), header.MailboxCount
 		} else if header.MessageSequence != 0 {
 			envelope.receiverID, envelope.messageCount = ids.Thread(header.ToThread), 1
+		} else if header.ToThread != 0 {
+			envelope.receiverID, envelope.isCredit = ids.Thread(header.ToThread), true
 		}
 		prepared.envelopes[index] = envelope
 	}

@@ -17,6 +17,8 @@ func (s *Shard) NewReport() *pb.ShardReport {
 				header.ToThread, header.MessageSequence = envelope.Thread, message.Sequence
 			} else if spawn := envelope.GetSpawn(); spawn != nil {
 				header.Spawn, header.MailboxCount = spawn.Info, uint32(len(spawn.Mailbox))
+			} else if envelope.GetCredit() != nil {
+				header.ToThread = envelope.Thread
 			}
 			report.Unacknowledged = append(report.Unacknowledged, header)
 		}
