@@ -64,7 +64,7 @@ func (a *adapter) handleStep(request *request, arguments threadArguments) (any, 
 }
 
 // handleRestartFrame restarts the frame's thread from its checkpoint, whichever of its frames is
-// named, and steps to the first statement after that checkpoint.
+// named, and steps to the first statement after that checkpoint. It does so in the present, also if the thread is in its past.
 func (a *adapter) handleRestartFrame(request *request, arguments godap.RestartFrameArguments) (any, error) {
 	frame, err := a.getFrame(arguments.FrameId)
 	if err != nil {
@@ -74,7 +74,7 @@ func (a *adapter) handleRestartFrame(request *request, arguments godap.RestartFr
 		if err := session.RestartThread(ctx, frame.thread); err != nil {
 			return err
 		}
-		return session.StepThread(ctx, stop, frame.thread, pb.StepKind_STEP_KIND_IN)
+		return session.StepThread(ctx, stop.GetPresent(), frame.thread, pb.StepKind_STEP_KIND_IN)
 	})
 }
 

@@ -134,7 +134,10 @@ func (s *Stop) runQuery(ctx context.Context, selector Selector, query *pb.Query)
 		commands, err := s.ListCommands(ctx, []*Thread{thread}, pb.NativeDetail_NATIVE_DETAIL_PROCESSES)
 		return s.queryTree(newProcessTree(commands), query), err
 	case ScopeCommand:
-		if thread.IsStopped() && !thread.MayHaveCommand() {
+		// A thread keeps a command that has just failed while it runs code and uses artifacts.
+		mayHaveFailedCommand := len(thread.Frames) > 0 && !s.IsInPast(thread.ID) &&
+			(thread.Activity == pb.Activity_ACTIVITY_CODE || thread.Activity == pb.Activity_ACTIVITY_ARTIFACT)
+		if thread.IsStopped() && !thread.MayHaveCommand() && !mayHaveFailedCommand {
 			return s.queryTree(treeNode{}, query), nil
 		}
 		query.Root = &pb.Query_Command{Command: true}
