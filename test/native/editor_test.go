@@ -44,10 +44,10 @@ def main():
     receive_message()
 `
 
-func TestOnlySmallListingHasNativeFrames(t *testing.T) {
+func TestListingOfAnySizeHasNativeFrames(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, 3, "--controllers", "1", "--slots", "65")
-	for param, isLarge := range map[string]bool{"idle=10": false, "idle=1000": true, "commands=65": true} {
+	for _, param := range []string{"idle=10", "idle=1000", "commands=65"} {
 		build := cluster.SubmitProgram(listingProgram, param)
 		harness.WaitUntil(t, "all commands have started", func() bool {
 			pauseAtReport(t, cluster, build, "processes", "sleep 3600")
@@ -68,12 +68,13 @@ func TestOnlySmallListingHasNativeFrames(t *testing.T) {
 		}
 		var stack dap.StackTraceResponseBody
 		require.NoError(t, pending.WaitForResponse(harness.NewContext(t), &stack))
-		require.Equal(t, isLarge, len(stack.StackFrames) == 1, stack)
 
-		// A repeated request is never part of a listing. The Starlark frame keeps its id.
-		_, err := client.GetStack(harness.NewContext(t), thread)
-		require.NoError(t, err)
+		// A repeated request is never part of a listing.
+		for range 2 {
+			frames, err := client.GetStack(harness.NewContext(t), thread)
+			require.NoError(t, err)
+			require.Equal(t, stack.StackFrames, frames)
+		}
 		findFrame(t, client, thread, "run_command")
-		require.Equal(t, stack.StackFrames[len(stack.StackFrames)-1], findFrame(t, client, thread, "run_sleep"))
 	}
 }

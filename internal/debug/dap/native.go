@@ -12,12 +12,9 @@ import (
 	"allstop/internal/debug/debugger"
 )
 
-// The snapshot answers a stackTrace request in microseconds, and a node needs tens of milliseconds for native frames. DAP does
-// not say whether a person waits for the stack, or the client lists all of them. journal/native-stacks.md has the alternatives.
+// A node needs tens of milliseconds for native frames, so a client that lists all stacks gets them from one request to all nodes.
+// The timing of its requests decides only that, and never the content of a response.
 const (
-	// A listing has native frames, which one request fetches, up to these numbers of threads and of running commands.
-	// It then waits for the slowest of those commands' nodes.
-	maxNativeListingSize, maxNativeListingCommandCount = 1000, 64
 	// listingInterval is shorter than the time in which a person selects another thread.
 	listingInterval = 100 * time.Millisecond
 	// nativeFramesTimeout is below the 20 s after which Helix gives up on a request.
@@ -38,10 +35,7 @@ func (a *adapter) handleStackTrace(request *request, arguments stackTraceArgumen
 		return a.sendStackTrace(request, arguments, nil)
 	}
 	isListing := !a.editor.requestsStacksOnDemand && last.thread != thread.ID && a.lastStackRequest.time.Sub(last.time) < listingInterval
-	// A later page must agree with the first one, which may have been part of a listing.
-	isSkipped := (isListing || arguments.StartFrame > 0) &&
-		(len(a.stop.GetSnapshot().Threads) > maxNativeListingSize || a.stop.CountRunningCommands() > maxNativeListingCommandCount)
-	if frames, isKnown := a.stop.FindNativeFrames(thread); isKnown || isSkipped {
+	if frames, isKnown := a.stop.FindNativeFrames(thread); isKnown {
 		return a.sendStackTrace(request, arguments, frames)
 	}
 	return a.enqueueInspection(request, func(ctx context.Context, stop *debugger.Stop) (any, error) {

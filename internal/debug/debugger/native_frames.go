@@ -64,21 +64,6 @@ type nativeStacks struct {
 	sources    sourceFinder
 	// frames maps a thread id to its []NativeFrame.
 	frames sync.Map
-
-	countOnce    sync.Once
-	runningCount int
-}
-
-// CountRunningCommands returns the number of stopped threads whose command has started.
-func (s *Stop) CountRunningCommands() int {
-	s.native.countOnce.Do(func() {
-		for _, thread := range s.ListThreads(Filter{}) {
-			if thread.MayHaveCommand() && !thread.WaitsForSlot {
-				s.native.runningCount++
-			}
-		}
-	})
-	return s.native.runningCount
 }
 
 // FindNativeFrames returns the result of ListNativeFrames if that needs no request.
@@ -175,6 +160,22 @@ func getStackKey(thread *pb.NativeThread) string {
 		key = fmt.Append(key, frame.Module, frame.Address)
 	}
 	return string(key) + thread.Error
+}
+
+// GetCommandStackKey returns equal keys for commands with the same failure and the same set of native stacks. It returns "" if command
+// is nil or its stacks are unknown.
+func GetCommandStackKey(command *pb.NativeCommand) string {
+	if command == nil || command.Error != "" {
+		return ""
+	}
+	var keys []string
+	for _, process := range command.Processes {
+		for _, thread := range process.Threads {
+			keys = append(keys, process.Signal+getStackKey(thread))
+		}
+	}
+	slices.Sort(keys)
+	return fmt.Sprintf("%q %q", command.Failure, slices.Compact(keys))
 }
 
 // groupBy returns the groups of elements with equal keys, in the order of their first elements.

@@ -19,6 +19,7 @@ const (
 	// expandedThreadLimit bounds the threads of each of those two lists that are expanded at first.
 	expandedThreadLimit = 4
 	// sampleLimit bounds the other stack groups of which one thread is detailed: the largest and the smallest, in equal parts.
+	// It separately bounds the further samples of groups whose commands have several native stacks.
 	sampleLimit      = 24
 	fetchConcurrency = 16
 )
@@ -45,7 +46,7 @@ type threadDetail struct {
 // fetchThreadDetails fails only if the revision was replaced.
 func fetchThreadDetails(ctx context.Context, stop *debugger.Stop, graph *debugger.WaitGraph, groups []*debugger.StackGroup) (threadDetails, error) {
 	// After an error, the first thread of each group is its sample, and its own requests report the error.
-	commands, _ := stop.ListCommands(ctx, stop.ListThreads(debugger.Filter{}), pb.NativeDetail_NATIVE_DETAIL_PROCESSES)
+	commands, _ := stop.ListCommands(ctx, stop.ListThreads(debugger.Filter{}), pb.NativeDetail_NATIVE_DETAIL_STACKS)
 	fetcher := newFrameFetcher(stop, commands)
 	details := selectThreads(stop, graph, groups, fetcher.commands)
 	tasks, ctx := errgroup.WithContext(ctx)
@@ -60,26 +61,35 @@ func fetchThreadDetails(ctx context.Context, stop *debugger.Stop, graph *debugge
 }
 
 func selectThreads(stop *debugger.Stop, graph *debugger.WaitGraph, groups []*debugger.StackGroup, commands map[uint32]*pb.NativeCommand) threadDetails {
+	// From here on, the threads of a group also have the same native stacks. variants holds the further parts of each original group.
 	groupsByThread := map[uint32]*debugger.StackGroup{}
-	for _, group := range groups {
-		for _, thread := range group.Threads {
-			groupsByThread[thread.ID] = group
+	var variants []*debugger.StackGroup
+	groups = slices.Clone(groups)
+	for index, group := range groups {
+		parts := splitByNativeStacks(group, commands)
+		for _, part := range parts {
+			for _, thread := range part.Threads {
+				groupsByThread[thread.ID] = part
+			}
 		}
+		groups[index] = groupsByThread[selectSample(group, commands).ID]
+		variants = append(variants, slices.DeleteFunc(parts, func(part *debugger.StackGroup) bool { return part == groups[index] })...)
 	}
+	slices.SortStableFunc(variants, func(a, b *debugger.StackGroup) int { return cmp.Compare(len(b.Threads), len(a.Threads)) })
 	isSelected, hasSelected := map[uint32]bool{}, map[*debugger.StackGroup]bool{}
 	createDetails := func(threads []*debugger.Thread, limit, expandedCount int) (list []*threadDetail) {
 		for _, thread := range threads {
 			if group := groupsByThread[thread.ID]; !isSelected[thread.ID] && len(list) < limit {
 				isSelected[thread.ID], hasSelected[group] = true, true
 				list = append(list, &threadDetail{
-					Thread: thread, Summary: summarizeThread(stop, thread, group), IsExpanded: len(list) < expandedCount,
+					Thread: thread, Summary: summarizeThread(stop, thread, group, commands[thread.ID]), IsExpanded: len(list) < expandedCount,
 					HitText: strings.TrimSpace(stop.GetHit(thread.ID).GetText()),
 				})
 			}
 		}
 		return list
 	}
-	listSamples := func() (threads []*debugger.Thread) {
+	listSamples := func(groups []*debugger.StackGroup) (threads []*debugger.Thread) {
 		for _, group := range groups {
 			if len(group.Frames) > 0 && !hasSelected[group] {
 				threads = append(threads, selectSample(group, commands))
@@ -91,19 +101,43 @@ func selectThreads(stop *debugger.Stop, graph *debugger.WaitGraph, groups []*deb
 	details := threadDetails{HitCount: stop.CountHits()}
 	distinctHits, repeatedHits := listHitThreads(stop, groupsByThread)
 	details.Hits = createDetails(slices.Concat(distinctHits, repeatedHits), causeLimit, min(len(distinctHits), expandedThreadLimit))
+	var roots []*debugger.Thread
+	for _, root := range graph.Roots[:min(len(graph.Roots), rootVertexLimit)] {
+		if len(root.Thread.Frames) > 0 {
+			roots = append(roots, root.Thread)
+		}
+	}
 	deadlocked := slices.Concat(graph.Cycles...)
 	if graph.IsDeadlocked && len(deadlocked) == 0 {
 		// A thread in receive_message waits for no particular thread, so a deadlock needs no cycle.
-		deadlocked = listSamples()
+		deadlocked = slices.Concat(roots, listSamples(groups))
 	}
 	details.Deadlocked = createDetails(deadlocked, causeLimit, expandedThreadLimit)
-	samples := listSamples()
-	if len(samples) > sampleLimit {
-		details.OmittedGroupCount = len(samples) - sampleLimit
-		samples = slices.Delete(samples, sampleLimit/2, len(samples)-sampleLimit/2)
+	for _, candidates := range [][]*debugger.StackGroup{groups, variants} {
+		samples := listSamples(candidates)
+		if len(samples) > sampleLimit {
+			details.OmittedGroupCount += len(samples) - sampleLimit
+			samples = slices.Delete(samples, sampleLimit/2, len(samples)-sampleLimit/2)
+		}
+		details.Samples = append(details.Samples, createDetails(samples, sampleLimit, 0)...)
 	}
-	details.Samples = createDetails(samples, sampleLimit, 0)
+	// The thread that others wait for may differ from the sample of its stack.
+	details.Samples = append(createDetails(roots, rootVertexLimit, 0), details.Samples...)
 	return details
+}
+
+// splitByNativeStacks divides group by the stacks of its threads' commands.
+func splitByNativeStacks(group *debugger.StackGroup, commands map[uint32]*pb.NativeCommand) (parts []*debugger.StackGroup) {
+	partsByKey := map[string]*debugger.StackGroup{}
+	for _, thread := range group.Threads {
+		key := debugger.GetCommandStackKey(commands[thread.ID])
+		if partsByKey[key] == nil {
+			partsByKey[key] = &debugger.StackGroup{State: group.State, Activity: group.Activity, Frames: group.Frames}
+			parts = append(parts, partsByKey[key])
+		}
+		partsByKey[key].Threads = append(partsByKey[key].Threads, thread)
+	}
+	return parts
 }
 
 // listHitThreads returns the threads that have hit, that of the primary hit first. A hit is repeated if it
@@ -139,7 +173,7 @@ func selectSample(group *debugger.StackGroup, commands map[uint32]*pb.NativeComm
 	return slices.MaxFunc(group.Threads, func(a, b *debugger.Thread) int { return cmp.Compare(getElapsedTime(a), getElapsedTime(b)) })
 }
 
-func summarizeThread(stop *debugger.Stop, thread *debugger.Thread, group *debugger.StackGroup) string {
+func summarizeThread(stop *debugger.Stop, thread *debugger.Thread, group *debugger.StackGroup, command *pb.NativeCommand) string {
 	summary := group.FormatStatus() + " on " + string(thread.Node)
 	if len(thread.WaitsFor) > 0 {
 		summary += ", waits for " + stop.FormatThread(thread.WaitsFor[0])
@@ -147,8 +181,12 @@ func summarizeThread(stop *debugger.Stop, thread *debugger.Thread, group *debugg
 	if len(thread.WaitsFor) > 1 {
 		summary += " or " + debugger.FormatCount(len(thread.WaitsFor)-1, "other thread")
 	}
+	sharedPart := "this stack"
+	if thread.Activity == pb.Activity_ACTIVITY_COMMAND && !thread.WaitsForSlot && debugger.GetCommandStackKey(command) == "" {
+		sharedPart = "this stack below their commands"
+	}
 	if len(group.Threads) > 1 {
-		summary += fmt.Sprintf(" · %s have this stack", debugger.FormatCount(len(group.Threads), "thread"))
+		summary += fmt.Sprintf(" · %s have %s", debugger.FormatCount(len(group.Threads), "thread"), sharedPart)
 	}
 	return summary
 }

@@ -143,7 +143,7 @@ func (d *threadDetail) addNativeFrames(frames []debugger.NativeFrame) {
 // fetchCommandScope shows the command's output as text, and its other variables as values.
 func (f *frameFetcher) fetchCommandScope(ctx context.Context, detail *threadDetail) (err error) {
 	scope := debugger.Selector{Scope: debugger.ScopeCommand, Thread: detail.Thread.ID}
-	if detail.Command, err = f.fetchVariables(ctx, scope, false); err != nil {
+	if detail.Command, err = f.fetchVariables(ctx, scope, true); err != nil {
 		return err
 	}
 	variables := detail.Command.Variables

@@ -12,7 +12,8 @@ import (
 
 const (
 	// mailboxBudget is the size in bytes that the senders and messages of all mailboxes share.
-	mailboxBudget = 4 << 20
+	mailboxBudget    = 4 << 20
+	fullMailboxCount = 10
 	// entryOverhead is about the size of a sender or message without its text.
 	entryOverhead = 40
 )
@@ -45,15 +46,25 @@ func fetchMailboxes(ctx context.Context, stop *debugger.Stop) ([]mailbox, error)
 		return mailboxes, nil
 	}
 	listsByReceiver, err := stop.GroupMessages(ctx)
-	// Each mailbox gets an equal share of the remaining budget, so the fullest get what the others have left.
-	remainingSize := mailboxBudget
-	for index := len(receivers) - 1; index >= 0; index-- {
-		mailboxes[index].Thread = receivers[index].ID
-		if err == nil {
-			remainingSize -= mailboxes[index].addSenders(stop, listsByReceiver[receivers[index].ID], remainingSize/(index+1))
-		}
+	for index, receiver := range receivers {
+		mailboxes[index].Thread = receiver.ID
+	}
+	if err == nil {
+		fillMailboxes(stop, mailboxes, listsByReceiver)
 	}
 	return mailboxes, err
+}
+
+// fillMailboxes gives each mailbox an equal share of the remaining budget, so the fullest get what the others have left. Thousands
+// of small ones would leave nothing, so half of the budget is reserved for the first fullMailboxCount.
+func fillMailboxes(stop *debugger.Stop, mailboxes []mailbox, listsByReceiver map[uint32][][]*pb.PendingMessage) {
+	remainingSize := mailboxBudget / 2
+	for index := len(mailboxes) - 1; index >= 0; index-- {
+		if index == min(len(mailboxes), fullMailboxCount)-1 {
+			remainingSize = max(remainingSize, 0) + mailboxBudget/2
+		}
+		remainingSize -= mailboxes[index].addSenders(stop, listsByReceiver[mailboxes[index].Thread], remainingSize/(index+1))
+	}
 }
 
 // addSenders adds a sender for each of lists, and then their messages in round-robin order, until their size reaches sizeLimit.

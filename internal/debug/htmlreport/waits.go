@@ -13,7 +13,9 @@ const (
 	vertexLimit = 40
 	// cycleVertexLimit bounds the members of cycles that get a box of their own.
 	cycleVertexLimit = 12
-	vertexTextWidth  = 34
+	// rootVertexLimit does the same for the threads at the end of the waits.
+	rootVertexLimit = 4
+	vertexTextWidth = 34
 
 	// The geometry, in pixels. margin leaves space for edges that point backwards.
 	vertexWidth  = 250
@@ -75,8 +77,8 @@ func newWaitDiagram(stop *debugger.Stop, graph *debugger.WaitGraph, groups []*de
 	return diagram
 }
 
-// mergeVertices returns a vertex for each member of a cycle, then one for the other threads of each
-// stack group that are blocked or waited for.
+// mergeVertices returns a vertex for each of the first members of cycles and of the first roots. Then each stack group has one
+// for its other members of cycles, and one for its other threads that are blocked or waited for.
 func mergeVertices(graph *debugger.WaitGraph, groups []*debugger.StackGroup) []*waitVertex {
 	isIncluded := map[uint32]bool{}
 	for _, thread := range graph.Blocked {
@@ -91,10 +93,20 @@ func mergeVertices(graph *debugger.WaitGraph, groups []*debugger.StackGroup) []*
 		vertices = append(vertices, &waitVertex{threads: []*debugger.Thread{thread}, InCycle: true})
 		isIncluded[thread.ID] = false
 	}
-	for _, group := range groups {
-		threads := slices.DeleteFunc(slices.Clone(group.Threads), func(thread *debugger.Thread) bool { return !isIncluded[thread.ID] })
-		if len(threads) > 0 {
-			vertices = append(vertices, &waitVertex{threads: threads})
+	for _, root := range graph.Roots[:min(len(graph.Roots), rootVertexLimit)] {
+		vertices = append(vertices, &waitVertex{threads: []*debugger.Thread{root.Thread}})
+		isIncluded[root.Thread.ID] = false
+	}
+	isInCycle := map[uint32]bool{}
+	for _, thread := range cycleMembers {
+		isInCycle[thread.ID] = true
+	}
+	for _, inCycle := range []bool{true, false} {
+		for _, group := range groups {
+			threads := slices.DeleteFunc(slices.Clone(group.Threads), func(thread *debugger.Thread) bool { return !isIncluded[thread.ID] || isInCycle[thread.ID] != inCycle })
+			if len(threads) > 0 {
+				vertices = append(vertices, &waitVertex{threads: threads, InCycle: inCycle})
+			}
 		}
 	}
 	return vertices
@@ -151,7 +163,8 @@ func (v *waitVertex) describeThreads(stop *debugger.Stop) {
 		v.Title = debugger.FormatCount(len(v.threads), "thread") + " like " + v.Title
 	}
 	if v.Detail = v.Status; len(first.Frames) > 0 {
-		v.Detail = fmt.Sprintf("%s at %s:%d", v.Status, first.Frames[0].File, first.Frames[0].Line)
+		line := fmt.Sprint(":", first.Frames[0].Line)
+		v.Detail = truncateText(v.Status+" at "+first.Frames[0].File, vertexTextWidth-len(line)) + line
 	}
 	v.Title, v.Detail = truncateText(v.Title, vertexTextWidth), truncateText(v.Detail, vertexTextWidth)
 	for _, thread := range v.threads {
