@@ -48,9 +48,21 @@ func (t *threadRun) runInterpreter() interpreter.Exit {
 	if err := t.prepareResult(exit.Value); errors.Is(err, errInterrupted) {
 		return interpreter.Exit{Aborted: true}
 	} else if err != nil {
-		return interpreter.Exit{Error: err.Error()}
+		return t.failAtReturn(err.Error())
 	}
 	return exit
+}
+
+// failAtReturn stops for a debugger, as a failure inside the interpreter does.
+func (t *threadRun) failAtReturn(reason string) interpreter.Exit {
+	if b := t.build; b.breakpoints.GetStopOnFailure() {
+		b.Unlock()
+		t.HandleTrap(interpreter.Trap{Reason: pb.HitReason_HIT_REASON_FAILURE, Text: reason})
+		if b.Lock(); t.isInterrupted() {
+			return interpreter.Exit{Aborted: true}
+		}
+	}
+	return interpreter.Exit{Error: reason}
 }
 
 // prepareResult does for the thread's return what performCall does for a call.

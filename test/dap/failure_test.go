@@ -33,3 +33,23 @@ def main():
 	e.runToStop("continue", stopped)
 	require.NotContains(t, e.getScope(1, "Command"), "argv")
 }
+
+func TestFailureAtReturnStopsBuild(t *testing.T) {
+	e, _ := launchProgram(t, borrowCluster(t), `
+def run_task(parent):
+    if run_command(["mkdir", "`+t.TempDir()+`/marker"], check = False).exit_code == 0:
+        send_message(parent, "first")
+        fail("the first attempt fails")
+
+def main():
+    return join_thread(spawn_thread(run_task, get_current_thread(), retries = 1), check = False).error != None
+`)
+	stopped := e.waitForStop()
+	e.sendRequest("continue", object{"threadId": stopped.ThreadId})
+	stopped = e.waitForStop()
+	require.Equal(t, "exception", stopped.Reason)
+	require.Contains(t, stopped.Text, "diverged")
+	require.Equal(t, "run_task", e.getStack(stopped.ThreadId)[0].Name)
+	e.sendRequest("continue", object{"threadId": stopped.ThreadId})
+	e.expectResult("true")
+}
