@@ -22,6 +22,10 @@ func (c *Coordinator) ReplaceBreakpoints(breakpoints *pb.BreakpointSet, now time
 		c.ResumeBuild(now)
 		return
 	}
+	if !c.breakpoints.Attached && c.step != nil {
+		// A step that waits lets the whole build run, which only its session has asked for.
+		c.PauseBuild(c.heldBy, now)
+	}
 	// A stopped node gets them with the directive that lets it run.
 	c.directMembers(c.selectMembers((*member).mayRun), now)
 }

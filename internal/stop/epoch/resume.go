@@ -38,7 +38,7 @@ func (c *Coordinator) IsRenumbered(epoch ids.Epoch) bool {
 	if record := c.stop.record; record != nil {
 		return record.Epoch == epoch
 	}
-	return c.config.State.HeldBy != "" && len(c.stop.revision.Snapshot.Hits) == 0
+	return c.config.State.HeldBy != "" && !c.stop.stepCancelled && len(c.stop.revision.Snapshot.Hits) == 0
 }
 
 // StepThread ends the published epoch, as ResumeBuild does, for one thread. Only its node gets a directive;
@@ -88,12 +88,12 @@ func (c *Coordinator) isStepReachable() bool {
 	return owner != nil && owner.isAlive() && c.shards[c.step.shard].shardOwnership == c.step.ownership
 }
 
-// ResumeBuild ends any stop and cancels any step.
+// ResumeBuild ends any stop and any hold, and cancels any step.
 func (c *Coordinator) ResumeBuild(now time.Time) {
 	if c.phase == PhaseStopped {
 		c.endEpoch()
 	}
-	c.stop, c.step = nil, nil
+	c.stop, c.step, c.heldBy = nil, nil, ""
 	c.clearUnprobed()
 	c.runAll(now)
 }
@@ -103,7 +103,7 @@ func (c *Coordinator) endEpoch() {
 	s := c.stop
 	c.consumeHits(s.revision.hitCursors)
 	c.recordShownHits(s.revision.Snapshot.Hits)
-	c.stop, c.heldBy, c.endedEpoch = nil, "", s.epoch
+	c.stop, c.endedEpoch = nil, s.epoch
 	c.effects.Events = append(c.effects.Events, &pb.DebugEvent{Kind: &pb.DebugEvent_Running{Running: s.revision.Snapshot.Epoch}})
 }
 
