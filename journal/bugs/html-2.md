@@ -1,0 +1,15 @@
+# html-2: the report omitted or misstated messages, locations, waits, cycles and counts
+
+Ids: html-2, html-3, html-4, html-5, html-6, html-7, html-8. Tier 3. Status: partly fixed (html-8, and of html-7 the width of deep locals and the start of long output lines)
+
+**Found by** an independent model that compared the report with `allstop inspect`.
+
+**Symptom** See the list under Fix.
+
+**Cause** Each limit was applied without regard to what it cut off.
+
+**Fix** The ten fullest mailboxes have half of the budget (html-2). A target has no spawn site (html-3). The four threads that most others wait for have their own box and frames (html-4). Members of cycles are never merged with other threads, and are always red (html-5). The count of earlier output lines is stated as a lower bound (html-6). A box keeps its line number, and `argv` its 4,000 characters (html-7).
+
+**Test** `mailboxes_test.go` and `selection_test.go` in `internal/debug/htmlreport`. The changes for html-6 and for `argv` have no test.
+
+**Cost** None.
