@@ -50,6 +50,5 @@ def main():
 	require.Equal(t, "exception", stopped.Reason)
 	require.Contains(t, stopped.Text, "diverged")
 	require.Equal(t, "run_task", e.getStack(stopped.ThreadId)[0].Name)
-	e.sendRequest("continue", object{"threadId": stopped.ThreadId})
 	e.expectResult("true")
 }
