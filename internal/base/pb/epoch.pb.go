@@ -985,7 +985,7 @@ type EnvelopeHeader struct {
 	ToShard uint32                 `protobuf:"varint,1,opt,name=to_shard,json=toShard" json:"to_shard,omitempty"`
 	// The envelope is in flight if this is above the receiver's accepted counter.
 	LinkSequence uint64 `protobuf:"varint,2,opt,name=link_sequence,json=linkSequence" json:"link_sequence,omitempty"`
-	// For a message.
+	// For a message. Credit has only to_thread, the sender that gets it.
 	ToThread        uint32 `protobuf:"varint,4,opt,name=to_thread,json=toThread" json:"to_thread,omitempty"`
 	MessageSequence uint64 `protobuf:"varint,5,opt,name=message_sequence,json=messageSequence" json:"message_sequence,omitempty"`
 	// For a spawn. Neither is set for results, cancellations and credit.

@@ -150,11 +150,12 @@ func prepareShard(shard *pb.ShardReport) ShardReport {
 	}
 	for index, header := range shard.Unacknowledged {
 		envelope := reportedEnvelope{spawn: header.Spawn, linkSequence: header.LinkSequence, toShard: ids.Shard(header.ToShard)}
-		if header.Spawn != nil {
+		switch {
+		case header.Spawn != nil:
 			envelope.receiverID, envelope.messageCount = ids.Thread(header.Spawn.Id), header.MailboxCount
-		} else if header.MessageSequence != 0 {
+		case header.MessageSequence != 0:
 			envelope.receiverID, envelope.messageCount = ids.Thread(header.ToThread), 1
-		} else if header.ToThread != 0 {
+		case header.ToThread != 0:
 			envelope.receiverID, envelope.isCredit = ids.Thread(header.ToThread), true
 		}
 		prepared.envelopes[index] = envelope
