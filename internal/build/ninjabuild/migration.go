@@ -16,6 +16,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
 	"allstop/internal/language/ninja"
 )
@@ -97,8 +98,8 @@ func hashCommandV1(edge *ninja.Edge) []byte {
 	return digest[:hashSize]
 }
 
-// matchesFile reports whether a path still has the recorded kind and content. Listings and interfaces of libraries
-// are no reasons any more.
+// matchesFile reports whether a path still has the recorded kind and content. It accepts listings, whose users
+// run again in any case, and interfaces of libraries, which are no reasons any more.
 func (m *migration) matchesFile(file *pb.NinjaFileV1) bool {
 	if !isPlainPath(file.Path) {
 		return true
@@ -171,6 +172,19 @@ func listDeclaredInputs(edge *ninja.Edge, isListed map[*ninja.Node]bool) (nodes 
 	return nodes
 }
 
+// listLinkedPaths returns the paths through links to files. The depfile is gone, and may have had any of them.
+func (m *migration) listLinkedPaths(links, files []string) (paths []string) {
+	for _, link := range links {
+		target, err := filepath.EvalSymlinks(link)
+		for index := 0; index < len(files) && err == nil; index++ {
+			if file := ninja.ResolvePath(m.files.path, files[index]); filetree.IsWithin(file, target) {
+				paths = append(paths, link+strings.TrimPrefix(file, target))
+			}
+		}
+	}
+	return paths
+}
+
 func (m *migration) migrateEdge(edge *ninja.Edge, record *pb.NinjaRecordV1, hasSameCommand bool) error {
 	if m.logs.build.Entries[edge.GetName()].TimeNs > m.state.file.status.time && !m.isCurrent(record, edge.Outputs, nil) {
 		// Ninja has run the edge since.
@@ -182,7 +196,11 @@ func (m *migration) migrateEdge(edge *ninja.Edge, record *pb.NinjaRecordV1, hasS
 		return file.Kind != pb.NinjaFileKind_NINJA_FILE_KIND_UNSPECIFIED && file.KindGeneration > record.Generation
 	}
 	entry := ninja.LogEntry{EndMs: int32(record.DurationMs)}
-	if !hasSameCommand || slices.ContainsFunc(missed, isAdded) || !m.isCurrent(record, append(listDeclaredInputs(edge, map[*ninja.Node]bool{}), edge.Outputs...), used) {
+	// Neither the names in a directory nor its time can be compared with what version 1 has recorded.
+	declared := listDeclaredInputs(edge, map[*ninja.Node]bool{})
+	usesDirectory := slices.ContainsFunc(used, func(index int) bool { return strings.HasSuffix(m.previous.Files[index].Path, "/") }) ||
+		slices.ContainsFunc(declared, func(input *ninja.Node) bool { return m.files.statFile(input.Path).kind == kindDirectory })
+	if !hasSameCommand || usesDirectory || slices.ContainsFunc(missed, isAdded) || !m.isCurrent(record, append(declared, edge.Outputs...), used) {
 		return m.logs.addEntries(edge.Outputs, entry)
 	}
 	entry.TimeNs, entry.CommandHash = m.startTime, ninja.HashCommand(edge, m.logs.build.Version)
@@ -194,7 +212,7 @@ func (m *migration) migrateEdge(edge *ninja.Edge, record *pb.NinjaRecordV1, hasS
 		}
 	}
 	var versions []pathVersion
-	var discovered []string
+	var discovered, links []string
 	for _, index := range missed {
 		if file := m.previous.Files[index]; file.Kind == pb.NinjaFileKind_NINJA_FILE_KIND_UNSPECIFIED && isPlainPath(file.Path) {
 			versions = append(versions, pathVersion{path: file.Path})
@@ -211,12 +229,15 @@ func (m *migration) migrateEdge(edge *ninja.Edge, record *pb.NinjaRecordV1, hasS
 		} else {
 			versions = append(versions, m.versions.computeVersion(m.files, name, status))
 		}
+		if status.kind == kindLink {
+			links = append(links, name)
+		}
 		if spelling := cmp.Or(m.spellings[name], name); status.kind == kindRegular && !slices.Contains(edge.Outputs, m.graph.FindNode(spelling)) {
 			discovered = append(discovered, spelling)
 		}
 	}
 	if edge.HasVariable("deps") {
-		if err := m.logs.addDeps(edge.Outputs, statuses, discovered); err != nil {
+		if err := m.logs.addDeps(edge.Outputs, statuses, append(discovered, m.listLinkedPaths(links, discovered)...)); err != nil {
 			return err
 		}
 	}
