@@ -65,8 +65,9 @@ or without work, and result is {"edges", "cached"}.`,
 	set, options := command.Flags(), &flags.options
 	set.StringVarP(&options.Directory, "directory", "C", "", "the build directory `DIR`")
 	set.StringVarP(&options.File, "file", "f", "build.ninja", "the manifest `FILE`, relative to the build directory")
-	set.IntVarP(&options.FailureLimit, "keep-going", "k", 1, "keep going until `N` edges have failed; 0 for no limit")
-	set.IntVarP(&options.JobCount, "jobs", "j", 0, "run at most `N` edges at once; 0 for no limit (default Ninja's here, and as many as keep the pool busy)")
+	set.SetNormalizeFunc(expandNinjaFlag)
+	set.VarP(newDecimalValue(&options.FailureLimit, 1), "keep-going", "k", "keep going until `N` edges have failed; 0 for no limit")
+	set.VarP(newDecimalValue(&options.JobCount, 0), "jobs", "j", "run at most `N` edges at once; 0 for no limit (default Ninja's here, and as many as keep the pool busy)")
 	set.Float64VarP(&options.MaxLoad, "load-average", "l", 0, "start no further local edge above the load average `N`")
 	set.BoolVarP(&options.IsDryRun, "dry-run", "n", false, "print the edges, and run none")
 	set.BoolVarP(&options.IsVerbose, "verbose", "v", false, "show command lines instead of descriptions")
@@ -130,8 +131,8 @@ func (app *application) validateNinjaFlags(command *cobra.Command, flags *ninjaF
 	var envErr, labelErr error
 	options.Env, envErr = parseAssignments("env", flags.envAssignments)
 	flags.labels, labelErr = parseAssignments("label", flags.labelAssignments)
-	if options.FailureLimit < 0 || options.JobCount < 0 {
-		return newUsageError("-k is %d and -j is %d, expected at least 0", options.FailureLimit, options.JobCount)
+	if options.FailureLimit = max(options.FailureLimit, 0); options.JobCount < 0 {
+		return newUsageError("-j is %d, expected at least 0", options.JobCount)
 	}
 	if command.Flags().Changed("jobs") {
 		options.JobCount = cmp.Or(options.JobCount, math.MaxInt32)

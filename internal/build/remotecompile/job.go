@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -210,6 +211,7 @@ func (r *jobRun) runLocally(ctx context.Context) (*ninjabuild.Result, error) {
 		Argv: []string{"/bin/sh", "-c", r.job.Command}, Env: r.build.plan.Environment, WorkPath: r.Directory,
 		IsConsole: r.job.UsesConsole && !r.build.options.CapturesConsole,
 	}
+	process.ConsoleStdout, _ = r.build.local.Stdout.(*os.File)
 	for {
 		result := &ninjabuild.Result{}
 		run, err := r.RunOnClient(ctx, process, 0, func() { result.InputTime = r.build.plan.ReadFileClock() })

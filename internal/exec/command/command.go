@@ -37,6 +37,8 @@ type Process struct {
 	// IsConsole gives an in-place command the stdin, stdout, stderr and process group of the
 	// calling process. The command ends when its first process exits.
 	IsConsole bool
+	// ConsoleStdout, unless nil, replaces that stdout.
+	ConsoleStdout *os.File
 	// RecordsCrashes makes the calling process the tracer of an in-place command, in order to write a core file
 	// when a process crashes. The command can then neither use ptrace nor gain privileges.
 	RecordsCrashes bool

@@ -34,7 +34,7 @@ func (t *supervisedTree) prepareInPlace(process Process) error {
 	}
 	request := &supervisor.PrepareRequest{Argv: process.Argv, Env: process.Env, WorkPath: workPath, Session: process.session}
 	if process.IsConsole {
-		request.ProcessGroupID, process.streams = unix.Getpgrp(), []*os.File{os.Stdout, os.Stderr, os.Stdin}
+		request.ProcessGroupID, process.streams = unix.Getpgrp(), []*os.File{cmp.Or(process.ConsoleStdout, os.Stdout), os.Stderr, os.Stdin}
 	}
 	process.MergesOutput = true
 	if t.pendingStreams, err = t.openStreams(process, request, unlimitedOutputSize); err != nil {
