@@ -92,7 +92,7 @@ inspect and resume on all machines at once.`,
 		app.newRefreshCommand(), app.newResumeCommand(), app.newRestartCommand())
 	addGroup(root, "Clusters", app.newClusterCommand(), app.newNodesCommand(), app.newControllersCommand(), app.newDrainCommand(),
 		app.newProfileCommand(), app.newCredentialsCommand(), app.newControllerCommand(), app.newNodeCommand())
-	root.AddCommand(app.newVersionCommand(), app.newWatchdogCommand())
+	root.AddCommand(app.newVersionCommand(), app.newWatchdogCommand(), app.newDebuggedClientCommand())
 	return root
 }
 

@@ -61,3 +61,6 @@ func WriteConfig(path string, config *Config) error {
 	}
 	return identity.WriteCredentials(path, append(content, '\n'))
 }
+
+// GetConfig returns the argument of New.
+func (c *Client) GetConfig() *Config { return c.config }

@@ -21,15 +21,7 @@ import (
 	"allstop/internal/client"
 )
 
-// announcementWriter passes status lines and the output of commands to the user.
-type announcementWriter struct{ announce func(text string) }
-
-func (w *announcementWriter) Write(content []byte) (int, error) {
-	w.announce(strings.TrimSuffix(string(content), "\n"))
-	return len(content), nil
-}
-
-// IsClientBuild reports whether the launch of file makes this process the client of a build: file is a Ninja manifest, or a build
+// IsClientBuild reports whether the launch of file starts a client for its build: file is a Ninja manifest, or a build
 // directory whose tests are to run.
 func IsClientBuild(file string) bool {
 	info, err := os.Stat(file)
@@ -39,57 +31,53 @@ func IsClientBuild(file string) bool {
 // submitClientBuild is submitProgram if IsClientBuild holds. The returned replacement for handle holds back the end of the build until
 // the client has written its logs and unlocked the build directory.
 func (s *Session) submitClientBuild(ctx context.Context, submission client.Submission, handle func(Event), announce func(text string)) (func(Event), error) {
-	pool, err := s.pool.Clone()
+	submission.Options = cmp.Or(proto.CloneOf(submission.Options), &pb.BuildOptions{})
+	submission.Options.DebugSession = s.id
+	process, err := startClientProcess(clientRequest{s.pool.GetConfig(), submission})
 	if err != nil {
 		return nil, err
 	}
-	pool.AnnounceWaits(announce)
-	submitted, finished := make(chan struct{}), make(chan struct{})
-	config := poolsession.Config{
-		OpenPool: func(context.Context) (*client.Client, error) { return pool, nil },
-		Options:  cmp.Or(proto.CloneOf(submission.Options), &pb.BuildOptions{}), Notices: &announcementWriter{announce},
-		OnSubmit: func(status *pb.BuildStatus, program *pb.Program) error {
-			s.pool.SetCleanup(client.Cleanup{Build: status.Build})
-			s.status, s.program, s.workspace = status, proto.CloneOf(program), program.TargetMap.Directory
-			if err := loadTargets(ctx, s.pool, status.Build, s.program); err != nil {
-				return err
-			}
-			close(submitted)
-			return nil
-		},
-	}
-	if config.Options.DebugSession = s.id; submission.Workspace != "" {
-		config.Workspaces = []string{submission.Workspace}
-	}
-	run := runTests
-	if ninjabuild.IsManifest(submission.File) {
-		run = runNinja
-	}
 	// ctx bounds only the launch.
-	buildCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	defer context.AfterFunc(ctx, cancel)()
-	var clientErr error
-	go func() {
-		defer close(finished)
-		defer pool.Close()
-		defer cancel()
-		clientErr = run(buildCtx, submission, config)
-	}()
+	defer context.AfterFunc(ctx, process.interruptClient)()
+	submitted := make(chan struct{})
+	go process.readEvents(announce, func(status *pb.BuildStatus, program *pb.Program) error {
+		s.pool.SetCleanup(client.Cleanup{Build: status.Build})
+		s.status, s.program, s.workspace = status, program, program.TargetMap.Directory
+		if err := loadTargets(ctx, s.pool, status.Build, s.program); err != nil {
+			return err
+		}
+		close(submitted)
+		return nil
+	})
 	select {
 	case <-submitted:
-	case <-finished:
+	case <-process.finished:
 		errNoWork := errors.New("no work to do, so there is no build to debug; remove an output to make its edge run")
-		return nil, cmp.Or[error](ctx.Err(), clientErr, &client.ProgramError{Err: errNoWork})
+		return nil, cmp.Or[error](ctx.Err(), process.err, &client.ProgramError{Err: errNoWork})
 	}
-	s.clientFinished = finished
+	s.clientProcess = process
 	return func(event Event) {
 		if event.Kind == EventEnded {
-			if <-finished; clientErr != nil && !errors.Is(clientErr, poolsession.ErrBuildEnded) {
-				handle(Event{Kind: EventNotice, Text: "The client has stopped the build: " + clientErr.Error()})
+			if <-process.finished; process.err != nil && !errors.Is(process.err, poolsession.ErrBuildEnded) {
+				handle(Event{Kind: EventNotice, Text: "The client has stopped the build: " + process.err.Error()})
 			}
 		}
 		handle(event)
 	}, nil
+}
+
+// runClientBuild is the work of the client process. notices and onSubmit are as in poolsession.Config.
+func runClientBuild(ctx context.Context, pool *client.Client, submission client.Submission, notices io.Writer, onSubmit func(*pb.BuildStatus, *pb.Program) error) error {
+	config := poolsession.Config{
+		OpenPool: func(context.Context) (*client.Client, error) { return pool, nil }, Options: submission.Options, Notices: notices, OnSubmit: onSubmit,
+	}
+	if submission.Workspace != "" {
+		config.Workspaces = []string{submission.Workspace}
+	}
+	if ninjabuild.IsManifest(submission.File) {
+		return runNinja(ctx, submission, config)
+	}
+	return runTests(ctx, submission, config)
 }
 
 // runNinja returns nil if edges have failed, which the build reports itself.

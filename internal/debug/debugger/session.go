@@ -18,7 +18,7 @@ type Pool interface {
 	Caller
 	SubmitBuild(ctx context.Context, build *client.PreparedBuild) (*pb.BuildStatus, error)
 	WatchBuild(ctx context.Context, request *pb.WatchBuildRequest, handle func(*pb.BuildProgress)) (*pb.BuildStatus, error)
-	Clone() (*client.Client, error)
+	GetConfig() *client.Config
 	SetCleanup(cleanup client.Cleanup)
 	GetBuild(ctx context.Context, build ids.Build) (*pb.BuildStatus, error)
 	KillBuild(ctx context.Context, build ids.Build) (*pb.BuildStatus, error)
@@ -37,8 +37,8 @@ type Session struct {
 	events    *eventDelivery
 	// watchStatus starts reportWaitingReasons, once.
 	watchStatus func()
-	// clientFinished is nil unless this process is the client of the build, and closes once that work has ended.
-	clientFinished <-chan struct{}
+	// clientProcess is nil unless the session has launched a build with a client.
+	clientProcess *clientProcess
 
 	isStarted        atomic.Bool
 	acceptsSummaries atomic.Bool
@@ -249,8 +249,8 @@ func (s *Session) ListLiveThreads(ctx context.Context) ([]*pb.ThreadInfo, error)
 // KillBuild cancels the build and returns its final status, which also arrives as an event.
 func (s *Session) KillBuild(ctx context.Context) (*pb.BuildStatus, error) {
 	status, err := s.pool.KillBuild(ctx, s.GetBuild())
-	if err == nil && s.clientFinished != nil {
-		<-s.clientFinished
+	if err == nil && s.clientProcess != nil {
+		<-s.clientProcess.finished
 	}
 	return status, err
 }
@@ -263,6 +263,9 @@ func (s *Session) DetachFromBuild(ctx context.Context, stayStopped bool) error {
 	}
 	request := &pb.DetachRequest{Build: s.GetBuild(), Session: s.id, StayStopped: stayStopped}
 	s.pool.SetCleanup(client.Cleanup{Detach: request})
+	if s.clientProcess != nil {
+		s.clientProcess.sendMessage(clientReply{IsRelease: true})
+	}
 	return DetachSession(ctx, s.pool, request)
 }
 

@@ -24,7 +24,12 @@ func ConnectPool(configPath string) (*Pool, error) {
 	if err != nil {
 		return nil, err
 	}
-	pool := &Pool{}
+	return NewPool(config)
+}
+
+// NewPool is ConnectPool for a configuration that has been loaded.
+func NewPool(config *client.Config) (pool *Pool, err error) {
+	pool = &Pool{}
 	if pool.Client, err = client.New(config); err != nil {
 		return nil, err
 	}
