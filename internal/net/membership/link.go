@@ -90,6 +90,11 @@ func receiveFirstFrame[Frame any, Pointer framePointer[Frame]](link *transport.L
 
 // readFrames passes each frame of link to handle, and resets timer, until the link fails.
 func readFrames[Frame any, Pointer framePointer[Frame]](link *transport.Link, timer *silenceTimer, handle func(*Frame)) error {
+	// The state of a node's threads can be large. Heartbeats wait behind it, so its parts and their answers stand in for them.
+	link.AllowLargeFrames(func() {
+		timer.resetSilence()
+		link.SendMessage(transport.RawMessage(nil))
+	})
 	for {
 		frame := new(Frame)
 		if err := link.ReceiveMessage(Pointer(frame)); err != nil {

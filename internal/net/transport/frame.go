@@ -9,8 +9,12 @@ import (
 )
 
 const (
-	// MaxFrameSize bounds a frame and a gRPC message.
+	// MaxFrameSize bounds a frame and a gRPC request.
 	MaxFrameSize = 80 << 20
+	// MaxLargeFrameSize replaces it after Link.AllowLargeFrames.
+	MaxLargeFrameSize = 1 << 30
+	// progressSize is the part of a frame after which a decoder reports progress.
+	progressSize = 1 << 20
 	// A frame is its size as a big-endian uint32, followed by that many bytes.
 	frameHeaderSize  = 4
 	maxTextFrameSize = 1024
@@ -47,11 +51,15 @@ func AppendMessage(buffer []byte, message Message) ([]byte, error) {
 // appendFrame appends one frame with the encoding of message.
 // After an error, the result has the content that buffer had.
 func appendFrame(buffer []byte, message Message) ([]byte, error) {
+	return appendBoundedFrame(buffer, message, MaxFrameSize)
+}
+
+func appendBoundedFrame(buffer []byte, message Message, maxSize int) ([]byte, error) {
 	start := len(buffer)
 	buffer, err := AppendMessage(binary.BigEndian.AppendUint32(buffer, 0), message)
 	size := len(buffer) - start - frameHeaderSize
-	if err == nil && size > MaxFrameSize {
-		err = fmt.Errorf("frame of %d bytes exceeds the limit of %d bytes", size, MaxFrameSize)
+	if err == nil && size > maxSize {
+		err = fmt.Errorf("frame of %d bytes exceeds the limit of %d bytes", size, maxSize)
 	}
 	if err != nil {
 		return buffer[:start], err
@@ -67,6 +75,8 @@ type frameDecoder struct {
 	acceptsCompressed bool
 	header            [frameHeaderSize]byte
 	frame             *[]byte
+	// reportProgress, unless nil, is called between the parts of a large frame.
+	reportProgress func()
 }
 
 // readFrame returns a frame that is valid until the next call, or io.EOF between two frames.
@@ -86,11 +96,16 @@ func (d *frameDecoder) readFrame() ([]byte, error) {
 	}
 	d.frame = acquireBuffer()
 	*d.frame = slices.Grow(*d.frame, int(size))[:size]
-	if _, err := io.ReadFull(d.reader, *d.frame); err != nil {
-		if errors.Is(err, io.EOF) {
-			err = io.ErrUnexpectedEOF
+	for offset := 0; offset < int(size); offset += progressSize {
+		if offset > 0 && d.reportProgress != nil {
+			d.reportProgress()
 		}
-		return nil, fmt.Errorf("read frame of %d bytes: %w", size, err)
+		if _, err := io.ReadFull(d.reader, (*d.frame)[offset:min(offset+progressSize, int(size))]); err != nil {
+			if errors.Is(err, io.EOF) {
+				err = io.ErrUnexpectedEOF
+			}
+			return nil, fmt.Errorf("read frame of %d bytes: %w", size, err)
+		}
 	}
 	if isCompressed {
 		return d.decompressFrame()

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"math"
 	"net"
 	"slices"
 	"time"
@@ -27,6 +28,8 @@ const (
 	// grpcClientProbeInterval is how long a server waits before it pings a silent client.
 	grpcClientProbeInterval = 30 * time.Second
 	grpcIdleTimeout         = 2 * time.Minute
+	// maxResponseSize is the largest that gRPC allows. A snapshot and the list of builds grow with what users run.
+	maxResponseSize = math.MaxInt32
 	// grpcMaxStreamCount bounds the concurrent calls of one connection. More wait in the client.
 	grpcMaxStreamCount = 4096
 	// Fixed flow control windows need no bandwidth probe, which costs a ping for each response.
@@ -56,7 +59,7 @@ func newGRPCServer() *grpc.Server {
 		grpc.Creds(admittedCredentials{insecure.NewCredentials()}),
 		grpc.ForceServerCodecV2(messageCodec{}),
 		grpc.MaxRecvMsgSize(MaxFrameSize),
-		grpc.MaxSendMsgSize(MaxFrameSize),
+		grpc.MaxSendMsgSize(maxResponseSize),
 		grpc.MaxConcurrentStreams(grpcMaxStreamCount),
 		grpc.StaticStreamWindowSize(grpcStreamWindowSize),
 		grpc.StaticConnWindowSize(grpcConnectionWindowSize),
@@ -73,7 +76,7 @@ func newGRPCClient(address string, dial func(context.Context, string) (net.Conn,
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithDefaultCallOptions(
 			grpc.ForceCodecV2(messageCodec{}),
-			grpc.MaxCallRecvMsgSize(MaxFrameSize),
+			grpc.MaxCallRecvMsgSize(maxResponseSize),
 			grpc.MaxCallSendMsgSize(MaxFrameSize),
 		),
 		grpc.WithStaticStreamWindowSize(grpcStreamWindowSize),

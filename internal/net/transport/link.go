@@ -43,11 +43,22 @@ type Link struct {
 	// immediateFrame ends a wait for packetBudget.
 	immediateFrame wakeup.Signal
 	// isHoldingLazy is set for lazyInterval after a write for lazy frames.
-	isHoldingLazy bool
+	isHoldingLazy     bool
+	allowsLargeFrames bool
+	// largeBacklogSize is the part of backlog that does not count towards maxBacklogSize.
+	largeBacklogSize int
 }
 
 func newLink(c *connection) *Link {
 	return &Link{connection: c, immediateFrame: wakeup.NewSignal(), decoder: frameDecoder{reader: c.Conn, maxSize: MaxFrameSize, acceptsCompressed: true}}
+}
+
+// AllowLargeFrames raises the limit of both directions to MaxLargeFrameSize. ReceiveFrame calls reportProgress while
+// it reads a large frame. Only the goroutine that receives may call it.
+func (l *Link) AllowLargeFrames(reportProgress func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.allowsLargeFrames, l.decoder.maxSize, l.decoder.reportProgress = true, MaxLargeFrameSize, reportProgress
 }
 
 // GetPeer returns the verified identity of the other end.
@@ -116,11 +127,18 @@ func (l *Link) queueFrameLocked(message Message) {
 		return
 	}
 	if l.backlog == nil {
-		l.backlog = acquireBuffer()
+		l.backlog, l.largeBacklogSize = acquireBuffer(), 0
 	}
 	var err error
-	*l.backlog, err = appendFrame(*l.backlog, message)
-	if size := len(*l.backlog); size > maxBacklogSize {
+	if start := len(*l.backlog); l.allowsLargeFrames {
+		*l.backlog, err = appendBoundedFrame(*l.backlog, message, MaxLargeFrameSize)
+		if size := len(*l.backlog) - start; size > progressSize {
+			l.largeBacklogSize = min(l.largeBacklogSize+size, MaxLargeFrameSize)
+		}
+	} else {
+		*l.backlog, err = appendFrame(*l.backlog, message)
+	}
+	if size := len(*l.backlog) - l.largeBacklogSize; size > maxBacklogSize {
 		err = fmt.Errorf("backlog of %d bytes exceeds the limit of %d bytes", size, maxBacklogSize)
 	}
 	if err != nil {
