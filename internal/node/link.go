@@ -9,7 +9,11 @@ import (
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/net/membership"
+	"allstop/internal/net/transport"
 )
+
+// maxStateFrameSize leaves space for the header of a session frame.
+const maxStateFrameSize = transport.MaxLargeFrameSize - 1<<10
 
 // coordinatorLink sends the frames of one build to its coordinator. The build's lock guards it.
 //
@@ -64,6 +68,13 @@ func (l *coordinatorLink) beginResync() {
 }
 
 func (l *coordinatorLink) sendFrame(frame *pb.NodeFrame) {
+	// Only these frames grow with the number of threads. One that is too large would close the session of all builds.
+	if frame.GetReport() != nil || slices.ContainsFunc(frame.GetEvents().GetShards(), (*pb.ShardEvents).GetFull) {
+		if size := frame.SizeVT(); size >= maxStateFrameSize {
+			l.failBuild(fmt.Errorf("the names, stacks and failures of the build's threads have %d bytes; the limit is %d", size, maxStateFrameSize))
+			return
+		}
+	}
 	if l.session != nil {
 		l.session.SendFrame(&pb.NodeFrame{Build: l.build, Term: l.term, Kind: frame.Kind})
 	}

@@ -304,6 +304,8 @@ func (n *node) handleFrame(session *membership.Session, frame *pb.ControllerFram
 			}
 			session.SendFrame(reply)
 		}()
+	case frame.GetLastLinesRequest() != nil:
+		go n.answerLastLinesRequest(session, frame)
 	case frame.GetMissedStop():
 		n.health.RecordMissedStop()
 	case frame.GetTunnelOffer() != nil:

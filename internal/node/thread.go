@@ -204,6 +204,7 @@ func (t *thread) restartAttempt(failure string) {
 
 func (t *thread) endWithResult(result *pb.ThreadResult) {
 	b := t.build
+	result.EndClockNs = b.clock.ReadNs()
 	t.host.trace.EndSpan(t.span, describeResult(result))
 	t.close()
 	t.attachSpans()

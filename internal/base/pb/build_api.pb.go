@@ -506,7 +506,10 @@ type AttachRequest struct {
 	Build   ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
 	Session string                 `protobuf:"bytes,2,opt,name=session" json:"session,omitempty"`
 	// If set, the stream carries the build's log lines from now on.
-	Logs          bool `protobuf:"varint,3,opt,name=logs" json:"logs,omitempty"`
+	Logs bool `protobuf:"varint,3,opt,name=logs" json:"logs,omitempty"`
+	// The controller sets these from the caller's certificate.
+	Role          string `protobuf:"bytes,4,opt,name=role" json:"role,omitempty"`
+	Serial        string `protobuf:"bytes,5,opt,name=serial" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -560,6 +563,20 @@ func (x *AttachRequest) GetLogs() bool {
 		return x.Logs
 	}
 	return false
+}
+
+func (x *AttachRequest) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *AttachRequest) GetSerial() string {
+	if x != nil {
+		return x.Serial
+	}
+	return ""
 }
 
 type DetachRequest struct {
@@ -1284,11 +1301,13 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\x05spans\x18\x03 \x03(\v2\x15.allstop.v1.SpanBatchR\x05spans\"@\n" +
 	"\x0eSessionRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x18\n" +
-	"\asession\x18\x02 \x01(\tR\asession\"S\n" +
+	"\asession\x18\x02 \x01(\tR\asession\"\x7f\n" +
 	"\rAttachRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\x12\x12\n" +
-	"\x04logs\x18\x03 \x01(\bR\x04logs\"b\n" +
+	"\x04logs\x18\x03 \x01(\bR\x04logs\x12\x12\n" +
+	"\x04role\x18\x04 \x01(\tR\x04role\x12\x16\n" +
+	"\x06serial\x18\x05 \x01(\tR\x06serial\"b\n" +
 	"\rDetachRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\x12!\n" +

@@ -24,6 +24,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type LastLinesSource int32
+
+const (
+	// The node has neither the state of the shard nor a copy of its active event log.
+	LastLinesSource_LAST_LINES_SOURCE_UNSPECIFIED LastLinesSource = 0
+	LastLinesSource_LAST_LINES_SOURCE_OWNER       LastLinesSource = 1
+	LastLinesSource_LAST_LINES_SOURCE_BACKUP      LastLinesSource = 2
+)
+
+// Enum value maps for LastLinesSource.
+var (
+	LastLinesSource_name = map[int32]string{
+		0: "LAST_LINES_SOURCE_UNSPECIFIED",
+		1: "LAST_LINES_SOURCE_OWNER",
+		2: "LAST_LINES_SOURCE_BACKUP",
+	}
+	LastLinesSource_value = map[string]int32{
+		"LAST_LINES_SOURCE_UNSPECIFIED": 0,
+		"LAST_LINES_SOURCE_OWNER":       1,
+		"LAST_LINES_SOURCE_BACKUP":      2,
+	}
+)
+
+func (x LastLinesSource) Enum() *LastLinesSource {
+	p := new(LastLinesSource)
+	*p = x
+	return p
+}
+
+func (x LastLinesSource) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LastLinesSource) Descriptor() protoreflect.EnumDescriptor {
+	return file_allstop_v1_coordination_proto_enumTypes[0].Descriptor()
+}
+
+func (LastLinesSource) Type() protoreflect.EnumType {
+	return &file_allstop_v1_coordination_proto_enumTypes[0]
+}
+
+func (x LastLinesSource) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LastLinesSource.Descriptor instead.
+func (LastLinesSource) EnumDescriptor() ([]byte, []int) {
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{0}
+}
+
 // NodeFrame goes from a node to a build's coordinator. Fields 3 to 9 use the control link, the others the bulk link.
 type NodeFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -45,6 +95,7 @@ type NodeFrame struct {
 	//	*NodeFrame_Ended
 	//	*NodeFrame_SlotStatus
 	//	*NodeFrame_Cut
+	//	*NodeFrame_LastLines
 	//	*NodeFrame_ClientRequest
 	//	*NodeFrame_ClientAnswer
 	Kind          isNodeFrame_Kind `protobuf_oneof:"kind"`
@@ -209,6 +260,15 @@ func (x *NodeFrame) GetCut() *StoredPart {
 	return nil
 }
 
+func (x *NodeFrame) GetLastLines() *LastLines {
+	if x != nil {
+		if x, ok := x.Kind.(*NodeFrame_LastLines); ok {
+			return x.LastLines
+		}
+	}
+	return nil
+}
+
 func (x *NodeFrame) GetClientRequest() *ClientRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*NodeFrame_ClientRequest); ok {
@@ -277,6 +337,10 @@ type NodeFrame_Cut struct {
 	Cut *StoredPart `protobuf:"bytes,25,opt,name=cut,oneof"`
 }
 
+type NodeFrame_LastLines struct {
+	LastLines *LastLines `protobuf:"bytes,26,opt,name=last_lines,json=lastLines,oneof"`
+}
+
 type NodeFrame_ClientRequest struct {
 	ClientRequest *ClientRequest `protobuf:"bytes,50,opt,name=client_request,json=clientRequest,oneof"`
 }
@@ -308,6 +372,8 @@ func (*NodeFrame_SlotStatus) isNodeFrame_Kind() {}
 
 func (*NodeFrame_Cut) isNodeFrame_Kind() {}
 
+func (*NodeFrame_LastLines) isNodeFrame_Kind() {}
+
 func (*NodeFrame_ClientRequest) isNodeFrame_Kind() {}
 
 func (*NodeFrame_ClientAnswer) isNodeFrame_Kind() {}
@@ -329,6 +395,7 @@ type ControllerFrame struct {
 	//	*ControllerFrame_End
 	//	*ControllerFrame_Move
 	//	*ControllerFrame_TakeCut
+	//	*ControllerFrame_LastLinesRequest
 	//	*ControllerFrame_TunnelOffer
 	//	*ControllerFrame_ClientAnswer
 	//	*ControllerFrame_ClientRequest
@@ -479,6 +546,15 @@ func (x *ControllerFrame) GetTakeCut() bool {
 	return false
 }
 
+func (x *ControllerFrame) GetLastLinesRequest() *Shard {
+	if x != nil {
+		if x, ok := x.Kind.(*ControllerFrame_LastLinesRequest); ok {
+			return x.LastLinesRequest
+		}
+	}
+	return nil
+}
+
 func (x *ControllerFrame) GetTunnelOffer() *TunnelOffer {
 	if x != nil {
 		if x, ok := x.Kind.(*ControllerFrame_TunnelOffer); ok {
@@ -562,6 +638,11 @@ type ControllerFrame_TakeCut struct {
 	TakeCut bool `protobuf:"varint,25,opt,name=take_cut,json=takeCut,oneof"`
 }
 
+type ControllerFrame_LastLinesRequest struct {
+	// The build ends without the last state of this shard: the node answers with LastLines.
+	LastLinesRequest *Shard `protobuf:"bytes,26,opt,name=last_lines_request,json=lastLinesRequest,oneof"`
+}
+
 type ControllerFrame_TunnelOffer struct {
 	// Belongs to no build.
 	TunnelOffer *TunnelOffer `protobuf:"bytes,30,opt,name=tunnel_offer,json=tunnelOffer,oneof"`
@@ -600,6 +681,8 @@ func (*ControllerFrame_Move) isControllerFrame_Kind() {}
 
 func (*ControllerFrame_TakeCut) isControllerFrame_Kind() {}
 
+func (*ControllerFrame_LastLinesRequest) isControllerFrame_Kind() {}
+
 func (*ControllerFrame_TunnelOffer) isControllerFrame_Kind() {}
 
 func (*ControllerFrame_ClientAnswer) isControllerFrame_Kind() {}
@@ -607,6 +690,67 @@ func (*ControllerFrame_ClientAnswer) isControllerFrame_Kind() {}
 func (*ControllerFrame_ClientRequest) isControllerFrame_Kind() {}
 
 func (*ControllerFrame_EndedThreads) isControllerFrame_Kind() {}
+
+// LastLines has the log lines of a shard that the coordinator has not saved.
+type LastLines struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard" json:"shard,omitempty"`
+	Source        LastLinesSource        `protobuf:"varint,2,opt,name=source,enum=allstop.v1.LastLinesSource" json:"source,omitempty"`
+	Lines         []*LogLine             `protobuf:"bytes,3,rep,name=lines" json:"lines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastLines) Reset() {
+	*x = LastLines{}
+	mi := &file_allstop_v1_coordination_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastLines) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastLines) ProtoMessage() {}
+
+func (x *LastLines) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_coordination_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastLines.ProtoReflect.Descriptor instead.
+func (*LastLines) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LastLines) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *LastLines) GetSource() LastLinesSource {
+	if x != nil {
+		return x.Source
+	}
+	return LastLinesSource_LAST_LINES_SOURCE_UNSPECIFIED
+}
+
+func (x *LastLines) GetLines() []*LogLine {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
 
 // EndedThreads lets a client agent discard the answers that it keeps for these threads.
 type EndedThreads struct {
@@ -618,7 +762,7 @@ type EndedThreads struct {
 
 func (x *EndedThreads) Reset() {
 	*x = EndedThreads{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[2]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +774,7 @@ func (x *EndedThreads) String() string {
 func (*EndedThreads) ProtoMessage() {}
 
 func (x *EndedThreads) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[2]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +787,7 @@ func (x *EndedThreads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedThreads.ProtoReflect.Descriptor instead.
 func (*EndedThreads) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{2}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EndedThreads) GetThreads() []uint32 {
@@ -664,7 +808,7 @@ type TunnelOffer struct {
 
 func (x *TunnelOffer) Reset() {
 	*x = TunnelOffer{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[3]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +820,7 @@ func (x *TunnelOffer) String() string {
 func (*TunnelOffer) ProtoMessage() {}
 
 func (x *TunnelOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[3]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +833,7 @@ func (x *TunnelOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TunnelOffer.ProtoReflect.Descriptor instead.
 func (*TunnelOffer) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{3}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TunnelOffer) GetControllerAddress() string {
@@ -724,7 +868,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[4]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +880,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[4]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +893,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Assignment) GetProgram() *Program {
@@ -794,7 +938,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +950,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +963,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LeaseRequest) GetId() uint64 {
@@ -866,7 +1010,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +1022,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +1035,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -943,7 +1087,7 @@ type SlotStatus struct {
 
 func (x *SlotStatus) Reset() {
 	*x = SlotStatus{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1099,7 @@ func (x *SlotStatus) String() string {
 func (*SlotStatus) ProtoMessage() {}
 
 func (x *SlotStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1112,7 @@ func (x *SlotStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotStatus.ProtoReflect.Descriptor instead.
 func (*SlotStatus) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SlotStatus) GetFreeSlots() *FreeSlots {
@@ -1003,7 +1147,7 @@ type MoveOrder struct {
 
 func (x *MoveOrder) Reset() {
 	*x = MoveOrder{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1159,7 @@ func (x *MoveOrder) String() string {
 func (*MoveOrder) ProtoMessage() {}
 
 func (x *MoveOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1172,7 @@ func (x *MoveOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveOrder.ProtoReflect.Descriptor instead.
 func (*MoveOrder) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MoveOrder) GetFromShard() uint32 {
@@ -1057,7 +1201,7 @@ type LogAcknowledgement struct {
 
 func (x *LogAcknowledgement) Reset() {
 	*x = LogAcknowledgement{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1213,7 @@ func (x *LogAcknowledgement) String() string {
 func (*LogAcknowledgement) ProtoMessage() {}
 
 func (x *LogAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1226,7 @@ func (x *LogAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAcknowledgement.ProtoReflect.Descriptor instead.
 func (*LogAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogAcknowledgement) GetShard() uint32 {
@@ -1120,7 +1264,7 @@ type BuildEvents struct {
 
 func (x *BuildEvents) Reset() {
 	*x = BuildEvents{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[10]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1276,7 @@ func (x *BuildEvents) String() string {
 func (*BuildEvents) ProtoMessage() {}
 
 func (x *BuildEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[10]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1289,7 @@ func (x *BuildEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildEvents.ProtoReflect.Descriptor instead.
 func (*BuildEvents) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BuildEvents) GetSequence() uint64 {
@@ -1208,7 +1352,7 @@ type ShardEvents struct {
 
 func (x *ShardEvents) Reset() {
 	*x = ShardEvents{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1364,7 @@ func (x *ShardEvents) String() string {
 func (*ShardEvents) ProtoMessage() {}
 
 func (x *ShardEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1377,7 @@ func (x *ShardEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardEvents.ProtoReflect.Descriptor instead.
 func (*ShardEvents) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShardEvents) GetShard() uint32 {
@@ -1373,7 +1517,7 @@ type MovedThread struct {
 
 func (x *MovedThread) Reset() {
 	*x = MovedThread{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[12]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1529,7 @@ func (x *MovedThread) String() string {
 func (*MovedThread) ProtoMessage() {}
 
 func (x *MovedThread) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[12]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1542,7 @@ func (x *MovedThread) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovedThread.ProtoReflect.Descriptor instead.
 func (*MovedThread) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MovedThread) GetInfo() *ThreadInfo {
@@ -1429,7 +1573,7 @@ type PassiveState struct {
 
 func (x *PassiveState) Reset() {
 	*x = PassiveState{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[13]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1585,7 @@ func (x *PassiveState) String() string {
 func (*PassiveState) ProtoMessage() {}
 
 func (x *PassiveState) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[13]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1598,7 @@ func (x *PassiveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassiveState.ProtoReflect.Descriptor instead.
 func (*PassiveState) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PassiveState) GetThreadCount() uint32 {
@@ -1483,15 +1627,17 @@ type ThreadResult struct {
 	Thread uint32                 `protobuf:"varint,1,opt,name=thread" json:"thread,omitempty"`
 	Value  *Value                 `protobuf:"bytes,2,opt,name=value" json:"value,omitempty"`
 	// The formatted failure.
-	Error         string `protobuf:"bytes,3,opt,name=error" json:"error,omitempty"`
-	Cancelled     bool   `protobuf:"varint,4,opt,name=cancelled" json:"cancelled,omitempty"`
+	Error     string `protobuf:"bytes,3,opt,name=error" json:"error,omitempty"`
+	Cancelled bool   `protobuf:"varint,4,opt,name=cancelled" json:"cancelled,omitempty"`
+	// The build clock of the thread's node at its end.
+	EndClockNs    int64 `protobuf:"varint,5,opt,name=end_clock_ns,json=endClockNs" json:"end_clock_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ThreadResult) Reset() {
 	*x = ThreadResult{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[14]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1649,7 @@ func (x *ThreadResult) String() string {
 func (*ThreadResult) ProtoMessage() {}
 
 func (x *ThreadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[14]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1662,7 @@ func (x *ThreadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThreadResult.ProtoReflect.Descriptor instead.
 func (*ThreadResult) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ThreadResult) GetThread() uint32 {
@@ -1547,12 +1693,19 @@ func (x *ThreadResult) GetCancelled() bool {
 	return false
 }
 
+func (x *ThreadResult) GetEndClockNs() int64 {
+	if x != nil {
+		return x.EndClockNs
+	}
+	return 0
+}
+
 var File_allstop_v1_coordination_proto protoreflect.FileDescriptor
 
 const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\n" +
 	"\x1dallstop/v1/coordination.proto\x12\n" +
-	"allstop.v1\x1a\x1callstop/v1/client_call.proto\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x16allstop/v1/trace.proto\"\xbb\x06\n" +
+	"allstop.v1\x1a\x1callstop/v1/client_call.proto\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x16allstop/v1/trace.proto\"\xf3\x06\n" +
 	"\tNodeFrame\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
@@ -1570,10 +1723,12 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x05ended\x18\x0f \x01(\bH\x00R\x05ended\x129\n" +
 	"\vslot_status\x18\x10 \x01(\v2\x16.allstop.v1.SlotStatusH\x00R\n" +
 	"slotStatus\x12*\n" +
-	"\x03cut\x18\x19 \x01(\v2\x16.allstop.v1.StoredPartH\x00R\x03cut\x12B\n" +
+	"\x03cut\x18\x19 \x01(\v2\x16.allstop.v1.StoredPartH\x00R\x03cut\x126\n" +
+	"\n" +
+	"last_lines\x18\x1a \x01(\v2\x15.allstop.v1.LastLinesH\x00R\tlastLines\x12B\n" +
 	"\x0eclient_request\x182 \x01(\v2\x19.allstop.v1.ClientRequestH\x00R\rclientRequest\x12?\n" +
 	"\rclient_answer\x183 \x01(\v2\x18.allstop.v1.ClientAnswerH\x00R\fclientAnswerB\x06\n" +
-	"\x04kind\"\xba\x06\n" +
+	"\x04kind\"\xfd\x06\n" +
 	"\x0fControllerFrame\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x125\n" +
@@ -1590,12 +1745,17 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x13log_acknowledgement\x18\x0e \x01(\v2\x1e.allstop.v1.LogAcknowledgementH\x00R\x12logAcknowledgement\x12\x12\n" +
 	"\x03end\x18\x0f \x01(\bH\x00R\x03end\x12+\n" +
 	"\x04move\x18\x10 \x01(\v2\x15.allstop.v1.MoveOrderH\x00R\x04move\x12\x1b\n" +
-	"\btake_cut\x18\x19 \x01(\bH\x00R\atakeCut\x12<\n" +
+	"\btake_cut\x18\x19 \x01(\bH\x00R\atakeCut\x12A\n" +
+	"\x12last_lines_request\x18\x1a \x01(\v2\x11.allstop.v1.ShardH\x00R\x10lastLinesRequest\x12<\n" +
 	"\ftunnel_offer\x18\x1e \x01(\v2\x17.allstop.v1.TunnelOfferH\x00R\vtunnelOffer\x12?\n" +
 	"\rclient_answer\x182 \x01(\v2\x18.allstop.v1.ClientAnswerH\x00R\fclientAnswer\x12B\n" +
 	"\x0eclient_request\x183 \x01(\v2\x19.allstop.v1.ClientRequestH\x00R\rclientRequest\x12?\n" +
 	"\rended_threads\x184 \x01(\v2\x18.allstop.v1.EndedThreadsH\x00R\fendedThreadsB\x06\n" +
-	"\x04kind\"(\n" +
+	"\x04kind\"\x81\x01\n" +
+	"\tLastLines\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x123\n" +
+	"\x06source\x18\x02 \x01(\x0e2\x1b.allstop.v1.LastLinesSourceR\x06source\x12)\n" +
+	"\x05lines\x18\x03 \x03(\v2\x13.allstop.v1.LogLineR\x05lines\"(\n" +
 	"\fEndedThreads\x12\x18\n" +
 	"\athreads\x18\x01 \x03(\rR\athreads\"R\n" +
 	"\vTunnelOffer\x12-\n" +
@@ -1674,12 +1834,18 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\fPassiveState\x12!\n" +
 	"\fthread_count\x18\x01 \x01(\rR\vthreadCount\x12\x12\n" +
 	"\x04sent\x18\x02 \x03(\x04R\x04sent\x12\x1a\n" +
-	"\baccepted\x18\x03 \x01(\x04R\baccepted\"\x83\x01\n" +
+	"\baccepted\x18\x03 \x01(\x04R\baccepted\"\xa5\x01\n" +
 	"\fThreadResult\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x05value\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12\x1c\n" +
-	"\tcancelled\x18\x04 \x01(\bR\tcancelledB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\tcancelled\x18\x04 \x01(\bR\tcancelled\x12 \n" +
+	"\fend_clock_ns\x18\x05 \x01(\x03R\n" +
+	"endClockNs*o\n" +
+	"\x0fLastLinesSource\x12!\n" +
+	"\x1dLAST_LINES_SOURCE_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17LAST_LINES_SOURCE_OWNER\x10\x01\x12\x1c\n" +
+	"\x18LAST_LINES_SOURCE_BACKUP\x10\x02B!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_coordination_proto_rawDescOnce sync.Once
@@ -1693,91 +1859,98 @@ func file_allstop_v1_coordination_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_coordination_proto_rawDescData
 }
 
-var file_allstop_v1_coordination_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_allstop_v1_coordination_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_allstop_v1_coordination_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_allstop_v1_coordination_proto_goTypes = []any{
-	(*NodeFrame)(nil),          // 0: allstop.v1.NodeFrame
-	(*ControllerFrame)(nil),    // 1: allstop.v1.ControllerFrame
-	(*EndedThreads)(nil),       // 2: allstop.v1.EndedThreads
-	(*TunnelOffer)(nil),        // 3: allstop.v1.TunnelOffer
-	(*Assignment)(nil),         // 4: allstop.v1.Assignment
-	(*LeaseRequest)(nil),       // 5: allstop.v1.LeaseRequest
-	(*Lease)(nil),              // 6: allstop.v1.Lease
-	(*SlotStatus)(nil),         // 7: allstop.v1.SlotStatus
-	(*MoveOrder)(nil),          // 8: allstop.v1.MoveOrder
-	(*LogAcknowledgement)(nil), // 9: allstop.v1.LogAcknowledgement
-	(*BuildEvents)(nil),        // 10: allstop.v1.BuildEvents
-	(*ShardEvents)(nil),        // 11: allstop.v1.ShardEvents
-	(*MovedThread)(nil),        // 12: allstop.v1.MovedThread
-	(*PassiveState)(nil),       // 13: allstop.v1.PassiveState
-	(*ThreadResult)(nil),       // 14: allstop.v1.ThreadResult
-	nil,                        // 15: allstop.v1.LeaseRequest.SelectorEntry
-	nil,                        // 16: allstop.v1.SlotStatus.MovableCountsEntry
-	nil,                        // 17: allstop.v1.ShardEvents.AnsweredPassCountsEntry
-	(*GateStatus)(nil),         // 18: allstop.v1.GateStatus
-	(*StopRequest)(nil),        // 19: allstop.v1.StopRequest
-	(*StepBlocked)(nil),        // 20: allstop.v1.StepBlocked
-	(*Report)(nil),             // 21: allstop.v1.Report
-	(*NodeResponse)(nil),       // 22: allstop.v1.NodeResponse
-	(*HitCountRequest)(nil),    // 23: allstop.v1.HitCountRequest
-	(*StoredPart)(nil),         // 24: allstop.v1.StoredPart
-	(*ClientRequest)(nil),      // 25: allstop.v1.ClientRequest
-	(*ClientAnswer)(nil),       // 26: allstop.v1.ClientAnswer
-	(*Directive)(nil),          // 27: allstop.v1.Directive
-	(*NodeRequest)(nil),        // 28: allstop.v1.NodeRequest
-	(*HitCountResponse)(nil),   // 29: allstop.v1.HitCountResponse
-	(*Program)(nil),            // 30: allstop.v1.Program
-	(*Shard)(nil),              // 31: allstop.v1.Shard
-	(*FreeSlots)(nil),          // 32: allstop.v1.FreeSlots
-	(*ThreadInfo)(nil),         // 33: allstop.v1.ThreadInfo
-	(*LogLine)(nil),            // 34: allstop.v1.LogLine
-	(*SpanBatch)(nil),          // 35: allstop.v1.SpanBatch
-	(*Value)(nil),              // 36: allstop.v1.Value
+	(LastLinesSource)(0),       // 0: allstop.v1.LastLinesSource
+	(*NodeFrame)(nil),          // 1: allstop.v1.NodeFrame
+	(*ControllerFrame)(nil),    // 2: allstop.v1.ControllerFrame
+	(*LastLines)(nil),          // 3: allstop.v1.LastLines
+	(*EndedThreads)(nil),       // 4: allstop.v1.EndedThreads
+	(*TunnelOffer)(nil),        // 5: allstop.v1.TunnelOffer
+	(*Assignment)(nil),         // 6: allstop.v1.Assignment
+	(*LeaseRequest)(nil),       // 7: allstop.v1.LeaseRequest
+	(*Lease)(nil),              // 8: allstop.v1.Lease
+	(*SlotStatus)(nil),         // 9: allstop.v1.SlotStatus
+	(*MoveOrder)(nil),          // 10: allstop.v1.MoveOrder
+	(*LogAcknowledgement)(nil), // 11: allstop.v1.LogAcknowledgement
+	(*BuildEvents)(nil),        // 12: allstop.v1.BuildEvents
+	(*ShardEvents)(nil),        // 13: allstop.v1.ShardEvents
+	(*MovedThread)(nil),        // 14: allstop.v1.MovedThread
+	(*PassiveState)(nil),       // 15: allstop.v1.PassiveState
+	(*ThreadResult)(nil),       // 16: allstop.v1.ThreadResult
+	nil,                        // 17: allstop.v1.LeaseRequest.SelectorEntry
+	nil,                        // 18: allstop.v1.SlotStatus.MovableCountsEntry
+	nil,                        // 19: allstop.v1.ShardEvents.AnsweredPassCountsEntry
+	(*GateStatus)(nil),         // 20: allstop.v1.GateStatus
+	(*StopRequest)(nil),        // 21: allstop.v1.StopRequest
+	(*StepBlocked)(nil),        // 22: allstop.v1.StepBlocked
+	(*Report)(nil),             // 23: allstop.v1.Report
+	(*NodeResponse)(nil),       // 24: allstop.v1.NodeResponse
+	(*HitCountRequest)(nil),    // 25: allstop.v1.HitCountRequest
+	(*StoredPart)(nil),         // 26: allstop.v1.StoredPart
+	(*ClientRequest)(nil),      // 27: allstop.v1.ClientRequest
+	(*ClientAnswer)(nil),       // 28: allstop.v1.ClientAnswer
+	(*Directive)(nil),          // 29: allstop.v1.Directive
+	(*NodeRequest)(nil),        // 30: allstop.v1.NodeRequest
+	(*HitCountResponse)(nil),   // 31: allstop.v1.HitCountResponse
+	(*Shard)(nil),              // 32: allstop.v1.Shard
+	(*LogLine)(nil),            // 33: allstop.v1.LogLine
+	(*Program)(nil),            // 34: allstop.v1.Program
+	(*FreeSlots)(nil),          // 35: allstop.v1.FreeSlots
+	(*ThreadInfo)(nil),         // 36: allstop.v1.ThreadInfo
+	(*SpanBatch)(nil),          // 37: allstop.v1.SpanBatch
+	(*Value)(nil),              // 38: allstop.v1.Value
 }
 var file_allstop_v1_coordination_proto_depIdxs = []int32{
-	18, // 0: allstop.v1.NodeFrame.gate_status:type_name -> allstop.v1.GateStatus
-	19, // 1: allstop.v1.NodeFrame.stop_request:type_name -> allstop.v1.StopRequest
-	20, // 2: allstop.v1.NodeFrame.step_blocked:type_name -> allstop.v1.StepBlocked
-	21, // 3: allstop.v1.NodeFrame.report:type_name -> allstop.v1.Report
-	10, // 4: allstop.v1.NodeFrame.events:type_name -> allstop.v1.BuildEvents
-	5,  // 5: allstop.v1.NodeFrame.lease_request:type_name -> allstop.v1.LeaseRequest
-	22, // 6: allstop.v1.NodeFrame.response:type_name -> allstop.v1.NodeResponse
-	23, // 7: allstop.v1.NodeFrame.hit_count_request:type_name -> allstop.v1.HitCountRequest
-	7,  // 8: allstop.v1.NodeFrame.slot_status:type_name -> allstop.v1.SlotStatus
-	24, // 9: allstop.v1.NodeFrame.cut:type_name -> allstop.v1.StoredPart
-	25, // 10: allstop.v1.NodeFrame.client_request:type_name -> allstop.v1.ClientRequest
-	26, // 11: allstop.v1.NodeFrame.client_answer:type_name -> allstop.v1.ClientAnswer
-	27, // 12: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
-	4,  // 13: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
-	6,  // 14: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
-	28, // 15: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
-	29, // 16: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
-	9,  // 17: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
-	8,  // 18: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
-	3,  // 19: allstop.v1.ControllerFrame.tunnel_offer:type_name -> allstop.v1.TunnelOffer
-	26, // 20: allstop.v1.ControllerFrame.client_answer:type_name -> allstop.v1.ClientAnswer
-	25, // 21: allstop.v1.ControllerFrame.client_request:type_name -> allstop.v1.ClientRequest
-	2,  // 22: allstop.v1.ControllerFrame.ended_threads:type_name -> allstop.v1.EndedThreads
-	30, // 23: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
-	31, // 24: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
-	15, // 25: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
-	32, // 26: allstop.v1.SlotStatus.free_slots:type_name -> allstop.v1.FreeSlots
-	16, // 27: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
-	11, // 28: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
-	33, // 29: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
-	33, // 30: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
-	14, // 31: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
-	34, // 32: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
-	13, // 33: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
-	12, // 34: allstop.v1.ShardEvents.moved:type_name -> allstop.v1.MovedThread
-	35, // 35: allstop.v1.ShardEvents.spans:type_name -> allstop.v1.SpanBatch
-	17, // 36: allstop.v1.ShardEvents.answered_pass_counts:type_name -> allstop.v1.ShardEvents.AnsweredPassCountsEntry
-	33, // 37: allstop.v1.MovedThread.info:type_name -> allstop.v1.ThreadInfo
-	36, // 38: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	20, // 0: allstop.v1.NodeFrame.gate_status:type_name -> allstop.v1.GateStatus
+	21, // 1: allstop.v1.NodeFrame.stop_request:type_name -> allstop.v1.StopRequest
+	22, // 2: allstop.v1.NodeFrame.step_blocked:type_name -> allstop.v1.StepBlocked
+	23, // 3: allstop.v1.NodeFrame.report:type_name -> allstop.v1.Report
+	12, // 4: allstop.v1.NodeFrame.events:type_name -> allstop.v1.BuildEvents
+	7,  // 5: allstop.v1.NodeFrame.lease_request:type_name -> allstop.v1.LeaseRequest
+	24, // 6: allstop.v1.NodeFrame.response:type_name -> allstop.v1.NodeResponse
+	25, // 7: allstop.v1.NodeFrame.hit_count_request:type_name -> allstop.v1.HitCountRequest
+	9,  // 8: allstop.v1.NodeFrame.slot_status:type_name -> allstop.v1.SlotStatus
+	26, // 9: allstop.v1.NodeFrame.cut:type_name -> allstop.v1.StoredPart
+	3,  // 10: allstop.v1.NodeFrame.last_lines:type_name -> allstop.v1.LastLines
+	27, // 11: allstop.v1.NodeFrame.client_request:type_name -> allstop.v1.ClientRequest
+	28, // 12: allstop.v1.NodeFrame.client_answer:type_name -> allstop.v1.ClientAnswer
+	29, // 13: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
+	6,  // 14: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
+	8,  // 15: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
+	30, // 16: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
+	31, // 17: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
+	11, // 18: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
+	10, // 19: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
+	32, // 20: allstop.v1.ControllerFrame.last_lines_request:type_name -> allstop.v1.Shard
+	5,  // 21: allstop.v1.ControllerFrame.tunnel_offer:type_name -> allstop.v1.TunnelOffer
+	28, // 22: allstop.v1.ControllerFrame.client_answer:type_name -> allstop.v1.ClientAnswer
+	27, // 23: allstop.v1.ControllerFrame.client_request:type_name -> allstop.v1.ClientRequest
+	4,  // 24: allstop.v1.ControllerFrame.ended_threads:type_name -> allstop.v1.EndedThreads
+	0,  // 25: allstop.v1.LastLines.source:type_name -> allstop.v1.LastLinesSource
+	33, // 26: allstop.v1.LastLines.lines:type_name -> allstop.v1.LogLine
+	34, // 27: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
+	32, // 28: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
+	17, // 29: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
+	35, // 30: allstop.v1.SlotStatus.free_slots:type_name -> allstop.v1.FreeSlots
+	18, // 31: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
+	13, // 32: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
+	36, // 33: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
+	36, // 34: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
+	16, // 35: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
+	33, // 36: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
+	15, // 37: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
+	14, // 38: allstop.v1.ShardEvents.moved:type_name -> allstop.v1.MovedThread
+	37, // 39: allstop.v1.ShardEvents.spans:type_name -> allstop.v1.SpanBatch
+	19, // 40: allstop.v1.ShardEvents.answered_pass_counts:type_name -> allstop.v1.ShardEvents.AnsweredPassCountsEntry
+	36, // 41: allstop.v1.MovedThread.info:type_name -> allstop.v1.ThreadInfo
+	38, // 42: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_coordination_proto_init() }
@@ -1802,6 +1975,7 @@ func file_allstop_v1_coordination_proto_init() {
 		(*NodeFrame_Ended)(nil),
 		(*NodeFrame_SlotStatus)(nil),
 		(*NodeFrame_Cut)(nil),
+		(*NodeFrame_LastLines)(nil),
 		(*NodeFrame_ClientRequest)(nil),
 		(*NodeFrame_ClientAnswer)(nil),
 	}
@@ -1816,6 +1990,7 @@ func file_allstop_v1_coordination_proto_init() {
 		(*ControllerFrame_End)(nil),
 		(*ControllerFrame_Move)(nil),
 		(*ControllerFrame_TakeCut)(nil),
+		(*ControllerFrame_LastLinesRequest)(nil),
 		(*ControllerFrame_TunnelOffer)(nil),
 		(*ControllerFrame_ClientAnswer)(nil),
 		(*ControllerFrame_ClientRequest)(nil),
@@ -1826,13 +2001,14 @@ func file_allstop_v1_coordination_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_coordination_proto_rawDesc), len(file_allstop_v1_coordination_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   18,
+			NumEnums:      1,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_allstop_v1_coordination_proto_goTypes,
 		DependencyIndexes: file_allstop_v1_coordination_proto_depIdxs,
+		EnumInfos:         file_allstop_v1_coordination_proto_enumTypes,
 		MessageInfos:      file_allstop_v1_coordination_proto_msgTypes,
 	}.Build()
 	File_allstop_v1_coordination_proto = out.File

@@ -25,6 +25,7 @@ func (m *ThreadResult) CloneVT() *ThreadResult {
 	r.Value = m.Value.CloneVT()
 	r.Error = m.Error
 	r.Cancelled = m.Cancelled
+	r.EndClockNs = m.EndClockNs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -52,6 +53,9 @@ func (this *ThreadResult) EqualVT(that *ThreadResult) bool {
 		return false
 	}
 	if this.Cancelled != that.Cancelled {
+		return false
+	}
+	if this.EndClockNs != that.EndClockNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

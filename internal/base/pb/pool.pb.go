@@ -799,6 +799,8 @@ type BuildRecord struct {
 	LogSegments []*ArtifactRef `protobuf:"bytes,13,rep,name=log_segments,json=logSegments" json:"log_segments,omitempty"`
 	// The lines that follow those of log_segments.
 	LogTail *LogSegment `protobuf:"bytes,30,opt,name=log_tail,json=logTail" json:"log_tail,omitempty"`
+	// What the lines of log_segments count against the limit on the log.
+	LogSegmentLineSize int64 `protobuf:"varint,31,opt,name=log_segment_line_size,json=logSegmentLineSize" json:"log_segment_line_size,omitempty"`
 	// For each shard, the number of its log lines that log_segments and log_tail hold.
 	SavedLineCounts map[uint32]uint64 `protobuf:"bytes,14,rep,name=saved_line_counts,json=savedLineCounts" json:"saved_line_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// An encoded DebugState.
@@ -939,6 +941,13 @@ func (x *BuildRecord) GetLogTail() *LogSegment {
 		return x.LogTail
 	}
 	return nil
+}
+
+func (x *BuildRecord) GetLogSegmentLineSize() int64 {
+	if x != nil {
+		return x.LogSegmentLineSize
+	}
+	return 0
 }
 
 func (x *BuildRecord) GetSavedLineCounts() map[uint32]uint64 {
@@ -1262,6 +1271,8 @@ type BuildUpdate struct {
 	// Truncates log_segments to log_segment_index, then appends log_segment, which replaces the record's log_tail.
 	LogSegment      *ArtifactRef `protobuf:"bytes,6,opt,name=log_segment,json=logSegment" json:"log_segment,omitempty"`
 	LogSegmentIndex uint32       `protobuf:"varint,7,opt,name=log_segment_index,json=logSegmentIndex" json:"log_segment_index,omitempty"`
+	// With log_segment, replaces that of the record.
+	LogSegmentLineSize int64 `protobuf:"varint,31,opt,name=log_segment_line_size,json=logSegmentLineSize" json:"log_segment_line_size,omitempty"`
 	// Appended to the record's log_tail.
 	LogTail *LogSegment `protobuf:"bytes,30,opt,name=log_tail,json=logTail" json:"log_tail,omitempty"`
 	// Merged into the record's map.
@@ -1350,6 +1361,13 @@ func (x *BuildUpdate) GetLogSegment() *ArtifactRef {
 func (x *BuildUpdate) GetLogSegmentIndex() uint32 {
 	if x != nil {
 		return x.LogSegmentIndex
+	}
+	return 0
+}
+
+func (x *BuildUpdate) GetLogSegmentLineSize() int64 {
+	if x != nil {
+		return x.LogSegmentLineSize
 	}
 	return 0
 }
@@ -1630,7 +1648,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"generation\x12&\n" +
 	"\x05owner\x18\x02 \x01(\v2\x10.allstop.v1.PeerR\x05owner\x12*\n" +
 	"\abackups\x18\x03 \x03(\v2\x10.allstop.v1.PeerR\abackups\x12#\n" +
-	"\rfollows_crash\x18\x04 \x01(\bR\ffollowsCrash\"\xd2\x06\n" +
+	"\rfollows_crash\x18\x04 \x01(\bR\ffollowsCrash\"\x85\a\n" +
 	"\vBuildRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1f\n" +
@@ -1648,7 +1666,8 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\vepoch_limit\x18\f \x01(\x04R\n" +
 	"epochLimit\x12:\n" +
 	"\flog_segments\x18\r \x03(\v2\x17.allstop.v1.ArtifactRefR\vlogSegments\x121\n" +
-	"\blog_tail\x18\x1e \x01(\v2\x16.allstop.v1.LogSegmentR\alogTail\x12X\n" +
+	"\blog_tail\x18\x1e \x01(\v2\x16.allstop.v1.LogSegmentR\alogTail\x121\n" +
+	"\x15log_segment_line_size\x18\x1f \x01(\x03R\x12logSegmentLineSize\x12X\n" +
 	"\x11saved_line_counts\x18\x0e \x03(\v2,.allstop.v1.BuildRecord.SavedLineCountsEntryR\x0fsavedLineCounts\x12\x1f\n" +
 	"\vdebug_state\x18\x0f \x01(\fR\n" +
 	"debugState\x12&\n" +
@@ -1681,7 +1700,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\rStoredOutcome\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
 	"\x06result\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x06result\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\"\xa0\x05\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"\xd3\x05\n" +
 	"\vBuildUpdate\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
@@ -1692,6 +1711,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\vlog_segment\x18\x06 \x01(\v2\x17.allstop.v1.ArtifactRefR\n" +
 	"logSegment\x12*\n" +
 	"\x11log_segment_index\x18\a \x01(\rR\x0flogSegmentIndex\x121\n" +
+	"\x15log_segment_line_size\x18\x1f \x01(\x03R\x12logSegmentLineSize\x121\n" +
 	"\blog_tail\x18\x1e \x01(\v2\x16.allstop.v1.LogSegmentR\alogTail\x12X\n" +
 	"\x11saved_line_counts\x18\b \x03(\v2,.allstop.v1.BuildUpdate.SavedLineCountsEntryR\x0fsavedLineCounts\x12&\n" +
 	"\vdebug_state\x18\t \x01(\fB\x05\xaa\x01\x02\b\x01R\n" +

@@ -373,6 +373,7 @@ type Envelope struct {
 	//	*Envelope_Result
 	//	*Envelope_Cancel
 	//	*Envelope_Credit
+	//	*Envelope_WatchConfirmation
 	Kind          isEnvelope_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -476,6 +477,15 @@ func (x *Envelope) GetCredit() *Credit {
 	return nil
 }
 
+func (x *Envelope) GetWatchConfirmation() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*Envelope_WatchConfirmation); ok {
+			return x.WatchConfirmation
+		}
+	}
+	return 0
+}
+
 type isEnvelope_Kind interface {
 	isEnvelope_Kind()
 }
@@ -506,6 +516,11 @@ type Envelope_Credit struct {
 	Credit *Credit `protobuf:"bytes,7,opt,name=credit,oneof"`
 }
 
+type Envelope_WatchConfirmation struct {
+	// Answers a watch: this thread had not ended, and its result will follow.
+	WatchConfirmation uint32 `protobuf:"varint,8,opt,name=watch_confirmation,json=watchConfirmation,oneof"`
+}
+
 func (*Envelope_Message) isEnvelope_Kind() {}
 
 func (*Envelope_Spawn) isEnvelope_Kind() {}
@@ -517,6 +532,8 @@ func (*Envelope_Result) isEnvelope_Kind() {}
 func (*Envelope_Cancel) isEnvelope_Kind() {}
 
 func (*Envelope_Credit) isEnvelope_Kind() {}
+
+func (*Envelope_WatchConfirmation) isEnvelope_Kind() {}
 
 type ThreadMessage struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -589,10 +606,12 @@ func (x *ThreadMessage) GetCredited() bool {
 
 // ResultEntry has the result of a thread, or else a reference to an entry that has it.
 type ResultEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Thread        uint32                 `protobuf:"varint,1,opt,name=thread" json:"thread,omitempty"`
-	Result        *ThreadResult          `protobuf:"bytes,2,opt,name=result" json:"result,omitempty"`
-	Ref           *LogEntryRef           `protobuf:"bytes,3,opt,name=ref" json:"ref,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Thread uint32                 `protobuf:"varint,1,opt,name=thread" json:"thread,omitempty"`
+	Result *ThreadResult          `protobuf:"bytes,2,opt,name=result" json:"result,omitempty"`
+	Ref    *LogEntryRef           `protobuf:"bytes,3,opt,name=ref" json:"ref,omitempty"`
+	// Accompanies ref, and is that of the result.
+	EndClockNs    int64 `protobuf:"varint,4,opt,name=end_clock_ns,json=endClockNs" json:"end_clock_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -646,6 +665,13 @@ func (x *ResultEntry) GetRef() *LogEntryRef {
 		return x.Ref
 	}
 	return nil
+}
+
+func (x *ResultEntry) GetEndClockNs() int64 {
+	if x != nil {
+		return x.EndClockNs
+	}
+	return 0
 }
 
 // Credit returns a part of a sender's window.
@@ -2162,15 +2188,18 @@ type ShardImage struct {
 	Threads       []*ThreadImage         `protobuf:"bytes,2,rep,name=threads" json:"threads,omitempty"`
 	// The ResultEntry values of this shard's threads and of watched ones, in the order in which they became known.
 	Results *TieredLog `protobuf:"bytes,3,opt,name=results" json:"results,omitempty"`
-	// For each entry of results, its thread and its offset.
-	ResultThreads []uint32 `protobuf:"varint,13,rep,packed,name=result_threads,json=resultThreads" json:"result_threads,omitempty"`
-	ResultOffsets []uint64 `protobuf:"varint,14,rep,packed,name=result_offsets,json=resultOffsets" json:"result_offsets,omitempty"`
+	// For each entry of results, its thread, its offset and the time of its end.
+	ResultThreads     []uint32 `protobuf:"varint,13,rep,packed,name=result_threads,json=resultThreads" json:"result_threads,omitempty"`
+	ResultOffsets     []uint64 `protobuf:"varint,14,rep,packed,name=result_offsets,json=resultOffsets" json:"result_offsets,omitempty"`
+	ResultEndClocksNs []int64  `protobuf:"varint,30,rep,packed,name=result_end_clocks_ns,json=resultEndClocksNs" json:"result_end_clocks_ns,omitempty"`
 	// The results of this shard's threads that the coordinator needs.
 	ReportedResults []*ThreadResult `protobuf:"bytes,15,rep,name=reported_results,json=reportedResults" json:"reported_results,omitempty"`
 	Ended           []uint32        `protobuf:"varint,4,rep,packed,name=ended" json:"ended,omitempty"`
 	// Threads whose result has been asked for.
-	Watched   []uint32 `protobuf:"varint,5,rep,packed,name=watched" json:"watched,omitempty"`
-	Collected []uint32 `protobuf:"varint,6,rep,packed,name=collected" json:"collected,omitempty"`
+	Watched []uint32 `protobuf:"varint,5,rep,packed,name=watched" json:"watched,omitempty"`
+	// Those of them whose watch has no answer yet.
+	UnansweredWatches []uint32 `protobuf:"varint,31,rep,packed,name=unanswered_watches,json=unansweredWatches" json:"unanswered_watches,omitempty"`
+	Collected         []uint32 `protobuf:"varint,6,rep,packed,name=collected" json:"collected,omitempty"`
 	// Indexed by the other shard's id.
 	Links []*LinkImage `protobuf:"bytes,7,rep,name=links" json:"links,omitempty"`
 	// The lines that the coordinator has not saved, and the number of all lines.
@@ -2258,6 +2287,13 @@ func (x *ShardImage) GetResultOffsets() []uint64 {
 	return nil
 }
 
+func (x *ShardImage) GetResultEndClocksNs() []int64 {
+	if x != nil {
+		return x.ResultEndClocksNs
+	}
+	return nil
+}
+
 func (x *ShardImage) GetReportedResults() []*ThreadResult {
 	if x != nil {
 		return x.ReportedResults
@@ -2275,6 +2311,13 @@ func (x *ShardImage) GetEnded() []uint32 {
 func (x *ShardImage) GetWatched() []uint32 {
 	if x != nil {
 		return x.Watched
+	}
+	return nil
+}
+
+func (x *ShardImage) GetUnansweredWatches() []uint32 {
+	if x != nil {
+		return x.UnansweredWatches
 	}
 	return nil
 }
@@ -2506,7 +2549,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\bis_probe\x18\b \x01(\bR\aisProbe\x12\x1f\n" +
 	"\vreports_gap\x18\t \x01(\bR\n" +
 	"reportsGap\x12\x16\n" +
-	"\x06marker\x18\x0f \x01(\x04R\x06marker\"\xa5\x02\n" +
+	"\x06marker\x18\x0f \x01(\x04R\x06marker\"\xd6\x02\n" +
 	"\bEnvelope\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x125\n" +
 	"\amessage\x18\x02 \x01(\v2\x19.allstop.v1.ThreadMessageH\x00R\amessage\x12/\n" +
@@ -2514,17 +2557,20 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x05watch\x18\x04 \x01(\rH\x00R\x05watch\x121\n" +
 	"\x06result\x18\x05 \x01(\v2\x17.allstop.v1.ResultEntryH\x00R\x06result\x12\x18\n" +
 	"\x06cancel\x18\x06 \x01(\bH\x00R\x06cancel\x12,\n" +
-	"\x06credit\x18\a \x01(\v2\x12.allstop.v1.CreditH\x00R\x06creditB\x06\n" +
+	"\x06credit\x18\a \x01(\v2\x12.allstop.v1.CreditH\x00R\x06credit\x12/\n" +
+	"\x12watch_confirmation\x18\b \x01(\rH\x00R\x11watchConfirmationB\x06\n" +
 	"\x04kind\"\x9b\x01\n" +
 	"\rThreadMessage\x12)\n" +
 	"\x04from\x18\x01 \x01(\v2\x15.allstop.v1.ThreadRefR\x04from\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
 	"\x05value\x18\x03 \x01(\v2\x11.allstop.v1.ValueR\x05value\x12\x1a\n" +
-	"\bcredited\x18\x04 \x01(\bR\bcredited\"\x82\x01\n" +
+	"\bcredited\x18\x04 \x01(\bR\bcredited\"\xa4\x01\n" +
 	"\vResultEntry\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x120\n" +
 	"\x06result\x18\x02 \x01(\v2\x18.allstop.v1.ThreadResultR\x06result\x12)\n" +
-	"\x03ref\x18\x03 \x01(\v2\x17.allstop.v1.LogEntryRefR\x03ref\"8\n" +
+	"\x03ref\x18\x03 \x01(\v2\x17.allstop.v1.LogEntryRefR\x03ref\x12 \n" +
+	"\fend_clock_ns\x18\x04 \x01(\x03R\n" +
+	"endClockNs\"8\n" +
 	"\x06Credit\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\rR\breceiver\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\"\xd2\n" +
@@ -2667,17 +2713,20 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"uses_retry\x18\x03 \x01(\bR\tusesRetry\x12$\n" +
 	"\x04redo\x18\x04 \x01(\v2\x10.allstop.v1.RedoR\x04redo\x125\n" +
 	"\breturned\x18\x05 \x03(\v2\x19.allstop.v1.ThreadMessageR\breturned\x12\x18\n" +
-	"\aprinted\x18\x06 \x03(\x06R\aprinted\"\xcc\t\n" +
+	"\aprinted\x18\x06 \x03(\x06R\aprinted\"\xac\n" +
+	"\n" +
 	"\n" +
 	"ShardImage\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x121\n" +
 	"\athreads\x18\x02 \x03(\v2\x17.allstop.v1.ThreadImageR\athreads\x12/\n" +
 	"\aresults\x18\x03 \x01(\v2\x15.allstop.v1.TieredLogR\aresults\x12%\n" +
 	"\x0eresult_threads\x18\r \x03(\rR\rresultThreads\x12%\n" +
-	"\x0eresult_offsets\x18\x0e \x03(\x04R\rresultOffsets\x12C\n" +
+	"\x0eresult_offsets\x18\x0e \x03(\x04R\rresultOffsets\x12/\n" +
+	"\x14result_end_clocks_ns\x18\x1e \x03(\x03R\x11resultEndClocksNs\x12C\n" +
 	"\x10reported_results\x18\x0f \x03(\v2\x18.allstop.v1.ThreadResultR\x0freportedResults\x12\x14\n" +
 	"\x05ended\x18\x04 \x03(\rR\x05ended\x12\x18\n" +
-	"\awatched\x18\x05 \x03(\rR\awatched\x12\x1c\n" +
+	"\awatched\x18\x05 \x03(\rR\awatched\x12-\n" +
+	"\x12unanswered_watches\x18\x1f \x03(\rR\x11unansweredWatches\x12\x1c\n" +
 	"\tcollected\x18\x06 \x03(\rR\tcollected\x12+\n" +
 	"\x05links\x18\a \x03(\v2\x15.allstop.v1.LinkImageR\x05links\x12)\n" +
 	"\x05lines\x18\b \x03(\v2\x13.allstop.v1.LogLineR\x05lines\x12\x1d\n" +
@@ -2893,6 +2942,7 @@ func file_allstop_v1_shard_proto_init() {
 		(*Envelope_Result)(nil),
 		(*Envelope_Cancel)(nil),
 		(*Envelope_Credit)(nil),
+		(*Envelope_WatchConfirmation)(nil),
 	}
 	file_allstop_v1_shard_proto_msgTypes[12].OneofWrappers = []any{
 		(*Record_Call)(nil),

@@ -122,6 +122,15 @@ func (m *Envelope_Credit) CloneVT() isEnvelope_Kind {
 	return r
 }
 
+func (m *Envelope_WatchConfirmation) CloneVT() isEnvelope_Kind {
+	if m == nil {
+		return (*Envelope_WatchConfirmation)(nil)
+	}
+	r := new(Envelope_WatchConfirmation)
+	r.WatchConfirmation = m.WatchConfirmation
+	return r
+}
+
 func (m *ThreadMessage) CloneVT() *ThreadMessage {
 	if m == nil {
 		return (*ThreadMessage)(nil)
@@ -150,6 +159,7 @@ func (m *ResultEntry) CloneVT() *ResultEntry {
 	r.Thread = m.Thread
 	r.Result = m.Result.CloneVT()
 	r.Ref = m.Ref.CloneVT()
+	r.EndClockNs = m.EndClockNs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -538,6 +548,23 @@ func (this *Envelope_Credit) EqualVT(thatIface isEnvelope_Kind) bool {
 	return true
 }
 
+func (this *Envelope_WatchConfirmation) EqualVT(thatIface isEnvelope_Kind) bool {
+	that, ok := thatIface.(*Envelope_WatchConfirmation)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.WatchConfirmation != that.WatchConfirmation {
+		return false
+	}
+	return true
+}
+
 func (this *ThreadMessage) EqualVT(that *ThreadMessage) bool {
 	if this == that {
 		return true
@@ -579,6 +606,9 @@ func (this *ResultEntry) EqualVT(that *ResultEntry) bool {
 		return false
 	}
 	if !this.Ref.EqualVT(that.Ref) {
+		return false
+	}
+	if this.EndClockNs != that.EndClockNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

@@ -13,6 +13,7 @@ import (
 	"allstop/internal/control/coordinator"
 	"allstop/internal/control/poolstate"
 	"allstop/internal/net/identity"
+	"allstop/internal/net/membership"
 )
 
 // coordinatorTerm is one term of one build on this controller.
@@ -55,6 +56,10 @@ func (c *controller) newCoordinator(record *pb.BuildRecord) *coordinator.Coordin
 	return coordinator.New(coordinator.Config{
 		Record: record, Pool: c, Artifacts: c.artifacts, MaxStopDuration: c.config.MaxStopDuration,
 		DebugCopies: debugCopyStore{c, record.Id, record.Term}, HandleConfirmedEnd: func() { c.markEndConfirmed(record.Id) },
+		IsSessionAuthorized: func(session *pb.DebugSession) bool {
+			user := identity.Identity{Role: identity.Role(session.Role), Name: session.User, Serial: session.Serial}
+			return c.CanReadBuild(user, record.Id) && !membership.IsRevoked(c.state.ListRevocations(), user)
+		},
 		RecordStopExpiry: func() error {
 			detail := fmt.Sprintf("automatic, at the maximum stop duration of %v", c.config.MaxStopDuration)
 			return c.saveAuditRecord(c.coordinators.ctx, newAuditRecord(identity.Identity{Name: c.name}, "resume", record.Id, detail))

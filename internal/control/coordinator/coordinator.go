@@ -53,6 +53,8 @@ type Config struct {
 	DebugCopies     debugserver.CopyStore
 	// RecordStopExpiry runs when a stop reaches MaxStopDuration. The build resumes once it has succeeded.
 	RecordStopExpiry func() error
+	// IsSessionAuthorized reports whether the user of a debug session may still debug the build. Nil allows all.
+	IsSessionAuthorized func(*pb.DebugSession) bool
 	// HandleConfirmedEnd runs once the live members have confirmed that the commands of the ended build are dead.
 	HandleConfirmedEnd func()
 }
@@ -60,13 +62,14 @@ type Config struct {
 // Coordinator coordinates one build for one term.
 type Coordinator struct {
 	// record is the build as of the start of the term.
-	record             *pb.BuildRecord
-	pool               Pool
-	store              messageStore
-	debugCopies        debugserver.CopyStore
-	recordStopExpiry   func() error
-	handleConfirmedEnd func()
-	loop               *eventloop.Loop
+	record              *pb.BuildRecord
+	pool                Pool
+	store               messageStore
+	debugCopies         debugserver.CopyStore
+	recordStopExpiry    func() error
+	handleConfirmedEnd  func()
+	isSessionAuthorized func(*pb.DebugSession) bool
+	loop                *eventloop.Loop
 	// client is nil unless the build has a client agent.
 	client      *clientLink
 	fileQueries *userfilecache.Relay
@@ -103,6 +106,8 @@ type Coordinator struct {
 	pendingEnd, end *pb.BuildEnd
 	// awaitedShards has the shards whose last state an ending build lacks, with true for those that it waits for.
 	awaitedShards map[ids.Shard]bool
+	// lineAnswers has an entry for each shard whose last lines have been asked for.
+	lineAnswers map[ids.Shard]lineAnswers
 	// abandonLog cancels the saving of the last log lines.
 	abandonLog context.CancelFunc
 	// progressVersion rises when a watcher has something new to send.
@@ -113,10 +118,11 @@ type Coordinator struct {
 func New(config Config) *Coordinator {
 	c := &Coordinator{
 		record: config.Record, pool: config.Pool, store: messageStore{config.Artifacts, config.Record.Id}, recordStopExpiry: config.RecordStopExpiry, loop: eventloop.New(),
-		debugCopies: config.DebugCopies, handleConfirmedEnd: config.HandleConfirmedEnd,
+		debugCopies: config.DebugCopies, handleConfirmedEnd: config.HandleConfirmedEnd, isSessionAuthorized: config.IsSessionAuthorized,
 		placementSignal: wakeup.NewSignal(), logSignal: wakeup.NewSignal(), traceSignal: wakeup.NewSignal(), logFlushSignal: wakeup.NewSignal(),
 		members:          map[ids.Node]*member{},
 		awaitedShards:    map[ids.Shard]bool{},
+		lineAnswers:      map[ids.Shard]lineAnswers{},
 		readyGenerations: map[ids.Shard]uint32{},
 		recoveryErrors:   map[ids.Shard]recoveryError{},
 		threads:          snapshot.NewThreadTable(),
@@ -161,6 +167,7 @@ func (c *Coordinator) RunBuild(ctx context.Context) {
 	workers.Go(func() { c.runPlacement(c.running) })
 	workers.Go(func() { c.runLogSaver(c.running) })
 	workers.Go(func() { c.runTraceSaver(c.running) })
+	workers.Go(func() { c.monitorSessionAccess(c.running) })
 	workers.Wait()
 	if c.done.Err() == nil {
 		c.finishBuild()

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// lastLinesTimeout bounds the wait for live nodes to send the log lines of a build that has not succeeded.
+	// lastLinesTimeout is the time that the owners have to send the last state of a build that has not succeeded; see last_lines.go.
 	lastLinesTimeout = 2 * time.Second
 	// failedLogTimeout bounds the wait for nodes to store the last log lines of a build that has
 	// not succeeded, which may be for lack of nodes.
@@ -84,9 +84,11 @@ func (c *Coordinator) failBuild(reason string) {
 func (c *Coordinator) finishBuild() {
 	requestTime := time.Now()
 	c.loop.RunEvent(c.requestLastState)
-	if !c.waitForOwners(lastLinesTimeout, func(record *pb.Shard, _ *member) bool { return !c.awaitedShards[ids.Shard(record.Id)] }) {
-		slog.Warn("a build ends before all live nodes have sent their log lines", "build", c.record.Id)
-	}
+	c.waitForOwners(lastLinesTimeout, func(record *pb.Shard, _ *member) bool { return !c.awaitedShards[ids.Shard(record.Id)] })
+	recoveryStartTime := time.Now()
+	c.recoverLastLines()
+	// The cut keeps its own time.
+	requestTime = requestTime.Add(time.Since(recoveryStartTime))
 	logContext, abandonLog := context.WithCancel(c.done)
 	defer abandonLog()
 	var pendingEnd *pb.BuildEnd
@@ -107,7 +109,8 @@ func (c *Coordinator) finishBuild() {
 		defer time.AfterFunc(failedLogTimeout, abandonLog).Stop()
 	}
 	if err := c.saveAllLines(logContext); err != nil {
-		slog.Warn("the last log lines of a build were not saved", "build", c.record.Id, "error", err)
+		slog.Warn("the last log lines of a build stay in its record, because no node has stored them", "build", c.record.Id, "error", err)
+		c.saveTailInRecord()
 	}
 	if writers.Wait(); pendingEnd.State == pb.BuildState_BUILD_STATE_CANCELLED && c.client != nil {
 		c.waitForClientEnd()
@@ -157,8 +160,8 @@ func (c *Coordinator) requestLastState() {
 	}
 }
 
-// waitForOwners returns true once every shard satisfies hasAnswered or has a silent owner, and false after timeout.
-func (c *Coordinator) waitForOwners(timeout time.Duration, hasAnswered func(record *pb.Shard, owner *member) bool) bool {
+// waitForOwners returns once every shard satisfies hasAnswered or has a silent owner, or after timeout.
+func (c *Coordinator) waitForOwners(timeout time.Duration, hasAnswered func(record *pb.Shard, owner *member) bool) {
 	ctx, cancel := context.WithTimeout(c.done, timeout)
 	defer cancel()
 	for index := 0; ctx.Err() == nil; {
@@ -172,10 +175,9 @@ func (c *Coordinator) waitForOwners(timeout time.Duration, hasAnswered func(reco
 			return true
 		}
 		if c.loop.WaitUntil(ctx, eventloop.Condition{IsMet: haveAllAnswered, Timeout: silenceCheckInterval}) == nil {
-			return true
+			return
 		}
 	}
-	return false
 }
 
 // endMembers has the nodes kill the build's commands. A node that is out of contact does so when

@@ -34,7 +34,7 @@ func (c *Coordinator) HandleFrame(node ids.Node, frame *pb.NodeFrame) {
 		})
 	case *pb.NodeFrame_ClientRequest:
 		c.handleClientRequest(node, kind.ClientRequest)
-	case *pb.NodeFrame_Events, *pb.NodeFrame_LeaseRequest, *pb.NodeFrame_SlotStatus:
+	case *pb.NodeFrame_Events, *pb.NodeFrame_LastLines, *pb.NodeFrame_LeaseRequest, *pb.NodeFrame_SlotStatus:
 		c.loop.PostEvent(eventloop.Bulk, func() { c.applyFrame(node, frame) })
 	default:
 		c.loop.PostEvent(eventloop.Control, func() { c.applyFrame(node, frame) })
@@ -43,6 +43,8 @@ func (c *Coordinator) HandleFrame(node ids.Node, frame *pb.NodeFrame) {
 
 func (c *Coordinator) applyFrame(node ids.Node, frame *pb.NodeFrame) {
 	switch m := c.members[node]; {
+	case frame.GetLastLines() != nil:
+		c.applyLastLines(node, frame.GetLastLines())
 	case m != nil && frame.GetEvents() != nil:
 		c.applyEvents(node, m, frame.GetEvents())
 	case m != nil && frame.GetLeaseRequest().GetNode() != "":

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -24,8 +25,10 @@ const (
 	maxRecordTailSize = 128 << 10
 	// urgentTailSize ends the pause between saves, before a shard has so many unsaved lines that print waits.
 	urgentTailSize = 1 << 20
-	maxSegmentSize = 8 << 20
-	logRetryDelay  = 200 * time.Millisecond
+	// maxEndedTailSize bounds the lines that stay in the record of an ended build if no node stores them.
+	maxEndedTailSize = 2 << 20
+	maxSegmentSize   = 8 << 20
+	logRetryDelay    = 200 * time.Millisecond
 	// logSaveTimeout bounds a client's wait for the lines so far to be saved.
 	logSaveTimeout = 15 * time.Second
 )
@@ -36,8 +39,11 @@ type buildLog struct {
 	segmentedList[*pb.LogLine]
 	// savedTailCount is the number of lines of tail that the record holds.
 	savedTailCount int
-	tailSize       int
-	totalSize      int64
+	// tailSize is the stored size of tail. totalSize counts against the limit on the log, and segmentLineSize is its part in segments.
+	tailSize                   int
+	totalSize, segmentLineSize int64
+	// isClosed is set once the log takes no further lines from nodes.
+	isClosed bool
 	// receivedCounts and savedCounts hold, for each shard, the sequence of its last such line.
 	receivedCounts, savedCounts map[uint32]uint64
 }
@@ -45,9 +51,7 @@ type buildLog struct {
 func newBuildLog(record *pb.BuildRecord) buildLog {
 	log := buildLog{receivedCounts: maps.Collect(maps.All(record.SavedLineCounts)), savedCounts: maps.Collect(maps.All(record.SavedLineCounts))}
 	log.segments = slices.Clip(record.LogSegments)
-	for _, segment := range record.LogSegments {
-		log.totalSize += segment.Size
-	}
+	log.totalSize, log.segmentLineSize = record.LogSegmentLineSize, record.LogSegmentLineSize
 	log.appendLines(record.LogTail.GetLines())
 	log.savedTailCount = len(log.tail)
 	return log
@@ -56,7 +60,7 @@ func newBuildLog(record *pb.BuildRecord) buildLog {
 // receiveLines returns those of lines that are not repetitions.
 func (l *buildLog) receiveLines(lines []*pb.LogLine) (newLines []*pb.LogLine) {
 	for _, line := range lines {
-		if line.Sequence == l.receivedCounts[line.Shard]+1 {
+		if !l.isClosed && line.Sequence == l.receivedCounts[line.Shard]+1 {
 			l.receivedCounts[line.Shard]++
 			newLines = append(newLines, line)
 		}
@@ -64,10 +68,16 @@ func (l *buildLog) receiveLines(lines []*pb.LogLine) (newLines []*pb.LogLine) {
 	return newLines
 }
 
+// newNotice returns a line of no thread, which follows the received lines of shardID.
+func (l *buildLog) newNotice(shardID uint32, node ids.Node, text string) *pb.LogLine {
+	l.receivedCounts[shardID]++
+	return &pb.LogLine{Shard: shardID, Sequence: l.receivedCounts[shardID], ThreadName: "allstop", Node: node, Text: []byte(text)}
+}
+
 func (l *buildLog) appendLines(lines []*pb.LogLine) {
 	l.tail = append(l.tail, lines...)
 	for _, line := range lines {
-		l.tailSize += shard.GetLineSize(line)
+		l.tailSize += shard.GetStoredLineSize(line)
 		l.totalSize += int64(shard.GetLineSize(line))
 	}
 }
@@ -145,6 +155,21 @@ func (c *Coordinator) saveAllLines(ctx context.Context) error {
 	}
 }
 
+// saveTailInRecord is the last resort of an ending build. It replaces the lines beyond maxEndedTailSize by a notice.
+func (c *Coordinator) saveTailInRecord() {
+	c.loop.RunEvent(func() {
+		log, size := &c.log, 0
+		for index, line := range log.tail {
+			if size += shard.GetStoredLineSize(line); size > maxEndedTailSize && index >= log.savedTailCount {
+				text := fmt.Sprintf("the last %d lines of the log are missing: no node has stored them", len(log.tail)-index)
+				log.tail = append(log.tail[:index:index], log.newNotice(line.Shard, line.Node, text))
+				break
+			}
+		}
+	})
+	_, _ = c.saveLines(c.done, math.MaxInt) // It fails only if the term is over.
+}
+
 // saveLines adds the unsaved lines to the record if the tail has at most maxTailSize bytes, and otherwise moves the start
 // of the tail into a segment. It returns the number of lines written. Only one goroutine at a time calls it.
 func (c *Coordinator) saveLines(ctx context.Context, maxTailSize int) (int, error) {
@@ -155,13 +180,14 @@ func (c *Coordinator) saveLines(ctx context.Context, maxTailSize int) (int, erro
 		content.Lines, update.LogTail = log.tail[log.savedTailCount:], content
 	} else {
 		for ; len(content.Lines) < len(log.tail) && segmentSize < maxSegmentSize; content.Lines = log.tail[:len(content.Lines)+1] {
-			segmentSize += shard.GetLineSize(log.tail[len(content.Lines)])
+			segmentSize += shard.GetStoredLineSize(log.tail[len(content.Lines)])
+			log.segmentLineSize += int64(shard.GetLineSize(log.tail[len(content.Lines)]))
 		}
 		ref, err := c.store.writeMessage(ctx, content)
 		if err != nil {
 			return 0, err
 		}
-		update.LogSegment, update.LogSegmentIndex = ref, uint32(len(log.segments))
+		update.LogSegment, update.LogSegmentIndex, update.LogSegmentLineSize = ref, uint32(len(log.segments)), log.segmentLineSize
 	}
 	if len(content.Lines) == 0 {
 		return 0, nil
@@ -183,7 +209,7 @@ func (c *Coordinator) recordSavedLines(update *pb.BuildUpdate, lines []*pb.LogLi
 	if update.LogSegment == nil {
 		log.savedTailCount += len(lines)
 	} else {
-		log.segments, log.lastSegment = append(log.segments, update.LogSegment), lines
+		log.segments, log.lastSegment, log.segmentLineSize = append(log.segments, update.LogSegment), lines, update.LogSegmentLineSize
 		log.tail, log.savedTailCount, log.tailSize = slices.Clone(log.tail[len(lines):]), 0, log.tailSize-segmentSize
 	}
 	if len(log.tail) > log.savedTailCount {

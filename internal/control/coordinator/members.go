@@ -30,6 +30,7 @@ func (c *Coordinator) HandleSessionStart(node ids.Node) {
 }
 
 func (c *Coordinator) resendState(node ids.Node) {
+	c.repeatLastLinesRequests(node)
 	switch m := c.members[node]; {
 	case c.end != nil:
 	case m != nil:

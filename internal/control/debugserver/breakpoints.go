@@ -44,7 +44,8 @@ func (s *Server) SetBreakpoints(ctx context.Context, user string, request *pb.Se
 			return err
 		}
 		session.saved = &pb.DebugSession{
-			Id: request.Session, User: user, StopOnFailure: request.StopOnFailure, StopOnEntry: request.StopOnEntry,
+			Id: request.Session, User: user, Role: session.saved.Role, Serial: session.saved.Serial,
+			StopOnFailure: request.StopOnFailure, StopOnEntry: request.StopOnEntry,
 			Breakpoints: s.assignBreakpointIDs(request.Breakpoints, session.saved.Breakpoints),
 		}
 		for _, breakpoint := range session.saved.Breakpoints {

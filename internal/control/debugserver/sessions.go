@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
@@ -43,6 +44,11 @@ func (s *Server) Attach(ctx context.Context, user string, request *pb.AttachRequ
 	if err := s.runAfterTakeover(ctx, func() (err error) {
 		if attached, err = s.findSession(user, request.Session); status.Code(err) == codes.NotFound {
 			attached, err = s.createSession(user, request.Session)
+		}
+		if err == nil && (attached.saved.Role != request.Role || attached.saved.Serial != request.Serial) {
+			attached.saved = proto.CloneOf(attached.saved)
+			attached.saved.Role, attached.saved.Serial = request.Role, request.Serial
+			attached.savedVersion = s.requestSave()
 		}
 		return err
 	}); err != nil {
@@ -129,12 +135,16 @@ func (s *Server) addSession(saved *pb.DebugSession) *session {
 	return added
 }
 
-// expireSession cancels a launched build that no other session has taken over, instead of letting it run unattended.
 func (s *Server) expireSession(session *session) {
 	s.log.Info("debug session expired", "user", session.saved.User)
+	s.abandonSession(session, fmt.Sprintf("has had no connection for %v", reconnectTimeout))
+}
+
+// abandonSession cancels a launched build that no other session has taken over, instead of letting it run unattended.
+func (s *Server) abandonSession(session *session, reason string) {
 	hasOtherDebugger := slices.ContainsFunc(slices.Collect(maps.Keys(s.sessions)), func(id string) bool { return s.sessions[id].stream != nil })
 	if session.saved.Id == s.options.GetDebugSession() && s.options.GetCancelOnSessionExpiry() && !hasOtherDebugger {
-		s.effects.CancelReason = fmt.Sprintf("the debugger that launched the build has had no connection for %v", reconnectTimeout)
+		s.effects.CancelReason = "the debugger that launched the build " + reason
 		return
 	}
 	s.removeSession(session)

@@ -157,7 +157,7 @@ func (s *State) updateBuild(update *pb.BuildUpdate, timeUnixMs int64) (*pb.Build
 		return nil, err
 	}
 	if update.LogSegment != nil {
-		record.LogTail = nil
+		record.LogTail, record.LogSegmentLineSize = nil, update.LogSegmentLineSize
 	}
 	if update.LogTail != nil {
 		record.LogTail = extendLogTail(record, update.LogTail)

@@ -161,7 +161,7 @@ func (s *state) appendLine(thread *pb.ThreadImage, line *pb.LogLine) {
 	s.lineCount++
 	line.Shard, line.Sequence, line.Thread, line.ThreadName = uint32(s.id), s.lineCount, thread.Info.Id, thread.Info.Name
 	s.lines = append(s.lines, line)
-	s.unsavedLogSize += GetLineSize(line)
+	s.unsavedLogSize += GetStoredLineSize(line)
 	thread.LastLineSequence = line.Sequence
 	s.getEvents().Lines = []*pb.LogLine{line}
 }

@@ -72,10 +72,15 @@ func (s *state) applyAccept(accept *pb.AcceptRecord) {
 		s.addResult(kind.Result)
 	case *pb.Envelope_Watch:
 		if thread == nil {
-			s.sendResult(ids.Shard(kind.Watch), &pb.ResultEntry{Thread: envelope.Thread, Ref: s.getResultRef(id)})
-		} else if !slices.Contains(thread.Watchers, kind.Watch) {
+			s.sendResult(ids.Shard(kind.Watch), &pb.ResultEntry{Thread: envelope.Thread, Ref: s.getResultRef(id), EndClockNs: s.resultEndClocks[s.resultIndexes[id]]})
+			break
+		}
+		if !slices.Contains(thread.Watchers, kind.Watch) {
 			thread.Watchers = append(thread.Watchers, kind.Watch)
 		}
+		s.confirmWatch(ids.Shard(kind.Watch), id)
+	case *pb.Envelope_WatchConfirmation:
+		s.confirmWatch(s.id, ids.Thread(kind.WatchConfirmation))
 	case *pb.Envelope_Message:
 		s.deliverMessage(id, kind.Message)
 	case *pb.Envelope_Cancel:

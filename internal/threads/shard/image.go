@@ -52,7 +52,7 @@ func (s *state) loadImage(image *pb.ShardImage) {
 	s.results, s.lineage = image.Results, image.Lineage
 	s.countLog(s.results, 1)
 	s.countLog(s.lineage, 1)
-	s.resultThreads, s.resultOffsets = image.ResultThreads, image.ResultOffsets
+	s.resultThreads, s.resultOffsets, s.resultEndClocks = image.ResultThreads, image.ResultOffsets, image.ResultEndClocksNs
 	for _, result := range image.ReportedResults {
 		s.addReportedResult(result)
 	}
@@ -63,13 +63,14 @@ func (s *state) loadImage(image *pb.ShardImage) {
 	}
 	s.ended = image.Ended
 	addToSet(s.watched, image.Watched)
+	addToSet(s.unansweredWatches, image.UnansweredWatches)
 	addToSet(s.collected, image.Collected)
 	for thread, toShard := range image.Forwards {
 		s.forwards[ids.Thread(thread)] = ids.Shard(toShard)
 	}
 	s.links, s.lines, s.lineCount = image.Links, image.Lines, image.LineCount
 	for _, line := range s.lines {
-		s.unsavedLogSize += GetLineSize(line)
+		s.unsavedLogSize += GetStoredLineSize(line)
 	}
 	for _, link := range s.links {
 		s.countEnvelopes(1, link.Outbox...)
@@ -90,11 +91,13 @@ func (s *state) buildImage() *pb.ShardImage {
 		Results:             s.results,
 		ResultThreads:       s.resultThreads,
 		ResultOffsets:       s.resultOffsets,
+		ResultEndClocksNs:   s.resultEndClocks,
 		ReportedResults:     s.reportedResults,
 		Lineage:             s.lineage,
 		Archive:             s.archive,
 		Ended:               s.ended,
 		Watched:             encodeSet(s.watched),
+		UnansweredWatches:   encodeSet(s.unansweredWatches),
 		Collected:           encodeSet(s.collected),
 		Forwards:            make(map[uint32]uint32, len(s.forwards)),
 		Links:               s.links,

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"allstop/internal/base/ids"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
@@ -88,4 +90,17 @@ func (s *state) sendCredit(sender *pb.ThreadRef, receiver ids.Thread, size uint6
 
 func getMessageSize(value *pb.Value) uint64 {
 	return uint64(value.SizeVT()) + limits.MessageOverhead
+}
+
+// maxMovedImageSize keeps the envelope of a thread that moves within one frame.
+const maxMovedImageSize = 48 << 20
+
+// trimMailbox removes and returns the last messages of thread, as far as its image exceeds maxMovedImageSize.
+func trimMailbox(thread *pb.ThreadImage) (overflow []*pb.ThreadMessage) {
+	count := len(thread.Mailbox)
+	for size := thread.SizeVT(); count > 0 && size > maxMovedImageSize; count-- {
+		size -= thread.Mailbox[count-1].SizeVT()
+	}
+	thread.Mailbox, overflow = slices.Clip(thread.Mailbox[:count]), thread.Mailbox[count:]
+	return overflow
 }

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/threads/tieredlog"
@@ -15,12 +17,24 @@ func (s *state) addResult(entry *pb.ResultEntry) {
 	s.resultIndexes[ids.Thread(entry.Thread)] = uint32(len(s.resultThreads))
 	s.resultThreads = append(s.resultThreads, entry.Thread)
 	s.resultOffsets = append(s.resultOffsets, s.appendEntry(s.results, entry))
+	s.resultEndClocks = append(s.resultEndClocks, cmp.Or(entry.Result.GetEndClockNs(), entry.EndClockNs))
 	delete(s.watched, ids.Thread(entry.Thread))
+	delete(s.unansweredWatches, ids.Thread(entry.Thread))
 	s.changes.resolved = ids.Thread(entry.Thread)
 }
 
 func (s *state) getResultRef(thread ids.Thread) *pb.LogEntryRef {
 	return tieredlog.NewEntryRef(s.results, s.resultOffsets[s.resultIndexes[thread]])
+}
+
+// confirmWatch tells the shard watcher that thread is still running.
+func (s *state) confirmWatch(watcher ids.Shard, thread ids.Thread) {
+	if watcher != s.id {
+		s.enqueueEnvelope(watcher, &pb.Envelope{Kind: &pb.Envelope_WatchConfirmation{WatchConfirmation: uint32(thread)}})
+	} else if s.unansweredWatches[thread] {
+		delete(s.unansweredWatches, thread)
+		s.changes.confirmed = thread
+	}
 }
 
 // HasResult reports whether the result of thread is known in this shard.

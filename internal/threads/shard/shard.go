@@ -230,6 +230,9 @@ func (s *Shard) appendRecord(record *pb.Record) *pb.Outcome {
 	if changes.woken != 0 {
 		s.effects.Woken = append(s.effects.Woken, changes.woken)
 	}
+	if changes.confirmed != 0 {
+		s.confirmMembers(changes.confirmed)
+	}
 	if changes.resolved != 0 {
 		s.wakeJoiners(changes.resolved)
 	}

@@ -72,10 +72,11 @@ func (s *Shard) planSpill(tailSize, totalSize int) *Spill {
 		return cmp.Or(len(b.log.Tail)-len(a.log.Tail), cmp.Compare(a.thread, b.thread), cmp.Compare(a.kind, b.kind))
 	})
 	spill := &Spill{}
-	for index := 0; index < len(targets) && totalSize > 0; index++ {
-		target := targets[index]
-		spill.targets, spill.headers = append(spill.targets, target), append(spill.headers, tieredlog.CopyHeader(target.log))
-		totalSize -= len(target.log.Tail)
+	// A reader holds a whole segment in memory, so the rest of a long tail stays for the next spill.
+	for index, size := 0, 0; index < len(targets) && size < min(totalSize, MaxBufferSize); index++ {
+		header := tieredlog.CopyPrefixHeader(targets[index].log, MaxBufferSize-size)
+		spill.targets, spill.headers = append(spill.targets, targets[index]), append(spill.headers, header)
+		size += len(header.Tail)
 	}
 	return spill
 }

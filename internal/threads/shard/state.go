@@ -24,17 +24,18 @@ type state struct {
 	id      ids.Shard
 	threads map[ids.Thread]*pb.ThreadImage
 	// results holds the results of this shard's threads and of the watched ones, in order of arrival.
-	// resultIndexes maps a thread to its index in resultThreads and resultOffsets.
+	// resultIndexes maps a thread to its index in resultThreads, resultOffsets and resultEndClocks.
 	results         *pb.TieredLog
 	resultThreads   []uint32
 	resultOffsets   []uint64
+	resultEndClocks []int64
 	resultIndexes   map[ids.Thread]uint32
 	reportedResults []*pb.ThreadResult
 	// reportedFailureSize is the size of the errors in reportedResults.
 	reportedFailureSize int
-	// ended, watched and collected are as in pb.ShardImage.
-	ended              []uint32
-	watched, collected map[ids.Thread]bool
+	// ended, watched, unansweredWatches and collected are as in pb.ShardImage.
+	ended                                 []uint32
+	watched, unansweredWatches, collected map[ids.Thread]bool
 	// forwards maps each thread that has moved away to its new shard.
 	forwards map[ids.Thread]ids.Shard
 	// links is indexed by the other shard's id.
@@ -72,22 +73,25 @@ type changes struct {
 	woken ids.Thread
 	// resolved is a thread whose result became known; 0 if none.
 	resolved ids.Thread
+	// confirmed is a watched thread that its shard has reported as running; 0 if none.
+	confirmed ids.Thread
 	// outcome completes a call.
 	outcome *pb.Outcome
 }
 
 func newState(id ids.Shard) *state {
 	return &state{
-		id:             id,
-		threads:        map[ids.Thread]*pb.ThreadImage{},
-		results:        &pb.TieredLog{},
-		resultIndexes:  map[ids.Thread]uint32{},
-		watched:        map[ids.Thread]bool{},
-		collected:      map[ids.Thread]bool{},
-		forwards:       map[ids.Thread]ids.Shard{},
-		lineage:        &pb.TieredLog{},
-		lineageOffsets: map[string]uint64{},
-		archive:        &pb.RecordingArchive{Log: &pb.TieredLog{}},
+		id:                id,
+		threads:           map[ids.Thread]*pb.ThreadImage{},
+		results:           &pb.TieredLog{},
+		resultIndexes:     map[ids.Thread]uint32{},
+		watched:           map[ids.Thread]bool{},
+		unansweredWatches: map[ids.Thread]bool{},
+		collected:         map[ids.Thread]bool{},
+		forwards:          map[ids.Thread]ids.Shard{},
+		lineage:           &pb.TieredLog{},
+		lineageOffsets:    map[string]uint64{},
+		archive:           &pb.RecordingArchive{Log: &pb.TieredLog{}},
 
 		passCounts: map[uint32]uint64{}, answeredPassCounts: map[uint32]uint64{},
 	}
@@ -115,7 +119,7 @@ func (s *state) applyRecord(record *pb.Record) {
 	case *pb.Record_Rewind:
 		s.rewindThread(thread, kind.Rewind)
 	case *pb.Record_Watch:
-		s.watched[ids.Thread(kind.Watch.Id)] = true
+		s.watched[ids.Thread(kind.Watch.Id)], s.unansweredWatches[ids.Thread(kind.Watch.Id)] = true, true
 		s.enqueueEnvelope(ids.Shard(kind.Watch.Shard), &pb.Envelope{Thread: kind.Watch.Id, Kind: &pb.Envelope_Watch{Watch: uint32(s.id)}})
 	case *pb.Record_SavedLineCount:
 		s.discardLines(kind.SavedLineCount)
@@ -182,14 +186,18 @@ func (s *state) moveThread(thread *pb.ThreadImage, toShard ids.Shard) {
 		thread.Watchers = append(thread.Watchers, uint32(s.id))
 	}
 	s.watched[id] = true
+	overflow := trimMailbox(thread)
 	s.enqueueEnvelope(toShard, &pb.Envelope{Kind: &pb.Envelope_Spawn{Spawn: thread}})
+	for _, message := range overflow {
+		s.enqueueEnvelope(toShard, &pb.Envelope{Thread: uint32(id), Kind: &pb.Envelope_Message{Message: message}})
+	}
 	s.getEvents().Moved = []*pb.MovedThread{{Info: thread.Info, ToShard: uint32(toShard)}}
 }
 
 func (s *state) discardLines(savedCount uint64) {
 	count := 0
 	for ; count < len(s.lines) && s.lines[count].Sequence <= savedCount; count++ {
-		s.unsavedLogSize -= GetLineSize(s.lines[count])
+		s.unsavedLogSize -= GetStoredLineSize(s.lines[count])
 	}
 	s.lines = dropPrefix(s.lines, count)
 }

@@ -16,8 +16,10 @@ type WaitSet struct {
 	waiter  ids.Thread
 	members map[ids.Thread]*waitMember
 	// unwatched holds the members that have been added since the last wait. The set is in Shard.joiners for the
-	// others, until they are in ended, in the order of their results. Both lists may hold removed members.
+	// others, until they are in ended, in the order of their ends. Both lists may hold removed members.
 	unwatched, ended []*waitMember
+	// unanswered holds the members that may have ended at any time, because their shards have not answered the watch.
+	unanswered map[ids.Thread]bool
 }
 
 type waitMember struct {
@@ -29,7 +31,7 @@ type waitMember struct {
 
 // NewWaitSet returns an empty set. waiter must close it before it ends or moves.
 func (s *Shard) NewWaitSet(waiter ids.Thread) *WaitSet {
-	return &WaitSet{shard: s, waiter: waiter, members: map[ids.Thread]*waitMember{}}
+	return &WaitSet{shard: s, waiter: waiter, members: map[ids.Thread]*waitMember{}, unanswered: map[ids.Thread]bool{}}
 }
 
 // HasMember reports whether thread id has been added more often than removed.
@@ -49,6 +51,7 @@ func (s *WaitSet) AddMember(ref *pb.ThreadRef) {
 func (s *WaitSet) RemoveMember(id ids.Thread) {
 	if s.members[id].count--; s.members[id].count == 0 {
 		delete(s.members, id)
+		delete(s.unanswered, id)
 		s.unwatchMember(id)
 	}
 }
@@ -82,10 +85,13 @@ func (s *WaitSet) WatchMembers() Effects {
 			if !state.watched[id] && state.threads[id] == nil {
 				s.shard.appendRecord(&pb.Record{Kind: &pb.Record_Watch{Watch: member.ref}})
 			}
+			if state.unansweredWatches[id] {
+				s.unanswered[id] = true
+			}
 		}
 	}
 	if s.unwatched = nil; len(s.ended) > endedCount {
-		slices.SortFunc(s.ended, func(a, b *waitMember) int { return cmp.Compare(a.resultIndex, b.resultIndex) })
+		slices.SortFunc(s.ended, s.compareEnds)
 	}
 	s.shard.acceptOwnEnvelopes()
 	return s.shard.takeEffects()
@@ -95,14 +101,34 @@ func (s *WaitSet) WatchMembers() Effects {
 func (s *Shard) wakeJoiners(id ids.Thread) {
 	for _, set := range s.joiners[id] {
 		set.members[id].resultIndex = s.state.resultIndexes[id]
-		set.ended = append(set.ended, set.members[id])
+		index, _ := slices.BinarySearchFunc(set.ended, set.members[id], set.compareEnds)
+		set.ended = slices.Insert(set.ended, index, set.members[id])
+		delete(set.unanswered, id)
 		s.effects.Woken = append(s.effects.Woken, set.waiter)
 	}
 	delete(s.joiners, id)
 }
 
-// FindFirstEnded returns nil if no member is known to have ended.
+// confirmMembers is called when the shard of thread id has answered that it is running.
+func (s *Shard) confirmMembers(id ids.Thread) {
+	for _, set := range s.joiners[id] {
+		if delete(set.unanswered, id); set.FindFirstEnded() != nil {
+			s.effects.Woken = append(s.effects.Woken, set.waiter)
+		}
+	}
+}
+
+// compareEnds orders ended members by the build clock, and then by the arrival of their results.
+func (s *WaitSet) compareEnds(a, b *waitMember) int {
+	endClocks := s.shard.state.resultEndClocks
+	return cmp.Or(cmp.Compare(endClocks[a.resultIndex], endClocks[b.resultIndex]), cmp.Compare(a.resultIndex, b.resultIndex))
+}
+
+// FindFirstEnded returns nil if no member is known to have ended, or one without an answer may have ended earlier.
 func (s *WaitSet) FindFirstEnded() *pb.ThreadRef {
+	if len(s.unanswered) > 0 {
+		return nil
+	}
 	for ; len(s.ended) > 0; s.ended = s.ended[1:] {
 		if s.ended[0].count > 0 {
 			return s.ended[0].ref

@@ -24,6 +24,24 @@ func CopyHeader(log *pb.TieredLog) *pb.TieredLog {
 	return &pb.TieredLog{Chunks: log.Chunks, TailOffset: log.TailOffset, Tail: log.Tail}
 }
 
+// CopyPrefixHeader is CopyHeader for the entries that begin in the first tailSize bytes of the tail, and those before.
+func CopyPrefixHeader(log *pb.TieredLog, tailSize int) *pb.TieredLog {
+	header := CopyHeader(log)
+	if len(log.Tail) > tailSize {
+		header.Tail = log.Tail[:findEntryEnd(log.Tail, tailSize)]
+	}
+	return header
+}
+
+// findEntryEnd returns the end of the first entry of entries that reaches minSize, or of the last one.
+func findEntryEnd(entries []byte, minSize int) (end int) {
+	for end < len(entries) && end < minSize {
+		_, size := protowire.ConsumeBytes(entries[end:])
+		end += size
+	}
+	return end
+}
+
 // SpillTails writes the tails of logs to one segment. It returns the argument of ApplySpill for each log.
 func SpillTails(logs []*pb.TieredLog, store Store) ([]*pb.TieredLog, error) {
 	segment := &segmentBuilder{}
@@ -88,10 +106,7 @@ func (s *segmentBuilder) addIndexes(chunks []*pb.LogChunk) (result []*pb.LogChun
 // addLeaves appends the chunks of the tail of log to chunks.
 func (s *segmentBuilder) addLeaves(chunks []*pb.LogChunk, log *pb.TieredLog) []*pb.LogChunk {
 	for start, end := 0, 0; start < len(log.Tail); start = end {
-		for end < len(log.Tail) && end-start < leafSize {
-			_, size := protowire.ConsumeBytes(log.Tail[end:])
-			end += size
-		}
+		end += findEntryEnd(log.Tail[start:], leafSize)
 		chunks = append(chunks, s.addChunk(log.TailOffset+uint64(start), 0, log.Tail[start:end]))
 	}
 	return chunks
