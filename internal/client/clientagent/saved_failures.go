@@ -18,7 +18,6 @@ import (
 	"allstop/internal/base/pb"
 	"allstop/internal/base/sparse"
 	"allstop/internal/client"
-	"allstop/internal/exec/backtrace"
 	"allstop/internal/exec/command"
 	"allstop/internal/exec/commanddebug"
 )
@@ -29,7 +28,7 @@ import (
 const (
 	savedFailureVersion = 1
 	savedFailureName    = "command"
-	// executableSuffix, after the name of a core file, names its program, which the user may rebuild.
+	// executableSuffix, after the name of a core file, names its program if the build has no directory savedFilesName.
 	executableSuffix = ".program"
 )
 
@@ -40,6 +39,10 @@ func getFailuresDirectory() (string, error) {
 
 func getFailurePath(directory string, keyDigest []byte, thread uint32) string {
 	return filepath.Join(directory, fmt.Sprintf("%x", keyDigest), fmt.Sprint(thread))
+}
+
+func getSavedFilesPath(failurePath string) string {
+	return filepath.Join(filepath.Dir(failurePath), savedFilesName)
 }
 
 // saveFailures saves the commands that the debugger still has.
@@ -90,8 +93,8 @@ func saveFailure(directory string, failed *command.Command, process command.Proc
 		if err := sparse.LinkOrCopyFile(core.Path, corePath); err != nil {
 			return err
 		}
-		if executable, err := readExecutablePath(corePath); err == nil {
-			_ = sparse.LinkOrCopyFile(executable, corePath+executableSuffix) // The command may have removed it.
+		if err := saveMappedFiles(corePath, getSavedFilesPath(directory)); err != nil {
+			return err
 		}
 		saved.Pids = append(saved.Pids, uint32(core.PID))
 	}
@@ -116,8 +119,8 @@ func findSavedFailure(keyDigest []byte, thread uint32) *savedFailure {
 	return saved
 }
 
-// listDebuggerArguments returns the command line of GDB for start.
-func (f *savedFailure) listDebuggerArguments(start *pb.SessionStart) ([]string, error) {
+// listDebuggerArguments returns the command line of GDB for start, which needs the empty directory sysroot until it exits.
+func (f *savedFailure) listDebuggerArguments(start *pb.SessionStart, sysroot string) ([]string, error) {
 	if len(f.Pids) == 0 {
 		return nil, errors.New("the command has ended on this machine without a core file. " + command.CrashAdvice)
 	}
@@ -126,27 +129,25 @@ func (f *savedFailure) listDebuggerArguments(start *pb.SessionStart) ([]string, 
 		return nil, fmt.Errorf("the command has no process with pid %d; its processes are %v", pid, f.Pids)
 	}
 	corePath := filepath.Join(f.directory, fmt.Sprint(pid))
-	return append([]string{"gdb", "--quiet", corePath + executableSuffix, corePath}, start.Argv...), nil
-}
-
-func readExecutablePath(corePath string) (string, error) {
-	core, err := os.Open(corePath)
-	if err != nil {
-		return "", err
+	arguments, filesPath := []string{corePath + executableSuffix, corePath}, getSavedFilesPath(f.directory)
+	if _, err := os.Stat(filesPath); err == nil {
+		if arguments, err = listSysrootArguments(corePath, filesPath, sysroot, string(f.WorkPath)); err != nil {
+			return nil, err
+		}
 	}
-	defer core.Close()
-	image, err := backtrace.ReadCore(core)
-	if err != nil {
-		return "", err
-	}
-	return image.GetExecutable(), nil
+	return slices.Concat([]string{"gdb", "--quiet"}, arguments, start.Argv), nil
 }
 
 // runSession serves session as the agent would have, beside a command that has the directory and environment of the failed one.
 func (f *savedFailure) runSession(ctx context.Context, session client.Session) (exitCode int, err error) {
 	start := proto.CloneOf(session.Start)
 	if session.Start = start; start.Kind == pb.SessionKind_SESSION_KIND_GDB {
-		if start.Argv, err = f.listDebuggerArguments(start); err != nil {
+		sysroot, err := os.MkdirTemp(f.directory, "sysroot-")
+		if err != nil {
+			return 0, err
+		}
+		defer os.RemoveAll(sysroot)
+		if start.Argv, err = f.listDebuggerArguments(start, sysroot); err != nil {
 			return 0, &client.ProgramError{Err: err}
 		}
 		start.Kind = pb.SessionKind_SESSION_KIND_SHELL
