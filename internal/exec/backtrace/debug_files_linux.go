@@ -22,13 +22,19 @@ const (
 )
 
 // debugFiles finds debug information outside a module, where GDB looks for it, below the root directory of a process.
-type debugFiles struct{ root *os.File }
+type debugFiles struct {
+	root *os.File
+	// openMissingFile is the argument of NewUnwinder.
+	openMissingFile func(path string) *os.File
+}
 
 // mapPath returns nil unless filePath is an ELF file.
 func (d *debugFiles) mapPath(filePath string) *mappedFile {
 	file, _, err := OpenFile(d.root, filePath)
 	if err != nil {
-		return nil
+		if file = d.openMissingFile(filePath); file == nil {
+			return nil
+		}
 	}
 	defer file.Close()
 	mapped, _ := mapFile(file)
@@ -80,10 +86,29 @@ func (d *debugFiles) loadSplitUnit(file *mappedFile, skeleton *dwarf.Entry) unit
 	_ = data.AddSection(".debug_addr", skipBytes(file.readSection(".debug_addr"), uint64(addressOffset)))
 	_ = data.AddSection(".debug_str_offsets", skipBytes(split.readSection(".debug_str_offsets.dwo"), stringOffsetsHeaderSize))
 	_ = data.AddSection(".debug_rnglists", rebaseRangeLists(split.readSection(".debug_rnglists.dwo"), baseAddress))
-	if unit, _ := data.Reader().Next(); unit != nil {
-		return unitTree{data, unit.Offset}
+	// The file of a later compilation has another id.
+	id, content := readUnitID(file.readSection(".debug_info"), skeleton), split.readSection(".debug_info.dwo")
+	for reader := data.Reader(); ; reader.SkipChildren() {
+		unit, _ := reader.Next()
+		if unit == nil {
+			return unitTree{}
+		}
+		if bytes.Equal(readUnitID(content, unit), id) {
+			return unitTree{data, unit.Offset}
+		}
 	}
-	return unitTree{}
+}
+
+// readUnitID returns the id that ends the header of a skeleton or split unit in section.
+func readUnitID(section []byte, unit *dwarf.Entry) []byte {
+	const idSize = 8
+	return section[unit.Offset-idSize : unit.Offset]
+}
+
+// isEmptySkeleton reports whether all entries of unit are in a .dwo file.
+func isEmptySkeleton(unit *dwarf.Entry) bool {
+	const gnuDwoName dwarf.Attr = 0x2130
+	return !unit.Children && (unit.Val(dwarf.AttrDwoName) != nil || unit.Val(gnuDwoName) != nil)
 }
 
 func skipBytes(content []byte, count uint64) []byte {

@@ -70,7 +70,9 @@ func (d *debugInfo) findLocations(address uint64) []location {
 	}
 	unit := d.units[index].entry
 	lines, _ := d.data.LineReader(unit)
-	if lines == nil {
+	tree := d.units[index].getTree()
+	// Without the inlined calls, a line might appear in a function to which it does not belong.
+	if lines == nil || tree.data == d.data && isEmptySkeleton(unit) {
 		return locations
 	}
 	directory, _ := unit.Val(dwarf.AttrCompDir).(string)
@@ -85,7 +87,6 @@ func (d *debugInfo) findLocations(address uint64) []location {
 	}
 	row := findLineRow(lines, address)
 	locations[0].file, locations[0].line = getPath(row.File), row.Line
-	tree := d.units[index].getTree()
 	for _, call := range slices.Backward(tree.listInlinedCalls(address)) {
 		locations[len(locations)-1].function = tree.getFunctionName(call)
 		var caller location

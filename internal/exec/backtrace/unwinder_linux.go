@@ -39,9 +39,10 @@ type moduleAddress struct {
 	address uint64
 }
 
-// NewUnwinder returns an Unwinder with empty caches.
-func NewUnwinder() *Unwinder {
-	return &Unwinder{modules: map[any]*module{}, locations: map[moduleAddress][]location{}}
+// NewUnwinder returns an Unwinder with empty caches. openMissingFile returns a file with debug information that the root directory of
+// a process lacks, or nil.
+func NewUnwinder(openMissingFile func(path string) *os.File) *Unwinder {
+	return &Unwinder{files: debugFiles{openMissingFile: openMissingFile}, modules: map[any]*module{}, locations: map[moduleAddress][]location{}}
 }
 
 // OpenFile opens a regular file as a process with the root directory root would.

@@ -46,7 +46,7 @@ func unwindCore(t testing.TB, core *os.File) []*pb.NativeThread {
 	root, err := os.Open("/")
 	require.NoError(t, err)
 	defer root.Close()
-	return NewUnwinder().UnwindProcess(image, core, root)
+	return NewUnwinder(func(string) *os.File { return nil }).UnwindProcess(image, core, root)
 }
 
 // GDB also infers the frames of tail calls, so the subject has none, and the C library's frames are left out.

@@ -25,6 +25,15 @@ import (
 	"allstop/internal/exec/command/tracing"
 )
 
+// debugFileTimeout bounds the wait for the debug information of one command. Stacks are useful without it, and a failure cut waits 3 s for them.
+const debugFileTimeout = 2 * time.Second
+
+// fileProvider is an Observer whose overlay gets each file only when the command looks it up.
+type fileProvider interface {
+	// OpenProjectFile returns the regular file that the command would find at path within its roots, or nil.
+	OpenProjectFile(ctx context.Context, path string) *os.File
+}
+
 // capture holds the processes of a command during one stableState, parents first.
 type capture struct {
 	processes []*inspector.CapturedProcess
@@ -188,12 +197,20 @@ func (p *linuxPlatform) describeProcesses(ctx context.Context, c *Command, state
 	if detail == pb.NativeDetail_NATIVE_DETAIL_SOURCES {
 		request.SourceSizeLimit, report.Sources = limits.NativeSourceSize, map[string][]byte{}
 	}
+	fileCtx, cancelFiles := context.WithTimeout(ctx, debugFileTimeout)
+	defer cancelFiles()
+	openMissingFile := func(path string) *os.File {
+		if provider, isProvider := c.process.Observer.(fileProvider); isProvider {
+			return provider.OpenProjectFile(fileCtx, path)
+		}
+		return nil
+	}
 	for index, process := range capture.processes {
 		var reply inspector.UnwinderReply
 		request.Image = process.Image
 		root, memory, err := openFiles(process)
 		if err == nil {
-			reply, err = unwinder.(*inspector.Unwinder).ExchangeMessages(request, root, memory)
+			reply, err = unwinder.(*inspector.Unwinder).ExchangeMessages(request, openMissingFile, root, memory)
 		}
 		kernel.CloseFiles([]*os.File{root, memory})
 		if report.Processes[index].Threads = reply.Threads; err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
+	"allstop/internal/exec/userfilecache"
 )
 
 // ReadSource returns the file of the user's project that has the given name in debug information. content is nil if
@@ -24,6 +25,37 @@ func (u *UserFiles) ReadSource(ctx context.Context, name string, sizeLimit int) 
 	}
 	content, _ = os.ReadFile(file.path) // The cache may have evicted it.
 	return fact.Path, content
+}
+
+// OpenProjectFile returns the regular file at name within the roots, as it was before the command, or nil. It records nothing in s.
+func (s *Session) OpenProjectFile(ctx context.Context, name string) *os.File {
+	if s.source == nil || !path.IsAbs(name) {
+		return nil
+	}
+	isWithinRoots := func(name string) bool {
+		return slices.ContainsFunc(s.GetRoots(), func(root string) bool { return filetree.IsWithin(name, root) })
+	}
+	// Each library has several candidates for its debug information, and each would be a query of the client.
+	if userfilecache.IsSystemPath(name) && !isWithinRoots(name) {
+		return nil
+	}
+	var lookup *Session
+	if s.tree != nil {
+		lookup = s.store.newTreeSession(ctx, s.owner, s.tree)
+	} else {
+		lookup = s.userFiles.newSession(ctx)
+	}
+	defer lookup.Close()
+	e, err := lookup.resolvePath(0, name, true)
+	if err != nil || e == nil || !isRegular(e.fact) || !isWithinRoots(e.fact.Path) {
+		return nil
+	}
+	cached, err := lookup.source.provideFile(ctx, e.fact, "")
+	if err != nil {
+		return nil
+	}
+	file, _ := os.Open(cached.path) // The cache may have evicted it.
+	return file
 }
 
 // findSource first tries name itself. A prefix map replaces the leading components of a path, so it

@@ -44,6 +44,9 @@ type UnwinderRequest struct {
 type UnwinderReply struct {
 	Threads []*pb.NativeThread
 	Sources map[string][]byte
+	// MissingPath, if set, makes this a request for a file with debug information. The agent answers with a boolean, which is true if the
+	// file's descriptor accompanies it, and awaits another reply.
+	MissingPath string
 }
 
 // Unwinder is the agent's handle on an unwinder process. It is safe for concurrent use.
@@ -78,8 +81,8 @@ func (u *Unwinder) stopProcessLocked() {
 }
 
 // ExchangeMessages sends request with files, and returns the reply. After a failure the next call starts a
-// new process, so that one malformed program does not hide the stacks of other programs.
-func (u *Unwinder) ExchangeMessages(request UnwinderRequest, files ...*os.File) (reply UnwinderReply, err error) {
+// new process, so that one malformed program does not hide the stacks of other programs. openMissingFile is as for backtrace.NewUnwinder.
+func (u *Unwinder) ExchangeMessages(request UnwinderRequest, openMissingFile func(path string) *os.File, files ...*os.File) (reply UnwinderReply, err error) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if err := u.ctx.Err(); err != nil {
@@ -95,13 +98,41 @@ func (u *Unwinder) ExchangeMessages(request UnwinderRequest, files ...*os.File) 
 	connection := u.socket.Connection
 	defer context.AfterFunc(u.ctx, func() { connection.Close() })()
 	if err = errors.Join(err, u.socket.SendMessage(request, files...)); err == nil {
-		err = u.socket.ReceiveMessage(&reply)
+		reply, err = u.receiveReply(openMissingFile)
 	}
 	if err != nil {
 		u.stopProcessLocked()
 		return reply, fmt.Errorf("the unwinder has failed: %w", cmp.Or(u.ctx.Err(), err))
 	}
 	return reply, nil
+}
+
+// receiveReply serves the unwinder's requests for files until the stacks arrive.
+func (u *Unwinder) receiveReply(openMissingFile func(path string) *os.File) (UnwinderReply, error) {
+	for {
+		var reply UnwinderReply
+		err := u.socket.ReceiveMessage(&reply)
+		if err != nil || reply.MissingPath == "" {
+			return reply, err
+		}
+		var files []*os.File
+		if file := openMissingFile(reply.MissingPath); file != nil {
+			files = append(files, file)
+		}
+		err = u.socket.SendMessage(len(files) > 0, files...)
+		if kernel.CloseFiles(files); err != nil {
+			return reply, err
+		}
+	}
+}
+
+// requestMissingFile is the unwinder's side of receiveReply.
+func requestMissingFile(socket *kernel.MessageSocket, path string) *os.File {
+	var isFound bool
+	if socket.SendMessage(UnwinderReply{MissingPath: path}) != nil || socket.ReceiveMessage(&isFound) != nil || !isFound {
+		return nil
+	}
+	return socket.TakeLastFile()
 }
 
 // RunProcess answers requests until the agent closes the socket.
@@ -121,7 +152,7 @@ func RunProcess() error {
 	if err := kernel.LowerPriority(unix.Gettid(), kernel.PriorityNormal); err != nil {
 		return err
 	}
-	for unwinder := backtrace.NewUnwinder(); ; {
+	for unwinder := backtrace.NewUnwinder(func(path string) *os.File { return requestMissingFile(socket, path) }); ; {
 		var request UnwinderRequest
 		if socket.ReceiveMessage(&request) != nil {
 			return nil //nolint:nilerr // The agent has no further request.
