@@ -8,7 +8,7 @@ Ids: K12. Tier 1. Status: fixed
 
 **Cause** Only the program was saved, and as a hard link, which changes when the file is overwritten.
 
-**Fix** The client copies every mapped file, once for each build, to `failures/KEY/files`. A session gives GDB a sysroot of links, under the paths of the mappings and the names in the dynamic linker's list. A link points to the original while that is unchanged, so that GDB finds debug information and scripts beside it. Failures that earlier versions saved have no such directory, and open as before.
+**Fix** The client copies every mapped file, once for each build, to `failures/KEY/files`. A session gives GDB a sysroot of links, under the paths of the mappings and the names in the dynamic linker's list. A link points to the original while that is unchanged, so that GDB finds debug information and scripts beside it. The format goes from 1 to 2, and version 1 opens as before.
 
 **Test** `TestSavedFailureKeepsItsLibraries` in `test/native`.
 

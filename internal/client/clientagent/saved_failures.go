@@ -26,9 +26,9 @@ import (
 // failures/KEY_DIGEST/THREAD has a pb.SavedFailure and the core files of a command that has crashed or timed out.
 
 const (
-	savedFailureVersion = 1
+	savedFailureVersion = 2
 	savedFailureName    = "command"
-	// executableSuffix, after the name of a core file, names its program if the build has no directory savedFilesName.
+	// executableSuffix, after the name of a core file, names its program in version 1, which has no other mapped files.
 	executableSuffix = ".program"
 )
 
@@ -93,9 +93,7 @@ func saveFailure(directory string, failed *command.Command, process command.Proc
 		if err := sparse.LinkOrCopyFile(core.Path, corePath); err != nil {
 			return err
 		}
-		if err := saveMappedFiles(corePath, getSavedFilesPath(directory)); err != nil {
-			return err
-		}
+		saveMappedFiles(corePath, getSavedFilesPath(directory))
 		saved.Pids = append(saved.Pids, uint32(core.PID))
 	}
 	encoded, err := proto.Marshal(saved)
@@ -113,7 +111,7 @@ func findSavedFailure(keyDigest []byte, thread uint32) *savedFailure {
 	directory, err := getFailuresDirectory()
 	saved := &savedFailure{&pb.SavedFailure{}, getFailurePath(directory, keyDigest, thread)}
 	encoded, readErr := os.ReadFile(filepath.Join(saved.directory, savedFailureName))
-	if cmp.Or(err, readErr, proto.Unmarshal(encoded, saved)) != nil || saved.FormatVersion != savedFailureVersion {
+	if cmp.Or(err, readErr, proto.Unmarshal(encoded, saved)) != nil || saved.FormatVersion < 1 || saved.FormatVersion > savedFailureVersion {
 		return nil
 	}
 	return saved
@@ -129,13 +127,11 @@ func (f *savedFailure) listDebuggerArguments(start *pb.SessionStart, sysroot str
 		return nil, fmt.Errorf("the command has no process with pid %d; its processes are %v", pid, f.Pids)
 	}
 	corePath := filepath.Join(f.directory, fmt.Sprint(pid))
-	arguments, filesPath := []string{corePath + executableSuffix, corePath}, getSavedFilesPath(f.directory)
-	if _, err := os.Stat(filesPath); err == nil {
-		if arguments, err = listSysrootArguments(corePath, filesPath, sysroot, string(f.WorkPath)); err != nil {
-			return nil, err
-		}
+	if f.FormatVersion == 1 {
+		return append([]string{"gdb", "--quiet", corePath + executableSuffix, corePath}, start.Argv...), nil
 	}
-	return slices.Concat([]string{"gdb", "--quiet"}, arguments, start.Argv), nil
+	arguments, err := listSysrootArguments(corePath, getSavedFilesPath(f.directory), sysroot, string(f.WorkPath))
+	return slices.Concat([]string{"gdb", "--quiet"}, arguments, start.Argv), err
 }
 
 // runSession serves session as the agent would have, beside a command that has the directory and environment of the failed one.

@@ -30,7 +30,7 @@ func readCoreFileNames(corePath string) (executable string, pathsByName map[stri
 }
 
 // saveMappedFiles copies to directory the files of a core file that it lacks. GDB does without any that cannot be copied.
-func saveMappedFiles(corePath, directory string) error {
+func saveMappedFiles(corePath, directory string) {
 	_, pathsByName, _ := readCoreFileNames(corePath) // GDB reports a damaged file.
 	for _, path := range pathsByName {
 		copyPath := filepath.Join(directory, filepath.Clean(path))
@@ -42,7 +42,6 @@ func saveMappedFiles(corePath, directory string) error {
 			_ = os.Remove(copyPath) // It may be absent.
 		}
 	}
-	return os.MkdirAll(directory, 0o700)
 }
 
 // selectSavedFile returns path if that still has the size and time of its copy in directory, and otherwise the copy. GDB finds debug
