@@ -30,6 +30,8 @@ type window struct {
 	inFlight     []sentChunk
 	progressTime time.Duration // The start of the retransmission timeout.
 	timeoutCount int           // Since the last progress.
+	// rewound is what was in flight at the first of those timeouts.
+	rewound []sentChunk
 }
 
 type sentChunk struct {
@@ -61,6 +63,11 @@ func (w *window) acknowledgeOffset(now time.Duration, offset uint64) (roundTrip 
 	if offset <= w.acknowledged {
 		return 0
 	}
+	// An offset beyond the retransmission shows that the link is only slow. Sending the rest again would fill it with duplicates.
+	if last := len(w.rewound) - 1; last >= 0 && offset > w.sent {
+		w.inFlight, w.sent = w.rewound, w.rewound[last].end
+	}
+	w.rewound = nil
 	count := 0
 	for count < len(w.inFlight) && w.inFlight[count].end <= offset {
 		count++
@@ -84,6 +91,9 @@ func (w *window) getDeadline() time.Duration {
 // rewindIfExpired treats all chunks in flight as lost once the deadline has passed.
 func (w *window) rewindIfExpired(now time.Duration) {
 	if now >= w.getDeadline() {
+		if w.timeoutCount == 0 {
+			w.rewound = slices.Clone(w.inFlight)
+		}
 		w.sent, w.inFlight = w.acknowledged, w.inFlight[:0]
 		w.timeoutCount++
 	}
