@@ -219,11 +219,11 @@ func (t *thread) reportRefusedWrite() {
 	}
 }
 
-// waitForEviction delays the failure of an operation while the disk is full, since that may be its cause.
+// waitForEviction delays the failure of an operation while the disk is full or broken, since that may be its cause.
 // If another node can take the thread, ctx ends meanwhile, and the thread repeats the operation there.
 // It is called without the lock.
 func (b *build) waitForEviction(ctx context.Context) {
-	if ctx.Err() != nil || !b.node.health.CheckDisk() {
+	if b.node.health.ProbeDisk(ctx); ctx.Err() != nil || !b.node.health.CheckDisk() {
 		return
 	}
 	ctx, cancel := context.WithCancel(ctx)

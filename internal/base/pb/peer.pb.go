@@ -26,7 +26,9 @@ const (
 type PingRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The callee pings the caller directly before it answers.
-	CallsBack     bool `protobuf:"varint,1,opt,name=calls_back,json=callsBack" json:"calls_back,omitempty"`
+	CallsBack bool `protobuf:"varint,1,opt,name=calls_back,json=callsBack" json:"calls_back,omitempty"`
+	// Makes the request fill a packet. It is ignored.
+	Padding       []byte `protobuf:"bytes,2,opt,name=padding" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -68,15 +70,23 @@ func (x *PingRequest) GetCallsBack() bool {
 	return false
 }
 
+func (x *PingRequest) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
 var File_allstop_v1_peer_proto protoreflect.FileDescriptor
 
 const file_allstop_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x15allstop/v1/peer.proto\x12\n" +
-	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\",\n" +
+	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\"F\n" +
 	"\vPingRequest\x12\x1d\n" +
 	"\n" +
-	"calls_back\x18\x01 \x01(\bR\tcallsBack2A\n" +
+	"calls_back\x18\x01 \x01(\bR\tcallsBack\x12\x18\n" +
+	"\apadding\x18\x02 \x01(\fR\apadding2A\n" +
 	"\vPeerService\x122\n" +
 	"\x04Ping\x12\x17.allstop.v1.PingRequest\x1a\x11.allstop.v1.EmptyB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 

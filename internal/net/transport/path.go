@@ -103,7 +103,7 @@ func (s *pathSelector) retryDirectPath(tunnel Target) {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*pingTimeout)
 	defer cancel()
 	if c, err := s.peers.dialer.dialLane(ctx, s.direct, laneStream); err == nil {
-		if c.Close(); s.peers.dialer.sendPing(ctx, s.direct, false) == nil {
+		if c.Close(); s.peers.dialer.sendPing(ctx, s.direct) == nil {
 			s.recordAnswer(s.direct, tunnel, false)
 		}
 	}
@@ -164,7 +164,7 @@ func (s *pathSelector) probePaths(first Target, avoidsFirst bool) error {
 		if startedCount < len(paths) && (startedCount == 0 || isOverdue || s.isDeclaredDead || !slices.Contains(pending, paths[startedCount-1])) {
 			path := paths[startedCount]
 			startedCount, pending, pingTime = startedCount+1, append(pending, path), time.Now()
-			go func() { results <- result{path, s.peers.dialer.sendPing(ctx, path, false)} }()
+			go func() { results <- result{path, s.peers.dialer.sendPing(ctx, path)} }()
 			continue
 		}
 		if len(pending) == 0 || s.isDeclaredDead && isOverdue && slices.Equal(pending, []Target{s.direct}) {

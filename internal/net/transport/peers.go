@@ -21,6 +21,9 @@ import (
 // pingDelay is how long a call may stay unanswered before a ping tells a slow node from a broken path.
 const pingDelay = 250 * time.Millisecond
 
+// pingPaddingSize exceeds the usual MTU, so that a direct ping fails on a path that carries only small packets.
+const pingPaddingSize = 2 << 10
+
 // ErrNodeDead reports that membership has declared the node dead, and that no path reaches it. A controller refuses a
 // tunnel only to a node without a session, so a health state that stems from one controller's isolation does not cause this error.
 var ErrNodeDead = status.Error(codes.Unavailable, "node is dead")
@@ -170,12 +173,16 @@ func (p *Peers) PingDirectly(ctx context.Context, name ids.Node, callsBack bool)
 	if err != nil {
 		return err
 	}
-	return p.dialer.sendPing(ctx, selector.direct, callsBack)
+	return p.dialer.sendPingRequest(ctx, selector.direct, &pb.PingRequest{CallsBack: callsBack, Padding: make([]byte, pingPaddingSize)})
 }
 
-func (d *Dialer) sendPing(ctx context.Context, target Target, callsBack bool) error {
+func (d *Dialer) sendPing(ctx context.Context, target Target) error {
+	return d.sendPingRequest(ctx, target, &pb.PingRequest{})
+}
+
+func (d *Dialer) sendPingRequest(ctx context.Context, target Target, request *pb.PingRequest) error {
 	_, err := callTarget(ctx, d, target, func(ctx context.Context, connection grpc.ClientConnInterface) (*pb.Empty, error) {
-		return pb.NewPeerServiceClient(connection).Ping(ctx, &pb.PingRequest{CallsBack: callsBack})
+		return pb.NewPeerServiceClient(connection).Ping(ctx, request)
 	})
 	return err
 }

@@ -43,6 +43,7 @@ func (m *Monitor) CheckDisk() bool {
 			if reason == "" && time.Now().Before(m.disk.refusalEndTime) {
 				reason = "its disk has too little space for an artifact"
 			}
+			reason = cmp.Or(reason, m.probe.getFailure())
 			m.setImpairment(kind, reason)
 			return reason != ""
 		}

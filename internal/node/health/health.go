@@ -31,6 +31,7 @@ type Monitor struct {
 	directory string
 	runner    *command.Runner
 	disk      diskGuard
+	probe     diskProbe
 
 	mu      sync.Mutex
 	reasons map[pb.ImpairmentKind]string
@@ -90,6 +91,7 @@ func (m *Monitor) GetImpairment() *pb.Impairment {
 func (m *Monitor) MonitorResources(ctx context.Context, reclaimSpace func()) {
 	var group sync.WaitGroup
 	defer group.Wait()
+	group.Go(func() { m.monitorWrites(ctx) })
 	for {
 		// A fixed interval could stay in phase with the period of a CPU quota.
 		dueTime := time.Now().Add(resourceCheckInterval/2 + rand.N(resourceCheckInterval))

@@ -1,0 +1,78 @@
+package health
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sync/singleflight"
+
+	"allstop/internal/base/wakeup"
+)
+
+const (
+	probeFileName = "disk_probe"
+	// maxProbeCheckCount is the number of checks after which a pending write counts as hung. Unlike a time, it excludes a pause of the agent.
+	maxProbeCheckCount = 10
+)
+
+// diskProbe writes to the data directory, because statfs reports neither a hung disk nor every failed one.
+type diskProbe struct {
+	writes singleflight.Group
+	// failure is nil while the last write has succeeded.
+	failure atomic.Pointer[string]
+}
+
+func (p *diskProbe) getFailure() string {
+	if failure := p.failure.Load(); failure != nil {
+		return *failure
+	}
+	return ""
+}
+
+func writeProbeFile(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString("\n")
+	return errors.Join(err, file.Close())
+}
+
+// ProbeDisk returns once a write has ended or counts as hung, or ctx has ended. CheckDisk then reports a failure of that write.
+func (m *Monitor) ProbeDisk(ctx context.Context) {
+	setFailure := func(cause any) {
+		failure := fmt.Sprintf("cannot write to the data directory %s: %v", m.directory, cause)
+		m.probe.failure.Store(&failure)
+	}
+	result := m.probe.writes.DoChan("", func() (any, error) { return nil, writeProbeFile(filepath.Join(m.directory, probeFileName)) })
+	for range maxProbeCheckCount {
+		checkContext, cancel := context.WithTimeout(ctx, resourceCheckInterval)
+		select {
+		case write := <-result:
+			// CheckDisk measures the free space itself, and a lack of descriptors is no fault of the disk.
+			if cancel(); write.Err == nil || errors.Is(write.Err, syscall.ENOSPC) || errors.Is(write.Err, syscall.EMFILE) {
+				m.probe.failure.Store(nil)
+			} else {
+				setFailure(write.Err)
+			}
+			return
+		case <-checkContext.Done():
+			if cancel(); ctx.Err() != nil {
+				return
+			}
+		}
+	}
+	setFailure("a write does not return")
+}
+
+// monitorWrites probes the disk until ctx ends.
+func (m *Monitor) monitorWrites(ctx context.Context) {
+	for wakeup.SleepFor(ctx, resourceCheckInterval) {
+		m.ProbeDisk(ctx)
+	}
+}
