@@ -8,8 +8,8 @@ Ids: storage-13, programs-16. Tier 2. Status: fixed
 
 **Cause** A shard kept only the first lineage record of each digest.
 
-**Fix** A write has a record of its own, which regeneration prefers. Commands have one for each digest and thread. A thread's first record of a digest depends only on earlier handles, so regeneration has no cycles; trying all records of a digest would have them.
+**Fix** A write has a record of its own, which regeneration prefers. Commands have one for each digest and request (core-29). Trying all records of a digest was rejected, since they can depend on each other.
 
 **Test** `TestArtifactsAfterTheLossOfTheirProducer` in `test/recovery`, case "write after a command with equal content" and the next.
 
-**Cost** One more lineage record for each thread that repeats another's output.
+**Cost** One more lineage record for each command that repeats another's output.

@@ -83,6 +83,15 @@ def consume():
     wait_for_loss()
     return read_artifact(artifact)
 `, `"stamp\n"`},
+		"command after the same thread's command with equal content": {`
+def produce_stamps():
+    produce("echo stamp2 > out", {"in": produce_random()})
+    return produce("cp in out", {"in": produce("echo stamp2 > out")})
+def consume():
+    artifact = run_producer(produce_stamps)
+    wait_for_loss()
+    return read_artifact(artifact)
+`, `"stamp2\n"`},
 		"checkpoint after a handled loss": {`
 def finish(content):
     return content

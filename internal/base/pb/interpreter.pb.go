@@ -845,7 +845,9 @@ type ArtifactRef struct {
 	ReplicaGroup uint64       `protobuf:"fixed64,6,opt,name=replica_group,json=replicaGroup" json:"replica_group,omitempty"`
 	Kind         ArtifactKind `protobuf:"varint,7,opt,name=kind,enum=allstop.v1.ArtifactKind" json:"kind,omitempty"`
 	// The permission bits of a file in a tree. If 0, they are 644, or 755 for an executable.
-	Permissions   uint32 `protobuf:"varint,8,opt,name=permissions" json:"permissions,omitempty"`
+	Permissions uint32 `protobuf:"varint,8,opt,name=permissions" json:"permissions,omitempty"`
+	// For the output of a command: a hash of its CommandRequest, which selects the lineage record.
+	CommandHash   uint64 `protobuf:"fixed64,9,opt,name=command_hash,json=commandHash" json:"command_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -932,6 +934,13 @@ func (x *ArtifactRef) GetKind() ArtifactKind {
 func (x *ArtifactRef) GetPermissions() uint32 {
 	if x != nil {
 		return x.Permissions
+	}
+	return 0
+}
+
+func (x *ArtifactRef) GetCommandHash() uint64 {
+	if x != nil {
+		return x.CommandHash
 	}
 	return 0
 }
@@ -3175,7 +3184,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\bartifact\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\"1\n" +
 	"\tThreadRef\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\"\x95\x02\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xb8\x02\n" +
 	"\vArtifactRef\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1e\n" +
@@ -3186,7 +3195,8 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\x04node\x18\x05 \x01(\tR\x04node\x12#\n" +
 	"\rreplica_group\x18\x06 \x01(\x06R\freplicaGroup\x12,\n" +
 	"\x04kind\x18\a \x01(\x0e2\x18.allstop.v1.ArtifactKindR\x04kind\x12 \n" +
-	"\vpermissions\x18\b \x01(\rR\vpermissions\"R\n" +
+	"\vpermissions\x18\b \x01(\rR\vpermissions\x12!\n" +
+	"\fcommand_hash\x18\t \x01(\x06R\vcommandHash\"R\n" +
 	"\x05Value\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x125\n" +
 	"\tartifacts\x18\x02 \x03(\v2\x17.allstop.v1.ArtifactRefR\tartifacts\"T\n" +

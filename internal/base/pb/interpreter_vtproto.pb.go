@@ -716,6 +716,12 @@ func (m *ArtifactRef) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommandHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CommandHash))
+		i--
+		dAtA[i] = 0x49
+	}
 	if m.Permissions != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Permissions))
 		i--
@@ -3222,6 +3228,9 @@ func (m *ArtifactRef) SizeVT() (n int) {
 	}
 	if m.Permissions != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Permissions))
+	}
+	if m.CommandHash != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6171,6 +6180,16 @@ func (m *ArtifactRef) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommandHash", wireType)
+			}
+			m.CommandHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CommandHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -46,6 +46,7 @@ func (m *ArtifactRef) CloneVT() *ArtifactRef {
 	r.ReplicaGroup = m.ReplicaGroup
 	r.Kind = m.Kind
 	r.Permissions = m.Permissions
+	r.CommandHash = m.CommandHash
 	if rhs := m.Digest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -212,6 +213,9 @@ func (this *ArtifactRef) EqualVT(that *ArtifactRef) bool {
 		return false
 	}
 	if this.Permissions != that.Permissions {
+		return false
+	}
+	if this.CommandHash != that.CommandHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

@@ -46,6 +46,8 @@ type processTree interface {
 	// freezeProcesses calls confirm once the kernel has confirmed that no process runs. It may return without
 	// doing so once thawed or killed has closed, or the tree has exited. A call of thawProcesses must follow.
 	freezeProcesses(thawed, killed <-chan struct{}, confirm func())
+	// hasProcesses is false for a frozen tree whose processes have all exited, even if getExit has not delivered yet.
+	hasProcesses() bool
 	thawProcesses()
 	signalProcesses(signal syscall.Signal)
 	killProcesses()

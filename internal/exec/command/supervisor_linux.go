@@ -65,7 +65,7 @@ func (s *supervisorHandle) exchangeMessages(request any, files ...*os.File) (rep
 		err = s.socket.ReceiveMessage(&reply)
 	}
 	if err != nil {
-		return reply, fmt.Errorf("lost the supervisor: %w", err)
+		return reply, fmt.Errorf("%w: %w", ErrSupervisorLost, err)
 	}
 	if reply.Error != "" {
 		return reply, errors.New(reply.Error)

@@ -193,7 +193,7 @@ func (t *supervisedTree) receiveReplies(started chan<- error) {
 	var reply supervisor.Reply
 	if err := t.supervisor.socket.ReceiveMessage(&reply); err != nil {
 		t.isSupervisorBroken = true
-		started <- fmt.Errorf("start %q: lost the supervisor: %w", t.program, err)
+		started <- fmt.Errorf("start %q: %w: %w", t.program, ErrSupervisorLost, err)
 		return
 	}
 	if reply.Error != "" {
@@ -212,7 +212,7 @@ func (t *supervisedTree) receiveReplies(started chan<- error) {
 		if !t.platform.isIsolated() {
 			_ = unix.Kill(-firstPID, unix.SIGKILL)
 		}
-		reply = supervisor.Reply{Exit: Exit{Code: KilledExitCode}, IsUnusable: true, Notice: "its supervisor process ended"}
+		reply = supervisor.Reply{Exit: Exit{Code: KilledExitCode, IsSupervisorLost: true}, IsUnusable: true, Notice: "its supervisor process ended"}
 	}
 	if reply.Notice != "" {
 		cmp.Or(t.stderr, t.stdout).appendNotice("the command was killed, because " + reply.Notice)
@@ -281,6 +281,11 @@ func (t *supervisedTree) freezeProcesses(thawed, killed <-chan struct{}, confirm
 			return
 		}
 	}
+}
+
+func (t *supervisedTree) hasProcesses() bool {
+	threads, err := kernel.ListDescendantThreads(t.supervisor.process.Process.Pid)
+	return err != nil || slices.ContainsFunc(threads, func(thread kernel.ThreadStatus) bool { return thread.State != kernel.StateExited })
 }
 
 func (t *supervisedTree) thawProcesses() {

@@ -2,6 +2,8 @@ package executor
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -77,8 +79,19 @@ func (e *Executor) storeOutputs(job *Job, process *command.Command, result *pb.C
 	return nil
 }
 
+// setOrigin makes the output ref name the lineage record of the job. The hash covers the origins of the
+// job's inputs, so no record depends on itself, even if a command copies a file.
+func (j *Job) setOrigin(ref *pb.ArtifactRef) {
+	if j.commandHash == 0 {
+		encoded, _ := j.Request.MarshalVT() // The generated encoder has no failure path.
+		sum := sha256.Sum256(encoded)
+		j.commandHash = binary.LittleEndian.Uint64(sum[:])
+	}
+	ref.Producer, ref.CommandHash = j.Producer, j.commandHash
+}
+
 func (j *Job) addOutput(result *pb.CommandResult, path string, ref *pb.ArtifactRef) {
-	ref.Producer = j.Producer
+	j.setOrigin(ref)
 	result.Outputs = append(result.Outputs, &pb.CommandFile{Path: path, Artifact: ref})
 }
 

@@ -42,6 +42,8 @@ type Job struct {
 	admitted chan struct{}
 	// regeneratedArtifact is nil unless the job is a regeneration.
 	regeneratedArtifact *pb.ArtifactRef
+	// commandHash is 0 until the job has an output.
+	commandHash uint64
 	// tree is nil unless Request has a view. lostPaths are its files that an earlier attempt found lost.
 	tree      *filetree.Tree
 	lostPaths []string
@@ -120,7 +122,7 @@ func (e *Executor) prepareJob(ctx context.Context, job *Job, requestTime time.Ti
 	job.action = actioncache.Action{Cache: e.Shared.Cache, Views: e.views, Build: e.Build, User: e.submission.Load().owner, Request: job.Request, RequestTime: requestTime}
 	if result, job.runReason = job.action.FindResult(ctx, job.tree, job.ForceReason); result != nil {
 		for _, output := range result.Outputs {
-			output.Artifact.Producer = job.Producer
+			job.setOrigin(output.Artifact)
 		}
 		return result, nil
 	}
@@ -255,7 +257,9 @@ func (e *Executor) runProcess(ctx context.Context, job *Job, process *command.Co
 		case <-held:
 		}
 		result.ExitCode, result.OutOfMemory = int32(exit.Code), exit.IsOutOfMemory
-		result.Stdout, result.Stderr = process.ReadOutput()
+		if result.Stdout, result.Stderr = process.ReadOutput(); exit.IsSupervisorLost {
+			err = command.ErrSupervisorLost
+		}
 	} else if failure, isProgramError := errors.AsType[command.ProgramError](err); isProgramError {
 		result.ExitCode, result.Stderr, err = int32(failure.ExitCode), fmt.Appendln(nil, err), nil
 	}
@@ -263,7 +267,8 @@ func (e *Executor) runProcess(ctx context.Context, job *Job, process *command.Co
 	if hasExpired && errors.Is(err, command.ErrKilled) {
 		result.ExitCode, err = command.KilledExitCode, nil
 	}
-	result.TimedOut = hasExpired && result.ExitCode != 0 && !result.OutOfMemory
+	// After a stall of the agent, the timeout of a command that has ended by itself may expire before its exit is read.
+	result.TimedOut = hasExpired && result.ExitCode == command.KilledExitCode && !result.OutOfMemory
 	// The copy leaves out the outputs, which are added to result without the job's lock.
 	job.setProgress(process, &pb.CommandResult{Stdout: result.Stdout, Stderr: result.Stderr})
 	job.HandleExit(result)

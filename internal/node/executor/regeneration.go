@@ -123,8 +123,8 @@ func (e *Executor) callRegenerate(ctx context.Context, callee *pb.Peer, request 
 // RegenerateArtifact produces ref again from the request that lineageRef refers to in store. lineageRef is nil if ref has none.
 // Concurrent calls share one run, whose command stops and resumes with the build. If the first call's ctx ends, all return its error.
 func (e *Executor) RegenerateArtifact(ctx context.Context, ref *pb.ArtifactRef, lineageRef *pb.LogEntryRef, store tieredlog.Store) (*pb.ArtifactRef, error) {
-	// The key has the producer, because one producer's lineage record may need the same digest from another.
-	key := fmt.Sprintf("%d/%d/%x", ref.GetProducer().GetShard(), ref.GetProducer().GetId(), ref.GetDigest())
+	// The key has the origin, because one lineage record may need the same digest from another.
+	key := fmt.Sprintf("%d/%d/%x", ref.GetProducer().GetShard(), ref.GetCommandHash(), ref.GetDigest())
 	regenerated, err, _ := e.regenerations.Do(key, func() (any, error) {
 		regenerated, err := e.repeatRequest(ctx, ref, lineageRef, store)
 		return regenerated, cmp.Or(ctx.Err(), err)

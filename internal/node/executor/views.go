@@ -48,12 +48,7 @@ func (e *Executor) RemoveViews() { e.views.Close() }
 func (e *Executor) fetchPredictedFiles(ctx context.Context, job *Job) error {
 	inputs := fileview.ListInputs(job.tree, job.Request.Cwd, slices.Concat(job.Request.View.Prefetch, job.lostPaths))
 	return forEachInput(ctx, inputs, func(ctx context.Context, input *pb.CommandFile) error {
-		ref, target := input.Artifact, job.regeneratedArtifact
-		if bytes.Equal(ref.Digest, target.GetDigest()) && ref.Producer.EqualVT(target.Producer) {
-			// The regeneration of a copy must not wait for itself.
-			return e.Artifacts.PrefetchArtifact(ctx, e.Build, ref)
-		}
-		return e.useArtifact(ctx, ref, e.Artifacts.PrefetchArtifact)
+		return e.useArtifact(ctx, input.Artifact, e.Artifacts.PrefetchArtifact)
 	})
 }
 

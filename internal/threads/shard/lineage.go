@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -9,10 +8,10 @@ import (
 	"allstop/internal/threads/tieredlog"
 )
 
-// newOutputKey returns the key of the lineage record of a command's output. It includes the thread, because
-// another thread's command that produced equal content may not be reproducible.
+// newOutputKey returns the key of the lineage record of a command's output. It includes the command, because
+// another one that produced equal content may not be reproducible.
 func newOutputKey(ref *pb.ArtifactRef) []byte {
-	return binary.LittleEndian.AppendUint32(slices.Clip(ref.GetDigest()), ref.GetProducer().GetId())
+	return binary.LittleEndian.AppendUint64(slices.Clip(ref.GetDigest()), ref.GetCommandHash())
 }
 
 // listLineageKeys returns the keys of the records that can produce ref. That of a write_artifact is first, since it needs no inputs.
@@ -43,18 +42,15 @@ func (s *Shard) ListRegenerableDigests(artifacts []*pb.ArtifactRef) (keys [][]by
 	return keys
 }
 
-// addLineage keeps the first lineage record of each key. A later one, such as a copy, may need that artifact as an input.
+// addLineage keeps the first lineage record of each key.
 func (s *state) addLineage(artifacts []*pb.ArtifactRef, request *pb.Request) {
 	offset, isNeeded := tieredlog.GetSize(s.lineage), false
 	for _, artifact := range artifacts {
-		isCircular := slices.ContainsFunc(request.GetCommand().GetInputs(), func(input *pb.CommandFile) bool {
-			return input.Artifact.Producer.EqualVT(artifact.Producer) && bytes.Equal(input.Artifact.Digest, artifact.Digest)
-		})
 		key := artifact.Digest
 		if request.GetCommand() != nil {
 			key = newOutputKey(artifact)
 		}
-		if _, found := s.lineageOffsets[string(key)]; !found && !isCircular {
+		if _, found := s.lineageOffsets[string(key)]; !found {
 			s.lineageOffsets[string(key)], isNeeded = offset, true
 		}
 	}

@@ -183,7 +183,12 @@ func (j *job) awaitEnd() Reply {
 			}
 			return j.killDescendants(&reply)
 		case <-j.killed:
-			return j.killDescendants(nil)
+			reply := j.killDescendants(nil)
+			// The first process may have outlived a killed child for long enough to report that failure.
+			if reply.Exit.Code != 0 {
+				reply.Exit.Code = KilledExitCode
+			}
+			return reply
 		case <-timer.C:
 			if j.memory.isOverLimit() {
 				reply := j.killDescendants(nil)

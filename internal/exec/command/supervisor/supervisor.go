@@ -23,6 +23,8 @@ type Exit struct {
 	IsOutputTruncated bool
 	// IsOutOfMemory is set if the command was killed at its memory limit, or by the kernel for lack of memory.
 	IsOutOfMemory bool
+	// IsSupervisorLost is set if the command was killed because its supervisor ended.
+	IsSupervisorLost bool
 	// HasLeftProcesses is set if processes have outlived the command's regular end. Only those of an in-place command keep running.
 	HasLeftProcesses bool
 	// Survivors describes the processes that were killed and have not exited, and is usually empty. They run no user code.
