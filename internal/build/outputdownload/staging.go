@@ -2,12 +2,16 @@ package outputdownload
 
 import (
 	"cmp"
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"path"
 	"strconv"
 	"sync/atomic"
 	"time"
+
+	"github.com/gofrs/flock"
 
 	"allstop/internal/base/durablefile"
 )
@@ -17,24 +21,33 @@ const stagingSubdirectoryCount = 8
 
 // StagingArea is the directory that holds the downloads of this process until their installation. It is safe for concurrent use.
 type StagingArea struct {
-	parent    string
+	parent string
+	// lock is that of the directory, whose name is random. A process id is not unique among containers.
+	lock      *flock.Flock
 	pathCount atomic.Uint64
 }
 
 // NewStagingArea returns an area below the directory parent, which must be on the file system of the build directory.
-func NewStagingArea(parent string) *StagingArea { return &StagingArea{parent: parent} }
+func NewStagingArea(parent string) *StagingArea {
+	return &StagingArea{parent: parent, lock: newDirectoryLock(path.Join(parent, rand.Text()))}
+}
+
+func newDirectoryLock(directory string) *flock.Flock {
+	return flock.New(directory, flock.SetFlag(os.O_RDONLY))
+}
 
 // CreateDirectory creates the directory of this process, and removes those of clients that have been killed.
 // Tests may run beside a build, so each client has its own.
 func (s *StagingArea) CreateDirectory() (err error) {
 	entries, _ := os.ReadDir(s.parent) // It may not exist.
 	for _, entry := range entries {
-		if pid, err := strconv.Atoi(entry.Name()); err != nil || !isPresent(fmt.Sprint("/proc/", pid)) {
-			_ = os.RemoveAll(path.Join(s.parent, entry.Name())) // What stays takes only space.
+		lock := newDirectoryLock(path.Join(s.parent, entry.Name()))
+		if isAbandoned, _ := lock.TryRLock(); isAbandoned {
+			_ = errors.Join(os.RemoveAll(lock.Path()), lock.Close()) // What stays takes only space.
 		}
 	}
 	directory := s.getDirectory()
-	if err := cmp.Or(os.RemoveAll(directory), os.MkdirAll(directory, 0o777)); err != nil {
+	if err := cmp.Or(s.RemoveDirectory(), os.MkdirAll(directory, 0o777), s.lock.Lock()); err != nil {
 		return err
 	}
 	durablefile.SpreadSubdirectories(directory)
@@ -44,13 +57,11 @@ func (s *StagingArea) CreateDirectory() (err error) {
 	return err
 }
 
-func (s *StagingArea) getDirectory() string {
-	return path.Join(s.parent, strconv.Itoa(os.Getpid()))
-}
+func (s *StagingArea) getDirectory() string { return s.lock.Path() }
 
 // RemoveDirectory removes the directory of this process with all downloads that were not installed.
 func (s *StagingArea) RemoveDirectory() error {
-	err := os.RemoveAll(s.getDirectory())
+	err := errors.Join(os.RemoveAll(s.getDirectory()), s.lock.Close())
 	_ = os.Remove(s.parent) // Another client may be using it.
 	return err
 }
