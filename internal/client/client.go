@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"maps"
+	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -40,7 +41,9 @@ func New(config *Config) (*Client, error) {
 	}
 	dialer := transport.NewDialer(credentials)
 	dialer.UseControllerTunnels(config.Controllers)
+	checkControllers := sync.OnceFunc(func() { fetchRevocations(dialer, credentials, config.Controllers) })
 	connect := func(address string) (grpc.ClientConnInterface, error) {
+		checkControllers()
 		return dialer.GetConnection(transport.Target{Address: address, Role: identity.RoleController})
 	}
 	return &Client{config: config, dialer: dialer, router: newRouter(config.Controllers, connect, dialer.CountTraffic()), user: credentials.GetIdentity()}, nil

@@ -50,6 +50,10 @@ const (
 	NodeRecordSize = 16 << 10
 	// SubmissionSize bounds a build's Starlark modules, parameters and options, which Raft replicates.
 	SubmissionSize = 16 << 20
+	// TotalProgramSize bounds the programs of all queued and running builds, which every Raft snapshot holds.
+	// One of up to SmallProgramSize is accepted beyond it, so that large builds cannot lock out all others.
+	TotalProgramSize = 256 << 20
+	SmallProgramSize = 128 << 10
 	// DefaultRunningBuildCount is the number of unended builds past which new ones queue.
 	DefaultRunningBuildCount = 128
 	// QueuedBuildCount bounds the builds that wait for others to end.

@@ -227,6 +227,50 @@ func (x *BuildList) GetBuilds() []*BuildStatus {
 	return nil
 }
 
+type RevocationList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revocations   []*Revocation          `protobuf:"bytes,1,rep,name=revocations" json:"revocations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevocationList) Reset() {
+	*x = RevocationList{}
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevocationList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevocationList) ProtoMessage() {}
+
+func (x *RevocationList) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
+func (*RevocationList) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RevocationList) GetRevocations() []*Revocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
 type NodeList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nodes         []*NodeStatus          `protobuf:"bytes,1,rep,name=nodes" json:"nodes,omitempty"`
@@ -236,7 +280,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[4]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -248,7 +292,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[4]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -261,7 +305,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeList) GetNodes() []*NodeStatus {
@@ -280,7 +324,7 @@ type ControllerList struct {
 
 func (x *ControllerList) Reset() {
 	*x = ControllerList{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[5]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +336,7 @@ func (x *ControllerList) String() string {
 func (*ControllerList) ProtoMessage() {}
 
 func (x *ControllerList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[5]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +349,7 @@ func (x *ControllerList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerList.ProtoReflect.Descriptor instead.
 func (*ControllerList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ControllerList) GetControllers() []*ControllerStatus {
@@ -333,7 +377,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[6]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +389,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[6]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +402,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ControllerStatus) GetName() string {
@@ -416,7 +460,7 @@ type ControllerReport struct {
 
 func (x *ControllerReport) Reset() {
 	*x = ControllerReport{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +472,7 @@ func (x *ControllerReport) String() string {
 func (*ControllerReport) ProtoMessage() {}
 
 func (x *ControllerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +485,7 @@ func (x *ControllerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerReport.ProtoReflect.Descriptor instead.
 func (*ControllerReport) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ControllerReport) GetChecked() bool {
@@ -470,7 +514,7 @@ type RequestStamp struct {
 
 func (x *RequestStamp) Reset() {
 	*x = RequestStamp{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +526,7 @@ func (x *RequestStamp) String() string {
 func (*RequestStamp) ProtoMessage() {}
 
 func (x *RequestStamp) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +539,7 @@ func (x *RequestStamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestStamp.ProtoReflect.Descriptor instead.
 func (*RequestStamp) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RequestStamp) GetId() uint64 {
@@ -523,7 +567,7 @@ type ShareBuildRequest struct {
 
 func (x *ShareBuildRequest) Reset() {
 	*x = ShareBuildRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +579,7 @@ func (x *ShareBuildRequest) String() string {
 func (*ShareBuildRequest) ProtoMessage() {}
 
 func (x *ShareBuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +592,7 @@ func (x *ShareBuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareBuildRequest.ProtoReflect.Descriptor instead.
 func (*ShareBuildRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShareBuildRequest) GetBuild() ids.Build {
@@ -581,7 +625,7 @@ type ShareBuildResponse struct {
 
 func (x *ShareBuildResponse) Reset() {
 	*x = ShareBuildResponse{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +637,7 @@ func (x *ShareBuildResponse) String() string {
 func (*ShareBuildResponse) ProtoMessage() {}
 
 func (x *ShareBuildResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +650,7 @@ func (x *ShareBuildResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareBuildResponse.ProtoReflect.Descriptor instead.
 func (*ShareBuildResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShareBuildResponse) GetSharedWith() []string {
@@ -631,7 +675,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +687,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +700,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AuditRecord) GetTimeUnixMs() int64 {
@@ -703,7 +747,7 @@ type AuditRecordList struct {
 
 func (x *AuditRecordList) Reset() {
 	*x = AuditRecordList{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +759,7 @@ func (x *AuditRecordList) String() string {
 func (*AuditRecordList) ProtoMessage() {}
 
 func (x *AuditRecordList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +772,7 @@ func (x *AuditRecordList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecordList.ProtoReflect.Descriptor instead.
 func (*AuditRecordList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AuditRecordList) GetRecords() []*AuditRecord {
@@ -749,7 +793,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +805,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +818,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DrainNodeRequest) GetNode() ids.Node {
@@ -800,7 +844,7 @@ type DrainProgressRequest struct {
 
 func (x *DrainProgressRequest) Reset() {
 	*x = DrainProgressRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +856,7 @@ func (x *DrainProgressRequest) String() string {
 func (*DrainProgressRequest) ProtoMessage() {}
 
 func (x *DrainProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +869,7 @@ func (x *DrainProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainProgressRequest.ProtoReflect.Descriptor instead.
 func (*DrainProgressRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DrainProgressRequest) GetNode() ids.Node {
@@ -847,7 +891,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +903,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +916,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DrainNodeResponse) GetBuilds() []ids.Build {
@@ -898,7 +942,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[16]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +954,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[16]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +967,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RemoveNodeRequest) GetNode() ids.Node {
@@ -943,7 +987,7 @@ type AddControllerRequest struct {
 
 func (x *AddControllerRequest) Reset() {
 	*x = AddControllerRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[17]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +999,7 @@ func (x *AddControllerRequest) String() string {
 func (*AddControllerRequest) ProtoMessage() {}
 
 func (x *AddControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[17]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1012,7 @@ func (x *AddControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddControllerRequest.ProtoReflect.Descriptor instead.
 func (*AddControllerRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AddControllerRequest) GetName() string {
@@ -994,7 +1038,7 @@ type RemoveControllerRequest struct {
 
 func (x *RemoveControllerRequest) Reset() {
 	*x = RemoveControllerRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[18]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1050,7 @@ func (x *RemoveControllerRequest) String() string {
 func (*RemoveControllerRequest) ProtoMessage() {}
 
 func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[18]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1063,7 @@ func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveControllerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveControllerRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{18}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RemoveControllerRequest) GetName() string {
@@ -1048,7 +1092,9 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\aprogram\x18\x02 \x01(\v2\x13.allstop.v1.ProgramR\aprogram\x122\n" +
 	"\aoptions\x18\x03 \x01(\v2\x18.allstop.v1.BuildOptionsR\aoptions\"<\n" +
 	"\tBuildList\x12/\n" +
-	"\x06builds\x18\x01 \x03(\v2\x17.allstop.v1.BuildStatusR\x06builds\"8\n" +
+	"\x06builds\x18\x01 \x03(\v2\x17.allstop.v1.BuildStatusR\x06builds\"J\n" +
+	"\x0eRevocationList\x128\n" +
+	"\vrevocations\x18\x01 \x03(\v2\x16.allstop.v1.RevocationR\vrevocations\"8\n" +
 	"\bNodeList\x12,\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x16.allstop.v1.NodeStatusR\x05nodes\"P\n" +
 	"\x0eControllerList\x12>\n" +
@@ -1098,7 +1144,7 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"-\n" +
 	"\x17RemoveControllerRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name2\xa7\x05\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name2\xf0\x05\n" +
 	"\vPoolService\x12F\n" +
 	"\vSubmitBuild\x12\x1e.allstop.v1.SubmitBuildRequest\x1a\x17.allstop.v1.BuildStatus\x12=\n" +
 	"\bGetBuild\x12\x18.allstop.v1.BuildRequest\x1a\x17.allstop.v1.BuildStatus\x12@\n" +
@@ -1106,7 +1152,8 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\n" +
 	"ListBuilds\x12\x11.allstop.v1.Empty\x1a\x15.allstop.v1.BuildList\x124\n" +
 	"\tListNodes\x12\x11.allstop.v1.Empty\x1a\x14.allstop.v1.NodeList\x12@\n" +
-	"\x0fListControllers\x12\x11.allstop.v1.Empty\x1a\x1a.allstop.v1.ControllerList\x12D\n" +
+	"\x0fListControllers\x12\x11.allstop.v1.Empty\x1a\x1a.allstop.v1.ControllerList\x12G\n" +
+	"\x16ListRevokedControllers\x12\x11.allstop.v1.Empty\x1a\x1a.allstop.v1.RevocationList\x12D\n" +
 	"\x0fWatchController\x12\x11.allstop.v1.Empty\x1a\x1c.allstop.v1.ControllerReport0\x01\x12A\n" +
 	"\x12CreateRequestStamp\x12\x11.allstop.v1.Empty\x1a\x18.allstop.v1.RequestStamp\x12K\n" +
 	"\n" +
@@ -1138,92 +1185,96 @@ func file_allstop_v1_pool_api_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_pool_api_proto_rawDescData
 }
 
-var file_allstop_v1_pool_api_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_allstop_v1_pool_api_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_allstop_v1_pool_api_proto_goTypes = []any{
 	(*NodeSessionList)(nil),          // 0: allstop.v1.NodeSessionList
 	(*CoordinatedBuildsRequest)(nil), // 1: allstop.v1.CoordinatedBuildsRequest
 	(*SubmitBuildRequest)(nil),       // 2: allstop.v1.SubmitBuildRequest
 	(*BuildList)(nil),                // 3: allstop.v1.BuildList
-	(*NodeList)(nil),                 // 4: allstop.v1.NodeList
-	(*ControllerList)(nil),           // 5: allstop.v1.ControllerList
-	(*ControllerStatus)(nil),         // 6: allstop.v1.ControllerStatus
-	(*ControllerReport)(nil),         // 7: allstop.v1.ControllerReport
-	(*RequestStamp)(nil),             // 8: allstop.v1.RequestStamp
-	(*ShareBuildRequest)(nil),        // 9: allstop.v1.ShareBuildRequest
-	(*ShareBuildResponse)(nil),       // 10: allstop.v1.ShareBuildResponse
-	(*AuditRecord)(nil),              // 11: allstop.v1.AuditRecord
-	(*AuditRecordList)(nil),          // 12: allstop.v1.AuditRecordList
-	(*DrainNodeRequest)(nil),         // 13: allstop.v1.DrainNodeRequest
-	(*DrainProgressRequest)(nil),     // 14: allstop.v1.DrainProgressRequest
-	(*DrainNodeResponse)(nil),        // 15: allstop.v1.DrainNodeResponse
-	(*RemoveNodeRequest)(nil),        // 16: allstop.v1.RemoveNodeRequest
-	(*AddControllerRequest)(nil),     // 17: allstop.v1.AddControllerRequest
-	(*RemoveControllerRequest)(nil),  // 18: allstop.v1.RemoveControllerRequest
-	nil,                              // 19: allstop.v1.NodeSessionList.HealthStatesEntry
-	(*Program)(nil),                  // 20: allstop.v1.Program
-	(*BuildOptions)(nil),             // 21: allstop.v1.BuildOptions
-	(*BuildStatus)(nil),              // 22: allstop.v1.BuildStatus
-	(*NodeStatus)(nil),               // 23: allstop.v1.NodeStatus
-	(NodeHealth)(0),                  // 24: allstop.v1.NodeHealth
-	(*BuildRequest)(nil),             // 25: allstop.v1.BuildRequest
-	(*Empty)(nil),                    // 26: allstop.v1.Empty
-	(*Revocation)(nil),               // 27: allstop.v1.Revocation
-	(*DebugStateCopy)(nil),           // 28: allstop.v1.DebugStateCopy
+	(*RevocationList)(nil),           // 4: allstop.v1.RevocationList
+	(*NodeList)(nil),                 // 5: allstop.v1.NodeList
+	(*ControllerList)(nil),           // 6: allstop.v1.ControllerList
+	(*ControllerStatus)(nil),         // 7: allstop.v1.ControllerStatus
+	(*ControllerReport)(nil),         // 8: allstop.v1.ControllerReport
+	(*RequestStamp)(nil),             // 9: allstop.v1.RequestStamp
+	(*ShareBuildRequest)(nil),        // 10: allstop.v1.ShareBuildRequest
+	(*ShareBuildResponse)(nil),       // 11: allstop.v1.ShareBuildResponse
+	(*AuditRecord)(nil),              // 12: allstop.v1.AuditRecord
+	(*AuditRecordList)(nil),          // 13: allstop.v1.AuditRecordList
+	(*DrainNodeRequest)(nil),         // 14: allstop.v1.DrainNodeRequest
+	(*DrainProgressRequest)(nil),     // 15: allstop.v1.DrainProgressRequest
+	(*DrainNodeResponse)(nil),        // 16: allstop.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),        // 17: allstop.v1.RemoveNodeRequest
+	(*AddControllerRequest)(nil),     // 18: allstop.v1.AddControllerRequest
+	(*RemoveControllerRequest)(nil),  // 19: allstop.v1.RemoveControllerRequest
+	nil,                              // 20: allstop.v1.NodeSessionList.HealthStatesEntry
+	(*Program)(nil),                  // 21: allstop.v1.Program
+	(*BuildOptions)(nil),             // 22: allstop.v1.BuildOptions
+	(*BuildStatus)(nil),              // 23: allstop.v1.BuildStatus
+	(*Revocation)(nil),               // 24: allstop.v1.Revocation
+	(*NodeStatus)(nil),               // 25: allstop.v1.NodeStatus
+	(NodeHealth)(0),                  // 26: allstop.v1.NodeHealth
+	(*BuildRequest)(nil),             // 27: allstop.v1.BuildRequest
+	(*Empty)(nil),                    // 28: allstop.v1.Empty
+	(*DebugStateCopy)(nil),           // 29: allstop.v1.DebugStateCopy
 }
 var file_allstop_v1_pool_api_proto_depIdxs = []int32{
-	19, // 0: allstop.v1.NodeSessionList.health_states:type_name -> allstop.v1.NodeSessionList.HealthStatesEntry
-	20, // 1: allstop.v1.SubmitBuildRequest.program:type_name -> allstop.v1.Program
-	21, // 2: allstop.v1.SubmitBuildRequest.options:type_name -> allstop.v1.BuildOptions
-	22, // 3: allstop.v1.BuildList.builds:type_name -> allstop.v1.BuildStatus
-	23, // 4: allstop.v1.NodeList.nodes:type_name -> allstop.v1.NodeStatus
-	6,  // 5: allstop.v1.ControllerList.controllers:type_name -> allstop.v1.ControllerStatus
-	11, // 6: allstop.v1.AuditRecordList.records:type_name -> allstop.v1.AuditRecord
-	24, // 7: allstop.v1.NodeSessionList.HealthStatesEntry.value:type_name -> allstop.v1.NodeHealth
-	2,  // 8: allstop.v1.PoolService.SubmitBuild:input_type -> allstop.v1.SubmitBuildRequest
-	25, // 9: allstop.v1.PoolService.GetBuild:input_type -> allstop.v1.BuildRequest
-	25, // 10: allstop.v1.PoolService.LocateBuild:input_type -> allstop.v1.BuildRequest
-	26, // 11: allstop.v1.PoolService.ListBuilds:input_type -> allstop.v1.Empty
-	26, // 12: allstop.v1.PoolService.ListNodes:input_type -> allstop.v1.Empty
-	26, // 13: allstop.v1.PoolService.ListControllers:input_type -> allstop.v1.Empty
-	26, // 14: allstop.v1.PoolService.WatchController:input_type -> allstop.v1.Empty
-	26, // 15: allstop.v1.PoolService.CreateRequestStamp:input_type -> allstop.v1.Empty
-	9,  // 16: allstop.v1.PoolService.ShareBuild:input_type -> allstop.v1.ShareBuildRequest
-	25, // 17: allstop.v1.PoolService.ListAuditRecords:input_type -> allstop.v1.BuildRequest
-	13, // 18: allstop.v1.AdministrationService.DrainNode:input_type -> allstop.v1.DrainNodeRequest
-	14, // 19: allstop.v1.AdministrationService.GetDrainProgress:input_type -> allstop.v1.DrainProgressRequest
-	16, // 20: allstop.v1.AdministrationService.RemoveNode:input_type -> allstop.v1.RemoveNodeRequest
-	27, // 21: allstop.v1.AdministrationService.RevokeCredential:input_type -> allstop.v1.Revocation
-	17, // 22: allstop.v1.AdministrationService.AddController:input_type -> allstop.v1.AddControllerRequest
-	18, // 23: allstop.v1.AdministrationService.RemoveController:input_type -> allstop.v1.RemoveControllerRequest
-	1,  // 24: allstop.v1.ControllerService.ListCoordinatedBuilds:input_type -> allstop.v1.CoordinatedBuildsRequest
-	25, // 25: allstop.v1.ControllerService.WaitForCoordinator:input_type -> allstop.v1.BuildRequest
-	26, // 26: allstop.v1.ControllerService.ListNodeSessions:input_type -> allstop.v1.Empty
-	28, // 27: allstop.v1.ControllerService.ExchangeDebugState:input_type -> allstop.v1.DebugStateCopy
-	22, // 28: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
-	22, // 29: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
-	22, // 30: allstop.v1.PoolService.LocateBuild:output_type -> allstop.v1.BuildStatus
-	3,  // 31: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
-	4,  // 32: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
-	5,  // 33: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
-	7,  // 34: allstop.v1.PoolService.WatchController:output_type -> allstop.v1.ControllerReport
-	8,  // 35: allstop.v1.PoolService.CreateRequestStamp:output_type -> allstop.v1.RequestStamp
-	10, // 36: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
-	12, // 37: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
-	15, // 38: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
-	15, // 39: allstop.v1.AdministrationService.GetDrainProgress:output_type -> allstop.v1.DrainNodeResponse
-	26, // 40: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
-	26, // 41: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
-	5,  // 42: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
-	5,  // 43: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
-	3,  // 44: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
-	26, // 45: allstop.v1.ControllerService.WaitForCoordinator:output_type -> allstop.v1.Empty
-	0,  // 46: allstop.v1.ControllerService.ListNodeSessions:output_type -> allstop.v1.NodeSessionList
-	28, // 47: allstop.v1.ControllerService.ExchangeDebugState:output_type -> allstop.v1.DebugStateCopy
-	28, // [28:48] is the sub-list for method output_type
-	8,  // [8:28] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	20, // 0: allstop.v1.NodeSessionList.health_states:type_name -> allstop.v1.NodeSessionList.HealthStatesEntry
+	21, // 1: allstop.v1.SubmitBuildRequest.program:type_name -> allstop.v1.Program
+	22, // 2: allstop.v1.SubmitBuildRequest.options:type_name -> allstop.v1.BuildOptions
+	23, // 3: allstop.v1.BuildList.builds:type_name -> allstop.v1.BuildStatus
+	24, // 4: allstop.v1.RevocationList.revocations:type_name -> allstop.v1.Revocation
+	25, // 5: allstop.v1.NodeList.nodes:type_name -> allstop.v1.NodeStatus
+	7,  // 6: allstop.v1.ControllerList.controllers:type_name -> allstop.v1.ControllerStatus
+	12, // 7: allstop.v1.AuditRecordList.records:type_name -> allstop.v1.AuditRecord
+	26, // 8: allstop.v1.NodeSessionList.HealthStatesEntry.value:type_name -> allstop.v1.NodeHealth
+	2,  // 9: allstop.v1.PoolService.SubmitBuild:input_type -> allstop.v1.SubmitBuildRequest
+	27, // 10: allstop.v1.PoolService.GetBuild:input_type -> allstop.v1.BuildRequest
+	27, // 11: allstop.v1.PoolService.LocateBuild:input_type -> allstop.v1.BuildRequest
+	28, // 12: allstop.v1.PoolService.ListBuilds:input_type -> allstop.v1.Empty
+	28, // 13: allstop.v1.PoolService.ListNodes:input_type -> allstop.v1.Empty
+	28, // 14: allstop.v1.PoolService.ListControllers:input_type -> allstop.v1.Empty
+	28, // 15: allstop.v1.PoolService.ListRevokedControllers:input_type -> allstop.v1.Empty
+	28, // 16: allstop.v1.PoolService.WatchController:input_type -> allstop.v1.Empty
+	28, // 17: allstop.v1.PoolService.CreateRequestStamp:input_type -> allstop.v1.Empty
+	10, // 18: allstop.v1.PoolService.ShareBuild:input_type -> allstop.v1.ShareBuildRequest
+	27, // 19: allstop.v1.PoolService.ListAuditRecords:input_type -> allstop.v1.BuildRequest
+	14, // 20: allstop.v1.AdministrationService.DrainNode:input_type -> allstop.v1.DrainNodeRequest
+	15, // 21: allstop.v1.AdministrationService.GetDrainProgress:input_type -> allstop.v1.DrainProgressRequest
+	17, // 22: allstop.v1.AdministrationService.RemoveNode:input_type -> allstop.v1.RemoveNodeRequest
+	24, // 23: allstop.v1.AdministrationService.RevokeCredential:input_type -> allstop.v1.Revocation
+	18, // 24: allstop.v1.AdministrationService.AddController:input_type -> allstop.v1.AddControllerRequest
+	19, // 25: allstop.v1.AdministrationService.RemoveController:input_type -> allstop.v1.RemoveControllerRequest
+	1,  // 26: allstop.v1.ControllerService.ListCoordinatedBuilds:input_type -> allstop.v1.CoordinatedBuildsRequest
+	27, // 27: allstop.v1.ControllerService.WaitForCoordinator:input_type -> allstop.v1.BuildRequest
+	28, // 28: allstop.v1.ControllerService.ListNodeSessions:input_type -> allstop.v1.Empty
+	29, // 29: allstop.v1.ControllerService.ExchangeDebugState:input_type -> allstop.v1.DebugStateCopy
+	23, // 30: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
+	23, // 31: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
+	23, // 32: allstop.v1.PoolService.LocateBuild:output_type -> allstop.v1.BuildStatus
+	3,  // 33: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
+	5,  // 34: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
+	6,  // 35: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
+	4,  // 36: allstop.v1.PoolService.ListRevokedControllers:output_type -> allstop.v1.RevocationList
+	8,  // 37: allstop.v1.PoolService.WatchController:output_type -> allstop.v1.ControllerReport
+	9,  // 38: allstop.v1.PoolService.CreateRequestStamp:output_type -> allstop.v1.RequestStamp
+	11, // 39: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
+	13, // 40: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
+	16, // 41: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
+	16, // 42: allstop.v1.AdministrationService.GetDrainProgress:output_type -> allstop.v1.DrainNodeResponse
+	28, // 43: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
+	28, // 44: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
+	6,  // 45: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
+	6,  // 46: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
+	3,  // 47: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
+	28, // 48: allstop.v1.ControllerService.WaitForCoordinator:output_type -> allstop.v1.Empty
+	0,  // 49: allstop.v1.ControllerService.ListNodeSessions:output_type -> allstop.v1.NodeSessionList
+	29, // 50: allstop.v1.ControllerService.ExchangeDebugState:output_type -> allstop.v1.DebugStateCopy
+	30, // [30:51] is the sub-list for method output_type
+	9,  // [9:30] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_pool_api_proto_init() }
@@ -1242,7 +1293,7 @@ func file_allstop_v1_pool_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_pool_api_proto_rawDesc), len(file_allstop_v1_pool_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -21,16 +21,17 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	PoolService_SubmitBuild_FullMethodName        = "/allstop.v1.PoolService/SubmitBuild"
-	PoolService_GetBuild_FullMethodName           = "/allstop.v1.PoolService/GetBuild"
-	PoolService_LocateBuild_FullMethodName        = "/allstop.v1.PoolService/LocateBuild"
-	PoolService_ListBuilds_FullMethodName         = "/allstop.v1.PoolService/ListBuilds"
-	PoolService_ListNodes_FullMethodName          = "/allstop.v1.PoolService/ListNodes"
-	PoolService_ListControllers_FullMethodName    = "/allstop.v1.PoolService/ListControllers"
-	PoolService_WatchController_FullMethodName    = "/allstop.v1.PoolService/WatchController"
-	PoolService_CreateRequestStamp_FullMethodName = "/allstop.v1.PoolService/CreateRequestStamp"
-	PoolService_ShareBuild_FullMethodName         = "/allstop.v1.PoolService/ShareBuild"
-	PoolService_ListAuditRecords_FullMethodName   = "/allstop.v1.PoolService/ListAuditRecords"
+	PoolService_SubmitBuild_FullMethodName            = "/allstop.v1.PoolService/SubmitBuild"
+	PoolService_GetBuild_FullMethodName               = "/allstop.v1.PoolService/GetBuild"
+	PoolService_LocateBuild_FullMethodName            = "/allstop.v1.PoolService/LocateBuild"
+	PoolService_ListBuilds_FullMethodName             = "/allstop.v1.PoolService/ListBuilds"
+	PoolService_ListNodes_FullMethodName              = "/allstop.v1.PoolService/ListNodes"
+	PoolService_ListControllers_FullMethodName        = "/allstop.v1.PoolService/ListControllers"
+	PoolService_ListRevokedControllers_FullMethodName = "/allstop.v1.PoolService/ListRevokedControllers"
+	PoolService_WatchController_FullMethodName        = "/allstop.v1.PoolService/WatchController"
+	PoolService_CreateRequestStamp_FullMethodName     = "/allstop.v1.PoolService/CreateRequestStamp"
+	PoolService_ShareBuild_FullMethodName             = "/allstop.v1.PoolService/ShareBuild"
+	PoolService_ListAuditRecords_FullMethodName       = "/allstop.v1.PoolService/ListAuditRecords"
 )
 
 // PoolServiceClient is the client API for PoolService service.
@@ -47,6 +48,8 @@ type PoolServiceClient interface {
 	ListBuilds(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*BuildList, error)
 	ListNodes(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*NodeList, error)
 	ListControllers(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ControllerList, error)
+	// Does not wait for Raft. A client asks several controllers before it trusts any.
+	ListRevokedControllers(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*RevocationList, error)
 	// Sends a report twice a second, until the client cancels the call.
 	WatchController(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ControllerReport], error)
 	// For ShareBuild and the changes of AdministrationService, which take it in the metadata "allstop-stamp-bin". With one stamp, a request takes
@@ -126,6 +129,16 @@ func (c *poolServiceClient) ListControllers(ctx context.Context, in *Empty, opts
 	return out, nil
 }
 
+func (c *poolServiceClient) ListRevokedControllers(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*RevocationList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RevocationList)
+	err := c.cc.Invoke(ctx, PoolService_ListRevokedControllers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *poolServiceClient) WatchController(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ControllerReport], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &PoolService_ServiceDesc.Streams[0], PoolService_WatchController_FullMethodName, cOpts...)
@@ -189,6 +202,8 @@ type PoolServiceServer interface {
 	ListBuilds(context.Context, *Empty) (*BuildList, error)
 	ListNodes(context.Context, *Empty) (*NodeList, error)
 	ListControllers(context.Context, *Empty) (*ControllerList, error)
+	// Does not wait for Raft. A client asks several controllers before it trusts any.
+	ListRevokedControllers(context.Context, *Empty) (*RevocationList, error)
 	// Sends a report twice a second, until the client cancels the call.
 	WatchController(*Empty, grpc.ServerStreamingServer[ControllerReport]) error
 	// For ShareBuild and the changes of AdministrationService, which take it in the metadata "allstop-stamp-bin". With one stamp, a request takes
@@ -225,6 +240,9 @@ func (UnimplementedPoolServiceServer) ListNodes(context.Context, *Empty) (*NodeL
 }
 func (UnimplementedPoolServiceServer) ListControllers(context.Context, *Empty) (*ControllerList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListControllers not implemented")
+}
+func (UnimplementedPoolServiceServer) ListRevokedControllers(context.Context, *Empty) (*RevocationList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListRevokedControllers not implemented")
 }
 func (UnimplementedPoolServiceServer) WatchController(*Empty, grpc.ServerStreamingServer[ControllerReport]) error {
 	return status.Error(codes.Unimplemented, "method WatchController not implemented")
@@ -367,6 +385,24 @@ func _PoolService_ListControllers_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _PoolService_ListRevokedControllers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PoolServiceServer).ListRevokedControllers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PoolService_ListRevokedControllers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PoolServiceServer).ListRevokedControllers(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _PoolService_WatchController_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(Empty)
 	if err := stream.RecvMsg(m); err != nil {
@@ -462,6 +498,10 @@ var PoolService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListControllers",
 			Handler:    _PoolService_ListControllers_Handler,
+		},
+		{
+			MethodName: "ListRevokedControllers",
+			Handler:    _PoolService_ListRevokedControllers_Handler,
 		},
 		{
 			MethodName: "CreateRequestStamp",

@@ -478,8 +478,10 @@ type BuildSubmission struct {
 	Controllers []string `protobuf:"bytes,3,rep,name=controllers" json:"controllers,omitempty"`
 	// Replaces the pool's limit.
 	MaxRunningBuilds uint32 `protobuf:"varint,4,opt,name=max_running_builds,json=maxRunningBuilds" json:"max_running_builds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Unless 0, bounds the programs of all unended builds, this one included.
+	MaxTotalProgramSize uint64 `protobuf:"varint,5,opt,name=max_total_program_size,json=maxTotalProgramSize" json:"max_total_program_size,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *BuildSubmission) Reset() {
@@ -536,6 +538,13 @@ func (x *BuildSubmission) GetControllers() []string {
 func (x *BuildSubmission) GetMaxRunningBuilds() uint32 {
 	if x != nil {
 		return x.MaxRunningBuilds
+	}
+	return 0
+}
+
+func (x *BuildSubmission) GetMaxTotalProgramSize() uint64 {
+	if x != nil {
+		return x.MaxTotalProgramSize
 	}
 	return 0
 }
@@ -890,12 +899,13 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\tupload_id\x18\x02 \x01(\tR\buploadId\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\x04R\x05build\x12 \n" +
 	"\ftime_unix_ms\x18\x04 \x01(\x03R\n" +
-	"timeUnixMs\"\xb1\x01\n" +
+	"timeUnixMs\"\xe6\x01\n" +
 	"\x0fBuildSubmission\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x128\n" +
 	"\arequest\x18\x02 \x01(\v2\x1e.allstop.v1.SubmitBuildRequestR\arequest\x12 \n" +
 	"\vcontrollers\x18\x03 \x03(\tR\vcontrollers\x12,\n" +
-	"\x12max_running_builds\x18\x04 \x01(\rR\x10maxRunningBuilds\"t\n" +
+	"\x12max_running_builds\x18\x04 \x01(\rR\x10maxRunningBuilds\x123\n" +
+	"\x16max_total_program_size\x18\x05 \x01(\x04R\x13maxTotalProgramSize\"t\n" +
 	"\x15CoordinatorAssignment\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12#\n" +
 	"\rprevious_term\x18\x02 \x01(\x04R\fpreviousTerm\x12 \n" +

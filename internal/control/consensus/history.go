@@ -74,9 +74,19 @@ func (n *Node) refuseStatus(peer *peer, status *pb.RaftStatus, reason error) {
 	peer.status, peer.refusedStatus, peer.refusal = nil, status, reason
 }
 
-func (n *Node) isRefusedMember(id uint64) bool {
-	for name, peer := range n.network.peers {
-		if peer.refusal != nil && computeMemberID(name) == id {
+// isAcceptedMember reports whether id is that of a member of the group whom this one does not ignore.
+func (n *Node) isAcceptedMember(id uint64) bool {
+	return slices.ContainsFunc(n.getNewestConfiguration().GetMembers(), func(member *pb.RaftMember) bool {
+		peer := n.network.peers[member.Name]
+		return computeMemberID(member.Name) == id && (peer == nil || peer.refusal == nil)
+	})
+}
+
+// hasSplitOff reports whether this member has gone on as the sole voter from an old disk, while its pool has other members.
+func (n *Node) hasSplitOff() bool {
+	for _, peer := range n.network.peers {
+		if _, hasDiverged := errors.AsType[*poolhistory.DivergenceError](peer.refusal); hasDiverged && n.isSoleVoter() &&
+			findMember(peer.refusedStatus.Configuration.GetMembers(), n.config.Name) != nil {
 			return true
 		}
 	}

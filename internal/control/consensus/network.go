@@ -82,7 +82,9 @@ func (n *Node) updatePeers(ctx context.Context) {
 	}
 	for _, candidates := range []map[string]string{n.config.Addresses, n.network.announcedAddresses} {
 		for name, address := range candidates {
-			if (addresses[name] != nil || !n.recovery.complete) && !slices.Contains(addresses[name], address) {
+			// A sole voter must find out if a member that dials it belongs to a later configuration.
+			mayBeMember := !n.recovery.complete || n.isSoleVoter() && n.network.announcedAddresses[name] != ""
+			if (addresses[name] != nil || mayBeMember) && !slices.Contains(addresses[name], address) {
 				addresses[name] = append(addresses[name], address)
 			}
 		}

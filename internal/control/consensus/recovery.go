@@ -34,6 +34,9 @@ import (
 // fenceGap exceeds any number of elections that a minority could have held unknown to the fence peers.
 const fenceGap = 1000
 
+// announcementTicks is the time in which the members of a later configuration dial a member that starts as the sole voter.
+const announcementTicks = 20
+
 type recovery struct {
 	// fenceTerm is 0 until step 1 is complete.
 	fenceTerm uint64
@@ -101,8 +104,13 @@ func (n *Node) findFencePeers() (fencePeers []*pb.RaftStatus, reason string) {
 		return nil, n.describeNonMembership()
 	}
 	voters := listVoters(configuration.GetMembers())
+	// An empty or damaged disk has lost all, whatever TrustDisk asserts.
+	isDiskTrusted := n.config.TrustDisk && n.applied.configuration != nil
 	// An old disk may date from the time when this member was the only voter.
-	if isNewGroup || slices.Equal(voters, []string{n.config.Name}) && !n.config.TrustDisk && !n.hasPeerStatus() {
+	if n.isSoleVoter() && !isDiskTrusted && n.tickCount < announcementTicks {
+		return nil, "listening for controllers that were added later"
+	}
+	if isNewGroup || n.isSoleVoter() && !isDiskTrusted && !n.hasPeerStatus() {
 		voters = slices.Sorted(maps.Keys(n.config.Addresses))
 	}
 
@@ -130,11 +138,18 @@ func (n *Node) findFencePeers() (fencePeers []*pb.RaftStatus, reason string) {
 		return nil, "no controller has any state; restore the data directory, or create a new pool with --bootstrap"
 	case len(missing) == 0, recoveredCount > len(voters)-quorumSize:
 		return fencePeers, ""
-	case n.config.TrustDisk && len(fencePeers)+1 >= quorumSize:
+	case isDiskTrusted && len(fencePeers)+1 >= quorumSize:
 		return fencePeers, ""
+	case n.applied.configuration == nil:
+		return nil, fmt.Sprintf("waiting for an answer from %s, because the data directory is empty or was damaged; "+
+			"if they are gone for good, restore the pool from a backup or from another controller's directory", strings.Join(missing, ", "))
 	}
 	return nil, fmt.Sprintf("waiting for an answer from %s, to check that the data directory has lost nothing; "+
 		"if they are gone for good and the directory was neither emptied nor restored, start with --trust-disk", strings.Join(missing, ", "))
+}
+
+func (n *Node) isSoleVoter() bool {
+	return slices.Equal(listVoters(n.getNewestConfiguration().GetMembers()), []string{n.config.Name})
 }
 
 // bootstrapGroup stores the first snapshot. Members that do so concurrently store the same one.
@@ -184,7 +199,7 @@ func (n *Node) isRecovered() bool {
 // stepMessage passes a peer's message to Raft, unless recovery forbids it.
 func (n *Node) stepMessage(message *raftpb.Message) {
 	isVoteRequest := message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
-	if !n.recovery.complete || n.isRefusedMember(message.GetFrom()) ||
+	if !n.recovery.complete || !n.isAcceptedMember(message.GetFrom()) ||
 		isVoteRequest && compareLogPositions(logPosition{message.GetLogTerm(), message.GetIndex()}, n.recovery.watermark) < 0 {
 		return
 	}

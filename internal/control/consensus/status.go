@@ -113,6 +113,8 @@ func (n *Node) getWaitingReason() string {
 	switch {
 	case !n.recovery.complete:
 		return cmp.Or(n.describeRefusals(), n.recovery.waitingReason)
+	case n.hasSplitOff():
+		return n.describeRefusals()
 	case findMember(members, n.config.Name) == nil:
 		return n.describeNonMembership()
 	case !n.isRecovered():

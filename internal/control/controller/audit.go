@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -21,7 +22,7 @@ import (
 // A change of the pool's state shares one Raft entry with its audit record. Most other actions wait for an entry that
 // holds only the record. The execution control of a debugger runs beside that write, so that no stop waits for a disk.
 
-const maxAuditDetailLength = 256
+const maxAuditDetailLength = 1024
 
 // auditWrites holds the result of each unfinished startAuditWrite.
 type auditWrites struct {
@@ -38,7 +39,10 @@ func (w *auditWrites) updatePending(added ...chan struct{}) []chan struct{} {
 }
 
 func newAuditRecord(user identity.Identity, action string, build ids.Build, detail string) *pb.AuditRecord {
-	detail = strings.ToValidUTF8(detail[:min(len(detail), maxAuditDetailLength)], "")
+	if len(detail) > maxAuditDetailLength {
+		detail = fmt.Sprintf("%s... (%d more bytes)", detail[:maxAuditDetailLength], len(detail)-maxAuditDetailLength)
+	}
+	detail = strings.ToValidUTF8(detail, "")
 	return &pb.AuditRecord{TimeUnixMs: time.Now().UnixMilli(), User: user.Name, Action: action, Build: build, Detail: detail}
 }
 

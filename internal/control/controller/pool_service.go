@@ -39,13 +39,18 @@ func (s *poolService) SubmitBuild(ctx context.Context, request *pb.SubmitBuildRe
 		return nil, err
 	}
 	request.Program.Owner = user.Name
+	var maxTotalProgramSize uint64
+	if proto.Size(request) > limits.SmallProgramSize {
+		maxTotalProgramSize = limits.TotalProgramSize
+	}
 	raftStatus, _ := c.raft.GetStatus()
 	auditRecord := newAuditRecord(user, "submit", 0, poolstate.FormatBuildName(request.Program))
 	result, err := c.applyAuditedCommand(ctx, auditRecord, &pb.PoolCommand{Request: stamped, Kind: &pb.PoolCommand_SubmitBuild{SubmitBuild: &pb.BuildSubmission{
-		Owner:            user.Name,
-		Request:          request,
-		Controllers:      c.listCoordinatorCandidates(raftStatus),
-		MaxRunningBuilds: uint32(c.config.MaxRunningBuilds),
+		Owner:               user.Name,
+		Request:             request,
+		Controllers:         c.listCoordinatorCandidates(raftStatus),
+		MaxRunningBuilds:    uint32(c.config.MaxRunningBuilds),
+		MaxTotalProgramSize: maxTotalProgramSize,
 	}}})
 	record := cmp.Or(result.Record, s.findSubmittedBuild(user, request.UploadId))
 	if record == nil {
@@ -136,6 +141,19 @@ func (s *poolService) ListControllers(ctx context.Context, _ *pb.Empty) (*pb.Con
 		return nil, err
 	}
 	return s.controller.listControllers(), nil
+}
+
+func (s *poolService) ListRevokedControllers(ctx context.Context, _ *pb.Empty) (*pb.RevocationList, error) {
+	if _, err := authenticateUser(ctx); err != nil {
+		return nil, err
+	}
+	list := &pb.RevocationList{}
+	for _, revocation := range s.controller.state.ListRevocations() {
+		if revocation.Role == string(identity.RoleController) || revocation.Serial != "" {
+			list.Revocations = append(list.Revocations, revocation)
+		}
+	}
+	return list, nil
 }
 
 func (c *controller) listControllers() *pb.ControllerList {

@@ -12,8 +12,13 @@ import (
 
 // runReconciliation reconciles after every change of the pool state or the Raft status, until ctx ends.
 func (c *controller) runReconciliation(ctx context.Context) {
-	for {
+	for wasReady := false; ; {
 		status, statusChanged := c.raft.GetStatus()
+		if wasReady && !status.Ready {
+			// This controller would not hear of a revocation or of the end of a share, so it ends the streams of users.
+			c.server.DropConnectionsOf(identity.RoleUser, identity.RoleAdministrator)
+		}
+		wasReady = status.Ready
 		c.reconcileState()
 		c.router.SetPeers(ctx, append(c.listOtherControllers(status), mesh.ListDedicatedRouters(c.ListNodes())...))
 		select {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"allstop/internal/base/ids"
@@ -77,6 +78,9 @@ func (s *State) submitBuild(submission *pb.BuildSubmission, timeUnixMs int64) (*
 	if queuedCount := len(s.unended) - int(submission.MaxRunningBuilds); queuedCount >= limits.QueuedBuildCount {
 		return nil, fmt.Errorf("%w: %d builds are queued, and the limit is %d", ErrLimit, queuedCount, limits.QueuedBuildCount)
 	}
+	if err := s.checkTotalProgramSize(request, submission.MaxTotalProgramSize); err != nil {
+		return nil, err
+	}
 	build, err := s.reserveBuild(key, timeUnixMs)
 	if err != nil {
 		return nil, err
@@ -95,6 +99,20 @@ func (s *State) submitBuild(submission *pb.BuildSubmission, timeUnixMs int64) (*
 	})
 	s.admitBuilds()
 	return s.builds[build], nil
+}
+
+func (s *State) checkTotalProgramSize(request *pb.SubmitBuildRequest, limit uint64) error {
+	if limit == 0 {
+		return nil
+	}
+	size := proto.Size(request)
+	for _, record := range s.unended {
+		size += proto.Size(record.Program) + proto.Size(record.Options)
+	}
+	if uint64(size) > limit {
+		return fmt.Errorf("%w: the programs of the queued and running builds would have %d bytes, and the limit is %d; wait for some to end", ErrLimit, size, limit)
+	}
+	return nil
 }
 
 // admitBuilds starts queued builds, in order of their ids, up to the limit of running builds.

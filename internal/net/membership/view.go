@@ -15,8 +15,11 @@ import (
 // IsRevoked reports whether one of revocations applies to the credential of peer.
 func IsRevoked(revocations []*pb.Revocation, peer identity.Identity) bool {
 	return slices.ContainsFunc(revocations, func(revocation *pb.Revocation) bool {
-		return revocation.Role == string(peer.Role) && revocation.Name == peer.Name &&
-			(revocation.Serial == "" || revocation.Serial == peer.Serial)
+		// A serial number alone identifies a certificate.
+		if revocation.Serial != "" {
+			return revocation.Serial == peer.Serial
+		}
+		return revocation.Role == string(peer.Role) && revocation.Name == peer.Name
 	})
 }
 

@@ -73,12 +73,14 @@ func (s *connectionSet) setPeer(c *connection, peer identity.Identity) {
 }
 
 // CloseRevoked closes the connections of peers that now fail the revocation check of the credentials.
-func (s *connectionSet) CloseRevoked() {
+func (s *connectionSet) CloseRevoked() { s.closeMatching(s.credentials.IsRevoked) }
+
+func (s *connectionSet) closeMatching(matches func(identity.Identity) bool) {
 	s.mutex.Lock()
 	connections := maps.Clone(s.connections)
 	s.mutex.Unlock()
 	for c, peer := range connections {
-		if peer != (identity.Identity{}) && s.credentials.IsRevoked(peer) {
+		if peer != (identity.Identity{}) && matches(peer) {
 			c.Close()
 		}
 	}
@@ -89,6 +91,11 @@ func (s *connectionSet) closeAll() {
 	s.isClosed = true
 	s.mutex.Unlock()
 	s.DropConnections()
+}
+
+// DropConnectionsOf closes the present connections of the peers with one of roles.
+func (s *connectionSet) DropConnectionsOf(roles ...identity.Role) {
+	s.closeMatching(func(peer identity.Identity) bool { return slices.Contains(roles, peer.Role) })
 }
 
 // DropConnections closes the present connections, as if their peers had.

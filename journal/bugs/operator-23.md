@@ -1,0 +1,15 @@
+# operator-23: a queue of large programs outgrew the Raft snapshot
+Ids: operator-23. Tier 1. Status: partly fixed (a state that is already above 2 GiB does not open, and retained builds have no total bound)
+
+**Found by** an independent model that tested the operator's tools.
+
+**Symptom.** About 135 queued programs of 16 MB made every start of the controller exit with "value too large".
+
+**Cause.** The number of unended builds was bounded, but not their size, and a snapshot is one value of at most 2 GiB.
+
+**Fix.** A submission is refused if the programs of all unended builds would exceed 256 MiB. One of up to 128 KiB always passes, which adds at most 141 MiB with the default limits.
+The command carries the limit, so that the logs of earlier releases replay unchanged.
+
+**Test.** `TestProgramsOfUnendedBuildsAreBounded` (poolstate).
+
+**Cost.** A new limit: 16 programs of the largest size at once.
