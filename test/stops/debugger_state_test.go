@@ -129,7 +129,12 @@ def main(): join_thread(spawn_thread(count, labels = {"os": "linux"}))
 			b.waitForOutput("message 0;")
 			switch event {
 			case "pause":
-				b.cluster.PauseBuild(b.build)
+				// The messages of a late node arrive during the stop.
+				node := b.findPrintingNode("counting on")
+				b.cluster.SendSignal(node, syscall.SIGSTOP)
+				b.cluster.RunAllstop("pause", b.build).RequireSuccess(t)
+				b.cluster.SendSignal(node, syscall.SIGCONT)
+				b.cluster.WaitForCompleteStop(b.build)
 				b.cluster.RunAllstop("resume", b.build).RequireSuccess(t)
 			case "coordinator":
 				b.cluster.KillMember(b.findCoordinator())
@@ -237,7 +242,7 @@ def main(): return join_thread(spawn_thread(run_task, labels = {"os": "linux"}))
 }
 
 func TestPassesOfAStormHitInOneEpoch(t *testing.T) {
-	const threadCount, stormCount = 40, 12
+	const threadCount, stormCount = 400, 12
 	b := attachToProgram(t, fmt.Sprintf(`
 def wait_for_storms(start_ms):
     for storm in range(%d):
