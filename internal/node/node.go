@@ -205,6 +205,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	})
 	pb.RegisterNativeServiceServer(n.server.GetRegistrar(), n.shared.Debugger)
 	pb.RegisterRegenerationServiceServer(n.server.GetRegistrar(), n)
+	pb.RegisterLineageServiceServer(n.server.GetRegistrar(), lineageServer{node: n})
 	goprofile.RegisterService(n.server)
 
 	slog.Info("node started", "name", peer.Name, "address", peer.Address, "incarnation", peer.Incarnation, "slots", config.Slots)

@@ -145,6 +145,7 @@ func TestServersRefuseEveryMethodAndLaneToOtherRoles(t *testing.T) {
 		"ProfileGatewayService": {controllerTarget, []identity.Role{administrator}},
 		"ProfileService":        {nodeTarget, []identity.Role{controller}},
 		"RegenerationService":   nodeRule,
+		"LineageService":        nodeRule,
 		"ActionCacheService":    nodeRule,
 		"DumpService":           clientRule,
 		"ClientAgentService":    clientRule,

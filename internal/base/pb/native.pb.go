@@ -262,9 +262,11 @@ type NativeCommand struct {
 	// The content of the frames' files, where the command's view has them.
 	Sources map[string][]byte `protobuf:"bytes,7,rep,name=sources" json:"sources,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Where the build's client has those of them that the node has asked it for. A prefix map makes that differ from the frame's file.
-	SourcePaths   map[string]string `protobuf:"bytes,8,rep,name=source_paths,json=sourcePaths" json:"source_paths,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SourcePaths map[string]string `protobuf:"bytes,8,rep,name=source_paths,json=sourcePaths" json:"source_paths,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Set if the node has traced the frames' files to the inputs of their compilers. Only older dumps and cuts take them from the workspace.
+	HasTracedSources bool `protobuf:"varint,9,opt,name=has_traced_sources,json=hasTracedSources" json:"has_traced_sources,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NativeCommand) Reset() {
@@ -351,6 +353,13 @@ func (x *NativeCommand) GetSourcePaths() map[string]string {
 		return x.SourcePaths
 	}
 	return nil
+}
+
+func (x *NativeCommand) GetHasTracedSources() bool {
+	if x != nil {
+		return x.HasTracedSources
+	}
+	return false
 }
 
 type NativeProcess struct {
@@ -905,7 +914,7 @@ const file_allstop_v1_native_proto_rawDesc = "" +
 	"\x16InspectCommandsRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x123\n" +
 	"\atargets\x18\x02 \x03(\v2\x19.allstop.v1.CommandTargetR\atargets\x120\n" +
-	"\x06detail\x18\x03 \x01(\x0e2\x18.allstop.v1.NativeDetailR\x06detail\"\xc9\x03\n" +
+	"\x06detail\x18\x03 \x01(\x0e2\x18.allstop.v1.NativeDetailR\x06detail\"\xf7\x03\n" +
 	"\rNativeCommand\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
@@ -914,7 +923,8 @@ const file_allstop_v1_native_proto_rawDesc = "" +
 	"\tprocesses\x18\x05 \x03(\v2\x19.allstop.v1.NativeProcessR\tprocesses\x12\x16\n" +
 	"\x06notice\x18\x06 \x01(\tR\x06notice\x12@\n" +
 	"\asources\x18\a \x03(\v2&.allstop.v1.NativeCommand.SourcesEntryR\asources\x12M\n" +
-	"\fsource_paths\x18\b \x03(\v2*.allstop.v1.NativeCommand.SourcePathsEntryR\vsourcePaths\x1a:\n" +
+	"\fsource_paths\x18\b \x03(\v2*.allstop.v1.NativeCommand.SourcePathsEntryR\vsourcePaths\x12,\n" +
+	"\x12has_traced_sources\x18\t \x01(\bR\x10hasTracedSources\x1a:\n" +
 	"\fSourcesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a>\n" +

@@ -22,10 +22,10 @@ type sourceFinder struct {
 	refs []*pb.ArtifactRef
 }
 
-// findNativeSource returns the content of a file that the debug information of command names, or nil. A test usually
-// runs without its sources, which are then those of the submitted workspace.
+// findNativeSource returns the content of a file that the debug information of command names, or nil. Unless the node
+// has traced them, the sources that a command lacks are those of the submitted workspace.
 func (s *Stop) findNativeSource(ctx context.Context, command *pb.NativeCommand, file string) []byte {
-	if content, found := command.Sources[file]; found || file == "" {
+	if content, found := command.Sources[file]; found || file == "" || command.HasTracedSources {
 		return content
 	}
 	finder := &s.native.sources

@@ -47,6 +47,9 @@ type Subject struct {
 	WriteExport func(ctx context.Context, directory string) error
 	// ReadSource is as fileview.UserFiles.ReadSource. It is nil unless the command runs on a user's files.
 	ReadSource func(ctx context.Context, name string, sizeLimit int) (clientPath string, content []byte)
+	// TraceSource, unless nil, returns the content from which the programs modules were compiled under the name file, or nil.
+	// ownContent is nil, or what the command itself has under that name.
+	TraceSource func(ctx context.Context, file string, modules []string, ownContent []byte, sizeLimit int) []byte
 
 	failure atomic.Value
 }
@@ -169,6 +172,7 @@ func (s *Service) InspectThreads(ctx context.Context, build ids.Build, threads [
 	defer cancelSources()
 	for index, subject := range subjects {
 		subject.addSources(sourceCtx, reports[index])
+		subject.traceSources(sourceCtx, reports[index])
 	}
 	return slices.DeleteFunc(reports, func(report *pb.NativeCommand) bool { return report == nil })
 }
@@ -186,7 +190,7 @@ func (s *Service) inspectSubject(ctx context.Context, subject *Subject, detail p
 	case err != nil:
 		report.Error = strings.ToValidUTF8(err.Error(), "\uFFFD")
 	default:
-		report.Processes, report.Notice, report.Sources = described.Processes, described.Notice, described.Sources
+		report.Processes, report.Notice, report.Sources = described.Processes, described.Notice, maps.Clone(described.Sources)
 		maps.DeleteFunc(report.Sources, func(path string, _ []byte) bool { return s.CanSendFile != nil && !s.CanSendFile(path) })
 		report.Failure, _ = subject.failure.Load().(string)
 	}

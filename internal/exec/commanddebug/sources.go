@@ -2,6 +2,8 @@ package commanddebug
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -37,4 +39,28 @@ func (s *Subject) addSources(ctx context.Context, report *pb.NativeCommand) {
 			}
 		}
 	}
+}
+
+// traceSources replaces the sources of report with those from which its programs were compiled.
+func (s *Subject) traceSources(ctx context.Context, report *pb.NativeCommand) {
+	if s.TraceSource == nil || report == nil || report.Sources == nil {
+		return
+	}
+	modulesByFile := map[string][]string{}
+	for _, process := range report.Processes {
+		for _, thread := range process.Threads {
+			for _, frame := range thread.Frames {
+				if frame.File != "" && !slices.Contains(modulesByFile[frame.File], frame.Module) {
+					modulesByFile[frame.File] = append(modulesByFile[frame.File], frame.Module)
+				}
+			}
+		}
+	}
+	traced, sizeLimit := map[string][]byte{}, limits.NativeSourceSize
+	for _, file := range slices.Sorted(maps.Keys(modulesByFile)) {
+		if content := s.TraceSource(ctx, file, modulesByFile[file], report.Sources[file], sizeLimit); content != nil && len(content) <= sizeLimit {
+			traced[file], sizeLimit = content, sizeLimit-len(content)
+		}
+	}
+	report.Sources, report.HasTracedSources = traced, true
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"weak"
 
 	"allstop/internal/base/pb"
 	"allstop/internal/base/wakeup"
@@ -27,6 +28,7 @@ func (e *Executor) exposeCommand(job *Job, process *command.Command, session *fi
 		job.subject.ReadSource = job.userRun.files.ReadSource
 	} else {
 		job.subject.HasTree = job.Request.View != nil
+		job.subject.TraceSource = sourceTracer{weak.Make(e), job.Request.Inputs}.traceSource
 	}
 	e.Shared.Debugger.AddSubject(job.subject)
 }

@@ -6,6 +6,7 @@ package executor
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -63,8 +64,10 @@ type Executor struct {
 	Config
 	staging       stagingQueue
 	regenerations singleflight.Group
-	views         *fileview.Store
-	submission    atomic.Pointer[submission]
+	// producerInputs caches the answers of LineageService, by getLineageKey.
+	producerInputs sync.Map
+	views          *fileview.Store
+	submission     atomic.Pointer[submission]
 }
 
 // New returns an executor without jobs.

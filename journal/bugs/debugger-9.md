@@ -1,0 +1,15 @@
+# debugger-9: a native frame showed the text of another file
+
+Ids: debugger-9. Tier 1. Status: partly fixed (a command that changes its input and then compiles it; in Ninja builds and tests, a source that was edited after the compilation, or that a prefix map makes ambiguous)
+
+**Found by** an independent model that tested the debugger's clients.
+
+**Symptom** A program compiled from `inputs = {"main.c": get_source("tests/hang/main.c")}` showed the lines of the workspace's `main.c`.
+
+**Cause** The client looked the name from the debug information up in the workspace. GCC records no checksum of a source.
+
+**Fix** The node follows the lineage records of the program (`LineageService`) to the commands that had an input of that name, and reads that artifact. That also gives generated and patched sources. Two contents, a directory or a missing record give no text. Dumps and cuts of earlier versions lack `has_traced_sources`, and open as before.
+
+**Test** `TestNativeFrameShowsTheCompiledSourceOrNone` in `test/native`.
+
+**Cost** One request for each ancestor of the program, cached for the build, within the 2 s for sources. A synced artifact has no lineage record, so its frames have no text. Neither have those of a program that was submitted in the workspace, unless its sources are inputs too.
