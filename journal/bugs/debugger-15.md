@@ -13,3 +13,5 @@ Ids: debugger-15. Tier 1. Status: fixed
 **Test** `TestMemoryOfExpressionFailsNoThread` in `test/memory`.
 
 **Cost** A heap scan waits for expressions in progress, which `EvaluationSteps` bounds. An expression of under 500 steps takes no lock.
+
+**Notes** The first version missed the conditions of reverse steps, which then kept the read lock. `TestLongConditionInThePastDoesNotBlockHeapMeasurements` in `internal/debug/replay` covers that.

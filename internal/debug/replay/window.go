@@ -68,7 +68,7 @@ func (t *Timeline) recordWindow(ctx context.Context, target Position) (*window, 
 		return nil, err
 	}
 	if end != nil && w.getLast() < t.end {
-		w.savedStates = append(w.savedStates, savedState{statement{position: t.end, site: noSite, depth: end.CountFrames()}, *end})
+		w.savedStates = append(w.savedStates, savedState{statement{position: t.end, site: noSite, depth: end.GetCallDepth()}, *end})
 	}
 	return w, nil
 }

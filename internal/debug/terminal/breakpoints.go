@@ -209,8 +209,8 @@ func (s *shell) reinstallBreakpoints(ctx context.Context) error {
 	})
 }
 
-// countBreakpointHits adds the hits of a new stop, and deletes the temporary breakpoints among them.
-func (s *shell) countBreakpointHits(ctx context.Context) error {
+// countBreakpointHits adds the hits of a new stop, and deletes the temporary breakpoints among them. A hit in the past does not count.
+func (s *shell) countBreakpointHits(ctx context.Context, isReplayed bool) error {
 	hitCounts := map[uint32]int{}
 	for _, hit := range s.stop.GetSnapshot().Hits {
 		for _, breakpoint := range s.session.ListHitBreakpoints(s.stop, hit) {
@@ -219,11 +219,12 @@ func (s *shell) countBreakpointHits(ctx context.Context) error {
 	}
 	var remaining []*breakpoint
 	for _, breakpoint := range s.breakpoints {
-		if count := hitCounts[breakpoint.resolved.Id]; count > 0 {
+		count := hitCounts[breakpoint.resolved.Id]
+		if count > 0 && !isReplayed {
 			breakpoint.hitCount += count
 			breakpoint.isIgnoreCountSpent = true
 		}
-		if !breakpoint.isTemporary || breakpoint.hitCount == 0 {
+		if !breakpoint.isTemporary || breakpoint.hitCount+count == 0 {
 			remaining = append(remaining, breakpoint)
 		}
 	}

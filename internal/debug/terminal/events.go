@@ -20,7 +20,7 @@ func (s *shell) handleEvent(ctx context.Context, event debugger.Event) {
 		if event.IsReplayed && event.Stop == event.Stop.GetPresent() {
 			return
 		}
-		if err := s.countBreakpointHits(ctx); err != nil {
+		if err := s.countBreakpointHits(ctx, event.IsReplayed); err != nil {
 			s.printErrorf("%v\n", err)
 		}
 	case debugger.EventRevised:

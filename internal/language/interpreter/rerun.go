@@ -62,12 +62,13 @@ type Rerun struct {
 
 // RerunState is the state of a Rerun at one site, or at its end.
 type RerunState struct {
-	frames []guard.Frame
-	mark   int
+	frames    []guard.Frame
+	mark      int
+	callDepth int
 }
 
-// CountFrames returns the number of Starlark frames at the moment.
-func (m RerunState) CountFrames() int { return len(m.frames) }
+// GetCallDepth returns what Rerun.GetCallDepth does at a statement of the innermost Starlark frame.
+func (m RerunState) GetCallDepth() int { return m.callDepth }
 
 // NewRerun returns a rerun that ends at the point end.
 func (p *Program) NewRerun(self *pb.ThreadRef, entry *pb.Entry, end *pb.ExecutionPoint, host RerunHost) *Rerun {
@@ -114,13 +115,14 @@ func (r *Rerun) SaveState() RerunState {
 	log := r.thread.meter.UndoLog
 	mark := log.AddMark()
 	var frames []guard.Frame
+	callDepth := 0
 	for frame := range r.thread.listFrames() {
-		frames = append(frames, log.SaveFrame(frame))
+		frames, callDepth = append(frames, log.SaveFrame(frame)), max(callDepth, frame.CallDepth)
 	}
 	if len(frames) > 0 {
 		r.outermostPosition = frames[len(frames)-1].Position
 	}
-	return RerunState{frames: frames, mark: mark}
+	return RerunState{frames: frames, mark: mark, callDepth: callDepth}
 }
 
 // RestoreState selects the state that the following methods show. It is valid once RunToEnd has returned.
@@ -159,7 +161,7 @@ func (r *Rerun) ListHitBreakpoints(site int) (ids []uint32) {
 	}
 	for _, b := range *breakpoints {
 		if b.condition != nil {
-			if result, err := r.thread.evaluateAtSite(b.condition); err == nil && !result.Truth() {
+			if isTrue, err := r.thread.evaluateCondition(b.condition); err == nil && !isTrue {
 				continue
 			}
 		}

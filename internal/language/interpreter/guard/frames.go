@@ -16,7 +16,9 @@ import (
 type Frame struct {
 	Function *starlark.Function
 	Position syntax.Position
-	locals   starlark.DebugFrame
+	// CallDepth counts this frame and its callers, including builtins.
+	CallDepth int
+	locals    starlark.DebugFrame
 }
 
 // CountLocals returns the number of local variables, including the hidden one.
@@ -79,7 +81,7 @@ func (m *Meter) GetFrame(depth int) (frame Frame, isFunction bool) {
 	if !isFunction {
 		return Frame{}, false
 	}
-	return Frame{Function: function, Position: locals.Position(), locals: locals}, true
+	return Frame{Function: function, Position: locals.Position(), CallDepth: m.Thread.CallStackDepth() - depth, locals: locals}, true
 }
 
 // ListFailedFrames returns the frames that err, the result of RunMetered, has unwound, innermost first.
@@ -96,7 +98,7 @@ func (m *Meter) ListFailedFrames(err error, isEntry func(syntax.Position) bool) 
 		if call.Pos.Line == 0 || isEntry(call.Pos) {
 			continue
 		}
-		if frame := m.retainedFrames[index].restoreFrame(call.Pos); frame.Function != nil {
+		if frame := m.retainedFrames[index].restoreFrame(call.Pos, index+1); frame.Function != nil {
 			frames = append(frames, frame)
 		}
 	}
@@ -105,13 +107,13 @@ func (m *Meter) ListFailedFrames(err error, isEntry func(syntax.Position) bool) 
 
 // GetOutermostFrame returns the frame of the function that the execution began with, after it has returned.
 func (m *Meter) GetOutermostFrame(position syntax.Position) Frame {
-	return m.retainedFrames[0].restoreFrame(position)
+	return m.retainedFrames[0].restoreFrame(position, 1)
 }
 
-func (r retainedFrame) restoreFrame(position syntax.Position) Frame {
+func (r retainedFrame) restoreFrame(position syntax.Position, callDepth int) Frame {
 	locals := r.copy.Addr().Interface().(starlark.DebugFrame)
 	function, _ := locals.Callable().(*starlark.Function)
-	return Frame{Function: function, Position: position, locals: locals}
+	return Frame{Function: function, Position: position, CallDepth: callDepth, locals: locals}
 }
 
 // AppendValues appends the values of the frame's variables and its function.
