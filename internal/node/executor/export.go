@@ -27,7 +27,9 @@ func (x exporter) writeExport(ctx context.Context, directory string) error {
 	writeFiles, roots := x.writeDeclaredFiles, []string(nil)
 	if x.request.View != nil {
 		roots = x.session.GetRoots()
-		writeFiles = func(_ context.Context, inputs, outputs string) error { return x.session.ExportFiles(inputs, outputs) }
+		writeFiles = func(ctx context.Context, inputs, outputs string) error {
+			return errors.Join(x.session.ExportFiles(inputs, outputs), x.session.ExportDeclaredFiles(ctx, inputs))
+		}
 	}
 	return errors.Join(
 		os.WriteFile(filepath.Join(directory, "stdout"), stdout, 0o644), os.WriteFile(filepath.Join(directory, "stderr"), stderr, 0o644),

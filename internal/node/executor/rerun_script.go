@@ -19,6 +19,7 @@ set -eu
 cd "$(dirname "$0")/inputs"
 cd ..
 run=$PWD/run
+chmod -Rf u+rwx "$run/overlays" || :
 rm -rf "$run"
 mkdir "$run" "$run/home" "$run/tmp"
 cp -RP inputs "$run/work"
@@ -31,6 +32,14 @@ cd "$run/work"
 exec unshare --map-root-user --mount sh -euc '
   while [ "$1" != -- ]; do
     mkdir -p "$1"
+    {{- if .HasUserFiles}}
+    # The copy has only what the command had used or declared. The files of this machine show through it, and stay unchanged.
+    overlay=$0/overlays/$#
+    mkdir -p "$overlay/work"
+    ln -s "$1" "$overlay/lower"
+    ln -s "$0/work$1" "$overlay/upper"
+    (cd "$overlay" && mount -t overlay -o userxattr,lowerdir=lower,upperdir=upper,workdir=work overlay "$1") ||
+    {{- end}}
     mount --no-canonicalize --bind ".$1" "$1"
     shift
   done
@@ -49,6 +58,8 @@ func formatRerunScript(request *pb.CommandRequest, roots []string) []byte {
 	var script bytes.Buffer
 	path := "PATH=" + strings.Join(new(command.Process).ListSearchPath(), ":")
 	// A buffer cannot fail.
-	_ = rerunScript.Execute(&script, map[string][]string{"Path": {path}, "Env": request.Env, "Argv": request.Argv, "Cwd": {request.Cwd}, "Roots": roots})
+	_ = rerunScript.Execute(&script, map[string]any{
+		"Path": []string{path}, "Env": request.Env, "Argv": request.Argv, "Cwd": []string{request.Cwd}, "Roots": roots, "HasUserFiles": len(request.View.GetHints()) > 0,
+	})
 	return script.Bytes()
 }

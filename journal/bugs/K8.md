@@ -1,0 +1,11 @@
+# K8: a stop under the signal freezer can kill a program with LeakSanitizer
+
+Ids: K8. Tier 2. Status: open
+
+**Found by** the project's own tests, once in 20 programs at a load average of 190.
+
+**Symptom** LeakSanitizer had a fatal error. A traced `restart` also fails a sanitizer program.
+
+**Cause** From reading, not reproduced: the freezer checks `hasSanitizer` and then seizes the thread. If it is descheduled in between, the process can exec a sanitizer program and reach its leak check, whose tracer then cannot attach.
+
+**Fix** None. Linux has no seize that is conditional on the process being unchanged, and a second check after the seize comes too late for a tracer that is already attaching. `SIGSTOP` before the seize would close the window, but parents can observe it. The cgroup freezer is not affected.

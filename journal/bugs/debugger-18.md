@@ -1,0 +1,15 @@
+# debugger-18: an export lacked the inputs that the command had not read yet
+
+Ids: debugger-18. Tier 2. Status: partly fixed (an undeclared file that the command had not read comes from the machine that runs `rerun.sh`, as it is then)
+
+**Found by** an independent model that tested the debugger's clients.
+
+**Symptom** `rerun.sh` of a frozen test failed with "No such file or directory", even on the same machine.
+
+**Cause** The export had only the files that the command had looked up, and the script mounted that copy over the real directory.
+
+**Fix** The export also has all declared inputs, or the whole tree of `run_in_tree`. For a user's files, the script mounts the copy as the upper layer of an overlay on the real directory. Where the kernel refuses that, it says so and binds the copy as before.
+
+**Test** `TestExportRunsWithFilesThatTheCommandHadNotRead` in `test/native`.
+
+**Cost** The export of a command in a tree now has the whole tree.
