@@ -12,6 +12,6 @@ Ids: ninja-2, ninja-3. Tier 1. Status: fixed
 
 **Test** `TestEditsDuringConsecutiveRunsAreBuilt` and `TestSecondEditOfAnObservedInputIsBuilt` in `test/ninjaparity`. `TestCommandThatKeepsTheContentOfItsSourceConverges` and `TestObservedInputThatALaterEdgeWritesCausesOneFurtherBuild` show that cycles still end.
 
-**Cost** A local command that gives an input new content in every run now runs in every build. The manual had promised at most one further build for it. Without observing the command, its write cannot be told from the user's.
+**Cost** A local command that gives an input new content in every run now runs in every build, which is [files-3](files-3.md). The manual had promised at most one further build for it. Without observing the command, its write cannot be told from the user's.
 
 **Wrong guesses and failed attempts** Not built: fanotify names the writer only for root, and inotify never does. An edit that is reverted within the command, in two consecutive runs, still looks like a `touch`.

@@ -8,8 +8,10 @@ Ids: ninja-6, ninja-11, ninja-12. Tier 1. Status: fixed
 
 **Cause** A missed directory counted only if it held a file that the command had found elsewhere. Only the directory of the source preceded the include path. Any newer `.ninja_log` was taken for proof that Ninja had run an edge, and after `ninja -t restat` an altered output no longer matched its run.
 
-**Fix** For a run on the pool, any new file in a missed directory counts, unless an edge declares it or it is a depfile or response file. The directory of each input is searched, and a file there counts if a neighbor includes that name in quotes. An alteration is Ninja's only if the log has an edge that Ninja was running at that time, and that names or needs the output. A run stays valid across `-t restat`.
+**Fix** For a run on the pool, any new file in a missed directory counts, unless an edge declares it or it is a depfile or response file. For a compilation, only a header counts in the build directory. The directory of each input is searched, and a file there counts if a neighbor includes that name in quotes. An alteration is Ninja's only if the log has an edge that Ninja may have run since, and that names or needs the output. A run stays valid across `-t restat`.
 
 **Test** `TestHeaderThatWasMissedWithItsDirectoryIsNoticed`, `TestHeaderBesideItsIncluderHidesAnother` and `TestRewriteOfTheLogValidatesNoAlteredOutput` in `test/ninjaparity`.
 
 **Cost** A build that writes undeclared files into a new directory of a search path causes one further build, since a node reports only the first missing component.
+
+**Wrong guesses and failed attempts** The first version required the alteration to lie within the logged run. Ninja 1.11 logs no time for a custom target, so Allstop undid its `strip`. Such an entry now counts, also if it is old.

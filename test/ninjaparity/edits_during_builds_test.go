@@ -3,10 +3,13 @@
 package ninjaparity_test
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness"
 )
 
 // copyAcrossGate reads its source before the gate, and writes its output after it.
@@ -100,7 +103,7 @@ func TestOutputThatTheUserAltersDuringALaterCommandIsRepaired(t *testing.T) {
 		p.addEdge("first:", "echo text > first")
 		p.addEdge("second: first", "cat first > second")
 		p.addStatements(formatEdge("last: "+input, waitAtGate+" && cat "+input+" > last"))
-		p.buildWithEdit("echo altered > out/first", "first", "second", "last")
+		p.buildWithEdit("echo altered > out/first")
 		p.requireBuild()
 		p.requireFile("out/first", "text\n")
 		p.requireFile("out/last", "text\n")
@@ -122,5 +125,42 @@ func TestScriptThatChangesAnEarlierOutputCausesOneFurtherBuild(t *testing.T) {
 		p.requireBuild()
 		require.Contains(t, p.requireBuild(), "no work to do")
 		p.requireFile("out/app", "second\nsignature\n")
+	})
+}
+
+func TestChangeByATargetSurvivesTheBuildOfAnother(t *testing.T) {
+	type scenario struct {
+		command      string
+		firstTargets []string
+		signMode     mode
+	}
+	runCases(t, []mode{withoutPool, withPool}, map[string]scenario{
+		"laterBuild":         {"sh ../sign.sh app && touch sign", []string{"app"}, ""},
+		"sameBuild":          {"sh ../sign.sh app && touch sign", []string{"sign"}, ""},
+		"withoutOutput":      {"sh ../sign.sh app", []string{"app"}, ""},
+		"ninjaWithoutOutput": {"sh ../sign.sh app", []string{"app"}, underNinja},
+	}, func(t *testing.T, p *project, scenario scenario) {
+		p.writeFile("sign.sh", "echo signature >> $1\n")
+		p.addEdge("app:", "echo text > app")
+		p.addEdge("sign: || app", scenario.command)
+		p.addEdge("bundle: app", "cp app bundle")
+		p.requireBuild(scenario.firstTargets...)
+		if scenario.firstTargets[0] != "sign" {
+			harness.RunCommand(t, p.newBuildCommand(cmp.Or(scenario.signMode, p.mode), "sign")).RequireSuccess(t)
+		}
+		require.NotContains(t, p.requireBuild("bundle"), "RUN app")
+		p.requireFile("out/bundle", "text\nsignature\n")
+	})
+}
+
+func TestCommandThatTouchesALargeOrLinkedSourceConverges(t *testing.T) {
+	runCases(t, []mode{withoutPool}, map[string]string{
+		"large": "truncate -s 65M source", "linked": "echo text > target; ln -s target source",
+	}, func(_ *testing.T, p *project, createSource string) {
+		p.runShell(createSource)
+		p.addEdge("stamp: ../source", waitAtGate+" && touch ../source stamp", restatBinding)
+		p.requireBuild()
+		p.requireBuild()
+		p.requireNoWork()
 	})
 }

@@ -93,6 +93,8 @@ func (c *comparison) buildWithRepeatedEdits() {
 		c.t.Log("edit during the build:", edit)
 		c.subject.buildWithEdit(edit)
 	}
+	// Ninja itself would miss these edits.
+	c.subject.requireBuild()
 	c.reference.writeFile("notes", c.subject.readFile("notes"))
 	c.finishBuild(false)
 }

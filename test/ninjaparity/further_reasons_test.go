@@ -83,3 +83,12 @@ func TestBuildWaitsForProcess1OfAContainer(t *testing.T) {
 		p.requireFile("out/table", "row\n")
 	})
 }
+
+func TestProgramInANewIncludeDirectoryCausesNoRebuild(t *testing.T) {
+	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
+		p.addProgram("", `"text"`, "-Igenerated")
+		p.addEdge("copied: app", "mkdir generated && cp app generated && touch copied")
+		p.requireBuild()
+		p.requireNoWork()
+	})
+}

@@ -113,7 +113,11 @@ type NinjaRun struct {
 	// If not empty, a path that has changed while the command ran, so that the edge is out of date.
 	ChangedPath []byte `protobuf:"bytes,14,opt,name=changed_path,json=changedPath" json:"changed_path,omitempty"`
 	// The first outputs of the other edges whose files were altered while the command ran. If that recurs, the command is the cause.
-	AlteredEdges  [][]byte `protobuf:"bytes,15,rep,name=altered_edges,json=alteredEdges" json:"altered_edges,omitempty"`
+	AlteredEdges [][]byte `protobuf:"bytes,15,rep,name=altered_edges,json=alteredEdges" json:"altered_edges,omitempty"`
+	// If not empty, an output was altered during a later local command that may not be the cause. The next build of the targets
+	// with targets_hash runs this edge again, and then the edges with these first outputs.
+	RepeatedEdges [][]byte `protobuf:"bytes,16,rep,name=repeated_edges,json=repeatedEdges" json:"repeated_edges,omitempty"`
+	TargetsHash   uint64   `protobuf:"fixed64,17,opt,name=targets_hash,json=targetsHash" json:"targets_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +255,20 @@ func (x *NinjaRun) GetAlteredEdges() [][]byte {
 		return x.AlteredEdges
 	}
 	return nil
+}
+
+func (x *NinjaRun) GetRepeatedEdges() [][]byte {
+	if x != nil {
+		return x.RepeatedEdges
+	}
+	return nil
+}
+
+func (x *NinjaRun) GetTargetsHash() uint64 {
+	if x != nil {
+		return x.TargetsHash
+	}
+	return 0
 }
 
 // NinjaOutput is a declared output, a file in one that is a directory, or a discovered input that the command has written.
@@ -654,7 +672,7 @@ var File_allstop_v1_ninja_proto protoreflect.FileDescriptor
 const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/ninja.proto\x12\n" +
-	"allstop.v1\"\xb2\x04\n" +
+	"allstop.v1\"\xfc\x04\n" +
 	"\bNinjaRun\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x19\n" +
 	"\bstart_ms\x18\x02 \x01(\x05R\astartMs\x12\x15\n" +
@@ -672,7 +690,9 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"isObserved\x12$\n" +
 	"\x0esource_time_ns\x18\r \x01(\x10R\fsourceTimeNs\x12!\n" +
 	"\fchanged_path\x18\x0e \x01(\fR\vchangedPath\x12#\n" +
-	"\raltered_edges\x18\x0f \x03(\fR\falteredEdges\"\x97\x01\n" +
+	"\raltered_edges\x18\x0f \x03(\fR\falteredEdges\x12%\n" +
+	"\x0erepeated_edges\x18\x10 \x03(\fR\rrepeatedEdges\x12!\n" +
+	"\ftargets_hash\x18\x11 \x01(\x06R\vtargetsHash\"\x97\x01\n" +
 	"\vNinjaOutput\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x17\n" +

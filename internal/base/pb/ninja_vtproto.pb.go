@@ -49,6 +49,25 @@ func (m *NinjaRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TargetsHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TargetsHash))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x89
+	}
+	if len(m.RepeatedEdges) > 0 {
+		for iNdEx := len(m.RepeatedEdges) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RepeatedEdges[iNdEx])
+			copy(dAtA[i:], m.RepeatedEdges[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RepeatedEdges[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if len(m.AlteredEdges) > 0 {
 		for iNdEx := len(m.AlteredEdges) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.AlteredEdges[iNdEx])
@@ -361,6 +380,15 @@ func (m *NinjaRun) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.RepeatedEdges) > 0 {
+		for _, b := range m.RepeatedEdges {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.TargetsHash != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -806,6 +834,48 @@ func (m *NinjaRun) UnmarshalVT(dAtA []byte) error {
 			m.AlteredEdges = append(m.AlteredEdges, make([]byte, postIndex-iNdEx))
 			copy(m.AlteredEdges[len(m.AlteredEdges)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatedEdges", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RepeatedEdges = append(m.RepeatedEdges, make([]byte, postIndex-iNdEx))
+			copy(m.RepeatedEdges[len(m.RepeatedEdges)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 17:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetsHash", wireType)
+			}
+			m.TargetsHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TargetsHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

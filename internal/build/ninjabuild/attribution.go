@@ -13,7 +13,8 @@ import (
 )
 
 // A change of a file counts as the build's own only with evidence that a command has made it. A node reports what a command
-// has written. A local command is not observed: it must spell out the write, or repeat it in its next run.
+// has written. A local command is not observed: it must spell out the write, or repeat it. Running the producer of an altered
+// output destroys the change, so a doubtful one is kept unless a repetition of the same build would make it again.
 
 // fileIdentity is the part of a status that a new link or mode leaves alone.
 type fileIdentity struct {
@@ -102,7 +103,12 @@ func (s *scan) acceptChangesByJobs() error {
 		}
 		if run != nil {
 			s.acceptOutputChanges(edge, run, getStatus, func(name string, status fileStatus) bool {
-				return s.isChangedByRemoteJob(name, status) || a.isChangedByLocalJob(edge, name, status)
+				isAccepted := s.isChangedByRemoteJob(name, status) || a.isChangedByLocalJob(edge, run, name, status)
+				if isAccepted && run == s.edges[edge.Index].history.run {
+					// The repetition of an earlier build would not make this change.
+					run.RepeatedEdges = nil
+				}
+				return isAccepted
 			})
 		}
 	}
@@ -140,9 +146,9 @@ func (a *attribution) acceptRecurringChanges(t *task) {
 	}
 }
 
-// isChangedByLocalJob reports whether a local job has given the output name of producer its status. Without evidence, it makes the
-// jobs that may have done so run again after producer. A job that is the cause then repeats its change.
-func (a *attribution) isChangedByLocalJob(producer *ninja.Edge, name string, status fileStatus) bool {
+// isChangedByLocalJob reports whether a local job may have given the output name of producer its status. Without evidence, it
+// asks in run, the last of producer, for a repetition of the jobs. One that is the cause then repeats its change.
+func (a *attribution) isChangedByLocalJob(producer *ninja.Edge, run *pb.NinjaRun, name string, status fileStatus) bool {
 	changeTime := a.files.findChangeTime(name, status)
 	var candidates []*task
 	for _, t := range a.localJobs {
@@ -158,32 +164,74 @@ func (a *attribution) isChangedByLocalJob(producer *ninja.Edge, name string, sta
 	repeaters := slices.DeleteFunc(slices.Clone(candidates), func(t *task) bool { return !hasProducer(a.edges[t.Index].history.run) })
 	if len(repeaters) > 0 {
 		candidates = repeaters
+	} else if len(candidates) > 0 && len(run.RepeatedEdges) == 0 {
+		run.RepeatedEdges, run.TargetsHash = a.listRepeatedEdges(producer, name, candidates), a.targetsHash
 	}
 	for _, t := range candidates {
-		run := a.state.findRun(t.Edge, a.logs.build)
-		if run == nil || !t.isFinished || hasProducer(run) {
-			continue
+		if run := a.state.findRun(t.Edge, a.logs.build); run != nil && t.isFinished && !hasProducer(run) {
+			run.AlteredEdges = append(run.AlteredEdges, []byte(producer.GetName()))
+			a.acceptedRuns = append(a.acceptedRuns, run)
 		}
-		if run.AlteredEdges = append(run.AlteredEdges, []byte(producer.GetName())); len(repeaters) == 0 {
-			run.ChangedPath = []byte(name)
-		}
-		a.acceptedRuns = append(a.acceptedRuns, run)
 	}
-	return len(repeaters) > 0
+	return len(candidates) > 0
 }
 
-// isChangedByNinja reports whether .ninja_log has an edge that Ninja was running when the output name of producer got its status,
-// and that may change it. A newer log alone proves nothing, because CMake and Meson also rewrite it.
+// listRepeatedEdges returns the first outputs of the jobs that have followed producer. It returns nil unless running them again
+// after producer is certain to make all changes of its output name again.
+func (a *attribution) listRepeatedEdges(producer *ninja.Edge, name string, candidates []*task) (names [][]byte) {
+	first := a.edges[producer.Index].task
+	// An edge without an output file runs in every build, so that its changes add up.
+	if a.targetsHash == 0 || first == nil || first.run == nil || slices.ContainsFunc(candidates, func(t *task) bool { return !a.files.statFile(t.GetName()).exists() }) {
+		return nil
+	}
+	isDependent := map[*task]bool{first: true}
+	for pending := slices.Clone(first.dependents); len(pending) > 0; pending = pending[1:] {
+		if t := pending[0]; !isDependent[t] {
+			if isDependent[t], pending = true, append(pending, t.dependents...); t.run != nil {
+				names = append(names, []byte(t.GetName()))
+			}
+		}
+	}
+	if slices.ContainsFunc(a.localJobs, func(t *task) bool { return !isDependent[t] && containsWord(t.run.job.Command, path.Base(name)) }) {
+		return nil
+	}
+	return names
+}
+
+// planRepetition returns the reason to run edge and its RepeatedEdges again, or "". Other targets could race with those edges.
+func (s *scan) planRepetition(edge *ninja.Edge, run *pb.NinjaRun) string {
+	if len(run.RepeatedEdges) == 0 || run.TargetsHash != s.targetsHash {
+		return ""
+	}
+	if s.repeatedEdges == nil {
+		s.repeatedEdges, s.isRepeated = map[*ninja.Edge][]*ninja.Edge{}, map[*ninja.Edge]bool{}
+	}
+	s.repeatedEdges[edge] = nil
+	for _, name := range run.RepeatedEdges {
+		if node := s.graph.FindNode(string(name)); node != nil && node.Producer != nil {
+			s.repeatedEdges[edge], s.isRepeated[node.Producer] = append(s.repeatedEdges[edge], node.Producer), true
+		}
+	}
+	return "an output of " + edge.GetName() + wasAltered + ", perhaps by a later edge"
+}
+
+// isChangedByNinja reports whether .ninja_log has an edge that may change the output name of producer, and that Ninja may have run since
+// that got its status. A newer log alone proves nothing, because CMake and Meson also rewrite it.
 func (s *scan) isChangedByNinja(producer *ninja.Edge, name string, status fileStatus) bool {
 	changeTime := s.files.findChangeTime(name, status)
-	if s.hasBegun || changeTime > s.logs.buildFile.status.time {
+	if s.hasBegun || changeTime <= s.state.file.status.time || changeTime > s.logs.buildFile.status.time {
 		return false
 	}
 	return slices.ContainsFunc(s.graph.Edges, func(edge *ninja.Edge) bool {
-		// The logged time is that of the start or of an output, depending on the version.
 		history := &s.edges[edge.Index].history
-		duration := time.Duration(history.firstEntry.EndMs-history.firstEntry.StartMs)*time.Millisecond + filestamp.FineResolution
-		return history.isLogged && history.run == nil && time.Duration(changeTime-history.firstEntry.TimeNs).Abs() <= duration && s.mayChangeOutput(edge, producer, name)
+		if !history.isLogged || history.run != nil || history.firstEntry.CommandHash == 0 {
+			return false
+		}
+		// The logged time is that of the start or of an output. It is 0 without an output, and that of an input after restat in version 5.
+		entry := history.firstEntry
+		isTimeKnown := entry.TimeNs != 0 && (s.logs.build.Version > ninja.OldestLogVersion || !edge.IsRestat())
+		endTime := entry.TimeNs + int64(time.Duration(entry.EndMs-entry.StartMs)*time.Millisecond+filestamp.FineResolution)
+		return (!isTimeKnown || changeTime <= endTime) && s.mayChangeOutput(edge, producer, name)
 	})
 }
 
@@ -213,7 +261,7 @@ func (s *scan) mayChangeOutput(edge, producer *ninja.Edge, name string) bool {
 
 // writePattern matches the words of a command that name files which it changes: the arguments of a program that works in place,
 // and the target of a redirection.
-var writePattern = regexp.MustCompile(`(?:^|[;&|(\n])\s*(?:\S*[/-])?(?:strip|objcopy|ranlib|patchelf|chrpath)(?:-\d+)?\s[^;&|\n]*|>\s*[^\s;&|]+`)
+var writePattern = regexp.MustCompile(`(?:^|[;&|(\n])\s*(?:\S*[/-])?(?:strip|objcopy|ranlib|patchelf|chrpath)(?:-\d+)?\s[^;&|\n]*|>+\s*[^\s;&|]+`)
 
 // hasExplicitWrite reports whether command spells out a write to a file called baseName.
 func hasExplicitWrite(command, baseName string) bool {

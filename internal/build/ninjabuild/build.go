@@ -80,6 +80,8 @@ type build struct {
 	environment     []string
 	environmentHash uint64
 	summary         Summary
+	// targetsHash covers the resolved targets. It is 0 while the manifest is brought up to date.
+	targetsHash uint64
 
 	// The rest is replaced when the manifest is regenerated.
 	graph *ninja.Graph
@@ -153,6 +155,7 @@ func (b *build) buildTargets(ctx context.Context) error {
 	}
 	targets, err := b.graph.ResolveTargets(b.Targets, b.logs.deps)
 	if err == nil {
+		b.targetsHash = xxhash.Sum64String(strings.Join(ninja.ListPaths(targets), "\x00"))
 		err = s.addTargets(targets)
 	}
 	if err != nil {

@@ -2,7 +2,6 @@ package ninjabuild
 
 import (
 	"context"
-	"errors"
 	"os"
 	"slices"
 	"time"
@@ -134,7 +133,13 @@ func (r *scheduler) startJob(t *task) error {
 	}
 	r.printer.startEdge(job)
 	if !r.IsDryRun {
-		if err := errors.Join(r.logs.invalidateEntries(t.Edge), r.prepareFiles(job)); err != nil {
+		// The command destroys what the repeated edges may have done, so they are out of date from now on too.
+		for _, edge := range append(r.repeatedEdges[t.Edge], t.Edge) {
+			if err := r.logs.invalidateEntries(edge); err != nil {
+				return err
+			}
+		}
+		if err := r.prepareFiles(job); err != nil {
 			return err
 		}
 		job.StartTime, run.isWatched, run.createdInputs = r.clock.readTime(), r.selectWatchedOutputs(t.Edge), r.listCreatedInputs(t.Edge)

@@ -118,11 +118,18 @@ func (s *scan) findModifiedOutput(edge *ninja.Edge, run *pb.NinjaRun) string {
 		state, _ := s.examineNode(node) // A file that cannot be examined counts as removed.
 		return state.status
 	}
-	isAccepted := func(name string, status fileStatus) bool { return s.isChangedByNinja(edge, name, status) }
+	isAccepted := func(name string, status fileStatus) bool {
+		isChanged := s.isChangedByNinja(edge, name, status)
+		if isChanged {
+			// The repetition of an earlier build would not make this change.
+			run.RepeatedEdges = nil
+		}
+		return isChanged
+	}
 	if modified := s.acceptOutputChanges(edge, run, getStatus, isAccepted); modified != "" {
 		return "output " + modified + wasAltered
 	}
-	return ""
+	return s.planRepetition(edge, run)
 }
 
 func (s *scan) saveAcceptedOutputs() error {

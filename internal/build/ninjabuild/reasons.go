@@ -44,6 +44,9 @@ type reasonState struct {
 	// neededEdges caches, for an edge, those that it needs directly or not.
 	neededEdges   map[*ninja.Edge]map[*ninja.Edge]bool
 	remoteChanges remoteChanges
+	// repeatedEdges has the edges that must run again after a producer whose output was altered, and isRepeated all of those.
+	repeatedEdges map[*ninja.Edge][]*ninja.Edge
+	isRepeated    map[*ninja.Edge]bool
 }
 
 // computeFingerprint returns a hash of the kind, permissions, size and modification time in status.
@@ -139,7 +142,7 @@ func (s *scan) findVersionReason(index uint32, edge *ninja.Edge, run *pb.NinjaRu
 		return ""
 	case version.fingerprint != 0:
 		return version.path + hasChanged
-	case state.contents == nil, run.IsObserved && s.mayHaveMissedPath(version.path, state.contents):
+	case state.contents == nil, run.IsObserved && s.mayHaveMissedPath(edge, version.path, state.contents):
 		return version.path + wasAdded
 	}
 	// Otherwise the directory matters only if it has a file that the command has found elsewhere.
@@ -159,11 +162,15 @@ func (s *scan) findVersionReason(index uint32, edge *ninja.Edge, run *pb.NinjaRu
 	return ""
 }
 
+// headerExtensions are those of the files that a compilation may seek in a new directory of the build directory.
+var headerExtensions = []string{".h", ".H", ".hh", ".hpp", ".hxx", ".h++", ".inc", ".inl", ".ipp", ".tcc", ".def", ".gch", ".pch", ".mod"}
+
 // mayHaveMissedPath reports whether the new directory, with contents as in versionState, may have a path that a command has missed
 // on the pool. A node reports only the first missing component. Builds create many directories of search paths for their outputs.
-func (s *scan) mayHaveMissedPath(directory string, contents map[string][]string) bool {
+func (s *scan) mayHaveMissedPath(edge *ninja.Edge, directory string, contents map[string][]string) bool {
+	seeksOnlyHeaders := s.files.containsPath(directory) && len(s.edges[edge.Index].discovered) > 0
 	for name := range contents {
-		if extension := path.Ext(name); extension != ".d" && extension != ".rsp" {
+		if extension := path.Ext(name); slices.Contains(headerExtensions, extension) || !seeksOnlyHeaders && extension != ".d" && extension != ".rsp" {
 			return true
 		}
 	}

@@ -337,7 +337,9 @@ func (s *scan) findOutputReason(edge *ninja.Edge) string {
 			return fmt.Sprintf("recorded mtime of %s older than most recent input %s (%d vs %d)", output.Path, newest.Path, entry.TimeNs, inputTime)
 		}
 	}
-	if isGenerator {
+	if s.isRepeated[edge] {
+		return edge.GetName() + " may have altered an earlier output"
+	} else if isGenerator {
 		return ""
 	}
 	return s.findAdditionalReason(edge, inputTime)

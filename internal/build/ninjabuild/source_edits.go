@@ -41,11 +41,19 @@ func (c *versionCache) readKnownInputs(files *directory, run *jobRun) {
 			continue
 		}
 		version := inputVersion{status: files.statFile(name)}
-		if index < run.declaredInputCount || run.repeatsChangedRun() {
+		if run.repeatsChangedRun() {
+			version.contentHash = files.hashInput(name, version.status)
+		} else if index < run.declaredInputCount {
 			version.contentHash = c.computeVersion(files, name, version.status).contentHash
 		}
 		run.inputVersions[name] = version
 	}
+}
+
+// hashInput is hashContent for a file of any size, without which a command that touches it would run in every build.
+func (d *directory) hashInput(name string, status fileStatus) uint64 {
+	status.size = min(status.size, maxHashedSize)
+	return d.hashContent(name, status)
 }
 
 // findEditedInputs follows a local command that has succeeded, and sets editedInputs and sourceTime of run.
@@ -68,7 +76,7 @@ func (d *directory) findEditedInputs(run *jobRun) {
 
 // hasEditedInput reports whether the command of run may have read another version of name than that with status.
 func (d *directory) hasEditedInput(run *jobRun, name string, previous inputVersion, status fileStatus) bool {
-	hasSameContent := func() bool { return previous.contentHash != 0 && previous.contentHash == d.hashContent(name, status) }
+	hasSameContent := func() bool { return previous.contentHash != 0 && previous.contentHash == d.hashInput(name, status) }
 	switch {
 	case status == previous.status:
 		return false

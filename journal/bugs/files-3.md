@@ -1,0 +1,15 @@
+# files-3: an edge that changes its own input never becomes up to date
+
+Ids: files-3. Tier 3. Status: partly fixed (a local command that gives an input new content every time runs in every build)
+
+**Found by** an independent model that tested the fix of [K5](K5.md).
+
+**Symptom** A local command that touched a large input ran in every build, and a program that was copied into a new include directory caused a recompilation. A local command that gives an input new content each time, such as a build counter, runs in every build.
+
+**Cause** The evidence that [ninja-2](ninja-2.md) asks for is unchanged content, and large or linked files were not hashed. Any file in a missed directory counted. New content cannot be told from the user's edit.
+
+**Fix** A repeated run hashes its inputs at any size. In the build directory, only a header counts for a compilation. The counter would need the observation of local commands; accepting it again would lose edits.
+
+**Test** `TestCommandThatTouchesALargeOrLinkedSourceConverges` and `TestProgramInANewIncludeDirectoryCausesNoRebuild` in `test/ninjaparity`. `TestCommandThatGivesItsInputNewContent` shows what is left.
+
+**Cost** The repeated run reads its inputs twice.
