@@ -95,6 +95,7 @@ type build struct {
 	recoveringCount, concurrentPassCount int
 	// stepper is the thread whose interpreter is set to step.
 	stepper *thread
+	step    stepProgress
 	// sortedMessages caches listMessages until the next report or change of phase.
 	sortedMessages []*pb.PendingMessage
 }

@@ -46,6 +46,7 @@ func newErrorOutcome(err error) *pb.Outcome {
 // performCall executes a builtin and records it. The failure of the builtin is an outcome like any other.
 func (t *threadRun) performCall(request *pb.Request) (*pb.Outcome, error) {
 	t.replay.passedSiteCount = 0
+	t.endRecovery()
 	if !preservesFailedJob(request) && t.releaseFailedJob(false) != nil {
 		return nil, errInterrupted
 	}
@@ -99,9 +100,9 @@ func (t *threadRun) prepareCall(request *pb.Request, call *pb.CallRecord) (err e
 		call.Outcome.Thread, err = t.waitForAny(t.waitSet)
 		return err
 	case *pb.Request_SleepNs:
-		return t.sleepUntil(buildclock.AddDelayNs(cmp.Or(t.timeReadingNs, b.clock.ReadNs()), kind.SleepNs))
+		return t.sleepFrom(min(cmp.Or(t.timeReadingNs, b.clock.ReadNs()), b.clock.ReadNs()), kind.SleepNs)
 	case *pb.Request_SleepUntilNs:
-		return t.sleepUntil(kind.SleepUntilNs)
+		return t.sleepFrom(0, kind.SleepUntilNs)
 	case *pb.Request_Print:
 		return t.printLine(request, call)
 	case *pb.Request_Command:
@@ -144,7 +145,9 @@ func (t *threadRun) prepareCall(request *pb.Request, call *pb.CallRecord) (err e
 	case *pb.Request_Cancel:
 		call.Request = request
 	case *pb.Request_GetTime:
-		t.timeReadingNs = b.clock.ReadNs()
+		t.timeReadingNs = max(b.clock.ReadNs(), t.lastTimeReadingNs)
+		t.lastTimeReadingNs = t.timeReadingNs
+		t.countPoll()
 		call.Outcome = &pb.Outcome{Number: uint64(t.timeReadingNs)}
 	case *pb.Request_GetNode:
 		call.Outcome = &pb.Outcome{NodeName: b.node.record.Peer.Name, NodeLabels: b.node.record.Labels}
@@ -154,11 +157,11 @@ func (t *threadRun) prepareCall(request *pb.Request, call *pb.CallRecord) (err e
 	return err
 }
 
-func (t *threadRun) sleepUntil(deadlineNs int64) error {
-	if deadlineNs <= t.build.clock.ReadNs() {
+func (t *threadRun) sleepFrom(startNs, delayNs int64) error {
+	if buildclock.AddDelayNs(startNs, delayNs) <= t.build.clock.ReadNs() {
 		return t.passGate(pb.Activity_ACTIVITY_CODE)
 	}
-	timeout := t.build.clock.SetAlarmAt(deadlineNs, t.wakeIfRunnable)
+	timeout := t.build.clock.SetAlarmAfter(startNs, delayNs, t.wakeIfRunnable)
 	defer t.build.clock.CancelAlarm(timeout)
 	return t.waitUntil(pb.Activity_ACTIVITY_SLEEP, condition{isMet: timeout.HasFired, needsBuild: true})
 }
@@ -189,6 +192,12 @@ func (t *threadRun) YieldProcessor() {
 	t.task.AgeReservation()
 	if t.isReplayingPast() {
 		t.awaitResumption()
+		return
+	}
+	if t.interpreter.IsAssigningResult() && !t.isInterrupted() && !t.build.suspension.isPermanent {
+		// The thread lets others run, but is not at a safe point, so a stop waits for it.
+		t.awaitResumption()
+		t.task.AcquirePermit()
 		return
 	}
 	if t.reserveMemory(pb.Activity_ACTIVITY_CODE, t.interpreter.GetAnnouncedSize()) == nil {

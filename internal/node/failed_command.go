@@ -42,5 +42,5 @@ func (t *thread) releaseFailedJob(hasThreadFailed bool) error {
 		go executor.ReleaseJob(t.build.ctx, job, hasThreadFailed)
 		return nil
 	}
-	return t.runOperation(pb.Activity_ACTIVITY_COMMAND, release)
+	return t.runIndependentOperation(pb.Activity_ACTIVITY_COMMAND, release)
 }

@@ -17,6 +17,9 @@ import (
 // maxEarlyBatchSize bounds the batches kept for shards that are not open yet. Their senders retransmit the others.
 const maxEarlyBatchSize = 32 << 20
 
+// minReservedMessageSize is the size from which receive_message reserves memory for a message.
+const minReservedMessageSize = 2 << 20
+
 // waitToSend waits for credit and for the gate. performCall then records the call, which sends the message.
 func (t *threadRun) waitToSend(request *pb.SendRequest) error {
 	sentMessageCount.Inc()
@@ -96,6 +99,13 @@ func (t *threadRun) waitToReceive(timeoutNs int64, call *pb.CallRecord) error {
 		isMet:      func() bool { return len(t.image.Mailbox) > 0 || timeoutNs == 0 || timeout != nil && timeout.HasFired() },
 		needsBuild: true, blocks: timeoutNs < 0,
 	})
+	if err == nil && len(t.image.Mailbox) > 0 && len(t.image.Mailbox[0].Value.GetData()) >= minReservedMessageSize {
+		// Once the message has left the mailbox, the thread cannot wait for memory at a safe point.
+		err = t.reserveMemory(pb.Activity_ACTIVITY_RECEIVE, len(t.image.Mailbox[0].Value.GetData()))
+	}
+	if err == nil && len(t.image.Mailbox) == 0 {
+		t.countPoll()
+	}
 	if call.TakesMessage = len(t.image.Mailbox) > 0; err == nil && call.TakesMessage {
 		receivedMessageCount.Inc()
 		if mustWait {

@@ -36,7 +36,7 @@ func (t *threadRun) beginReplay() {
 	if t.replay.end > 0 {
 		t.replay.reader = tieredlog.NewReader(t.image.History, threadStore{t.thread})
 	}
-	t.setRecovering(t.isRecovering && t.replay.end > 0)
+	t.setRecovering(t.isRecovering && (t.replay.end > 0 || t.image.UnconsumedHit != nil))
 	t.interpreter.IgnoreStopRequests(t.isRecovering)
 }
 
@@ -85,22 +85,39 @@ func (t *threadRun) replayCall(request *pb.Request) (*pb.Outcome, error) {
 	if t.isRecovering && r.offset >= max(t.image.EffectOffset, t.image.CheckpointOffset, t.image.ClientCallOffset) && len(outcome.GetCommand().GetOutputs()) > 0 {
 		// No other thread has seen these outputs. If they are lost, running the command again is
 		// right even if it then produces different ones.
-		if err := t.checkOutputs(outcome.Command.Outputs); errors.Is(err, artifact.ErrLost) && t.rewindHistory(&pb.RewindRecord{Offset: r.offset}, "") == nil {
+		if isRewound, err := t.rewindIfOutputsAreLost(outcome.Command.Outputs, nextOffset); err != nil {
+			return nil, err
+		} else if isRewound {
 			t.replay = replay{}
-			t.endRecovery()
 			return t.performCall(request)
-		} else if err != nil {
-			return nil, errInterrupted
 		}
+	}
+	if request.GetGetTime() {
+		t.lastTimeReadingNs = max(t.lastTimeReadingNs, int64(outcome.Number))
 	}
 	if hasMoved := t.image.Info.Shard != uint32(t.host.id); (t.isRecovering || hasMoved) && r.offset >= t.image.CheckpointOffset {
 		t.outputs.recordRecoveredStep(step)
 	}
 	if r.offset = nextOffset; r.offset == r.end {
-		r.reader = nil
-		t.endRecovery()
+		// A thread with an unconsumed hit recovers until it has repeated that.
+		if r.reader = nil; t.image.UnconsumedHit == nil {
+			t.endRecovery()
+		}
 	}
 	return outcome, err
+}
+
+// rewindIfOutputsAreLost truncates the history before the command that is being replayed, unless the thread has since had
+// an input or a hit, which a user may have seen. Its outputs are then regenerated when they are used. Its only error is errInterrupted.
+func (t *threadRun) rewindIfOutputsAreLost(outputs []*pb.CommandFile, nextOffset uint64) (isRewound bool, err error) {
+	if err := t.checkOutputs(outputs); !errors.Is(err, artifact.ErrLost) {
+		return false, err
+	}
+	hasInput, err := shard.HasInputSince(t.image, nextOffset, threadStore{t.thread})
+	if err != nil || hasInput || shard.GetPassedSiteCount(t.image) != 0 {
+		return false, t.checkStoreError(err)
+	}
+	return true, t.rewindHistory(&pb.RewindRecord{Offset: t.replay.offset}, "")
 }
 
 // findRedoStep is shard.FindRedoStep.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"maps"
 	"slices"
 
 	"allstop/internal/base/ids"
@@ -44,6 +45,9 @@ func (t *thread) newReport() *pb.ThreadReport {
 	report := &pb.ThreadReport{
 		Info: t.image.Info, State: t.getState(), Activity: t.activity, Attempt: t.image.Attempt,
 		MailboxCount: uint32(len(t.image.Mailbox)), IsOnClient: t.image.OpenClientCall == pb.Operation_OPERATION_RUN_ON_CLIENT,
+	}
+	if ids.Shard(t.image.Info.Shard) != t.host.id {
+		report.AcceptedSequences = maps.Clone(t.image.AcceptedSequences)
 	}
 	if report.State != pb.ThreadState_THREAD_STATE_STOPPED {
 		return report

@@ -74,7 +74,7 @@ func (t *thread) useSegments(use func(segmentStore) error) error {
 		defer b.Lock()
 		return use(b.segments)
 	}
-	return t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) error {
+	return t.runIndependentOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) error {
 		store := b.segments
 		store.ctx = ctx
 		return use(store)

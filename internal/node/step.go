@@ -8,6 +8,39 @@ import (
 // entryStepID stands for the step that stops main at its first statement.
 const entryStepID = ^uint64(0)
 
+// maxStepPollCount is the number of times that a stepping thread may read the clock or find its mailbox empty
+// before it counts as waiting. Neither changes while the rest of the build is stopped.
+const maxStepPollCount = 100
+
+// stepProgress is what the node knows about a step that has begun here.
+type stepProgress struct {
+	id        uint64
+	origin    *pb.StepOrigin
+	pollCount int
+}
+
+// recordStepOrigin precedes the directive that lets t, which is at a safe point, begin step.
+func (t *thread) recordStepOrigin(step *pb.Step) {
+	if b := t.build; b.step.id != step.Id {
+		b.step = stepProgress{id: step.Id, origin: &pb.StepOrigin{Attempt: t.image.Attempt}}
+		if t.interpreter != nil && t.getState() == pb.ThreadState_THREAD_STATE_STOPPED {
+			b.step.origin.Depth, b.step.origin.SiteCount = uint32(t.interpreter.GetCallDepth()), t.interpreter.GetSiteCount()
+		}
+	}
+}
+
+// GetStepOrigin implements gate.Host.
+func (b *build) GetStepOrigin() *pb.StepOrigin { return b.step.origin }
+
+// countPoll resumes the whole build for a stepping thread that waits by polling.
+func (t *thread) countPoll() {
+	if b := t.build; b.gate.IsStepping(t.id) {
+		if b.step.pollCount++; b.step.pollCount >= maxStepPollCount {
+			b.gate.BlockStep()
+		}
+	}
+}
+
 // beginStep hands the interpreter a step that the coordinator has ordered for this thread.
 func (t *thread) beginStep() {
 	b := t.build
@@ -18,10 +51,16 @@ func (t *thread) beginStep() {
 }
 
 // beginEntryStep makes a new interpreter stop at its first statement, if a debugger expects that.
+// A thread that has changed its node during a step instead continues that step, after its replay.
 func (t *thread) beginEntryStep(isFirstRun bool) {
 	b := t.build
 	step := b.participant.GetStep()
-	switch {
+	switch origin := step.GetOrigin(); {
+	case origin.GetDepth() > 0 && ids.Thread(step.Thread) == t.id && step.Id != t.stepID && origin.Attempt == t.image.Attempt:
+		t.stepID, b.stepper = step.Id, t
+		t.replay.passedSiteCount = max(t.replay.passedSiteCount, origin.SiteCount)
+		t.interpreter.SetStepFromDepth(step.Kind, int(origin.Depth))
+		return
 	case step != nil && (ids.Thread(step.Thread) == t.id && step.Id != t.stepID || b.stepper == t || isFirstRun && step.Id == t.image.EntryStepId):
 		t.stepID, b.stepper = step.Id, t
 	case isFirstRun && t.id == ids.MainThread && b.breakpoints.GetStopOnEntry():
@@ -44,4 +83,10 @@ func (t *threadRun) passStepToChild() uint64 {
 	b.stepper = nil
 	b.gate.BlockStep()
 	return step.Id
+}
+
+// isSubjectOfStep reports whether step is to end in t: as the stepping thread, or as the child that it has stepped into.
+func (t *thread) isSubjectOfStep(step *pb.Step) bool {
+	isExpected := ids.Thread(step.GetThread()) == t.id || t.image.EntryStepId == step.GetId()
+	return step != nil && (t.build.stepper == t || isExpected && t.stepID != step.Id)
 }

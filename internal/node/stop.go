@@ -19,6 +19,7 @@ func (t *threadRun) HandleTrap(trap interpreter.Trap) {
 	b := t.build
 	b.Lock()
 	defer b.Unlock()
+	t.endRecovery()
 	activity := pb.Activity_ACTIVITY_CODE
 	if trap.Reason == pb.HitReason_HIT_REASON_FAILURE {
 		activity = pb.Activity_ACTIVITY_FAILED
@@ -33,7 +34,8 @@ func (t *threadRun) HandleTrap(trap interpreter.Trap) {
 		} else {
 			hit.StepId = t.stepID
 		}
-		if b.stepper == t.thread {
+		// An interrupted thread has no hit, so its end or its next run completes the step.
+		if b.stepper == t.thread && !t.isInterrupted() {
 			b.stepper = nil
 		}
 	}
@@ -77,6 +79,9 @@ func (t *thread) addHit(hit *pb.Hit) {
 
 func (b *build) applyDirective(term ids.Term, directive *pb.Directive, receiveTime time.Time) {
 	stepper := b.threads[ids.Thread(directive.Step.GetThread())]
+	if stepper != nil && directive.Mode == pb.Mode_MODE_STEP {
+		stepper.recordStepOrigin(directive.Step)
+	}
 	b.gate.ApplyDirective(term, directive, stepper != nil, receiveTime)
 	if b.IsRecovering() {
 		b.scheduler.RetryDeferredTasks()

@@ -68,6 +68,8 @@ type thread struct {
 	isPassConcurrent bool
 	// stepID is the last debugger step that the thread has begun.
 	stepID uint64
+	// lastTimeReadingNs is the highest result of get_time_ms, which does not decrease even if the node's clock is set back.
+	lastTimeReadingNs int64
 	// frames caches the stack until the thread runs again.
 	frames []uint32
 	// queryCount is the number of debugger queries that keep the thread from running. queryMutex serializes them.
@@ -209,7 +211,7 @@ func (t *thread) endWithResult(result *pb.ThreadResult) {
 	t.close()
 	t.attachSpans()
 	t.host.applyEffects(t.host.shard.EndThread(result, t.newRecording(result.Error)))
-	if step := b.participant.GetStep(); step != nil && (b.stepper == t || ids.Thread(step.Thread) == t.id && t.stepID != step.Id) {
+	if step := b.participant.GetStep(); t.isSubjectOfStep(step) {
 		b.stepper = nil
 		t.addHit(&pb.Hit{Thread: t.image.Info.Id, Reason: pb.HitReason_HIT_REASON_STEP_ENDED, StepId: step.Id, Text: result.Error})
 	}
@@ -240,6 +242,8 @@ func (t *thread) endArrival() {
 
 // moveToShard hands the thread to another shard, where it replays its history and calls run_command again.
 func (t *thread) moveToShard() {
+	// Only an open gate lets the thread travel.
+	t.setNeedsBuild(true)
 	t.close()
 	t.attachSpans()
 	t.host.applyEffects(t.host.shard.MoveThread(t.id, ids.Shard(t.move.ToShard)))

@@ -176,11 +176,17 @@ func (t *thread) parkGoroutine() {
 // runOperation runs operation without the lock, with the thread at a safe point, and passes the
 // gate afterwards. An interruption cancels ctx. A stop does not: a transfer goes on, and only the freezer holds a command.
 func (t *thread) runOperation(activity pb.Activity, operation func(ctx context.Context) error) error {
+	// A replay reads only replicated artifacts, which no command has to regenerate.
+	t.setNeedsBuild(!t.isReplayingPast())
+	return t.runIndependentOperation(activity, operation)
+}
+
+// runIndependentOperation is runOperation for an operation that ends also in a stopped build. A step therefore resumes no other thread for it.
+func (t *thread) runIndependentOperation(activity pb.Activity, operation func(ctx context.Context) error) error {
 	b := t.build
 	ctx, cancel := context.WithCancel(b.ctx)
 	defer cancel()
 	t.activity, t.cancelOperation = activity, cancel
-	t.setNeedsBuild(true)
 	if activity == pb.Activity_ACTIVITY_COMMAND {
 		t.task.ReleaseMemory()
 	}

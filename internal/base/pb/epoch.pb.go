@@ -281,7 +281,7 @@ type Directive struct {
 	Mode     Mode   `protobuf:"varint,2,opt,name=mode,enum=allstop.v1.Mode" json:"mode,omitempty"`
 	// MODE_STOP: the epoch to stop in. Otherwise the last epoch that ended.
 	Epoch ids.Epoch `protobuf:"varint,3,opt,name=epoch" json:"epoch,omitempty"`
-	// The build clock. A node that is to run advances its own to at least this value, and one without threads also sets it back.
+	// The build clock. A node that is to run advances its own to at least this value, and sets it back if it has run through a stop.
 	ClockNs int64 `protobuf:"varint,4,opt,name=clock_ns,json=clockNs" json:"clock_ns,omitempty"`
 	// This node's hits with an id up to this value are consumed.
 	ConsumedHitId uint64 `protobuf:"varint,5,opt,name=consumed_hit_id,json=consumedHitId" json:"consumed_hit_id,omitempty"`
@@ -393,9 +393,11 @@ func (x *Directive) GetWakerShard() uint32 {
 type Step struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unique in the build and not 0.
-	Id            uint64   `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
-	Thread        uint32   `protobuf:"varint,2,opt,name=thread" json:"thread,omitempty"`
-	Kind          StepKind `protobuf:"varint,3,opt,name=kind,enum=allstop.v1.StepKind" json:"kind,omitempty"`
+	Id     uint64   `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
+	Thread uint32   `protobuf:"varint,2,opt,name=thread" json:"thread,omitempty"`
+	Kind   StepKind `protobuf:"varint,3,opt,name=kind,enum=allstop.v1.StepKind" json:"kind,omitempty"`
+	// Set once the step has blocked. From then on the thread can move, and continues the step on its new node.
+	Origin        *StepOrigin `protobuf:"bytes,4,opt,name=origin" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -451,7 +453,76 @@ func (x *Step) GetKind() StepKind {
 	return StepKind_STEP_KIND_UNSPECIFIED
 }
 
-// GateStatus answers a probe, and acknowledges each directive that carries breakpoints.
+func (x *Step) GetOrigin() *StepOrigin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+// StepOrigin is where a thread stood when a step began.
+type StepOrigin struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Attempt uint32                 `protobuf:"varint,1,opt,name=attempt" json:"attempt,omitempty"`
+	// The depth of the call stack; 0 if the thread had not started.
+	Depth         uint32 `protobuf:"varint,2,opt,name=depth" json:"depth,omitempty"`
+	SiteCount     uint64 `protobuf:"varint,3,opt,name=site_count,json=siteCount" json:"site_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StepOrigin) Reset() {
+	*x = StepOrigin{}
+	mi := &file_allstop_v1_epoch_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StepOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StepOrigin) ProtoMessage() {}
+
+func (x *StepOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_epoch_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StepOrigin.ProtoReflect.Descriptor instead.
+func (*StepOrigin) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StepOrigin) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *StepOrigin) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
+func (x *StepOrigin) GetSiteCount() uint64 {
+	if x != nil {
+		return x.SiteCount
+	}
+	return 0
+}
+
+// GateStatus answers a probe, and acknowledges each directive to run and each that carries breakpoints.
 type GateStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence" json:"sequence,omitempty"`
@@ -469,7 +540,7 @@ type GateStatus struct {
 
 func (x *GateStatus) Reset() {
 	*x = GateStatus{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[2]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +552,7 @@ func (x *GateStatus) String() string {
 func (*GateStatus) ProtoMessage() {}
 
 func (x *GateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[2]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +565,7 @@ func (x *GateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateStatus.ProtoReflect.Descriptor instead.
 func (*GateStatus) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{2}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GateStatus) GetSequence() uint64 {
@@ -564,7 +635,7 @@ type StopRequest struct {
 
 func (x *StopRequest) Reset() {
 	*x = StopRequest{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[3]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +647,7 @@ func (x *StopRequest) String() string {
 func (*StopRequest) ProtoMessage() {}
 
 func (x *StopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[3]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +660,7 @@ func (x *StopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopRequest.ProtoReflect.Descriptor instead.
 func (*StopRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{3}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StopRequest) GetSequence() uint64 {
@@ -624,13 +695,14 @@ func (x *StopRequest) GetWakerShard() uint32 {
 type StepBlocked struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StepId        uint64                 `protobuf:"varint,1,opt,name=step_id,json=stepId" json:"step_id,omitempty"`
+	Origin        *StepOrigin            `protobuf:"bytes,2,opt,name=origin" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StepBlocked) Reset() {
 	*x = StepBlocked{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[4]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +714,7 @@ func (x *StepBlocked) String() string {
 func (*StepBlocked) ProtoMessage() {}
 
 func (x *StepBlocked) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[4]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +727,7 @@ func (x *StepBlocked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBlocked.ProtoReflect.Descriptor instead.
 func (*StepBlocked) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StepBlocked) GetStepId() uint64 {
@@ -663,6 +735,13 @@ func (x *StepBlocked) GetStepId() uint64 {
 		return x.StepId
 	}
 	return 0
+}
+
+func (x *StepBlocked) GetOrigin() *StepOrigin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
 }
 
 type Hit struct {
@@ -685,7 +764,7 @@ type Hit struct {
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[5]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +776,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[5]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +789,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Hit) GetId() uint64 {
@@ -787,7 +866,7 @@ type ThreadInfo struct {
 
 func (x *ThreadInfo) Reset() {
 	*x = ThreadInfo{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[6]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +878,7 @@ func (x *ThreadInfo) String() string {
 func (*ThreadInfo) ProtoMessage() {}
 
 func (x *ThreadInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[6]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +891,7 @@ func (x *ThreadInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThreadInfo.ProtoReflect.Descriptor instead.
 func (*ThreadInfo) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ThreadInfo) GetId() uint32 {
@@ -874,14 +953,16 @@ type ThreadReport struct {
 	// ACTIVITY_COMMAND: the command has not started, because it lacks its inputs or CPU slots.
 	WaitsForSlot bool `protobuf:"varint,9,opt,name=waits_for_slot,json=waitsForSlot" json:"waits_for_slot,omitempty"`
 	// Set while the thread is in run_on_client. It is then stopped only if the client agent has confirmed too.
-	IsOnClient    bool `protobuf:"varint,20,opt,name=is_on_client,json=isOnClient" json:"is_on_client,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsOnClient bool `protobuf:"varint,20,opt,name=is_on_client,json=isOnClient" json:"is_on_client,omitempty"`
+	// For a thread that has moved, by sender: the sequence of the last message that has reached its mailbox.
+	AcceptedSequences map[uint32]uint64 `protobuf:"bytes,40,rep,name=accepted_sequences,json=acceptedSequences" json:"accepted_sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ThreadReport) Reset() {
 	*x = ThreadReport{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[7]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +974,7 @@ func (x *ThreadReport) String() string {
 func (*ThreadReport) ProtoMessage() {}
 
 func (x *ThreadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[7]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +987,7 @@ func (x *ThreadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThreadReport.ProtoReflect.Descriptor instead.
 func (*ThreadReport) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ThreadReport) GetInfo() *ThreadInfo {
@@ -979,6 +1060,13 @@ func (x *ThreadReport) GetIsOnClient() bool {
 	return false
 }
 
+func (x *ThreadReport) GetAcceptedSequences() map[uint32]uint64 {
+	if x != nil {
+		return x.AcceptedSequences
+	}
+	return nil
+}
+
 // EnvelopeHeader describes an envelope that its receiving shard has not acknowledged.
 type EnvelopeHeader struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -991,14 +1079,16 @@ type EnvelopeHeader struct {
 	// For a spawn. Neither is set for results, cancellations and credit.
 	Spawn *ThreadInfo `protobuf:"bytes,6,opt,name=spawn" json:"spawn,omitempty"`
 	// For a spawn: the messages that travel in its mailbox.
-	MailboxCount  uint32 `protobuf:"varint,7,opt,name=mailbox_count,json=mailboxCount" json:"mailbox_count,omitempty"`
+	MailboxCount uint32 `protobuf:"varint,7,opt,name=mailbox_count,json=mailboxCount" json:"mailbox_count,omitempty"`
+	// For a message.
+	FromThread    uint32 `protobuf:"varint,40,opt,name=from_thread,json=fromThread" json:"from_thread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EnvelopeHeader) Reset() {
 	*x = EnvelopeHeader{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[8]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1100,7 @@ func (x *EnvelopeHeader) String() string {
 func (*EnvelopeHeader) ProtoMessage() {}
 
 func (x *EnvelopeHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[8]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1113,7 @@ func (x *EnvelopeHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnvelopeHeader.ProtoReflect.Descriptor instead.
 func (*EnvelopeHeader) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EnvelopeHeader) GetToShard() uint32 {
@@ -1068,6 +1158,13 @@ func (x *EnvelopeHeader) GetMailboxCount() uint32 {
 	return 0
 }
 
+func (x *EnvelopeHeader) GetFromThread() uint32 {
+	if x != nil {
+		return x.FromThread
+	}
+	return 0
+}
+
 type ShardReport struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Shard      uint32                 `protobuf:"varint,1,opt,name=shard" json:"shard,omitempty"`
@@ -1085,7 +1182,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[9]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1194,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[9]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1207,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -1185,7 +1282,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[10]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1294,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[10]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1307,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Report) GetSequence() uint64 {
@@ -1301,7 +1398,7 @@ type PendingMessage struct {
 
 func (x *PendingMessage) Reset() {
 	*x = PendingMessage{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[11]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1410,7 @@ func (x *PendingMessage) String() string {
 func (*PendingMessage) ProtoMessage() {}
 
 func (x *PendingMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[11]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1423,7 @@ func (x *PendingMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingMessage.ProtoReflect.Descriptor instead.
 func (*PendingMessage) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PendingMessage) GetFrom() uint32 {
@@ -1403,7 +1500,7 @@ type NodeRequest struct {
 
 func (x *NodeRequest) Reset() {
 	*x = NodeRequest{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[12]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1512,7 @@ func (x *NodeRequest) String() string {
 func (*NodeRequest) ProtoMessage() {}
 
 func (x *NodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[12]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1525,7 @@ func (x *NodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRequest.ProtoReflect.Descriptor instead.
 func (*NodeRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeRequest) GetId() uint64 {
@@ -1528,7 +1625,7 @@ type DumpRequest struct {
 
 func (x *DumpRequest) Reset() {
 	*x = DumpRequest{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1637,7 @@ func (x *DumpRequest) String() string {
 func (*DumpRequest) ProtoMessage() {}
 
 func (x *DumpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1650,7 @@ func (x *DumpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DumpRequest.ProtoReflect.Descriptor instead.
 func (*DumpRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DumpRequest) GetThread() uint32 {
@@ -1574,7 +1671,7 @@ type StoredPart struct {
 
 func (x *StoredPart) Reset() {
 	*x = StoredPart{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1683,7 @@ func (x *StoredPart) String() string {
 func (*StoredPart) ProtoMessage() {}
 
 func (x *StoredPart) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1696,7 @@ func (x *StoredPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPart.ProtoReflect.Descriptor instead.
 func (*StoredPart) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoredPart) GetContent() []byte {
@@ -1631,7 +1728,7 @@ type MessageFilter struct {
 
 func (x *MessageFilter) Reset() {
 	*x = MessageFilter{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1740,7 @@ func (x *MessageFilter) String() string {
 func (*MessageFilter) ProtoMessage() {}
 
 func (x *MessageFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1753,7 @@ func (x *MessageFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageFilter.ProtoReflect.Descriptor instead.
 func (*MessageFilter) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MessageFilter) GetThread() uint32 {
@@ -1695,7 +1792,7 @@ type NodeResponse struct {
 
 func (x *NodeResponse) Reset() {
 	*x = NodeResponse{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1804,7 @@ func (x *NodeResponse) String() string {
 func (*NodeResponse) ProtoMessage() {}
 
 func (x *NodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1817,7 @@ func (x *NodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeResponse.ProtoReflect.Descriptor instead.
 func (*NodeResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeResponse) GetId() uint64 {
@@ -1779,7 +1876,7 @@ type HitCountRequest struct {
 
 func (x *HitCountRequest) Reset() {
 	*x = HitCountRequest{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1888,7 @@ func (x *HitCountRequest) String() string {
 func (*HitCountRequest) ProtoMessage() {}
 
 func (x *HitCountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1901,7 @@ func (x *HitCountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HitCountRequest.ProtoReflect.Descriptor instead.
 func (*HitCountRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HitCountRequest) GetId() uint64 {
@@ -1845,7 +1942,7 @@ type HitCountResponse struct {
 
 func (x *HitCountResponse) Reset() {
 	*x = HitCountResponse{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[18]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1954,7 @@ func (x *HitCountResponse) String() string {
 func (*HitCountResponse) ProtoMessage() {}
 
 func (x *HitCountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[18]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1967,7 @@ func (x *HitCountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HitCountResponse.ProtoReflect.Descriptor instead.
 func (*HitCountResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{18}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HitCountResponse) GetId() uint64 {
@@ -1905,11 +2002,18 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\vwaker_shard\x18\n" +
 	" \x01(\rB\x05\xaa\x01\x02\b\x01R\n" +
 	"wakerShardJ\x04\b\t\x10\n" +
-	"\"X\n" +
+	"\"\x88\x01\n" +
 	"\x04Step\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06thread\x18\x02 \x01(\rR\x06thread\x12(\n" +
-	"\x04kind\x18\x03 \x01(\x0e2\x14.allstop.v1.StepKindR\x04kind\"\xd2\x01\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x14.allstop.v1.StepKindR\x04kind\x12.\n" +
+	"\x06origin\x18\x04 \x01(\v2\x16.allstop.v1.StepOriginR\x06origin\"[\n" +
+	"\n" +
+	"StepOrigin\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x14\n" +
+	"\x05depth\x18\x02 \x01(\rR\x05depth\x12\x1d\n" +
+	"\n" +
+	"site_count\x18\x03 \x01(\x04R\tsiteCount\"\xd2\x01\n" +
 	"\n" +
 	"GateStatus\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12$\n" +
@@ -1924,9 +2028,10 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bclock_ns\x18\x03 \x01(\x03R\aclockNs\x12&\n" +
 	"\vwaker_shard\x18\x05 \x01(\rB\x05\xaa\x01\x02\b\x01R\n" +
-	"wakerShardJ\x04\b\x04\x10\x05\"&\n" +
+	"wakerShardJ\x04\b\x04\x10\x05\"V\n" +
 	"\vStepBlocked\x12\x17\n" +
-	"\astep_id\x18\x01 \x01(\x04R\x06stepId\"\xed\x01\n" +
+	"\astep_id\x18\x01 \x01(\x04R\x06stepId\x12.\n" +
+	"\x06origin\x18\x02 \x01(\v2\x16.allstop.v1.StepOriginR\x06origin\"\xed\x01\n" +
 	"\x03Hit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06thread\x18\x02 \x01(\rR\x06thread\x12-\n" +
@@ -1945,7 +2050,7 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\x06parent\x18\x04 \x01(\rR\x06parent\x12%\n" +
 	"\x0espawn_function\x18\x05 \x01(\rR\rspawnFunction\x12\x1d\n" +
 	"\n" +
-	"spawn_line\x18\x06 \x01(\rR\tspawnLine\"\xf1\x02\n" +
+	"spawn_line\x18\x06 \x01(\rR\tspawnLine\"\x97\x04\n" +
 	"\fThreadReport\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.allstop.v1.ThreadStateR\x05state\x120\n" +
@@ -1957,14 +2062,20 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\ablocked\x18\b \x01(\bR\ablocked\x12$\n" +
 	"\x0ewaits_for_slot\x18\t \x01(\bR\fwaitsForSlot\x12 \n" +
 	"\fis_on_client\x18\x14 \x01(\bR\n" +
-	"isOnClient\"\xeb\x01\n" +
+	"isOnClient\x12^\n" +
+	"\x12accepted_sequences\x18( \x03(\v2/.allstop.v1.ThreadReport.AcceptedSequencesEntryR\x11acceptedSequences\x1aD\n" +
+	"\x16AcceptedSequencesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8c\x02\n" +
 	"\x0eEnvelopeHeader\x12\x19\n" +
 	"\bto_shard\x18\x01 \x01(\rR\atoShard\x12#\n" +
 	"\rlink_sequence\x18\x02 \x01(\x04R\flinkSequence\x12\x1b\n" +
 	"\tto_thread\x18\x04 \x01(\rR\btoThread\x12)\n" +
 	"\x10message_sequence\x18\x05 \x01(\x04R\x0fmessageSequence\x12,\n" +
 	"\x05spawn\x18\x06 \x01(\v2\x16.allstop.v1.ThreadInfoR\x05spawn\x12#\n" +
-	"\rmailbox_count\x18\a \x01(\rR\fmailboxCount\"\x8a\x02\n" +
+	"\rmailbox_count\x18\a \x01(\rR\fmailboxCount\x12\x1f\n" +
+	"\vfrom_thread\x18( \x01(\rR\n" +
+	"fromThread\"\x8a\x02\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1e\n" +
 	"\n" +
@@ -2077,7 +2188,7 @@ func file_allstop_v1_epoch_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_epoch_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_allstop_v1_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_allstop_v1_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_allstop_v1_epoch_proto_goTypes = []any{
 	(Mode)(0),                // 0: allstop.v1.Mode
 	(HitReason)(0),           // 1: allstop.v1.HitReason
@@ -2085,59 +2196,64 @@ var file_allstop_v1_epoch_proto_goTypes = []any{
 	(ThreadState)(0),         // 3: allstop.v1.ThreadState
 	(*Directive)(nil),        // 4: allstop.v1.Directive
 	(*Step)(nil),             // 5: allstop.v1.Step
-	(*GateStatus)(nil),       // 6: allstop.v1.GateStatus
-	(*StopRequest)(nil),      // 7: allstop.v1.StopRequest
-	(*StepBlocked)(nil),      // 8: allstop.v1.StepBlocked
-	(*Hit)(nil),              // 9: allstop.v1.Hit
-	(*ThreadInfo)(nil),       // 10: allstop.v1.ThreadInfo
-	(*ThreadReport)(nil),     // 11: allstop.v1.ThreadReport
-	(*EnvelopeHeader)(nil),   // 12: allstop.v1.EnvelopeHeader
-	(*ShardReport)(nil),      // 13: allstop.v1.ShardReport
-	(*Report)(nil),           // 14: allstop.v1.Report
-	(*PendingMessage)(nil),   // 15: allstop.v1.PendingMessage
-	(*NodeRequest)(nil),      // 16: allstop.v1.NodeRequest
-	(*DumpRequest)(nil),      // 17: allstop.v1.DumpRequest
-	(*StoredPart)(nil),       // 18: allstop.v1.StoredPart
-	(*MessageFilter)(nil),    // 19: allstop.v1.MessageFilter
-	(*NodeResponse)(nil),     // 20: allstop.v1.NodeResponse
-	(*HitCountRequest)(nil),  // 21: allstop.v1.HitCountRequest
-	(*HitCountResponse)(nil), // 22: allstop.v1.HitCountResponse
-	(*BreakpointSet)(nil),    // 23: allstop.v1.BreakpointSet
-	(StepKind)(0),            // 24: allstop.v1.StepKind
-	(*Value)(nil),            // 25: allstop.v1.Value
-	(*Query)(nil),            // 26: allstop.v1.Query
-	(*ArtifactRef)(nil),      // 27: allstop.v1.ArtifactRef
-	(*QueryResult)(nil),      // 28: allstop.v1.QueryResult
+	(*StepOrigin)(nil),       // 6: allstop.v1.StepOrigin
+	(*GateStatus)(nil),       // 7: allstop.v1.GateStatus
+	(*StopRequest)(nil),      // 8: allstop.v1.StopRequest
+	(*StepBlocked)(nil),      // 9: allstop.v1.StepBlocked
+	(*Hit)(nil),              // 10: allstop.v1.Hit
+	(*ThreadInfo)(nil),       // 11: allstop.v1.ThreadInfo
+	(*ThreadReport)(nil),     // 12: allstop.v1.ThreadReport
+	(*EnvelopeHeader)(nil),   // 13: allstop.v1.EnvelopeHeader
+	(*ShardReport)(nil),      // 14: allstop.v1.ShardReport
+	(*Report)(nil),           // 15: allstop.v1.Report
+	(*PendingMessage)(nil),   // 16: allstop.v1.PendingMessage
+	(*NodeRequest)(nil),      // 17: allstop.v1.NodeRequest
+	(*DumpRequest)(nil),      // 18: allstop.v1.DumpRequest
+	(*StoredPart)(nil),       // 19: allstop.v1.StoredPart
+	(*MessageFilter)(nil),    // 20: allstop.v1.MessageFilter
+	(*NodeResponse)(nil),     // 21: allstop.v1.NodeResponse
+	(*HitCountRequest)(nil),  // 22: allstop.v1.HitCountRequest
+	(*HitCountResponse)(nil), // 23: allstop.v1.HitCountResponse
+	nil,                      // 24: allstop.v1.ThreadReport.AcceptedSequencesEntry
+	(*BreakpointSet)(nil),    // 25: allstop.v1.BreakpointSet
+	(StepKind)(0),            // 26: allstop.v1.StepKind
+	(*Value)(nil),            // 27: allstop.v1.Value
+	(*Query)(nil),            // 28: allstop.v1.Query
+	(*ArtifactRef)(nil),      // 29: allstop.v1.ArtifactRef
+	(*QueryResult)(nil),      // 30: allstop.v1.QueryResult
 }
 var file_allstop_v1_epoch_proto_depIdxs = []int32{
 	0,  // 0: allstop.v1.Directive.mode:type_name -> allstop.v1.Mode
 	5,  // 1: allstop.v1.Directive.step:type_name -> allstop.v1.Step
-	23, // 2: allstop.v1.Directive.breakpoints:type_name -> allstop.v1.BreakpointSet
-	24, // 3: allstop.v1.Step.kind:type_name -> allstop.v1.StepKind
-	0,  // 4: allstop.v1.GateStatus.mode:type_name -> allstop.v1.Mode
-	1,  // 5: allstop.v1.Hit.reason:type_name -> allstop.v1.HitReason
-	10, // 6: allstop.v1.ThreadReport.info:type_name -> allstop.v1.ThreadInfo
-	3,  // 7: allstop.v1.ThreadReport.state:type_name -> allstop.v1.ThreadState
-	2,  // 8: allstop.v1.ThreadReport.activity:type_name -> allstop.v1.Activity
-	10, // 9: allstop.v1.EnvelopeHeader.spawn:type_name -> allstop.v1.ThreadInfo
-	11, // 10: allstop.v1.ShardReport.threads:type_name -> allstop.v1.ThreadReport
-	12, // 11: allstop.v1.ShardReport.unacknowledged:type_name -> allstop.v1.EnvelopeHeader
-	9,  // 12: allstop.v1.Report.hits:type_name -> allstop.v1.Hit
-	13, // 13: allstop.v1.Report.shards:type_name -> allstop.v1.ShardReport
-	25, // 14: allstop.v1.PendingMessage.value:type_name -> allstop.v1.Value
-	26, // 15: allstop.v1.NodeRequest.query:type_name -> allstop.v1.Query
-	19, // 16: allstop.v1.NodeRequest.messages:type_name -> allstop.v1.MessageFilter
-	17, // 17: allstop.v1.NodeRequest.dump:type_name -> allstop.v1.DumpRequest
-	27, // 18: allstop.v1.StoredPart.artifact:type_name -> allstop.v1.ArtifactRef
-	15, // 19: allstop.v1.MessageFilter.after:type_name -> allstop.v1.PendingMessage
-	28, // 20: allstop.v1.NodeResponse.query:type_name -> allstop.v1.QueryResult
-	15, // 21: allstop.v1.NodeResponse.messages:type_name -> allstop.v1.PendingMessage
-	18, // 22: allstop.v1.NodeResponse.dump:type_name -> allstop.v1.StoredPart
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	25, // 2: allstop.v1.Directive.breakpoints:type_name -> allstop.v1.BreakpointSet
+	26, // 3: allstop.v1.Step.kind:type_name -> allstop.v1.StepKind
+	6,  // 4: allstop.v1.Step.origin:type_name -> allstop.v1.StepOrigin
+	0,  // 5: allstop.v1.GateStatus.mode:type_name -> allstop.v1.Mode
+	6,  // 6: allstop.v1.StepBlocked.origin:type_name -> allstop.v1.StepOrigin
+	1,  // 7: allstop.v1.Hit.reason:type_name -> allstop.v1.HitReason
+	11, // 8: allstop.v1.ThreadReport.info:type_name -> allstop.v1.ThreadInfo
+	3,  // 9: allstop.v1.ThreadReport.state:type_name -> allstop.v1.ThreadState
+	2,  // 10: allstop.v1.ThreadReport.activity:type_name -> allstop.v1.Activity
+	24, // 11: allstop.v1.ThreadReport.accepted_sequences:type_name -> allstop.v1.ThreadReport.AcceptedSequencesEntry
+	11, // 12: allstop.v1.EnvelopeHeader.spawn:type_name -> allstop.v1.ThreadInfo
+	12, // 13: allstop.v1.ShardReport.threads:type_name -> allstop.v1.ThreadReport
+	13, // 14: allstop.v1.ShardReport.unacknowledged:type_name -> allstop.v1.EnvelopeHeader
+	10, // 15: allstop.v1.Report.hits:type_name -> allstop.v1.Hit
+	14, // 16: allstop.v1.Report.shards:type_name -> allstop.v1.ShardReport
+	27, // 17: allstop.v1.PendingMessage.value:type_name -> allstop.v1.Value
+	28, // 18: allstop.v1.NodeRequest.query:type_name -> allstop.v1.Query
+	20, // 19: allstop.v1.NodeRequest.messages:type_name -> allstop.v1.MessageFilter
+	18, // 20: allstop.v1.NodeRequest.dump:type_name -> allstop.v1.DumpRequest
+	29, // 21: allstop.v1.StoredPart.artifact:type_name -> allstop.v1.ArtifactRef
+	16, // 22: allstop.v1.MessageFilter.after:type_name -> allstop.v1.PendingMessage
+	30, // 23: allstop.v1.NodeResponse.query:type_name -> allstop.v1.QueryResult
+	16, // 24: allstop.v1.NodeResponse.messages:type_name -> allstop.v1.PendingMessage
+	19, // 25: allstop.v1.NodeResponse.dump:type_name -> allstop.v1.StoredPart
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_epoch_proto_init() }
@@ -2146,7 +2262,7 @@ func file_allstop_v1_epoch_proto_init() {
 		return
 	}
 	file_allstop_v1_interpreter_proto_init()
-	file_allstop_v1_epoch_proto_msgTypes[12].OneofWrappers = []any{
+	file_allstop_v1_epoch_proto_msgTypes[13].OneofWrappers = []any{
 		(*NodeRequest_Query)(nil),
 		(*NodeRequest_Messages)(nil),
 		(*NodeRequest_RestartThread)(nil),
@@ -2158,7 +2274,7 @@ func file_allstop_v1_epoch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_epoch_proto_rawDesc), len(file_allstop_v1_epoch_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

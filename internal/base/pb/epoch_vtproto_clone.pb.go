@@ -89,6 +89,13 @@ func (m *ThreadReport) CloneVT() *ThreadReport {
 		copy(tmpContainer, rhs)
 		r.WaitsFor = tmpContainer
 	}
+	if rhs := m.AcceptedSequences; rhs != nil {
+		tmpContainer := make(map[uint32]uint64, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v
+		}
+		r.AcceptedSequences = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -111,6 +118,7 @@ func (m *EnvelopeHeader) CloneVT() *EnvelopeHeader {
 	r.MessageSequence = m.MessageSequence
 	r.Spawn = m.Spawn.CloneVT()
 	r.MailboxCount = m.MailboxCount
+	r.FromThread = m.FromThread
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -335,6 +343,18 @@ func (this *ThreadReport) EqualVT(that *ThreadReport) bool {
 	if this.IsOnClient != that.IsOnClient {
 		return false
 	}
+	if len(this.AcceptedSequences) != len(that.AcceptedSequences) {
+		return false
+	}
+	for i, vx := range this.AcceptedSequences {
+		vy, ok := that.AcceptedSequences[i]
+		if !ok {
+			return false
+		}
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -367,6 +387,9 @@ func (this *EnvelopeHeader) EqualVT(that *EnvelopeHeader) bool {
 		return false
 	}
 	if this.MailboxCount != that.MailboxCount {
+		return false
+	}
+	if this.FromThread != that.FromThread {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

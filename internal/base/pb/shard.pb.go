@@ -541,9 +541,11 @@ type ThreadMessage struct {
 	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence" json:"sequence,omitempty"`
 	Value    *Value                 `protobuf:"bytes,3,opt,name=value" json:"value,omitempty"`
 	// Set once the sender's window no longer counts this message.
-	Credited      bool `protobuf:"varint,4,opt,name=credited" json:"credited,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Credited bool `protobuf:"varint,4,opt,name=credited" json:"credited,omitempty"`
+	// If this message has filled the sender's window: the credit that the sender needs for its next one.
+	RequiredCredit uint64 `protobuf:"varint,5,opt,name=required_credit,json=requiredCredit" json:"required_credit,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ThreadMessage) Reset() {
@@ -602,6 +604,13 @@ func (x *ThreadMessage) GetCredited() bool {
 		return x.Credited
 	}
 	return false
+}
+
+func (x *ThreadMessage) GetRequiredCredit() uint64 {
+	if x != nil {
+		return x.RequiredCredit
+	}
+	return 0
 }
 
 // ResultEntry has the result of a thread, or else a reference to an entry that has it.
@@ -778,8 +787,12 @@ type ThreadImage struct {
 	Passes []*BreakpointPass `protobuf:"bytes,61,rep,name=passes" json:"passes,omitempty"`
 	// Set from a debugger's restart until the rewind for it.
 	IsRestartRequested bool `protobuf:"varint,62,opt,name=is_restart_requested,json=isRestartRequested" json:"is_restart_requested,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// By sender: the sequence of the last message that has reached the mailbox. Kept only if the thread has moved or still can.
+	AcceptedSequences map[uint32]uint64 `protobuf:"bytes,80,rep,name=accepted_sequences,json=acceptedSequences" json:"accepted_sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// By sender: the part of ThreadMessage.required_credit that has not been returned.
+	RequiredCredits map[uint32]uint64 `protobuf:"bytes,81,rep,name=required_credits,json=requiredCredits" json:"required_credits,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ThreadImage) Reset() {
@@ -1006,6 +1019,20 @@ func (x *ThreadImage) GetIsRestartRequested() bool {
 		return x.IsRestartRequested
 	}
 	return false
+}
+
+func (x *ThreadImage) GetAcceptedSequences() map[uint32]uint64 {
+	if x != nil {
+		return x.AcceptedSequences
+	}
+	return nil
+}
+
+func (x *ThreadImage) GetRequiredCredits() map[uint32]uint64 {
+	if x != nil {
+		return x.RequiredCredits
+	}
+	return nil
 }
 
 // BreakpointPass is the pass of one logpoint, or breakpoint with a hit condition, at one site.
@@ -2559,12 +2586,13 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x06cancel\x18\x06 \x01(\bH\x00R\x06cancel\x12,\n" +
 	"\x06credit\x18\a \x01(\v2\x12.allstop.v1.CreditH\x00R\x06credit\x12/\n" +
 	"\x12watch_confirmation\x18\b \x01(\rH\x00R\x11watchConfirmationB\x06\n" +
-	"\x04kind\"\x9b\x01\n" +
+	"\x04kind\"\xc4\x01\n" +
 	"\rThreadMessage\x12)\n" +
 	"\x04from\x18\x01 \x01(\v2\x15.allstop.v1.ThreadRefR\x04from\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
 	"\x05value\x18\x03 \x01(\v2\x11.allstop.v1.ValueR\x05value\x12\x1a\n" +
-	"\bcredited\x18\x04 \x01(\bR\bcredited\"\xa4\x01\n" +
+	"\bcredited\x18\x04 \x01(\bR\bcredited\x12'\n" +
+	"\x0frequired_credit\x18\x05 \x01(\x04R\x0erequiredCredit\"\xa4\x01\n" +
 	"\vResultEntry\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x120\n" +
 	"\x06result\x18\x02 \x01(\v2\x18.allstop.v1.ThreadResultR\x06result\x12)\n" +
@@ -2573,8 +2601,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"endClockNs\"8\n" +
 	"\x06Credit\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\rR\breceiver\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xd2\n" +
-	"\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\x94\r\n" +
 	"\vThreadImage\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12'\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.allstop.v1.EntryR\x05entry\x12#\n" +
@@ -2608,11 +2635,19 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x12client_call_offset\x18+ \x01(\x04R\x10clientCallOffset\x126\n" +
 	"\x0eunconsumed_hit\x18< \x01(\v2\x0f.allstop.v1.HitR\runconsumedHit\x122\n" +
 	"\x06passes\x18= \x03(\v2\x1a.allstop.v1.BreakpointPassR\x06passes\x120\n" +
-	"\x14is_restart_requested\x18> \x01(\bR\x12isRestartRequested\x1aP\n" +
+	"\x14is_restart_requested\x18> \x01(\bR\x12isRestartRequested\x12]\n" +
+	"\x12accepted_sequences\x18P \x03(\v2..allstop.v1.ThreadImage.AcceptedSequencesEntryR\x11acceptedSequences\x12W\n" +
+	"\x10required_credits\x18Q \x03(\v2,.allstop.v1.ThreadImage.RequiredCreditsEntryR\x0frequiredCredits\x1aP\n" +
 	"\rChannelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.allstop.v1.ChannelR\x05value:\x028\x01\x1a=\n" +
 	"\x0fUncreditedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aD\n" +
+	"\x16AcceptedSequencesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aB\n" +
+	"\x14RequiredCreditsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd1\x01\n" +
 	"\x0eBreakpointPass\x12#\n" +
@@ -2800,7 +2835,7 @@ func file_allstop_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_allstop_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_allstop_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_allstop_v1_shard_proto_goTypes = []any{
 	(Operation)(0),            // 0: allstop.v1.Operation
 	(SpillRecord_Log)(0),      // 1: allstop.v1.SpillRecord.Log
@@ -2828,99 +2863,103 @@ var file_allstop_v1_shard_proto_goTypes = []any{
 	(*LineageOffset)(nil),     // 23: allstop.v1.LineageOffset
 	nil,                       // 24: allstop.v1.ThreadImage.ChannelsEntry
 	nil,                       // 25: allstop.v1.ThreadImage.UncreditedEntry
-	nil,                       // 26: allstop.v1.ShardImage.ForwardsEntry
-	nil,                       // 27: allstop.v1.ShardImage.PassCountsEntry
-	nil,                       // 28: allstop.v1.ShardImage.AnsweredPassCountsEntry
-	(*ArtifactRef)(nil),       // 29: allstop.v1.ArtifactRef
-	(*ThreadRef)(nil),         // 30: allstop.v1.ThreadRef
-	(*Value)(nil),             // 31: allstop.v1.Value
-	(*ThreadResult)(nil),      // 32: allstop.v1.ThreadResult
-	(*LogEntryRef)(nil),       // 33: allstop.v1.LogEntryRef
-	(*ThreadInfo)(nil),        // 34: allstop.v1.ThreadInfo
-	(*Entry)(nil),             // 35: allstop.v1.Entry
-	(*TieredLog)(nil),         // 36: allstop.v1.TieredLog
-	(*Hit)(nil),               // 37: allstop.v1.Hit
-	(*LogLine)(nil),           // 38: allstop.v1.LogLine
-	(*Request)(nil),           // 39: allstop.v1.Request
-	(*Outcome)(nil),           // 40: allstop.v1.Outcome
-	(*ThreadRecording)(nil),   // 41: allstop.v1.ThreadRecording
-	(*SpanBatch)(nil),         // 42: allstop.v1.SpanBatch
-	(*RecordingArchive)(nil),  // 43: allstop.v1.RecordingArchive
+	nil,                       // 26: allstop.v1.ThreadImage.AcceptedSequencesEntry
+	nil,                       // 27: allstop.v1.ThreadImage.RequiredCreditsEntry
+	nil,                       // 28: allstop.v1.ShardImage.ForwardsEntry
+	nil,                       // 29: allstop.v1.ShardImage.PassCountsEntry
+	nil,                       // 30: allstop.v1.ShardImage.AnsweredPassCountsEntry
+	(*ArtifactRef)(nil),       // 31: allstop.v1.ArtifactRef
+	(*ThreadRef)(nil),         // 32: allstop.v1.ThreadRef
+	(*Value)(nil),             // 33: allstop.v1.Value
+	(*ThreadResult)(nil),      // 34: allstop.v1.ThreadResult
+	(*LogEntryRef)(nil),       // 35: allstop.v1.LogEntryRef
+	(*ThreadInfo)(nil),        // 36: allstop.v1.ThreadInfo
+	(*Entry)(nil),             // 37: allstop.v1.Entry
+	(*TieredLog)(nil),         // 38: allstop.v1.TieredLog
+	(*Hit)(nil),               // 39: allstop.v1.Hit
+	(*LogLine)(nil),           // 40: allstop.v1.LogLine
+	(*Request)(nil),           // 41: allstop.v1.Request
+	(*Outcome)(nil),           // 42: allstop.v1.Outcome
+	(*ThreadRecording)(nil),   // 43: allstop.v1.ThreadRecording
+	(*SpanBatch)(nil),         // 44: allstop.v1.SpanBatch
+	(*RecordingArchive)(nil),  // 45: allstop.v1.RecordingArchive
 }
 var file_allstop_v1_shard_proto_depIdxs = []int32{
-	29, // 0: allstop.v1.RegenerateRequest.artifact:type_name -> allstop.v1.ArtifactRef
+	31, // 0: allstop.v1.RegenerateRequest.artifact:type_name -> allstop.v1.ArtifactRef
 	4,  // 1: allstop.v1.EnvelopeBatch.envelopes:type_name -> allstop.v1.Envelope
 	5,  // 2: allstop.v1.Envelope.message:type_name -> allstop.v1.ThreadMessage
 	8,  // 3: allstop.v1.Envelope.spawn:type_name -> allstop.v1.ThreadImage
 	6,  // 4: allstop.v1.Envelope.result:type_name -> allstop.v1.ResultEntry
 	7,  // 5: allstop.v1.Envelope.credit:type_name -> allstop.v1.Credit
-	30, // 6: allstop.v1.ThreadMessage.from:type_name -> allstop.v1.ThreadRef
-	31, // 7: allstop.v1.ThreadMessage.value:type_name -> allstop.v1.Value
-	32, // 8: allstop.v1.ResultEntry.result:type_name -> allstop.v1.ThreadResult
-	33, // 9: allstop.v1.ResultEntry.ref:type_name -> allstop.v1.LogEntryRef
-	34, // 10: allstop.v1.ThreadImage.info:type_name -> allstop.v1.ThreadInfo
-	35, // 11: allstop.v1.ThreadImage.entry:type_name -> allstop.v1.Entry
-	36, // 12: allstop.v1.ThreadImage.history:type_name -> allstop.v1.TieredLog
+	32, // 6: allstop.v1.ThreadMessage.from:type_name -> allstop.v1.ThreadRef
+	33, // 7: allstop.v1.ThreadMessage.value:type_name -> allstop.v1.Value
+	34, // 8: allstop.v1.ResultEntry.result:type_name -> allstop.v1.ThreadResult
+	35, // 9: allstop.v1.ResultEntry.ref:type_name -> allstop.v1.LogEntryRef
+	36, // 10: allstop.v1.ThreadImage.info:type_name -> allstop.v1.ThreadInfo
+	37, // 11: allstop.v1.ThreadImage.entry:type_name -> allstop.v1.Entry
+	38, // 12: allstop.v1.ThreadImage.history:type_name -> allstop.v1.TieredLog
 	11, // 13: allstop.v1.ThreadImage.redo:type_name -> allstop.v1.Redo
 	5,  // 14: allstop.v1.ThreadImage.mailbox:type_name -> allstop.v1.ThreadMessage
 	24, // 15: allstop.v1.ThreadImage.channels:type_name -> allstop.v1.ThreadImage.ChannelsEntry
 	25, // 16: allstop.v1.ThreadImage.uncredited:type_name -> allstop.v1.ThreadImage.UncreditedEntry
 	0,  // 17: allstop.v1.ThreadImage.open_client_call:type_name -> allstop.v1.Operation
-	37, // 18: allstop.v1.ThreadImage.unconsumed_hit:type_name -> allstop.v1.Hit
+	39, // 18: allstop.v1.ThreadImage.unconsumed_hit:type_name -> allstop.v1.Hit
 	9,  // 19: allstop.v1.ThreadImage.passes:type_name -> allstop.v1.BreakpointPass
-	9,  // 20: allstop.v1.PassRecord.pass:type_name -> allstop.v1.BreakpointPass
-	38, // 21: allstop.v1.PassRecord.line:type_name -> allstop.v1.LogLine
-	36, // 22: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
-	0,  // 23: allstop.v1.HistoryStep.operation:type_name -> allstop.v1.Operation
-	39, // 24: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
-	40, // 25: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
-	5,  // 26: allstop.v1.HistoryStep.message:type_name -> allstop.v1.ThreadMessage
-	15, // 27: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
-	16, // 28: allstop.v1.Record.redo:type_name -> allstop.v1.RedoRecord
-	18, // 29: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
-	19, // 30: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
-	32, // 31: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
-	20, // 32: allstop.v1.Record.rewind:type_name -> allstop.v1.RewindRecord
-	30, // 33: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
-	8,  // 34: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
-	17, // 35: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
-	0,  // 36: allstop.v1.Record.client_call:type_name -> allstop.v1.Operation
-	10, // 37: allstop.v1.Record.pass:type_name -> allstop.v1.PassRecord
-	37, // 38: allstop.v1.Record.hit:type_name -> allstop.v1.Hit
-	41, // 39: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
-	42, // 40: allstop.v1.Record.spans:type_name -> allstop.v1.SpanBatch
-	0,  // 41: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
-	39, // 42: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
-	40, // 43: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
-	8,  // 44: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
-	38, // 45: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
-	13, // 46: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
-	1,  // 47: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
-	36, // 48: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
-	4,  // 49: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
-	11, // 50: allstop.v1.RewindRecord.redo:type_name -> allstop.v1.Redo
-	5,  // 51: allstop.v1.RewindRecord.returned:type_name -> allstop.v1.ThreadMessage
-	8,  // 52: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
-	36, // 53: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
-	32, // 54: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
-	22, // 55: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
-	38, // 56: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
-	42, // 57: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
-	36, // 58: allstop.v1.ShardImage.lineage:type_name -> allstop.v1.TieredLog
-	23, // 59: allstop.v1.ShardImage.lineage_offsets:type_name -> allstop.v1.LineageOffset
-	43, // 60: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
-	26, // 61: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
-	27, // 62: allstop.v1.ShardImage.pass_counts:type_name -> allstop.v1.ShardImage.PassCountsEntry
-	28, // 63: allstop.v1.ShardImage.answered_pass_counts:type_name -> allstop.v1.ShardImage.AnsweredPassCountsEntry
-	4,  // 64: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
-	12, // 65: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
-	2,  // 66: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
-	29, // 67: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
-	67, // [67:68] is the sub-list for method output_type
-	66, // [66:67] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	26, // 20: allstop.v1.ThreadImage.accepted_sequences:type_name -> allstop.v1.ThreadImage.AcceptedSequencesEntry
+	27, // 21: allstop.v1.ThreadImage.required_credits:type_name -> allstop.v1.ThreadImage.RequiredCreditsEntry
+	9,  // 22: allstop.v1.PassRecord.pass:type_name -> allstop.v1.BreakpointPass
+	40, // 23: allstop.v1.PassRecord.line:type_name -> allstop.v1.LogLine
+	38, // 24: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
+	0,  // 25: allstop.v1.HistoryStep.operation:type_name -> allstop.v1.Operation
+	41, // 26: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
+	42, // 27: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
+	5,  // 28: allstop.v1.HistoryStep.message:type_name -> allstop.v1.ThreadMessage
+	15, // 29: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
+	16, // 30: allstop.v1.Record.redo:type_name -> allstop.v1.RedoRecord
+	18, // 31: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
+	19, // 32: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
+	34, // 33: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
+	20, // 34: allstop.v1.Record.rewind:type_name -> allstop.v1.RewindRecord
+	32, // 35: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
+	8,  // 36: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
+	17, // 37: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
+	0,  // 38: allstop.v1.Record.client_call:type_name -> allstop.v1.Operation
+	10, // 39: allstop.v1.Record.pass:type_name -> allstop.v1.PassRecord
+	39, // 40: allstop.v1.Record.hit:type_name -> allstop.v1.Hit
+	43, // 41: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
+	44, // 42: allstop.v1.Record.spans:type_name -> allstop.v1.SpanBatch
+	0,  // 43: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
+	41, // 44: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
+	42, // 45: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
+	8,  // 46: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
+	40, // 47: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
+	13, // 48: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
+	1,  // 49: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
+	38, // 50: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
+	4,  // 51: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
+	11, // 52: allstop.v1.RewindRecord.redo:type_name -> allstop.v1.Redo
+	5,  // 53: allstop.v1.RewindRecord.returned:type_name -> allstop.v1.ThreadMessage
+	8,  // 54: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
+	38, // 55: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
+	34, // 56: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
+	22, // 57: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
+	40, // 58: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
+	44, // 59: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
+	38, // 60: allstop.v1.ShardImage.lineage:type_name -> allstop.v1.TieredLog
+	23, // 61: allstop.v1.ShardImage.lineage_offsets:type_name -> allstop.v1.LineageOffset
+	45, // 62: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
+	28, // 63: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
+	29, // 64: allstop.v1.ShardImage.pass_counts:type_name -> allstop.v1.ShardImage.PassCountsEntry
+	30, // 65: allstop.v1.ShardImage.answered_pass_counts:type_name -> allstop.v1.ShardImage.AnsweredPassCountsEntry
+	4,  // 66: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
+	12, // 67: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
+	2,  // 68: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
+	31, // 69: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
+	69, // [69:70] is the sub-list for method output_type
+	68, // [68:69] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_shard_proto_init() }
@@ -2970,7 +3009,7 @@ func file_allstop_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_shard_proto_rawDesc), len(file_allstop_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -140,6 +140,7 @@ func (m *ThreadMessage) CloneVT() *ThreadMessage {
 	r.Sequence = m.Sequence
 	r.Value = m.Value.CloneVT()
 	r.Credited = m.Credited
+	r.RequiredCredit = m.RequiredCredit
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -253,6 +254,20 @@ func (m *ThreadImage) CloneVT() *ThreadImage {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Passes = tmpContainer
+	}
+	if rhs := m.AcceptedSequences; rhs != nil {
+		tmpContainer := make(map[uint32]uint64, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v
+		}
+		r.AcceptedSequences = tmpContainer
+	}
+	if rhs := m.RequiredCredits; rhs != nil {
+		tmpContainer := make(map[uint32]uint64, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v
+		}
+		r.RequiredCredits = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -583,6 +598,9 @@ func (this *ThreadMessage) EqualVT(that *ThreadMessage) bool {
 	if this.Credited != that.Credited {
 		return false
 	}
+	if this.RequiredCredit != that.RequiredCredit {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -798,6 +816,30 @@ func (this *ThreadImage) EqualVT(that *ThreadImage) bool {
 	}
 	if this.IsRestartRequested != that.IsRestartRequested {
 		return false
+	}
+	if len(this.AcceptedSequences) != len(that.AcceptedSequences) {
+		return false
+	}
+	for i, vx := range this.AcceptedSequences {
+		vy, ok := that.AcceptedSequences[i]
+		if !ok {
+			return false
+		}
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.RequiredCredits) != len(that.RequiredCredits) {
+		return false
+	}
+	for i, vx := range this.RequiredCredits {
+		vy, ok := that.RequiredCredits[i]
+		if !ok {
+			return false
+		}
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }

@@ -54,7 +54,9 @@ type Snapshot struct {
 	// event stream, where the whole snapshot follows it.
 	IsSummary bool `protobuf:"varint,16,opt,name=is_summary,json=isSummary" json:"is_summary,omitempty"`
 	// Covers each node's name, incarnation and run count. If two complete stops have the same, no thread ran between them.
-	RunDigest     []byte `protobuf:"bytes,17,opt,name=run_digest,json=runDigest" json:"run_digest,omitempty"`
+	RunDigest []byte `protobuf:"bytes,17,opt,name=run_digest,json=runDigest" json:"run_digest,omitempty"`
+	// The nodes whose threads may be missing, because they have not told a new coordinator of them yet.
+	UnlistedNodes []ids.Node `protobuf:"bytes,40,rep,name=unlisted_nodes,json=unlistedNodes" json:"unlisted_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +206,13 @@ func (x *Snapshot) GetIsSummary() bool {
 func (x *Snapshot) GetRunDigest() []byte {
 	if x != nil {
 		return x.RunDigest
+	}
+	return nil
+}
+
+func (x *Snapshot) GetUnlistedNodes() []ids.Node {
+	if x != nil {
+		return x.UnlistedNodes
 	}
 	return nil
 }
@@ -563,7 +572,7 @@ var File_allstop_v1_snapshot_proto protoreflect.FileDescriptor
 const file_allstop_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"\x19allstop/v1/snapshot.proto\x12\n" +
-	"allstop.v1\x1a\x16allstop/v1/epoch.proto\"\xe3\x04\n" +
+	"allstop.v1\x1a\x16allstop/v1/epoch.proto\"\x8a\x05\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -584,7 +593,8 @@ const file_allstop_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"is_summary\x18\x10 \x01(\bR\tisSummary\x12\x1d\n" +
 	"\n" +
-	"run_digest\x18\x11 \x01(\fR\trunDigest\"\xf5\x02\n" +
+	"run_digest\x18\x11 \x01(\fR\trunDigest\x12%\n" +
+	"\x0eunlisted_nodes\x18( \x03(\tR\runlistedNodes\"\xf5\x02\n" +
 	"\x0eSnapshotThread\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12-\n" +

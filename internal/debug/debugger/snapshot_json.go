@@ -10,12 +10,14 @@ import (
 )
 
 type snapshotDocument struct {
-	Build    string           `json:"build"`
-	Epoch    ids.Epoch        `json:"epoch"`
-	Revision uint32           `json:"revision"`
-	Complete bool             `json:"complete"`
-	Threads  []threadDocument `json:"threads"`
-	Messages []Message        `json:"messages"`
+	Build    string    `json:"build"`
+	Epoch    ids.Epoch `json:"epoch"`
+	Revision uint32    `json:"revision"`
+	Complete bool      `json:"complete"`
+	// UnlistedNodes names the nodes whose threads may be missing from Threads.
+	UnlistedNodes []ids.Node       `json:"unlisted_nodes,omitempty"`
+	Threads       []threadDocument `json:"threads"`
+	Messages      []Message        `json:"messages"`
 }
 
 // threadDocument omits what is unknown about a thread that is not stopped.
@@ -43,7 +45,7 @@ func (s *Stop) MarshalSnapshot(ctx context.Context) ([]byte, error) {
 	threads := s.ListThreads(Filter{})
 	document := snapshotDocument{
 		Build: client.FormatBuildID(s.snapshot.Build), Epoch: s.snapshot.Epoch, Revision: s.snapshot.Revision,
-		Complete: s.snapshot.Complete, Threads: make([]threadDocument, len(threads)), Messages: messages,
+		Complete: s.snapshot.Complete, UnlistedNodes: s.snapshot.UnlistedNodes, Threads: make([]threadDocument, len(threads)), Messages: messages,
 	}
 	for index, thread := range threads {
 		entry := threadDocument{ID: thread.ID, Name: thread.Name, Node: thread.Node, State: FormatState(thread.State), Frames: []Frame{}}

@@ -25,6 +25,9 @@ func (s *Stop) DescribeStop() string {
 	if !s.snapshot.Complete {
 		parts = append(parts, s.DescribeUnstoppedThreads())
 	}
+	if nodes := s.snapshot.UnlistedNodes; len(nodes) > 0 {
+		parts = append(parts, "the threads of "+FormatCount(len(nodes), "node")+" are not known yet")
+	}
 	return strings.Join(parts, "; ")
 }
 

@@ -9,17 +9,25 @@ import (
 // SetStep makes the thread trap once, with CompletesStep: at the next statement of any function
 // (in), at the next of this function (over), or in the caller as soon as this function returns (all
 // kinds). Before RunEntry, it traps at the first statement.
-func (t *Thread) SetStep(kind pb.StepKind) {
-	t.stepDepth = t.meter.Thread.CallStackDepth()
-	for depth := 0; t.stepDepth > 0; depth++ {
+func (t *Thread) SetStep(kind pb.StepKind) { t.SetStepFromDepth(kind, t.GetCallDepth()) }
+
+// GetCallDepth returns the depth of the innermost Starlark function in the call stack, or 0. It is valid when AppendFrames is.
+func (t *Thread) GetCallDepth() int {
+	callDepth := t.meter.Thread.CallStackDepth()
+	for depth := 0; callDepth > 0; depth++ {
 		if _, isFunction := t.meter.GetFrame(depth); isFunction {
 			break
 		}
-		t.stepDepth--
+		callDepth--
 	}
-	if t.stepDepth == 0 {
+	return callDepth
+}
+
+// SetStepFromDepth is SetStep for a step that began at callDepth, perhaps in an earlier run that this one replays.
+func (t *Thread) SetStepFromDepth(kind pb.StepKind, callDepth int) {
+	if t.stepDepth = callDepth; t.stepDepth == 0 {
 		kind, t.stepDepth = pb.StepKind_STEP_KIND_OVER, math.MaxInt
-	} else if t.target < 0 {
+	} else {
 		t.meter.SetInstructionHook(t.trapAfterReturn)
 	}
 	t.stepKind.Store(int32(kind))
@@ -46,7 +54,7 @@ func (t *Thread) doesStepEndAt(site int) bool {
 
 // trapAfterReturn runs before each instruction of a step.
 func (t *Thread) trapAfterReturn() error {
-	if t.getStepKind() == pb.StepKind_STEP_KIND_UNSPECIFIED {
+	if t.getStepKind() == pb.StepKind_STEP_KIND_UNSPECIFIED || t.target >= 0 {
 		t.meter.SetInstructionHook(nil)
 		return nil
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -87,6 +88,8 @@ type Thread struct {
 
 	// request is the argument of the pending call of Host.CallBuiltin, or nil.
 	request *pb.Request
+	// assignmentEndStep is the step count up to which the present statement counts as assigning the result of its last call, or 0.
+	assignmentEndStep uint64
 	// awaitedThreads is the last argument of wait_any_thread, if that was a list or tuple.
 	awaitedThreads []value.Thread
 
@@ -188,9 +191,10 @@ func (t *Thread) callHost(request *pb.Request) (*pb.Outcome, error) {
 	// FailExecution during the call must not have the point of the instruction's start.
 	t.meter.AdvanceStepCount()
 	t.point.kind = pb.ExecutionPoint_KIND_CALL
-	t.request = request
+	t.request, t.assignmentEndStep = request, 0
 	outcome := t.host.CallBuiltin(request)
 	t.request = nil
+	t.beginAssignment()
 	if err := t.checkAborted(); err != nil {
 		return nil, err
 	}
@@ -199,6 +203,22 @@ func (t *Thread) callHost(request *pb.Request) (*pb.Outcome, error) {
 	}
 	return outcome, nil
 }
+
+// maxAssignmentSteps is the work of a short statement, which may follow a call until its result is assigned.
+const maxAssignmentSteps = 16384
+
+func (t *Thread) beginAssignment() { t.assignmentEndStep = t.meter.GetStepCount() + maxAssignmentSteps }
+
+// decodeResult decodes the result of a call. That is a part of its assignment, whatever its size.
+func (t *Thread) decodeResult(encoded *pb.Value) (starlark.Value, error) {
+	t.assignmentEndStep = math.MaxUint64
+	defer t.beginAssignment()
+	return t.program.newCodec(t.meter).DecodeValue(encoded)
+}
+
+// IsAssigningResult reports whether a call has had its effect, and the variables may not show that yet.
+// A stop must not find the thread there. Only the thread's own goroutine may call it.
+func (t *Thread) IsAssigningResult() bool { return t.meter.GetStepCount() < t.assignmentEndStep }
 
 func (t *Thread) yieldToHost() error {
 	t.isYieldDue = false
@@ -233,6 +253,7 @@ type threadObserver struct{ *Thread }
 func (t threadObserver) getProgram() *Program { return t.program }
 
 func (t threadObserver) ReachSite(site int) error {
+	t.assignmentEndStep = 0
 	if t.point.siteCount++; t.rerun != nil {
 		return t.rerun.reachSite(site)
 	}

@@ -17,7 +17,7 @@ const maxClockSkew = 250 * time.Millisecond
 
 const treeDegree = 16
 
-// Clock is the build clock of one node. It stands still during an epoch and no thread sees it run backwards.
+// Clock is the build clock of one node. It stands still during an epoch. Only DropLead sets it back.
 // The build's lock guards it.
 type Clock struct {
 	// baseNs is the reading until startTime, which is zero while the clock is stopped.
@@ -33,9 +33,11 @@ type Clock struct {
 // Alarm calls fire, with the build's lock held, when the clock reaches deadlineNs.
 type Alarm struct {
 	deadlineNs int64
-	fire       func()
-	sequence   uint64
-	hasFired   bool
+	// startNs is the reading from which the alarm's delay counts; 0 for an absolute deadline.
+	startNs  int64
+	fire     func()
+	sequence uint64
+	hasFired bool
 	// isTimeout is set for an alarm of SetAlarm.
 	isTimeout bool
 }
@@ -56,11 +58,11 @@ func (c *Clock) ReadNs() int64 {
 }
 
 // StartAt resumes the clock from the build's reading. A clock that is ahead of that, because its node
-// stopped late, stands still until the others have caught up. One that is behind skips time in which nothing
-// on its node could run, so that time counts against no timeout.
+// stopped late, stands still until the others have caught up. One that is behind skips time, which
+// counts against no timeout.
 func (c *Clock) StartAt(readingNs int64) {
+	c.extendTimeouts(readingNs - c.ReadNs())
 	if c.startTime.IsZero() {
-		c.extendTimeouts(readingNs - c.baseNs)
 		c.startTime = time.Now().Add(time.Duration(max(c.baseNs-readingNs, 0)))
 		c.FireAlarms()
 	}
@@ -71,16 +73,23 @@ func (c *Clock) extendTimeouts(delayNs int64) {
 	if delayNs <= 0 {
 		return
 	}
-	var timeouts []*Alarm
-	c.alarms.Ascend(func(a *Alarm) bool {
+	c.updateAlarms(func(a *Alarm) {
 		if a.isTimeout {
-			timeouts = append(timeouts, a)
+			a.deadlineNs = AddDelayNs(a.deadlineNs, delayNs)
 		}
+	})
+}
+
+// updateAlarms calls update, which may change the deadline, for each alarm.
+func (c *Clock) updateAlarms(update func(*Alarm)) {
+	var alarms []*Alarm
+	c.alarms.Ascend(func(a *Alarm) bool {
+		alarms = append(alarms, a)
 		return true
 	})
-	for _, a := range timeouts {
-		c.alarms.Delete(a)
-		a.deadlineNs = AddDelayNs(a.deadlineNs, delayNs)
+	c.alarms.Clear(true)
+	for _, a := range alarms {
+		update(a)
 		c.alarms.ReplaceOrInsert(a)
 	}
 }
@@ -99,16 +108,14 @@ func (c *Clock) AdvanceTo(readingNs int64) {
 	}
 }
 
-// DropLead sets the clock back to the build's readingNs, if it is ahead by maxClockSkew or more. Alarms keep their delays.
-// No thread may have read the clock.
+// DropLead sets the clock back to the build's readingNs, if it is ahead by maxClockSkew or more.
+// The delay of an alarm that was set during the lead counts from readingNs.
 func (c *Clock) DropLead(readingNs int64) {
-	leadNs := c.ReadNs() - readingNs
-	if leadNs < int64(maxClockSkew) {
+	if c.ReadNs()-readingNs < int64(maxClockSkew) {
 		return
 	}
-	c.alarms.Ascend(func(a *Alarm) bool {
-		a.deadlineNs -= leadNs
-		return true
+	c.updateAlarms(func(a *Alarm) {
+		a.deadlineNs, a.startNs = a.deadlineNs-max(a.startNs-readingNs, 0), min(a.startNs, readingNs)
 	})
 	if c.baseNs = readingNs; !c.startTime.IsZero() {
 		c.startTime = time.Now()
@@ -130,8 +137,15 @@ func AddDelayNs(startNs, delayNs int64) int64 {
 
 // SetAlarm calls fire after delayNs.
 func (c *Clock) SetAlarm(delayNs int64, fire func()) *Alarm {
-	a := c.SetAlarmAt(AddDelayNs(c.ReadNs(), delayNs), fire)
+	a := c.SetAlarmAfter(c.ReadNs(), delayNs, fire)
 	a.isTimeout = true
+	return a
+}
+
+// SetAlarmAfter calls fire delayNs after the reading startNs.
+func (c *Clock) SetAlarmAfter(startNs, delayNs int64, fire func()) *Alarm {
+	a := c.SetAlarmAt(AddDelayNs(startNs, delayNs), fire)
+	a.startNs = startNs
 	return a
 }
 

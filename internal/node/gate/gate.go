@@ -45,6 +45,8 @@ type Host interface {
 	IsRecovering() bool
 	// HasConcurrentPasses reports whether a thread waits, within its first time slice, for the coordinator to count its pass of a breakpoint.
 	HasConcurrentPasses() bool
+	// GetStepOrigin returns where the stepping thread stood when its step began.
+	GetStepOrigin() *pb.StepOrigin
 	// HostsShard reports whether the shard is on this node.
 	HostsShard(id ids.Shard) bool
 	// HasUnreleasedEnvelopes reports whether an envelope waits for the commit of its event log.
@@ -85,6 +87,8 @@ type Gate struct {
 
 	phase      Phase
 	coalescing coalescing
+	// resumedEpoch is the last epoch that had ended when the gate last opened.
+	resumedEpoch ids.Epoch
 	// timer calls AdvanceStop at timerDeadline.
 	timer         *time.Timer
 	timerDeadline time.Time

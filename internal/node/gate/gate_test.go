@@ -34,6 +34,7 @@ func (f *fixture) AcceptDirective(*pb.Directive, []*pb.Hit) {}
 func (f *fixture) ApplyPhase(Phase)                         {}
 func (f *fixture) IsRecovering() bool                       { return false }
 func (f *fixture) HasConcurrentPasses() bool                { return false }
+func (f *fixture) GetStepOrigin() *pb.StepOrigin            { return nil }
 func (f *fixture) HasThreads() bool                         { return f.hasThreads }
 func (f *fixture) CanReport() bool                          { return !f.hasHeldOutput }
 func (f *fixture) DescribeState(*pb.Report)                 {}

@@ -47,6 +47,7 @@ func (g *Gate) sendStopRequest(request *pb.StopRequest) {
 
 func (g *Gate) sendStepBlocked(request *pb.StepBlocked) {
 	if request != nil {
+		request.Origin = g.config.Host.GetStepOrigin()
 		g.config.SendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_StepBlocked{StepBlocked: request}})
 	}
 }
@@ -71,6 +72,7 @@ func (g *Gate) ApplyDirective(term ids.Term, directive *pb.Directive, hostsStep 
 		g.moveGate(directive)
 	}
 	if effects.GateStatus != nil {
+		effects.GateStatus.ClockNs = g.config.Clock.ReadNs()
 		g.config.SendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_GateStatus{GateStatus: effects.GateStatus}})
 	}
 	g.sendStopRequest(effects.StopRequest)
@@ -82,6 +84,11 @@ func (g *Gate) ApplyDirective(term ids.Term, directive *pb.Directive, hostsStep 
 func (g *Gate) moveGate(directive *pb.Directive) {
 	switch g.config.Participant.GetGate() {
 	case epoch.GateOpen:
+		if g.phase != Open || g.resumedEpoch != directive.Epoch {
+			// The node may have run through a stop, which it has learned of late or not at all.
+			g.config.Clock.DropLead(directive.ClockNs)
+		}
+		g.resumedEpoch = directive.Epoch
 		g.setPhase(Open)
 		g.config.Clock.StartAt(directive.ClockNs)
 	case epoch.GateStepping:

@@ -1,6 +1,17 @@
 package epoch
 
-import "time"
+import (
+	"time"
+
+	"allstop/internal/base/pb"
+)
+
+const (
+	// maxClockLag is the lag of a node's clock, as it appears after a round trip, above which the node gets a new reading.
+	maxClockLag = 50 * time.Millisecond
+	// maxClockCorrectionCount ends the corrections on a link whose round trip is longer than that.
+	maxClockCorrectionCount = 5
+)
 
 // buildClock is the coordinator's estimate of the build clock. A node starts its clock after the
 // coordinator has, so the estimate bounds the clock of every node that also stopped on time.
@@ -20,3 +31,12 @@ func (c buildClock) readNs(now time.Time) int64 {
 func (c *buildClock) startAt(now time.Time) { *c = buildClock{c.readNs(now), now} }
 
 func (c *buildClock) stopAt(now time.Time) { *c = buildClock{baseNs: c.readNs(now)} }
+
+// correctClock repeats a directive to run that has arrived late, since the node has started its clock from the reading in it.
+func (c *Coordinator) correctClock(m *member, status *pb.GateStatus, now time.Time) {
+	isRunning := m.mode == pb.Mode_MODE_RUN && status.Sequence >= m.modeSequence && !status.HasHits && !m.isClient()
+	if isRunning && c.clock.readNs(now)-status.ClockNs > int64(maxClockLag) && m.clockCorrectionCount < maxClockCorrectionCount {
+		m.clockCorrectionCount++
+		c.directMembers([]*member{m}, now)
+	}
+}

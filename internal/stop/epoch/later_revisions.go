@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,7 +11,8 @@ import (
 )
 
 // A published stop changes in two ways. A user's refresh admits the reports that arrived late, and a node's failure marks its
-// threads as unreachable or lost. Each such revision has the nodes and shards of the first one, in the same order.
+// threads as unreachable or lost. Such a revision has the nodes and shards of the one before, in the same order,
+// unless a refresh follows shards that have been recovered or added during the stop.
 
 // RefreshStop publishes a revision that admits the late reports, if there is a stop and that shows anything new.
 func (c *Coordinator) RefreshStop() {
@@ -18,6 +20,10 @@ func (c *Coordinator) RefreshStop() {
 		return
 	}
 	previous := c.stop.revision
+	if r := c.buildRelocatedRevision(); r != nil {
+		c.publishRevision(r)
+		return
+	}
 	nodes := slices.Clone(previous.nodes)
 	for index, node := range previous.nodes {
 		if m := c.membersByName[node.name]; m != nil && previous.isImprovedBy(&node, m) {
@@ -31,6 +37,39 @@ func (c *Coordinator) RefreshStop() {
 			return
 		}
 	}
+}
+
+// buildRelocatedRevision merges the present reports of the present owners, if the shard table has changed since a partial
+// revision. It returns nil if it has not, or unless those reports form a complete cut.
+func (c *Coordinator) buildRelocatedRevision() *revision {
+	previous := c.stop.revision.ListThreads()
+	isRelocated := func(shard ids.Shard) bool { return c.stop.revision.ownerships[shard] != c.shards[shard].shardOwnership }
+	hasChanged := len(c.shards) > len(previous.Shards)
+	for shard := range previous.Shards {
+		hasChanged = hasChanged || isRelocated(ids.Shard(shard))
+	}
+	if previous.Snapshot.Complete || !hasChanged {
+		return nil
+	}
+	// A recovered thread repeats its hit, and the report of its new node has that.
+	r := c.mergeMembers(slices.DeleteFunc(slices.Clone(previous.Snapshot.Hits), func(hit *pb.Hit) bool {
+		shard, found := previous.FindReportingShard(ids.Thread(hit.Thread))
+		if !found || !isRelocated(shard) {
+			return false
+		}
+		owner := c.findOwner(shard)
+		return owner != nil && owner.report != nil && slices.ContainsFunc(owner.report.Hits, func(other *pb.Hit) bool { return other.FirstId == cmp.Or(hit.FirstId, hit.Id) })
+	}))
+	if !r.Snapshot.Complete || len(r.Violations) > 0 {
+		return nil
+	}
+	for _, cursor := range c.stop.revision.hitCursors {
+		if r.findCursor(nodeIncarnation{cursor.Node, cursor.Incarnation}) == 0 {
+			r.hitCursors = append(r.hitCursors, cursor)
+		}
+	}
+	c.numberRevision(r)
+	return r
 }
 
 // rejectViolators takes the newly admitted reports that break the cut out of nodes, and reports whether there were any.
@@ -53,7 +92,7 @@ func (r *revision) isImprovedBy(node *revisionNode, m *member) bool {
 }
 
 // usesAddedShard reports whether a late node runs a thread, or may have spawned one, in a shard that was added after the
-// first revision. No revision can add a shard, so one with that report would omit the thread, and consume its hit unseen.
+// first revision. Only buildRelocatedRevision adds shards, so any other revision with that report would omit the thread, and consume its hit unseen.
 func (r *revision) usesAddedShard(report *snapshot.Report) bool {
 	return slices.ContainsFunc(report.Shards, func(shard *pb.ShardReport) bool {
 		return int(shard.Shard) >= len(r.Shards) && len(shard.Threads) > 0 ||
@@ -121,21 +160,25 @@ func (c *Coordinator) buildNextRevision(nodes []revisionNode) *revision {
 			c.listKnownThreads(ids.Shard(id), &shards[id])
 		}
 	}
-	last := previous.ListThreads().Snapshot
-	c.mergeReports(r, shards, last.Hits)
-	next := r.ListThreads().Snapshot
-	next.Epoch, next.Revision, next.PausedBy = last.Epoch, last.Revision+1, last.PausedBy
-	next.ClockNs, next.Timing, next.StepCancelled = last.ClockNs, last.Timing, last.StepCancelled
+	c.mergeReports(r, shards, previous.ListThreads().Snapshot.Hits)
+	c.numberRevision(r)
 	return r
 }
 
+// numberRevision makes r the successor of the published revision.
+func (c *Coordinator) numberRevision(r *revision) {
+	last, next := c.stop.revision.Snapshot, r.ListThreads().Snapshot
+	next.Epoch, next.Revision, next.PausedBy = last.Epoch, last.Revision+1, last.PausedBy
+	next.ClockNs, next.Timing, next.StepCancelled = last.ClockNs, last.Timing, last.StepCancelled
+}
+
 // isNewlyListed reports whether the thread table has learned threads of an unreachable or lost shard that the published revision
-// lacks. The event of a spawn can arrive after the report of the parent's node, or only with the recovery of the shard.
+// lacks, or the first list of any shard that has not reported. The event of a spawn can arrive after the report of the parent's node, or only with the recovery of the shard.
 func (c *Coordinator) isNewlyListed(id ids.Shard, shard snapshot.Shard) bool {
-	if shard.State <= stateUnconfirmed || shard.Report != nil || c.unlistedShards[id] {
+	if shard.State == stateStopped || shard.Report != nil || c.unlistedShards[id] {
 		return false
 	}
-	return shard.IsUnlisted || slices.ContainsFunc(c.config.Threads.ListShardThreads(id), func(info *pb.ThreadInfo) bool {
+	return shard.IsUnlisted || shard.State > stateUnconfirmed && slices.ContainsFunc(c.config.Threads.ListShardThreads(id), func(info *pb.ThreadInfo) bool {
 		return c.stop.revision.FindThread(ids.Thread(info.Id)) == nil
 	})
 }
@@ -155,5 +198,5 @@ func (c *Coordinator) publishRevision(r *revision) {
 // A complete stop stays complete if a node fails whose report has proved that it has no thread.
 func needsNewRevision(next, previous *pb.Snapshot) bool {
 	return next.Complete && !previous.Complete || !slices.EqualFunc(next.Threads, previous.Threads, (*pb.SnapshotThread).EqualVT) ||
-		!slices.EqualFunc(next.Hits, previous.Hits, (*pb.Hit).EqualVT)
+		!slices.Equal(next.UnlistedNodes, previous.UnlistedNodes) || !slices.EqualFunc(next.Hits, previous.Hits, (*pb.Hit).EqualVT)
 }

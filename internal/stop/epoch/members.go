@@ -38,6 +38,8 @@ type member struct {
 	// isAnnouncedSlow is set once the sessions know that the node has not acknowledged the breakpoints.
 	isAnnouncedSlow bool
 
+	// clockCorrectionCount is the number of directives that correctClock has sent since the mode last changed.
+	clockCorrectionCount int
 	// unprobed is set while the node may be in a stop that an earlier term published.
 	unprobed bool
 	// report is present only while the node is in contact and has not been directed to run since.
@@ -235,6 +237,7 @@ func (c *Coordinator) directMembers(members []*member, now time.Time) {
 		}
 		if variant.mode != m.mode {
 			m.mode, m.modeSequence, m.report, m.awaited = variant.mode, c.sequence, nil, false
+			m.clockCorrectionCount = 0
 		}
 		m.awaited = c.phase == PhaseStopping && m.isAlive() && (m.report == nil || m.awaited)
 		if variant.needsBreakpoints && variant.mode != pb.Mode_MODE_PROBE {

@@ -118,7 +118,7 @@ func (p *Participant) ApplyDirective(term ids.Term, directive *pb.Directive, hos
 			p.setGate(GateClosed)
 		}
 	}
-	if directive.Mode == pb.Mode_MODE_PROBE || directive.Breakpoints != nil {
+	if directive.Mode == pb.Mode_MODE_PROBE || directive.Mode == pb.Mode_MODE_RUN || directive.Breakpoints != nil {
 		effects.GateStatus = &pb.GateStatus{
 			Sequence: p.sequence, Mode: p.mode, Epoch: p.epoch, RunCount: p.runCount, ClockNs: clockNs,
 			HasHits: len(p.hits) > 0, HasStep: p.step != nil,

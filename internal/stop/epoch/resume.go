@@ -66,7 +66,8 @@ func (c *Coordinator) StepThread(thread ids.Thread, kind pb.StepKind, now time.T
 // HandleStepBlocked resumes the whole build and keeps the step.
 func (c *Coordinator) HandleStepBlocked(blocked *pb.StepBlocked, now time.Time) {
 	if c.phase == PhaseStepping && blocked.StepId == c.step.request.Id {
-		c.step.blocked = true
+		request := c.step.request
+		c.step.blocked, c.step.request = true, &pb.Step{Id: request.Id, Thread: request.Thread, Kind: request.Kind, Origin: blocked.Origin}
 		c.clearUnprobed()
 		c.runAll(now)
 	}

@@ -53,9 +53,9 @@ func (c *Coordinator) GetStopTime() time.Time {
 	return time.Unix(0, c.stop.revision.Snapshot.Timing.OpenUnixNs)
 }
 
-// buildFirstRevision merges the members' present reports. A shard takes the state of its owner: stopped if that has
+// mergeMembers merges the members' present reports. A shard takes the state of its owner: stopped if that has
 // reported, and otherwise unconfirmed, unreachable or lost. snapshot.NewRevision derives completeness from those states.
-func (c *Coordinator) buildFirstRevision() *revision {
+func (c *Coordinator) mergeMembers(publishedHits []*pb.Hit) *revision {
 	r := &revision{ownerships: make([]shardOwnership, len(c.shards)), nodes: make([]revisionNode, 0, len(c.members))}
 	indexes := make(map[nodeIncarnation]uint32, len(c.members))
 	for _, m := range c.members {
@@ -78,9 +78,11 @@ func (c *Coordinator) buildFirstRevision() *revision {
 		shards[id] = c.describeShard(ids.Shard(id), index, r.nodes[index])
 		c.listKnownThreads(ids.Shard(id), &shards[id])
 	}
-	c.mergeReports(r, shards, nil)
+	c.mergeReports(r, shards, publishedHits)
 	return r
 }
+
+func (c *Coordinator) buildFirstRevision() *revision { return c.mergeMembers(nil) }
 
 // listKnownThreads takes the threads of a shard without a report from the thread table.
 func (c *Coordinator) listKnownThreads(id ids.Shard, shard *snapshot.Shard) {
@@ -145,6 +147,7 @@ func (c *Coordinator) mergeReports(r *revision, shards []snapshot.Shard, publish
 	}
 	r.Revision = snapshot.NewRevision(shards, hits)
 	r.addClient()
+	r.Snapshot.UnlistedNodes = r.listUnlistedNodes()
 	r.Snapshot.Build, r.Snapshot.Nodes, r.Snapshot.RunDigest = c.config.Build, nodes, r.computeRunDigest()
 }
 

@@ -219,7 +219,7 @@ func (c *Coordinator) publishIfReady(now time.Time) {
 		c.emitNotice("A thread on %s caused this stop, but that node has not confirmed it within %v.", s.requester.name, RequesterTimeout)
 	}
 	c.announceMissingClient(r)
-	if names := r.listUnlistedNodes(); len(names) > 0 {
+	if names := r.Snapshot.UnlistedNodes; len(names) > 0 {
 		c.emitNotice("The threads on %s may be missing from this stop until the new coordinator has learned of them.", formatNodeNames(names))
 	}
 }

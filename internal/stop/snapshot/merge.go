@@ -141,15 +141,34 @@ func (r *Revision) countInFlight() (balance uint64) {
 
 // countPendingInFlight adds the messages in those envelopes to the pending counts of their receivers.
 func (r *Revision) countPendingInFlight() {
-	for _, envelope := range r.inFlight {
-		if envelope.messageCount == 0 || !r.Shards[envelope.fromShard].hasCurrentReport() {
+	for from := range r.Shards {
+		if !r.Shards[from].hasCurrentReport() {
 			continue
 		}
-		if receiver := r.FindThread(envelope.receiverID); receiver != nil {
-			receiver.PendingCount += envelope.messageCount
-			r.holdsMessages[envelope.fromShard] = true
+		for index := range r.Shards[from].Report.envelopes {
+			envelope := &r.Shards[from].Report.envelopes[index]
+			if envelope.messageCount == 0 || !r.isMessageInFlight(ids.Shard(from), envelope) {
+				continue
+			}
+			if receiver := r.FindThread(envelope.receiverID); receiver != nil {
+				receiver.PendingCount += envelope.messageCount
+				r.holdsMessages[from] = true
+			}
 		}
 	}
+}
+
+// isMessageInFlight is isInFlight for the messages of an envelope. The shard of a moved thread's address forwards its
+// messages. If that shard is not stopped, its copies are not listed, and the report of the thread itself decides.
+func (r *Revision) isMessageInFlight(fromShard ids.Shard, envelope *reportedEnvelope) bool {
+	if int(envelope.toShard) < len(r.Shards) && !r.Shards[envelope.toShard].hasCurrentReport() && envelope.messageSequence != 0 {
+		if index, found := slices.BinarySearch(r.threadIDs, envelope.receiverID); found {
+			if source := r.sources[index]; source.reported && r.Shards[source.shard].hasCurrentReport() {
+				return envelope.messageSequence > r.Shards[source.shard].Report.Threads[source.index].AcceptedSequences[uint32(envelope.senderID)]
+			}
+		}
+	}
+	return r.isInFlight(fromShard, envelope.toShard, envelope.linkSequence)
 }
 
 // unblockCreditedSenders clears Blocked of each thread that waits in a send while credit is in flight to it.

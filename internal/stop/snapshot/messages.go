@@ -92,7 +92,10 @@ func (r *Revision) MergeMessages(readers map[uint32]PageReader, thread ids.Threa
 func (r *Revision) isPending(node uint32, message *pb.PendingMessage) bool {
 	if message.InFlight {
 		return r.hasCurrentReportFrom(node, ids.Shard(message.FromShard)) && r.FindThread(ids.Thread(message.To)) != nil &&
-			r.isInFlight(ids.Shard(message.FromShard), ids.Shard(message.ToShard), message.LinkSequence)
+			r.isMessageInFlight(ids.Shard(message.FromShard), &reportedEnvelope{
+				linkSequence: message.LinkSequence, toShard: ids.Shard(message.ToShard),
+				senderID: ids.Thread(message.From), receiverID: ids.Thread(message.To), messageSequence: message.Sequence,
+			})
 	}
 	shard, found := r.FindReportingShard(ids.Thread(message.To))
 	return found && r.hasCurrentReportFrom(node, shard)

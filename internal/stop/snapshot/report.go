@@ -75,6 +75,9 @@ type reportedEnvelope struct {
 	toShard      ids.Shard
 	receiverID   ids.Thread
 	messageCount uint32
+	// senderID and messageSequence are set for a single message.
+	senderID        ids.Thread
+	messageSequence uint64
 	// isCredit is set if it carries flow-control credit to that thread instead.
 	isCredit bool
 }
@@ -155,6 +158,7 @@ func prepareShard(shard *pb.ShardReport) ShardReport {
 			envelope.receiverID, envelope.messageCount = ids.Thread(header.Spawn.Id), header.MailboxCount
 		case header.MessageSequence != 0:
 			envelope.receiverID, envelope.messageCount = ids.Thread(header.ToThread), 1
+			envelope.senderID, envelope.messageSequence = ids.Thread(header.FromThread), header.MessageSequence
 		case header.ToThread != 0:
 			envelope.receiverID, envelope.isCredit = ids.Thread(header.ToThread), true
 		}

@@ -151,10 +151,11 @@ func (s *Shard) acceptInbox(id ids.Shard) bool {
 	return count > 0
 }
 
+// acceptOwnEnvelopes ignores the gate, so that a thread which runs in a step or a closing stop sees its own sends and cancellations as in any other run.
 func (s *Shard) acceptOwnEnvelopes() bool {
 	link := s.state.getLink(s.state.id)
 	acceptedBefore := link.Accepted
-	for s.open && len(link.Outbox) > 0 && s.canAccept(link.Outbox[0]) {
+	for len(link.Outbox) > 0 && s.canAccept(link.Outbox[0]) {
 		s.appendRecord(&pb.Record{Kind: &pb.Record_Accept{Accept: &pb.AcceptRecord{FromShard: uint32(s.state.id)}}})
 	}
 	return link.Accepted > acceptedBefore

@@ -30,6 +30,9 @@ func (s *state) sendMessage(thread *pb.ThreadImage, request *pb.SendRequest) {
 	channel.Sequence++
 	channel.OutstandingSize += getMessageSize(request.Value)
 	message := &pb.ThreadMessage{From: GetAddress(thread), Sequence: channel.Sequence, Value: request.Value}
+	if !HasCredit(thread, ids.Thread(request.To.Id)) {
+		message.RequiredCredit = channel.OutstandingSize - limits.MessageWindow + 1
+	}
 	s.enqueueEnvelope(ids.Shard(request.To.Shard), &pb.Envelope{Thread: request.To.Id, Kind: &pb.Envelope_Message{Message: message}})
 }
 
@@ -42,25 +45,46 @@ func (s *state) deliverMessage(receiver ids.Thread, message *pb.ThreadMessage) {
 	}
 	thread.Mailbox = append(thread.Mailbox, message)
 	s.changes.woken = receiver
+	if ids.Shard(thread.Info.Shard) != s.id || len(thread.Channels) == 0 {
+		setCounter(&thread.AcceptedSequences, message.From.GetId(), message.Sequence)
+	}
+	if message.RequiredCredit > 0 {
+		setCounter(&thread.RequiredCredits, message.From.Id, message.RequiredCredit)
+		s.returnCredit(thread, message.From)
+	}
 }
 
-// takeMessage removes the first message from the mailbox of thread, and returns credit to its sender in batches.
+// setCounter removes a counter whose value is 0.
+func setCounter(counters *map[uint32]uint64, id uint32, value uint64) {
+	switch {
+	case value == 0:
+		delete(*counters, id)
+	case *counters == nil:
+		*counters = map[uint32]uint64{id: value}
+	default:
+		(*counters)[id] = value
+	}
+}
+
+// returnCredit credits the messages that thread has received from sender: in batches, or at once if the sender's window is full.
+func (s *state) returnCredit(thread *pb.ThreadImage, sender *pb.ThreadRef) {
+	size, requiredSize := thread.Uncredited[sender.Id], thread.RequiredCredits[sender.Id]
+	if size >= creditThreshold || size > 0 && requiredSize > 0 {
+		delete(thread.Uncredited, sender.Id)
+		setCounter(&thread.RequiredCredits, sender.Id, requiredSize-min(size, requiredSize))
+		s.sendCredit(sender, GetThreadID(thread), size)
+	}
+}
+
+// takeMessage removes the first message from the mailbox of thread, and returns credit to its sender.
 func (s *state) takeMessage(thread *pb.ThreadImage) *pb.ThreadMessage {
 	message := thread.Mailbox[0]
 	thread.Mailbox = dropPrefix(thread.Mailbox, 1)
 	if message.Credited {
 		return message
 	}
-	size := thread.Uncredited[message.From.Id] + getMessageSize(message.Value)
-	if size >= creditThreshold {
-		delete(thread.Uncredited, message.From.Id)
-		s.sendCredit(message.From, GetThreadID(thread), size)
-		return message
-	}
-	if thread.Uncredited == nil {
-		thread.Uncredited = map[uint32]uint64{}
-	}
-	thread.Uncredited[message.From.Id] = size
+	setCounter(&thread.Uncredited, message.From.Id, thread.Uncredited[message.From.Id]+getMessageSize(message.Value))
+	s.returnCredit(thread, message.From)
 	return message
 }
 

@@ -14,7 +14,7 @@ func (s *Shard) NewReport() *pb.ShardReport {
 		for index, envelope := range link.Outbox {
 			header := &pb.EnvelopeHeader{ToShard: uint32(id), LinkSequence: link.Acknowledged + uint64(index) + 1}
 			if message := envelope.GetMessage(); message != nil {
-				header.ToThread, header.MessageSequence = envelope.Thread, message.Sequence
+				header.FromThread, header.ToThread, header.MessageSequence = message.From.Id, envelope.Thread, message.Sequence
 			} else if spawn := envelope.GetSpawn(); spawn != nil {
 				header.Spawn, header.MailboxCount = spawn.Info, uint32(len(spawn.Mailbox))
 			} else if envelope.GetCredit() != nil {

@@ -35,6 +35,12 @@ func FindRedoStep(thread *pb.ThreadImage, operation pb.Operation, reader *tiered
 		return nil, nil
 	}
 	for offset := redo.Offset; ; {
+		if hasEffects && offset >= redo.EffectOffset {
+			// The thread skips the times that preceded its last printed line.
+			if hasEffects = false; operation != pb.Operation_OPERATION_RECEIVE_MESSAGE || redo.MessageCount == 0 {
+				return nil, nil
+			}
+		}
 		step := &pb.HistoryStep{}
 		var err error
 		if offset, err = reader.ReadEntry(offset, step); err != nil {
@@ -92,7 +98,7 @@ func areValuesEqual(left, right *pb.Value) bool {
 // applyRedo moves a redo step back into the history, without its effect.
 func (s *state) applyRedo(thread *pb.ThreadImage, record *pb.RedoRecord) {
 	redo := thread.Redo
-	if redo.Offset >= redo.EffectOffset {
+	if record.NextOffset > redo.EffectOffset {
 		redo.MessageCount--
 	}
 	if redo.Offset = record.NextOffset; isRedoComplete(redo) {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"slices"
 
 	"allstop/internal/base/pb"
@@ -10,22 +11,35 @@ import (
 // PlanRewind completes rewind, which truncates the history of thread at rewind.Offset, so that it runs that
 // part again. Other threads have seen its effects, so the inputs up to the last effect, and the effects,
 // become redo steps. Later messages return to the mailbox. Artifact operations run again, and so do commands,
-// whose redo steps have only the metadata of their results.
+// whose redo steps have only the metadata of their results. Within one attempt, a printed line is an effect too.
 func PlanRewind(thread *pb.ThreadImage, rewind *pb.RewindRecord, store tieredlog.Store) error {
 	redo := &pb.Redo{Steps: &pb.TieredLog{}}
-	err := visitAllAttempts(thread, rewind.Offset, store, func(step *pb.HistoryStep, _ uint64) error {
+	var inputEndOffset uint64
+	addStep := func(step *pb.HistoryStep, isObserved bool) (err error) {
 		if step.TextHash != 0 {
 			rewind.Printed = append(rewind.Printed, step.TextHash)
 		}
 		switch {
 		case step.Outcome.GetError() != "":
 		case step.Operation == pb.Operation_OPERATION_RUN_COMMAND:
-			return appendRedoStep(redo, newCommandRedoStep(step), store)
+			err = appendRedoStep(redo, newCommandRedoStep(step), store)
 		case isRequiredInRedo(step.Operation) || isOptionalInRedo(step.Operation):
-			return appendRedoStep(redo, step, store)
+			err = appendRedoStep(redo, step, store)
+			inputEndOffset = tieredlog.GetSize(redo.Steps)
 		}
-		return nil
+		if isObserved && !rewind.NewAttempt {
+			redo.EffectOffset, redo.MessageCount = inputEndOffset, 0
+		}
+		return err
+	}
+	err := VisitSteps(thread.History, rewind.Offset, store, func(step *pb.HistoryStep, _ uint64) error {
+		return addStep(step, step.Operation == pb.Operation_OPERATION_PRINT)
 	})
+	if earlier := thread.Redo; err == nil && earlier != nil {
+		err = VisitSteps(earlier.Steps, earlier.Offset, store, func(step *pb.HistoryStep, offset uint64) error {
+			return addStep(step, offset < earlier.EffectOffset)
+		})
+	}
 	if err != nil {
 		return err
 	}
@@ -43,6 +57,22 @@ func PlanRewind(thread *pb.ThreadImage, rewind *pb.RewindRecord, store tieredlog
 		rewind.Redo = redo
 	}
 	return err
+}
+
+var errInputFound = errors.New("the history has an input")
+
+// HasInputSince reports whether the history of thread has, from offset on, a step whose outcome a second run need not repeat by itself.
+func HasInputSince(thread *pb.ThreadImage, offset uint64, store tieredlog.Store) (bool, error) {
+	err := VisitSteps(thread.History, offset, store, func(step *pb.HistoryStep, _ uint64) error {
+		if isRequiredInRedo(step.Operation) || isOptionalInRedo(step.Operation) {
+			return errInputFound
+		}
+		return nil
+	})
+	if errors.Is(err, errInputFound) {
+		return true, nil
+	}
+	return false, err
 }
 
 func appendRedoStep(redo *pb.Redo, step *pb.HistoryStep, store tieredlog.Store) error {

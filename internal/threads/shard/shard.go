@@ -182,7 +182,10 @@ func (s *Shard) DiscardLines(savedCount uint64) Effects {
 // since a crash loses the sending and the accepting together.
 func (s *Shard) executeRecord(record *pb.Record) Effects {
 	s.effects.Outcome = s.appendRecord(record)
-	s.acceptOwnEnvelopes()
+	// Only a running thread sends, so this cannot change a shard that has been reported.
+	if s.open || len(s.state.changes.sentTo) > 0 {
+		s.acceptOwnEnvelopes()
+	}
 	return s.takeEffects()
 }
 

@@ -1,0 +1,32 @@
+package gate
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/internal/base/pb"
+)
+
+func TestSleepsContinueAfterAMissedStop(t *testing.T) {
+	for _, hasLearnedOfStop := range []bool{false, true} {
+		runGateTest(t, func(t *testing.T, f *fixture) {
+			clock := f.gate.config.Clock
+			f.hasThreads = true
+			deadline := clock.SetAlarmAt(int64(time.Minute), func() {})
+			f.passTime(30 * time.Second)
+			delay := clock.SetAlarm(int64(time.Second), func() {})
+			if hasLearnedOfStop {
+				f.sendDirective(pb.Mode_MODE_STOP, nil)
+			}
+			f.gate.ApplyDirective(1, &pb.Directive{Sequence: f.sequence + 1, Mode: pb.Mode_MODE_RUN, Epoch: 1}, false, time.Now())
+			f.passTime(time.Second)
+			require.True(t, delay.HasFired())
+			f.passTime(time.Minute - time.Second - 1)
+			require.False(t, deadline.HasFired())
+			f.passTime(1)
+			require.True(t, deadline.HasFired())
+		})
+	}
+}
