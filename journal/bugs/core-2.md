@@ -13,4 +13,4 @@ Ids: core-2, programs-4. Tier 1. Status: fixed
 
 **Cost.** One more envelope for each watch of a running thread; a parent needs no watch. A caller that is not the parent waits for one round trip, and for the recovery of a shard that holds one of the threads.
 
-**Limit.** The end of a thread that was watched while it ran counts from when its result arrives.
+As with a message, a waiting caller learns of an end when the result arrives; a slow link delays it like a slow node.

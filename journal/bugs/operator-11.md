@@ -1,5 +1,5 @@
 # operator-11: disks had no pool identity
-Ids: operator-11, operator-2, operator-7. Tier 1. Status: fixed
+Ids: operator-11, operator-2, operator-7. Tier 1. Status: partly fixed (directories of earlier releases have no identity to check)
 
 **Found by** an independent model that tested the operator's tools.
 
@@ -19,7 +19,8 @@ Once a majority of the others agree on an id, it keeps the file as `raft.db.unid
 **Cost.** One Raft entry for each start of a controller, and one more connection to each controller for each start of a node. A node that starts serves nothing until the controllers have a quorum.
 At most one synced write of `pool.json` a second. Wire protocol 5, pool snapshot 2. The nodes of a pool that is created anew need empty directories.
 
-**Limits.** Data from before the upgrade has no identity: a foreign disk that is already in place at the upgrade, or a node directory of an earlier release that is given to another upgraded pool, is adopted.
+**Left.** Data from before the upgrade has no identity: a foreign disk that is already in place at the upgrade, or a node directory of an earlier release that is given to another upgraded pool, is adopted (`TestReleasedNodeDirectoryOfAnotherPoolIsRefused`).
+Nothing in such a node directory tells its pool, and refusing all of them would be no migration.
 A node with a damaged `pool.json` adopts the pool that it meets, so that this one fault costs no availability.
 
 **Rejected.** A random id in the bootstrap snapshot: controllers bootstrap concurrently and must store the same snapshot. A pool id alone: it does not tell a restored history from the lost one (operator-4).

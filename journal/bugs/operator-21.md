@@ -14,4 +14,4 @@ If it has gone on alone, it ceases to be ready as soon as such a controller show
 
 **Cost.** A pool with one controller restarts 1 s later.
 
-**Left.** With that disk, those flags and no contact, the controller cannot tell itself from a pool of one. The manual therefore asks to update its flags when the pool grows.
+**Left.** With that disk, those flags and no contact, the controller cannot tell itself from a pool of one. The manual therefore asks to update its flags when the pool grows. `TestFirstControllerWithAnOldDiskWaitsForItsPool` shows it.

@@ -13,4 +13,4 @@ Ids: operator-22. Tier 1. Status: partly fixed (a client that reaches no other c
 
 **Cost.** Each client process connects to all its controllers, and waits for one more round trip. It waits 1 s longer if only one controller answers while another is silent.
 
-**Left.** A client for which no second controller answers within that second, and a node with an empty directory, take the first controller that they reach.
+**Left.** A client for which no second controller answers within that second, and a node with an empty directory, take the first controller that they reach. `TestClientRefusesARevokedControllerWithoutTheOthers` shows it.

@@ -14,4 +14,4 @@ Ids: review-7, programs-9, storage-15, storage-8, storage-14, review-11, operato
 
 **Cost.** A large frame delays the stops of other builds on its node while it is sent.
 
-**Left.** Snapshots and `ps` are not paged. 2 GiB is about 260,000 threads with the longest names, or as many retained builds with the longest errors.
+**Left.** Snapshots and `ps` are not paged. 2 GiB is about 260,000 threads with the longest names, or as many retained builds with the longest errors. `TestLargestSnapshotFitsInAResponse` shows it, by arithmetic.

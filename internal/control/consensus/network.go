@@ -33,8 +33,8 @@ const (
 	maximumRedialDelay = 200 * time.Millisecond
 	// requestQueueLength bounds the requests for one peer. Further ones are dropped, which Raft tolerates.
 	requestQueueLength = 512
-	// maxRequestSize bounds a snapshot, the largest request.
-	maxRequestSize = 1 << 30
+	// maxRequestSize sets no bound, since a member that recovers needs the snapshot, whatever its size.
+	maxRequestSize = -1
 )
 
 // network is the state of all streams. RunMember owns it.

@@ -41,7 +41,7 @@ const (
 var (
 	// entryBucket maps big-endian indexes to the entries after the snapshot.
 	entryBucket = []byte("entries")
-	// snapshotBucket has only snapshotKey: bbolt rewrites a value whenever its neighbour changes.
+	// snapshotBucket has only the parts of the snapshot, from snapshotKey on: bbolt rewrites a value whenever its neighbour changes.
 	snapshotBucket = []byte("snapshots")
 	snapshotKey    = []byte("snapshot")
 	// stateBucket has the following keys.
@@ -172,7 +172,7 @@ func (s *storage) loadState(transaction *bbolt.Tx) error {
 	snapshot, hardState := &raftpb.Snapshot{}, &raftpb.HardState{}
 	var entries []*raftpb.Entry
 	if err := errors.Join(
-		transaction.Bucket(snapshotBucket).ForEach(func(_, value []byte) error { return decodeMessage(value, snapshot) }),
+		loadSnapshot(transaction.Bucket(snapshotBucket), snapshot),
 		decodeMessage(state.Get(hardStateKey), hardState),
 		transaction.Bucket(entryBucket).ForEach(func(_, value []byte) error {
 			entries = append(entries, &raftpb.Entry{})
@@ -207,7 +207,7 @@ func (s *storage) saveState(snapshot *raftpb.Snapshot, hardState *raftpb.HardSta
 func newLogUpdate(snapshot *raftpb.Snapshot, entries []*raftpb.Entry) fileUpdate {
 	return func(snapshots, log *bbolt.Bucket) error {
 		if !raft.IsEmptySnap(snapshot) {
-			if err := errors.Join(putMessage(snapshots, snapshotKey, snapshot), deleteEntries(log, 0, math.MaxUint64)); err != nil {
+			if err := errors.Join(putSnapshot(snapshots, snapshot, snapshotPartSize), deleteEntries(log, 0, math.MaxUint64)); err != nil {
 				return err
 			}
 		}
@@ -235,7 +235,7 @@ func (s *storage) compactLog(index uint64, confState *raftpb.ConfState, data []b
 		return nil, err
 	}
 	return func(snapshots, log *bbolt.Bucket) error {
-		return errors.Join(putMessage(snapshots, snapshotKey, snapshot), deleteEntries(log, 0, index))
+		return errors.Join(putSnapshot(snapshots, snapshot, snapshotPartSize), deleteEntries(log, 0, index))
 	}, nil
 }
 
@@ -297,14 +297,19 @@ func (s *storage) updateFile(hardState *raftpb.HardState, updates ...fileUpdate)
 }
 
 func putMessage(bucket *bbolt.Bucket, key []byte, message proto.Message) error {
-	data, err := proto.Marshal(message)
+	value, err := encodeMessage(message)
 	if err != nil {
 		return err
 	}
-	return bucket.Put(key, binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
+	return bucket.Put(key, value)
 }
 
-// decodeMessage verifies the checksum that putMessage appends; bbolt has none for values.
+func encodeMessage(message proto.Message) ([]byte, error) {
+	data, err := proto.Marshal(message)
+	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)), err
+}
+
+// decodeMessage verifies the checksum that encodeMessage appends; bbolt has none for values.
 func decodeMessage(value []byte, message proto.Message) error {
 	size := len(value) - crc32.Size
 	if size < 0 || crc32.ChecksumIEEE(value[:size]) != binary.BigEndian.Uint32(value[size:]) {
