@@ -49,6 +49,9 @@ type search struct {
 	// accept filters the copies of digests[index].
 	accept func(index int, location *pb.ArtifactLocation) bool
 
+	// failedHolder is as in readOptions.
+	failedHolder ids.Node
+
 	holders map[int]holder // by index into digests
 	// silent lists the nodes that have not answered queryAllNodes.
 	silent []*member
@@ -181,7 +184,7 @@ func (s *search) queryMembers(ctx context.Context, queries map[*member][]int, ti
 		answered = append(answered, next.source)
 		indexes := queries[next.source]
 		for _, location := range next.response.GetLocations() {
-			if position := int(location.GetIndex()); position < len(indexes) && s.accept(indexes[position], location) {
+			if position := int(location.GetIndex()); position < len(indexes) && next.source.GetName() != s.failedHolder && s.accept(indexes[position], location) {
 				s.holders[indexes[position]] = holder{next.source, location.GetSize()}
 			}
 		}
@@ -212,12 +215,28 @@ func (r *Remote) confirmHolder(ctx context.Context, id contentID, name ids.Node)
 	return holder, ctx.Err()
 }
 
+// findIsolatedNode returns the live node that reaches no other, or "" unless there is exactly one. It may answer every
+// small request and yet send no content, so a read that has stalled takes it for the pool's one failed node.
+func (v *poolView) findIsolatedNode() (name ids.Node) {
+	for _, m := range v.members {
+		if m.impairment == pb.ImpairmentKind_IMPAIRMENT_KIND_NETWORK && !m.isDead() {
+			if name != "" {
+				return ""
+			}
+			name = m.GetName()
+		}
+	}
+	return name
+}
+
 // findHolder asks all nodes for id, unless it is recomputable. It returns ErrLost if none has a copy.
 func (r *Remote) findHolder(ctx context.Context, id contentID, options readOptions) (*member, error) {
-	if options.isRecomputable {
+	if options.isRecomputable && options.failedHolder != "" && options.hint.node == options.failedHolder {
+		return nil, newLostError(id.digest)
+	} else if options.isRecomputable {
 		return r.confirmHolder(ctx, id, options.hint.node)
 	}
-	s := &search{remote: r, digests: []digest{id.digest}, hint: options.hint, buildLimit: 1,
+	s := &search{remote: r, digests: []digest{id.digest}, hint: options.hint, buildLimit: 1, failedHolder: options.failedHolder,
 		accept: func(_ int, location *pb.ArtifactLocation) bool { return location.GetSize() == id.size }}
 	if err := s.queryAllNodes(ctx); err != nil {
 		return nil, err

@@ -27,6 +27,8 @@ type readOptions struct {
 	hint locationHint
 	// isRecomputable limits the read to the node of hint, and the readers that it redirects to.
 	isRecomputable bool
+	// failedHolder, unless it is empty, counts as dead in a search.
+	failedHolder ids.Node
 	// verifyFirst and reader are as in pb.ReadArtifactRequest.
 	verifyFirst bool
 	reader      ids.Node
@@ -71,6 +73,9 @@ func (r *Remote) readContent(ctx context.Context, id contentID, options readOpti
 			return nil, ctx.Err()
 		}
 		if len(holders) == 0 || read.wait.getDuration() > likelyHolderTimeout {
+			if read.wait.getDuration() > likelyHolderTimeout {
+				options.failedHolder = view.findIsolatedNode()
+			}
 			if found, err = r.findHolder(ctx, id, options); err != nil {
 				return nil, err
 			}
