@@ -13,6 +13,7 @@ import (
 	"allstop/internal/base/pb"
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
+	"allstop/test/harness/knownbug"
 )
 
 // artifactLossPrelude's threads run on node-3 with the labels PRODUCER, and on other nodes with CONSUMER.
@@ -39,6 +40,33 @@ func submitTreeProgram(t *testing.T, cluster *harness.Cluster, source, directory
 	require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(path), "tree"), manifest, 0o644))
 	output := cluster.RunAllstop("run", "--detach", "--json", "--param", "directory="+directory, path).RequireSuccess(t)
 	return harness.DecodeJSON[struct{ Build string }](t, output).Build
+}
+
+// wipeProducer restarts node-3 with an empty disk, and then lets wait_for_loss return.
+func wipeProducer(t *testing.T, cluster *harness.Cluster, directory string) {
+	dataDirectory := cluster.GetMember("node-3").DataDirectory
+	cluster.KillMember("node-3")
+	require.NoError(t, os.RemoveAll(dataDirectory))
+	cluster.StartMembers()
+	e2e.CreateFile(t, filepath.Join(directory, "go"))
+}
+
+func TestEqualOutputsInOneValueKeepTheirOwnCommands(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	t.Parallel()
+	const source = `
+def produce_stamps():
+    return [produce("echo stamp > out", {"in": produce_random()}), produce("echo stamp > out")]
+def consume():
+    stamps = run_producer(produce_stamps)
+    wait_for_loss()
+    return read_artifact(stamps[1])
+`
+	cluster, directory := harness.StartCluster(t, 4), t.TempDir()
+	build := cluster.SubmitProgram(artifactLossPrelude+source, "directory="+directory)
+	cluster.WaitForLog(build, "ready")
+	wipeProducer(t, cluster, directory)
+	knownbug.ExpectFailure(t, "core-29", "succeeded", cluster.WaitForBuild(build).State)
 }
 
 func TestArtifactsAfterTheLossOfTheirProducer(t *testing.T) {
@@ -109,11 +137,7 @@ def consume():
 		builds[name] = submitTreeProgram(t, cluster, artifactLossPrelude+c.source, directory)
 		cluster.WaitForLog(builds[name], "ready")
 	}
-	dataDirectory := cluster.GetMember("node-3").DataDirectory
-	cluster.KillMember("node-3")
-	require.NoError(t, os.RemoveAll(dataDirectory))
-	cluster.StartMembers()
-	e2e.CreateFile(t, filepath.Join(directory, "go"))
+	wipeProducer(t, cluster, directory)
 	for name, c := range cases {
 		t.Run(name, func(t *testing.T) { e2e.RequireResult(t, c.expected, cluster.WithTest(t).WaitForBuild(builds[name])) })
 	}
