@@ -185,8 +185,11 @@ func (n *node) Regenerate(ctx context.Context, request *pb.RegenerateRequest) (*
 		return nil, status.Errorf(codes.Unavailable, "shard %d of build %d is not open on this node", shardID, request.Build)
 	}
 	// The regeneration outlives a caller that cancels. It ends with the shard, because a stop does not reach a node without shards.
-	regenerated, err := b.executor.RegenerateArtifact(host.ctx, ref, lineageRef, b.segments)
-	if errors.Is(err, context.Canceled) {
+	regenerated, err := b.executor.RegenerateArtifact(host.ctx, ref, lineageRef, b.segments, func(command *pb.CommandRequest) (isAdmitted bool) {
+		host.runLocked(func() { isAdmitted = b.admitOnHost(host, command) })
+		return isAdmitted
+	})
+	if errors.Is(err, context.Canceled) || errors.Is(err, executor.ErrNotAdmitted) {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	if err != nil {

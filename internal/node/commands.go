@@ -128,6 +128,9 @@ func (t *threadRun) moveToLargerNode(request *pb.CommandRequest) error {
 		return fmt.Errorf("%s, and no other node with the thread's labels is large enough", problem)
 	}
 	if t.isPinned || !t.host.shard.CanMoveAfterLogSave(t.image) {
+		if !t.build.admitOnHost(t.host, request) {
+			return t.waitForRelocation(pb.Activity_ACTIVITY_COMMAND)
+		}
 		return fmt.Errorf("%s; %s is large enough, but the thread cannot move there, because it is main, has "+
 			"exchanged messages, has called get_node or has moved before; run the command in a new thread", problem, candidates[index].Peer.Name)
 	}

@@ -23,6 +23,10 @@ type threadRun struct {
 
 func (t *threadRun) runInterpreter() interpreter.Exit {
 	b := t.build
+	if !b.admitOnHost(t.host, nil) {
+		_ = t.waitForRelocation(pb.Activity_ACTIVITY_QUEUED)
+		return interpreter.Exit{Aborted: true}
+	}
 	isFirstRun := t.interpreter == nil && shard.GetHistorySize(t.image) == 0 && t.image.TrapSiteCount == 0 && !t.image.PassedBreakpoints
 	t.interpreter = b.program.NewThread(shard.GetAddress(t.image), t.getEntry(), t)
 	t.interpreter.DelegateHeapLimit(func() { b.node.heap.RequestMemory(t.interpreter.GetRequestedSize()) })

@@ -38,6 +38,10 @@ type shardHost struct {
 	recoveryError string
 	// isReady and isActive describe the present log. isRunning is set from the first activation on.
 	isReady, isActive, isRunning bool
+	// isRelocated is set if the shard has had another host, whose node may have been larger.
+	isRelocated bool
+	// requestedSelectors holds the formatted selectors that the host has asked the coordinator for.
+	requestedSelectors []string
 	// isReported is set if the shard was in the node's last report.
 	isReported bool
 	isSpilling bool

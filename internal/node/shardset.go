@@ -159,6 +159,7 @@ func (s *shardSet) openShard(id ids.Shard, record *pb.Shard) *shardHost {
 		host.openLog(record.Current, nil)
 		return host
 	}
+	host.isRelocated = true
 	if retained, found := s.retainedImages[id]; found && wasLastOwner {
 		if restored, err := shard.RestoreShard(id, host.appendRecord, retained.image, nil); err == nil {
 			slog.Info("took a shard back", "build", s.build, "shard", id)

@@ -961,6 +961,11 @@ func (m *LeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WaitingShard != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.WaitingShard))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Node) > 0 {
 		i -= len(m.Node)
 		copy(dAtA[i:], m.Node)
@@ -2188,6 +2193,9 @@ func (m *LeaseRequest) SizeVT() (n int) {
 	l = len(m.Node)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WaitingShard != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.WaitingShard))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4542,6 +4550,26 @@ func (m *LeaseRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Node = ids.Node(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitingShard", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WaitingShard = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -68,8 +68,17 @@ func (p *plan) resetDiskEvictions(listThreads func(ids.Shard) []*pb.ThreadInfo) 
 
 // chooseSuccessor returns the node that should have the shard of the live node owner, which may be owner.
 func (p *plan) chooseSuccessor(record *pb.Shard, owner *pb.NodeStatus) *pb.NodeStatus {
-	if owner.Record.Draining {
-		return cmp.Or(p.chooseOwner(record.Selector), owner)
+	selector := p.getRequiredSelector(record)
+	if p.requirements[ids.Shard(record.Id)].owner.EqualVT(owner.Record.Peer) {
+		if successor := p.chooseOwner(selector); successor != nil {
+			return successor
+		}
+		p.waitForNode(selector)
+	}
+	if owner.Record.Draining && p.emptyShards[record.Id] {
+		return cmp.Or(p.chooseReplacement(record), owner)
+	} else if owner.Record.Draining {
+		return cmp.Or(p.chooseOwner(selector), owner)
 	}
 	kind := owner.Impairment.GetKind()
 	key := evictionKey{ids.Shard(record.Id), kind}
@@ -77,7 +86,7 @@ func (p *plan) chooseSuccessor(record *pb.Shard, owner *pb.NodeStatus) *pb.NodeS
 	if owner.Impairment == nil || kind == pb.ImpairmentKind_IMPAIRMENT_KIND_MEMORY || mayBeCausedByShard && p.evictionCounts[key] >= maxEvictionCount {
 		return owner
 	}
-	successor := p.chooseOwner(record.Selector)
+	successor := p.chooseOwner(selector)
 	if successor == nil || successor.Impairment != nil {
 		return owner
 	}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"allstop/internal/base/ids"
@@ -63,6 +64,7 @@ func (p *placer) runRound(ctx context.Context) error {
 		requests, readyGenerations, plan.recoveryErrors = c.leaseRequests, maps.Clone(c.readyGenerations), maps.Clone(c.recoveryErrors)
 		c.leaseRequests, c.nodes = nil, plan.nodes
 		plan.resetDiskEvictions(c.threads.ListShardThreads)
+		plan.findEmptyShards(c.threads.ListShardThreads)
 		c.checkTermination(c.debug.IsStopped())
 		c.slots.applyHeartbeats(plan.nodes)
 		c.balanceThreads()
@@ -71,6 +73,7 @@ func (p *placer) runRound(ctx context.Context) error {
 		}
 	})
 
+	requests = slices.DeleteFunc(requests, plan.acceptRequirement)
 	plan.repairShards(readyGenerations, isInEpoch, time.Now())
 	if plan.fatalError != "" {
 		slog.Error("a shard is unrecoverable", "build", c.record.Id, "error", plan.fatalError)

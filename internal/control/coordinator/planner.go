@@ -8,7 +8,6 @@ import (
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
-	"allstop/internal/threads/shard"
 )
 
 // unrecoverableTimeout is how long a build waits for a node or a backup to return when a shard has lost both.
@@ -24,6 +23,8 @@ type planner struct {
 	unrecoverableTimes map[ids.Shard]time.Time
 	// evictionCounts holds how often each shard has left a full disk or a lagging node.
 	evictionCounts map[evictionKey]int
+	// requirements holds what the threads of each shard have needed of an owner that lacked it.
+	requirements map[ids.Shard]requirement
 	// evictedThreads holds the threads that each shard had when it was last on a full disk.
 	evictedThreads map[ids.Shard]map[uint32]bool
 	silences       silenceTracker
@@ -40,6 +41,8 @@ type plan struct {
 	shardCounts map[ids.Node]int
 	// rotations holds the shards of each selector that cannot grow further in this round.
 	rotations map[string][]uint32
+	// emptyShards holds the shards that must leave their owners, and have no known thread.
+	emptyShards map[uint32]bool
 	// recoveryErrors holds, by shard, the last failure of an owner to recover it.
 	recoveryErrors map[ids.Shard]recoveryError
 	// waitingReason explains why some shard cannot run, and fatalError why it never will.
@@ -55,7 +58,7 @@ type recoveryError struct {
 func newPlanner(maxNodeCount int) *planner {
 	return &planner{
 		maxNodeCount: maxNodeCount, cursors: map[string]int{}, unrecoverableTimes: map[ids.Shard]time.Time{},
-		evictionCounts: map[evictionKey]int{}, evictedThreads: map[ids.Shard]map[uint32]bool{},
+		evictionCounts: map[evictionKey]int{}, evictedThreads: map[ids.Shard]map[uint32]bool{}, requirements: map[ids.Shard]requirement{},
 	}
 }
 
@@ -89,10 +92,7 @@ func (p *plan) addShard(selector map[string]string, owner *pb.NodeStatus) uint32
 // reassignShard starts a new generation of the shard's log with owner. It returns false, and notes why, if it cannot.
 func (p *plan) reassignShard(record *pb.Shard, owner *pb.NodeStatus) bool {
 	if owner == nil {
-		p.waitingReason = "waiting for a live node"
-		if len(record.Selector) > 0 {
-			p.waitingReason += " with the labels " + shard.FormatLabels(record.Selector)
-		}
+		p.waitForNode(record.Selector)
 		return false
 	}
 	var present []*pb.Peer
@@ -130,7 +130,7 @@ func (p *plan) repairShards(readyGenerations map[ids.Shard]uint32, isStopped boo
 		}
 		delete(p.unrecoverableTimes, ids.Shard(record.Id))
 		if p.nodes.isDead(current.GetOwner()) {
-			p.reassignShard(record, p.chooseOwner(record.Selector))
+			p.reassignShard(record, p.chooseReplacement(record))
 			continue
 		}
 		owner := p.nodes.findStatus(current.Owner)

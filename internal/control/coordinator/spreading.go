@@ -116,7 +116,8 @@ func (p *plan) growShards(demand shortage) (added, rotation []uint32) {
 			continue
 		}
 		owner := record.Current.GetOwner()
-		if node := p.nodes.findStatus(owner); isUsable(node) && (node.Impairment == nil || acceptsImpaired) && !hasShard[owner.Name] {
+		if node := p.nodes.findStatus(owner); isUsable(node) && (node.Impairment == nil || acceptsImpaired) && !hasShard[owner.Name] &&
+			shard.MatchNode(node.Record, record.Selector) {
 			usable, hasShard[owner.Name] = append(usable, record.Id), true
 		} else {
 			others = append(others, record.Id)

@@ -29,6 +29,9 @@ const (
 	regenerationCallTimeout = 3 * time.Second
 )
 
+// ErrNotAdmitted reports that the command of a regeneration needs another node.
+var ErrNotAdmitted = errors.New("this node lacks the labels or the size for the command")
+
 // regenerationError reports that ref is lost, and that its lineage record did not produce it again.
 type regenerationError struct {
 	ref     *pb.ArtifactRef
@@ -122,17 +125,22 @@ func (e *Executor) callRegenerate(ctx context.Context, callee *pb.Peer, request 
 
 // RegenerateArtifact produces ref again from the request that lineageRef refers to in store. lineageRef is nil if ref has none.
 // Concurrent calls share one run, whose command stops and resumes with the build. If the first call's ctx ends, all return its error.
-func (e *Executor) RegenerateArtifact(ctx context.Context, ref *pb.ArtifactRef, lineageRef *pb.LogEntryRef, store tieredlog.Store) (*pb.ArtifactRef, error) {
+// The command runs only if admitCommand returns true.
+func (e *Executor) RegenerateArtifact(
+	ctx context.Context, ref *pb.ArtifactRef, lineageRef *pb.LogEntryRef, store tieredlog.Store, admitCommand func(*pb.CommandRequest) bool,
+) (*pb.ArtifactRef, error) {
 	// The key has the origin, because one lineage record may need the same digest from another.
 	key := fmt.Sprintf("%d/%d/%x", ref.GetProducer().GetShard(), ref.GetCommandHash(), ref.GetDigest())
 	regenerated, err, _ := e.regenerations.Do(key, func() (any, error) {
-		regenerated, err := e.repeatRequest(ctx, ref, lineageRef, store)
+		regenerated, err := e.repeatRequest(ctx, ref, lineageRef, store, admitCommand)
 		return regenerated, cmp.Or(ctx.Err(), err)
 	})
 	return regenerated.(*pb.ArtifactRef), err
 }
 
-func (e *Executor) repeatRequest(ctx context.Context, ref *pb.ArtifactRef, lineageRef *pb.LogEntryRef, store tieredlog.Store) (*pb.ArtifactRef, error) {
+func (e *Executor) repeatRequest(
+	ctx context.Context, ref *pb.ArtifactRef, lineageRef *pb.LogEntryRef, store tieredlog.Store, admitCommand func(*pb.CommandRequest) bool,
+) (*pb.ArtifactRef, error) {
 	request := &pb.Request{}
 	if lineageRef != nil {
 		if err := tieredlog.ReadReferencedEntry(lineageRef, store, request); err != nil {
@@ -149,6 +157,9 @@ func (e *Executor) repeatRequest(ctx context.Context, ref *pb.ArtifactRef, linea
 	}
 	if lineageRef == nil {
 		return nil, errors.New("it has no lineage record, because it had been synced")
+	}
+	if !admitCommand(request.GetCommand()) {
+		return nil, ErrNotAdmitted
 	}
 	job := &Job{Request: request.GetCommand(), Producer: ref.Producer, regeneratedArtifact: ref}
 	e.Host.TraceRegeneration(job)

@@ -24,6 +24,27 @@ func RequireResources(selector map[string]string, command *pb.CommandRequest) ma
 	return restricted
 }
 
+// RemoveResources returns the labels of selector.
+func RemoveResources(selector map[string]string) map[string]string {
+	labels := maps.Clone(selector)
+	delete(labels, minSlotsKey)
+	delete(labels, minMemoryKey)
+	return labels
+}
+
+// MergeSelectors returns the selector of the nodes that match both first and second, whose labels must not conflict.
+func MergeSelectors(first, second map[string]string) map[string]string {
+	merged := map[string]string{}
+	maps.Copy(merged, first)
+	for key, text := range second {
+		var amount uint32
+		if _, err := fmt.Sscan(merged[key], &amount); err != nil || !isAtLeast(amount, text) {
+			merged[key] = text
+		}
+	}
+	return merged
+}
+
 // MatchNode reports whether node has every label of selector, and the resources that RequireResources has added.
 func MatchNode(node *pb.NodeRecord, selector map[string]string) bool {
 	for key, expected := range selector {
