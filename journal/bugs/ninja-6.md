@@ -1,6 +1,6 @@
 # ninja-6: a new header or an altered output is not noticed
 
-Ids: ninja-6, ninja-11, ninja-12. Tier 1. Status: fixed
+Ids: ninja-6, ninja-11, ninja-12. Tier 1. Status: partly fixed (of ninja-12: if Ninja has run a target without an output file that needs the output, a later reconfiguration still validates an alteration)
 
 **Found by** an independent model that tested Ninja builds.
 
@@ -14,4 +14,4 @@ Ids: ninja-6, ninja-11, ninja-12. Tier 1. Status: fixed
 
 **Cost** A build that writes undeclared files into a new directory of a search path causes one further build, since a node reports only the first missing component.
 
-**Wrong guesses and failed attempts** The first version required the alteration to lie within the logged run. Ninja 1.11 logs no time for a custom target, so Allstop undid its `strip`. Such an entry now counts, also if it is old.
+**Wrong guesses and failed attempts** The first version required the alteration to lie within the logged run. Ninja 1.11 logs no time for a custom target, so Allstop undid its `strip`. Such an entry now counts, also if it is old, which `TestOutputThatTheUserAltersBetweenATargetOfNinjaAndARewriteOfTheLog` shows.

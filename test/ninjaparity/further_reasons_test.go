@@ -53,8 +53,10 @@ func TestChangeByAnEdgeThatNinjaHasRunIsKept(t *testing.T) {
 		p.installNinja(findProgram(t, program))
 		p.addEdge("app:", "echo text > app")
 		p.addEdge("signed: || app", "echo signature >> app && touch signed")
+		p.addEdge("unrelated:", "touch unrelated")
 		p.requireBuild("app")
-		p.runNinja()
+		p.runNinja("signed")
+		p.requireBuild("unrelated")
 		p.requireNoWork()
 	})
 }

@@ -31,3 +31,17 @@ func TestCommandThatGivesItsInputNewContent(t *testing.T) {
 		knownbug.ExpectFailure(t, "files-3", true, strings.Contains(p.requireBuild(), "no work to do"))
 	})
 }
+
+// Ninja 1.11 logs no time for an edge without an output file, such as the target install.
+func TestOutputThatTheUserAltersBetweenATargetOfNinjaAndARewriteOfTheLog(t *testing.T) {
+	runInModes(t, []mode{withoutPool}, func(t *testing.T, p *project) {
+		p.addEdge("app:", "echo text > app")
+		p.addEdge("check: app", "true")
+		p.requireBuild("app")
+		p.runNinja("check")
+		p.runShell(": > out/app")
+		p.runNinja("-t", "restat")
+		p.requireBuild("app")
+		knownbug.ExpectFailure(t, "ninja-6", "text\n", p.readFile("out/app"))
+	})
+}

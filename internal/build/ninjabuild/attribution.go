@@ -219,7 +219,7 @@ func (s *scan) planRepetition(edge *ninja.Edge, run *pb.NinjaRun) string {
 // that got its status. A newer log alone proves nothing, because CMake and Meson also rewrite it.
 func (s *scan) isChangedByNinja(producer *ninja.Edge, name string, status fileStatus) bool {
 	changeTime := s.files.findChangeTime(name, status)
-	if s.hasBegun || changeTime <= s.state.file.status.time || changeTime > s.logs.buildFile.status.time {
+	if s.hasBegun || changeTime > s.logs.buildFile.status.time {
 		return false
 	}
 	return slices.ContainsFunc(s.graph.Edges, func(edge *ninja.Edge) bool {
@@ -231,7 +231,7 @@ func (s *scan) isChangedByNinja(producer *ninja.Edge, name string, status fileSt
 		entry := history.firstEntry
 		isTimeKnown := entry.TimeNs != 0 && (s.logs.build.Version > ninja.OldestLogVersion || !edge.IsRestat())
 		endTime := entry.TimeNs + int64(time.Duration(entry.EndMs-entry.StartMs)*time.Millisecond+filestamp.FineResolution)
-		return (!isTimeKnown || changeTime <= endTime) && s.mayChangeOutput(edge, producer, name)
+		return (isTimeKnown && changeTime <= endTime || !isTimeKnown && changeTime > s.state.file.status.time) && s.mayChangeOutput(edge, producer, name)
 	})
 }
 
