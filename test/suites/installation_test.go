@@ -21,6 +21,11 @@ func TestWriteProtectedDirectoriesLoseNoFile(t *testing.T) {
 		scriptTest{name: "protects", script: "echo run >>log && mkdir -p cache && echo 1 >cache/module && chmod 555 cache", properties: "DEPENDS moves"})
 }
 
+func TestWriteProtectionOfADirectoryArrives(t *testing.T) {
+	newComparison(t).requireResultsOfCTest("", "mkdir results", scriptTest{name: "protects", script: "chmod u-w results"},
+		scriptTest{name: "writes", script: "echo >results/late", properties: "DEPENDS protects"})
+}
+
 // waitForProcess returns once a process has marker as its last argument.
 func waitForProcess(t *testing.T, marker string) {
 	harness.WaitUntil(t, "a process has the argument "+marker, func() bool {

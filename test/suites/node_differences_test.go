@@ -114,6 +114,8 @@ func TestTestsSeeWhatEarlierOnesHaveLeft(t *testing.T) {
 		scriptTest{name: "cleanup", script: "kill $(cat ../fixture.pid)", properties: "FIXTURES_CLEANUP f"},
 		scriptTest{name: "starts", script: fmt.Sprintf(startDaemon, "server")},
 		scriptTest{name: "stops", script: "kill $(cat ../server.pid)", properties: "DEPENDS starts"},
+		scriptTest{name: "local", script: `echo 1 >"$TMPDIR/local"`, properties: "ENVIRONMENT_MODIFICATION HOME=unset:"},
+		scriptTest{name: "follows_local", script: `rm "$TMPDIR/local"`, properties: "DEPENDS local"},
 		scriptTest{name: "renders", script: `echo 1 >"$TMPDIR/image"`},
 		scriptTest{name: "compares", script: `rm "$TMPDIR/image"`, properties: "DEPENDS renders"})
 }

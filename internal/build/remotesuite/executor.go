@@ -58,7 +58,9 @@ type Executor struct {
 	lastProcessIDSeed atomic.Uint32
 	// leavesState is indexed by Test.Index. It is set for a test that has left what a node cannot see, and for its successors.
 	leavesState []atomic.Bool
-	startTime   time.Time
+	// hasRunLocally has the same index.
+	hasRunLocally []atomic.Bool
+	startTime     time.Time
 }
 
 // NewExecutor returns an executor that has not connected to anything.
@@ -86,7 +88,7 @@ func (e *Executor) BeginSuite(ctx context.Context, suite *testsuite.Suite) error
 	}
 	e.nodeEnvironment, e.environmentProblem = selectNodeEnvironment(e.config.Variables)
 	e.withheld = newWithheldVariables(e.nodeEnvironment)
-	e.leavesState, e.startTime = make([]atomic.Bool, len(suite.Tests)), time.Now()
+	e.leavesState, e.hasRunLocally, e.startTime = make([]atomic.Bool, len(suite.Tests)), make([]atomic.Bool, len(suite.Tests)), time.Now()
 	e.lastProcessIDSeed.Store(1 + rand.Uint32N(1<<31))
 	s := poolsession.New(e.config, suite.Directory)
 	if err := s.StartBuild(ctx, poolsession.BuildDescription{
@@ -310,8 +312,8 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 		err = poolsession.NewFallbackError("it left a process or a temporary file on %s, which a later test may need", call.Node)
 	case verification.UsedNetwork && r.hasFailed(run):
 		err = poolsession.NewFallbackError("it failed on %s, whose network it used", call.Node)
-	case r.test.NeedsFixture() && r.hasFailed(run):
-		err = poolsession.NewFallbackError("it failed on %s, which may lack a part of its fixtures", call.Node)
+	case r.dependsOnLocalTest() && r.hasFailed(run):
+		err = poolsession.NewFallbackError("it failed on %s, which may lack what a fixture or an earlier test has left here", call.Node)
 	default:
 		if _, err = attempts.AcceptChanges(verification, false); err == nil {
 			err = attempts.InstallAcceptedChanges(ctx, nil, proceed)
@@ -338,6 +340,12 @@ func (r *testRun) findWithheldVariable(paths []string) string {
 	return fmt.Sprintf("%s names your variable %s, which only --env sends to nodes", location, name)
 }
 
+func (r *testRun) dependsOnLocalTest() bool {
+	return r.test.NeedsFixture() || slices.ContainsFunc(r.test.ListPredecessors(), func(predecessor *testsuite.Test) bool {
+		return predecessor.HasDependents && r.executor.hasRunLocally[predecessor.Index].Load()
+	})
+}
+
 func (r *testRun) hasFailed(run *testsuite.Run) bool {
 	return r.test.EvaluateRun(run).Status == testsuite.StatusFailed
 }
@@ -362,7 +370,7 @@ func (r *testRun) runLocally(ctx context.Context, recordsCrashes bool, timeout t
 	} else if err != nil {
 		return nil, err
 	}
-	if result.HasLeftProcesses && test.HasDependents {
+	if r.executor.hasRunLocally[test.Index].Store(true); result.HasLeftProcesses && test.HasDependents {
 		r.executor.leavesState[test.Index].Store(true)
 	}
 	r.hasCrashedUntraced = !recordsCrashes && !result.TimedOut && command.HasCrashed(result.Exit)

@@ -29,7 +29,9 @@ type changeScanner struct {
 	// upper is an os.Root, so that a command that is still running cannot redirect the scan with a link.
 	upper      *os.Root
 	handleFile FileHandler
-	changes    []*pb.FileFact
+	// isTree is set for a tree, whose directories are always writable for their owner.
+	isTree  bool
+	changes []*pb.FileFact
 }
 
 // ScanChanges returns what the command has written and removed so far, parents first. Sockets and FIFOs are left out.
@@ -41,7 +43,7 @@ func (s *Session) ScanChanges(handleFile FileHandler) ([]*pb.FileFact, error) {
 		return nil, err
 	}
 	defer upper.Close()
-	scanner := &changeScanner{upper: upper, handleFile: handleFile}
+	scanner := &changeScanner{upper: upper, handleFile: handleFile, isTree: s.tree != nil}
 	if s.tree == nil {
 		err := scanner.scanDirectory(".", "", s.top, false)
 		return scanner.changes, cmp.Or(err, s.annotateChanges(scanner.changes))
@@ -114,7 +116,11 @@ func (c *changeScanner) addChange(layerPath, path string, child fs.DirEntry, pre
 	change := &pb.FileFact{Path: path, Permissions: uint32(info.Mode().Perm())}
 	switch mode := child.Type(); {
 	case mode.IsDir():
-		if change.Kind = pb.FileKind_FILE_KIND_DIRECTORY; previous.GetKind() == change.Kind && getPermissions(previous) == getPermissions(change) {
+		permissions := info.Mode().Perm()
+		if change.Kind = pb.FileKind_FILE_KIND_DIRECTORY; c.isTree {
+			permissions = getPermissions(change)
+		}
+		if previous.GetKind() == change.Kind && getPermissions(previous) == permissions {
 			return nil
 		}
 	case mode.IsRegular():

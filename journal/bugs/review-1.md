@@ -1,0 +1,17 @@
+# review-1: a failing test passed without its variables
+
+Ids: review-1, reports/sanitizer_options_variable, reports/ctest_custom_environment. Tier 1. Status: partly fixed (the listed cases are fixed; a withheld variable whose name the search misses can still change an outcome)
+
+**Found by** an independent model that read the code against its dependencies, and an independent model that wrote inputs after public bug reports.
+
+**Symptom** Tests with undefined behaviour passed, because `UBSAN_OPTIONS` of Meson or of the user, or a variable of `CTestCustom.cmake`, was missing.
+
+**Cause** The code had a partial copy of Meson's rules, never saw the environment of `ctest`, and sent only the variables of compilers to nodes.
+
+**Fix** Meson's own runner supplies the environment. `ctest` lists the tests from a temporary directory whose script records its variables. The families of variables that sanitizers, frameworks and runtimes read reach nodes. A test runs on the client if its command, or a file that it has used outside the system's directories, names any other variable of the user.
+
+**Test** `TestProtocolsAndVariablesFollowMeson`, `TestScriptsOfTheProjectRunAsUnderCTest`, `TestTestsOnNodesGetTheUsersLimitsAndSanitizerOptions` and `TestVariableThatNodesLackChangesNoOutcome` in `test/suites`. The first also ran with Meson 1.12.0.
+
+**Cost** The client reads each such file once in a suite, and of a program only its constants. A test whose library names a variable runs twice.
+
+**Wrong guesses and failed attempts** No system call shows a `getenv`, so the search is by text. It misses a name that a program composes or does not delimit, as Go and Rust may, and one that only an installed program reads.

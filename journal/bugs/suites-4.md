@@ -1,0 +1,17 @@
+# suites-4: a test failed only because it ran on a node
+
+Ids: suites-4, suites-20, reports/stack_limit, reports/shared_temporary_directory, reports/server_started_by_dependency, reports/fixture_pattern_outcome, clients-5. Tier 2. Status: partly fixed (the listed cases are fixed; the link count of executable files and the limit on open files still differ)
+
+**Found by** an independent model that tested the test runner, an independent model that wrote inputs after public bug reports, and one that tested the clients.
+
+**Symptom** `gzip` refused its input, `tar` saw its directory change, a rename gave `EXDEV`, the stack was too small, and the files in `TMPDIR` or the server of an earlier test were gone.
+
+**Cause** Each is a difference between a node and the client, and a test's failure on a node is final.
+
+**Fix** A test gets copies of its data files, all entries of a directory that it walks, and the user's stack limit. It runs on the client if it renames across a node's file systems, leaves a process or a temporary file for its dependents, or follows such a test, and while the user limits memory, CPU time or file size. The outcome, not the exit code, decides whether a test with a fixture has failed.
+
+**Test** `TestInputsHaveOneLinkAndTheirDirectoriesStayUnchanged`, `TestFileOperationsThatANodeLacksWork`, `TestTestsSeeWhatEarlierOnesHaveLeft` and `TestTestsOnNodesGetTheUsersLimitsAndSanitizerOptions` in `test/suites`.
+
+**Cost** A copy of each data file for each test, and the transfer of whole directories for `find` or `tar`.
+
+**Wrong guesses and failed attempts** Executable files and those in the system's directories still have two links, because they are large and every test uses them. The limit on open files is still the node's.
