@@ -223,7 +223,7 @@ func (t *supervisedTree) receiveReplies(started chan<- error) {
 		cmp.Or(t.stderr, t.stdout).appendNotice(reply.Exit.Survivors)
 		slog.Warn("a killed command has not exited", "program", t.program, "reason", reply.Exit.Survivors)
 	}
-	reply.Exit.HasLeftProcesses = reply.Exit.HasLeftProcesses || reply.HasDaemons
+	reply.Exit.HasLeftProcesses = (reply.Exit.HasLeftProcesses || reply.HasDaemons) && reply.Exit.Signal == 0
 	reply.Exit.IsOutputTruncated = t.stdout.isTruncated() || t.stderr.isTruncated()
 	t.exit <- reply.Exit
 }

@@ -25,7 +25,7 @@ type Exit struct {
 	IsOutOfMemory bool
 	// IsSupervisorLost is set if the command was killed because its supervisor ended.
 	IsSupervisorLost bool
-	// HasLeftProcesses is set if processes have outlived the command's regular end. Only those of an in-place command keep running.
+	// HasLeftProcesses is set if processes have outlived a first process that no signal has ended. Only those of an in-place command keep running.
 	HasLeftProcesses bool
 	// Survivors describes the processes that were killed and have not exited, and is usually empty. They run no user code.
 	Survivors string
