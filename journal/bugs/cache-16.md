@@ -14,4 +14,4 @@ Ids: cache-16. Tier 1. Status: fixed
 
 **Cost** Each build hashes the files that it uses on such a file system; not measured.
 
-Not fixed: a write through an existing shared mapping may change no time at all, and then no stamp shows it. Ninja does not notice it either.
+A write through a shared mapping is [clients-7](clients-7.md).

@@ -60,3 +60,14 @@ func TestOutputsFollowADefaultACL(t *testing.T) {
 	p.runNinja().RequireSuccess(t)
 	require.Equal(t, "660\n660\n", harness.RunCommand(t, exec.Command("stat", "-c%a", p.getPath("out/a.o"), p.getPath("out/b"))).RequireSuccess(t))
 }
+
+func TestNewDirectoryKeepsItsModeDespiteTheUmask(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, harness.StartCluster(t, 3, "--slots", "2"), "build a: run\n  script = ../a.tool\n", map[string]string{"a.tool": "mkdir -m 777 spool; touch a\n"})
+	result := harness.RunCommand(t, harness.WrapCommand(t, p.newNinjaCommand(), []string{"sh", "-c", `umask 027; exec "$@"`, "sh"}))
+	result.RequireSuccess(t)
+	require.Contains(t, result.Stderr, "a: it ran on node")
+	info, err := os.Stat(p.getPath("out/spool"))
+	require.NoError(t, err)
+	require.EqualValues(t, 0o777, info.Mode().Perm())
+}

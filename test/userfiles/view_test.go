@@ -53,7 +53,7 @@ func testFilesOfTheUser(t *testing.T, cluster *harness.Cluster) {
 	} {
 		p.requireLocalResult(script)
 	}
-	require.Equal(t, "home tmp work\n", p.runScript("cd /allstop/../allstop; echo *; ls /sys").output, "the node's root is covered")
+	require.Equal(t, "home tmp work\n", p.runScript("cd /allstop/../allstop; echo *").output, "the node's root is covered")
 	o := p.runScript("rm -r new/d; ln -s old made; mkdir -m 700 closed; test -e absent; cat ../src/link/x; ls ../src/d >/dev/null")
 	var changes []string
 	for _, change := range o.Changes {

@@ -24,3 +24,6 @@ func OpenFile(string) (*os.File, error) { return nil, errors.ErrUnsupported }
 
 // SetModificationTime returns errors.ErrUnsupported.
 func SetModificationTime(string, int64) error { return errors.ErrUnsupported }
+
+// HasOwnAttributes returns false.
+func HasOwnAttributes(string) bool { return false }

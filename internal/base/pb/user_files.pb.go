@@ -146,7 +146,7 @@ type FileFact struct {
 	Path        string   `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`
 	Kind        FileKind `protobuf:"varint,3,opt,name=kind,enum=allstop.v1.FileKind" json:"kind,omitempty"`
 	Permissions uint32   `protobuf:"varint,4,opt,name=permissions" json:"permissions,omitempty"`
-	// The next three describe a regular file.
+	// The next three describe a regular file. A link also has its time, and so has a directory into which the build writes nothing.
 	Size       int64 `protobuf:"varint,5,opt,name=size" json:"size,omitempty"`
 	ModifiedNs int64 `protobuf:"varint,6,opt,name=modified_ns,json=modifiedNs" json:"modified_ns,omitempty"`
 	// Identifies the content, and shows that the build's owner has it. See package userfilecache.
@@ -166,8 +166,10 @@ type FileFact struct {
 	TimeRank uint32 `protobuf:"varint,15,opt,name=time_rank,json=timeRank" json:"time_rank,omitempty"`
 	// The user may not write to this file or directory, or does not own this file.
 	IsWriteProtected bool `protobuf:"varint,16,opt,name=is_write_protected,json=isWriteProtected" json:"is_write_protected,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// It has extended attributes, which a node does not show.
+	HasAttributes bool `protobuf:"varint,17,opt,name=has_attributes,json=hasAttributes" json:"has_attributes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileFact) Reset() {
@@ -301,6 +303,13 @@ func (x *FileFact) GetTimeRank() uint32 {
 func (x *FileFact) GetIsWriteProtected() bool {
 	if x != nil {
 		return x.IsWriteProtected
+	}
+	return false
+}
+
+func (x *FileFact) GetHasAttributes() bool {
+	if x != nil {
+		return x.HasAttributes
 	}
 	return false
 }
@@ -1235,7 +1244,7 @@ var File_allstop_v1_user_files_proto protoreflect.FileDescriptor
 const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\n" +
 	"\x1ballstop/v1/user_files.proto\x12\n" +
-	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\xf6\x03\n" +
+	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\x9d\x04\n" +
 	"\bFileFact\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12(\n" +
@@ -1253,7 +1262,8 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\acontent\x18\r \x01(\fB\x05\xaa\x01\x02\b\x01R\acontent\x12\x1b\n" +
 	"\tis_update\x18\x0e \x01(\bR\bisUpdate\x12\x1b\n" +
 	"\ttime_rank\x18\x0f \x01(\rR\btimeRank\x12,\n" +
-	"\x12is_write_protected\x18\x10 \x01(\bR\x10isWriteProtected\"N\n" +
+	"\x12is_write_protected\x18\x10 \x01(\bR\x10isWriteProtected\x12%\n" +
+	"\x0ehas_attributes\x18\x11 \x01(\bR\rhasAttributes\"N\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.allstop.v1.FileKindR\x04kind\"B\n" +

@@ -49,6 +49,18 @@ func (m *FileFact) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasAttributes {
+		i--
+		if m.HasAttributes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.IsWriteProtected {
 		i--
 		if m.IsWriteProtected {
@@ -1102,6 +1114,9 @@ func (m *FileFact) SizeVT() (n int) {
 	if m.IsWriteProtected {
 		n += 3
 	}
+	if m.HasAttributes {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1862,6 +1877,26 @@ func (m *FileFact) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsWriteProtected = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAttributes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAttributes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,6 +33,7 @@ func (m *FileFact) CloneVT() *FileFact {
 	r.IsUpdate = m.IsUpdate
 	r.TimeRank = m.TimeRank
 	r.IsWriteProtected = m.IsWriteProtected
+	r.HasAttributes = m.HasAttributes
 	if rhs := m.Proof; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -169,6 +170,9 @@ func (this *FileFact) EqualVT(that *FileFact) bool {
 		return false
 	}
 	if this.IsWriteProtected != that.IsWriteProtected {
+		return false
+	}
+	if this.HasAttributes != that.HasAttributes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

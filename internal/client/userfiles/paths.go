@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"allstop/internal/base/filestamp"
+	"allstop/internal/base/filetree"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
 )
@@ -186,18 +187,23 @@ func (s *Server) observeLocked(node *pathNode, parentAccess *directoryAccess, no
 	return node.fact
 }
 
-// isSameFact ignores the time of a link, which only a pending link has.
+// isSameFact ignores the time of a link or directory. A command would otherwise run again whenever another one writes beside it.
 func isSameFact(a, b *pb.FileFact) bool {
-	return a != nil && a.Kind == b.Kind && a.Permissions == b.Permissions && a.Size == b.Size && a.IsWriteProtected == b.IsWriteProtected &&
-		(a.ModifiedNs == b.ModifiedNs || a.Kind == pb.FileKind_FILE_KIND_LINK) && a.Text == b.Text && bytes.Equal(a.Proof, b.Proof)
+	return a != nil && a.Kind == b.Kind && a.Permissions == b.Permissions && a.Size == b.Size && a.IsWriteProtected == b.IsWriteProtected && a.HasAttributes == b.HasAttributes &&
+		(a.ModifiedNs == b.ModifiedNs || a.Kind != pb.FileKind_FILE_KIND_REGULAR) && a.Text == b.Text && bytes.Equal(a.Proof, b.Proof)
 }
 
 // replaceFact keeps the id of an equal fact, unless fact brings its content. It needs the lock of node.
 func (s *Server) replaceFact(node *pathNode, fact *pb.FileFact) {
-	if isSameFact(node.fact, fact) && fact.Artifact == nil {
+	switch {
+	case !isSameFact(node.fact, fact) || fact.Artifact != nil:
+		s.issueFact(node, fact)
+	case fact.ModifiedNs == node.fact.ModifiedNs:
 		return
+	default:
+		fact.Id, fact.Path = node.fact.Id, node.path
 	}
-	if node.fact, node.location = s.issueFact(node, fact), nil; node.isCached {
+	if node.fact, node.location = fact, nil; node.isCached {
 		node.isCached = false
 		s.invalidatePath(node.path)
 	}
@@ -263,10 +269,13 @@ func (n *pathNode) getSystemPath() string {
 // describeFile returns the fact for node.stamp, or nil if the path no longer has that stamp.
 func (s *Server) describeFile(node *pathNode, parentAccess *directoryAccess) *pb.FileFact {
 	stamp := node.stamp
+	if stamp.IsRegular() && filetree.IsWithin(node.path, kernelDirectory) {
+		return s.describeKernelFile(node)
+	}
 	if reason := s.findWithholdingReason(node, parentAccess); reason != "" {
 		return newWithheldFact(reason)
 	}
-	fact := &pb.FileFact{Kind: convertFileType(stamp.GetType()), Permissions: stamp.Mode & 0o777}
+	fact := &pb.FileFact{Kind: convertFileType(stamp.GetType()), Permissions: stamp.Mode & 0o777, HasAttributes: filestamp.HasOwnAttributes(node.path)}
 	switch fact.Kind {
 	case pb.FileKind_FILE_KIND_WITHHELD:
 		return newWithheldFact("it is a device, socket or FIFO")
@@ -275,11 +284,15 @@ func (s *Server) describeFile(node *pathNode, parentAccess *directoryAccess) *pb
 		if fact.Text, err = os.Readlink(node.path); err != nil {
 			return nil
 		}
-		if fact.Permissions = 0; parentAccess.isRevealed || parentAccess.isPublic {
+		if fact.Permissions, fact.ModifiedNs = 0, stamp.ModifiedNs; parentAccess.isRevealed || parentAccess.isPublic {
 			s.policy.revealLinkTarget(node.path)
 		}
 	case pb.FileKind_FILE_KIND_DIRECTORY:
-		fact.IsWriteProtected = isWriteProtected(node.path, true)
+		// A node shows the owner's permissions as complete, so it would miss a chmod that adds one.
+		fact.IsWriteProtected = isWriteProtected(node.path, true) || stamp.Mode&0o700 != 0o700
+		if node.outputCount.Load() == 0 && (parentAccess.isRevealed || parentAccess.isPublic || s.policy.isRevealed(node.path)) {
+			fact.ModifiedNs = stamp.ModifiedNs
+		}
 	case pb.FileKind_FILE_KIND_REGULAR:
 		if stamp.Mode&0o111 != 0 && isExecutableByUser(node.path) != (stamp.Mode&0o100 != 0) {
 			return newWithheldFact("your permission to execute it differs from its owner's, which a command has on a node")
@@ -295,6 +308,7 @@ func (s *Server) describeFile(node *pathNode, parentAccess *directoryAccess) *pb
 			return newWithheldFact(err.Error())
 		}
 		fact.Proof, node.digest = hashed.Proof, hashed.Artifact.Digest
+		node.isRacy = node.isRacy || s.state.findFile(node.path, stamp) == nil
 	}
 	return fact
 }

@@ -7,6 +7,8 @@ import (
 	"path"
 
 	"golang.org/x/sys/unix"
+
+	"allstop/internal/base/filestamp"
 )
 
 // On a node a command owns every file, and no directory has an ACL. A command for which that makes a difference runs on the client.
@@ -38,6 +40,9 @@ func findWriteRestriction(name string) string {
 	var status unix.Stat_t
 	if unix.Lstat(name, &status) == nil && !isOwnedByUser(&status) {
 		return fmt.Sprintf("%q belongs to another user", name)
+	}
+	if status.Mode&unix.S_IFMT == unix.S_IFREG && filestamp.HasOwnAttributes(name) {
+		return fmt.Sprintf("%q has extended attributes, which its replacement would lack", name)
 	}
 	directory := path.Dir(name)
 	err := unix.Access(directory, unix.W_OK|unix.X_OK)

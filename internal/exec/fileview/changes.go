@@ -122,6 +122,8 @@ func (c *changeScanner) addChange(layerPath, path string, child fs.DirEntry, pre
 		}
 		if previous.GetKind() == change.Kind && getPermissions(previous) == permissions {
 			return nil
+		} else if previous.GetKind() != change.Kind {
+			change.ModifiedNs = max(info.ModTime().UnixNano(), 1)
 		}
 	case mode.IsRegular():
 		file, err := c.upper.OpenFile(layerPath, os.O_RDONLY|syscall.O_NONBLOCK, 0)
@@ -134,7 +136,7 @@ func (c *changeScanner) addChange(layerPath, path string, child fs.DirEntry, pre
 			return err
 		}
 	case mode == fs.ModeSymlink:
-		change.Kind, change.Permissions = pb.FileKind_FILE_KIND_LINK, 0
+		change.Kind, change.Permissions, change.ModifiedNs = pb.FileKind_FILE_KIND_LINK, 0, max(info.ModTime().UnixNano(), 1)
 		if change.Text, err = c.upper.Readlink(layerPath); err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"allstop/internal/base/filestamp"
 	"allstop/internal/base/pb"
@@ -29,8 +30,8 @@ const (
 	maxIdleNodeCount = 250_000
 )
 
-// reservedPaths are mount points in a user's file system. /sys stays empty.
-var reservedPaths = append([]string{command.SandboxPath, "/sys"}, command.KernelDirectories...)
+// reservedPaths are mount points in a user's file system.
+var reservedPaths = append([]string{command.SandboxPath}, command.KernelDirectories...)
 
 type layerKey struct {
 	owner string
@@ -208,7 +209,8 @@ func (s *Session) updateNode(parent *layerNode, name string, fact *pb.FileFact) 
 	}
 	switch fact.Kind {
 	case pb.FileKind_FILE_KIND_DIRECTORY:
-		err = errors.Join(os.Chmod(node.diskPath, getPermissions(fact)), s.store.setOwner(node.diskPath))
+		err = errors.Join(os.Chmod(node.diskPath, getPermissions(fact)), s.store.setOwner(node.diskPath),
+			filestamp.SetModificationTime(node.diskPath, cmp.Or(fact.ModifiedNs, time.Now().UnixNano())))
 	case pb.FileKind_FILE_KIND_LINK:
 		err = errors.Join(filestamp.SetModificationTime(node.diskPath, fact.ModifiedNs), s.store.setOwner(node.diskPath))
 	}
@@ -241,7 +243,7 @@ func (s *Session) createNode(parent *layerNode, name string, kind pb.FileKind, f
 	}
 	parent.children[name] = node
 	s.layer.nodeCount++
-	return node, nil
+	return node, parent.restoreTime()
 }
 
 func (s *Session) removeNode(parent *layerNode, name string) error {
@@ -250,7 +252,7 @@ func (s *Session) removeNode(parent *layerNode, name string) error {
 		return nil
 	}
 	delete(parent.children, name)
-	err := os.RemoveAll(node.diskPath)
+	err := errors.Join(os.RemoveAll(node.diskPath), parent.restoreTime())
 	s.isLayerDamaged = s.isLayerDamaged || err != nil
 	return err
 }

@@ -109,7 +109,10 @@ func (r *replay) replayLookup(parent *pb.FileFact, name, state string) (*pb.File
 		return nil, fmt.Errorf("a prefix map also matches %q, which is outside the project", fact.Path)
 	}
 	addUse(r.uses, parent, name, fact)
-	return fact, nil
+	if !isRegular(fact) {
+		return fact, nil
+	}
+	return fact, r.session.userFiles.checkAttributes(fact)
 }
 
 // resolveRoot returns the fact of root if name resolves to that directory without a link, and otherwise the error difference.

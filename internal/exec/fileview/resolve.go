@@ -99,7 +99,7 @@ func (s *Session) usePath(tid int, name string, effect intercept.Effect) (*entry
 	if e == nil || err != nil {
 		return nil, err
 	}
-	if err := e.checkWriteProtection(effect); err != nil {
+	if err := s.checkMetadataUse(e, effect); err != nil {
 		return nil, err
 	}
 	e.contentUse = e.contentUse.addEffect(effect)

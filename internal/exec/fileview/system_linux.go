@@ -3,10 +3,11 @@ package fileview
 import (
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"allstop/internal/base/filestamp"
 )
 
 // hasOpaqueAttribute reports whether directory, which is in an upper layer,
@@ -23,15 +24,9 @@ func createEmptyFile(name string) error {
 
 // formatExtendedAttributes returns the names and values of the extended attributes of path, or as many as can be read.
 func formatExtendedAttributes(path string) string {
-	// The kernel limits the list of names, and each value, to maxSize bytes.
-	const maxSize = 64 << 10
-	if size, _ := unix.Llistxattr(path, nil); size <= 0 {
-		return ""
-	}
-	buffer := make([]byte, maxSize)
-	size, _ := unix.Llistxattr(path, buffer)
 	var text strings.Builder
-	for _, name := range slices.Sorted(strings.SplitSeq(string(buffer[:max(size, 0)]), "\x00")) {
+	for _, name := range filestamp.ListAttributeNames(path) {
+		buffer := make([]byte, filestamp.MaxAttributeSize)
 		size, _ := unix.Lgetxattr(path, name, buffer)
 		fmt.Fprintf(&text, "%q=%q ", name, buffer[:max(size, 0)])
 	}

@@ -65,11 +65,19 @@ func (s *Session) annotateChanges(changes []*pb.FileFact) (err error) {
 	for _, change := range changes {
 		e := s.findEntry(change.Path)
 		change.IsUpdate = e != nil && (e.contentUse == contentAppended || e.contentUse == contentRead)
-		if change.Kind != pb.FileKind_FILE_KIND_REGULAR {
+		if filestamp.HasOwnAttributes(s.getUpperLayer() + change.Path) {
+			err = fmt.Errorf("it has given %q an extended attribute", change.Path)
+		}
+		modified, isFile := time.Unix(0, change.ModifiedNs), change.Kind == pb.FileKind_FILE_KIND_REGULAR
+		if !isFile && change.ModifiedNs == 0 {
 			continue
 		}
-		times = append(times, change.ModifiedNs)
-		switch modified := time.Unix(0, change.ModifiedNs); {
+		if isFile {
+			times = append(times, change.ModifiedNs)
+		} else {
+			change.ModifiedNs = 0
+		}
+		switch {
 		case !modified.Before(s.startTime.Add(-filestamp.FineResolution)) && !modified.After(time.Now()):
 		case s.getTestOptions() != nil && change.ModifiedNs != 0:
 			keepsTime[change] = true

@@ -28,9 +28,9 @@ var legacyCalls = map[uint32]callDescription{
 	unix.SYS_CHMOD:     describePaths(newPath(0, modifiesAttributes|FollowsLink)),
 	unix.SYS_CHOWN:     describePaths(newPath(0, modifiesAttributes|FollowsLink)),
 	unix.SYS_LCHOWN:    describePaths(newPath(0, modifiesAttributes)),
-	unix.SYS_UTIME:     describePaths(newPath(0, modifiesAttributes|FollowsLink)),
-	unix.SYS_UTIMES:    describePaths(newPath(0, modifiesAttributes|FollowsLink)),
-	unix.SYS_FUTIMESAT: describePaths(newPathAt(0, modifiesAttributes|FollowsLink)),
+	unix.SYS_UTIME:     describePaths(newPath(0, modifiesAttributes|SetsMetadata|FollowsLink)),
+	unix.SYS_UTIMES:    describePaths(newPath(0, modifiesAttributes|SetsMetadata|FollowsLink)),
+	unix.SYS_FUTIMESAT: describePaths(newPathAt(0, modifiesAttributes|SetsMetadata|FollowsLink)),
 }
 
 // compatCalls maps the number of a 32-bit call to a native call that has its paths and flags at the same argument indexes.

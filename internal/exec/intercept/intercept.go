@@ -43,6 +43,8 @@ const (
 	Appends
 	// ChecksWriteAccess is set if the call only asks whether the caller may write.
 	ChecksWriteAccess
+	// SetsMetadata is set in addition to Writes if the call sets times or extended attributes.
+	SetsMetadata
 )
 
 // Handler receives the calls of one process tree, one at a time. If a method returns an error, the system call fails with EIO.

@@ -1,0 +1,43 @@
+package fileview
+
+import (
+	"errors"
+	"fmt"
+
+	"allstop/internal/base/filestamp"
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/intercept"
+)
+
+// A node shows no extended attributes, and its changes carry neither those nor the times of directories and links.
+// A command that could tell the difference runs on its client.
+
+// checkAttributes fails if the command may read the extended attributes of fact, which may be nil. A compilation does not.
+func (u *UserFiles) checkAttributes(fact *pb.FileFact) error {
+	if fact.GetHasAttributes() && len(u.Hints.PreprocessorArgv) == 0 {
+		return &InputError{Path: fact.Path, cause: errors.New("it has extended attributes, which a node does not show")}
+	}
+	return nil
+}
+
+// checkMetadataUse fails if a call with effect on e may behave differently on the user's machine. Only a session with a tracer has a result to protect.
+func (s *Session) checkMetadataUse(e *entry, effect intercept.Effect) error {
+	if s.tracer == nil {
+		return nil
+	}
+	if effect&intercept.SetsMetadata != 0 && e.fact.GetKind() == pb.FileKind_FILE_KIND_DIRECTORY {
+		return fmt.Errorf("it sets the time or an extended attribute of the directory %q", e.path)
+	}
+	if err := s.userFiles.checkAttributes(e.fact); err != nil {
+		return err
+	}
+	return e.checkWriteProtection(effect)
+}
+
+// restoreTime undoes the effect of a new or removed entry on the modification time of the directory n.
+func (n *layerNode) restoreTime() error {
+	if n.fact.GetModifiedNs() == 0 {
+		return nil
+	}
+	return filestamp.SetModificationTime(n.diskPath, n.fact.ModifiedNs)
+}
