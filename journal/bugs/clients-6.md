@@ -10,7 +10,7 @@ Ids: clients-6. Tier 1. Status: partly fixed (a directory into which the build i
 
 **Fix** Facts carry the times of links and directories, and a node keeps a directory's time while it adds entries. A command runs on the client if it sets the time of a directory or link, sets an attribute, replaces a file that has one, or looks up such a file. A compilation may read one.
 
-**Test** `TestTimesAndModesOfDirectoriesAndLinksAreRight` and `TestCommandThatMeetsExtendedAttributesRunsOnTheClient` in `test/userfiles`.
+**Test** `TestTimesAndModesOfDirectoriesAndLinksAreRight` and `TestCommandThatMeetsExtendedAttributesRunsOnTheClient` in `test/userfiles`. `TestTimeOfADirectoryWithOutputsIsTheClients` shows what is left.
 
 **Cost** One `llistxattr` for each fact and change, and one `utimensat` for each entry that a node creates; not measured. `cp -a` or `tar -x` of directories runs on the client.
 

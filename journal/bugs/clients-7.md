@@ -1,6 +1,6 @@
 # clients-7: nodes kept the old content after a write through a shared mapping
 
-Ids: clients-7. Tier 1. Status: fixed
+Ids: clients-7. Tier 1. Status: partly fixed (on a tmpfs, a write through a mapping may change no time at all)
 
 **Found by** an independent model that tested the clients.
 
@@ -8,10 +8,10 @@ Ids: clients-7. Tier 1. Status: fixed
 
 **Cause** An equal stamp was trusted, whenever the file had been hashed.
 
-**Fix** Before it hashes a file, the client asks for a read lease, which the kernel refuses while there is a writer. Such a file is hashed at each use and never remembered. Where leases are unavailable, it writes the dirty pages back, after which a write changes the times.
+**Fix** Before it hashes a file, the client or the node asks for a read lease, which the kernel refuses while there is a writer. Such a file is hashed at each use and never remembered. Where leases are unavailable, it writes the dirty pages back, after which a write changes the times.
 
 **Test** `TestWriteThroughAMappingChangesTheFact` in `internal/client/userfiles`.
 
 **Cost** Two system calls for each file that is hashed; not measured.
 
-Writing back every file was rejected, since it would flush a fresh checkout. A mapping of another account's file on a tmpfs or an overlay is not covered, nor is a node's own file under `cache = True`.
+Writing back every file was rejected, since it would flush a fresh checkout. A tmpfs has no clean pages, and maps a page writable at its first read, so even a mapping that opens and closes between two builds can leave no trace. Only hashing such files at every use would help. `TestMappedWriteOnATmpfsChangesTheFact` shows it.

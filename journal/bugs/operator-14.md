@@ -8,11 +8,11 @@ Ids: operator-14. Tier 1. Status: fixed
 
 **Cause** The kernel detaches a mount from a path that another namespace unlinks.
 
-**Fix** The directory of each hidden path is now a mirror for each command, with an empty placeholder in that place. So are its ancestors, unless the command's account may write there.
+**Fix** The directory of each hidden path is now a mirror for each command, with an empty placeholder in that place. So are its ancestors, up to one that contains the agent's own directory, which nobody replaces.
 A hidden link is hidden with the target that it has when the command starts. A mirror keeps the owner and mode of its directory.
 
 **Test** `TestReplacedPathStaysHidden` in `test/isolation`.
 
-**Cost** One mount for each entry of those directories, for each command that sees the node's files; not measured. A command cannot add or remove entries directly in the directory of a hidden path.
+**Cost** One mount for each entry of those directories, for each command that sees the node's files; not measured. A command cannot add or remove entries directly in those directories.
 
-Mirroring all ancestors would make the home directory of a local cluster read-only. So if a whole ancestor is replaced, inside a directory in which the command's own account may write, a command that is running then sees the new one.
+Mirroring all ancestors would make the home directory of a local cluster read-only. A first version skipped the ancestors in which the command may write, which left their replacement open.

@@ -20,15 +20,17 @@ func TestReplacedPathStaysHidden(t *testing.T) {
 	writeSecrets := func(suffix string) {
 		require.NoError(t, errors.Join(os.WriteFile(secrets+"/new", []byte("secret"), 0o644), os.Rename(secrets+"/new", secrets+"/token"),
 			os.RemoveAll(secrets+"/keys"), os.Mkdir(secrets+"/keys", 0o755), os.WriteFile(secrets+"/keys/key", []byte("secret"), 0o644),
+			os.RemoveAll(secrets+"/open/a"), os.MkdirAll(secrets+"/open/a/b", 0o755), os.Chmod(secrets+"/open", 0o777), os.Chmod(secrets+"/open/a", 0o777),
+			os.WriteFile(secrets+"/open/a/b/key", []byte("secret"), 0o644),
 			os.WriteFile(secrets+"/target"+suffix, []byte("secret"), 0o644), os.Symlink("target"+suffix, secrets+"/new"), os.Rename(secrets+"/new", secrets+"/link")))
 	}
 	writeSecrets("1")
 	require.NoError(t, os.WriteFile(secrets+"/public", []byte("public"), 0o644))
 	arguments, _ := prepareNode(t, cluster)
-	startNode(t, cluster, append(arguments, "--hide", secrets+"/token", "--hide", secrets+"/keys", "--hide", secrets+"/link"), nil)
+	startNode(t, cluster, append(arguments, "--hide", secrets+"/token", "--hide", secrets+"/keys", "--hide", secrets+"/link", "--hide", secrets+"/open/a/b/key"), nil)
 	const program = shellFunction + `
 def read():
-    script = "echo > $MARKERS/started; until [ -e $MARKERS/released ]; do sleep 0.02; done; cat $SECRETS/* $SECRETS/keys/key; true"
+    script = "echo > $MARKERS/started; until [ -e $MARKERS/released ]; do sleep 0.02; done; cat $SECRETS/* $SECRETS/keys/key $SECRETS/open/a/b/key; true"
     return run_shell(script, env = {"SECRETS": get_param("secrets"), "MARKERS": get_param("markers")})
 
 def main():

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"allstop/test/harness"
+	"allstop/test/harness/knownbug"
 )
 
 func TestSysIsThatOfTheClient(t *testing.T) {
@@ -48,4 +49,15 @@ func TestCommandThatMeetsExtendedAttributesRunsOnTheClient(t *testing.T) {
 		require.Contains(t, p.runScript(script).FallbackReason, "extended attribute", script)
 	}
 	p.requireLocalResult("gcc -c SRC/a.c")
+}
+
+func TestTimeOfADirectoryWithOutputsIsTheClients(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, startCluster(t), "alice", files{"src/empty": "", "build/generated/old": ""})
+	runOnHost(t, p.directory, "touch -d @1100000000 build/generated")
+	p.startBuild()
+	p.server.ExpectOutputs([]string{p.getPath("build/generated/new")})
+	o := p.runScript("stat -c%Y generated")
+	require.Empty(t, o.FallbackReason)
+	knownbug.ExpectFailure(t, "clients-6", "1100000000\n", o.output)
 }

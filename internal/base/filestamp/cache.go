@@ -68,7 +68,8 @@ func (c *Cache[Value]) ListValues() []Value {
 }
 
 // ComputeValue returns the value of the regular file or directory at path, which had stamp. On a miss it calls compute with the open file,
-// and keeps the result unless stamp is racy. Concurrent callers share that call. The error is ErrChanged if the file has another stamp now.
+// and keeps the result unless stamp is racy or the file has a writer.
+// Concurrent callers share that call. The error is ErrChanged if the file has another stamp now.
 func (c *Cache[Value]) ComputeValue(path string, stamp Stamp, compute func(*os.File) (Value, error)) (Value, error) {
 	if value, found := c.FindValue(path, stamp); found {
 		return value, nil
@@ -77,8 +78,12 @@ func (c *Cache[Value]) ComputeValue(path string, stamp Stamp, compute func(*os.F
 		return readValue(path, stamp, compute)
 	}
 	value, err, _ := c.reads.Do(fmt.Sprint(stamp, path), func() (any, error) {
-		value, err := readValue(path, stamp, compute)
-		if err == nil {
+		var isStable bool
+		value, err := readValue(path, stamp, func(file *os.File) (Value, error) {
+			isStable = stamp.IsDirectory() || exposeMappedWrites(file)
+			return compute(file)
+		})
+		if err == nil && isStable {
 			c.AddValue(path, stamp, value)
 		}
 		return value, err

@@ -27,3 +27,5 @@ func SetModificationTime(string, int64) error { return errors.ErrUnsupported }
 
 // HasOwnAttributes returns false.
 func HasOwnAttributes(string) bool { return false }
+
+func exposeMappedWrites(*os.File) bool { return false }

@@ -1,6 +1,8 @@
 package userfiles
 
 import (
+	"bytes"
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"allstop/internal/base/filestamp"
+	"allstop/test/harness/knownbug"
 )
 
 func TestWriteThroughAMappingChangesTheFact(t *testing.T) {
@@ -29,4 +32,26 @@ func TestWriteThroughAMappingChangesTheFact(t *testing.T) {
 	require.NoError(t, unix.Munmap(mapping))
 	require.NotEqual(t, proof, queryFact(t, server, path).Proof)
 	require.NotEqual(t, proof, queryFact(t, NewServer(config), path).Proof)
+}
+
+func TestMappedWriteOnATmpfsChangesTheFact(t *testing.T) {
+	directory, err := os.MkdirTemp("/dev/shm", "allstop-test") //nolint:usetesting // It must be on a tmpfs.
+	if err != nil {
+		t.Skip(err)
+	}
+	defer os.RemoveAll(directory)
+	path, server := directory+"/state", NewServer(Config{Roots: []string{directory}})
+	require.NoError(t, os.WriteFile(path, []byte("GOOD"), 0o644))
+	require.Eventually(t, func() bool { return !filestamp.ReadStamp(path).IsRacy() }, time.Minute, filestamp.FineResolution)
+	proof := queryFact(t, server, path).Proof
+	require.NotEmpty(t, proof)
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	require.NoError(t, err)
+	mapping, err := unix.Mmap(int(file.Fd()), 0, 4, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, err)
+	require.Equal(t, "GOOD", string(mapping))
+	copy(mapping, "FAIL")
+	require.NoError(t, errors.Join(unix.Munmap(mapping), file.Close()))
+	// A later kernel may update the time.
+	knownbug.AllowFailure(t, "clients-7", false, bytes.Equal(proof, queryFact(t, server, path).Proof))
 }

@@ -29,11 +29,7 @@ const (
 	maxProjectFileCount = 500_000
 )
 
-var (
-	errPrivateKey = errors.New("it holds a private key")
-	// errUnstable keeps a digest from being remembered.
-	errUnstable = errors.New("the file may change without its stamp")
-)
+var errPrivateKey = errors.New("it holds a private key")
 
 // stateFiles remembers digests and queries between builds. It is a cache: a file that cannot be read counts as empty.
 type stateFiles struct {
@@ -109,20 +105,15 @@ func (s *stateFiles) hashFile(path string, stamp filestamp.Stamp) (*pb.HashedFil
 	f, isRead := s.selectFile(path), false
 	hashed, err := f.files.ComputeValue(path, stamp, func(file *os.File) (*pb.HashedFile, error) {
 		isRead = true
-		isStable := exposeMappedWrites(file)
 		hasher := userfilecache.NewHasher()
 		hasKey, err := workspace.ContainsCredential(io.TeeReader(file, hasher))
 		if hasKey {
 			err = errPrivateKey
-		} else if err == nil && !isStable {
-			err = errUnstable
 		}
 		digest, secret := hasher.FinishContent()
 		return newHashedFile(path, stamp, secret.ComputeProof(f.user), &pb.ArtifactRef{Digest: digest, Size: stamp.Size}), err
 	})
-	if f.recordUse(path, isRead && err == nil); errors.Is(err, errUnstable) {
-		return hashed, nil
-	}
+	f.recordUse(path, isRead && err == nil)
 	return hashed, err
 }
 

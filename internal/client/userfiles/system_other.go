@@ -2,8 +2,6 @@
 
 package userfiles
 
-import "os"
-
 // Nodes run only programs for Linux, so no job gets to use these functions.
 
 func readFileClock() int64 { return 0 }
@@ -13,4 +11,3 @@ func isExecutableByUser(string) bool     { return false }
 func isWriteProtected(string, bool) bool { return true }
 func findWriteRestriction(string) string { return "" }
 func readOwnerID(string) string          { return "" }
-func exposeMappedWrites(*os.File) bool   { return false }

@@ -106,7 +106,7 @@ func newSandbox(config Config, commandAccount *kernel.Account) (*supervisor.Sand
 	if err != nil {
 		return nil, err
 	}
-	s.HiddenPaths = []string{directory}
+	s.HiddenPaths, s.AgentDirectory = []string{directory}, directory
 	for _, path := range config.HiddenPaths {
 		target, err := resolveHiddenPath(path)
 		if err != nil {

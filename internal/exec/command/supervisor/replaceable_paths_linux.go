@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -46,33 +45,48 @@ func listChildNames(directory string, paths []string) (names []string) {
 }
 
 // mirrorAncestors replaces the parent of each of paths with a mirror, in which that path is an empty placeholder. It also mirrors
-// the further ancestors in which the commands of owner create nothing anyway, so that the host may replace those too.
-func mirrorAncestors(paths []string, owner *kernel.Account) error {
-	directories := map[string]bool{}
+// each further ancestor, up to one that contains AgentDirectory, which the host cannot replace while the agent runs.
+func (s *Sandbox) mirrorAncestors(paths []string) error {
+	// children maps a directory to its entries that lead to paths.
+	children := map[string][]string{}
 	for _, path := range paths {
 		// The host cannot replace what the kernel provides.
 		if filetree.IsWithin(path, "/proc") || filetree.IsWithin(path, "/sys") {
 			continue
 		}
 		// The root is a mirror already, and the private directories are not the host's.
-		for directory := filepath.Dir(path); directory != "/" && !slices.Contains(privatePaths, directory); directory = filepath.Dir(directory) {
-			isWritable := os.Geteuid() == 0 && (owner == nil || owner.Uid == 0) || hasPermission(directory, owner, unix.W_OK)
-			if directory == filepath.Dir(path) || !isWritable && unix.Access(directory, unix.R_OK) == nil {
-				directories[directory] = true
+		for child, directory := path, filepath.Dir(path); directory != "/" && !slices.Contains(privatePaths, directory); child, directory = directory, filepath.Dir(directory) {
+			if children[directory] = append(children[directory], child); filetree.IsWithin(s.AgentDirectory, directory) {
+				break
 			}
 		}
 	}
-	for _, directory := range slices.Sorted(maps.Keys(directories)) {
+	for _, directory := range slices.Sorted(maps.Keys(children)) {
 		err := mirrorInPlace(directory, nil, listChildNames(directory, paths))
 		if errors.Is(err, fs.ErrPermission) {
-			// The agent cannot list the directory, so none of its entries can be shown.
-			err = coverDirectory(directory, directory)
+			err = coverUnlistedDirectory(directory, slices.DeleteFunc(children[directory], func(child string) bool { return slices.Contains(paths, child) }))
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, unix.ENOTDIR) {
 			return err
 		}
 	}
 	return nil
+}
+
+// coverUnlistedDirectory is mirrorInPlace for a directory that the agent cannot list. The mirror has only subdirectories.
+func coverUnlistedDirectory(directory string, subdirectories []string) error {
+	handle, err := kernel.OpenPath(directory)
+	if err != nil {
+		return err
+	}
+	defer handle.Close()
+	if err := mountFileSystem("tmpfs", directory, 0, "mode=755"); err != nil {
+		return err
+	}
+	for _, path := range subdirectories {
+		_ = mirrorEntry(filepath.Join(kernel.GetHandlePath(handle), filepath.Base(path)), path, fs.ModeDir) // It then stays hidden.
+	}
+	return mountFileSystem("tmpfs", directory, unix.MS_REMOUNT|unix.MS_RDONLY, "")
 }
 
 // mirrorInPlace covers directory with its own mirror.

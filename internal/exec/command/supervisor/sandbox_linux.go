@@ -40,6 +40,8 @@ var (
 // Sandbox describes what the commands of a Runner must not see. Its paths are absolute and have no links.
 type Sandbox struct {
 	HiddenPaths []string
+	// AgentDirectory is one of HiddenPaths.
+	AgentDirectory string
 	// ReplaceablePaths are hidden even if they are replaced while a command runs. Their last component may be a link.
 	ReplaceablePaths []string
 	// ReplaceableFile is hidden even if it is replaced while a command runs. It may be empty.
@@ -196,7 +198,7 @@ func (s *Sandbox) mountView(request *PrepareRequest) error {
 			return err
 		}
 	}
-	return s.hidePaths(replaceablePaths, request.Account, func(string) bool { return true })
+	return s.hidePaths(replaceablePaths, func(string) bool { return true })
 }
 
 // mountKernelView is mountView for a command that will see nothing of the host but the KernelDirectories.
@@ -204,7 +206,7 @@ func (s *Sandbox) mountKernelView(request *PrepareRequest) error {
 	if err := mountPrivatePaths(request, []string{sharedMemoryPath}); err != nil {
 		return err
 	}
-	return s.hidePaths(s.listReplaceablePaths(), request.Account, func(path string) bool {
+	return s.hidePaths(s.listReplaceablePaths(), func(path string) bool {
 		return slices.ContainsFunc(KernelDirectories, func(directory string) bool { return filetree.IsWithin(path, directory) })
 	})
 }
@@ -252,8 +254,8 @@ func mountPrivatePaths(request *PrepareRequest, paths []string) error {
 
 // hidePaths covers each hidden directory with an empty one, and each hidden file with a device that cannot be opened.
 // It skips the paths that the command cannot reach anyway.
-func (s *Sandbox) hidePaths(replaceablePaths []string, owner *kernel.Account, isReachable func(path string) bool) error {
-	if err := mirrorAncestors(slices.DeleteFunc(slices.Clone(replaceablePaths), func(path string) bool { return !isReachable(path) }), owner); err != nil {
+func (s *Sandbox) hidePaths(replaceablePaths []string, isReachable func(path string) bool) error {
+	if err := s.mirrorAncestors(slices.DeleteFunc(slices.Clone(replaceablePaths), func(path string) bool { return !isReachable(path) })); err != nil {
 		return err
 	}
 	var emptyPath string

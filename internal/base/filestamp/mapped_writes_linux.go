@@ -1,4 +1,4 @@
-package userfiles
+package filestamp
 
 import (
 	"errors"
@@ -17,15 +17,16 @@ var networkFileSystems = []uint32{unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, u
 func exposeMappedWrites(file *os.File) bool {
 	descriptor := file.Fd()
 	// The kernel refuses a read lease while any process has the file open or mapped for writing.
-	switch _, err := unix.FcntlInt(descriptor, unix.F_SETLEASE, unix.F_RDLCK); {
-	case err == nil:
+	_, err := unix.FcntlInt(descriptor, unix.F_SETLEASE, unix.F_RDLCK)
+	if err == nil {
 		_, err = unix.FcntlInt(descriptor, unix.F_SETLEASE, unix.F_UNLCK)
 		return err == nil
-	case errors.Is(err, unix.EAGAIN):
-		var status unix.Statfs_t
-		isRemote := unix.Fstatfs(int(descriptor), &status) == nil && slices.Contains(networkFileSystems, uint32(status.Type))
-		return isRemote && unix.Fdatasync(int(descriptor)) == nil
 	}
-	// Only the owner gets a lease. This call costs nothing for a clean file, such as a system header.
-	return unix.SyncFileRange(int(descriptor), 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE) == nil
+	var status unix.Statfs_t
+	if unix.Fstatfs(int(descriptor), &status) != nil || errors.Is(err, unix.EAGAIN) && !slices.Contains(networkFileSystems, uint32(status.Type)) {
+		return false
+	}
+	// Only the owner of a regular file gets a lease. A file system that cannot be written has nothing to sync.
+	err = unix.Fdatasync(int(descriptor))
+	return err == nil || errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EROFS)
 }
