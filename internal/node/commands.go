@@ -29,7 +29,7 @@ func (t *threadRun) runCommand(request *pb.CommandRequest) (result *pb.CommandRe
 	t.commandRunCount = math.MaxUint64
 	span := t.host.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND_WAIT, t.image.Info.Id, "wait for inputs and CPU slots")
 	job := &executor.Job{Request: request, Producer: t.getProducer(), HasMoved: t.image.Info.Shard != uint32(t.host.id)}
-	if t.image.TrapSiteCount != 0 {
+	if t.image.HasHitSinceCommand {
 		job.ForceReason = "its thread stopped at a breakpoint"
 	}
 	job.HandleStart = func() {

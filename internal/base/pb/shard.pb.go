@@ -787,6 +787,8 @@ type ThreadImage struct {
 	Passes []*BreakpointPass `protobuf:"bytes,61,rep,name=passes" json:"passes,omitempty"`
 	// Set from a debugger's restart until the rewind for it.
 	IsRestartRequested bool `protobuf:"varint,62,opt,name=is_restart_requested,json=isRestartRequested" json:"is_restart_requested,omitempty"`
+	// Set from a reported hit until the thread has run a command or is rewound. That command bypasses the action cache.
+	HasHitSinceCommand bool `protobuf:"varint,70,opt,name=has_hit_since_command,json=hasHitSinceCommand" json:"has_hit_since_command,omitempty"`
 	// By sender: the sequence of the last message that has reached the mailbox. Kept only if the thread has moved or still can.
 	AcceptedSequences map[uint32]uint64 `protobuf:"bytes,80,rep,name=accepted_sequences,json=acceptedSequences" json:"accepted_sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// By sender: the part of ThreadMessage.required_credit that has not been returned.
@@ -1017,6 +1019,13 @@ func (x *ThreadImage) GetPasses() []*BreakpointPass {
 func (x *ThreadImage) GetIsRestartRequested() bool {
 	if x != nil {
 		return x.IsRestartRequested
+	}
+	return false
+}
+
+func (x *ThreadImage) GetHasHitSinceCommand() bool {
+	if x != nil {
+		return x.HasHitSinceCommand
 	}
 	return false
 }
@@ -2601,7 +2610,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"endClockNs\"8\n" +
 	"\x06Credit\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\rR\breceiver\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\x94\r\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xc7\r\n" +
 	"\vThreadImage\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12'\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.allstop.v1.EntryR\x05entry\x12#\n" +
@@ -2635,7 +2644,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x12client_call_offset\x18+ \x01(\x04R\x10clientCallOffset\x126\n" +
 	"\x0eunconsumed_hit\x18< \x01(\v2\x0f.allstop.v1.HitR\runconsumedHit\x122\n" +
 	"\x06passes\x18= \x03(\v2\x1a.allstop.v1.BreakpointPassR\x06passes\x120\n" +
-	"\x14is_restart_requested\x18> \x01(\bR\x12isRestartRequested\x12]\n" +
+	"\x14is_restart_requested\x18> \x01(\bR\x12isRestartRequested\x121\n" +
+	"\x15has_hit_since_command\x18F \x01(\bR\x12hasHitSinceCommand\x12]\n" +
 	"\x12accepted_sequences\x18P \x03(\v2..allstop.v1.ThreadImage.AcceptedSequencesEntryR\x11acceptedSequences\x12W\n" +
 	"\x10required_credits\x18Q \x03(\v2,.allstop.v1.ThreadImage.RequiredCreditsEntryR\x0frequiredCredits\x1aP\n" +
 	"\rChannelsEntry\x12\x10\n" +

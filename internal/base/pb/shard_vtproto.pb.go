@@ -527,6 +527,18 @@ func (m *ThreadImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.HasHitSinceCommand {
+		i--
+		if m.HasHitSinceCommand {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.IsRestartRequested {
 		i--
 		if m.IsRestartRequested {
@@ -2691,6 +2703,9 @@ func (m *ThreadImage) SizeVT() (n int) {
 		}
 	}
 	if m.IsRestartRequested {
+		n += 3
+	}
+	if m.HasHitSinceCommand {
 		n += 3
 	}
 	if len(m.AcceptedSequences) > 0 {
@@ -5323,6 +5338,26 @@ func (m *ThreadImage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRestartRequested = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasHitSinceCommand", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasHitSinceCommand = bool(v != 0)
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptedSequences", wireType)

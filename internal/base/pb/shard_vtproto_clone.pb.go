@@ -217,6 +217,7 @@ func (m *ThreadImage) CloneVT() *ThreadImage {
 	r.ClientCallOffset = m.ClientCallOffset
 	r.UnconsumedHit = m.UnconsumedHit.CloneVT()
 	r.IsRestartRequested = m.IsRestartRequested
+	r.HasHitSinceCommand = m.HasHitSinceCommand
 	if rhs := m.Printed; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -815,6 +816,9 @@ func (this *ThreadImage) EqualVT(that *ThreadImage) bool {
 		}
 	}
 	if this.IsRestartRequested != that.IsRestartRequested {
+		return false
+	}
+	if this.HasHitSinceCommand != that.HasHitSinceCommand {
 		return false
 	}
 	if len(this.AcceptedSequences) != len(that.AcceptedSequences) {

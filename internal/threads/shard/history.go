@@ -15,6 +15,9 @@ func (s *state) appendStep(thread *pb.ThreadImage, step *pb.HistoryStep) {
 	}
 	s.appendEntry(thread.History, step)
 	clearBreakpointState(thread)
+	if step.Operation == pb.Operation_OPERATION_RUN_COMMAND || step.Operation == pb.Operation_OPERATION_RUN_ON_CLIENT {
+		thread.HasHitSinceCommand = false
+	}
 	thread.CrashCount = 0
 	thread.OpenClientCall = pb.Operation_OPERATION_UNSPECIFIED
 	if step.Request != nil {

@@ -102,6 +102,7 @@ func (s *state) rewindThread(thread *pb.ThreadImage, rewind *pb.RewindRecord) {
 	thread.EffectOffset = min(thread.EffectOffset, rewind.Offset)
 	thread.ClientCallOffset, thread.OpenClientCall = min(thread.ClientCallOffset, rewind.Offset), pb.Operation_OPERATION_UNSPECIFIED
 	clearBreakpointState(thread)
+	thread.HasHitSinceCommand = false
 	if rewind.NewAttempt {
 		thread.Attempt, thread.IsRestartRequested = thread.Attempt+1, false
 	}

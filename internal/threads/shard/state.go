@@ -132,7 +132,7 @@ func (s *state) applyRecord(record *pb.Record) {
 	case *pb.Record_Settle:
 		thread.CrashCount = 0
 	case *pb.Record_Trap:
-		thread.TrapSiteCount, thread.UnconsumedHit = kind.Trap, record.Hit
+		thread.TrapSiteCount, thread.UnconsumedHit, thread.HasHitSinceCommand = kind.Trap, record.Hit, true
 	case *pb.Record_Consume:
 		thread.UnconsumedHit = nil
 	case *pb.Record_Pass:
