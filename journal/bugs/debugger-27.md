@@ -8,8 +8,8 @@ Ids: debugger-27. Tier 1. Status: fixed
 
 **Cause** The unwinder reads the lower layer of the overlay, which has only the files that the command has looked up.
 
-**Fix** The unwinder asks the agent for each debug file that it misses, and the agent fetches it from the roots of the view without recording a dependency. A `.dwo` file must have the id of its skeleton unit. Without it the frame has no line, because the function of that line is unknown.
+**Fix** The unwinder asks the agent for each debug file that it misses, and the agent fetches it from the roots of the view without recording a dependency. `allstop gdb` then has them too, also after the client has exited. A `.dwo` file must have the id of its skeleton unit. Without it the frame has no line, because the function of that line is unknown.
 
 **Test** `TestStackOnNodeUsesSeparateDebugInformation` in `test/native`.
 
-**Cost** Up to 2 s for the files of one command; a slower download leaves them out. Split DWARF 4, whose `.dwo` files were never read, now has no lines. `allstop gdb` on a node still has these files only while the client runs.
+**Cost** Up to 2 s for the files of one command; a slower download leaves them out. Split DWARF 4, whose `.dwo` files were never read, now has no lines.

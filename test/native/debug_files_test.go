@@ -46,6 +46,9 @@ func TestStackOnNodeUsesSeparateDebugInformation(t *testing.T) {
 		runScript(t, directory, script)
 		build := harness.DecodeJSON[dapclient.Build](t, cluster.RunAllstop("ninja", "-C", directory, "--json", "--remote", "crash").Stdout).Build
 		require.Regexp(t, expected, cluster.RunAllstop("inspect", build, "native", "crash_test").RequireSuccess(t), script)
+		if _, err := exec.LookPath("gdb"); err == nil && expected == withLines {
+			require.Contains(t, cluster.RunAllstop("gdb", build, "crash_test", "--", "-batch", "-ex", "bt").RequireSuccess(t), "store_value (address=0x0)", script)
+		}
 	}
 }
 

@@ -34,7 +34,7 @@ type copySource struct {
 func (s *Session) startCopy(ctx context.Context, process *command.Process, killProcesses func()) error {
 	files := &copySource{store: s.store, owner: s.owner, originals: map[string]*entry{}}
 	s.mutex.Lock()
-	for _, e := range s.entries {
+	for _, e := range slices.Concat(s.debugEntries, s.entries) {
 		files.originals[e.path] = new(*e)
 	}
 	s.mutex.Unlock()

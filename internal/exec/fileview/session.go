@@ -64,6 +64,8 @@ type Session struct {
 	// entries lists all that the command has used.
 	entries              []*entry
 	pathCount, callCount int
+	// debugEntries lists those that only OpenProjectFile has used.
+	debugEntries []*entry
 	// directories caches the results of walkPath, by the path with its final slash. isWalkRepeatable is true while the
 	// current walk has passed no entry that is relinked or in zonePrivate, so that its result may be cached.
 	directories      map[string]*entry

@@ -27,7 +27,8 @@ func (u *UserFiles) ReadSource(ctx context.Context, name string, sizeLimit int) 
 	return fact.Path, content
 }
 
-// OpenProjectFile returns the regular file at name within the roots, as it was before the command, or nil. It records nothing in s.
+// OpenProjectFile returns the regular file at name within the roots, as it was before the command, or nil. That is no dependency of the
+// command, but its copies have the file even after the client has exited.
 func (s *Session) OpenProjectFile(ctx context.Context, name string) *os.File {
 	if s.source == nil || !path.IsAbs(name) {
 		return nil
@@ -53,6 +54,13 @@ func (s *Session) OpenProjectFile(ctx context.Context, name string) *os.File {
 	cached, err := lookup.source.provideFile(ctx, e.fact, "")
 	if err != nil {
 		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, used := range lookup.entries {
+		if !slices.ContainsFunc(s.debugEntries, func(other *entry) bool { return other.path == used.path }) {
+			s.debugEntries = append(s.debugEntries, used)
+		}
 	}
 	file, _ := os.Open(cached.path) // The cache may have evicted it.
 	return file
