@@ -28,6 +28,8 @@ type failurePage struct {
 	// threadID is that of the failed thread that the page focuses on.
 	threadID uint32
 	content  []byte
+	// failureCount counts the threads that failed in that stop for a reason of their own.
+	failureCount int
 }
 
 // runWithFailureReport runs a build under a debug session that renders a page at each failure of a
@@ -85,7 +87,14 @@ func (app *application) writeFailureReport(path string, pages []failurePage, end
 	}
 	cause := end.GetError()[:max(len(end.GetError())-int(end.GetOtherFailuresSize()), 0)]
 	index := selectFailurePage(pages, cause)
-	if err := app.writePage(path, pages[index].content); err != nil || index < failurePageLimit-1 {
+	content, laterCount := pages[index].content, 0
+	for _, later := range pages[index+1:] {
+		laterCount += later.failureCount
+	}
+	if laterCount > 0 {
+		content = htmlreport.AddWarning(content, "At least "+debugger.FormatCount(laterCount, "more failure")+" followed this stop.")
+	}
+	if err := app.writePage(path, content); err != nil || index < failurePageLimit-1 {
 		return err
 	}
 	return writeText(app.Stderr, failurePageLimitWarning)
@@ -110,7 +119,7 @@ func (app *application) recordFailures(ctx context.Context, session *debugger.Se
 			_ = stop.InspectNewestRevision(ctx, func(revised *debugger.Stop) error {
 				content, err := htmlreport.RenderPage(ctx, revised, failures, warnings...)
 				if err == nil {
-					pages = append(pages, failurePage{threadID: revised.GetPrimaryHit().GetThread(), content: content})
+					pages = append(pages, failurePage{threadID: revised.GetPrimaryHit().GetThread(), content: content, failureCount: len(revised.ListRootFailures())})
 				}
 				return err
 			})

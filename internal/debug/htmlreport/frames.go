@@ -90,7 +90,7 @@ func (f *frameFetcher) fetchFrames(ctx context.Context, detail *threadDetail) er
 			continue
 		}
 		shown := frameDetail{Title: frame.String(), Function: frame.Function, IsExpanded: index < expandedFrameLimit}
-		locals, err := f.fetchVariables(ctx, debugger.Selector{Scope: debugger.ScopeLocals, Thread: thread.ID, Frame: uint32(index)}, shown.IsExpanded)
+		locals, err := f.fetchVariables(ctx, debugger.Selector{Scope: debugger.ScopeLocals, Thread: thread.ID, Frame: uint32(index)})
 		if err != nil {
 			return err
 		}
@@ -143,7 +143,7 @@ func (d *threadDetail) addNativeFrames(frames []debugger.NativeFrame) {
 // fetchCommandScope shows the command's output as text, and its other variables as values.
 func (f *frameFetcher) fetchCommandScope(ctx context.Context, detail *threadDetail) (err error) {
 	scope := debugger.Selector{Scope: debugger.ScopeCommand, Thread: detail.Thread.ID}
-	if detail.Command, err = f.fetchVariables(ctx, scope, true); err != nil {
+	if detail.Command, err = f.fetchVariables(ctx, scope); err != nil {
 		return err
 	}
 	variables := detail.Command.Variables
@@ -170,19 +170,19 @@ func newOutputTail(stream, text string) outputTail {
 	omittedCount := max(len(lines)-outputLineLimit, 0)
 	lines = lines[omittedCount:]
 	for index, line := range lines {
-		// The end of a long line is its newest part, as that of a progress bar is.
+		// A long diagnostic begins with its location, and a progress bar ends with its newest part.
 		if characters := []rune(line); len(characters) > sourceWidth {
-			lines[index] = "…" + string(characters[len(characters)-sourceWidth:])
+			lines[index] = string(characters[:sourceWidth/2]) + "…" + string(characters[len(characters)-sourceWidth/2:])
 		}
 	}
 	return outputTail{stream, strings.Join(lines, "\n"), omittedCount}
 }
 
-// fetchVariables returns the variables of scope. If extendsValues is set, it requests a longer text of each abbreviated value.
-func (f *frameFetcher) fetchVariables(ctx context.Context, scope debugger.Selector, extendsValues bool) (list variableList, err error) {
+// fetchVariables returns the variables of scope. It requests a longer text of each abbreviated value.
+func (f *frameFetcher) fetchVariables(ctx context.Context, scope debugger.Selector) (list variableList, err error) {
 	result, err := f.stop.InspectValue(ctx, scope, 0, variableLimit)
 	for index, child := range result.GetChildren() {
-		if child.Abbreviated && extendsValues {
+		if child.Abbreviated {
 			var extended *pb.QueryResult
 			if extended, err = f.stop.InspectValue(ctx, scope.SelectChild(uint32(index)), 0, 0); err != nil {
 				break

@@ -123,6 +123,12 @@ func RenderPage(ctx context.Context, stop *debugger.Stop, earlierFailures []Fail
 	return document.Bytes(), ctx.Err()
 }
 
+// AddWarning returns page, a result of RenderPage, with one more warning at its top. It is for what is known only after the stop.
+func AddWarning(page []byte, text string) []byte {
+	const headingEnd = "</h1>"
+	return bytes.Replace(page, []byte(headingEnd), []byte(headingEnd+`<p class="hazard">`+template.HTMLEscapeString(text)+"</p>"), 1)
+}
+
 // truncateText returns at most width characters of text, the last of them an ellipsis if any is missing.
 func truncateText(text string, width int) string {
 	if characters := []rune(text); len(characters) > width {
