@@ -9,3 +9,5 @@ Ids: K8. Tier 2. Status: open
 **Cause** From reading, not reproduced: the freezer checks `hasSanitizer` and then seizes the thread. If it is descheduled in between, the process can exec a sanitizer program and reach its leak check, whose tracer then cannot attach.
 
 **Fix** None. Linux has no seize that is conditional on the process being unchanged, and a second check after the seize comes too late for a tracer that is already attaching. `SIGSTOP` before the seize would close the window, but parents can observe it. The cgroup freezer is not affected.
+
+**Test** `TestCommandThatRecordsCrashesCanUseLeakSanitizer` in `internal/exec/command` shows the traced restart, as an expected failure. The race did not show in ten runs (200 programs) of `TestInPlaceFreezesDoNotDisturbTracers/cc/signal` on four cores, at a load average of about 135.

@@ -13,3 +13,5 @@ Ids: debugger-18. Tier 2. Status: partly fixed (an undeclared file that the comm
 **Test** `TestExportRunsWithFilesThatTheCommandHadNotRead` in `test/native`.
 
 **Cost** The export of a command in a tree now has the whole tree.
+
+**What is left** `TestExportHasUndeclaredFileThatTheCommandHadNotRead` in `test/native` shows it, as an expected failure.

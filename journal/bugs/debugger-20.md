@@ -13,3 +13,5 @@ Ids: debugger-20, debugger-23, debugger-26. Tier 3. Status: partly fixed (the na
 **Test** `TestCommandScopeHasCommandThatHasJustFailed` in `test/dap`, `TestStepBackFromFailureStaysInKeyFunction` in `internal/debug/replay`, `TestHitInThePastSpendsNoIgnoreCount` in `test/cli`.
 
 **Cost** One request to the node when that scope is opened.
+
+**What is left** `TestStackHasTimedOutCommandThatWasNotChecked` in `test/native` shows it, as an expected failure.

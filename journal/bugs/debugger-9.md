@@ -13,3 +13,5 @@ Ids: debugger-9. Tier 1. Status: partly fixed (a command that changes its input 
 **Test** `TestNativeFrameShowsTheCompiledSourceOrNone` in `test/native`.
 
 **Cost** One request for each ancestor of the program, cached for the build, within the 2 s for sources. A synced artifact has no lineage record, so its frames have no text. Neither have those of a program that was submitted in the workspace, unless its sources are inputs too.
+
+**What is left** `TestSourceThatItsCompilerCommandHasPatched` in `test/native` shows it, as an expected failure.

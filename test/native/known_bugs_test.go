@@ -1,0 +1,75 @@
+//go:build linux
+
+package native_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/dapclient"
+	"allstop/test/harness"
+	"allstop/test/harness/e2e"
+	"allstop/test/harness/knownbug"
+)
+
+func TestSourceThatItsCompilerCommandHasPatched(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "cc")
+	cluster := harness.BorrowCluster(t)
+	build := submitFiles(t, cluster, map[string]string{
+		"main.c": "#include <unistd.h>\nint main(void) { pause(); } // original\n",
+		"build.star": `
+def main():
+    compiled = run_command(["sh", "-c", "sed -i s/original/patched/ main.c && cc -g main.c -o test"], inputs = {"main.c": get_source("main.c")}, outputs = ["test"])
+    run_command(["./test"], inputs = compiled.outputs, timeout_ms = 1000)
+`})
+	cluster.WaitForBuild(build)
+	report := cluster.RunAllstop("inspect", build, "native", "1").RequireSuccess(t)
+	require.Contains(t, report, "main at main.c:2")
+	knownbug.ExpectFailure(t, "debugger-9", false, strings.Contains(report, "// original"))
+}
+
+func TestExportHasUndeclaredFileThatTheCommandHadNotRead(t *testing.T) {
+	t.Parallel()
+	cluster := harness.BorrowCluster(t)
+	source := writeFiles(t, map[string]string{"data.txt": "data\n", "check": "#!/bin/sh\nfalse && cat data.txt\n", "build.ninja": "rule check\n  command = ./check\nbuild result: check\n"})
+	require.NoError(t, os.Chmod(filepath.Join(source, "check"), 0o755))
+	build := harness.DecodeJSON[dapclient.Build](t, cluster.RunAllstop("ninja", "-C", source, "--json", "--remote", "check").Stdout).Build
+	directory := t.TempDir()
+	cluster.RunAllstop("export", build, "result", "--output-directory", directory).RequireSuccess(t)
+	knownbug.ExpectFailure(t, "debugger-18", "data\n", e2e.ReadFile(filepath.Join(directory, "inputs", source, "data.txt")))
+}
+
+func TestStackHasTimedOutCommandThatWasNotChecked(t *testing.T) {
+	t.Parallel()
+	cluster := harness.BorrowCluster(t)
+	command := cluster.NewCommand("debug", harness.WriteProgram(t, "def main():\n    run_command(['sleep', '3600'], timeout_ms = 1000, check = False)\n    breakpoint()\n"))
+	command.Stdin = strings.NewReader("run\nbt\n")
+	output := harness.RunCommand(t, command).RequireSuccess(t)
+	require.Contains(t, output, "main at build.star:3")
+	knownbug.ExpectFailure(t, "debugger-20", true, strings.Contains(output, "nanosleep"))
+}
+
+func TestLocalCrashUnderTimeoutHasStack(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "cc", "timeout")
+	if pattern := harness.ReadFile(t, "/proc/sys/kernel/core_pattern"); strings.ContainsAny(pattern[:1], "|@/") || exec.Command("sh", "-c", "ulimit -c unlimited").Run() != nil {
+		t.Skip("core files are limited, or go elsewhere: ", pattern)
+	}
+	cluster := harness.BorrowCluster(t)
+	getStack := func(prefix string) string {
+		directory := writeFiles(t, map[string]string{"crash.c": inlinedCrashProgram, "build.ninja": "rule run\n  command = " + prefix + "./crash\nbuild crash_test: run crash\n"})
+		runScript(t, directory, "cc -g crash.c -o crash")
+		command := cluster.NewCommand("ninja", "-C", directory, "--json")
+		command.Path, command.Args = "/bin/sh", append([]string{"sh", "-c", `ulimit -c unlimited; exec "$@"`, "sh"}, command.Args...)
+		build := harness.DecodeJSON[dapclient.Build](t, harness.RunCommand(t, command).Stdout).Build
+		return cluster.RunAllstop("inspect", build, "native", "crash_test").RequireSuccess(t)
+	}
+	require.Contains(t, getStack(""), "store_value")
+	knownbug.ExpectFailure(t, "K33", true, strings.Contains(getStack("timeout 60 "), "store_value"))
+}
