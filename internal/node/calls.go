@@ -182,6 +182,7 @@ func (t *threadRun) YieldProcessor() {
 	t.build.Lock()
 	defer t.build.Unlock()
 	t.timeReadingNs = 0
+	t.advanceRecovery()
 	if t.hasWholeSlice {
 		t.waker = waker{}
 		t.task.SetFresh(false)

@@ -10,6 +10,7 @@ import (
 	"allstop/internal/language/interpreter"
 	"allstop/internal/node/gate"
 	"allstop/internal/stop/snapshot"
+	"allstop/internal/threads/shard"
 )
 
 // answerRequest serves a debugger's request from the stopped state, once recovery would restore that state.
@@ -17,6 +18,9 @@ func (b *build) answerRequest(request *pb.NodeRequest) {
 	respond := func(response *pb.NodeResponse) {
 		response.Id = request.Id
 		b.link.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Response{Response: response}})
+	}
+	if t := b.threads[ids.Thread(request.GetQuery().GetThread())]; t != nil && b.gate.GetPhase() == gate.Closed {
+		t.recordPosition()
 	}
 	uncommittedIndex := slices.IndexFunc(b.shards.hosts, func(host *shardHost) bool { return host.isReported && !host.isCommitted() })
 	switch {
@@ -33,6 +37,16 @@ func (b *build) answerRequest(request *pb.NodeRequest) {
 		b.storeNodeDump(b.newNodeDump(ids.Thread(request.GetDump().Thread)), maxInlineDumpSize, respond)
 	case request.GetQuery() != nil:
 		b.answerQuery(request.GetQuery(), respond)
+	}
+}
+
+// recordPosition makes a recovery return t to the statement whose variables a debugger is about to see.
+func (t *thread) recordPosition() {
+	if t.interpreter == nil || t.isInterrupted() || t.getState() != pb.ThreadState_THREAD_STATE_STOPPED {
+		return
+	}
+	if siteCount := t.interpreter.GetSiteCount(); siteCount > shard.GetReachedSiteCount(t.image) {
+		t.host.applyEffects(t.host.shard.RecordPosition(t.id, siteCount))
 	}
 }
 

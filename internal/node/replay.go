@@ -36,8 +36,22 @@ func (t *threadRun) beginReplay() {
 	if t.replay.end > 0 {
 		t.replay.reader = tieredlog.NewReader(t.image.History, threadStore{t.thread})
 	}
-	t.setRecovering(t.isRecovering && (t.replay.end > 0 || t.image.UnconsumedHit != nil))
-	t.interpreter.IgnoreStopRequests(t.isRecovering)
+	if t.isRecovering {
+		t.interpreter.IgnoreStopRequests(math.MaxUint64)
+	}
+	t.advanceRecovery()
+}
+
+// advanceRecovery ends a recovery once the thread has replayed its history, and has reached the last position that a debugger may have shown.
+func (t *threadRun) advanceRecovery() {
+	if !t.isRecovering || t.replay.offset < t.replay.end {
+		return
+	}
+	if siteCount := shard.GetReachedSiteCount(t.image); t.interpreter.GetSiteCount() < siteCount {
+		t.interpreter.IgnoreStopRequests(siteCount)
+	} else if t.image.UnconsumedHit == nil {
+		t.endRecovery()
+	}
 }
 
 func (t *thread) setRecovering(isRecovering bool) {
@@ -48,7 +62,7 @@ func (t *thread) setRecovering(isRecovering bool) {
 // endRecovery makes the thread stop at its next statement if the gate is closed.
 func (t *threadRun) endRecovery() {
 	t.setRecovering(false)
-	t.interpreter.IgnoreStopRequests(false)
+	t.interpreter.IgnoreStopRequests(0)
 }
 
 // mayReplayInStop reports whether the thread may pass a closed gate in order to replay its history. That
@@ -99,10 +113,8 @@ func (t *threadRun) replayCall(request *pb.Request) (*pb.Outcome, error) {
 		t.outputs.recordRecoveredStep(step)
 	}
 	if r.offset = nextOffset; r.offset == r.end {
-		// A thread with an unconsumed hit recovers until it has repeated that.
-		if r.reader = nil; t.image.UnconsumedHit == nil {
-			t.endRecovery()
-		}
+		r.reader = nil
+		t.advanceRecovery()
 	}
 	return outcome, err
 }

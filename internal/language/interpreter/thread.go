@@ -83,8 +83,8 @@ type Thread struct {
 	sliceStart   time.Time
 	// isYieldDue makes the next statement yield, or the next poll inside a long statement.
 	isYieldDue bool
-	// ignoresStopRequests is the argument of IgnoreStopRequests.
-	ignoresStopRequests bool
+	// firstStopSiteCount is the argument of IgnoreStopRequests.
+	firstStopSiteCount uint64
 
 	// request is the argument of the pending call of Host.CallBuiltin, or nil.
 	request *pb.Request
@@ -240,11 +240,14 @@ func (t *Thread) trapToHost(trap Trap) error {
 	return t.checkAborted()
 }
 
-// IgnoreStopRequests selects whether the thread keeps whole time slices despite Program.SetStopRequested. Only its own goroutine may call it.
-func (t *Thread) IgnoreStopRequests(ignores bool) { t.ignoresStopRequests = ignores }
+// IgnoreStopRequests makes the thread keep whole time slices despite Program.SetStopRequested, until its site count
+// is firstStopSiteCount. Only its own goroutine may call it.
+func (t *Thread) IgnoreStopRequests(firstStopSiteCount uint64) {
+	t.firstStopSiteCount = firstStopSiteCount
+}
 
 func (t *Thread) isStopRequested() bool {
-	return t.program.isStopRequested.Load() && !t.ignoresStopRequests
+	return t.program.isStopRequested.Load() && t.point.siteCount >= t.firstStopSiteCount
 }
 
 // threadObserver keeps the methods of guard.Observer out of the API of Thread.

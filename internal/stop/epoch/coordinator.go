@@ -166,8 +166,8 @@ func (c *Coordinator) GetPhase() Phase { return c.phase }
 // IsStopped reports whether a stop is published.
 func (c *Coordinator) IsStopped() bool { return c.phase == PhaseStopped }
 
-// IsInEpoch reports whether a stop is published or collects its reports.
-func (c *Coordinator) IsInEpoch() bool { return c.stop != nil }
+// IsInEpoch reports whether a stop is published or collects its reports, or an earlier term may have left one open.
+func (c *Coordinator) IsInEpoch() bool { return c.stop != nil || c.phase == PhaseProbing }
 
 // GetEndedEpoch returns the last epoch that a step or resume ended.
 func (c *Coordinator) GetEndedEpoch() ids.Epoch { return c.endedEpoch }

@@ -66,3 +66,16 @@ func (s *state) applyPass(thread *pb.ThreadImage, record *pb.PassRecord) {
 func clearBreakpointState(thread *pb.ThreadImage) {
 	thread.TrapSiteCount, thread.UnconsumedHit, thread.Passes, thread.PassedBreakpoints = 0, nil, nil, false
 }
+
+// GetReachedSiteCount returns the highest site count that thread is known to have reached since its last step, or 0.
+func GetReachedSiteCount(thread *pb.ThreadImage) uint64 {
+	if len(thread.Passes) == 0 {
+		return thread.TrapSiteCount
+	}
+	return max(thread.TrapSiteCount, thread.Passes[0].SiteCount)
+}
+
+// RecordPosition notes that thread has reached siteCount, which must exceed GetReachedSiteCount. It is the pass of no breakpoint.
+func (s *Shard) RecordPosition(thread ids.Thread, siteCount uint64) Effects {
+	return s.RecordPass(thread, &pb.BreakpointPass{SiteCount: siteCount}, nil)
+}

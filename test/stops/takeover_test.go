@@ -1,0 +1,59 @@
+package stops_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness"
+	"allstop/test/harness/e2e"
+)
+
+func TestFailoverKeepsAStopOnADrainingNode(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	t.Parallel()
+	pool := harness.StartPool(t, nil, make([][]string, 5))
+	cluster := pool.Client
+	build := cluster.SubmitProgram("def main():\n    print('started')\n    sleep_ms(600000)\n")
+	cluster.WaitForLog(build, "started")
+	before := cluster.PauseBuildWithoutRefresh(build)
+	cluster.RunAllstop("drain", e2e.FindThread(t, before, "main").Node, "--detach").RequireSuccess(t)
+	pool.GetCoordinator(build).KillProcess()
+	require.Equal(t, before.Threads, cluster.WaitForCompleteStop(build).Threads)
+}
+
+func TestRefreshShowsTheSameVariablesAfterARecovery(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	t.Parallel()
+	cluster := harness.StartCluster(t, 6)
+	s := e2e.LaunchProgram(t, cluster, `
+def run_counter(parent):
+    count = 0
+    send_message(parent, None)
+    while True: count += 1
+def main():
+    spawn_thread(run_counter, get_current_thread(), labels = {"os": "linux"})
+    receive_message()
+    breakpoint()
+`, nil)
+	s.RequireStop()
+	before := s.RequireCompleteSnapshot(cluster)
+	counter := e2e.FindThread(t, before, "run_counter")
+	readCount := func() (string, error) {
+		frames, err := s.GetStack(s.Context, counter.ID)
+		if err != nil || len(frames) == 0 {
+			return "", errors.Join(err, errors.New("the thread has no stack"))
+		}
+		return s.EvaluateExpression(s.Context, frames[0].Id, "count")
+	}
+	expected, err := readCount()
+	require.NoError(t, err)
+	cluster.KillMember(counter.Node)
+	harness.WaitUntil(t, "the stop has a new revision", func() bool { return cluster.InspectBuild(before.Build).Revision > before.Revision })
+	after := cluster.WaitForCompleteStop(before.Build)
+	harness.WaitUntil(t, "the session has that revision", func() bool { return s.RequireSnapshot().Revision == after.Revision })
+	actual, err := readCount()
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
