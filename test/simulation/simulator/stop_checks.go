@@ -67,7 +67,7 @@ func (b *build) checkRevision(revision *debugger.Stop) {
 			s.completionTime = time.Now()
 		}
 	} else {
-		b.checkKnownThreadsListed(listedNames)
+		b.checkKnownThreadsListed(listedNames, snapshot)
 	}
 	if len(snapshot.CutViolations) > 0 {
 		reportViolation("P2 inconsistent cut", "the coordinator reports %q", snapshot.CutViolations)
@@ -107,10 +107,10 @@ func (b *build) checkDescendantsListed(name string, listedNames map[string]bool)
 }
 
 // checkKnownThreadsListed requires that even a partial stop lists main, and each peer whose line has reached the session.
-// A successor gives up on a shard's threads only if their node stays silent.
-func (b *build) checkKnownThreadsListed(listedNames map[string]bool) {
+// A successor gives up on a shard's threads only if their node stays silent, and the stop must then say so.
+func (b *build) checkKnownThreadsListed(listedNames map[string]bool, snapshot *pb.Snapshot) {
 	knownNames := []string{"main"}
-	if !slices.ContainsFunc(b.pool.nodes, func(node *member) bool { return node.rejoinTime.After(b.launchTime) }) {
+	if len(snapshot.UnlistedNodes) == 0 || !slices.ContainsFunc(b.pool.nodes, func(node *member) bool { return node.rejoinTime.After(b.launchTime) }) {
 		for _, line := range b.streamedLines {
 			if peer, _, isPeer := strings.Cut(line, "/"); isPeer {
 				knownNames = append(knownNames, peer)
