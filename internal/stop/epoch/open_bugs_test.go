@@ -1,0 +1,41 @@
+package epoch_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/stop/epoch"
+	"allstop/test/harness/knownbug"
+)
+
+func TestSuccessorListsTheThreadsOfASilentShard(t *testing.T) {
+	f := newFixture(t, 2)
+	f.silentShards[1] = true
+	f.failOver(&pb.EpochState{Started: true}, &pb.GateStatus{Mode: pb.Mode_MODE_RUN}, &pb.GateStatus{Mode: pb.Mode_MODE_RUN})
+	f.pauseBuild()
+	f.confirmNodes(0)
+	f.advanceTime(epoch.ListingTimeout)
+	require.True(t, f.IsStopped())
+	knownbug.ExpectFailure(t, "K1", 2, len(f.GetRevision().Snapshot.Threads))
+}
+
+func TestPauseEndsWhileMainHasNoNode(t *testing.T) {
+	f := newFixture(t, 0)
+	f.pauseBuild()
+	f.advanceTime(5 * time.Second)
+	knownbug.ExpectFailure(t, "K28", true, f.IsStopped())
+}
+
+func TestStopIsCompleteBesideAReplay(t *testing.T) {
+	f := newFixture(t, 1)
+	f.pauseBuild()
+	report := f.newReport(0)
+	report.Shards[0].Threads[0].State = pb.ThreadState_THREAD_STATE_LOST
+	f.sendReport(0, report)
+	f.advanceTime(epoch.StopTimeout)
+	require.True(t, f.IsStopped())
+	knownbug.ExpectFailure(t, "K32", true, f.GetRevision().Snapshot.Complete)
+}
