@@ -13,3 +13,13 @@ Ids: K14. Tier 1. Status: partly fixed (the second half: a revision can drop a p
 **Test** `TestListingOfAnySizeHasNativeFrames` in `test/native`. It replaces `TestOnlySmallListingHasNativeFrames`, which required the omission.
 
 **Cost** A client that lists all stacks, such as Helix, waits for the nodes at each stop. `BenchmarkListing` (4,000 stacks, 8 nodes on four cores, load average 237, three listings each) took 2,880 ms with 600 commands against 119 ms at d0559017, and 80 against 65 ms with one.
+
+## The pending message
+
+**Symptom.** A message whose sender has ended disappears from the snapshot when its node fails.
+
+**Cause.** Only that node holds the message. fault-suite.md has four rejected remedies.
+
+**Fix.** Partly: since K19, `refresh` follows the recovered shard, which holds the message again.
+
+**Test.** `TestMessageOfAnEndedSenderStaysPendingWhenItsNodeFails`, an expected failure.

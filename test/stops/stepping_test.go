@@ -117,16 +117,25 @@ func TestStepOfADrainedThreadNeverGoesBack(t *testing.T) {
 def run_worker():
     print("started")
     count = 1
-    sleep_ms(2000)  # break
+    count += 1
+    sleep_ms(3000)
     return count  # end
 def main(): return join_thread(spawn_thread(run_worker))
 `
 	cluster := harness.StartCluster(t, 5)
 	s := e2e.LaunchProgram(t, cluster, source, nil)
-	threadID := s.RequireStop().ThreadId
-	cluster.RunAllstop("drain", e2e.FindThread(t, s.RequireSnapshot(), "run_worker").Node, "--detach").RequireSuccess(t)
-	if stopped := stepThread(t, s, "next", threadID); stopped.Reason == "step" {
-		requireLine(t, s, threadID, dapclient.FindLine(source, "# end"))
+	var worker dapclient.Thread
+	harness.WaitUntil(t, "the worker is stopped in its sleep", func() bool {
+		stepThread(t, s, "pause", 1)
+		threads := s.RequireCompleteSnapshot(cluster).Threads
+		if worker = threads[len(threads)-1]; worker.Activity != "sleep" {
+			s.ResumeBuild(1)
+		}
+		return worker.Activity == "sleep"
+	})
+	cluster.RunAllstop("drain", worker.Node, "--detach").RequireSuccess(t)
+	if stopped := stepThread(t, s, "next", worker.ID); stopped.Reason == "step" {
+		requireLine(t, s, worker.ID, dapclient.FindLine(source, "# end"))
 	} else {
 		require.Contains(t, stopped.Description, "the step was cancelled")
 	}

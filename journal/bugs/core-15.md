@@ -1,0 +1,15 @@
+# core-15: after a missed stop a node's sleeps stood still for as long as that stop
+
+Ids: core-15. Tier 2. Status: partly fixed (for a thread that read the clock during the missed stop, `get_time_ms` stands still until the build clock has caught up)
+
+**Found by** an independent model that tested stops, messages and logs.
+
+**Symptom.** After a node had missed 30 s of a stop, `sleep_ms(200)` took 30 s there.
+
+**Cause.** A clock that was ahead waited for the others.
+
+**Fix.** At the resume the node sets its clock back. Sleeps and timeouts that began during the lead count from the build's reading, and deadlines stay. A thread's `get_time_ms` never decreases, also after a move or recovery.
+
+**Test.** `TestSleepsContinueAfterAMissedStop`. What is left: `TestTimeAdvancesForAThreadThatRanThroughAStop`.
+
+**Cost.** The times of that node's log lines can go back. Advancing all other clocks instead was rejected, since every thread would see the time of the stop.
