@@ -37,7 +37,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | The first step back in a long history waits for a whole rerun. | [reverse-execution](reverse-execution.md#the-first-step) |
 | A few Starlark operations on huge values have no safe point. | [runaway-threads](runaway-threads.md#what-remains) |
 | On a host that stalls processes for over 150 ms, storms split and their tests fail. The signal freezer can then also seize a process just as LeakSanitizer needs it. | [test-reliability](test-reliability.md#injected-stalls-instead-of-busy-loops) |
-| On an overloaded host with packet loss, a partial stop just after a failover omitted a thread for 7 s. | [ends-and-listings](ends-and-listings.md#open-a-partial-stop-just-after-a-failover) |
+| A partial stop just after a failover lacks the threads of a node that has not answered, and says so. | [K1](bugs/K1.md) |
 | Synced artifacts have no quota. | [command-limits](command-limits.md#what-remains) |
 
 ## Threads and nodes
