@@ -1,6 +1,6 @@
 # suites-1: an error or a kill during an installation lost files
 
-Ids: suites-1, suites-13, suites-14. Tier 1. Status: fixed
+Ids: suites-1, suites-13, suites-14, files-4. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the test runner.
 

@@ -22,25 +22,29 @@ import (
 
 // comparison runs the same project with its own tool and on a pool, as a user other than root.
 type comparison struct {
-	t       *testing.T
-	cluster *harness.Cluster
+	t          *testing.T
+	configPath string
 	// wrapper changes the account, and variables are added to the environment.
 	wrapper, variables []string
 }
 
 func newComparison(t *testing.T) *comparison {
 	t.Parallel()
+	return newComparisonOn(t, harness.BorrowCluster(t))
+}
+
+func newComparisonOn(t *testing.T, cluster *harness.Cluster) *comparison {
 	harness.SkipWithoutPrograms(t, "cmake", "ninja")
 	if os.Geteuid() != 0 {
-		return &comparison{t: t, cluster: harness.StartCluster(t, 3, "--controllers", "1", "--slots", "2")}
+		return &comparison{t: t, configPath: cluster.ConfigPath}
 	}
 	// A test runs on the client if its PATH has a directory that the account cannot read.
 	searchPath := slices.DeleteFunc(filepath.SplitList(os.Getenv("PATH")), func(directory string) bool {
 		return harness.WrapCommand(t, exec.Command("test", "-x", directory), harness.GetAccountChange()).Run() != nil
 	})
-	return &comparison{
-		t: t, cluster: harness.StartUnprivilegedCluster(t), wrapper: harness.GetAccountChange(), variables: []string{"PATH=" + strings.Join(searchPath, ":")},
-	}
+	c := &comparison{t: t, wrapper: harness.GetAccountChange(), variables: []string{"PATH=" + strings.Join(searchPath, ":")}}
+	c.configPath = c.createProject(map[string]string{"client.json": harness.ReadFile(t, cluster.ConfigPath)}, "chmod 600 client.json") + "/client.json"
+	return c
 }
 
 func (c *comparison) newCommand(directory string, argv ...string) *exec.Cmd {
@@ -83,7 +87,7 @@ func (c *comparison) createCMakeProject(definitions, setupScript string, tests .
 }
 
 func (c *comparison) newTestCommand(directory string, arguments ...string) *exec.Cmd {
-	return c.newCommand(directory, append([]string{harness.GetBinary(), "test", "-C", "build", "--json", "--explain", "--config", c.cluster.ConfigPath}, arguments...)...)
+	return c.newCommand(directory, append([]string{harness.GetBinary(), "test", "-C", "build", "--json", "--explain", "--config", c.configPath}, arguments...)...)
 }
 
 // runOnPool returns the status of each test, and the output for people.

@@ -4,10 +4,13 @@ package suites_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,24 +29,46 @@ func TestWriteProtectionOfADirectoryArrives(t *testing.T) {
 		scriptTest{name: "writes", script: "echo >results/late", properties: "DEPENDS protects"})
 }
 
-// waitForProcess returns once a process has marker as its last argument.
-func waitForProcess(t *testing.T, marker string) {
-	harness.WaitUntil(t, "a process has the argument "+marker, func() bool {
-		paths, _ := filepath.Glob("/proc/[0-9]*/cmdline")
-		for _, path := range paths {
-			if line, _ := os.ReadFile(path); strings.HasSuffix(string(line), "\x00"+marker+"\x00") {
-				return true
-			}
+// blockedCommand is a shell command that lasts until its test case releases it, however often it runs.
+type blockedCommand struct{ marker string }
+
+func newBlockedCommand() blockedCommand { return blockedCommand{fmt.Sprint("600.", rand.Uint64())} }
+
+func (b blockedCommand) formatScript() string { return "sleep " + b.marker + " || true" }
+
+func (b blockedCommand) listProcesses() (pids []int) {
+	paths, _ := filepath.Glob("/proc/[0-9]*/cmdline")
+	for _, path := range paths {
+		if line, _ := os.ReadFile(path); string(line) == "sleep\x00"+b.marker+"\x00" {
+			pid, _ := strconv.Atoi(filepath.Base(filepath.Dir(path)))
+			pids = append(pids, pid)
 		}
-		return false
+	}
+	return pids
+}
+
+func (b blockedCommand) waitForProcesses(t *testing.T, count int) {
+	harness.WaitUntil(t, "the blocked commands run", func() bool { return len(b.listProcesses()) >= count })
+}
+
+// releaseUntilExit ends each run of the command until client has exited, and returns the result of its Wait.
+func (b blockedCommand) releaseUntilExit(t *testing.T, client *exec.Cmd) error {
+	exited := make(chan error, 1)
+	go func() { exited <- client.Wait() }()
+	harness.WaitUntil(t, "the client has exited", func() bool {
+		for _, pid := range b.listProcesses() {
+			_ = syscall.Kill(pid, syscall.SIGTERM) // It may have ended.
+		}
+		return len(exited) > 0
 	})
+	return <-exited
 }
 
 func TestChangesOfOtherProcessesDuringATestSurvive(t *testing.T) {
-	c, duration := newComparison(t), fmt.Sprintf("3.0%d", os.Getpid())
+	c, blocked := newComparison(t), newBlockedCommand()
 	directory := c.createCMakeProject("", "mkdir latest measurements; echo old | tee latest/old result log; echo only >measurements/run",
-		scriptTest{name: "removes", script: "rm -rf latest; sleep 0" + duration},
-		scriptTest{name: "overwrites", script: "echo new >result; sleep 00" + duration},
+		scriptTest{name: "removes", script: "rm -rf latest; " + blocked.formatScript()},
+		scriptTest{name: "overwrites", script: "echo new >result; " + blocked.formatScript()},
 		scriptTest{name: "truncates", script: "echo test >log"})
 	log, err := os.OpenFile(directory+"/data/log", os.O_WRONLY|os.O_APPEND, 0)
 	require.NoError(t, err)
@@ -52,10 +77,9 @@ func TestChangesOfOtherProcessesDuringATestSurvive(t *testing.T) {
 	command := c.newTestCommand(directory)
 	command.Stderr = &output
 	require.NoError(t, command.Start())
-	waitForProcess(t, "0"+duration)
-	waitForProcess(t, "00"+duration)
+	blocked.waitForProcesses(t, 2)
 	harness.RunCommand(t, c.newCommand(directory, "sh", "-ec", "cd data; rm -rf latest; mv measurements latest; chmod u+w result")).RequireSuccess(t)
-	require.NoError(t, command.Wait(), &output)
+	require.NoError(t, blocked.releaseUntilExit(t, command), &output)
 	_, err = log.WriteString("server\n")
 	require.NoError(t, err)
 	for name, expected := range map[string]string{"result": "new\n", "log": "test\nserver\n"} {

@@ -36,10 +36,12 @@ func (g suiteGenerator) createFileOperations() (script string) {
 
 func TestRandomSuiteHasTheResultsOfCTestDespiteANodeFailure(t *testing.T) {
 	const chainCount, chainLength = 16, 3
-	c, g := newComparison(t), newSuiteGenerator()
+	t.Parallel()
+	cluster := harness.StartCluster(t, 3, "--controllers", "1", "--slots", "2")
+	c, g := newComparisonOn(t, cluster), newSuiteGenerator()
 	// The node fails while this test runs.
-	marker := "1.0" + strings.Repeat("0", 8) + fmt.Sprint(rand.Uint32())
-	tests := []scriptTest{{name: "slow", script: "echo run >>slow; sleep " + marker}}
+	blocked := newBlockedCommand()
+	tests := []scriptTest{{name: "slow", script: "echo run >>slow; " + blocked.formatScript()}}
 	for index := range chainCount * chainLength {
 		test := scriptTest{name: fmt.Sprint("test", index), script: fmt.Sprintf("cd %d\n", index%chainCount) + g.createFileOperations()}
 		test.script += g.chooseText("echo good", "printf good", `printf 'good\r\n'`, "echo bad >&2", "true") + "\n" + g.chooseText("exit 0", "exit 0", "exit 1", "exit 3")
@@ -51,7 +53,9 @@ func TestRandomSuiteHasTheResultsOfCTestDespiteANodeFailure(t *testing.T) {
 		tests = append(tests, test)
 	}
 	setupScript := fmt.Sprintf("for index in $(seq 0 %d); do mkdir -p $index/tree; echo 1 >$index/first; echo 2 >$index/second; echo 3 >$index/tree/file; done", chainCount-1)
-	reference, project := c.createCMakeProject("", setupScript, tests...), c.createCMakeProject("", setupScript, tests...)
+	project := c.createCMakeProject("", setupScript, tests...)
+	tests[0].script = "echo run >>slow"
+	reference := c.createCMakeProject("", setupScript, tests...)
 	expected := c.runCTest(reference, "-j4")
 	require.Len(t, expected, len(tests))
 
@@ -59,9 +63,9 @@ func TestRandomSuiteHasTheResultsOfCTestDespiteANodeFailure(t *testing.T) {
 	command := c.newTestCommand(project)
 	command.Stdout, command.Stderr = &stdout, &log
 	require.NoError(t, command.Start())
-	waitForProcess(t, marker)
-	c.cluster.KillMember(fmt.Sprint("node-", g.IntN(3)))
-	_ = command.Wait() // Some tests fail.
+	blocked.waitForProcesses(t, 1)
+	cluster.KillMember(fmt.Sprint("node-", g.IntN(3)))
+	_ = blocked.releaseUntilExit(t, command) // Some tests fail.
 	require.Equal(t, expected, harness.DecodeJSON[summary](t, stdout.String()).getStatuses(), &log)
 	require.Equal(t, describeTree(t, reference+"/data"), describeTree(t, project+"/data"), &log)
 }

@@ -147,3 +147,12 @@ func TestWaitReturnsOnceTheReportIsWritten(t *testing.T) {
 		}
 	}
 }
+
+func TestScriptsOfTheProjectAreEvaluatedBeforeTheTestsInTheBuildDirectory(t *testing.T) {
+	const definitions = `file(WRITE ${CMAKE_BINARY_DIR}/CTestCustom.cmake "file(REMOVE \"${CMAKE_SOURCE_DIR}/data/result\")\nexecute_process(COMMAND touch by_custom)")
+file(WRITE ${CMAKE_BINARY_DIR}/.discover.cmake "file(REMOVE \"${CMAKE_BINARY_DIR}/state\")\nexecute_process(COMMAND touch by_include)")
+set_property(DIRECTORY PROPERTY TEST_INCLUDE_FILES .discover.cmake)`
+	newComparison(t).requireResultsOfCTest(definitions, "",
+		scriptTest{name: "writes", script: "cat ../build/by_custom ../build/by_include >result && echo | tee ../build/state ../build/Testing/Temporary/log"},
+		scriptTest{name: "delegated", script: "test -e ../build/state", properties: `DEPENDS writes TIMEOUT_AFTER_MATCH "60;a"`})
+}

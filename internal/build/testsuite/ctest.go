@@ -76,14 +76,11 @@ func isKnownProperty(name string) bool {
 
 // listCTestTests also runs the project's commands that precede its tests. hasInvalidPattern is set if ctest cannot compile some pattern.
 func listCTestTests(ctx context.Context, directory *ctestDirectory, pattern string) (listing ctestListing, hasInvalidPattern bool, err error) {
-	argv := []string{"ctest", "--show-only=json-v1"}
+	argv := []string{"--show-only=json-v1"}
 	if pattern != "" {
 		argv = append(argv, "-R", pattern)
 	}
-	if err := cmp.Or(directory.runHook(ctx, preTestVariable), directory.includeTests(ctestRecordingScript)); err != nil {
-		return listing, false, err
-	}
-	output, err := readToolOutput(ctx, directory.path, argv...)
+	output, err := directory.listTests(ctx, argv...)
 	if err != nil {
 		return listing, false, err
 	}
@@ -138,15 +135,13 @@ func (s *Suite) loadCTestTests(ctx context.Context, selection Selection) (err er
 			test.locks = append(test.locks, resourceFile)
 		}
 		if reason != "" {
-			if !filepath.IsAbs(properties[index].WorkingDirectory) {
-				fmt.Fprintf(&finalScript, "set_tests_properties(%s PROPERTIES WORKING_DIRECTORY %s)\n", quoteCMakeArgument(test.Name), quoteCMakeArgument(test.Directory))
-			}
-			s.ctestDirectory.delegateTest(test, reason, resourceFile)
+			fmt.Fprintf(&finalScript, "set_tests_properties(%s PROPERTIES WORKING_DIRECTORY %s)\n", quoteCMakeArgument(test.Name), quoteCMakeArgument(test.Directory))
+			s.ctestDirectory.delegateTest(test, settings, reason, resourceFile)
 		}
 	}
 	linkCTestTests(tests, properties)
 	s.Tests, s.isSequential = tests, os.Getenv("CTEST_PARALLEL_LEVEL") == "1"
-	return s.ctestDirectory.includeTests(finalScript.String())
+	return s.ctestDirectory.writeScripts("", "include(\"${ALLSTOP_RECORDS}/tests.cmake\")\n"+finalScript.String())
 }
 
 // linkCTestTests relies on ctest, which has added the order that fixtures imply to DEPENDS.

@@ -10,7 +10,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 )
 
@@ -18,20 +17,40 @@ const (
 	preTestVariable  = "CTEST_CUSTOM_PRE_TEST"
 	postTestVariable = "CTEST_CUSTOM_POST_TEST"
 	// ctestEnterScript runs its arguments in the build directory.
-	ctestEnterScript = `cd -P .build && exec "$@"`
-	// ctestRecordingScript follows the project's scripts in a listing, and records what they have set.
-	ctestRecordingScript = `execute_process(COMMAND env -0 OUTPUT_FILE "${ALLSTOP_DIRECTORY}/.environment")
-file(WRITE "${ALLSTOP_DIRECTORY}/.resource_file" "${CTEST_RESOURCE_SPEC_FILE}")
+	ctestEnterScript  = `cd -P .allstop/build && exec "$@"`
+	environmentScript = `execute_process(COMMAND env -0 OUTPUT_FILE "${ALLSTOP_RECORDS}/environment")
+`
+	// customRecordingScript follows CTestCustom.cmake.
+	customRecordingScript = environmentScript + `get_cmake_property(names VARIABLES)
+list(FILTER names INCLUDE REGEX ^CTEST_)
+foreach(name IN LISTS names)
+  file(APPEND "${ALLSTOP_RECORDS}/custom.cmake" "set(${name} [=========[\n${${name}}]=========])\n")
+endforeach()
+`
+	// testRecordingScript precedes the project's scripts in a listing, and records each call of the command %[1]s.
+	testRecordingScript = `function(%[1]s)
+  set(values "")
+  set(references "")
+  math(EXPR last_index "${ARGC} - 1")
+  foreach(index RANGE ${last_index})
+    string(APPEND values " [=========[\n${ARGV${index}}]=========]")
+    string(APPEND references " \"\${ARGV${index}}\"")
+  endforeach()
+  file(APPEND "${ALLSTOP_RECORDS}/tests.cmake" "%[1]s(${values})\n")
+  cmake_language(EVAL CODE "_%[1]s(${references})")
+endfunction()
+`
+	// settingsRecordingScript follows the project's scripts in a listing.
+	settingsRecordingScript = environmentScript + `file(WRITE "${ALLSTOP_RECORDS}/resource_file" "${CTEST_RESOURCE_SPEC_FILE}")
 `
 )
 
-// ctestOwnNames are the entries of a build directory that ctest itself reads or writes.
-var ctestOwnNames = []string{"CTestTestfile.cmake", "CTestCustom.cmake", "CTestCustom.ctest", "CTestConfiguration.ini", "DartConfiguration.tcl", "Testing"}
-
-// ctestDirectory is a temporary directory from which ctest reads the scripts of a build directory. Its own scripts record what those
-// set besides tests, and select which of the project's commands before and after the tests run. Links make relative paths resolve.
+// ctestDirectory is a temporary directory from which ctest reads the scripts of a build directory. Those may have effects, so they are
+// evaluated once, and what they define is recorded. Later runs of ctest read only the records.
 type ctestDirectory struct {
 	path, buildDirectory string
+	// environment is that of ctest, with the changes of the scripts so far.
+	environment []string
 }
 
 // quoteCMakeArgument returns text as a quoted argument of CMake's language.
@@ -45,18 +64,48 @@ func createCTestDirectory(buildDirectory string) (*ctestDirectory, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &ctestDirectory{path, buildDirectory}
-	entries, err := os.ReadDir(buildDirectory)
-	err = cmp.Or(err, os.Symlink(buildDirectory, d.getPath(".build")), os.WriteFile(d.getPath(".enter"), []byte(ctestEnterScript), 0o600))
-	for _, entry := range entries {
-		if name := entry.Name(); !slices.Contains(ctestOwnNames, name) && !strings.HasPrefix(name, ".") {
-			err = cmp.Or(err, os.Symlink(filepath.Join(buildDirectory, name), d.getPath(name)))
-		}
-	}
-	return d, err
+	// Tests rely on this directory of ctest, but a build directory may be read-only.
+	_ = os.MkdirAll(filepath.Join(buildDirectory, "Testing/Temporary"), 0o777)
+	d := &ctestDirectory{path, buildDirectory, os.Environ()}
+	return d, cmp.Or(os.Mkdir(d.getRecordPath(""), 0o700), os.Symlink(buildDirectory, d.getRecordPath("build")),
+		d.writeRecord("enter", ctestEnterScript), d.writeRecord("custom.cmake", ""), d.writeRecord("tests.cmake", ""))
 }
 
 func (d *ctestDirectory) getPath(name string) string { return filepath.Join(d.path, name) }
+
+func (d *ctestDirectory) getRecordPath(name string) string {
+	return filepath.Join(d.path, ".allstop", name)
+}
+
+func (d *ctestDirectory) writeRecord(name, content string) error {
+	return os.WriteFile(d.getRecordPath(name), []byte(content), 0o600)
+}
+
+func (d *ctestDirectory) formatPrologue() string {
+	return fmt.Sprintf("set(ALLSTOP_RECORDS %s)\n", quoteCMakeArgument(d.getRecordPath("")))
+}
+
+// readEnvironment must follow environmentScript.
+func (d *ctestDirectory) readEnvironment() error {
+	entries, err := os.ReadFile(d.getRecordPath("environment"))
+	if err = cmp.Or(err, os.Remove(d.getRecordPath("environment"))); err != nil || len(entries) == 0 {
+		return fmt.Errorf("cannot read the variables that the scripts of %s set: %w", d.buildDirectory, cmp.Or(err, errors.New("`env -0` has failed")))
+	}
+	d.environment = strings.Split(strings.TrimSuffix(string(entries), "\x00"), "\x00")
+	return nil
+}
+
+// runTool returns the stdout of argv.
+func (d *ctestDirectory) runTool(ctx context.Context, directory string, argv ...string) ([]byte, error) {
+	var stdout, stderr bytes.Buffer
+	command := exec.CommandContext(ctx, argv[0], argv[1:]...)
+	// A server that a script starts may keep the output open.
+	command.Dir, command.Env, command.Stdout, command.Stderr, command.WaitDelay = directory, d.environment, &stdout, &stderr, outputTimeout
+	if err := command.Run(); err != nil && !errors.Is(err, exec.ErrWaitDelay) {
+		return nil, fmt.Errorf("%s: %w\n%s", argv[0], err, bytes.TrimSpace(stderr.Bytes()))
+	}
+	return stdout.Bytes(), nil
+}
 
 // findCustomFile returns the project's CTestCustom.cmake, or "".
 func (d *ctestDirectory) findCustomFile() string {
@@ -68,28 +117,51 @@ func (d *ctestDirectory) findCustomFile() string {
 	return ""
 }
 
+// evaluateCustomFile does so in the build directory, and then runs the commands that precede the tests.
+func (d *ctestDirectory) evaluateCustomFile(ctx context.Context) error {
+	path := d.findCustomFile()
+	if path == "" {
+		return nil
+	}
+	if err := d.writeRecord("evaluate.cmake", fmt.Sprintf("%sinclude(%s)\n%s", d.formatPrologue(), quoteCMakeArgument(path), customRecordingScript)); err != nil {
+		return err
+	}
+	if _, err := d.runTool(ctx, d.buildDirectory, "cmake", "-P", d.getRecordPath("evaluate.cmake")); err != nil {
+		return fmt.Errorf("cannot evaluate %s: %w", path, err)
+	}
+	if err := d.readEnvironment(); err != nil {
+		return err
+	}
+	return d.runHook(ctx, preTestVariable)
+}
+
 // writeScripts makes ctest run the commands in hookVariable, if that is not empty, and read testScript as the list of tests.
 func (d *ctestDirectory) writeScripts(hookVariable, testScript string) error {
-	prologue, custom := fmt.Sprintf("set(ALLSTOP_DIRECTORY %s)\n", quoteCMakeArgument(d.path)), ""
-	for _, name := range []string{"CMAKE_BINARY_DIR", "CMAKE_SOURCE_DIR", "CMAKE_CURRENT_BINARY_DIR", "CMAKE_CURRENT_SOURCE_DIR"} {
-		prologue += fmt.Sprintf("set(%s %s)\n", name, quoteCMakeArgument(d.buildDirectory))
-	}
-	if path := d.findCustomFile(); path != "" {
-		custom = fmt.Sprintf("include(%s NO_POLICY_SCOPE)\n", quoteCMakeArgument(path))
-	}
+	custom := d.formatPrologue() + "include(\"${ALLSTOP_RECORDS}/custom.cmake\")\n"
 	for _, variable := range []string{preTestVariable, postTestVariable} {
 		if variable == hookVariable {
-			custom += fmt.Sprintf("list(FILTER %[1]s INCLUDE REGEX .)\nlist(TRANSFORM %[1]s PREPEND \"/bin/sh .enter \")\n", variable)
+			custom += fmt.Sprintf("list(FILTER %[1]s INCLUDE REGEX .)\nlist(TRANSFORM %[1]s PREPEND \"/bin/sh .allstop/enter \")\n", variable)
 		} else {
 			custom += fmt.Sprintf("unset(%s)\n", variable)
 		}
 	}
-	return cmp.Or(os.WriteFile(d.getPath("CTestCustom.cmake"), []byte(prologue+custom), 0o600), os.WriteFile(d.getPath("CTestTestfile.cmake"), []byte(prologue+testScript), 0o600))
+	return cmp.Or(os.WriteFile(d.getPath("CTestCustom.cmake"), []byte(custom), 0o600), os.WriteFile(d.getPath("CTestTestfile.cmake"), []byte(d.formatPrologue()+testScript), 0o600))
 }
 
-// includeTests makes ctest read the project's tests, and then finalScript.
-func (d *ctestDirectory) includeTests(finalScript string) error {
-	return d.writeScripts("", fmt.Sprintf("subdirs(%s)\n%s", quoteCMakeArgument(d.buildDirectory), finalScript))
+// listTests evaluates the project's scripts, and returns the output of ctest with arguments.
+func (d *ctestDirectory) listTests(ctx context.Context, arguments ...string) ([]byte, error) {
+	if err := d.evaluateCustomFile(ctx); err != nil {
+		return nil, err
+	}
+	script := fmt.Sprintf(testRecordingScript, "add_test") + fmt.Sprintf(testRecordingScript, "set_tests_properties")
+	if err := d.writeScripts("", fmt.Sprintf("%ssubdirs(%s)\n%s", script, quoteCMakeArgument(d.buildDirectory), settingsRecordingScript)); err != nil {
+		return nil, err
+	}
+	output, err := d.runTool(ctx, d.path, append([]string{"ctest"}, arguments...)...)
+	if err != nil {
+		return nil, fmt.Errorf("ctest cannot list the tests: %w", err)
+	}
+	return output, d.readEnvironment()
 }
 
 // ctestSettings is what the project's scripts have set besides tests.
@@ -101,23 +173,19 @@ type ctestSettings struct {
 
 // readSettings must follow a listing.
 func (d *ctestDirectory) readSettings() (*ctestSettings, error) {
-	entries, err := os.ReadFile(d.getPath(".environment"))
-	resourceFile, resourceErr := os.ReadFile(d.getPath(".resource_file"))
-	if err := cmp.Or(err, resourceErr, os.Remove(d.getPath(".environment"))); err != nil {
-		return nil, fmt.Errorf("ctest cannot read the settings of %s: %w", d.buildDirectory, err)
-	} else if len(entries) == 0 {
-		return nil, fmt.Errorf("ctest cannot read the settings of %s: `env -0` has failed", d.buildDirectory)
+	resourceFile, err := os.ReadFile(d.getRecordPath("resource_file"))
+	if err != nil {
+		return nil, err
 	}
 	settings := &ctestSettings{environment: map[string]*string{}, resourceFile: string(resourceFile)}
 	for _, entry := range os.Environ() {
 		name, _, _ := strings.Cut(entry, "=")
 		settings.environment[name] = nil
 	}
-	for entry := range strings.SplitSeq(strings.TrimSuffix(string(entries), "\x00"), "\x00") {
+	for _, entry := range d.environment {
 		name, value, _ := strings.Cut(entry, "=")
 		settings.environment[name] = &value
-		// os/exec sets PWD for ctest.
-		if usersValue, isSet := os.LookupEnv(name); isSet && usersValue == value || name == "PWD" {
+		if usersValue, isSet := os.LookupEnv(name); isSet && usersValue == value {
 			delete(settings.environment, name)
 		}
 	}
@@ -126,17 +194,11 @@ func (d *ctestDirectory) readSettings() (*ctestSettings, error) {
 
 // runHook runs the commands that CTestCustom.cmake has in hookVariable.
 func (d *ctestDirectory) runHook(ctx context.Context, hookVariable string) error {
-	if d.findCustomFile() == "" {
-		return nil
-	}
 	if err := d.writeScripts(hookVariable, ""); err != nil {
 		return err
 	}
-	command := exec.CommandContext(ctx, "ctest", "--no-tests=ignore")
-	// A server that a command starts may keep the output open.
-	command.Dir, command.WaitDelay = d.path, outputTimeout
-	if output, err := command.CombinedOutput(); err != nil && !errors.Is(err, exec.ErrWaitDelay) {
-		return fmt.Errorf("%s has failed: %w: %s", hookVariable, err, bytes.TrimSpace(output))
+	if _, err := d.runTool(ctx, d.path, "ctest", "--no-tests=ignore"); err != nil {
+		return fmt.Errorf("%s has failed: %w", hookVariable, err)
 	}
 	return nil
 }
@@ -147,7 +209,7 @@ var (
 )
 
 // delegateTest makes ctest itself run and evaluate test, on the client. reason says why. resourceFile may be empty.
-func (d *ctestDirectory) delegateTest(test *Test, reason, resourceFile string) {
+func (d *ctestDirectory) delegateTest(test *Test, settings *ctestSettings, reason, resourceFile string) {
 	pattern := "^" + cmakePatternOperator.ReplaceAllString(test.Name, `\$0`) + "$"
 	test.Argv = []string{"ctest", "--verbose", "--no-tests=error", "-j1", "-R", pattern, "--fixture-exclude-any", ".*"}
 	if test.defaultTimeout > 0 {
@@ -157,6 +219,7 @@ func (d *ctestDirectory) delegateTest(test *Test, reason, resourceFile string) {
 		test.Argv = append(test.Argv, "--resource-spec-file", resourceFile)
 	}
 	test.Directory, test.Env, test.UnsetNames, test.Timeout, test.requiredFiles = d.path, nil, nil, 0, nil
+	test.setEnvironment(settings.environment)
 	test.LocalReason, test.evaluateRun = "only ctest can run it: "+reason, evaluateCTestRun
 }
 
