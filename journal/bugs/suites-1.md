@@ -8,7 +8,7 @@ Ids: suites-1, suites-13, suites-14, files-4. Tier 1. Status: fixed
 
 **Cause** `InstallChanges` did all removals first, created directories with their final modes, and undid nothing. The next client deleted the downloads.
 
-**Fix** An installation is planned first, and then applied as a transaction: creations, replacements, removals, declared outputs, and the modes of directories. Each displaced file is linked into `.allstop/preserved` until the end, which no client cleans. An error undoes the steps, and a failed undo ends the build. A file that the command may have renamed is synced first. A node also dropped `chmod u-w` of an existing directory, so that a later write passed; it now reports that mode.
+**Fix** An installation is planned first, and then applied as a transaction: creations, replacements, removals, declared outputs, and the modes of directories. Each displaced file is linked into `.allstop/preserved` until the end, which no client cleans. An error undoes the steps, and a failed undo ends the build. A file that the command may have renamed is synced first. A node also dropped `chmod u-w` of an existing directory, so that a later write passed; it now reports that mode, and leaves a test that examines such a directory to the client.
 
 **Test** `TestWriteProtectedDirectoriesLoseNoFile`, `TestWriteProtectionOfADirectoryArrives` and `TestKilledClientLosesNoMovedFile` in `test/suites`. `TestFailedInstallationChangesNothing` and `TestInterruptedInstallationLosesNoContent` in `outputdownload` cover each step.
 

@@ -26,6 +26,7 @@ func TestWriteProtectedDirectoriesLoseNoFile(t *testing.T) {
 
 func TestWriteProtectionOfADirectoryArrives(t *testing.T) {
 	newComparison(t).requireResultsOfCTest("", "mkdir results", scriptTest{name: "protects", script: "chmod u-w results"},
+		scriptTest{name: "examines", script: "stat -c %a results >mode", properties: "DEPENDS protects"},
 		scriptTest{name: "writes", script: "echo >results/late", properties: "DEPENDS protects"})
 }
 

@@ -226,7 +226,7 @@ func (s *Session) HandlePath(tid int, name string, effect intercept.Effect) erro
 		return err
 	}
 	e, err := s.observePath(tid, name, effect)
-	if err = cmp.Or(err, s.countCall(), s.checkRename(e, effect)); err != nil && s.ctx.Err() == nil {
+	if err = cmp.Or(err, s.countCall(), s.checkRename(e, effect), s.checkDirectoryMode(e)); err != nil && s.ctx.Err() == nil {
 		s.failCommand(err)
 	}
 	return err

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"allstop/internal/base/filestamp"
+	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/intercept"
 	"allstop/internal/exec/userfilecache"
@@ -47,6 +49,15 @@ func (s *Session) checkRename(e *entry, effect intercept.Effect) error {
 		s.renamedEntry = e
 	}
 	return nil
+}
+
+// checkDirectoryMode returns an error if a test examines e, which may be nil, and that is a directory of its project whose mode a node cannot show.
+func (s *Session) checkDirectoryMode(e *entry) error {
+	if s.getTestOptions() == nil || e == nil || e.fact.GetKind() != pb.FileKind_FILE_KIND_DIRECTORY || uint32(getPermissions(e.fact)) == e.fact.Permissions ||
+		!slices.ContainsFunc(s.GetRoots(), func(root string) bool { return filetree.IsWithin(e.path, root) }) {
+		return nil
+	}
+	return fmt.Errorf("it examines the directory %s, whose mode %#o a node cannot show", e.path, e.fact.Permissions)
 }
 
 // isTreeWalk reports whether a test opens a directory with effect as tar does, which fails if the directory changes while it reads the entries.
