@@ -82,7 +82,7 @@ func writeOutputs(ctx context.Context, download downloadFunction, outputs map[st
 			return newWriteError(path, err)
 		}
 	}
-	if path, err := installOutputs(root, entries); err != nil {
+	if path, err := installOutputs(root, filepath.Base(stagingDirectory), entries); err != nil {
 		return newWriteError(path, err)
 	}
 	return nil

@@ -8,8 +8,8 @@ Ids: programs-10. Tier 1. Status: fixed
 
 **Cause** The checks used an empty trial directory, and the replacements had no undo.
 
-**Fix** The client first moves each file into its real directory, under a temporary name that equal destinations share. It then replaces the files and keeps the previous ones, verifies every path, and undoes all steps after any error. A FIFO, socket or device is refused.
+**Fix** Before it replaces anything, the client creates each directory, proves with an empty file that it can rename into it, and compares the outputs' real paths. It keeps a hard link to each previous file, and undoes its steps after any error. A FIFO, socket or device is refused. The first fix caused pool-1 and pool-2.
 
-**Test** `TestFailedInstallationLeavesTheOutputDirectoryUnchanged` in `internal/client`.
+**Test** `TestFailedInstallationLeavesTheOutputDirectoryUnchanged` and `TestFailedRenameRestoresThePreviousFiles` in `internal/client`.
 
-**Cost** Two more renames for each file. A replaced path is absent between two renames; a client that is killed then leaves the previous file beside it as `.allstop-*-replaced`.
+**Cost** One link for each replaced file, and one probe for each directory. A file that cannot be linked is not restored if a later rename fails in a writable directory; the error names it.
