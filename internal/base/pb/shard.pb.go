@@ -2513,7 +2513,7 @@ func (x *LinkImage) GetAccepted() uint64 {
 // LineageOffset locates the lineage record of an artifact that is not known to be synced.
 type LineageOffset struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// For the output of a command, the digest is followed by the id of its thread, as 4 little-endian bytes.
+	// For the output of a command, the digest is followed by ArtifactRef.command_hash, as 8 little-endian bytes.
 	Digest        []byte `protobuf:"bytes,1,opt,name=digest" json:"digest,omitempty"`
 	Offset        uint64 `protobuf:"varint,2,opt,name=offset" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
