@@ -12,6 +12,6 @@ Ids: K5, K6. Tier 1. Status: partly fixed (K5 is fixed. Of K6, a user's change o
 
 **Test** `TestOlderFileThatArrivesDuringALocalCommandIsBuilt`, `TestOutputThatTheUserAltersDuringALaterCommandIsRepaired` and `TestScriptThatChangesAnEarlierOutputCausesOneFurtherBuild` in `test/ninjaparity`. `TestOutputOfAnEarlierBuildThatTheUserAltersDuringACommand` shows what is left.
 
-**Cost** Two more `stat` calls for each input of a local command, and a hash of its declared sources. A script that changes an earlier output causes one further build in each build directory.
+**Cost** Two more `stat` calls for each input of a local command, and a hash of its declared sources. For 3,000 trivial edges with 100 headers each, in two runs on a loaded host, a cold build took 13.2 to 13.9 s of CPU time against 13.0 to 13.6 s, and a rebuild 11.5 to 12.5 s against 9.8 to 10.0 s. A script that changes an earlier output causes one further build in each build directory.
 
 **Wrong guesses and failed attempts** The seeded comparison with Ninja found that a file in the edge's own directory output counted as an edited input. The first version took every doubtful change for the user's. A model that tested it showed that `ninja sign; ninja bundle` then relinked the program and packaged it unsigned. A repair destroys the change, so it is safe only as a repetition of the same build; otherwise the change is kept, as Ninja keeps it. `TestChangeByATargetSurvivesTheBuildOfAnother` shows that. Large and linked inputs were not hashed, so a command that touched one ran in every build. Only observing local commands could close the rest.

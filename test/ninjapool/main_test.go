@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -102,7 +103,8 @@ func (p *project) startNinja(arguments ...string) *runningBuild {
 	command := p.newNinjaCommand(arguments...)
 	output, err := command.StderrPipe()
 	require.NoError(p.t, err)
-	command.Stdout = command.Stderr
+	// A suspended client would get SIGHUP if the process group of the test became orphaned.
+	command.Stdout, command.SysProcAttr = command.Stderr, &syscall.SysProcAttr{Setpgid: true}
 	require.NoError(p.t, command.Start())
 	return &runningBuild{t: p.t, command: command, lines: bufio.NewScanner(output)}
 }
