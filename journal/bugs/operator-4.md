@@ -9,11 +9,11 @@ Ids: operator-4. Tier 1. Status: fixed
 
 **Fix.** The markers of [operator-11](operator-11.md) show where two histories part. A running node has no session with controllers that have lost state, and deletes nothing, so the newest disks can still be put back; a submission then fails with the reason.
 A node that starts accepts the loss: it deletes the pins of the builds after the fork, and registers with the highest build id that it knows, which the pool then skips.
-A controller allocates no id until some node has done so. `docs/operations.md` has the steps.
+A controller allocates no id until the nodes have done so ([pool-4](pool-4.md)). `docs/operations.md` has the steps.
 
 **Test.** `TestBackupAndRestore`, which follows those steps, and `TestRunningNodesRefuseRestoredControllers` (test/operations).
 
-**Cost.** A controller that has had no node session since its start answers a submission with UNAVAILABLE, and the client tries the others.
+**Cost.** A controller that still waits for the nodes answers a submission with UNAVAILABLE, and the client tries the others.
 
 **Limit.** If the nodes are restored or emptied too, nothing knows the lost ids, and they are allocated again. The new builds give their own results.
 

@@ -117,7 +117,7 @@ func TestBackupAndRestore(t *testing.T) {
 		require.NoError(t, os.RemoveAll(d.getDataPath()))
 	}
 	restoreControllers()
-	startDaemons(slices.Concat(p.controllers, p.nodes)...)
+	startDaemons(slices.Concat(p.nodes, p.controllers)...)
 	p.waitUntilHealthy()
 	p.requireResult(savedBuild, `"saved"`)
 	p.downloadText("saved").RequireSuccess(t)

@@ -561,7 +561,10 @@ type NodeStatus struct {
 	// is not in pool views.
 	Instability uint32 `protobuf:"varint,4,opt,name=instability" json:"instability,omitempty"`
 	// From the node's last heartbeat. Unlike load, it is in pool views.
-	Impairment    *Impairment `protobuf:"bytes,5,opt,name=impairment" json:"impairment,omitempty"`
+	Impairment *Impairment `protobuf:"bytes,5,opt,name=impairment" json:"impairment,omitempty"`
+	// The node was registered before the controller started, and has not connected since. Its health is then only
+	// assumed, and its incarnation may have ended. Like load, it is not in pool views.
+	IsAbsent      bool `protobuf:"varint,20,opt,name=is_absent,json=isAbsent" json:"is_absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -629,6 +632,13 @@ func (x *NodeStatus) GetImpairment() *Impairment {
 		return x.Impairment
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetIsAbsent() bool {
+	if x != nil {
+		return x.IsAbsent
+	}
+	return false
 }
 
 // Shard is the unit of placement and recovery: threads of one build that have the same label
@@ -1624,7 +1634,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\n" +
 	"Impairment\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.allstop.v1.ImpairmentKindR\x04kind\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xf0\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x8d\x02\n" +
 	"\n" +
 	"NodeStatus\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.allstop.v1.NodeRecordR\x06record\x12.\n" +
@@ -1633,7 +1643,8 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\vinstability\x18\x04 \x01(\rR\vinstability\x126\n" +
 	"\n" +
 	"impairment\x18\x05 \x01(\v2\x16.allstop.v1.ImpairmentR\n" +
-	"impairment\"\xff\x01\n" +
+	"impairment\x12\x1b\n" +
+	"\tis_absent\x18\x14 \x01(\bR\bisAbsent\"\xff\x01\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12;\n" +
 	"\bselector\x18\x02 \x03(\v2\x1f.allstop.v1.Shard.SelectorEntryR\bselector\x126\n" +

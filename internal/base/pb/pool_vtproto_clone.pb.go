@@ -138,6 +138,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Load = m.Load.CloneVT()
 	r.Instability = m.Instability
 	r.Impairment = m.Impairment.CloneVT()
+	r.IsAbsent = m.IsAbsent
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -352,6 +353,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if !this.Impairment.EqualVT(that.Impairment) {
+		return false
+	}
+	if this.IsAbsent != that.IsAbsent {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

@@ -41,7 +41,7 @@ func newNodeIndex(nodes []*pb.NodeStatus) nodeIndex {
 	index := nodeIndex{all: nodes, byName: make(map[ids.Node]*pb.NodeStatus, len(nodes))}
 	for _, node := range nodes {
 		index.byName[node.Record.Peer.Name] = node
-		if isUsable(node) {
+		if isUsable(node) && !node.IsAbsent {
 			index.usable = append(index.usable, node)
 			if node.Impairment == nil {
 				index.unimpairedCount++

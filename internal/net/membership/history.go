@@ -140,10 +140,13 @@ func (r *Registry) closeDivergedSessionsLocked() {
 	}
 }
 
-// ErrNoNodeSession means that no node has had a session since the controller's start.
-var ErrNoNodeSession = errors.New("no node has connected since the controller started")
+// nodeMajorityTimeout lets a pool that has lost most of its nodes accept builds before its clients give up.
+const nodeMajorityTimeout = 15 * time.Second
 
-// CheckBuildIDsConfirmed returns nil once the pool's last build id is at least that of some node, which a state
+// ErrNoNodeSession means that too few nodes have had a session since the controller's start.
+var ErrNoNodeSession = errors.New("the controller has just started, and is waiting for the nodes to connect")
+
+// CheckBuildIDsConfirmed returns nil once the pool's last build id is at least that of the nodes, which a state
 // restored from a backup need not be. Until then it returns ErrNoNodeSession, or the reason for refusing a node.
 func (r *Registry) CheckBuildIDsConfirmed() error {
 	r.mu.Lock()
@@ -160,13 +163,26 @@ func (r *Registry) CheckBuildIDsConfirmed() error {
 	return nil
 }
 
+// confirmBuildIDsLocked waits for the nodes that may still be connecting, and for a majority, which overlaps the nodes of any lost build.
+// A node that was off, or has an empty disk, knows nothing of such a build.
 func (r *Registry) confirmBuildIDsLocked() {
 	if r.hasConfirmedBuildIDs || !r.ready {
 		return
 	}
+	connectedCount, informedCount := 0, 0
 	for _, entry := range r.nodes {
-		if session := entry.session; session != nil && !wakeup.IsClosed(session.closed) && entry.announced.LastBuild <= r.pool.LastBuild {
-			r.hasConfirmedBuildIDs = true
+		switch session := entry.session; {
+		case entry.isAbsent && entry.health == pb.NodeHealth_NODE_HEALTH_ALIVE:
+			return
+		case session == nil || wakeup.IsClosed(session.closed):
+		case entry.announced.LastBuild > r.pool.LastBuild:
+			return // Its registration will raise the pool's last build id.
+		default:
+			connectedCount++
+			if !r.hadBuildsAtStart || max(entry.announced.LastBuild, session.history.GetLastBuild()) > 0 {
+				informedCount++
+			}
 		}
 	}
+	r.hasConfirmedBuildIDs = 2*informedCount > len(r.nodes) || connectedCount > 0 && time.Since(r.firstReadyTime) > nodeMajorityTimeout
 }

@@ -61,6 +61,9 @@ type Registry struct {
 	// refusal is why the history of a node was refused, if one was since the last session began.
 	refusal              error
 	hasConfirmedBuildIDs bool
+	// firstReadyTime is zero until the controller has had a quorum.
+	firstReadyTime   time.Time
+	hadBuildsAtStart bool
 	// shares goes to the nodes in heartbeats, and is immutable.
 	shares *pb.PoolShares
 	// peerSessions is the argument of SetPeerSessions.
@@ -85,6 +88,8 @@ type nodeEntry struct {
 	session               *nodeSession
 	// wasDeadWithQuorum is set if the present silence had made the node dead before the controller lost its quorum.
 	wasDeadWithQuorum bool
+	// isAbsent is as in pb.NodeStatus.
+	isAbsent bool
 	// instability is the time until the node's recent silences are forgotten.
 	instability time.Duration
 	// impairment is that of the node's last heartbeat.
@@ -96,7 +101,7 @@ type nodeEntry struct {
 // noteRestart makes a node whose agent has restarted as unstable as one that has fallen silent. It has just
 // lost its shards, so by load alone it would get them back, and lose them again at its next restart.
 func (e *nodeEntry) noteRestart(previous, next *pb.NodeRecord) {
-	if previous != nil && previous.Peer.Incarnation != next.Peer.Incarnation {
+	if previous != nil && !e.isAbsent && previous.Peer.Incarnation != next.Peer.Incarnation {
 		e.instability = max(e.instability, instabilityFactor*UnreachableTimeout)
 	}
 }
@@ -172,6 +177,9 @@ func (r *Registry) updateReadiness(ready bool) (resetNodes []ids.Node) {
 	}
 	if r.ready = ready; ready {
 		close(r.hasQuorum)
+		if r.firstReadyTime.IsZero() {
+			r.firstReadyTime, r.hadBuildsAtStart = time.Now(), r.pool.LastBuild > 0
+		}
 	} else {
 		r.hasQuorum = make(chan struct{})
 	}
@@ -203,7 +211,7 @@ func (r *Registry) ListNodes() []*pb.NodeStatus {
 	statuses := r.buildStatusesLocked()
 	for _, status := range statuses {
 		entry := r.nodes[getNodeName(status)]
-		status.Instability = uint32(entry.instability.Milliseconds())
+		status.Instability, status.IsAbsent = uint32(entry.instability.Milliseconds()), entry.isAbsent
 		if entry.session != nil {
 			status.Load = entry.session.load.Load()
 		}
@@ -287,7 +295,7 @@ func (r *Registry) findLink(node ids.Node, lane transport.Lane) *transport.Link 
 // getEntryLocked creates a missing entry, which has the full timeout ahead of it.
 func (r *Registry) getEntryLocked(name ids.Node) *nodeEntry {
 	if r.nodes[name] == nil {
-		r.nodes[name] = &nodeEntry{health: pb.NodeHealth_NODE_HEALTH_ALIVE}
+		r.nodes[name] = &nodeEntry{health: pb.NodeHealth_NODE_HEALTH_ALIVE, isAbsent: r.firstReadyTime.IsZero()}
 	}
 	return r.nodes[name]
 }

@@ -129,6 +129,7 @@ func (r *Registry) addSession(session *nodeSession, record *pb.NodeRecord) *node
 	r.refusal = nil
 	entry := r.getEntryLocked(record.Peer.Name)
 	entry.noteRestart(cmp.Or(entry.announced, entry.registered), record)
+	entry.isAbsent = false
 	previous, returned := entry.session, entry.health != alive
 	if previous != nil {
 		previous.close()
