@@ -1,6 +1,6 @@
 # K28: `pause` and `resume` wait for the controllers
 
-Ids: K28. Tier 1. Status: open
+Ids: K28. Tier 1. Status: partly fixed (the waits for an election and for stalled disks remain)
 
 **Found by** the project's own journal.
 
@@ -8,8 +8,8 @@ Ids: K28. Tier 1. Status: open
 
 **Cause.** A request without a session waits until Raft has its audit record, and the first stop of a build waits for reserved epoch numbers. A stop without any shard has nothing to publish.
 
-**Fix.** None was attempted. Answering before the audit record is durable would undo K18. A stop without shards needs a state for a thread without a node, in every client.
+**Fix.** After 3 s without a node for `main`, the stop is published with `main` as `lost` and a notice. `refresh` completes it once `main` is placed. No fix of the other two waits was attempted: answering before the audit record is durable would undo K18.
 
-**Test.** `TestPauseEndsWhileMainHasNoNode`, an expected failure.
+**Test.** `TestPauseEndsWhileMainHasNoNode`; before the fix, a test of the state machine showed that it published no such stop. What is left: `TestFirstPauseNeedsNoWriteToRaft`, an expected failure.
 
 **Cost.** None.

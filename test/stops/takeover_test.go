@@ -2,10 +2,12 @@ package stops_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/test/dapclient"
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
 )
@@ -56,4 +58,30 @@ def main():
 	actual, err := readCount()
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
+}
+
+func TestPauseEndsWhileMainHasNoNode(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	t.Parallel()
+	pool := harness.StartPool(t, []string{"--max-running-builds", "1"}, make([][]string, 2))
+	cluster := pool.Client
+	running := cluster.SubmitProgram("def main(): sleep_ms(600000)\n")
+	build := cluster.SubmitProgram("def main(): return 1\n")
+	for _, node := range pool.Nodes {
+		node.KillProcess()
+	}
+	harness.WaitUntil(t, "both nodes are dead", func() bool { return strings.Count(cluster.RunAllstop("nodes").RequireSuccess(t), "dead") >= 2 })
+	cluster.RunAllstop("kill", running).RequireSuccess(t)
+	harness.WaitUntil(t, "the second build has left the queue", func() bool { return !strings.Contains(cluster.RunAllstop("ps").RequireSuccess(t), "queued") })
+	cluster.RunAllstop("pause", build).RequireSuccess(t)
+	require.Equal(t, "lost", e2e.FindThread(t, cluster.InspectBuild(build), "main").State)
+	for _, node := range pool.Nodes {
+		node.StartProcess()
+	}
+	harness.WaitUntil(t, "refresh completes the stop", func() bool {
+		return harness.DecodeJSON[dapclient.Snapshot](t, cluster.RunAllstop("refresh", build, "--json").RequireSuccess(t)).Complete
+	})
+	require.Equal(t, "queued", e2e.FindThread(t, cluster.InspectBuild(build), "main").Activity)
+	cluster.RunAllstop("resume", build).RequireSuccess(t)
+	e2e.RequireResult(t, "1", cluster.WaitForBuild(build))
 }

@@ -41,6 +41,8 @@ const (
 	ListingTimeout = 4500 * time.Millisecond
 	// RequesterTimeout bounds a stop whose only hit is on a node that has not reported.
 	RequesterTimeout = 3 * time.Second
+	// PlacementTimeout bounds the wait of a stop for the first node of main.
+	PlacementTimeout = 3 * time.Second
 	// ReservationSize is the number of epochs that one Raft write reserves.
 	ReservationSize = 1000
 )
@@ -193,6 +195,8 @@ func (c *Coordinator) GetDeadline() time.Time {
 			return c.stop.nextPingTime
 		}
 		return c.stop.deadline
+	case c.phase == PhaseStopping:
+		return c.stop.openTime.Add(PlacementTimeout)
 	case c.phase == PhaseStopped && c.config.MaxStopDuration > 0 && !c.stop.expired:
 		return c.GetStopTime().Add(c.config.MaxStopDuration)
 	}
@@ -211,6 +215,11 @@ func (c *Coordinator) HandleTimeout(now time.Time) {
 		if now.Before(c.stop.deadline) {
 			c.pingAwaitedMembers(now)
 			return
+		}
+		if len(c.shards) == 0 && now.Sub(c.stop.openTime) >= PlacementTimeout {
+			// The stop lists main in a shard without an owner, as after the loss of its node.
+			c.shards = make([]shardEntry, 1)
+			c.emitNotice("The thread main has no node yet. It will not start before the resume.")
 		}
 		if !c.stop.overdue {
 			c.stop.overdue, c.effects.LateNodes = true, c.listLateNodes()

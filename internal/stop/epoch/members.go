@@ -86,7 +86,7 @@ func (c *Coordinator) SetTopology(shards []*pb.Shard, nodes []*pb.NodeStatus, no
 		return
 	}
 	if c.phase == PhaseStopping && len(c.shards) == 0 {
-		// A stop has no deadline until main is placed, since no revision can add a shard.
+		// The time for reports begins when main is placed.
 		c.stop.deadline = now.Add(StopTimeout)
 	}
 	c.updateOwnership(shards)

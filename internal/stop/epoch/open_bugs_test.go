@@ -22,9 +22,12 @@ func TestSuccessorListsTheThreadsOfASilentShard(t *testing.T) {
 	knownbug.ExpectFailure(t, "K1", 2, len(f.GetRevision().Snapshot.Threads))
 }
 
-func TestPauseEndsWhileMainHasNoNode(t *testing.T) {
-	f := newFixture(t, 0)
+func TestFirstPauseNeedsNoWriteToRaft(t *testing.T) {
+	f := newFixture(t, 1)
+	f.config.Breakpoints, f.config.EpochLimit = &pb.BreakpointSet{}, 0
+	f.startCoordinator()
 	f.pauseBuild()
+	f.confirmNodes(0)
 	f.advanceTime(5 * time.Second)
 	knownbug.ExpectFailure(t, "K28", true, f.IsStopped())
 }
