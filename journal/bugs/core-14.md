@@ -8,7 +8,7 @@ Ids: core-14. Tier 1. Status: fixed
 
 **Cause.** Decoding counted as work of the statement, which thereby became long and could be suspended. The same held for a join, for the rest of a statement after a large send, and for a memory audit.
 
-**Fix.** From the return of any call, through the decoding of its result, until the next statement or 16,384 further steps, a yield lets other threads run but is no safe point. A message of 2 MiB or more reserves its memory before it leaves the mailbox.
+**Fix.** From the return of any call, through the decoding of a received message, until the next statement or 16,384 further steps, a yield lets other threads run but is no safe point. A message of 2 MiB or more reserves its memory before it leaves the mailbox.
 
 **Test.** `TestStopNeverSeparatesALargeMessageFromItsAssignment`.
 

@@ -132,7 +132,7 @@ func joinThread(t *Thread, c call) (starlark.Value, error) {
 		}
 		return newRecord(starlark.StringDict{"value": starlark.None, "error": starlark.String(failure)}), t.meter.ChargeBytes(len(failure))
 	}
-	result, err := t.decodeResult(outcome.GetValue())
+	result, err := t.program.newCodec(t.meter).DecodeValue(outcome.GetValue())
 	if err != nil || check {
 		return result, err
 	}
@@ -193,7 +193,7 @@ func receiveMessage(t *Thread, c call) (starlark.Value, error) {
 	if outcome.GetValue() == nil || err != nil {
 		return defaultValue, err
 	}
-	return t.decodeResult(outcome.GetValue())
+	return t.decodeMessage(outcome.GetValue())
 }
 
 func saveCheckpoint(t *Thread, c call) (starlark.Value, error) {

@@ -209,8 +209,8 @@ const maxAssignmentSteps = 16384
 
 func (t *Thread) beginAssignment() { t.assignmentEndStep = t.meter.GetStepCount() + maxAssignmentSteps }
 
-// decodeResult decodes the result of a call. That is a part of its assignment, whatever its size.
-func (t *Thread) decodeResult(encoded *pb.Value) (starlark.Value, error) {
+// decodeMessage is a part of the message's assignment, whatever its size, because the cut no longer lists it as pending.
+func (t *Thread) decodeMessage(encoded *pb.Value) (starlark.Value, error) {
 	t.assignmentEndStep = math.MaxUint64
 	defer t.beginAssignment()
 	return t.program.newCodec(t.meter).DecodeValue(encoded)
