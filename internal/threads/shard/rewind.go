@@ -62,9 +62,14 @@ func PlanRewind(thread *pb.ThreadImage, rewind *pb.RewindRecord, store tieredlog
 var errInputFound = errors.New("the history has an input")
 
 // HasInputSince reports whether the history of thread has, from offset on, a step whose outcome a second run need not repeat by itself.
+// A get_node before a print does not count: PlanRewind keeps it, and a run that omits it does not diverge.
 func HasInputSince(thread *pb.ThreadImage, offset uint64, store tieredlog.Store) (bool, error) {
+	hasUnprintedNode := false
 	err := VisitSteps(thread.History, offset, store, func(step *pb.HistoryStep, _ uint64) error {
-		if isRequiredInRedo(step.Operation) || isOptionalInRedo(step.Operation) {
+		switch operation := step.Operation; {
+		case operation == pb.Operation_OPERATION_GET_NODE || operation == pb.Operation_OPERATION_PRINT:
+			hasUnprintedNode = operation == pb.Operation_OPERATION_GET_NODE
+		case isRequiredInRedo(operation) || isOptionalInRedo(operation):
 			return errInputFound
 		}
 		return nil
@@ -72,7 +77,7 @@ func HasInputSince(thread *pb.ThreadImage, offset uint64, store tieredlog.Store)
 	if errors.Is(err, errInputFound) {
 		return true, nil
 	}
-	return false, err
+	return hasUnprintedNode, err
 }
 
 func appendRedoStep(redo *pb.Redo, step *pb.HistoryStep, store tieredlog.Store) error {
