@@ -44,6 +44,8 @@ type thread struct {
 
 	// isClosed is set once the thread no longer belongs to its shard.
 	isClosed bool
+	// isRestarting is set while the thread reads its history for a restart, which the request for that restart must not interrupt.
+	isRestarting bool
 	// move is the order that the thread is carrying out. isPinned is set once it cannot move.
 	move     *pb.MoveOrder
 	isPinned bool
@@ -197,8 +199,9 @@ func (t *thread) failWithoutRunning(reason string) *pb.ThreadResult {
 
 // restartAttempt uses one of the thread's retries, unless failure is empty.
 func (t *thread) restartAttempt(failure string) {
-	t.move = nil
+	t.move, t.isRestarting = nil, true
 	err := t.rewindHistory(&pb.RewindRecord{Offset: t.image.CheckpointOffset, NewAttempt: true, UsesRetry: failure != ""}, failure)
+	t.isRestarting = false
 	if err == nil && !t.task.HasPermit() {
 		_ = t.passGate(pb.Activity_ACTIVITY_CODE)
 	}

@@ -33,7 +33,7 @@ type condition struct {
 }
 
 func (t *thread) isInterrupted() bool {
-	return t.isClosed || t.image.Cancelled || t.image.IsRestartRequested || t.move != nil || t.memoryError != nil
+	return t.isClosed || t.image.Cancelled || t.image.IsRestartRequested && !t.isRestarting || t.move != nil || t.memoryError != nil
 }
 
 func (t *thread) hasReasonToRun() bool {
