@@ -1,6 +1,6 @@
 # core-5: a coordinator failover reset hit counts
 
-Ids: core-5, debugger-1. Tier 1. Status: partly fixed (see the limits)
+Ids: core-5, debugger-1. Tier 1. Status: fixed
 
 **Found by** independent models that tested stops and the debugger.
 
@@ -11,8 +11,8 @@ Ids: core-5, debugger-1. Tier 1. Status: partly fixed (see the limits)
 **Fix.** Each shard numbers its passes in its event log, and its whole state has the answered count. A successor adds those up, and answers no request until it has all
 shards (`debugserver/passes.go`).
 
-**Limits of the fix.** If a coordinator dies after its answer for pass N+1 has reached one shard and before that for pass N has reached another, the successor numbers the
-second pass N+1 again. The total stays right, but `== N` then does not stop. Saving before each answer would close that, at one write to Raft for each pass.
+**Wrong guess.** I first took the sum of the counts to be enough. If the answer for pass N+1 has arrived and that for pass N has not, `== N` then never stops.
+Shards therefore also count their satisfied passes, and a successor gives the missing hit to the next request (`TestSuccessorGivesTheHitThatWasLostWithAnAnswer`).
 
 **Test.** `TestHitCountSurvivesAFailure/coordinator`. `TestHitCountSpansNodesAndIgnoresRepeatedRequests` now gives its requests a shard and an ordinal; its assertions are
 unchanged.

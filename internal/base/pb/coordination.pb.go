@@ -1355,8 +1355,10 @@ type ShardEvents struct {
 	SavedSpanCount uint64 `protobuf:"varint,17,opt,name=saved_span_count,json=savedSpanCount" json:"saved_span_count,omitempty"`
 	// With full: for each breakpoint, the highest ordinal of a pass that a coordinator has answered.
 	AnsweredPassCounts map[uint32]uint64 `protobuf:"bytes,30,rep,name=answered_pass_counts,json=answeredPassCounts" json:"answered_pass_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With full: for each breakpoint, the number of those passes that have met its hit condition.
+	SatisfiedPassCounts map[uint32]uint64 `protobuf:"bytes,39,rep,name=satisfied_pass_counts,json=satisfiedPassCounts" json:"satisfied_pass_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ShardEvents) Reset() {
@@ -1511,6 +1513,13 @@ func (x *ShardEvents) GetSavedSpanCount() uint64 {
 func (x *ShardEvents) GetAnsweredPassCounts() map[uint32]uint64 {
 	if x != nil {
 		return x.AnsweredPassCounts
+	}
+	return nil
+}
+
+func (x *ShardEvents) GetSatisfiedPassCounts() map[uint32]uint64 {
+	if x != nil {
+		return x.SatisfiedPassCounts
 	}
 	return nil
 }
@@ -1812,7 +1821,7 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12/\n" +
 	"\x06shards\x18\x02 \x03(\v2\x17.allstop.v1.ShardEventsR\x06shards\x12\x1f\n" +
 	"\vfatal_error\x18\x03 \x01(\tR\n" +
-	"fatalErrorJ\x04\b\x04\x10\x05\"\xb9\x06\n" +
+	"fatalErrorJ\x04\b\x04\x10\x05\"\xe7\a\n" +
 	"\vShardEvents\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1e\n" +
 	"\n" +
@@ -1834,8 +1843,12 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x05moved\x18\x0f \x03(\v2\x17.allstop.v1.MovedThreadR\x05moved\x12+\n" +
 	"\x05spans\x18\x10 \x03(\v2\x15.allstop.v1.SpanBatchR\x05spans\x12(\n" +
 	"\x10saved_span_count\x18\x11 \x01(\x04R\x0esavedSpanCount\x12a\n" +
-	"\x14answered_pass_counts\x18\x1e \x03(\v2/.allstop.v1.ShardEvents.AnsweredPassCountsEntryR\x12answeredPassCounts\x1aE\n" +
+	"\x14answered_pass_counts\x18\x1e \x03(\v2/.allstop.v1.ShardEvents.AnsweredPassCountsEntryR\x12answeredPassCounts\x12d\n" +
+	"\x15satisfied_pass_counts\x18' \x03(\v20.allstop.v1.ShardEvents.SatisfiedPassCountsEntryR\x13satisfiedPassCounts\x1aE\n" +
 	"\x17AnsweredPassCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aF\n" +
+	"\x18SatisfiedPassCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"T\n" +
 	"\vMovedThread\x12*\n" +
@@ -1870,7 +1883,7 @@ func file_allstop_v1_coordination_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_coordination_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_allstop_v1_coordination_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_allstop_v1_coordination_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_allstop_v1_coordination_proto_goTypes = []any{
 	(LastLinesSource)(0),       // 0: allstop.v1.LastLinesSource
 	(*NodeFrame)(nil),          // 1: allstop.v1.NodeFrame
@@ -1892,75 +1905,77 @@ var file_allstop_v1_coordination_proto_goTypes = []any{
 	nil,                        // 17: allstop.v1.LeaseRequest.SelectorEntry
 	nil,                        // 18: allstop.v1.SlotStatus.MovableCountsEntry
 	nil,                        // 19: allstop.v1.ShardEvents.AnsweredPassCountsEntry
-	(*GateStatus)(nil),         // 20: allstop.v1.GateStatus
-	(*StopRequest)(nil),        // 21: allstop.v1.StopRequest
-	(*StepBlocked)(nil),        // 22: allstop.v1.StepBlocked
-	(*Report)(nil),             // 23: allstop.v1.Report
-	(*NodeResponse)(nil),       // 24: allstop.v1.NodeResponse
-	(*HitCountRequest)(nil),    // 25: allstop.v1.HitCountRequest
-	(*StoredPart)(nil),         // 26: allstop.v1.StoredPart
-	(*ClientRequest)(nil),      // 27: allstop.v1.ClientRequest
-	(*ClientAnswer)(nil),       // 28: allstop.v1.ClientAnswer
-	(*Directive)(nil),          // 29: allstop.v1.Directive
-	(*NodeRequest)(nil),        // 30: allstop.v1.NodeRequest
-	(*HitCountResponse)(nil),   // 31: allstop.v1.HitCountResponse
-	(*Shard)(nil),              // 32: allstop.v1.Shard
-	(*LogLine)(nil),            // 33: allstop.v1.LogLine
-	(*Program)(nil),            // 34: allstop.v1.Program
-	(*FreeSlots)(nil),          // 35: allstop.v1.FreeSlots
-	(*ThreadInfo)(nil),         // 36: allstop.v1.ThreadInfo
-	(*SpanBatch)(nil),          // 37: allstop.v1.SpanBatch
-	(*Value)(nil),              // 38: allstop.v1.Value
+	nil,                        // 20: allstop.v1.ShardEvents.SatisfiedPassCountsEntry
+	(*GateStatus)(nil),         // 21: allstop.v1.GateStatus
+	(*StopRequest)(nil),        // 22: allstop.v1.StopRequest
+	(*StepBlocked)(nil),        // 23: allstop.v1.StepBlocked
+	(*Report)(nil),             // 24: allstop.v1.Report
+	(*NodeResponse)(nil),       // 25: allstop.v1.NodeResponse
+	(*HitCountRequest)(nil),    // 26: allstop.v1.HitCountRequest
+	(*StoredPart)(nil),         // 27: allstop.v1.StoredPart
+	(*ClientRequest)(nil),      // 28: allstop.v1.ClientRequest
+	(*ClientAnswer)(nil),       // 29: allstop.v1.ClientAnswer
+	(*Directive)(nil),          // 30: allstop.v1.Directive
+	(*NodeRequest)(nil),        // 31: allstop.v1.NodeRequest
+	(*HitCountResponse)(nil),   // 32: allstop.v1.HitCountResponse
+	(*Shard)(nil),              // 33: allstop.v1.Shard
+	(*LogLine)(nil),            // 34: allstop.v1.LogLine
+	(*Program)(nil),            // 35: allstop.v1.Program
+	(*FreeSlots)(nil),          // 36: allstop.v1.FreeSlots
+	(*ThreadInfo)(nil),         // 37: allstop.v1.ThreadInfo
+	(*SpanBatch)(nil),          // 38: allstop.v1.SpanBatch
+	(*Value)(nil),              // 39: allstop.v1.Value
 }
 var file_allstop_v1_coordination_proto_depIdxs = []int32{
-	20, // 0: allstop.v1.NodeFrame.gate_status:type_name -> allstop.v1.GateStatus
-	21, // 1: allstop.v1.NodeFrame.stop_request:type_name -> allstop.v1.StopRequest
-	22, // 2: allstop.v1.NodeFrame.step_blocked:type_name -> allstop.v1.StepBlocked
-	23, // 3: allstop.v1.NodeFrame.report:type_name -> allstop.v1.Report
+	21, // 0: allstop.v1.NodeFrame.gate_status:type_name -> allstop.v1.GateStatus
+	22, // 1: allstop.v1.NodeFrame.stop_request:type_name -> allstop.v1.StopRequest
+	23, // 2: allstop.v1.NodeFrame.step_blocked:type_name -> allstop.v1.StepBlocked
+	24, // 3: allstop.v1.NodeFrame.report:type_name -> allstop.v1.Report
 	12, // 4: allstop.v1.NodeFrame.events:type_name -> allstop.v1.BuildEvents
 	7,  // 5: allstop.v1.NodeFrame.lease_request:type_name -> allstop.v1.LeaseRequest
-	24, // 6: allstop.v1.NodeFrame.response:type_name -> allstop.v1.NodeResponse
-	25, // 7: allstop.v1.NodeFrame.hit_count_request:type_name -> allstop.v1.HitCountRequest
+	25, // 6: allstop.v1.NodeFrame.response:type_name -> allstop.v1.NodeResponse
+	26, // 7: allstop.v1.NodeFrame.hit_count_request:type_name -> allstop.v1.HitCountRequest
 	9,  // 8: allstop.v1.NodeFrame.slot_status:type_name -> allstop.v1.SlotStatus
-	26, // 9: allstop.v1.NodeFrame.cut:type_name -> allstop.v1.StoredPart
+	27, // 9: allstop.v1.NodeFrame.cut:type_name -> allstop.v1.StoredPart
 	3,  // 10: allstop.v1.NodeFrame.last_lines:type_name -> allstop.v1.LastLines
-	27, // 11: allstop.v1.NodeFrame.client_request:type_name -> allstop.v1.ClientRequest
-	28, // 12: allstop.v1.NodeFrame.client_answer:type_name -> allstop.v1.ClientAnswer
-	29, // 13: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
+	28, // 11: allstop.v1.NodeFrame.client_request:type_name -> allstop.v1.ClientRequest
+	29, // 12: allstop.v1.NodeFrame.client_answer:type_name -> allstop.v1.ClientAnswer
+	30, // 13: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
 	6,  // 14: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
 	8,  // 15: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
-	30, // 16: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
-	31, // 17: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
+	31, // 16: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
+	32, // 17: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
 	11, // 18: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
 	10, // 19: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
-	32, // 20: allstop.v1.ControllerFrame.last_lines_request:type_name -> allstop.v1.Shard
+	33, // 20: allstop.v1.ControllerFrame.last_lines_request:type_name -> allstop.v1.Shard
 	5,  // 21: allstop.v1.ControllerFrame.tunnel_offer:type_name -> allstop.v1.TunnelOffer
-	28, // 22: allstop.v1.ControllerFrame.client_answer:type_name -> allstop.v1.ClientAnswer
-	27, // 23: allstop.v1.ControllerFrame.client_request:type_name -> allstop.v1.ClientRequest
+	29, // 22: allstop.v1.ControllerFrame.client_answer:type_name -> allstop.v1.ClientAnswer
+	28, // 23: allstop.v1.ControllerFrame.client_request:type_name -> allstop.v1.ClientRequest
 	4,  // 24: allstop.v1.ControllerFrame.ended_threads:type_name -> allstop.v1.EndedThreads
 	0,  // 25: allstop.v1.LastLines.source:type_name -> allstop.v1.LastLinesSource
-	33, // 26: allstop.v1.LastLines.lines:type_name -> allstop.v1.LogLine
-	34, // 27: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
-	32, // 28: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
+	34, // 26: allstop.v1.LastLines.lines:type_name -> allstop.v1.LogLine
+	35, // 27: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
+	33, // 28: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
 	17, // 29: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
-	35, // 30: allstop.v1.SlotStatus.free_slots:type_name -> allstop.v1.FreeSlots
+	36, // 30: allstop.v1.SlotStatus.free_slots:type_name -> allstop.v1.FreeSlots
 	18, // 31: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
 	13, // 32: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
-	36, // 33: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
-	36, // 34: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
+	37, // 33: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
+	37, // 34: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
 	16, // 35: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
-	33, // 36: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
+	34, // 36: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
 	15, // 37: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
 	14, // 38: allstop.v1.ShardEvents.moved:type_name -> allstop.v1.MovedThread
-	37, // 39: allstop.v1.ShardEvents.spans:type_name -> allstop.v1.SpanBatch
+	38, // 39: allstop.v1.ShardEvents.spans:type_name -> allstop.v1.SpanBatch
 	19, // 40: allstop.v1.ShardEvents.answered_pass_counts:type_name -> allstop.v1.ShardEvents.AnsweredPassCountsEntry
-	36, // 41: allstop.v1.MovedThread.info:type_name -> allstop.v1.ThreadInfo
-	38, // 42: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	20, // 41: allstop.v1.ShardEvents.satisfied_pass_counts:type_name -> allstop.v1.ShardEvents.SatisfiedPassCountsEntry
+	37, // 42: allstop.v1.MovedThread.info:type_name -> allstop.v1.ThreadInfo
+	39, // 43: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_coordination_proto_init() }
@@ -2012,7 +2027,7 @@ func file_allstop_v1_coordination_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_coordination_proto_rawDesc), len(file_allstop_v1_coordination_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

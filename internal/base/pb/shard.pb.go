@@ -2254,8 +2254,10 @@ type ShardImage struct {
 	// By breakpoint: the highest ordinal of all passes, and of the answered ones.
 	PassCounts         map[uint32]uint64 `protobuf:"bytes,60,rep,name=pass_counts,json=passCounts" json:"pass_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	AnsweredPassCounts map[uint32]uint64 `protobuf:"bytes,61,rep,name=answered_pass_counts,json=answeredPassCounts" json:"answered_pass_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// By breakpoint: the number of passes that have met its hit condition.
+	SatisfiedPassCounts map[uint32]uint64 `protobuf:"bytes,69,rep,name=satisfied_pass_counts,json=satisfiedPassCounts" json:"satisfied_pass_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ShardImage) Reset() {
@@ -2445,6 +2447,13 @@ func (x *ShardImage) GetPassCounts() map[uint32]uint64 {
 func (x *ShardImage) GetAnsweredPassCounts() map[uint32]uint64 {
 	if x != nil {
 		return x.AnsweredPassCounts
+	}
+	return nil
+}
+
+func (x *ShardImage) GetSatisfiedPassCounts() map[uint32]uint64 {
+	if x != nil {
+		return x.SatisfiedPassCounts
 	}
 	return nil
 }
@@ -2758,8 +2767,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"uses_retry\x18\x03 \x01(\bR\tusesRetry\x12$\n" +
 	"\x04redo\x18\x04 \x01(\v2\x10.allstop.v1.RedoR\x04redo\x125\n" +
 	"\breturned\x18\x05 \x03(\v2\x19.allstop.v1.ThreadMessageR\breturned\x12\x18\n" +
-	"\aprinted\x18\x06 \x03(\x06R\aprinted\"\xac\n" +
-	"\n" +
+	"\aprinted\x18\x06 \x03(\x06R\aprinted\"\xd9\v\n" +
 	"\n" +
 	"ShardImage\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x121\n" +
@@ -2788,7 +2796,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\bforwards\x18\f \x03(\v2$.allstop.v1.ShardImage.ForwardsEntryR\bforwards\x12G\n" +
 	"\vpass_counts\x18< \x03(\v2&.allstop.v1.ShardImage.PassCountsEntryR\n" +
 	"passCounts\x12`\n" +
-	"\x14answered_pass_counts\x18= \x03(\v2..allstop.v1.ShardImage.AnsweredPassCountsEntryR\x12answeredPassCounts\x1a;\n" +
+	"\x14answered_pass_counts\x18= \x03(\v2..allstop.v1.ShardImage.AnsweredPassCountsEntryR\x12answeredPassCounts\x12c\n" +
+	"\x15satisfied_pass_counts\x18E \x03(\v2/.allstop.v1.ShardImage.SatisfiedPassCountsEntryR\x13satisfiedPassCounts\x1a;\n" +
 	"\rForwardsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a=\n" +
@@ -2796,6 +2805,9 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aE\n" +
 	"\x17AnsweredPassCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aF\n" +
+	"\x18SatisfiedPassCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"y\n" +
 	"\tLinkImage\x12\"\n" +
@@ -2845,7 +2857,7 @@ func file_allstop_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_allstop_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_allstop_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_allstop_v1_shard_proto_goTypes = []any{
 	(Operation)(0),            // 0: allstop.v1.Operation
 	(SpillRecord_Log)(0),      // 1: allstop.v1.SpillRecord.Log
@@ -2878,98 +2890,100 @@ var file_allstop_v1_shard_proto_goTypes = []any{
 	nil,                       // 28: allstop.v1.ShardImage.ForwardsEntry
 	nil,                       // 29: allstop.v1.ShardImage.PassCountsEntry
 	nil,                       // 30: allstop.v1.ShardImage.AnsweredPassCountsEntry
-	(*ArtifactRef)(nil),       // 31: allstop.v1.ArtifactRef
-	(*ThreadRef)(nil),         // 32: allstop.v1.ThreadRef
-	(*Value)(nil),             // 33: allstop.v1.Value
-	(*ThreadResult)(nil),      // 34: allstop.v1.ThreadResult
-	(*LogEntryRef)(nil),       // 35: allstop.v1.LogEntryRef
-	(*ThreadInfo)(nil),        // 36: allstop.v1.ThreadInfo
-	(*Entry)(nil),             // 37: allstop.v1.Entry
-	(*TieredLog)(nil),         // 38: allstop.v1.TieredLog
-	(*Hit)(nil),               // 39: allstop.v1.Hit
-	(*LogLine)(nil),           // 40: allstop.v1.LogLine
-	(*Request)(nil),           // 41: allstop.v1.Request
-	(*Outcome)(nil),           // 42: allstop.v1.Outcome
-	(*ThreadRecording)(nil),   // 43: allstop.v1.ThreadRecording
-	(*SpanBatch)(nil),         // 44: allstop.v1.SpanBatch
-	(*RecordingArchive)(nil),  // 45: allstop.v1.RecordingArchive
+	nil,                       // 31: allstop.v1.ShardImage.SatisfiedPassCountsEntry
+	(*ArtifactRef)(nil),       // 32: allstop.v1.ArtifactRef
+	(*ThreadRef)(nil),         // 33: allstop.v1.ThreadRef
+	(*Value)(nil),             // 34: allstop.v1.Value
+	(*ThreadResult)(nil),      // 35: allstop.v1.ThreadResult
+	(*LogEntryRef)(nil),       // 36: allstop.v1.LogEntryRef
+	(*ThreadInfo)(nil),        // 37: allstop.v1.ThreadInfo
+	(*Entry)(nil),             // 38: allstop.v1.Entry
+	(*TieredLog)(nil),         // 39: allstop.v1.TieredLog
+	(*Hit)(nil),               // 40: allstop.v1.Hit
+	(*LogLine)(nil),           // 41: allstop.v1.LogLine
+	(*Request)(nil),           // 42: allstop.v1.Request
+	(*Outcome)(nil),           // 43: allstop.v1.Outcome
+	(*ThreadRecording)(nil),   // 44: allstop.v1.ThreadRecording
+	(*SpanBatch)(nil),         // 45: allstop.v1.SpanBatch
+	(*RecordingArchive)(nil),  // 46: allstop.v1.RecordingArchive
 }
 var file_allstop_v1_shard_proto_depIdxs = []int32{
-	31, // 0: allstop.v1.RegenerateRequest.artifact:type_name -> allstop.v1.ArtifactRef
+	32, // 0: allstop.v1.RegenerateRequest.artifact:type_name -> allstop.v1.ArtifactRef
 	4,  // 1: allstop.v1.EnvelopeBatch.envelopes:type_name -> allstop.v1.Envelope
 	5,  // 2: allstop.v1.Envelope.message:type_name -> allstop.v1.ThreadMessage
 	8,  // 3: allstop.v1.Envelope.spawn:type_name -> allstop.v1.ThreadImage
 	6,  // 4: allstop.v1.Envelope.result:type_name -> allstop.v1.ResultEntry
 	7,  // 5: allstop.v1.Envelope.credit:type_name -> allstop.v1.Credit
-	32, // 6: allstop.v1.ThreadMessage.from:type_name -> allstop.v1.ThreadRef
-	33, // 7: allstop.v1.ThreadMessage.value:type_name -> allstop.v1.Value
-	34, // 8: allstop.v1.ResultEntry.result:type_name -> allstop.v1.ThreadResult
-	35, // 9: allstop.v1.ResultEntry.ref:type_name -> allstop.v1.LogEntryRef
-	36, // 10: allstop.v1.ThreadImage.info:type_name -> allstop.v1.ThreadInfo
-	37, // 11: allstop.v1.ThreadImage.entry:type_name -> allstop.v1.Entry
-	38, // 12: allstop.v1.ThreadImage.history:type_name -> allstop.v1.TieredLog
+	33, // 6: allstop.v1.ThreadMessage.from:type_name -> allstop.v1.ThreadRef
+	34, // 7: allstop.v1.ThreadMessage.value:type_name -> allstop.v1.Value
+	35, // 8: allstop.v1.ResultEntry.result:type_name -> allstop.v1.ThreadResult
+	36, // 9: allstop.v1.ResultEntry.ref:type_name -> allstop.v1.LogEntryRef
+	37, // 10: allstop.v1.ThreadImage.info:type_name -> allstop.v1.ThreadInfo
+	38, // 11: allstop.v1.ThreadImage.entry:type_name -> allstop.v1.Entry
+	39, // 12: allstop.v1.ThreadImage.history:type_name -> allstop.v1.TieredLog
 	11, // 13: allstop.v1.ThreadImage.redo:type_name -> allstop.v1.Redo
 	5,  // 14: allstop.v1.ThreadImage.mailbox:type_name -> allstop.v1.ThreadMessage
 	24, // 15: allstop.v1.ThreadImage.channels:type_name -> allstop.v1.ThreadImage.ChannelsEntry
 	25, // 16: allstop.v1.ThreadImage.uncredited:type_name -> allstop.v1.ThreadImage.UncreditedEntry
 	0,  // 17: allstop.v1.ThreadImage.open_client_call:type_name -> allstop.v1.Operation
-	39, // 18: allstop.v1.ThreadImage.unconsumed_hit:type_name -> allstop.v1.Hit
+	40, // 18: allstop.v1.ThreadImage.unconsumed_hit:type_name -> allstop.v1.Hit
 	9,  // 19: allstop.v1.ThreadImage.passes:type_name -> allstop.v1.BreakpointPass
 	26, // 20: allstop.v1.ThreadImage.accepted_sequences:type_name -> allstop.v1.ThreadImage.AcceptedSequencesEntry
 	27, // 21: allstop.v1.ThreadImage.required_credits:type_name -> allstop.v1.ThreadImage.RequiredCreditsEntry
 	9,  // 22: allstop.v1.PassRecord.pass:type_name -> allstop.v1.BreakpointPass
-	40, // 23: allstop.v1.PassRecord.line:type_name -> allstop.v1.LogLine
-	38, // 24: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
+	41, // 23: allstop.v1.PassRecord.line:type_name -> allstop.v1.LogLine
+	39, // 24: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
 	0,  // 25: allstop.v1.HistoryStep.operation:type_name -> allstop.v1.Operation
-	41, // 26: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
-	42, // 27: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
+	42, // 26: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
+	43, // 27: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
 	5,  // 28: allstop.v1.HistoryStep.message:type_name -> allstop.v1.ThreadMessage
 	15, // 29: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
 	16, // 30: allstop.v1.Record.redo:type_name -> allstop.v1.RedoRecord
 	18, // 31: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
 	19, // 32: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
-	34, // 33: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
+	35, // 33: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
 	20, // 34: allstop.v1.Record.rewind:type_name -> allstop.v1.RewindRecord
-	32, // 35: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
+	33, // 35: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
 	8,  // 36: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
 	17, // 37: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
 	0,  // 38: allstop.v1.Record.client_call:type_name -> allstop.v1.Operation
 	10, // 39: allstop.v1.Record.pass:type_name -> allstop.v1.PassRecord
-	39, // 40: allstop.v1.Record.hit:type_name -> allstop.v1.Hit
-	43, // 41: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
-	44, // 42: allstop.v1.Record.spans:type_name -> allstop.v1.SpanBatch
+	40, // 40: allstop.v1.Record.hit:type_name -> allstop.v1.Hit
+	44, // 41: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
+	45, // 42: allstop.v1.Record.spans:type_name -> allstop.v1.SpanBatch
 	0,  // 43: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
-	41, // 44: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
-	42, // 45: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
+	42, // 44: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
+	43, // 45: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
 	8,  // 46: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
-	40, // 47: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
+	41, // 47: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
 	13, // 48: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
 	1,  // 49: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
-	38, // 50: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
+	39, // 50: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
 	4,  // 51: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
 	11, // 52: allstop.v1.RewindRecord.redo:type_name -> allstop.v1.Redo
 	5,  // 53: allstop.v1.RewindRecord.returned:type_name -> allstop.v1.ThreadMessage
 	8,  // 54: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
-	38, // 55: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
-	34, // 56: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
+	39, // 55: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
+	35, // 56: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
 	22, // 57: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
-	40, // 58: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
-	44, // 59: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
-	38, // 60: allstop.v1.ShardImage.lineage:type_name -> allstop.v1.TieredLog
+	41, // 58: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
+	45, // 59: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
+	39, // 60: allstop.v1.ShardImage.lineage:type_name -> allstop.v1.TieredLog
 	23, // 61: allstop.v1.ShardImage.lineage_offsets:type_name -> allstop.v1.LineageOffset
-	45, // 62: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
+	46, // 62: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
 	28, // 63: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
 	29, // 64: allstop.v1.ShardImage.pass_counts:type_name -> allstop.v1.ShardImage.PassCountsEntry
 	30, // 65: allstop.v1.ShardImage.answered_pass_counts:type_name -> allstop.v1.ShardImage.AnsweredPassCountsEntry
-	4,  // 66: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
-	12, // 67: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
-	2,  // 68: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
-	31, // 69: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
-	69, // [69:70] is the sub-list for method output_type
-	68, // [68:69] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	31, // 66: allstop.v1.ShardImage.satisfied_pass_counts:type_name -> allstop.v1.ShardImage.SatisfiedPassCountsEntry
+	4,  // 67: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
+	12, // 68: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
+	2,  // 69: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
+	32, // 70: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
+	70, // [70:71] is the sub-list for method output_type
+	69, // [69:70] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_shard_proto_init() }
@@ -3019,7 +3033,7 @@ func file_allstop_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_shard_proto_rawDesc), len(file_allstop_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,12 +22,14 @@ const (
 
 // activeBreakpoint is a breakpoint of a session.
 type activeBreakpoint struct {
-	session *session
 	// hitCondition is zero for a breakpoint without one. Nodes send no hit count request for such a breakpoint.
 	hitCondition hitcondition.Condition
 	// passCount is the sum of the counts in shardPasses.
 	passCount   uint64
 	shardPasses map[uint32]*shardPasses
+	// dueHitCount is the number of passes up to passCount that meet the condition, less those that were answered so. It is not
+	// zero only if the last answers of an earlier term have reached some shards and not others.
+	dueHitCount int64
 }
 
 // SetBreakpoints replaces the session's breakpoints. An unchanged one keeps its id and pass count.
@@ -121,9 +123,11 @@ func (s *Server) indexBreakpoints() {
 			if active == nil {
 				// validateBreakpoints has refused every error but that for an empty condition.
 				condition, _ := hitcondition.ParseCondition(breakpoint.HitCondition)
-				active = &activeBreakpoint{session: session, hitCondition: condition, shardPasses: map[uint32]*shardPasses{}}
+				active = &activeBreakpoint{hitCondition: condition, shardPasses: map[uint32]*shardPasses{}}
 			}
-			s.breakpoints[breakpoint.Id] = active
+			if s.breakpoints[breakpoint.Id] = active; breakpoint.LogMessage != "" {
+				session.logpointIDs[breakpoint.Id] = true
+			}
 		}
 	}
 }

@@ -106,17 +106,16 @@ func (s *Server) SendLines(lines []*pb.LogLine) {
 		if session.stream == nil {
 			continue
 		}
-		selected := slices.DeleteFunc(slices.Clone(unsent), func(line *pb.LogLine) bool { return !s.isLineFor(session, line) })
+		selected := slices.DeleteFunc(slices.Clone(unsent), func(line *pb.LogLine) bool { return !isLineFor(session, line) })
 		for _, batch := range transport.SplitBatches(selected, transport.BatchSize) {
 			s.enqueueEvent(session, &pb.DebugEvent{Kind: &pb.DebugEvent_Logs{Logs: &pb.LogSegment{Lines: batch}}})
 		}
 	}
 }
 
-func (s *Server) isLineFor(session *session, line *pb.LogLine) bool {
+func isLineFor(session *session, line *pb.LogLine) bool {
 	if line.LogpointId == 0 {
 		return session.stream.carriesLogs
 	}
-	logpoint := s.breakpoints[line.LogpointId]
-	return logpoint != nil && logpoint.session == session
+	return session.logpointIDs[line.LogpointId]
 }

@@ -36,9 +36,12 @@ func (b *activeBreakpoint) getPasses(shard uint32) *shardPasses {
 // AddPassCounts takes the whole state of a shard, before HandleShardState does.
 func (s *Server) AddPassCounts(events *pb.ShardEvents) {
 	for id, count := range events.AnsweredPassCounts {
-		if breakpoint := s.breakpoints[id]; breakpoint != nil {
-			passes := breakpoint.getPasses(events.Shard)
-			breakpoint.passCount, passes.count = breakpoint.passCount+max(count, passes.count)-passes.count, max(count, passes.count)
+		if breakpoint := s.breakpoints[id]; breakpoint != nil && breakpoint.shardPasses[events.Shard] == nil {
+			breakpoint.getPasses(events.Shard).count = count
+			for range count {
+				breakpoint.advancePassCount()
+			}
+			breakpoint.dueHitCount -= int64(events.SatisfiedPassCounts[id])
 		}
 	}
 }
@@ -58,12 +61,19 @@ func (s *Server) answerHitCounts() {
 	s.hitCountRequests = nil
 }
 
+func (b *activeBreakpoint) advancePassCount() {
+	if b.passCount++; b.hitCondition.IsSatisfied(b.passCount) {
+		b.dueHitCount++
+	}
+}
+
 // countPass counts the shard's passes up to ordinal, and reports whether that one meets the hit condition.
 func (b *activeBreakpoint) countPass(shard uint32, ordinal uint64) bool {
 	passes := b.getPasses(shard)
 	for passes.count < ordinal {
 		passes.count++
-		if b.passCount++; b.hitCondition.IsSatisfied(b.passCount) {
+		if b.advancePassCount(); b.dueHitCount > 0 {
+			b.dueHitCount--
 			passes.satisfied = append(passes.satisfied[max(len(passes.satisfied)-maxSatisfiedCount+1, 0):], passes.count)
 		}
 	}

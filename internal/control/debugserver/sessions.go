@@ -33,6 +33,8 @@ type session struct {
 	resumeNotice *pb.DebugEvent
 	// savedVersion is the version of the debug state that first holds the session.
 	savedVersion uint64
+	// logpointIDs includes the removed logpoints, whose last messages may still be on their way.
+	logpointIDs map[uint32]bool
 }
 
 // Attach creates a debug session or reconnects to it, and sends its events, the present state first.
@@ -130,7 +132,7 @@ func (s *Server) createSession(user, id string) (*session, error) {
 }
 
 func (s *Server) addSession(saved *pb.DebugSession) *session {
-	added := &session{saved: saved, expiryTime: time.Now().Add(reconnectTimeout)}
+	added := &session{saved: saved, logpointIDs: map[uint32]bool{}, expiryTime: time.Now().Add(reconnectTimeout)}
 	s.sessions[saved.Id] = added
 	return added
 }

@@ -57,6 +57,9 @@ func (s *state) applyPass(thread *pb.ThreadImage, record *pb.PassRecord) {
 	if pass.IsAnswered {
 		s.answeredPassCounts[pass.BreakpointId] = max(s.answeredPassCounts[pass.BreakpointId], pass.Ordinal)
 	}
+	if pass.IsSatisfied && !pass.IsWritten {
+		s.satisfiedPassCounts[pass.BreakpointId]++
+	}
 	if record.Line != nil {
 		s.appendLine(thread, record.Line)
 	}

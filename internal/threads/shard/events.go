@@ -28,7 +28,7 @@ func (s *Shard) sendFullState() {
 		Lines:          slices.Clone(s.state.lines),
 		SavedSpanCount: s.countSavedSpans(),
 
-		AnsweredPassCounts: maps.Clone(s.state.answeredPassCounts),
+		AnsweredPassCounts: maps.Clone(s.state.answeredPassCounts), SatisfiedPassCounts: maps.Clone(s.state.satisfiedPassCounts),
 	}
 	for _, thread := range s.state.threads {
 		events.Started = append(events.Started, thread.Info)

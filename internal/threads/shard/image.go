@@ -82,6 +82,7 @@ func (s *state) loadImage(image *pb.ShardImage) {
 	s.droppedMessageCount = image.DroppedMessageCount
 	maps.Copy(s.passCounts, image.PassCounts)
 	maps.Copy(s.answeredPassCounts, image.AnsweredPassCounts)
+	maps.Copy(s.satisfiedPassCounts, image.SatisfiedPassCounts)
 }
 
 // buildImage returns an image that shares memory with s. Equal states give equal images.
@@ -108,6 +109,7 @@ func (s *state) buildImage() *pb.ShardImage {
 		DroppedMessageCount: s.droppedMessageCount,
 		PassCounts:          s.passCounts,
 		AnsweredPassCounts:  s.answeredPassCounts,
+		SatisfiedPassCounts: s.satisfiedPassCounts,
 	}
 	for thread, toShard := range s.forwards {
 		image.Forwards[uint32(thread)] = uint32(toShard)

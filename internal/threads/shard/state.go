@@ -54,8 +54,8 @@ type state struct {
 	// spillableSize is the size of the tails worth spilling, and outboxSize that of the spawns, results and messages in outboxes.
 	spillableSize, outboxSize int
 
-	// passCounts and answeredPassCounts are as in pb.ShardImage.
-	passCounts, answeredPassCounts map[uint32]uint64
+	// passCounts, answeredPassCounts and satisfiedPassCounts are as in pb.ShardImage.
+	passCounts, answeredPassCounts, satisfiedPassCounts map[uint32]uint64
 
 	// changes describes the last record applied.
 	changes changes
@@ -93,7 +93,7 @@ func newState(id ids.Shard) *state {
 		lineageOffsets:    map[string]uint64{},
 		archive:           &pb.RecordingArchive{Log: &pb.TieredLog{}},
 
-		passCounts: map[uint32]uint64{}, answeredPassCounts: map[uint32]uint64{},
+		passCounts: map[uint32]uint64{}, answeredPassCounts: map[uint32]uint64{}, satisfiedPassCounts: map[uint32]uint64{},
 	}
 }
 
