@@ -1,0 +1,33 @@
+package recovery_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness"
+	"allstop/test/harness/knownbug"
+)
+
+func TestStreamBelowItsLimitIsComplete(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	build := harness.BorrowCluster(t).RunProgram(`
+def main():
+    return len(run_command(["sh", "-c", "yes | head -c 4194204"]).stdout.split("y\n")) - 1
+`)
+	require.Equal(t, "succeeded", build.State, build.Error)
+	knownbug.ExpectFailure(t, "programs-12", 4194204/2, harness.DecodeJSON[int](t, build.Result))
+}
+
+func TestUncheckedCommandBelowRegularFileHasExitCode(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	build := harness.BorrowCluster(t).RunProgram(`
+def run_tool():
+    run_command(["./file/tool"], inputs = {"file": write_artifact("text")}, check = False)
+
+def main():
+    return join_thread(spawn_thread(run_tool), check = False).error or ""
+`)
+	require.Equal(t, "succeeded", build.State, build.Error)
+	knownbug.ExpectFailure(t, "programs-12", "", harness.DecodeJSON[string](t, build.Result))
+}

@@ -1,0 +1,30 @@
+package recovery_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness"
+	"allstop/test/harness/knownbug"
+)
+
+func TestFailuresThatQuoteAFailureHeaderAreShown(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	program := harness.WriteProgram(t, `
+def run_case(number):
+    run_command(["sh", "-c", "echo \"$0 case-$(($1))\" >&2; exit 1", get_param("prefix"), str(number)])
+
+def main():
+    for thread in [spawn_thread(run_case, number) for number in range(3)]:
+        join_thread(thread, check = False)
+    sleep_ms(500)
+`)
+	cluster := harness.BorrowCluster(t)
+	countShownFailures := func(prefix string) int {
+		return strings.Count(cluster.RunAllstop("run", program, "--param", "prefix="+prefix).Stderr, prefix+" case-")
+	}
+	require.Equal(t, 3, countShownFailures("error:"))
+	knownbug.ExpectFailure(t, "core-30", 3, countShownFailures("thread 1 (main) on node-0 failed:"))
+}
