@@ -1,0 +1,11 @@
+# K24: some Starlark operations have no safe point
+
+Ids: K24. Tier 2. Status: open
+
+**Found by** the project's own journal ([runaway-threads.md](../runaway-threads.md)).
+
+**Symptom.** Some Starlark operations have no safe point, and cannot be cancelled.
+
+**Fix.** None. Nobody has attempted one yet.
+
+**Test.** It has no test.
