@@ -1,0 +1,15 @@
+# clients-11: A remote edge recreates its output directory, and its dependents stay stale in every later build
+
+Ids: clients-11. Tier 1. Status: open
+
+**Found by** an independent model that tested the clients.
+
+**Symptom.** If a remote edge with `restat` removes and recreates its output directory and changes only files in its subdirectories, the edges that depend on that directory are not run again and stay stale.
+
+**Trigger.** CMake's `add_custom_command(OUTPUT site ...)`, which has `restat`, with a script in `.allstopremote`. The script runs `rm -rf site && mkdir -p site/pages` and writes below `site/pages`, or ends with `touch site`. Another edge depends on `site`. Edit the input, and build again.
+
+**Cause** (from reading d0559017, not confirmed). `fileview/changes.go addChange` reports nothing for a directory whose kind and mode are unchanged, even if it is opaque or has a new time. `outputdownload/install.go setDirectoryTimes` sets the time of an output directory only if a direct child has changed. `restat` then finds the old time and removes the dependents from the plan.
+
+**Fix.** None. Nobody has attempted one yet.
+
+**Test.** `TestDependentRunsAfterARemoteEdgeRecreatesItsOutputDirectory`, an expected failure. The case with `touch site` no longer reproduces; the recreated directory does.
