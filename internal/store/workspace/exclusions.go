@@ -2,6 +2,7 @@ package workspace
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -36,7 +37,7 @@ func (e Exclusions) ExcludesPath(entryPath string, isDirectory bool) bool {
 	return rule != nil && !rule.isNegated
 }
 
-// readAncestorExclusions returns the rules of the .allstopignore files above the absolute path directory.
+// readAncestorExclusions returns the rules of the .allstopignore files above the absolute path directory. It fails if they exclude it.
 func readAncestorExclusions(directory string) (Exclusions, error) {
 	parent := filepath.Dir(directory)
 	if parent == directory {
@@ -46,5 +47,8 @@ func readAncestorExclusions(directory string) (Exclusions, error) {
 	if err != nil {
 		return outer, err
 	}
-	return outer.EnterDirectory(filepath.ToSlash(parent))
+	if outer, err = outer.EnterDirectory(filepath.ToSlash(parent)); err == nil && outer.ExcludesPath(filepath.ToSlash(directory), true) {
+		err = fmt.Errorf("an %s above %s excludes that directory, so it cannot hold a workspace", allstopIgnoreName, directory)
+	}
+	return outer, err
 }

@@ -59,6 +59,14 @@ func TestExclusionsAboveTheWorkspaceApply(t *testing.T) {
 	requirePaths(t, filepath.Join(directory, "ci"), ".allstopignore test.key")
 }
 
+func TestWorkspaceInAnExcludedDirectoryIsRefused(t *testing.T) {
+	for _, rule := range []string{"vault/", "/vault", "vault/*"} {
+		directory := writeFiles(t, t.TempDir(), map[string]string{".allstopignore": rule, "vault/tools/token": ""})
+		_, err := ScanDirectory(filepath.Join(directory, "vault/tools"))
+		require.ErrorContains(t, err, "excludes that directory", rule)
+	}
+}
+
 func TestUntrackedBareRepositoryIsLeftOut(t *testing.T) {
 	isolateGit(t)
 	directory := writeFiles(t, t.TempDir(), map[string]string{"a.c": ""})
