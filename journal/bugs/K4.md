@@ -20,3 +20,7 @@ A root in `-D` must be within a string. Any root in the preprocessor's output no
 |---|---|---|---|
 | GLib 2.74, Meson, release, 476 edges | 429 | 428 | 12, 14 |
 | libgit2 1.5.1, CMake, release, 183 edges | 68 | 51 | 1, 1 |
+
+**An intermittent test.** `TestOnlyKnownCommandsMoveToAnotherDirectory` saw a hit in 2 of 42 runs, with the right bytes. Three of its scripts wrote `out`, in random order. The
+local run of one made the node's fact about `out` stale for the next, which was then repeated; by inference, that repetition hit its own entry in the same directory. Each
+script now has an output of its own, with the same assertions, and 100 of 100 runs passed.

@@ -71,9 +71,9 @@ func TestOnlyKnownCommandsMoveToAnotherDirectory(t *testing.T) {
 		"gcc -dM -c SRC/length.c":                                                                            false,
 		"gcc -fmessage-length=120 -ISRC/include -c SRC/warning.c":                                            false,
 		"gcc -fopenmp -c SRC/unused.c":                                                                       false,
-		"gcc --debug -shared ../src/unused.c -o out && strip out":                                            false,
-		`gcc "-"g -shared ../src/unused.c -o out && strip out`:                                               false,
-		"gcc -shared ../src/lines.s -o out && strip out":                                                     false,
+		"gcc --debug -shared ../src/unused.c -o debug && strip debug":                                        false,
+		`gcc "-"g -shared ../src/unused.c -o quoted && strip quoted`:                                         false,
+		"gcc -shared ../src/lines.s -o lines && strip lines":                                                 false,
 		"gcc -isystem SRC/../build/" + longName + " -c ../src/system.c":                                      false,
 		"gcc -r ../src/unused.c -o a.o && rm -f ../src/a.a && ar qcDT ../src/a.a a.o":                        false,
 	} {

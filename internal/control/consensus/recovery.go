@@ -141,7 +141,7 @@ func (n *Node) findFencePeers() (fencePeers []*pb.RaftStatus, reason string) {
 	case isDiskTrusted && len(fencePeers)+1 >= quorumSize:
 		return fencePeers, ""
 	case n.applied.configuration == nil:
-		return nil, fmt.Sprintf("waiting for an answer from %s, because the data directory is empty or was damaged; "+
+		return nil, fmt.Sprintf("waiting for an answer from %s, because the data directory is empty or its content was discarded; "+
 			"if they are gone for good, restore the pool from a backup or from another controller's directory", strings.Join(missing, ", "))
 	}
 	return nil, fmt.Sprintf("waiting for an answer from %s, to check that the data directory has lost nothing; "+

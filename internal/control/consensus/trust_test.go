@@ -15,7 +15,7 @@ func TestTrustDiskDoesNotVouchForAnEmptyDisk(t *testing.T) {
 		member.startNode(func(config *Config) { config.TrustDisk = true })
 	}
 	lagging.requireNoProgress()
-	emptied.waitForReason("empty or was damaged")
+	emptied.waitForReason("empty or its content was discarded")
 	gone.startNode()
 	group.requireCommands("first")
 }
