@@ -83,6 +83,9 @@ inline dropFrames(link) {
 
 byte requestCount, faultCount, breakpointHitCount;
 bool hasSaved;
+#ifdef DELIVERY_ROUNDS
+byte deliveryRoundCount;
+#endif
 
 /* A node that a coordinator shows as stopped has not run since its report. Only a user of the
  * successor can make the picture of a deposed coordinator wrong. */
@@ -153,6 +156,13 @@ inline runEvent() {
 		showReport(node);
 		recordPublication()
 	}
+
+#ifdef DELIVERY_ROUNDS
+	:: deliveryRoundCount < DELIVERY_ROUNDS && C.phase == STOPPING && C.stop.requester != 0 && !C.stop.isInherited && M(node).hasReport -> d_step {
+		deliveryRoundCount++;
+		beginDeliveryRound()
+	}
+#endif
 
 	/* Timeouts. */
 	:: node == 0 && C.phase == STOPPING && !C.stop.isOverdue -> C.stop.isOverdue = true

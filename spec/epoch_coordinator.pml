@@ -97,6 +97,16 @@ inline directChangedMembers() {
 	index = 0
 }
 
+/* For one node at a time, and without its conditions. A runCount in a directive stands for delivery_round. */
+inline beginDeliveryRound() {
+	dropReport(node);
+	output.runCount = 1;
+	directMember(node);
+#ifndef ACCEPT_REPORT_BEFORE_ROUND
+	M(node).modeSequence = M(node).sequence
+#endif
+}
+
 inline runAll() {
 	C.phase = RUNNING;
 	C.resumedEpoch = C.endedEpoch;

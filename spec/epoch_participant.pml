@@ -56,6 +56,9 @@ inline sendReport() {
 }
 
 inline applyMode() {
+#ifdef DELIVERY_ROUNDS
+	P.runCount = P.runCount + (input.runCount != 0 && P.mode == MODE_STOP -> 1 : 0);
+#endif
 	P.mode = input.mode;
 	P.epoch = input.epoch;
 	P.step = input.step;

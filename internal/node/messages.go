@@ -58,7 +58,10 @@ func (n *node) handleBatch(from mesh.Sender, frame []byte) {
 	if b := n.openBuild(batch.Build); b != nil && batch.Marker != 0 {
 		b.runLocked(func() { b.gate.HandleMarker(batch.Marker) })
 	} else if b != nil {
-		b.runLocked(func() { b.shards.receiveBatch(batch) })
+		b.runLocked(func() {
+			b.shards.receiveBatch(batch)
+			b.gate.HandleEnvelopes()
+		})
 	}
 }
 

@@ -144,6 +144,11 @@ func (b *build) HasUnreleasedEnvelopes() bool {
 	return slices.ContainsFunc(b.shards.hosts, func(host *shardHost) bool { return host.isRunning && host.shard.HasUnreleasedEnvelopes() })
 }
 
+func (b *build) IsEnvelopePending(position *pb.LinkPosition) bool {
+	host := b.shards.findRunningHost(ids.Shard(position.ToShard))
+	return host != nil && host.shard.GetAcceptedCount(ids.Shard(position.FromShard)) < position.LinkSequence
+}
+
 func (b *build) ExpediteCommits() { b.shards.mesh.SuspendThrottles() }
 
 func (b *build) BroadcastMarker(marker uint64) {

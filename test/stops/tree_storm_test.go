@@ -7,7 +7,6 @@ import (
 
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
-	"allstop/test/harness/knownbug"
 )
 
 func TestStormThatATreeWakesIsOneEpoch(t *testing.T) {
@@ -28,5 +27,24 @@ def main():
 `, nil)
 	stopped := s.RequireStop()
 	require.Equal(t, "breakpoint", stopped.Reason)
-	knownbug.AllowFailure(t, "K31", 63, stopped.HitCount)
+	require.Equal(t, 63, stopped.HitCount)
+}
+
+// The first hit is that of a thread that no message has woken, so no node waits for a marker. A late marker has the same effect.
+func TestStormWithoutAMarkerIsOneEpoch(t *testing.T) {
+	s := e2e.LaunchProgram(t, harness.StartCluster(t, 4), `
+def run_worker(peers, parent, payload):
+    if parent:
+        send_message(parent, None)
+        receive_message()
+    for peer in peers:
+        send_message(peer, payload)
+    return 1  # break
+def main():
+    peers = [spawn_thread(run_worker, [], get_current_thread(), None) for _ in range(3)]
+    [receive_message() for _ in peers]
+    sleep_ms(10)
+    run_worker(peers, None, "x" * 300000)
+`, nil)
+	require.Equal(t, 4, s.RequireStop().HitCount)
 }

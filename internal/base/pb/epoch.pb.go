@@ -292,7 +292,9 @@ type Directive struct {
 	// MODE_STOP: a hit at clock_ns opened the epoch, so the node first lets concurrent hits happen.
 	Coalesce bool `protobuf:"varint,8,opt,name=coalesce" json:"coalesce,omitempty"`
 	// With coalesce: that of the StopRequest.
-	WakerShard    *uint32 `protobuf:"varint,10,opt,name=waker_shard,json=wakerShard" json:"waker_shard,omitempty"`
+	WakerShard *uint32 `protobuf:"varint,10,opt,name=waker_shard,json=wakerShard" json:"waker_shard,omitempty"`
+	// MODE_STOP: the coordinator has discarded the node's report of this unpublished epoch, and asks for another after this round.
+	DeliveryRound *DeliveryRound `protobuf:"bytes,11,opt,name=delivery_round,json=deliveryRound" json:"delivery_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -390,6 +392,121 @@ func (x *Directive) GetWakerShard() uint32 {
 	return 0
 }
 
+func (x *Directive) GetDeliveryRound() *DeliveryRound {
+	if x != nil {
+		return x.DeliveryRound
+	}
+	return nil
+}
+
+// DeliveryRound lets a node that has reported exchange envelopes and run its threads once more, while its
+// build clock stands still and its commands stay frozen.
+type DeliveryRound struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The envelopes that the node is to accept before it reports.
+	Awaited       []*LinkPosition `protobuf:"bytes,1,rep,name=awaited" json:"awaited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeliveryRound) Reset() {
+	*x = DeliveryRound{}
+	mi := &file_allstop_v1_epoch_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeliveryRound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeliveryRound) ProtoMessage() {}
+
+func (x *DeliveryRound) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_epoch_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeliveryRound.ProtoReflect.Descriptor instead.
+func (*DeliveryRound) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DeliveryRound) GetAwaited() []*LinkPosition {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+// LinkPosition identifies an envelope.
+type LinkPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromShard     uint32                 `protobuf:"varint,1,opt,name=from_shard,json=fromShard" json:"from_shard,omitempty"`
+	ToShard       uint32                 `protobuf:"varint,2,opt,name=to_shard,json=toShard" json:"to_shard,omitempty"`
+	LinkSequence  uint64                 `protobuf:"varint,3,opt,name=link_sequence,json=linkSequence" json:"link_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkPosition) Reset() {
+	*x = LinkPosition{}
+	mi := &file_allstop_v1_epoch_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkPosition) ProtoMessage() {}
+
+func (x *LinkPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_epoch_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkPosition.ProtoReflect.Descriptor instead.
+func (*LinkPosition) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LinkPosition) GetFromShard() uint32 {
+	if x != nil {
+		return x.FromShard
+	}
+	return 0
+}
+
+func (x *LinkPosition) GetToShard() uint32 {
+	if x != nil {
+		return x.ToShard
+	}
+	return 0
+}
+
+func (x *LinkPosition) GetLinkSequence() uint64 {
+	if x != nil {
+		return x.LinkSequence
+	}
+	return 0
+}
+
 type Step struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unique in the build and not 0.
@@ -404,7 +521,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[1]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +533,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[1]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +546,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{1}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Step) GetId() uint64 {
@@ -473,7 +590,7 @@ type StepOrigin struct {
 
 func (x *StepOrigin) Reset() {
 	*x = StepOrigin{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[2]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +602,7 @@ func (x *StepOrigin) String() string {
 func (*StepOrigin) ProtoMessage() {}
 
 func (x *StepOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[2]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +615,7 @@ func (x *StepOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepOrigin.ProtoReflect.Descriptor instead.
 func (*StepOrigin) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{2}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StepOrigin) GetAttempt() uint32 {
@@ -522,7 +639,8 @@ func (x *StepOrigin) GetSiteCount() uint64 {
 	return 0
 }
 
-// GateStatus answers a probe, and acknowledges each directive to run and each that carries breakpoints.
+// GateStatus answers a probe, and acknowledges each directive to run, each that carries breakpoints,
+// and each whose report waits for other nodes.
 type GateStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence" json:"sequence,omitempty"`
@@ -540,7 +658,7 @@ type GateStatus struct {
 
 func (x *GateStatus) Reset() {
 	*x = GateStatus{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[3]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +670,7 @@ func (x *GateStatus) String() string {
 func (*GateStatus) ProtoMessage() {}
 
 func (x *GateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[3]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +683,7 @@ func (x *GateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateStatus.ProtoReflect.Descriptor instead.
 func (*GateStatus) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{3}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GateStatus) GetSequence() uint64 {
@@ -635,7 +753,7 @@ type StopRequest struct {
 
 func (x *StopRequest) Reset() {
 	*x = StopRequest{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[4]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +765,7 @@ func (x *StopRequest) String() string {
 func (*StopRequest) ProtoMessage() {}
 
 func (x *StopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[4]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +778,7 @@ func (x *StopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopRequest.ProtoReflect.Descriptor instead.
 func (*StopRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StopRequest) GetSequence() uint64 {
@@ -702,7 +820,7 @@ type StepBlocked struct {
 
 func (x *StepBlocked) Reset() {
 	*x = StepBlocked{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[5]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +832,7 @@ func (x *StepBlocked) String() string {
 func (*StepBlocked) ProtoMessage() {}
 
 func (x *StepBlocked) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[5]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +845,7 @@ func (x *StepBlocked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBlocked.ProtoReflect.Descriptor instead.
 func (*StepBlocked) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StepBlocked) GetStepId() uint64 {
@@ -764,7 +882,7 @@ type Hit struct {
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[6]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +894,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[6]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +907,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Hit) GetId() uint64 {
@@ -866,7 +984,7 @@ type ThreadInfo struct {
 
 func (x *ThreadInfo) Reset() {
 	*x = ThreadInfo{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[7]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +996,7 @@ func (x *ThreadInfo) String() string {
 func (*ThreadInfo) ProtoMessage() {}
 
 func (x *ThreadInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[7]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +1009,7 @@ func (x *ThreadInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThreadInfo.ProtoReflect.Descriptor instead.
 func (*ThreadInfo) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ThreadInfo) GetId() uint32 {
@@ -962,7 +1080,7 @@ type ThreadReport struct {
 
 func (x *ThreadReport) Reset() {
 	*x = ThreadReport{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[8]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1092,7 @@ func (x *ThreadReport) String() string {
 func (*ThreadReport) ProtoMessage() {}
 
 func (x *ThreadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[8]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1105,7 @@ func (x *ThreadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThreadReport.ProtoReflect.Descriptor instead.
 func (*ThreadReport) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ThreadReport) GetInfo() *ThreadInfo {
@@ -1088,7 +1206,7 @@ type EnvelopeHeader struct {
 
 func (x *EnvelopeHeader) Reset() {
 	*x = EnvelopeHeader{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[9]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1218,7 @@ func (x *EnvelopeHeader) String() string {
 func (*EnvelopeHeader) ProtoMessage() {}
 
 func (x *EnvelopeHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[9]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1231,7 @@ func (x *EnvelopeHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnvelopeHeader.ProtoReflect.Descriptor instead.
 func (*EnvelopeHeader) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EnvelopeHeader) GetToShard() uint32 {
@@ -1182,7 +1300,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[10]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1312,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[10]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1325,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -1282,7 +1400,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[11]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1412,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[11]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1425,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Report) GetSequence() uint64 {
@@ -1398,7 +1516,7 @@ type PendingMessage struct {
 
 func (x *PendingMessage) Reset() {
 	*x = PendingMessage{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[12]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1528,7 @@ func (x *PendingMessage) String() string {
 func (*PendingMessage) ProtoMessage() {}
 
 func (x *PendingMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[12]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1541,7 @@ func (x *PendingMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingMessage.ProtoReflect.Descriptor instead.
 func (*PendingMessage) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PendingMessage) GetFrom() uint32 {
@@ -1500,7 +1618,7 @@ type NodeRequest struct {
 
 func (x *NodeRequest) Reset() {
 	*x = NodeRequest{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1630,7 @@ func (x *NodeRequest) String() string {
 func (*NodeRequest) ProtoMessage() {}
 
 func (x *NodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1643,7 @@ func (x *NodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRequest.ProtoReflect.Descriptor instead.
 func (*NodeRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodeRequest) GetId() uint64 {
@@ -1625,7 +1743,7 @@ type DumpRequest struct {
 
 func (x *DumpRequest) Reset() {
 	*x = DumpRequest{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1755,7 @@ func (x *DumpRequest) String() string {
 func (*DumpRequest) ProtoMessage() {}
 
 func (x *DumpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1768,7 @@ func (x *DumpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DumpRequest.ProtoReflect.Descriptor instead.
 func (*DumpRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DumpRequest) GetThread() uint32 {
@@ -1671,7 +1789,7 @@ type StoredPart struct {
 
 func (x *StoredPart) Reset() {
 	*x = StoredPart{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1801,7 @@ func (x *StoredPart) String() string {
 func (*StoredPart) ProtoMessage() {}
 
 func (x *StoredPart) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1814,7 @@ func (x *StoredPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPart.ProtoReflect.Descriptor instead.
 func (*StoredPart) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoredPart) GetContent() []byte {
@@ -1728,7 +1846,7 @@ type MessageFilter struct {
 
 func (x *MessageFilter) Reset() {
 	*x = MessageFilter{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1858,7 @@ func (x *MessageFilter) String() string {
 func (*MessageFilter) ProtoMessage() {}
 
 func (x *MessageFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1871,7 @@ func (x *MessageFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageFilter.ProtoReflect.Descriptor instead.
 func (*MessageFilter) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MessageFilter) GetThread() uint32 {
@@ -1792,7 +1910,7 @@ type NodeResponse struct {
 
 func (x *NodeResponse) Reset() {
 	*x = NodeResponse{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1922,7 @@ func (x *NodeResponse) String() string {
 func (*NodeResponse) ProtoMessage() {}
 
 func (x *NodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1935,7 @@ func (x *NodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeResponse.ProtoReflect.Descriptor instead.
 func (*NodeResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeResponse) GetId() uint64 {
@@ -1876,7 +1994,7 @@ type HitCountRequest struct {
 
 func (x *HitCountRequest) Reset() {
 	*x = HitCountRequest{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[18]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +2006,7 @@ func (x *HitCountRequest) String() string {
 func (*HitCountRequest) ProtoMessage() {}
 
 func (x *HitCountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[18]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +2019,7 @@ func (x *HitCountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HitCountRequest.ProtoReflect.Descriptor instead.
 func (*HitCountRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{18}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HitCountRequest) GetId() uint64 {
@@ -1942,7 +2060,7 @@ type HitCountResponse struct {
 
 func (x *HitCountResponse) Reset() {
 	*x = HitCountResponse{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[19]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2072,7 @@ func (x *HitCountResponse) String() string {
 func (*HitCountResponse) ProtoMessage() {}
 
 func (x *HitCountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[19]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2085,7 @@ func (x *HitCountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HitCountResponse.ProtoReflect.Descriptor instead.
 func (*HitCountResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{19}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HitCountResponse) GetId() uint64 {
@@ -1989,7 +2107,7 @@ var File_allstop_v1_epoch_proto protoreflect.FileDescriptor
 const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/epoch.proto\x12\n" +
-	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\xd3\x02\n" +
+	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\x95\x03\n" +
 	"\tDirective\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12$\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x10.allstop.v1.ModeR\x04mode\x12\x14\n" +
@@ -2001,8 +2119,16 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\bcoalesce\x18\b \x01(\bR\bcoalesce\x12&\n" +
 	"\vwaker_shard\x18\n" +
 	" \x01(\rB\x05\xaa\x01\x02\b\x01R\n" +
-	"wakerShardJ\x04\b\t\x10\n" +
-	"\"\x88\x01\n" +
+	"wakerShard\x12@\n" +
+	"\x0edelivery_round\x18\v \x01(\v2\x19.allstop.v1.DeliveryRoundR\rdeliveryRoundJ\x04\b\t\x10\n" +
+	"\"C\n" +
+	"\rDeliveryRound\x122\n" +
+	"\aawaited\x18\x01 \x03(\v2\x18.allstop.v1.LinkPositionR\aawaited\"m\n" +
+	"\fLinkPosition\x12\x1d\n" +
+	"\n" +
+	"from_shard\x18\x01 \x01(\rR\tfromShard\x12\x19\n" +
+	"\bto_shard\x18\x02 \x01(\rR\atoShard\x12#\n" +
+	"\rlink_sequence\x18\x03 \x01(\x04R\flinkSequence\"\x88\x01\n" +
 	"\x04Step\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06thread\x18\x02 \x01(\rR\x06thread\x12(\n" +
@@ -2188,72 +2314,76 @@ func file_allstop_v1_epoch_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_epoch_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_allstop_v1_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_allstop_v1_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_allstop_v1_epoch_proto_goTypes = []any{
 	(Mode)(0),                // 0: allstop.v1.Mode
 	(HitReason)(0),           // 1: allstop.v1.HitReason
 	(Activity)(0),            // 2: allstop.v1.Activity
 	(ThreadState)(0),         // 3: allstop.v1.ThreadState
 	(*Directive)(nil),        // 4: allstop.v1.Directive
-	(*Step)(nil),             // 5: allstop.v1.Step
-	(*StepOrigin)(nil),       // 6: allstop.v1.StepOrigin
-	(*GateStatus)(nil),       // 7: allstop.v1.GateStatus
-	(*StopRequest)(nil),      // 8: allstop.v1.StopRequest
-	(*StepBlocked)(nil),      // 9: allstop.v1.StepBlocked
-	(*Hit)(nil),              // 10: allstop.v1.Hit
-	(*ThreadInfo)(nil),       // 11: allstop.v1.ThreadInfo
-	(*ThreadReport)(nil),     // 12: allstop.v1.ThreadReport
-	(*EnvelopeHeader)(nil),   // 13: allstop.v1.EnvelopeHeader
-	(*ShardReport)(nil),      // 14: allstop.v1.ShardReport
-	(*Report)(nil),           // 15: allstop.v1.Report
-	(*PendingMessage)(nil),   // 16: allstop.v1.PendingMessage
-	(*NodeRequest)(nil),      // 17: allstop.v1.NodeRequest
-	(*DumpRequest)(nil),      // 18: allstop.v1.DumpRequest
-	(*StoredPart)(nil),       // 19: allstop.v1.StoredPart
-	(*MessageFilter)(nil),    // 20: allstop.v1.MessageFilter
-	(*NodeResponse)(nil),     // 21: allstop.v1.NodeResponse
-	(*HitCountRequest)(nil),  // 22: allstop.v1.HitCountRequest
-	(*HitCountResponse)(nil), // 23: allstop.v1.HitCountResponse
-	nil,                      // 24: allstop.v1.ThreadReport.AcceptedSequencesEntry
-	(*BreakpointSet)(nil),    // 25: allstop.v1.BreakpointSet
-	(StepKind)(0),            // 26: allstop.v1.StepKind
-	(*Value)(nil),            // 27: allstop.v1.Value
-	(*Query)(nil),            // 28: allstop.v1.Query
-	(*ArtifactRef)(nil),      // 29: allstop.v1.ArtifactRef
-	(*QueryResult)(nil),      // 30: allstop.v1.QueryResult
+	(*DeliveryRound)(nil),    // 5: allstop.v1.DeliveryRound
+	(*LinkPosition)(nil),     // 6: allstop.v1.LinkPosition
+	(*Step)(nil),             // 7: allstop.v1.Step
+	(*StepOrigin)(nil),       // 8: allstop.v1.StepOrigin
+	(*GateStatus)(nil),       // 9: allstop.v1.GateStatus
+	(*StopRequest)(nil),      // 10: allstop.v1.StopRequest
+	(*StepBlocked)(nil),      // 11: allstop.v1.StepBlocked
+	(*Hit)(nil),              // 12: allstop.v1.Hit
+	(*ThreadInfo)(nil),       // 13: allstop.v1.ThreadInfo
+	(*ThreadReport)(nil),     // 14: allstop.v1.ThreadReport
+	(*EnvelopeHeader)(nil),   // 15: allstop.v1.EnvelopeHeader
+	(*ShardReport)(nil),      // 16: allstop.v1.ShardReport
+	(*Report)(nil),           // 17: allstop.v1.Report
+	(*PendingMessage)(nil),   // 18: allstop.v1.PendingMessage
+	(*NodeRequest)(nil),      // 19: allstop.v1.NodeRequest
+	(*DumpRequest)(nil),      // 20: allstop.v1.DumpRequest
+	(*StoredPart)(nil),       // 21: allstop.v1.StoredPart
+	(*MessageFilter)(nil),    // 22: allstop.v1.MessageFilter
+	(*NodeResponse)(nil),     // 23: allstop.v1.NodeResponse
+	(*HitCountRequest)(nil),  // 24: allstop.v1.HitCountRequest
+	(*HitCountResponse)(nil), // 25: allstop.v1.HitCountResponse
+	nil,                      // 26: allstop.v1.ThreadReport.AcceptedSequencesEntry
+	(*BreakpointSet)(nil),    // 27: allstop.v1.BreakpointSet
+	(StepKind)(0),            // 28: allstop.v1.StepKind
+	(*Value)(nil),            // 29: allstop.v1.Value
+	(*Query)(nil),            // 30: allstop.v1.Query
+	(*ArtifactRef)(nil),      // 31: allstop.v1.ArtifactRef
+	(*QueryResult)(nil),      // 32: allstop.v1.QueryResult
 }
 var file_allstop_v1_epoch_proto_depIdxs = []int32{
 	0,  // 0: allstop.v1.Directive.mode:type_name -> allstop.v1.Mode
-	5,  // 1: allstop.v1.Directive.step:type_name -> allstop.v1.Step
-	25, // 2: allstop.v1.Directive.breakpoints:type_name -> allstop.v1.BreakpointSet
-	26, // 3: allstop.v1.Step.kind:type_name -> allstop.v1.StepKind
-	6,  // 4: allstop.v1.Step.origin:type_name -> allstop.v1.StepOrigin
-	0,  // 5: allstop.v1.GateStatus.mode:type_name -> allstop.v1.Mode
-	6,  // 6: allstop.v1.StepBlocked.origin:type_name -> allstop.v1.StepOrigin
-	1,  // 7: allstop.v1.Hit.reason:type_name -> allstop.v1.HitReason
-	11, // 8: allstop.v1.ThreadReport.info:type_name -> allstop.v1.ThreadInfo
-	3,  // 9: allstop.v1.ThreadReport.state:type_name -> allstop.v1.ThreadState
-	2,  // 10: allstop.v1.ThreadReport.activity:type_name -> allstop.v1.Activity
-	24, // 11: allstop.v1.ThreadReport.accepted_sequences:type_name -> allstop.v1.ThreadReport.AcceptedSequencesEntry
-	11, // 12: allstop.v1.EnvelopeHeader.spawn:type_name -> allstop.v1.ThreadInfo
-	12, // 13: allstop.v1.ShardReport.threads:type_name -> allstop.v1.ThreadReport
-	13, // 14: allstop.v1.ShardReport.unacknowledged:type_name -> allstop.v1.EnvelopeHeader
-	10, // 15: allstop.v1.Report.hits:type_name -> allstop.v1.Hit
-	14, // 16: allstop.v1.Report.shards:type_name -> allstop.v1.ShardReport
-	27, // 17: allstop.v1.PendingMessage.value:type_name -> allstop.v1.Value
-	28, // 18: allstop.v1.NodeRequest.query:type_name -> allstop.v1.Query
-	20, // 19: allstop.v1.NodeRequest.messages:type_name -> allstop.v1.MessageFilter
-	18, // 20: allstop.v1.NodeRequest.dump:type_name -> allstop.v1.DumpRequest
-	29, // 21: allstop.v1.StoredPart.artifact:type_name -> allstop.v1.ArtifactRef
-	16, // 22: allstop.v1.MessageFilter.after:type_name -> allstop.v1.PendingMessage
-	30, // 23: allstop.v1.NodeResponse.query:type_name -> allstop.v1.QueryResult
-	16, // 24: allstop.v1.NodeResponse.messages:type_name -> allstop.v1.PendingMessage
-	19, // 25: allstop.v1.NodeResponse.dump:type_name -> allstop.v1.StoredPart
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	7,  // 1: allstop.v1.Directive.step:type_name -> allstop.v1.Step
+	27, // 2: allstop.v1.Directive.breakpoints:type_name -> allstop.v1.BreakpointSet
+	5,  // 3: allstop.v1.Directive.delivery_round:type_name -> allstop.v1.DeliveryRound
+	6,  // 4: allstop.v1.DeliveryRound.awaited:type_name -> allstop.v1.LinkPosition
+	28, // 5: allstop.v1.Step.kind:type_name -> allstop.v1.StepKind
+	8,  // 6: allstop.v1.Step.origin:type_name -> allstop.v1.StepOrigin
+	0,  // 7: allstop.v1.GateStatus.mode:type_name -> allstop.v1.Mode
+	8,  // 8: allstop.v1.StepBlocked.origin:type_name -> allstop.v1.StepOrigin
+	1,  // 9: allstop.v1.Hit.reason:type_name -> allstop.v1.HitReason
+	13, // 10: allstop.v1.ThreadReport.info:type_name -> allstop.v1.ThreadInfo
+	3,  // 11: allstop.v1.ThreadReport.state:type_name -> allstop.v1.ThreadState
+	2,  // 12: allstop.v1.ThreadReport.activity:type_name -> allstop.v1.Activity
+	26, // 13: allstop.v1.ThreadReport.accepted_sequences:type_name -> allstop.v1.ThreadReport.AcceptedSequencesEntry
+	13, // 14: allstop.v1.EnvelopeHeader.spawn:type_name -> allstop.v1.ThreadInfo
+	14, // 15: allstop.v1.ShardReport.threads:type_name -> allstop.v1.ThreadReport
+	15, // 16: allstop.v1.ShardReport.unacknowledged:type_name -> allstop.v1.EnvelopeHeader
+	12, // 17: allstop.v1.Report.hits:type_name -> allstop.v1.Hit
+	16, // 18: allstop.v1.Report.shards:type_name -> allstop.v1.ShardReport
+	29, // 19: allstop.v1.PendingMessage.value:type_name -> allstop.v1.Value
+	30, // 20: allstop.v1.NodeRequest.query:type_name -> allstop.v1.Query
+	22, // 21: allstop.v1.NodeRequest.messages:type_name -> allstop.v1.MessageFilter
+	20, // 22: allstop.v1.NodeRequest.dump:type_name -> allstop.v1.DumpRequest
+	31, // 23: allstop.v1.StoredPart.artifact:type_name -> allstop.v1.ArtifactRef
+	18, // 24: allstop.v1.MessageFilter.after:type_name -> allstop.v1.PendingMessage
+	32, // 25: allstop.v1.NodeResponse.query:type_name -> allstop.v1.QueryResult
+	18, // 26: allstop.v1.NodeResponse.messages:type_name -> allstop.v1.PendingMessage
+	21, // 27: allstop.v1.NodeResponse.dump:type_name -> allstop.v1.StoredPart
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_epoch_proto_init() }
@@ -2262,7 +2392,7 @@ func file_allstop_v1_epoch_proto_init() {
 		return
 	}
 	file_allstop_v1_interpreter_proto_init()
-	file_allstop_v1_epoch_proto_msgTypes[13].OneofWrappers = []any{
+	file_allstop_v1_epoch_proto_msgTypes[15].OneofWrappers = []any{
 		(*NodeRequest_Query)(nil),
 		(*NodeRequest_Messages)(nil),
 		(*NodeRequest_RestartThread)(nil),
@@ -2274,7 +2404,7 @@ func file_allstop_v1_epoch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_epoch_proto_rawDesc), len(file_allstop_v1_epoch_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"slices"
 	"time"
 
 	"allstop/internal/base/ids"
@@ -12,6 +13,7 @@ import (
 // of that hit, or comes from the waker: the shard whose message or result had woken the thread that hit.
 //
 // Coalescing waits for those wakeups, and Closing for the time slices. journal/coalescing.md has the alternatives.
+// If the reports show that some were missed, the coordinator repeats both phases in a delivery round.
 
 const (
 	// coalescingWindow is on the build clock. It covers one millisecond, and a program's rounding of times to milliseconds.
@@ -37,6 +39,8 @@ type coalescing struct {
 	// A marker's value is the sequence number of its stop's directive. expectedMarker is 0 until that directive
 	// has arrived. The marker may arrive first, so receivedMarker keeps it.
 	expectedMarker, receivedMarker uint64
+	// deliveryRound is nil before the node's first report.
+	deliveryRound *pb.DeliveryRound
 }
 
 func (g *Gate) beginCoalescing(hitClockNs int64) {
@@ -47,6 +51,22 @@ func (g *Gate) beginCoalescing(hitClockNs int64) {
 		deadline:  now.Add(coalescingTimeout), lastEventTime: now, receivedMarker: g.coalescing.receivedMarker,
 	}
 	g.setPhase(Coalescing)
+}
+
+// beginDeliveryRound returns to Coalescing, without starting the build clock or the commands.
+func (g *Gate) beginDeliveryRound(round *pb.DeliveryRound) {
+	now := time.Now()
+	g.coalescing = coalescing{deadline: now.Add(coalescingTimeout), lastEventTime: now, deliveryRound: round}
+	g.setPhase(Coalescing)
+	g.config.Scheduler.RetryDeferredTasks()
+	g.config.Host.ExpediteCommits()
+}
+
+// HandleEnvelopes notes that a batch has arrived, for which a delivery round may wait.
+func (g *Gate) HandleEnvelopes() {
+	if g.phase == Coalescing && g.coalescing.deliveryRound != nil {
+		g.AdvanceStop()
+	}
 }
 
 // adoptWaker replaces the waker of this node's own hit with that of the epoch's first hit.
@@ -92,10 +112,13 @@ func (g *Gate) advanceCoalescing(now time.Time) {
 	}
 }
 
-// isWakerSending reports whether more of the waker's envelopes may follow.
+// isWakerSending reports whether more of the waker's envelopes may follow. In a delivery round, every node is a waker.
 func (g *Gate) isWakerSending() bool {
 	c := &g.coalescing
-	if c.isWaker {
+	if slices.ContainsFunc(c.deliveryRound.GetAwaited(), g.config.Host.IsEnvelopePending) {
+		return true
+	}
+	if c.isWaker || c.deliveryRound != nil {
 		return c.runTime < maxRunTime && (g.config.Scheduler.CountFreshTasks() > 0 || g.config.Host.HasUnreleasedEnvelopes())
 	}
 	return c.hasWaker && (c.expectedMarker == 0 || c.receivedMarker != c.expectedMarker)

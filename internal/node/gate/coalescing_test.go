@@ -15,6 +15,8 @@ func (f *fixture) HostsShard(id ids.Shard) bool { return id == 0 }
 func (f *fixture) HasUnreleasedEnvelopes() bool { return f.hasUnreleasedEnvelopes }
 func (*fixture) ExpediteCommits()               {}
 
+func (f *fixture) IsEnvelopePending(*pb.LinkPosition) bool { return f.isEnvelopePending }
+
 func (f *fixture) BroadcastMarker(marker uint64) { f.sentMarkers = append(f.sentMarkers, marker) }
 
 func (f *fixture) stopForHit(wakerShard *uint32) {
@@ -112,5 +114,25 @@ func TestWokenThreadGetsItsTimeSliceAfterALostMarker(t *testing.T) {
 		f.stopForHit(new(uint32(1)))
 		f.requirePhaseAfter(t, coalescingTimeout, Closing)
 		f.requirePhaseAfter(t, maxRunTime, Closed)
+	})
+}
+
+func TestDeliveryRoundWaitsForItsEnvelopesWithTheClockStopped(t *testing.T) {
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		f.sendDirective(pb.Mode_MODE_STOP, nil)
+		close(f.confirmation)
+		f.passTime(time.Millisecond)
+		clockNs := f.gate.config.Clock.ReadNs()
+		f.isEnvelopePending = true
+		round := &pb.DeliveryRound{Awaited: []*pb.LinkPosition{{FromShard: 1, LinkSequence: 1}}}
+		f.gate.ApplyDirective(1, &pb.Directive{Sequence: f.sequence + 1, Mode: pb.Mode_MODE_STOP, DeliveryRound: round}, false, time.Now())
+		f.passTime(coalescingTimeout - 1)
+		require.True(t, f.gate.AdmitsEnvelopes())
+		require.True(t, f.gate.IsFrozen())
+		require.Equal(t, 1, f.reportCount)
+		f.isEnvelopePending = false
+		f.gate.HandleEnvelopes()
+		require.Equal(t, 2, f.reportCount)
+		require.Equal(t, clockNs, f.gate.config.Clock.ReadNs())
 	})
 }

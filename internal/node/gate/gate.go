@@ -51,6 +51,8 @@ type Host interface {
 	HostsShard(id ids.Shard) bool
 	// HasUnreleasedEnvelopes reports whether an envelope waits for the commit of its event log.
 	HasUnreleasedEnvelopes() bool
+	// IsEnvelopePending reports whether the receiving shard of position runs on this node, and has yet to accept that envelope.
+	IsEnvelopePending(position *pb.LinkPosition) bool
 	// BroadcastMarker sends marker to every other node of the build, after the envelopes released so far.
 	BroadcastMarker(marker uint64)
 	// ExpediteCommits is called while the stop waits for a commit of an event log, or may do so.

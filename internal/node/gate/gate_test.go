@@ -27,6 +27,7 @@ type fixture struct {
 	reportCount   int
 	// The node hosts shard 0.
 	hasUnreleasedEnvelopes bool
+	isEnvelopePending      bool
 	sentMarkers            []uint64
 }
 

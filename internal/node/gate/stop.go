@@ -70,6 +70,9 @@ func (g *Gate) ApplyDirective(term ids.Term, directive *pb.Directive, hostsStep 
 			g.pendingReport = &pendingReport{receiveTime: receiveTime}
 		}
 		g.moveGate(directive)
+		if effects.DeliveryRound != nil {
+			g.beginDeliveryRound(effects.DeliveryRound)
+		}
 	}
 	if effects.GateStatus != nil {
 		effects.GateStatus.ClockNs = g.config.Clock.ReadNs()

@@ -47,6 +47,8 @@ type member struct {
 	// awaited is set while the open epoch waits for a report of the node that has all its threads, stopped.
 	// It decides when the stop is published, not whether it is complete.
 	awaited bool
+	// reportDeadline is zero unless the node has acknowledged the directive whose report is awaited.
+	reportDeadline time.Time
 }
 
 func (m *member) isAlive() bool { return m.health == pb.NodeHealth_NODE_HEALTH_ALIVE }
@@ -237,7 +239,7 @@ func (c *Coordinator) directMembers(members []*member, now time.Time) {
 		}
 		if variant.mode != m.mode {
 			m.mode, m.modeSequence, m.report, m.awaited = variant.mode, c.sequence, nil, false
-			m.clockCorrectionCount = 0
+			m.clockCorrectionCount, m.reportDeadline = 0, time.Time{}
 		}
 		m.awaited = c.phase == PhaseStopping && m.isAlive() && (m.report == nil || m.awaited)
 		if variant.needsBreakpoints && variant.mode != pb.Mode_MODE_PROBE {

@@ -52,6 +52,8 @@ type NodeEffects struct {
 	Applied bool
 	// Consumed lists the hits whose threads may continue once the gate lets them.
 	Consumed []*pb.Hit
+	// DeliveryRound, unless it is nil, precedes the report. A repeated directive does not repeat it.
+	DeliveryRound *pb.DeliveryRound
 	// ReportDue asks for a report as soon as the threads and commands have stopped.
 	ReportDue   bool
 	GateStatus  *pb.GateStatus
@@ -96,8 +98,12 @@ func (p *Participant) ApplyDirective(term ids.Term, directive *pb.Directive, hos
 	if !p.AdmitTerm(term) || directive.Sequence < p.sequence {
 		return NodeEffects{}
 	}
-	p.sequence = directive.Sequence
 	effects := NodeEffects{Applied: true}
+	if directive.DeliveryRound != nil && directive.Sequence > p.sequence && p.IsStopOrdered() {
+		effects.DeliveryRound = directive.DeliveryRound
+		p.runCount++
+	}
+	p.sequence = directive.Sequence
 	if directive.Mode != pb.Mode_MODE_PROBE {
 		p.mode, p.epoch, p.step = directive.Mode, directive.Epoch, directive.Step
 		effects.Consumed = p.consumeHits(directive.ConsumedHitId)
@@ -118,7 +124,8 @@ func (p *Participant) ApplyDirective(term ids.Term, directive *pb.Directive, hos
 			p.setGate(GateClosed)
 		}
 	}
-	if directive.Mode == pb.Mode_MODE_PROBE || directive.Mode == pb.Mode_MODE_RUN || directive.Breakpoints != nil {
+	awaitsPeers := directive.WakerShard != nil || directive.DeliveryRound != nil
+	if directive.Mode == pb.Mode_MODE_PROBE || directive.Mode == pb.Mode_MODE_RUN || directive.Breakpoints != nil || awaitsPeers {
 		effects.GateStatus = &pb.GateStatus{
 			Sequence: p.sequence, Mode: p.mode, Epoch: p.epoch, RunCount: p.runCount, ClockNs: clockNs,
 			HasHits: len(p.hits) > 0, HasStep: p.step != nil,

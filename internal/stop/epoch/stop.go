@@ -21,7 +21,7 @@ type stop struct {
 	// pingCount is the number of rounds of pings so far.
 	pingCount    int
 	nextPingTime time.Time
-	// extendedDeadline is zero unless the stop waits beyond deadline, for thread lists or for its requester.
+	// extendedDeadline is zero unless the stop waits beyond deadline, for thread lists, for its requester or until a reportDeadline.
 	extendedDeadline time.Time
 	// clock is a copy of the build clock that keeps running during the stop. advanceClock ignores reported clocks above it.
 	clock buildClock
@@ -33,6 +33,10 @@ type stop struct {
 	requester *member
 	// coalescedRequest is set only while openEpoch creates its directives, so that only those let a node wait for concurrent hits.
 	coalescedRequest *pb.StopRequest
+	// isCoalesced is set if a hit opened the epoch while the whole build ran.
+	isCoalesced bool
+	// deliveryRoundCount is the number of delivery rounds so far, and deliveryHitCount that of the hits before the last one.
+	deliveryRoundCount, deliveryHitCount int
 	// inherited is set if an earlier term may have published this stop; record describes its revision, if known.
 	inherited bool
 	record    *pb.StopRecord
@@ -59,7 +63,7 @@ func (c *Coordinator) HandleStopRequest(node ids.Node, request *pb.StopRequest, 
 	}
 	s := &stop{requester: m}
 	if c.phase == PhaseRunning {
-		s.coalescedRequest = request
+		s.coalescedRequest, s.isCoalesced = request, true
 	}
 	c.openEpoch(s, now)
 }
@@ -125,6 +129,13 @@ func (c *Coordinator) pingAwaitedMembers(now time.Time) {
 	}
 }
 
+// recordStopAcknowledgement keeps the time for which a node waits for its peers, at most ReportTimeout, from counting as its silence.
+func (c *Coordinator) recordStopAcknowledgement(m *member, status *pb.GateStatus, now time.Time) {
+	if c.phase == PhaseStopping && c.stop.isCoalesced && m.awaited && !m.isClient() && status.Sequence >= m.modeSequence && m.reportDeadline.IsZero() {
+		m.reportDeadline = now.Add(ReportTimeout + StopTimeout)
+	}
+}
+
 // HandleReport keeps the node's report, unless it answers an earlier stop or adds nothing to the one already kept.
 // A node whose report has unconfirmed threads sends another once they have stopped.
 func (c *Coordinator) HandleReport(node ids.Node, report *snapshot.Report, now time.Time) {
@@ -180,6 +191,12 @@ func (c *Coordinator) publishIfReady(now time.Time) {
 		return
 	}
 	s.extendedDeadline = time.Time{}
+	for _, m := range c.members {
+		if m.awaited && m.report == nil && now.Before(m.reportDeadline) {
+			s.extendedDeadline = m.reportDeadline
+			return
+		}
+	}
 	// After a failover, the thread table and the log are incomplete until every shard has sent its state.
 	if len(c.unlistedShards) > 0 && now.Before(c.listingDeadline) {
 		s.extendedDeadline = c.listingDeadline
@@ -194,6 +211,9 @@ func (c *Coordinator) publishIfReady(now time.Time) {
 	// The requester's report, which has the hit, is still missing. After a resume, that hit would only cause this stop again.
 	if deadline := s.openTime.Add(RequesterTimeout); lacksCause && now.Before(deadline) {
 		s.extendedDeadline = deadline
+		return
+	}
+	if c.beginDeliveryRound(r, now) {
 		return
 	}
 	if s.epoch > c.epochLimit {

@@ -32,7 +32,7 @@ func (t *takeover) addStatus(m *member, status *pb.GateStatus, now time.Time) {
 	t.clocks = append(t.clocks, clock)
 }
 
-// HandleGateStatus takes the answer to a probe, or the acknowledgement of breakpoints.
+// HandleGateStatus takes the answer to a probe, or the acknowledgement of a directive.
 func (c *Coordinator) HandleGateStatus(node ids.Node, status *pb.GateStatus, now time.Time) {
 	m := c.membersByName[node]
 	if m == nil {
@@ -42,6 +42,7 @@ func (c *Coordinator) HandleGateStatus(node ids.Node, status *pb.GateStatus, now
 		c.confirmBreakpoints(m)
 	}
 	c.correctClock(m, status, now)
+	c.recordStopAcknowledgement(m, status, now)
 	if !m.unprobed || m.mode != pb.Mode_MODE_PROBE || status.Sequence < m.modeSequence {
 		return
 	}

@@ -55,6 +55,9 @@ func (s *Shard) getPeer(id ids.Shard) *peer {
 	return &s.peers[id]
 }
 
+// GetAcceptedCount returns the number of envelopes that the shard has accepted from sender.
+func (s *Shard) GetAcceptedCount(sender ids.Shard) uint64 { return s.state.getLink(sender).Accepted }
+
 // transmitEnvelopes sends a peer the released envelopes that fit in the window.
 func (s *Shard) transmitEnvelopes(id ids.Shard) {
 	if !s.open || !s.active || id == s.state.id {

@@ -1,0 +1,100 @@
+package epoch_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/stop/epoch"
+)
+
+// newSenderReport shows thread 1 at a hit, with a message in flight to thread 2.
+func (f *fixture) newSenderReport() *pb.Report {
+	report := f.newReport(0, newHit(1, 1))
+	report.Shards[0].Sent = []uint64{0, 1}
+	report.Shards[0].Unacknowledged = []*pb.EnvelopeHeader{{ToShard: 1, LinkSequence: 1, FromThread: 1, ToThread: 2, MessageSequence: 1}}
+	return report
+}
+
+// newReceiverReport shows thread 2 in a call of receive_message in function. Thread 1 is in function 0.
+func (f *fixture) newReceiverReport(function uint32) *pb.Report {
+	report := f.newReport(1)
+	thread := report.Shards[0].Threads[0]
+	thread.Activity, thread.Blocked, thread.Frames = pb.Activity_ACTIVITY_RECEIVE, true, []uint32{function, 1}
+	return report
+}
+
+func stopWithMessageInFlight(t *testing.T, receiverFunction uint32) *fixture {
+	f := newFixture(t, 3)
+	f.requestStop(0)
+	f.advanceTime(epoch.StopTimeout - 1)
+	f.confirmNodes(2)
+	f.sendReport(0, f.newSenderReport())
+	f.sendReport(1, f.newReceiverReport(receiverFunction))
+	return f
+}
+
+func TestDeliveryRoundAddsTheHitOfAMessageInFlight(t *testing.T) {
+	f := stopWithMessageInFlight(t, 0)
+	require.Equal(t, []ids.Node{"node-0", "node-1"}, f.directedNodes)
+	require.Len(t, f.getDirective(1).DeliveryRound.Awaited, 1)
+	f.advanceTime(epoch.StopTimeout - 1)
+	f.sendReport(0, f.newSenderReport())
+	stale := f.newReceiverReport(0)
+	stale.Sequence--
+	f.sendReport(1, stale)
+	require.Equal(t, epoch.PhaseStopping, f.GetPhase())
+
+	report := f.newReport(1, newHit(1, 2))
+	report.Shards[0].Accepted = []uint64{1}
+	f.sendReport(1, report)
+	shown := f.requireStop(1, 1, "sss")
+	require.Len(t, shown.Hits, 2)
+	require.Empty(t, shown.CutViolations)
+}
+
+func TestDeliveryRoundWithoutANewHitIsTheLast(t *testing.T) {
+	f := stopWithMessageInFlight(t, 0)
+	f.sendReport(0, f.newSenderReport())
+	f.sendReport(1, f.newReceiverReport(0))
+	f.requireStop(1, 1, "sss")
+}
+
+func TestNodeThatIsSilentInADeliveryRoundIsUnconfirmed(t *testing.T) {
+	f := stopWithMessageInFlight(t, 0)
+	f.sendReport(0, f.newSenderReport())
+	f.advanceTime(epoch.StopTimeout)
+	f.requireStop(1, 1, "s?s")
+}
+
+func TestMessageToAnotherFunctionCausesNoDeliveryRound(t *testing.T) {
+	stopWithMessageInFlight(t, 1).requireStop(1, 1, "sss")
+}
+
+func TestRepeatedDirectiveDoesNotRepeatItsDeliveryRound(t *testing.T) {
+	participant := epoch.NewParticipant(0)
+	participant.ApplyDirective(1, &pb.Directive{Sequence: 1, Mode: pb.Mode_MODE_STOP}, false, 0)
+	directive := &pb.Directive{Sequence: 2, Mode: pb.Mode_MODE_STOP, DeliveryRound: &pb.DeliveryRound{}}
+	require.NotNil(t, participant.ApplyDirective(1, directive, false, 0).DeliveryRound)
+	require.Nil(t, participant.ApplyDirective(1, directive, false, 0).DeliveryRound)
+	require.EqualValues(t, 1, participant.GetRunCount())
+}
+
+func TestWaitForPeersDoesNotCountAsSilence(t *testing.T) {
+	for _, expectedStates := range []string{"ss", "s?"} {
+		f := newFixture(t, 2)
+		f.requestStop(0)
+		f.sendReport(0, f.newReport(0, newHit(1, 1)))
+		f.HandleGateStatus("node-1", &pb.GateStatus{Sequence: f.getDirective(1).Sequence, Mode: pb.Mode_MODE_STOP}, f.now)
+		f.advanceTime(epoch.ReportTimeout + epoch.StopTimeout - 1)
+		require.Equal(t, epoch.PhaseStopping, f.GetPhase())
+		if expectedStates == "ss" {
+			f.confirmNodes(1)
+		} else {
+			f.advanceTime(1)
+		}
+		f.requireStop(1, 1, expectedStates)
+	}
+}
