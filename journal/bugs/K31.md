@@ -1,15 +1,33 @@
 # K31: a storm splits if a node stalls, or if a tree wakes it
 
-Ids: K31. Tier 1. Status: open
+Ids: K31. Tier 1. Status: partly fixed (a node that is silent for 230 ms still misses the stop, which is then partial)
 
-**Found by** the project's own journal.
+**Found by** the project's own journal. CI then refused a submission for `TestStorms/message`: 5 storms took 8 epochs.
 
-**Symptom.** A node that stalls for 150 ms gives 175 + 25 hits. Without any stall, a tree of 63 threads on 6 nodes gave 22 and 8 hits in its first stop.
+**Symptom.** Without any stall, a tree of 63 threads on 6 nodes gave 22 and 8 hits in its first stop. Beside two other test packages on four cores,
+`TestStorms/message` split 4 of 300 storms both at d0559017 and at 97702c78, so CI's failure was no regression. Busy loops alone split none.
 
-**Cause.** A stalled node misses the stop's deadline. A stop waits for the envelopes of one waker, so deeper levels of a tree fall into later epochs.
+**Cause.** Traces of every gate showed three.
 
-**Fix.** None was attempted. A tree needs a detection of the end of the broadcast within the stop's 230 ms. No hit is lost: `TestStalledNodeJoinsTheStorm` shows that `refresh` adds those of a stalled node. The script does not refresh, so no change can make it pass while a stop is published within 300 ms.
+1. A node waits 150 ms for the marker of one waker. The marker came later, or lay unread in a socket while the timer fired. Deeper levels of a tree
+   have no marker at all. These stops were complete, and listed the missing messages as in flight.
+2. Those 150 ms counted against the stop's 230 ms, so delays of 80 ms in all made a stop partial.
+3. A node that gets no processor for 230 ms cannot report.
 
-**Test.** `TestStormThatATreeWakesIsOneEpoch`, an expected failure.
+**Fix.**
 
-**Cost.** None.
+1. The coordinator does not publish a cut with a message in flight to a thread that waits for it in the code of a thread that has hit. The nodes
+   of sender and receiver run a *delivery round*, with the clock stopped and the commands frozen, and report again. The receiver waits for a link sequence, not for a marker.
+   Rounds repeat while they add hits, at most ten times. The model has them too.
+2. With only that, 4 of 300 storms still split, all in partial stops. A node now acknowledges a directive whose report waits for other nodes, and
+   then has its own 170 ms and the stop's 230 ms to report. A silent node still delays a stop by 230 ms.
+3. No fix is possible: within 300 ms nothing distinguishes that node from a dead one, beside which a stop must be announced. `TestStalledNodeJoinsTheStorm`
+   shows that `refresh` adds its hits to the same epoch. The original script stalls a node for 700 ms and does not refresh, so it still fails.
+
+A tree of more than ten levels, one whose inner threads share no function with those that hit, or one beside a silent node can still take several stops.
+Rounds for every message in flight would never end in a build with traffic.
+
+**Test.** `TestStormThatATreeWakesIsOneEpoch`, `TestStormWithoutAMarkerIsOneEpoch`, `TestDeliveryRound*`, `TestWaitForPeersDoesNotCountAsSilence`.
+
+**Cost.** Each round adds a commit and a round trip, so a stop that would have split can take over 300 ms on an overloaded pool. A stop by a woken thread costs one more frame from each
+node. A node that fails between that frame and its report delays the stop by 400 ms. `Directive` has a new field.
