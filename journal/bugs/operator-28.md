@@ -1,6 +1,6 @@
 # operator-28: `controllers add` accepts the name of a present controller with another address
 
-Ids: operator-28. Tier 2. Status: open
+Ids: operator-28. Tier 2. Status: fixed
 
 **Found by** an independent model that tested the operator's tools.
 
@@ -8,8 +8,10 @@ Ids: operator-28. Tier 2. Status: open
 
 **Trigger.** the voters are c3 and c4, as in the documented replacement of a failed controller. c4 was added earlier, so c3's flags do not list it. The operator means to add c6, but types `controllers add c4 ADDRESS_OF_C6`.
 
-**Cause** (from reading d0559017, not confirmed). `consensus/configuration.go`, `AddMember` changes the address of an existing member without checking that it answers there, and returns at once for a voter.
+**Cause.** `AddMember` changes the address of an existing member without checking that it answers there, and returns at once for a voter.
 
-**Fix.** None for the missing refusal.
+**Fix.** `controllers add` changes the address of a member only if a controller with that name in its certificate answers at the new one.
 
-**Test.** `TestAddingAControllerUnderTheNameOfAReadyOneIsRefused`, an expected failure. It shows that the command is accepted, not the loss of the quorum.
+**Test.** `TestAddingAControllerUnderTheNameOfAReadyOneIsRefused` (test/operations).
+
+**Cost.** A controller must run at its new address before `controllers add` can record that address.

@@ -5,8 +5,9 @@ package operations_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 func TestAddingAControllerUnderTheNameOfAReadyOneIsRefused(t *testing.T) {
@@ -19,6 +20,8 @@ func TestAddingAControllerUnderTheNameOfAReadyOneIsRefused(t *testing.T) {
 	}
 	added := p.addController("added")
 	added.startProcess()
-	isRefused := p.runAs("operator", "controllers", "add", follower.name, added.address).ExitCode != 0
-	knownbug.ExpectFailure(t, "operator-28", true, isRefused)
+	result := p.runAs("operator", "controllers", "add", follower.name, added.address)
+	require.NotZero(t, result.ExitCode)
+	require.Contains(t, result.Stderr, "already has a controller "+follower.name)
+	require.NotContains(t, p.runAs("operator", "controllers").RequireSuccess(t), added.address)
 }

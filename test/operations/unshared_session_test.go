@@ -11,10 +11,18 @@ import (
 
 	"allstop/test/dapclient"
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 func TestUnsharedSessionCannotResumeThroughAnIsolatedCoordinator(t *testing.T) {
+	requireResumeIsRefusedAfter(t, "share", "b-1", "bob", "--remove")
+}
+
+func TestRevokedSessionCannotResumeThroughAnIsolatedCoordinator(t *testing.T) {
+	requireResumeIsRefusedAfter(t, "credentials", "revoke", "user", "bob")
+}
+
+// requireResumeIsRefusedAfter runs the command with arguments while bob debugs b-1, whose coordinator is partitioned.
+func requireResumeIsRefusedAfter(t *testing.T, arguments ...string) {
 	harness.SkipUnlessLong(t)
 	t.Parallel()
 	p := harness.StartNetworkPool(t, nil, [][]string{nil, nil})
@@ -47,9 +55,8 @@ func TestUnsharedSessionCannotResumeThroughAnIsolatedCoordinator(t *testing.T) {
 	require.NoError(t, err)
 
 	p.Network.CutTraffic(follower, "controller-* !"+follower)
-	p.Client.RunAllstop("share", build, "bob", "--remove", "--config", administrator).RequireSuccess(t)
+	p.Client.RunAllstop(append(arguments, "--config", administrator)...).RequireSuccess(t)
 	isRefused := adapter.ContinueBuild(ctx, 1) != nil
 	p.Network.HealFaults()
-	// The bug shows only while the coordinator's lease lasts.
-	knownbug.AllowFailure(t, "operator-27", true, isRefused)
+	require.True(t, isRefused)
 }

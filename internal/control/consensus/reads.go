@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -13,6 +14,9 @@ import (
 // readIntervalTicks is the interval of the reads that prove contact with a quorum. They also replace
 // reads that were lost.
 const readIntervalTicks = 4
+
+// LeaseDuration bounds the staleness of a member for which HasLease is true.
+const LeaseDuration = quorumTimeout
 
 // readQueue implements linearizable reads with Raft's ReadIndex. The context of a read is the process
 // id and the time at which it was sent. Times are offsets from origin.
@@ -29,6 +33,8 @@ type readQueue struct {
 	sentTerm, sentTick uint64
 	// contactTime is the time at which the latest completed read was sent; 0 if there is none.
 	contactTime time.Duration
+	// leaseEndTime is contactTime plus LeaseDuration, or 0. Any goroutine may read it.
+	leaseEndTime atomic.Int64
 }
 
 type readWaiter struct {
@@ -68,14 +74,19 @@ func (q *readQueue) completeReads(appliedIndex uint64) {
 		}
 		if len(read.RequestCtx) == 16 && binary.BigEndian.Uint64(read.RequestCtx) == q.process {
 			q.contactTime = max(q.contactTime, time.Duration(binary.BigEndian.Uint64(read.RequestCtx[8:])))
+			q.leaseEndTime.Store(int64(q.contactTime + LeaseDuration))
 		}
 		return true
 	})
 }
 
 func (q *readQueue) hasQuorum() bool {
-	return q.contactTime > 0 && time.Since(q.origin)-q.contactTime < quorumTimeout
+	return time.Since(q.origin) < time.Duration(q.leaseEndTime.Load())
 }
+
+// HasLease reports whether this member is known to have applied every command that was committed more than
+// LeaseDuration ago. Unlike Status.Ready, it is false from the first instant after a long suspension of the process.
+func (n *Node) HasLease() bool { return n.reads.hasQuorum() }
 
 // releaseReads answers the waiters that arrived before a completed read was sent, or all if the
 // member is not ready.

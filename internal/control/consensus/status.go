@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"allstop/internal/base/pb"
 )
@@ -26,6 +27,8 @@ type Status struct {
 	ConfigurationIndex uint64
 	// Members is sorted by name.
 	Members []Member
+	// LastRemovalTime is when this process last saw a member leave Members, or zero.
+	LastRemovalTime time.Time
 }
 
 // Member is a member of the group as another sees it. A member may be neither ready nor failed.
@@ -85,6 +88,12 @@ func (n *Node) publishStatus() {
 			status.Leader = stored.Name
 		}
 		status.Members = append(status.Members, member)
+	}
+	status.LastRemovalTime = n.status.LastRemovalTime
+	for _, previous := range n.status.Members {
+		if _, found := status.FindMember(previous.Name); !found {
+			status.LastRemovalTime = time.Now()
+		}
 	}
 	if !reflect.DeepEqual(status, n.status) {
 		logStatusChange(n.config.Name, n.status, status)

@@ -2,14 +2,19 @@ package controller
 
 import (
 	"context"
+	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
+	"allstop/internal/control/consensus"
 	"allstop/internal/control/coordinator"
 	"allstop/internal/net/identity"
+	"allstop/internal/net/membership"
 	"allstop/internal/net/transport"
 )
 
@@ -55,6 +60,9 @@ func (c *controller) authorizeBuild(user identity.Identity, build ids.Build) (bu
 	if err != nil {
 		return buildAccess{}, c.convertError(err)
 	}
+	if membership.IsRevoked(c.state.ListRevocations(), user) {
+		return buildAccess{}, status.Errorf(codes.PermissionDenied, "the credentials of %s have been revoked", user)
+	}
 	if !c.CanReadBuild(user, build) {
 		return buildAccess{}, status.Errorf(codes.PermissionDenied, "build b-%d belongs to %s, who has not shared it with %s", build, record.Owner, user.Name)
 	}
@@ -65,6 +73,40 @@ func (c *controller) authorizeBuild(user identity.Identity, build ids.Build) (bu
 	return access, nil
 }
 
+// authorizeBuildUnderLease is authorizeBuild for a caller that has not synchronized the state. It fails with
+// UNAVAILABLE if waitForAccessChange may have returned on another controller for a command that this one lacks.
+func (c *controller) authorizeBuildUnderLease(user identity.Identity, build ids.Build) (buildAccess, error) {
+	if !c.raft.HasLease() {
+		return buildAccess{}, c.convertError(consensus.ErrNotReady)
+	}
+	return c.authorizeBuild(user, build)
+}
+
+// waitForAccessChange follows a command that takes access away. It returns once every other controller,
+// including one that was just removed, has applied the command or lost its lease.
+func (c *controller) waitForAccessChange(ctx context.Context) error {
+	leaseCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(consensus.LeaseDuration, cancel).Stop()
+	raftStatus, _ := c.raft.GetStatus()
+	if len(raftStatus.Members) == 0 {
+		return c.convertError(consensus.ErrStopped)
+	}
+	var group sync.WaitGroup
+	for _, member := range raftStatus.Members {
+		group.Go(func() {
+			if member.Name != c.name && c.synchronizePeer(leaseCtx, member) != nil {
+				<-leaseCtx.Done()
+			}
+		})
+	}
+	group.Wait()
+	if elapsed := time.Since(raftStatus.LastRemovalTime); elapsed < consensus.LeaseDuration {
+		wakeup.SleepFor(leaseCtx, consensus.LeaseDuration-elapsed)
+	}
+	return status.FromContextError(ctx.Err()).Err()
+}
+
 // routeBuild authorizes a request for the build's coordinator. It fails with UNAVAILABLE unless the
 // build has ended, or is queued or runs here. In the last case it does not wait for Raft, which must
 // stay off the path of a stop; nodes refuse the frames of a coordinator that has been replaced.
@@ -73,7 +115,7 @@ func (c *controller) routeBuild(ctx context.Context, build ids.Build) (buildAcce
 	if err != nil {
 		return buildAccess{}, err
 	}
-	if access, _ := c.authorizeBuild(user, build); access.coordinator != nil {
+	if access, _ := c.authorizeBuildUnderLease(user, build); access.coordinator != nil {
 		return access, nil
 	}
 	access, err := c.readBuild(ctx, build)
@@ -117,7 +159,7 @@ func (c *controller) waitForChange(ctx context.Context, record *pb.BuildRecord) 
 // authorizeStream wraps send, so that a stream ends when the build is no longer shared with its user.
 func authorizeStream[Message any](c *controller, access buildAccess, send func(Message) error) func(Message) error {
 	return func(message Message) error {
-		if _, err := c.authorizeBuild(access.user, access.record.Id); err != nil {
+		if _, err := c.authorizeBuildUnderLease(access.user, access.record.Id); err != nil {
 			return err
 		}
 		return send(message)

@@ -99,7 +99,10 @@ func (s *administrationService) RevokeCredential(ctx context.Context, request *p
 	}
 	auditRecord := newAuditRecord(user, "revoke", 0, strings.TrimSpace(request.Role+" "+request.Name+" "+request.Serial))
 	err = c.applyRequest(ctx, "revocation "+auditRecord.Detail, auditRecord, &pb.PoolCommand{Kind: &pb.PoolCommand_Revoke{Revoke: request}})
-	return &pb.Empty{}, err
+	if err != nil {
+		return nil, err
+	}
+	return &pb.Empty{}, c.waitForAccessChange(ctx)
 }
 
 func (s *administrationService) AddController(ctx context.Context, request *pb.AddControllerRequest) (*pb.ControllerList, error) {
@@ -110,6 +113,13 @@ func (s *administrationService) AddController(ctx context.Context, request *pb.A
 	}
 	if err := errors.Join(identity.ValidateSubject(identity.RoleController, request.Name), transport.CheckDialAddress(request.Address)); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	raftStatus, _ := c.raft.GetStatus()
+	if member, found := raftStatus.FindMember(request.Name); found && member.Address != request.Address {
+		if err := c.probePeer(ctx, consensus.Member{Name: request.Name, Address: request.Address}); err != nil {
+			return nil, status.Errorf(codes.FailedPrecondition, "the pool already has a controller %s at %s, and it does not answer at %s: %s",
+				request.Name, member.Address, request.Address, status.Convert(err).Message())
+		}
 	}
 	err = c.changeMember(ctx, request.Name, newAuditRecord(user, "add controller", 0, request.Name+" "+request.Address), func() (bool, error) {
 		ctx, cancel := context.WithTimeout(ctx, memberChangeTimeout)

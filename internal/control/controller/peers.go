@@ -48,6 +48,26 @@ func (c *controller) getPeerClient(member consensus.Member) (pb.ControllerServic
 	return pb.NewControllerServiceClient(connection), err
 }
 
+// synchronizePeer returns nil once SynchronizeState has succeeded on member.
+func (c *controller) synchronizePeer(ctx context.Context, member consensus.Member) error {
+	client, err := c.getPeerClient(member)
+	if err == nil {
+		_, err = client.ListCoordinatedBuilds(ctx, &pb.CoordinatedBuildsRequest{})
+	}
+	return err
+}
+
+// probePeer returns nil if a controller with the name of member answers at its address, with or without a quorum.
+func (c *controller) probePeer(ctx context.Context, member consensus.Member) error {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	client, err := c.getPeerClient(member)
+	if err == nil {
+		_, err = client.ListNodeSessions(ctx, &pb.Empty{})
+	}
+	return err
+}
+
 // listReadyPeers returns the other voters that are ready.
 func (c *controller) listReadyPeers(status *consensus.Status) []consensus.Member {
 	return slices.DeleteFunc(slices.Clone(status.Members), func(member consensus.Member) bool {

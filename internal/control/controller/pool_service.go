@@ -101,7 +101,7 @@ func (s *poolService) LocateBuild(ctx context.Context, request *pb.BuildRequest)
 	if err != nil {
 		return nil, err
 	}
-	access, err := c.authorizeBuild(user, request.Build)
+	access, err := c.authorizeBuildUnderLease(user, request.Build)
 	if err != nil || !isRunning(access.record) || !c.hasMajorityContact() {
 		if access, err = c.readBuild(ctx, request.Build); err != nil {
 			return nil, err
@@ -201,6 +201,11 @@ func (s *poolService) ShareBuild(ctx context.Context, request *pb.ShareBuildRequ
 	command := &pb.PoolCommand{Kind: &pb.PoolCommand_ShareBuild{ShareBuild: request}}
 	if err := c.applyRequest(ctx, fmt.Sprint("shares ", request.Build), auditRecord, command); err != nil {
 		return nil, err
+	}
+	if len(request.RemovedUsers) > 0 {
+		if err := c.waitForAccessChange(ctx); err != nil {
+			return nil, err
+		}
 	}
 	record, err := c.state.FindBuild(request.Build)
 	return &pb.ShareBuildResponse{SharedWith: record.GetSharedWith()}, c.convertError(err)
