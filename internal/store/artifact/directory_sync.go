@@ -21,6 +21,32 @@ type directorySyncs struct {
 	failureCount atomic.Uint64
 }
 
+// syncFailureSuffix names an empty file beside a directory. Its modification time is that of the directory's last failed fsync.
+const syncFailureSuffix = ".sync_failure"
+
+// recordSyncFailure informs the next process, which may still see the dropped entries of directory in the
+// kernel's cache. The record needs no fsync, because it matters only while that cache lasts.
+func recordSyncFailure(directory string) error {
+	return os.WriteFile(directory+syncFailureSuffix, nil, 0o600)
+}
+
+// loadSyncFailures counts the failures that earlier processes have recorded. It must follow the loading of the copies and pins.
+func (s *store) loadSyncFailures() {
+	if _, err := os.Stat(s.disk.pinDirectory + syncFailureSuffix); !errors.Is(err, fs.ErrNotExist) {
+		s.disk.pinSyncs.failureCount.Add(1)
+	}
+	info, err := os.Stat(s.disk.objectDirectory + syncFailureSuffix)
+	if errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	failureCount := s.disk.objectSyncs.failureCount.Add(1)
+	s.visitObjects(func(_ digest, o *object) {
+		if err == nil && o.copy != nil && o.copy.modifiedTime.After(info.ModTime()) {
+			o.copy.syncFailureCount = failureCount
+		}
+	})
+}
+
 // syncDirectory runs fsync for the entries that were created after failureCount failures. It fails if there have been more.
 func (d *disk) syncDirectory(path string, syncs *directorySyncs, failureCount uint64) error {
 	directory, err := os.Open(path)
@@ -31,6 +57,7 @@ func (d *disk) syncDirectory(path string, syncs *directorySyncs, failureCount ui
 	syncs.mutex.RLock()
 	if err = d.syncFile(directory); err != nil {
 		syncs.failureCount.Add(1)
+		err = errors.Join(err, recordSyncFailure(path))
 	}
 	syncs.mutex.RUnlock()
 	// A concurrent call may have consumed the error, and not have counted it yet.

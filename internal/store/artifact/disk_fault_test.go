@@ -18,6 +18,14 @@ import (
 )
 
 func TestDirectoryEntryIsWrittenAgainAfterFailedFsync(t *testing.T) {
+	checkDirectoryEntryRenewal(t, false)
+}
+
+func TestDirectoryEntryIsWrittenAgainAfterFailedFsyncAndRestart(t *testing.T) {
+	checkDirectoryEntryRenewal(t, true)
+}
+
+func checkDirectoryEntryRenewal(t *testing.T, isRestarted bool) {
 	for name, getPath := range map[string]func(*store, contentID) string{
 		"objects": func(s *store, id contentID) string { return s.disk.getObjectPath(id.digest) },
 		"pins":    func(s *store, _ contentID) string { return s.getPinLog(testBuild).path },
@@ -39,6 +47,10 @@ func TestDirectoryEntryIsWrittenAgainAfterFailedFsync(t *testing.T) {
 				return nil
 			}
 			require.ErrorIs(t, s.makeDurable(replicas), syscall.EIO)
+			if isRestarted {
+				s, err = openStore(filepath.Dir(s.disk.objectDirectory))
+				require.NoError(t, err)
+			}
 			require.NoError(t, s.makeDurable(replicas))
 			current, err := os.Stat(path)
 			require.NoError(t, err)

@@ -2,6 +2,7 @@ package artifact
 
 import (
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"os"
 	"path/filepath"
@@ -136,8 +137,11 @@ func (l *pinLog) appendDurably(records ...pinRecord) error {
 	if err := l.appendRecords(records...); err != nil {
 		return err
 	}
-	if err := l.disk.syncFile(file); err != nil || l.isEntryDurable.Load() {
-		return err
+	if err := l.disk.syncFile(file); err != nil {
+		return errors.Join(err, recordSyncFailure(l.disk.pinDirectory))
+	}
+	if l.isEntryDurable.Load() {
+		return nil
 	}
 	if err := l.disk.syncDirectory(l.disk.pinDirectory, &l.disk.pinSyncs, l.syncFailureCount); err != nil {
 		return err

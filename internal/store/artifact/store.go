@@ -63,7 +63,11 @@ func openStore(directory string) (*store, error) {
 	if err := s.loadPins(); err != nil {
 		return nil, err
 	}
-	return s, s.loadCopies()
+	if err := s.loadCopies(); err != nil {
+		return nil, err
+	}
+	s.loadSyncFailures()
+	return s, nil
 }
 
 func (s *store) loadPins() error {
