@@ -12,9 +12,6 @@ import (
 	"allstop/internal/net/transport"
 )
 
-// secondAnswerTimeout is how long a client that has the answer of one controller waits for that of another.
-const secondAnswerTimeout = time.Second
-
 // fetchRevocations makes dialer refuse each controller that one at addresses knows to be revoked. A revoked controller
 // does not say so itself, so it returns after two answers, unless the others fail or are late. Later answers still apply.
 func fetchRevocations(dialer *transport.Dialer, credentials *identity.Credentials, addresses []string) {
@@ -45,7 +42,7 @@ func fetchRevocations(dialer *transport.Dialer, credentials *identity.Credential
 			if err == nil && timeout != nil {
 				return
 			} else if err == nil {
-				timeout = time.After(secondAnswerTimeout)
+				timeout = time.After(membership.SecondAnswerTimeout)
 			}
 		}
 	}

@@ -211,7 +211,9 @@ func RunDaemon(ctx context.Context, config Config) error {
 	slog.Info("node started", "name", peer.Name, "address", peer.Address, "incarnation", peer.Incarnation, "slots", config.Slots)
 	group.Go(func() error {
 		// Nothing is served or deleted until the data directory is known to be this pool's.
-		if n.agent.JoinPool(ctx, func(pool *pb.PoolHistory) error { return n.acceptHistory(history, pool) }) {
+		if n.agent.JoinPool(ctx, func(pool *pb.PoolHistory, expectsUnidentified bool) error {
+			return n.acceptHistory(history, pool, expectsUnidentified)
+		}) {
 			group.Go(func() error { return n.server.ServeConnections(ctx) })
 			group.Go(func() error { n.agent.MaintainSessions(ctx); return nil })
 			group.Go(func() error { n.artifacts.RunMaintenance(ctx); return nil })

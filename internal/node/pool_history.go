@@ -57,13 +57,14 @@ func openHistoryFile(directory string) (*historyFile, error) {
 
 // findLastCommonBuild returns the highest build id that means the same in the data directory and in pool.
 // lastBuild is the highest one that the directory has. It fails if the directory belongs to another pool.
-func (f *historyFile) findLastCommonBuild(pool *pb.PoolHistory, lastBuild ids.Build) (ids.Build, error) {
+// expectsUnidentified means that pool has registered this node with a directory that lacks the file.
+func (f *historyFile) findLastCommonBuild(pool *pb.PoolHistory, lastBuild ids.Build, expectsUnidentified bool) (ids.Build, error) {
 	err := poolhistory.CheckCompatible(f.saved, pool)
 	if divergence, hasDiverged := errors.AsType[*poolhistory.DivergenceError](err); hasDiverged {
 		return min(divergence.LastCommonBuild, lastBuild), nil
 	}
 	// A directory without the file dates from before the first marker, which a pool without earlier builds rules out.
-	if f.isMissing && lastBuild > 0 && len(pool.Markers) > 0 && pool.Markers[0].LastBuild == 0 {
+	if f.isMissing && lastBuild > 0 && len(pool.Markers) > 0 && (pool.Markers[0].LastBuild == 0 || !expectsUnidentified) {
 		err = fmt.Errorf("%w: the directory has artifacts of builds, but no %s", poolhistory.ErrOtherPool, historyFileName)
 	}
 	if err != nil {
@@ -91,9 +92,9 @@ func (f *historyFile) saveHistory(history *pb.PoolHistory) {
 }
 
 // acceptHistory makes the data directory one of pool, or fails without a change.
-func (n *node) acceptHistory(file *historyFile, pool *pb.PoolHistory) error {
+func (n *node) acceptHistory(file *historyFile, pool *pb.PoolHistory, expectsUnidentified bool) error {
 	lastBuild := n.record.LastBuild
-	lastCommonBuild, err := file.findLastCommonBuild(pool, lastBuild)
+	lastCommonBuild, err := file.findLastCommonBuild(pool, lastBuild, expectsUnidentified)
 	if err != nil {
 		return err
 	}
@@ -104,6 +105,7 @@ func (n *node) acceptHistory(file *historyFile, pool *pb.PoolHistory) error {
 		}
 	}
 	file.saveHistory(&pb.PoolHistory{Markers: pool.Markers, Index: pool.Index, LastBuild: lastBuild})
+	n.record.HasPoolIdentity = file.saved != nil
 	return nil
 }
 

@@ -47,3 +47,27 @@ func TestClientRefusesARevokedControllerWithoutTheOthers(t *testing.T) {
 	revoked.waitForHealth(http.StatusOK)
 	knownbug.ExpectFailure(t, "operator-22", 3, p.runAs("operator", "ps").ExitCode)
 }
+
+func TestNewNodeRefusesARevokedController(t *testing.T) {
+	t.Parallel()
+	p := startPool(t, poolOptions{controllerCount: 3})
+	controllers, revoked := p.controllers, p.controllers[0]
+	revoked.stopProcess()
+	p.runClient("controllers", "remove", revoked.name)
+	p.runClient("credentials", "revoke", "controller", revoked.name)
+	require.NoError(t, os.RemoveAll(revoked.getDataPath()))
+	p.controllers = controllers[:1]
+	revoked.startProcess("--bootstrap")
+	revoked.waitForHealth(http.StatusOK)
+	p.controllers = controllers
+	// Each node gets the first answer from any of the three.
+	for range 8 {
+		node := p.addNode()
+		node.startProcess()
+		harness.WaitUntil(t, node.name+" has joined the pool", func() bool {
+			require.Zero(t, revoked.readMetric("allstop_node_sessions_total"))
+			return strings.Contains(p.runAs("operator", "nodes").RequireSuccess(t), node.name+" ")
+		})
+		node.stopProcess()
+	}
+}

@@ -17,6 +17,16 @@ import (
 )
 
 func TestReleasedNodeDirectoryOfAnotherPoolIsRefused(t *testing.T) {
+	require.True(t, isForeignDirectoryRefused(t, true))
+}
+
+func TestReleasedNodeDirectoryThatIsReplacedDuringTheUpgradeIsRefused(t *testing.T) {
+	knownbug.ExpectFailure(t, "operator-11", true, isForeignDirectoryRefused(t, false))
+}
+
+// isForeignDirectoryRefused starts a node of an upgraded pool with the directory that an earlier release wrote for
+// another pool. With isMigrated, the node has first joined with its own directory.
+func isForeignDirectoryRefused(t *testing.T, isMigrated bool) bool {
 	archives := map[string]fs.FS{}
 	for _, release := range []string{"d0559017", "0962a31"} {
 		archive, err := zip.OpenReader(getArchivePath(release))
@@ -26,14 +36,20 @@ func TestReleasedNodeDirectoryOfAnotherPoolIsRefused(t *testing.T) {
 	}
 	p := startPool(t)
 	p.restoreDataDirectories(archives["d0559017"])
-	p.startDaemons()
 	node := p.Nodes[0]
-	node.KillProcess()
+	if isMigrated {
+		p.startDaemons()
+		node.KillProcess()
+	}
 	data, err := fs.Sub(archives["0962a31"], node.Name)
 	require.NoError(t, err)
 	require.NoError(t, os.RemoveAll(node.DataDirectory))
 	require.NoError(t, os.CopyFS(node.DataDirectory, data))
-	node.StartProcess()
+	if isMigrated {
+		node.StartProcess()
+	} else {
+		p.startDaemons()
+	}
 
 	isRefused := false
 	harness.WaitUntil(t, "the node has decided", func() bool {
@@ -42,5 +58,5 @@ func TestReleasedNodeDirectoryOfAnotherPoolIsRefused(t *testing.T) {
 		_, err := os.Stat(filepath.Join(node.DataDirectory, "pool.json"))
 		return isRefused || err == nil
 	})
-	knownbug.ExpectFailure(t, "operator-11", true, isRefused)
+	return isRefused
 }

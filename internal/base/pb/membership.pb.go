@@ -167,7 +167,11 @@ type ControllerSessionFrame struct {
 	//	*ControllerSessionFrame_Build
 	//	*ControllerSessionFrame_History
 	//	*ControllerSessionFrame_EarlierAgentAddress
-	Kind          isControllerSessionFrame_Kind `protobuf_oneof:"kind"`
+	Kind isControllerSessionFrame_Kind `protobuf_oneof:"kind"`
+	// With history: the node is registered with a data directory that has no pool identity.
+	ExpectsUnidentifiedDirectory bool `protobuf:"varint,6,opt,name=expects_unidentified_directory,json=expectsUnidentifiedDirectory" json:"expects_unidentified_directory,omitempty"`
+	// With history: all revocations.
+	Revocations   []*Revocation `protobuf:"bytes,7,rep,name=revocations" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +256,20 @@ func (x *ControllerSessionFrame) GetEarlierAgentAddress() string {
 		}
 	}
 	return ""
+}
+
+func (x *ControllerSessionFrame) GetExpectsUnidentifiedDirectory() bool {
+	if x != nil {
+		return x.ExpectsUnidentifiedDirectory
+	}
+	return false
+}
+
+func (x *ControllerSessionFrame) GetRevocations() []*Revocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
 }
 
 type isControllerSessionFrame_Kind interface {
@@ -918,13 +936,15 @@ const file_allstop_v1_membership_proto_rawDesc = "" +
 	"\fsubscription\x18\x03 \x01(\v2\x1c.allstop.v1.ViewSubscriptionH\x00R\fsubscription\x12-\n" +
 	"\x05build\x18\x04 \x01(\v2\x15.allstop.v1.NodeFrameH\x00R\x05build\x12)\n" +
 	"\x0fhistory_request\x18\x05 \x01(\bH\x00R\x0ehistoryRequestB\x06\n" +
-	"\x04kind\"\xad\x02\n" +
+	"\x04kind\"\xad\x03\n" +
 	"\x16ControllerSessionFrame\x12?\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1f.allstop.v1.ControllerHeartbeatH\x00R\theartbeat\x12*\n" +
 	"\x04view\x18\x02 \x01(\v2\x14.allstop.v1.PoolViewH\x00R\x04view\x123\n" +
 	"\x05build\x18\x03 \x01(\v2\x1b.allstop.v1.ControllerFrameH\x00R\x05build\x123\n" +
 	"\ahistory\x18\x04 \x01(\v2\x17.allstop.v1.PoolHistoryH\x00R\ahistory\x124\n" +
-	"\x15earlier_agent_address\x18\x05 \x01(\tH\x00R\x13earlierAgentAddressB\x06\n" +
+	"\x15earlier_agent_address\x18\x05 \x01(\tH\x00R\x13earlierAgentAddress\x12D\n" +
+	"\x1eexpects_unidentified_directory\x18\x06 \x01(\bR\x1cexpectsUnidentifiedDirectory\x128\n" +
+	"\vrevocations\x18\a \x03(\v2\x16.allstop.v1.RevocationR\vrevocationsB\x06\n" +
 	"\x04kind\"\xb8\x01\n" +
 	"\fSessionHello\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12.\n" +
@@ -1017,19 +1037,20 @@ var file_allstop_v1_membership_proto_depIdxs = []int32{
 	7,  // 5: allstop.v1.ControllerSessionFrame.view:type_name -> allstop.v1.PoolView
 	13, // 6: allstop.v1.ControllerSessionFrame.build:type_name -> allstop.v1.ControllerFrame
 	8,  // 7: allstop.v1.ControllerSessionFrame.history:type_name -> allstop.v1.PoolHistory
-	14, // 8: allstop.v1.SessionHello.record:type_name -> allstop.v1.NodeRecord
-	8,  // 9: allstop.v1.SessionHello.history:type_name -> allstop.v1.PoolHistory
-	4,  // 10: allstop.v1.ControllerHeartbeat.shares:type_name -> allstop.v1.PoolShares
-	15, // 11: allstop.v1.PoolView.nodes:type_name -> allstop.v1.NodeStatus
-	6,  // 12: allstop.v1.PoolView.revocations:type_name -> allstop.v1.Revocation
-	9,  // 13: allstop.v1.PoolView.markers:type_name -> allstop.v1.HistoryMarker
-	9,  // 14: allstop.v1.PoolHistory.markers:type_name -> allstop.v1.HistoryMarker
-	8,  // 15: allstop.v1.StoredPoolHistory.history:type_name -> allstop.v1.PoolHistory
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	6,  // 8: allstop.v1.ControllerSessionFrame.revocations:type_name -> allstop.v1.Revocation
+	14, // 9: allstop.v1.SessionHello.record:type_name -> allstop.v1.NodeRecord
+	8,  // 10: allstop.v1.SessionHello.history:type_name -> allstop.v1.PoolHistory
+	4,  // 11: allstop.v1.ControllerHeartbeat.shares:type_name -> allstop.v1.PoolShares
+	15, // 12: allstop.v1.PoolView.nodes:type_name -> allstop.v1.NodeStatus
+	6,  // 13: allstop.v1.PoolView.revocations:type_name -> allstop.v1.Revocation
+	9,  // 14: allstop.v1.PoolView.markers:type_name -> allstop.v1.HistoryMarker
+	9,  // 15: allstop.v1.PoolHistory.markers:type_name -> allstop.v1.HistoryMarker
+	8,  // 16: allstop.v1.StoredPoolHistory.history:type_name -> allstop.v1.PoolHistory
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_membership_proto_init() }

@@ -271,9 +271,11 @@ type NodeRecord struct {
 	// The node only routes messages. It is always draining.
 	Router bool `protobuf:"varint,11,opt,name=router" json:"router,omitempty"`
 	// The highest build id that the node knew at its start. The pool allocates only higher ones.
-	LastBuild     ids.Build `protobuf:"varint,13,opt,name=last_build,json=lastBuild" json:"last_build,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastBuild ids.Build `protobuf:"varint,13,opt,name=last_build,json=lastBuild" json:"last_build,omitempty"`
+	// The node's data directory records the pool's identity. Earlier releases stored none.
+	HasPoolIdentity bool `protobuf:"varint,14,opt,name=has_pool_identity,json=hasPoolIdentity" json:"has_pool_identity,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -353,6 +355,13 @@ func (x *NodeRecord) GetLastBuild() ids.Build {
 		return x.LastBuild
 	}
 	return 0
+}
+
+func (x *NodeRecord) GetHasPoolIdentity() bool {
+	if x != nil {
+		return x.HasPoolIdentity
+	}
+	return false
 }
 
 // NodeLoad covers all builds on a node.
@@ -1597,7 +1606,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xb7\x02\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xe3\x02\n" +
 	"\n" +
 	"NodeRecord\x12$\n" +
 	"\x04peer\x18\x01 \x01(\v2\x10.allstop.v1.PeerR\x04peer\x12:\n" +
@@ -1609,7 +1618,8 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	" \x01(\rR\tmemoryMib\x12\x16\n" +
 	"\x06router\x18\v \x01(\bR\x06router\x12\x1d\n" +
 	"\n" +
-	"last_build\x18\r \x01(\x04R\tlastBuild\x1a9\n" +
+	"last_build\x18\r \x01(\x04R\tlastBuild\x12*\n" +
+	"\x11has_pool_identity\x18\x0e \x01(\bR\x0fhasPoolIdentity\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\f\x10\r\"\xed\x02\n" +

@@ -103,6 +103,16 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasPoolIdentity {
+		i--
+		if m.HasPoolIdentity {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.LastBuild != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastBuild))
 		i--
@@ -939,6 +949,9 @@ func (m *NodeRecord) SizeVT() (n int) {
 	if m.LastBuild != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastBuild))
 	}
+	if m.HasPoolIdentity {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1645,6 +1658,26 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPoolIdentity", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPoolIdentity = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

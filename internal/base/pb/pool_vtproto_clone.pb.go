@@ -46,6 +46,7 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.MemoryMib = m.MemoryMib
 	r.Router = m.Router
 	r.LastBuild = m.LastBuild
+	r.HasPoolIdentity = m.HasPoolIdentity
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -235,6 +236,9 @@ func (this *NodeRecord) EqualVT(that *NodeRecord) bool {
 		return false
 	}
 	if this.LastBuild != that.LastBuild {
+		return false
+	}
+	if this.HasPoolIdentity != that.HasPoolIdentity {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +19,9 @@ import (
 
 // Build ids and view indexes have a meaning only within one history of one pool. A node therefore learns the
 // pool's history before its first session, and has sessions only with controllers whose history is compatible.
+
+// SecondAnswerTimeout is how long a node or client that has the revocations of one controller waits for those of another.
+const SecondAnswerTimeout = time.Second
 
 func getViewHistory(view *pb.PoolView) *pb.PoolHistory {
 	return &pb.PoolHistory{Markers: view.Markers, Index: view.Index, LastBuild: view.LastBuild}
@@ -37,21 +41,43 @@ func checkSessionHistory(node ids.Node, nodeHistory, controllerHistory *pb.PoolH
 
 // JoinPool returns true once accept has returned nil for the history of a controller that has a quorum, and
 // false if ctx ends first. It must precede MaintainSessions. The calls of accept do not overlap.
-func (a *Agent) JoinPool(ctx context.Context, accept func(*pb.PoolHistory) error) (hasJoined bool) {
+// A revoked controller does not say so itself, so the first answer waits for a second one, up to SecondAnswerTimeout.
+func (a *Agent) JoinPool(ctx context.Context, accept func(history *pb.PoolHistory, expectsUnidentifiedDirectory bool) error) (hasJoined bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var group sync.WaitGroup
 	var acceptMu sync.Mutex
+	var revocations []*pb.Revocation
+	hasAnswered, enoughAnswers := map[string]bool{}, make(chan struct{})
 	for _, address := range a.config.Controllers {
 		group.Go(func() {
 			newSessionRedialer(address).KeepConnected(ctx, func() (bool, error) {
-				history, err := a.fetchHistory(ctx, address)
-				acceptMu.Lock()
-				defer acceptMu.Unlock()
-				if err != nil || hasJoined {
+				frame, controller, err := a.fetchHistory(ctx, address)
+				if err != nil {
 					return false, err
 				}
-				if err := accept(history); err != nil {
+				acceptMu.Lock()
+				revocations, hasAnswered[controller.Name] = mergeRevocations(revocations, frame.Revocations), true
+				if len(hasAnswered) >= min(2, len(a.config.Controllers)) && !wakeup.IsClosed(enoughAnswers) {
+					close(enoughAnswers)
+				}
+				acceptMu.Unlock()
+				select {
+				case <-enoughAnswers:
+				case <-time.After(SecondAnswerTimeout):
+				case <-ctx.Done():
+					return false, ctx.Err()
+				}
+				acceptMu.Lock()
+				defer acceptMu.Unlock()
+				if hasJoined {
+					return false, nil
+				}
+				if IsRevoked(revocations, controller) {
+					return false, a.recordRefusal(fmt.Errorf("%s at %s has been revoked", controller, address))
+				}
+				history := frame.GetHistory()
+				if err := accept(history, frame.ExpectsUnidentifiedDirectory); err != nil {
 					return false, a.recordRefusal(err)
 				}
 				hasJoined = true
@@ -66,19 +92,25 @@ func (a *Agent) JoinPool(ctx context.Context, accept func(*pb.PoolHistory) error
 	return hasJoined
 }
 
-func (a *Agent) fetchHistory(ctx context.Context, address string) (*pb.PoolHistory, error) {
+// mergeRevocations appends the elements of added that known lacks.
+func mergeRevocations(known, added []*pb.Revocation) []*pb.Revocation {
+	return append(known, slices.DeleteFunc(added, func(revocation *pb.Revocation) bool { return slices.ContainsFunc(known, revocation.EqualVT) })...)
+}
+
+// fetchHistory returns a frame with a history, and the identity of its sender.
+func (a *Agent) fetchHistory(ctx context.Context, address string) (*pb.ControllerSessionFrame, identity.Identity, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	link, err := a.dialLink(ctx, transport.Target{Address: address, Role: identity.RoleController}, transport.LaneControl)
 	if err != nil {
-		return nil, err
+		return nil, identity.Identity{}, err
 	}
 	link.SendMessage(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_HistoryRequest{HistoryRequest: true}})
 	frame, err := receiveFirstFrame[pb.ControllerSessionFrame](link)
 	if frame.GetHistory() == nil {
-		return nil, errors.Join(errors.New("the controller has no quorum"), err)
+		return nil, identity.Identity{}, errors.Join(errors.New("the controller has no quorum"), err)
 	}
-	return frame.GetHistory(), nil
+	return frame, link.GetPeer(), nil
 }
 
 // GetHistory describes the view that the agent has.
@@ -114,9 +146,12 @@ func (r *Registry) serveHistoryRequest(link *transport.Link) {
 // sendHistory precedes the closing of link.
 func (r *Registry) sendHistory(link *transport.Link) {
 	r.mu.RLock()
-	history := getViewHistory(r.pool)
+	frame := &pb.ControllerSessionFrame{Kind: &pb.ControllerSessionFrame_History{History: getViewHistory(r.pool)}, Revocations: r.pool.Revocations}
+	if entry := r.nodes[ids.Node(link.GetPeer().Name)]; entry != nil && entry.registered != nil {
+		frame.ExpectsUnidentifiedDirectory = !entry.registered.HasPoolIdentity
+	}
 	r.mu.RUnlock()
-	link.SendMessage(&pb.ControllerSessionFrame{Kind: &pb.ControllerSessionFrame_History{History: history}})
+	link.SendMessage(frame)
 }
 
 // checkNodeHistoryLocked returns the reason why a node with history can have no session, if there is one.
