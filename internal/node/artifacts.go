@@ -44,7 +44,7 @@ func (t *threadRun) writeArtifact(content []byte) (*pb.ArtifactRef, error) {
 		return nil, t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(context.Context) error { return err })
 	}
 	if ref.Producer = t.getProducer(); len(content) > maxInlineSize {
-		return ref, t.syncArtifacts(ref)
+		return ref, t.replicateArtifacts(b.node.artifacts.SyncUntilBuildEnd, ref)
 	}
 	return ref, t.passGate(pb.Activity_ACTIVITY_ARTIFACT)
 }
@@ -121,11 +121,15 @@ func (t *threadRun) runAsOwner(operation func(ctx context.Context) error) error 
 }
 
 func (t *threadRun) syncArtifacts(refs ...*pb.ArtifactRef) error {
+	return t.replicateArtifacts(t.build.node.artifacts.SyncArtifact, refs...)
+}
+
+func (t *threadRun) replicateArtifacts(syncArtifact executor.ArtifactOperation, refs ...*pb.ArtifactRef) error {
 	if err := t.passGate(pb.Activity_ACTIVITY_ARTIFACT); err != nil || len(refs) == 0 {
 		return err
 	}
 	return t.runAsOwner(func(ctx context.Context) error {
-		return t.build.executor.UseArtifacts(ctx, t.build.node.artifacts.SyncArtifact, refs...)
+		return t.build.executor.UseArtifacts(ctx, syncArtifact, refs...)
 	})
 }
 

@@ -15,3 +15,4 @@ If it has gone on alone, it ceases to be ready as soon as such a controller show
 **Cost.** A pool with one controller restarts 1 s later.
 
 **Left.** With that disk, those flags and no contact, the controller cannot tell itself from a pool of one. The manual therefore asks to update its flags when the pool grows. `TestFirstControllerWithAnOldDiskWaitsForItsPool` shows it.
+No fix is possible: its disk, flags and received messages equal those of a pool of one that restarts, which must become ready.

@@ -15,3 +15,4 @@ The steps for a restore now start the nodes first.
 **Cost.** A restarted controller leaves submissions to the others for 2 s if a node is down, and for 15 s if most are.
 
 **Left.** A restored state looks like any other, so only a node can tell of a lost id. `TestRestoreWithoutAnyInformedNodeReusesNoID` shows it. The new build gives its own result.
+No fix is possible while ids count from `b-1`: all running members have exactly the state from which they once allocated the lost id. Waiting for every node would let one dead node block all builds, and would not help if the nodes are restored too.

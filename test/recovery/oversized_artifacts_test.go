@@ -7,12 +7,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 func TestDisksRecoverAfterBuildFailsForLackOfSpace(t *testing.T) {
@@ -41,10 +39,14 @@ def main():
 `)
 	require.Equal(t, "failed", build.State)
 	t.Log(build.Error)
-	impairedCount, deadline := 0, time.Now().Add(8*time.Second)
-	harness.WaitUntil(t, "no node is impaired, or the deadline has passed", func() bool {
-		impairedCount = strings.Count(cluster.RunAllstop("nodes").RequireSuccess(t), "impaired")
-		return impairedCount == 0 || time.Now().After(deadline)
+	harness.WaitUntil(t, "every disk has room for another artifact, and no node is impaired", func() bool {
+		for _, member := range members {
+			var statistics syscall.Statfs_t
+			require.NoError(t, syscall.Statfs(member.DataDirectory, &statistics))
+			if int64(statistics.Bavail)*statistics.Bsize < 100<<20 {
+				return false
+			}
+		}
+		return !strings.Contains(cluster.RunAllstop("nodes").RequireSuccess(t), "impaired")
 	})
-	knownbug.AllowFailure(t, "pool-5", 0, impairedCount)
 }

@@ -28,10 +28,13 @@ func (plan *repairPlan) addHandovers(name digest, o *object) (isPending bool) {
 	if !plan.self.isDraining || plan.self.isRouter || o.copy == nil {
 		return false
 	}
-	synced := o.getBuilds(pinSynced)
+	var synced buildSet
+	for _, p := range o.pins {
+		synced = synced.addBuilds(p.removeReleasedBuilds(p.getBuilds(pinSynced), plan.ended))
+	}
 	for index := range o.pins {
 		p := &o.pins[index]
-		builds := p.getBuilds(pinFetched).removeBuilds(plan.ended).addBuilds(p.getBuilds(pinProduced)).removeBuilds(synced).removeBuilds(p.initiated)
+		builds := p.getBuilds(pinFetched).removeBuilds(plan.ended).addBuilds(p.getBuilds(pinProduced)).removeBuilds(synced).removeBuilds(p.removeReleasedBuilds(p.initiated, plan.ended))
 		holder := plan.findHandoverHolder(p)
 		if holder != nil {
 			builds = builds.removeBuilds(p.handover.builds)

@@ -86,7 +86,9 @@ func (s *Service) newEvictionFilter(ended buildSet, includesFetched bool) evicti
 		}
 	}
 	return func(name digest, o *object) bool {
-		isReplica := slices.ContainsFunc(o.pins, func(p groupPins) bool { return !p.getBuilds(pinSynced).isEmpty() || !p.initiated.isEmpty() })
+		isReplica := slices.ContainsFunc(o.pins, func(p groupPins) bool {
+			return !p.removeReleasedBuilds(p.getBuilds(pinSynced), ended).isEmpty() || !p.removeReleasedBuilds(p.initiated, ended).isEmpty()
+		})
 		// A file without pins may be a replica whose records were damaged.
 		if o.copy == nil || isReplica || isPending[name] || len(o.pins) == 0 {
 			return false

@@ -29,6 +29,9 @@ type replicaGroup uint64
 // groupByDigest stands for the group that poolView.resolveGroup derives from an artifact's digest.
 const groupByDigest replicaGroup = 0
 
+// groupUntilBuildEnd has the placement of groupByDigest. Its synced pins count as unsynced once their build has ended.
+const groupUntilBuildEnd replicaGroup = 2
+
 func newReplicaGroup(nameHash uint64, generation uint16) replicaGroup {
 	return replicaGroup(nameHash>>generationBits<<generationBits | uint64(generation))
 }
@@ -44,10 +47,10 @@ func (g replicaGroup) computeScore(m *member) uint64 {
 	return membership.NewCandidate(m.nameHash).ComputeScore(uint64(g))
 }
 
-// resolveGroup replaces groupByDigest. The result does not depend on the health of nodes, so a death
+// resolveGroup replaces groupByDigest and groupUntilBuildEnd. The result does not depend on the health of nodes, so a death
 // moves one replica instead of all.
 func (v *poolView) resolveGroup(name digest, group replicaGroup) replicaGroup {
-	if group != groupByDigest || len(v.members) == 0 {
+	if group != groupByDigest && group != groupUntilBuildEnd || len(v.members) == 0 {
 		return group
 	}
 	first := v.selectMember(replicaGroup(binary.LittleEndian.Uint64(name[:])), func(*member) bool { return true })

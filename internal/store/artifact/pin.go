@@ -26,6 +26,14 @@ type groupPins struct {
 
 func (p *groupPins) getBuilds(minKind pinKind) buildSet { return p.builds[minKind-1] }
 
+// removeReleasedBuilds returns those of builds that still need replicas in the group, given the ended builds.
+func (p *groupPins) removeReleasedBuilds(builds, ended buildSet) buildSet {
+	if p.group == groupUntilBuildEnd {
+		return builds.removeBuilds(ended)
+	}
+	return builds
+}
+
 // raisePins applies addBuilds to the sets of kind and of the kinds below it.
 func (p *groupPins) raisePins(kind pinKind, addBuilds func(buildSet) buildSet) {
 	for index := range p.builds[:kind] {

@@ -107,9 +107,7 @@ func (r *repairer) preparePlan(view *poolView, self *member) (*repairPlan, pb.Pe
 			plan.excluded = append(plan.excluded, m)
 		}
 	}
-	if self.isDraining {
-		plan.ended = r.service.store.selectBuilds(r.service.pool.HasBuildEnded)
-	}
+	plan.ended = r.service.store.selectBuilds(r.service.pool.HasBuildEnded)
 	// Where the other nodes do not suffice, one that is nearly full is asked until it refuses.
 	plan.excludeIfUnneeded(view.fullMembers)
 	return plan, r.excludeDecliningNodes(plan)
@@ -137,7 +135,7 @@ type repairPlan struct {
 	// excluded lists nodes that keep the replicas that they have, and get no further ones.
 	excluded []*member
 	requests map[*member][]*pb.ArtifactReplica
-	// ended holds the ended builds, if self is draining.
+	// ended holds the ended builds.
 	ended buildSet
 	// encodeBuilds lets the requests share the encodings of equal sets.
 	encodeBuilds func(buildSet) []byte
@@ -174,7 +172,7 @@ func (plan *repairPlan) addObject(name digest, o *object) (isPending bool) {
 		if !self.isDraining || o.copy != nil {
 			builds = builds.addBuilds(p.initiated)
 		}
-		if builds.isEmpty() {
+		if builds = p.removeReleasedBuilds(builds, plan.ended); builds.isEmpty() {
 			continue
 		}
 		placement, missing := plan.findMissing(name, o, p, builds, (*member).acceptsReplicas)
