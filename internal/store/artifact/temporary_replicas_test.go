@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 )
 
@@ -26,7 +27,7 @@ func TestTemporaryReplicasAreEvictedAfterTheBuildUnlessSynced(t *testing.T) {
 	}
 	require.Equal(t, 2, countRetainedCopies(temporary))
 
-	c.ended.Store(testBuild, true)
+	c.ended.Store(ids.Build(testBuild), true)
 	require.Zero(t, countRetainedCopies(temporary))
 	require.Equal(t, 2, countRetainedCopies(synced))
 }
