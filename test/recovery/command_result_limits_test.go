@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 func TestStreamBelowItsLimitIsComplete(t *testing.T) {
@@ -16,7 +15,7 @@ def main():
     return len(run_command(["sh", "-c", "yes | head -c 4194204"]).stdout.split("y\n")) - 1
 `)
 	require.Equal(t, "succeeded", build.State, build.Error)
-	knownbug.ExpectFailure(t, "programs-12", 4194204/2, harness.DecodeJSON[int](t, build.Result))
+	require.Equal(t, 4194204/2, harness.DecodeJSON[int](t, build.Result))
 }
 
 func TestUncheckedCommandBelowRegularFileHasExitCode(t *testing.T) {
@@ -29,5 +28,5 @@ def main():
     return join_thread(spawn_thread(run_tool), check = False).error or ""
 `)
 	require.Equal(t, "succeeded", build.State, build.Error)
-	knownbug.ExpectFailure(t, "programs-12", "", harness.DecodeJSON[string](t, build.Result))
+	require.Empty(t, harness.DecodeJSON[string](t, build.Result))
 }

@@ -30,12 +30,40 @@ func (c *comparison) expectStatusMismatch(bugID, setupScript, script, expectedSt
 func TestVariableWithAComposedNameChangesNoOutcome(t *testing.T) {
 	c := newComparison(t)
 	c.variables = append(c.variables, "STRICT_MODE=1")
-	c.expectStatusMismatch("review-1", "", `prefix=STRICT; test -z "$(printenv "${prefix}_MODE")"`, "failed")
+	c.requireResultsOfCTest("", "", scriptTest{name: "suffix", script: `prefix=STRICT; test -z "$(printenv "${prefix}_MODE")"`},
+		scriptTest{name: "prefix", script: `! env | grep -q ^STRICT_`})
+}
+
+func TestVariableOfAnInstalledProgramChangesNoOutcome(t *testing.T) {
+	harness.SkipWithoutPrograms(t, "tar")
+	c := newComparison(t)
+	c.variables = append(c.variables, "TAR_OPTIONS=--no-such-option")
+	log := c.requireResultsOfCTest("", "echo 1 >file", scriptTest{name: "unit", script: "tar -cf /dev/null file"}, scriptTest{name: "other", script: "cat file"})
+	require.Contains(t, log, "other: it ran on node-")
+}
+
+func TestVariableInUndelimitedConstantsChangesNoOutcome(t *testing.T) {
+	harness.SkipWithoutPrograms(t, "cc")
+	c := newComparison(t)
+	c.variables = append(c.variables, "STRICT=1")
+	// The constants have the layout that Rust gives them.
+	const setupScript = `echo '#include <stdlib.h>
+#include <string.h>
+const char *constants = "RUST_BACKTRACESTRICTfull";
+int main(void) { return getenv(strndup(constants + 14, 6)) != 0; }' | cc -xc -o ../program -`
+	c.requireResultsOfCTest("", setupScript, scriptTest{name: "unit", script: "../program"})
+}
+
+func TestVariableWithAComputedNameChangesNoOutcome(t *testing.T) {
+	c := newComparison(t)
+	c.variables = append(c.variables, "STRICT_MODE=1")
+	c.expectStatusMismatch("review-1", "", `test -z "$(printenv "$(echo strict-mode | tr a-z- A-Z_)")"`, "failed")
 }
 
 func TestExecutableInputHasOneLink(t *testing.T) {
-	newComparison(t).expectStatusMismatch("suites-4", "echo true >program; chmod +x program",
-		`cat program && link_count=$(stat -c %h program) && echo "link count $link_count" && test "$link_count" = 1`, "passed")
+	log := newComparison(t).requireResultsOfCTest("", "echo true >program; chmod +x program",
+		scriptTest{name: "unit", script: `cat program && stat -L -c %h program /usr/bin/stat >link_counts`})
+	require.Contains(t, log, "unit: it ran on node-")
 }
 
 func TestTestsOnNodesGetTheUsersOpenFileLimit(t *testing.T) {
@@ -65,7 +93,29 @@ func TestPassedTestWithALabelRepeatsNoRequestIfItsOutputCannotBeInstalled(t *tes
 	}()
 	statuses, log := c.runOnPool(directory, "--label", "os=linux")
 	require.Equal(t, map[string]string{"unit": "passed"}, statuses, log)
-	require.Positive(t, requestCount.Load(), log)
-	t.Log(log)
-	knownbug.ExpectFailure(t, "suites-6", int64(1), requestCount.Load())
+	require.EqualValues(t, 1, requestCount.Load(), log)
+	require.Contains(t, log, "unit: its changes are not installed")
+}
+
+func TestPassedTestWithALabelRepeatsNoRequestIfItsInputHasChanged(t *testing.T) {
+	c := newComparison(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	script := fmt.Sprintf("cat input; bash -c 'cat </dev/tcp/127.0.0.1/%d'", listener.Addr().(*net.TCPAddr).Port)
+	directory := c.createCMakeProject("", "echo old >input", scriptTest{name: "unit", script: script})
+
+	var requestCount atomic.Int64
+	go func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			if requestCount.Add(1) == 1 {
+				assert.NoError(t, os.WriteFile(filepath.Join(directory, "data/input"), []byte("changed"), 0o644))
+			}
+			connection.Close()
+		}
+	}()
+	statuses, log := c.runOnPool(directory, "--label", "os=linux")
+	require.EqualValues(t, 1, requestCount.Load(), log)
+	require.Equal(t, map[string]string{"unit": "failed"}, statuses, log)
+	harness.RequireInOrder(t, log, "is not repeated because it has used the network", "input differs on this machine")
 }

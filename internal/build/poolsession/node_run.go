@@ -12,6 +12,7 @@ import (
 	"allstop/internal/base/pb"
 	"allstop/internal/build/outputdownload"
 	"allstop/internal/client/userfiles"
+	"allstop/internal/exec/userfilecache"
 	"allstop/internal/store/artifact"
 )
 
@@ -33,6 +34,13 @@ type repetitionError struct{ reason string }
 
 func (e *repetitionError) Error() string { return e.reason }
 
+// RequiresAnotherRun reports whether err, from an attempt, makes RepeatAttempt run the command again or hand it to the client.
+func RequiresAnotherRun(err error) bool {
+	_, isRepetition := errors.AsType[*repetitionError](err)
+	_, isFallback := errors.AsType[*fallbackError](err)
+	return isRepetition || isFallback
+}
+
 // NodeRun is the state of a task between its attempts on nodes. Its methods may return a *fallbackError or a *repetitionError.
 type NodeRun struct {
 	*Task
@@ -51,6 +59,14 @@ type NodeRun struct {
 	runTime             time.Time
 	// Accepted is nil unless the changes of a run count as present.
 	Accepted *outputdownload.Acceptance
+	// LastCall is the result of the last attempt, even if RunAndVerify has rejected it. It is nil if that attempt had none.
+	LastCall *ThreadCall
+}
+
+// HasUsedNetwork reports whether the command of r.LastCall has opened a network socket.
+func (r *NodeRun) HasUsedNetwork() bool {
+	report := &pb.FileReport{}
+	return r.LastCall != nil && userfilecache.DecodeMessage([]byte(r.LastCall.GetText("report")), report) == nil && report.UsedNetwork
 }
 
 // RepeatAttempt calls attempt until it succeeds. It returns the reason instead if the command must run on the client.
@@ -86,7 +102,7 @@ func (r *NodeRun) RunAndVerify(ctx context.Context, waitForInputs func(context.C
 		r.fileJob = r.Files.BeginJob(r.FileConfig)
 	}
 	call, err := r.runOnNode(ctx)
-	if err != nil {
+	if r.LastCall = call; err != nil {
 		return nil, nil, err
 	}
 	verification, err := r.fileJob.VerifyReport([]byte(call.GetText("report")))

@@ -254,6 +254,11 @@ func (r *testRun) runOnce(ctx context.Context) (run *testsuite.Run, err error) {
 		}
 		r.localReason, err = attempts.RepeatAttempt(ctx, func() (err error) {
 			run, err = r.runAndInstall(ctx, attempts)
+			// Another run would repeat the requests of this one, which has not failed and so would not be reported.
+			if run == nil && poolsession.RequiresAnotherRun(err) && attempts.HasUsedNetwork() {
+				run = decodeRun(attempts.LastCall)
+				run.RejectionReason, err = err.Error(), nil
+			}
 			return err
 		})
 	}
@@ -289,6 +294,14 @@ func (r *testRun) newNodeRun() *poolsession.NodeRun {
 	}
 }
 
+// decodeRun returns the part of a run on a node that needs no verification.
+func decodeRun(call *poolsession.ThreadCall) *testsuite.Run {
+	return &testsuite.Run{
+		ExitCode: call.GetInteger("exit_code"), TimedOut: call.GetField("timed_out") == starlark.True,
+		Output: []byte(call.GetText("stdout")), Duration: call.GetDuration(), Node: call.Node, Thread: uint32(call.Thread),
+	}
+}
+
 // runAndInstall is one attempt on a node. With an error, it also returns a failed run that must be reported.
 func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeRun) (*testsuite.Run, error) {
 	proceed := func(context.Context) error { return nil }
@@ -296,27 +309,30 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 	if err != nil {
 		return nil, err
 	}
-	run := &testsuite.Run{
-		ExitCode: call.GetInteger("exit_code"), IsSignaled: verification.IsSignaled, TimedOut: call.GetField("timed_out") == starlark.True,
-		Output: []byte(call.GetText("stdout")), Duration: call.GetDuration(), Node: call.Node, Thread: uint32(call.Thread),
-	}
-	if reason := r.findWithheldVariable(verification.UsedPaths); reason != "" {
+	run := decodeRun(call)
+	run.IsSignaled, run.Stdout = verification.IsSignaled, run.Output[:min(verification.StdoutSize, len(run.Output))]
+	hasFailedWithNetwork := verification.UsedNetwork && r.hasFailed(run)
+	if reason := r.findWithheldVariable(verification.UsedPaths); reason != "" && !hasFailedWithNetwork {
 		return nil, poolsession.NewFallbackError("%s", reason)
 	}
-	run.Stdout = run.Output[:min(verification.StdoutSize, len(run.Output))]
 	switch {
 	case run.ExitCode == exitNotExecutable || run.ExitCode == exitNotFound:
 		return nil, poolsession.NewFallbackError("%s could not start it, or a program that it runs", call.Node)
 	case r.test.HasDependents && verification.HasLeftState && !run.TimedOut:
 		r.executor.leavesState[r.test.Index].Store(true)
 		err = poolsession.NewFallbackError("it left a process or a temporary file on %s, which a later test may need", call.Node)
-	case verification.UsedNetwork && r.hasFailed(run):
+	case hasFailedWithNetwork:
 		err = poolsession.NewFallbackError("it failed on %s, whose network it used", call.Node)
 	case r.dependsOnLocalTest() && r.hasFailed(run):
 		err = poolsession.NewFallbackError("it failed on %s, which may lack what a fixture or an earlier test has left here", call.Node)
 	default:
 		if _, err = attempts.AcceptChanges(verification, false); err == nil {
 			err = attempts.InstallAcceptedChanges(ctx, nil, proceed)
+		}
+		// The verdict is valid, and no test waits for the files.
+		if attempts.Accepted != nil && poolsession.RequiresAnotherRun(err) && verification.UsedNetwork && !r.test.HasDependents {
+			r.PrintNotice(ctx, "allstop: %s: its changes are not installed, and it is not repeated because it has used the network: %v", r.test.Name, err)
+			err = nil
 		}
 	}
 	if err != nil {

@@ -90,6 +90,8 @@ func (t *Test) EvaluateRun(run *Run) Outcome {
 	switch {
 	case run.StartError != "":
 		return newFailure("it cannot be started: %s", run.StartError)
+	case run.RejectionReason != "":
+		return newFailure("its run on %s cannot be used, and is not repeated because it has used the network: %s", run.Node, run.RejectionReason)
 	case run.TimedOut:
 		return newFailure("timed out after %v", t.Timeout)
 	}
@@ -103,6 +105,8 @@ type Run struct {
 	IsSignaled, TimedOut bool
 	// StartError, unless empty, says why the command has not run.
 	StartError string
+	// RejectionReason, unless empty, says why the result of a run that has used a node's network is invalid on this machine.
+	RejectionReason string
 	// Output is stdout and stderr, merged. If Test.SplitsOutput is set, it is Stdout followed by stderr.
 	Output, Stdout []byte
 	// IsInconclusive is set for a failed run that the executor repeats on this machine. That uses up no retry.

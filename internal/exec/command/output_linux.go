@@ -90,7 +90,8 @@ func (p *outputPipe) appendChunkLocked(chunk []byte) {
 	headSize := min(len(chunk), p.sizeLimit-outputTailSize-truncationNoticeSize-len(p.head))
 	p.head = append(p.head, chunk[:headSize]...)
 	p.tail = append(p.tail, chunk[headSize:]...)
-	if excess := len(p.tail) - outputTailSize; excess > 0 {
+	// Until the limit is exceeded, the tail also uses the space of the notice.
+	if excess := len(p.tail) - outputTailSize; excess > 0 && p.totalSize > int64(p.sizeLimit) {
 		p.tail = slices.Delete(p.tail, 0, excess)
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/intercept"
-	"allstop/internal/exec/userfilecache"
 )
 
 // A test's failure on a node is its outcome. A test that is about to do what differs there from its client is therefore ended, before
@@ -65,9 +64,9 @@ func (s *Session) isTreeWalk(effect intercept.Effect) bool {
 	return s.getTestOptions() != nil && effect&(intercept.FollowsLink|intercept.Writes|intercept.Relinks) == 0
 }
 
-// separateFile replaces the hard link of a test's data file e to the file cache with a copy, because gzip and others refuse a file with two links.
+// separateFile replaces the hard link of a test's file e to the file cache with a copy, because gzip and others refuse a file with two links.
 func (s *Session) separateFile(e *entry) error {
-	if s.getTestOptions() == nil || !isRegular(e.fact) || e.isExecutable() || userfilecache.IsSystemPath(e.path) {
+	if s.getTestOptions() == nil || !isRegular(e.fact) {
 		return nil
 	}
 	defer s.userFiles.waits.beginWait()()

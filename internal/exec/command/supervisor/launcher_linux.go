@@ -131,7 +131,8 @@ func getShellExitCode(startError error) int {
 	switch {
 	case errors.Is(startError, errNotInPath), errors.Is(startError, unix.ENOENT):
 		return 127
-	case errors.Is(startError, unix.EACCES), errors.Is(startError, unix.ENOEXEC):
+	case errors.Is(startError, unix.EACCES), errors.Is(startError, unix.ENOEXEC), errors.Is(startError, unix.ENOTDIR), errors.Is(startError, unix.ELOOP),
+		errors.Is(startError, unix.ENAMETOOLONG), errors.Is(startError, unix.EISDIR), errors.Is(startError, unix.ELIBBAD):
 		return 126
 	}
 	return 0
