@@ -31,7 +31,40 @@ def main():
 	cluster.WaitForBuild(build)
 	report := cluster.RunAllstop("inspect", build, "native", "1").RequireSuccess(t)
 	require.Contains(t, report, "main at main.c:2")
-	knownbug.ExpectFailure(t, "debugger-9", false, strings.Contains(report, "// original"))
+	require.NotContains(t, report, "// original")
+}
+
+// inspectHungTest compiles a test that hangs, runs script in its source directory, and returns the report of its stack.
+func inspectHungTest(t *testing.T, cluster *harness.Cluster, properties, script string) string {
+	harness.SkipWithoutPrograms(t, "cc", "cmake", "ninja")
+	directory := writeFiles(t, map[string]string{
+		"main.c": "#include <unistd.h>\nint main(void) { pause(); } // original\n",
+		"CMakeLists.txt": "cmake_minimum_required(VERSION 3.22)\nproject(p NONE)\nenable_testing()\nadd_test(NAME unit COMMAND ${CMAKE_SOURCE_DIR}/program)\n" +
+			"set_tests_properties(unit PROPERTIES TIMEOUT 3 " + properties + ")\n",
+	})
+	runScript(t, directory, "cmake -S . -B build -G Ninja && touch -d '2 minutes ago' main.c && cc -g -c main.c && cc main.o -o program && touch -d '1 minute ago' program && "+script)
+	build := harness.DecodeJSON[struct{ Build string }](t, cluster.RunAllstop("test", "-C", directory+"/build", "--json").Stdout).Build
+	report := cluster.RunAllstop("inspect", build, "native", "unit").RequireSuccess(t)
+	require.Contains(t, report, "main.c:2")
+	return report
+}
+
+func TestSourceThatWasEditedAfterItsCompilationIsNotShown(t *testing.T) {
+	t.Parallel()
+	for name, properties := range map[string]string{"node": "", "client": "FIXTURES_SETUP f"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.BorrowCluster(t)
+			require.Contains(t, inspectHungTest(t, cluster, properties, "true"), "// original")
+			require.NotContains(t, inspectHungTest(t, cluster, properties, "sed -i s/original/edited/ main.c"), "// edited")
+		})
+	}
+}
+
+func TestSourceThatWasEditedBetweenCompilationAndLinkIsNotShown(t *testing.T) {
+	t.Parallel()
+	report := inspectHungTest(t, harness.BorrowCluster(t), "", "sed -i s/original/edited/ main.c && cc main.o -o program")
+	knownbug.ExpectFailure(t, "debugger-9", false, strings.Contains(report, "// edited"))
 }
 
 func TestExportHasUndeclaredFileThatTheCommandHadNotRead(t *testing.T) {

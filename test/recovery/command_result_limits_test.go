@@ -30,3 +30,15 @@ def main():
 	require.Equal(t, "succeeded", build.State, build.Error)
 	require.Empty(t, harness.DecodeJSON[string](t, build.Result))
 }
+
+func TestDirectoryOutputKeepsNamesThatAreNotUTF8(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	build := harness.BorrowCluster(t).RunProgram(`
+def main():
+    prefix = r"name=$(printf 'caf\351'); "
+    created = run_command(["sh", "-ec", prefix + "mkdir -p out/$name; echo text >out/$name/file; ln -s $name out/$name.link"], outputs = ["out"])
+    return run_command(["sh", "-ec", prefix + "cat out/$name.link/file"], inputs = created.outputs).stdout
+`)
+	require.Equal(t, "succeeded", build.State, build.Error)
+	require.Equal(t, "text\n", harness.DecodeJSON[string](t, build.Result))
+}

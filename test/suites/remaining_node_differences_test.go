@@ -92,30 +92,18 @@ func TestPassedTestWithALabelRepeatsNoRequestIfItsOutputCannotBeInstalled(t *tes
 		}
 	}()
 	statuses, log := c.runOnPool(directory, "--label", "os=linux")
-	require.Equal(t, map[string]string{"unit": "passed"}, statuses, log)
 	require.EqualValues(t, 1, requestCount.Load(), log)
-	require.Contains(t, log, "unit: its changes are not installed")
+	require.Equal(t, map[string]string{"unit": "failed"}, statuses, log)
+	harness.RequireInOrder(t, log, "is not repeated because it has used the network", "data/output")
 }
 
-func TestPassedTestWithALabelRepeatsNoRequestIfItsInputHasChanged(t *testing.T) {
+func TestPassedTestWithALabelRepeatsNoRequestIfItNamesAWithheldVariable(t *testing.T) {
 	c := newComparison(t)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	t.Cleanup(func() { listener.Close() })
-	script := fmt.Sprintf("cat input; bash -c 'cat </dev/tcp/127.0.0.1/%d'", listener.Addr().(*net.TCPAddr).Port)
-	directory := c.createCMakeProject("", "echo old >input", scriptTest{name: "unit", script: script})
-
-	var requestCount atomic.Int64
-	go func() {
-		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
-			if requestCount.Add(1) == 1 {
-				assert.NoError(t, os.WriteFile(filepath.Join(directory, "data/input"), []byte("changed"), 0o644))
-			}
-			connection.Close()
-		}
-	}()
+	c.variables = append(c.variables, "STRICT_MODE=1")
+	readNumber, requestCount := startCountingServer(t)
+	directory := c.createCMakeProject("", `echo 'test -z "$STRICT_MODE"' >library`, scriptTest{name: "unit", script: "echo " + readNumber + "; . ./library"})
 	statuses, log := c.runOnPool(directory, "--label", "os=linux")
 	require.EqualValues(t, 1, requestCount.Load(), log)
 	require.Equal(t, map[string]string{"unit": "failed"}, statuses, log)
-	harness.RequireInOrder(t, log, "is not repeated because it has used the network", "input differs on this machine")
+	harness.RequireInOrder(t, log, "is not repeated because it has used the network", "STRICT_MODE")
 }

@@ -847,9 +847,11 @@ type ArtifactRef struct {
 	// The permission bits of a file in a tree. If 0, they are 644, or 755 for an executable.
 	Permissions uint32 `protobuf:"varint,8,opt,name=permissions" json:"permissions,omitempty"`
 	// For the output of a command: a hash of its CommandRequest, which selects the lineage record.
-	CommandHash   uint64 `protobuf:"fixed64,9,opt,name=command_hash,json=commandHash" json:"command_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CommandHash uint64 `protobuf:"fixed64,9,opt,name=command_hash,json=commandHash" json:"command_hash,omitempty"`
+	// Set if that command has changed or removed one of its input files, which may therefore not be what it has compiled.
+	HasChangedInputs bool `protobuf:"varint,10,opt,name=has_changed_inputs,json=hasChangedInputs" json:"has_changed_inputs,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ArtifactRef) Reset() {
@@ -943,6 +945,13 @@ func (x *ArtifactRef) GetCommandHash() uint64 {
 		return x.CommandHash
 	}
 	return 0
+}
+
+func (x *ArtifactRef) GetHasChangedInputs() bool {
+	if x != nil {
+		return x.HasChangedInputs
+	}
+	return false
 }
 
 // Value is a copy of a Starlark value. Equal values have equal data.
@@ -3184,7 +3193,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\bartifact\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\"1\n" +
 	"\tThreadRef\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xb8\x02\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xe6\x02\n" +
 	"\vArtifactRef\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1e\n" +
@@ -3196,7 +3205,9 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\rreplica_group\x18\x06 \x01(\x06R\freplicaGroup\x12,\n" +
 	"\x04kind\x18\a \x01(\x0e2\x18.allstop.v1.ArtifactKindR\x04kind\x12 \n" +
 	"\vpermissions\x18\b \x01(\rR\vpermissions\x12!\n" +
-	"\fcommand_hash\x18\t \x01(\x06R\vcommandHash\"R\n" +
+	"\fcommand_hash\x18\t \x01(\x06R\vcommandHash\x12,\n" +
+	"\x12has_changed_inputs\x18\n" +
+	" \x01(\bR\x10hasChangedInputs\"R\n" +
 	"\x05Value\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x125\n" +
 	"\tartifacts\x18\x02 \x03(\v2\x17.allstop.v1.ArtifactRefR\tartifacts\"T\n" +

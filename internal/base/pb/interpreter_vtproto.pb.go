@@ -716,6 +716,16 @@ func (m *ArtifactRef) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasChangedInputs {
+		i--
+		if m.HasChangedInputs {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.CommandHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CommandHash))
@@ -3231,6 +3241,9 @@ func (m *ArtifactRef) SizeVT() (n int) {
 	}
 	if m.CommandHash != 0 {
 		n += 9
+	}
+	if m.HasChangedInputs {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6190,6 +6203,26 @@ func (m *ArtifactRef) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CommandHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasChangedInputs", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasChangedInputs = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -47,6 +47,7 @@ func (m *ArtifactRef) CloneVT() *ArtifactRef {
 	r.Kind = m.Kind
 	r.Permissions = m.Permissions
 	r.CommandHash = m.CommandHash
+	r.HasChangedInputs = m.HasChangedInputs
 	if rhs := m.Digest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -216,6 +217,9 @@ func (this *ArtifactRef) EqualVT(that *ArtifactRef) bool {
 		return false
 	}
 	if this.CommandHash != that.CommandHash {
+		return false
+	}
+	if this.HasChangedInputs != that.HasChangedInputs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

@@ -552,10 +552,12 @@ type NativeFrame struct {
 	File string `protobuf:"bytes,2,opt,name=file" json:"file,omitempty"`
 	Line uint32 `protobuf:"varint,3,opt,name=line" json:"line,omitempty"`
 	// The path of the executable or library, and the address as its ELF file counts it. Without a module, that of the process.
-	Module        string `protobuf:"bytes,4,opt,name=module" json:"module,omitempty"`
-	Address       uint64 `protobuf:"varint,5,opt,name=address" json:"address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Module  string `protobuf:"bytes,4,opt,name=module" json:"module,omitempty"`
+	Address uint64 `protobuf:"varint,5,opt,name=address" json:"address,omitempty"`
+	// For a command on a user's files: the modification time of module, or -1 if that is unknown. A newer file is not its source.
+	ModuleModifiedNs int64 `protobuf:"varint,6,opt,name=module_modified_ns,json=moduleModifiedNs" json:"module_modified_ns,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NativeFrame) Reset() {
@@ -619,6 +621,13 @@ func (x *NativeFrame) GetModule() string {
 func (x *NativeFrame) GetAddress() uint64 {
 	if x != nil {
 		return x.Address
+	}
+	return 0
+}
+
+func (x *NativeFrame) GetModuleModifiedNs() int64 {
+	if x != nil {
+		return x.ModuleModifiedNs
 	}
 	return 0
 }
@@ -947,13 +956,14 @@ const file_allstop_v1_native_proto_rawDesc = "" +
 	"\x03tid\x18\x01 \x01(\rR\x03tid\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12/\n" +
 	"\x06frames\x18\x03 \x03(\v2\x17.allstop.v1.NativeFrameR\x06frames\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"\x83\x01\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"\xb1\x01\n" +
 	"\vNativeFrame\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\tR\x04file\x12\x12\n" +
 	"\x04line\x18\x03 \x01(\rR\x04line\x12\x16\n" +
 	"\x06module\x18\x04 \x01(\tR\x06module\x12\x18\n" +
-	"\aaddress\x18\x05 \x01(\x04R\aaddress\"\x8b\x03\n" +
+	"\aaddress\x18\x05 \x01(\x04R\aaddress\x12,\n" +
+	"\x12module_modified_ns\x18\x06 \x01(\x03R\x10moduleModifiedNs\"\x8b\x03\n" +
 	"\fSessionStart\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x121\n" +
 	"\x06target\x18\x02 \x01(\v2\x19.allstop.v1.CommandTargetR\x06target\x12+\n" +

@@ -430,6 +430,11 @@ func (m *NativeFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ModuleModifiedNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModuleModifiedNs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Address != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Address))
 		i--
@@ -652,6 +657,9 @@ func (m *NativeFrame) SizeVT() (n int) {
 	}
 	if m.Address != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Address))
+	}
+	if m.ModuleModifiedNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ModuleModifiedNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1979,6 +1987,25 @@ func (m *NativeFrame) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Address |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ModuleModifiedNs", wireType)
+			}
+			m.ModuleModifiedNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ModuleModifiedNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -91,7 +91,7 @@ var (
 	// clockFlags put times, measurements or random numbers into an output.
 	clockFlags = []string{
 		"-ftime-report", "-ftime-trace", "-fmem-report", "-fproc-stat-report", "-time", "--time-trace", "--stats", "--build-id=uuid",
-		"--coverage", "-ftest-coverage", "-fprofile-arcs", "-fmodules-ts",
+		"--coverage", "-ftest-coverage", "-fprofile-arcs", "-fprofile-generate", "-coverage", "-fmodules-ts",
 	}
 	// precompilationFlags make Clang record or compare the modification times of headers.
 	precompilationFlags = []string{
@@ -171,6 +171,10 @@ func (t toolCall) checkOtherFlag(arguments []string, index int) error {
 	}
 	if plugin, _, _ = strings.Cut(plugin, ","); found && !slices.Contains(linkTimeOptimizers, path.Base(plugin)) {
 		t.requirePattern(plugin)
+	}
+	// A pattern covers the flags of the program or plugin that it names.
+	if flag := arguments[index]; !found && !t.result.HasAddedProgram && !isKnownFlag(flag) && !hasAnyPrefix(flag, clockFlags...) {
+		return newLocalError(t.name, "%s is not a known flag", flag)
 	}
 	return nil
 }

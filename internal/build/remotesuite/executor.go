@@ -329,11 +329,6 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 		if _, err = attempts.AcceptChanges(verification, false); err == nil {
 			err = attempts.InstallAcceptedChanges(ctx, nil, proceed)
 		}
-		// The verdict is valid, and no test waits for the files.
-		if attempts.Accepted != nil && poolsession.RequiresAnotherRun(err) && verification.UsedNetwork && !r.test.HasDependents {
-			r.PrintNotice(ctx, "allstop: %s: its changes are not installed, and it is not repeated because it has used the network: %v", r.test.Name, err)
-			err = nil
-		}
 	}
 	if err != nil {
 		if run.IsInconclusive = r.hasFailed(run); run.IsInconclusive {

@@ -119,7 +119,7 @@ func (s *Stop) joinStacks(ctx context.Context, command *pb.NativeCommand) (frame
 		for _, group := range groupBy(threads, func(thread *pb.NativeThread) string { return fmt.Sprint(isCrashed(thread), getStackKey(thread)) }) {
 			for _, frame := range group[0].Frames {
 				converted := newNativeFrame(frame)
-				converted.Source, converted.SourcePath = s.findNativeSource(ctx, command, frame.File), cmp.Or(command.SourcePaths[frame.File], converted.File)
+				converted.Source, converted.SourcePath = s.findNativeSource(ctx, command, frame), cmp.Or(command.SourcePaths[frame.File], converted.File)
 				frames = append(frames, converted)
 			}
 			label := "thread "

@@ -24,7 +24,8 @@ type sourceFinder struct {
 
 // findNativeSource returns the content of a file that the debug information of command names, or nil. Unless the node
 // has traced them, the sources that a command lacks are those of the submitted workspace.
-func (s *Stop) findNativeSource(ctx context.Context, command *pb.NativeCommand, file string) []byte {
+func (s *Stop) findNativeSource(ctx context.Context, command *pb.NativeCommand, frame *pb.NativeFrame) []byte {
+	file := frame.File
 	if content, found := command.Sources[file]; found || file == "" || command.HasTracedSources {
 		return content
 	}
@@ -37,7 +38,8 @@ func (s *Stop) findNativeSource(ctx context.Context, command *pb.NativeCommand, 
 	}
 	if name := backtrace.TrimWorkDirectory(file); !path.IsAbs(name) {
 		content = s.readSubmittedFile(ctx, name)
-	} else if info, err := os.Stat(name); err == nil && s.program.TargetMap != nil && info.Mode().IsRegular() && info.Size() <= limits.NativeSourceSize {
+	} else if info, err := os.Stat(name); err == nil && s.program.TargetMap != nil && info.Mode().IsRegular() && info.Size() <= limits.NativeSourceSize &&
+		backtrace.CanBeSource(frame, info.ModTime().UnixNano()) {
 		// The commands of a Ninja build see the checkout at its own path.
 		content, _ = os.ReadFile(name)
 	}

@@ -11,10 +11,6 @@ import (
 	"allstop/internal/exec/command/supervisor"
 )
 
-// inputTime is the modification and access time of every input: 2000-01-01 in
-// Unix time. ZIP files cannot store a time before 1980.
-const inputTime = 946684800
-
 // normalizeDirectory sets fixed modes and times on all files below directory, and changes their owner unless owner is nil.
 // It makes directory searchable last, so that no other command can redirect the walk with a link.
 func normalizeDirectory(directory supervisor.Directory, owner *kernel.Account) error {

@@ -191,6 +191,7 @@ func (p *linuxPlatform) describeProcesses(ctx context.Context, c *Command, state
 		return root, memory, cmp.Or(rootErr, err)
 	}
 	request := inspector.UnwinderRequest{KnownSources: map[string]bool{}, WorkPath: c.directory.GetView(p.isIsolated()).WorkPath}
+	request.HasUserFiles = p.isInPlace || c.process.Overlay != nil && c.process.Overlay.IsRoot
 	if p.isInPlace {
 		request.WorkPath = c.process.WorkPath
 	}

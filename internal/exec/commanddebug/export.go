@@ -26,8 +26,12 @@ func (s *session) sendExport(ctx context.Context, parent string) (err error) {
 		return err
 	}
 	output := bufio.NewWriterSize(outputWriter{session: s}, outputChunkSize)
-	openFile := func(path string) (*os.File, error) { return os.OpenInRoot(parent, path) }
-	if err := archive.WriteDirectory(output, os.DirFS(parent), filepath.Base(directory), openFile); err != nil {
+	root, err := os.OpenRoot(parent)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	if err := archive.WriteDirectory(output, archive.RootFS{Root: root}, filepath.Base(directory), root.Open); err != nil {
 		return err
 	}
 	return output.Flush()

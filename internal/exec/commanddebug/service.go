@@ -46,7 +46,7 @@ type Subject struct {
 	// WriteExport fills an empty directory with the content of an export. It is nil for a command that runs in place.
 	WriteExport func(ctx context.Context, directory string) error
 	// ReadSource is as fileview.UserFiles.ReadSource. It is nil unless the command runs on a user's files.
-	ReadSource func(ctx context.Context, name string, sizeLimit int) (clientPath string, content []byte)
+	ReadSource func(ctx context.Context, frame *pb.NativeFrame, sizeLimit int) (clientPath string, content []byte)
 	// TraceSource, unless nil, returns the content from which the programs modules were compiled under the name file, or nil.
 	// ownContent is nil, or what the command itself has under that name.
 	TraceSource func(ctx context.Context, file string, modules []string, ownContent []byte, sizeLimit int) []byte

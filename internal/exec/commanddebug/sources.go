@@ -32,7 +32,7 @@ func (s *Subject) addSources(ctx context.Context, report *pb.NativeCommand) {
 					continue
 				}
 				isTried[frame.File] = true
-				if clientPath, content := s.ReadSource(ctx, frame.File, sizeLimit); content != nil {
+				if clientPath, content := s.ReadSource(ctx, frame, sizeLimit); content != nil {
 					report.Sources[frame.File], report.SourcePaths[frame.File] = content, strings.ToValidUTF8(clientPath, "\uFFFD")
 					sizeLimit -= len(content)
 				}

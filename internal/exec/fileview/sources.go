@@ -1,6 +1,7 @@
 package fileview
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"path"
@@ -9,14 +10,16 @@ import (
 
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
+	"allstop/internal/exec/backtrace"
 	"allstop/internal/exec/userfilecache"
 )
 
-// ReadSource returns the file of the user's project that has the given name in debug information. content is nil if
-// there is no such file, if it has more than sizeLimit bytes, or if the client is unreachable.
-func (u *UserFiles) ReadSource(ctx context.Context, name string, sizeLimit int) (clientPath string, content []byte) {
-	fact := u.findSource(ctx, name)
-	if fact == nil || fact.Size > int64(sizeLimit) || !slices.ContainsFunc(u.Hints.Roots, func(root string) bool { return filetree.IsWithin(fact.Path, root) }) {
+// ReadSource returns the file of the user's project that the debug information of frame names. content is nil if
+// there is no such file, if it is newer than the frame's module or has more than sizeLimit bytes, or if the client is unreachable.
+func (u *UserFiles) ReadSource(ctx context.Context, frame *pb.NativeFrame, sizeLimit int) (clientPath string, content []byte) {
+	fact := u.findSource(ctx, frame.File)
+	if fact == nil || fact.Size > int64(sizeLimit) || !backtrace.CanBeSource(frame, fact.ModifiedNs) ||
+		!slices.ContainsFunc(u.Hints.Roots, func(root string) bool { return filetree.IsWithin(fact.Path, root) }) {
 		return "", nil
 	}
 	file, err := u.provideFile(ctx, fact, "")
@@ -67,23 +70,27 @@ func (s *Session) OpenProjectFile(ctx context.Context, name string) *os.File {
 }
 
 // findSource first tries name itself. A prefix map replaces the leading components of a path, so it
-// then tries each suffix of name below each root, the longest suffix first.
-func (u *UserFiles) findSource(ctx context.Context, name string) *pb.FileFact {
-	var candidates []string
-	if path.IsAbs(name) {
-		candidates = append(candidates, name)
-	}
-	for suffix := path.Clean("/" + name)[1:]; suffix != ""; _, suffix, _ = strings.Cut(suffix, "/") {
-		for _, root := range u.Hints.Roots {
-			candidates = append(candidates, root+"/"+suffix)
-		}
-	}
+// then tries each suffix of name below each root, the longest suffix first. It returns nil if two roots have different files there.
+func (u *UserFiles) findSource(ctx context.Context, name string) (found *pb.FileFact) {
 	session := u.newSession(ctx)
 	defer session.Close()
-	for _, candidate := range candidates {
+	findFile := func(candidate string) *pb.FileFact {
 		if e, err := session.resolvePath(0, candidate, true); err == nil && e != nil && isRegular(e.fact) {
 			return e.fact
 		}
+		return nil
 	}
-	return nil
+	if path.IsAbs(name) {
+		found = findFile(name)
+	}
+	for suffix := path.Clean("/" + name)[1:]; suffix != "" && found == nil; _, suffix, _ = strings.Cut(suffix, "/") {
+		for _, root := range u.Hints.Roots {
+			if fact := findFile(root + "/" + suffix); found == nil {
+				found = fact
+			} else if fact != nil && fact.Path != found.Path && (len(fact.Proof) == 0 || !bytes.Equal(fact.Proof, found.Proof)) {
+				return nil
+			}
+		}
+	}
+	return found
 }

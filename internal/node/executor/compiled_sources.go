@@ -69,7 +69,7 @@ func (e *Executor) findAncestorInput(ctx context.Context, files []*pb.CommandFil
 				isVisited[key], outputs = true, append(outputs, file.Artifact)
 			}
 		}
-		inputs, err := e.listProducerInputs(ctx, outputs)
+		inputs, err := e.listProducerInputs(ctx, outputs, name)
 		if files = nil; err != nil {
 			return nil, err
 		}
@@ -91,11 +91,14 @@ func getLineageKey(ref *pb.ArtifactRef) string {
 	return fmt.Sprintf("%d/%d/%x", ref.GetProducer().GetShard(), ref.GetProducer().GetId(), ref.GetDigest())
 }
 
-// listProducerInputs returns the inputs of the commands that produced outputs.
-func (e *Executor) listProducerInputs(ctx context.Context, outputs []*pb.ArtifactRef) (inputs []*pb.CommandFile, err error) {
+// listProducerInputs returns the inputs of the commands that produced outputs, or errAmbiguousSource if one may have changed its input sourceName.
+func (e *Executor) listProducerInputs(ctx context.Context, outputs []*pb.ArtifactRef, sourceName string) (inputs []*pb.CommandFile, err error) {
 	var mutex sync.Mutex
 	err = forEachInParallel(ctx, outputs, func(ctx context.Context, output *pb.ArtifactRef) error {
 		response, err := e.fetchProducerInputs(ctx, output)
+		if output.HasChangedInputs && slices.ContainsFunc(response.GetInputs(), func(input *pb.CommandFile) bool { return input.Path == sourceName }) {
+			return errAmbiguousSource
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		inputs = append(inputs, response.GetInputs()...)

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"allstop/internal/base/filetree"
@@ -66,6 +67,7 @@ func (e *Executor) copyInputs(ctx context.Context, request *pb.CommandRequest, d
 
 // storeOutputs treats an invalid output of a failed command as missing, because the failure is the cause to report.
 func (e *Executor) storeOutputs(job *Job, process *command.Command, result *pb.CommandResult) error {
+	hasChanges := hasChangedInputs(job.Request, process.GetDirectory())
 	for _, path := range job.Request.Outputs {
 		ref, err := e.storeOutput(process, path)
 		if errors.Is(err, fs.ErrNotExist) || err != nil && result.ExitCode != 0 {
@@ -74,9 +76,21 @@ func (e *Executor) storeOutputs(job *Job, process *command.Command, result *pb.C
 		if err != nil {
 			return fmt.Errorf("output %q: %w", path, err)
 		}
+		ref.HasChangedInputs = hasChanges
 		job.addOutput(result, path, ref)
 	}
 	return nil
+}
+
+// hasChangedInputs reports whether the command of request has written or removed one of its input files in directory.
+func hasChangedInputs(request *pb.CommandRequest, directory string) bool {
+	return slices.ContainsFunc(request.Inputs, func(input *pb.CommandFile) bool {
+		if input.Artifact.Kind != pb.ArtifactKind_ARTIFACT_KIND_UNSPECIFIED {
+			return false
+		}
+		info, err := os.Lstat(filepath.Join(directory, input.Path))
+		return err != nil || !command.IsUnchangedInput(info, input.Artifact.Size)
+	})
 }
 
 // setOrigin makes the output ref name the lineage record of the job. The hash covers the origins of the
@@ -103,11 +117,7 @@ func (e *Executor) storeOutput(process *command.Command, path string) (*pb.Artif
 		return nil, err
 	}
 	defer root.Close()
-	subtree, err := fs.Sub(root.FS(), name)
-	if err != nil {
-		return nil, err
-	}
-	files := relativeLinkFS{subtree.(fs.ReadLinkFS), process.GetVisibleDirectory()}
+	files := relativeLinkFS{archive.RootFS{Root: root, Directory: name}, process.GetVisibleDirectory()}
 	if target, err := fs.ReadLink(files, path); err == nil {
 		return e.storeContent(strings.NewReader(target), pb.ArtifactKind_ARTIFACT_KIND_LINK)
 	}

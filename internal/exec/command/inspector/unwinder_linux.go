@@ -38,6 +38,8 @@ type UnwinderRequest struct {
 	KnownSources    map[string]bool
 	// WorkPath replaces the working directory of the compiler, which differs if commands are not isolated.
 	WorkPath string
+	// HasUserFiles is set if the files are those of a user, who may have edited a source since its compilation.
+	HasUserFiles bool
 }
 
 // UnwinderReply has the stacks, and their sources by path.
@@ -159,8 +161,31 @@ func RunProcess() error {
 		}
 		files := socket.TakeFiles()
 		threads := unwinder.UnwindProcess(request.Image, files[1], files[0])
+		if request.HasUserFiles {
+			setModuleTimes(threads, files[0])
+		}
 		_ = socket.SendMessage(UnwinderReply{Threads: threads, Sources: request.readSources(threads, files[0])}) // The next receive fails as well.
 		kernel.CloseFiles(files)
+	}
+}
+
+// setModuleTimes sets ModuleModifiedNs in the frames of threads that have a file.
+func setModuleTimes(threads []*pb.NativeThread, root *os.File) {
+	times := map[string]int64{}
+	for _, thread := range threads {
+		for _, frame := range thread.Frames {
+			if frame.File == "" {
+				continue
+			}
+			if times[frame.Module] == 0 {
+				times[frame.Module] = -1
+				if file, info, err := backtrace.OpenFile(root, frame.Module); err == nil {
+					times[frame.Module] = max(info.ModTime().UnixNano(), 1)
+					file.Close()
+				}
+			}
+			frame.ModuleModifiedNs = times[frame.Module]
+		}
 	}
 }
 
@@ -178,7 +203,7 @@ func (r UnwinderRequest) readSources(threads []*pb.NativeThread, root *os.File) 
 				path = filepath.Join(r.WorkPath, path)
 			}
 			file, info, err := backtrace.OpenFile(root, path)
-			if err == nil && info.Size() <= int64(r.SourceSizeLimit) {
+			if err == nil && info.Size() <= int64(r.SourceSizeLimit) && backtrace.CanBeSource(frame, info.ModTime().UnixNano()) {
 				content := make([]byte, info.Size())
 				if _, err := io.ReadFull(file, content); err == nil {
 					sources[frame.File] = content
