@@ -44,7 +44,7 @@ func inspectHungTest(t *testing.T, cluster *harness.Cluster, properties, script 
 	})
 	runScript(t, directory, "cmake -S . -B build -G Ninja && touch -d '2 minutes ago' main.c && cc -g -c main.c && cc main.o -o program && touch -d '1 minute ago' program && "+script)
 	build := harness.DecodeJSON[struct{ Build string }](t, cluster.RunAllstop("test", "-C", directory+"/build", "--json").Stdout).Build
-	report := cluster.RunAllstop("inspect", build, "native", "unit").RequireSuccess(t)
+	report := cluster.RunAllstop("inspect", build, "native", "2").RequireSuccess(t)
 	require.Contains(t, report, "main.c:2")
 	return report
 }

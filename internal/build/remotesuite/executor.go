@@ -87,7 +87,7 @@ func (e *Executor) BeginSuite(ctx context.Context, suite *testsuite.Suite) error
 		return &client.ProgramError{Err: err}
 	}
 	e.nodeEnvironment, e.environmentProblem = selectNodeEnvironment(e.config.Variables)
-	e.withheld = newWithheldVariables(e.nodeEnvironment)
+	e.withheld = newWithheldVariables(e.nodeEnvironment, roots)
 	e.leavesState, e.hasRunLocally, e.startTime = make([]atomic.Bool, len(suite.Tests)), make([]atomic.Bool, len(suite.Tests)), time.Now()
 	e.lastProcessIDSeed.Store(1 + rand.Uint32N(1<<31))
 	s := poolsession.New(e.config, suite.Directory)

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"allstop/internal/base/filestamp"
+	"allstop/internal/base/filetree"
 	"allstop/internal/base/keyvalue"
 	"allstop/internal/exec/userfilecache"
 )
@@ -35,6 +36,8 @@ var interactiveVariablePattern = regexp.MustCompile(`^(HOSTNAME|HOSTTYPE|OSTYPE|
 type withheldVariables struct {
 	// project searches the test's command and own files, and system the installed programs, libraries and scripts.
 	project, system nameSearch
+	// roots are the directories of the project, which may be below /usr or /opt.
+	roots []string
 }
 
 // nameSearch finds the names of variables in files.
@@ -48,8 +51,8 @@ type nameSearch struct {
 	mentions filestamp.Cache[[]string]
 }
 
-func newWithheldVariables(nodeEnvironment []string) *withheldVariables {
-	w := &withheldVariables{project: nameSearch{namesByWord: map[string][]string{}}, system: nameSearch{namesByWord: map[string][]string{}, minSize: minFragmentSize}}
+func newWithheldVariables(nodeEnvironment, roots []string) *withheldVariables {
+	w := &withheldVariables{roots: roots, project: nameSearch{namesByWord: map[string][]string{}}, system: nameSearch{namesByWord: map[string][]string{}, minSize: minFragmentSize}}
 	for _, entry := range os.Environ() {
 		name, _, _ := strings.Cut(entry, "=")
 		if name == "" || keyvalue.HasKey(nodeEnvironment, name) || slices.Contains(sessionVariables, name) {
@@ -155,7 +158,7 @@ func (w *withheldVariables) findMention(words, paths []string, isOverridden func
 	}
 	for _, path := range paths {
 		search := &w.project
-		if userfilecache.IsSystemPath(path) {
+		if userfilecache.IsSystemPath(path) && !slices.ContainsFunc(w.roots, func(root string) bool { return filetree.IsWithin(path, root) }) {
 			search = &w.system
 		}
 		if stamp := filestamp.ReadStamp(path); stamp.IsRegular() {

@@ -134,6 +134,7 @@ func (c *Cache) claimResult(ctx context.Context, build ids.Build, result *pb.Com
 	}
 	claim, err := callNode(ctx, c, result.Node, sumOutputSizes(result), claim, c.claimOutputs, pb.ActionCacheServiceClient.ClaimOutputs)
 	for index, ref := range claim.GetArtifacts() {
+		ref.HasChangedInputs = result.Outputs[index].Artifact.HasChangedInputs
 		result.Outputs[index].Artifact = ref
 	}
 	return err
