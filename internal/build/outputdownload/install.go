@@ -96,6 +96,9 @@ func (p *installationPlan) addChange(change *stagedChange) (err error) {
 			return err
 		}
 	}
+	if err := change.setGroup(info); err != nil {
+		return err
+	}
 	found, isDeclared := p.used.GetFact(change.Path), p.isOutput[change.Path]
 	switch {
 	case info == nil && found != nil && change.IsUpdate:

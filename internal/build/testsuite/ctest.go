@@ -104,10 +104,18 @@ func (s *Suite) loadCTestTests(ctx context.Context, selection Selection) (err er
 	if err != nil {
 		return err
 	}
+	records, err := s.ctestDirectory.readRecords()
+	if err != nil {
+		return err
+	}
+	// Tests in different directories may have the same name. nameNumbers has the position of each among those, from 1.
+	listedCounts, nameNumbers := map[string]int{}, make([]int, len(listing.Tests))
 	defaultTimeout, durations := cmp.Or(selection.Timeout, readDashboardTimeout(selection.Directory)), readCostData(selection.Directory)
 	tests, properties := make([]*Test, len(listing.Tests)), make([]ctestProperties, len(listing.Tests))
 	for index, listed := range listing.Tests {
 		tests[index] = &Test{Name: listed.Name, Argv: listed.Command, Directory: selection.Directory, defaultTimeout: defaultTimeout, Duration: durations[listed.Name]}
+		listedCounts[listed.Name]++
+		nameNumbers[index] = listedCounts[listed.Name]
 		if graph := listing.BacktraceGraph; listed.Backtrace != nil {
 			node := graph.Nodes[*listed.Backtrace]
 			tests[index].File, tests[index].Line = graph.Files[node.File], node.Line
@@ -134,11 +142,18 @@ func (s *Suite) loadCTestTests(ctx context.Context, selection Selection) (err er
 			reason, resourceFile = "it has the property RESOURCE_GROUPS", resolvePath(selection.Directory, settings.resourceFile)
 			test.locks = append(test.locks, resourceFile)
 		}
-		if reason != "" {
-			fmt.Fprintf(&finalScript, "set_tests_properties(%s PROPERTIES WORKING_DIRECTORY %s)\n", quoteCMakeArgument(test.Name), quoteCMakeArgument(test.Directory))
-			s.ctestDirectory.delegateTest(test, settings, reason, resourceFile)
+		if records.hasInvalidText[test.Name] {
+			reason, test.Directory = "its definition is not UTF-8", cmp.Or(records.directories[test.Name], test.Directory)
 		}
+		if reason == "" {
+			continue
+		}
+		if count := records.definitionCounts[test.Name]; count > listedCounts[test.Name] {
+			return fmt.Errorf("only ctest can run the test %s, because %s, but it is unknown which of the %d tests of that name is selected", test.Name, reason, count)
+		}
+		finalScript.WriteString(s.ctestDirectory.delegateTest(test, settings, reason, resourceFile, nameNumbers[index]))
 	}
+	fmt.Fprintf(&finalScript, "unset(ENV{%s})\n", nameNumberVariable)
 	linkCTestTests(tests, properties)
 	s.Tests, s.isSequential = tests, os.Getenv("CTEST_PARALLEL_LEVEL") == "1"
 	return s.ctestDirectory.writeScripts("", "include(\"${ALLSTOP_RECORDS}/tests.cmake\")\n"+finalScript.String())

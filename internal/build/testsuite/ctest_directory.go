@@ -16,6 +16,8 @@ import (
 const (
 	preTestVariable  = "CTEST_CUSTOM_PRE_TEST"
 	postTestVariable = "CTEST_CUSTOM_POST_TEST"
+	// nameNumberVariable tells the script of a delegated test which of the tests of its name runs.
+	nameNumberVariable = "ALLSTOP_TEST_NUMBER"
 	// ctestEnterScript runs its arguments in the build directory.
 	ctestEnterScript  = `cd -P .allstop/build && exec "$@"`
 	environmentScript = `execute_process(COMMAND env -0 OUTPUT_FILE "${ALLSTOP_RECORDS}/environment")
@@ -209,9 +211,13 @@ var (
 )
 
 // delegateTest makes ctest itself run and evaluate test, on the client. reason says why. resourceFile may be empty.
-func (d *ctestDirectory) delegateTest(test *Test, settings *ctestSettings, reason, resourceFile string) {
+// nameNumber is the position of test among those of its name. The returned script must follow the records.
+func (d *ctestDirectory) delegateTest(test *Test, settings *ctestSettings, reason, resourceFile string, nameNumber int) (script string) {
+	// The property applies to all tests of the name.
+	script = fmt.Sprintf("if(\"$ENV{%s}\" STREQUAL \"%d\")\nset_tests_properties(%s PROPERTIES WORKING_DIRECTORY %s)\nendif()\n",
+		nameNumberVariable, nameNumber, quoteCMakeArgument(test.Name), quoteCMakeArgument(test.Directory))
 	pattern := "^" + cmakePatternOperator.ReplaceAllString(test.Name, `\$0`) + "$"
-	test.Argv = []string{"ctest", "--verbose", "--no-tests=error", "-j1", "-R", pattern, "--fixture-exclude-any", ".*"}
+	test.Argv = []string{"ctest", "--verbose", "--no-tests=error", "-j1", "-R", pattern, "-I", fmt.Sprintf("%d,%[1]d", nameNumber), "--fixture-exclude-any", ".*"}
 	if test.defaultTimeout > 0 {
 		test.Argv = append(test.Argv, "--timeout", fmt.Sprint(test.defaultTimeout.Seconds()))
 	}
@@ -220,7 +226,9 @@ func (d *ctestDirectory) delegateTest(test *Test, settings *ctestSettings, reaso
 	}
 	test.Directory, test.Env, test.UnsetNames, test.Timeout, test.requiredFiles = d.path, nil, nil, 0, nil
 	test.setEnvironment(settings.environment)
+	test.Env = append(test.Env, fmt.Sprintf("%s=%d", nameNumberVariable, nameNumber))
 	test.LocalReason, test.evaluateRun = "only ctest can run it: "+reason, evaluateCTestRun
+	return script
 }
 
 // evaluateCTestRun reads the summary of ctest, which follows the output of the test.

@@ -3,8 +3,11 @@ package fileview
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"allstop/internal/base/filestamp"
 	"allstop/internal/base/filetree"
@@ -57,6 +60,25 @@ func (s *Session) checkDirectoryMode(e *entry) error {
 		return nil
 	}
 	return fmt.Errorf("it examines the directory %s, whose mode %#o a node cannot show", e.path, e.fact.Permissions)
+}
+
+// CheckTestOutputs returns an error if a test, which must have ended, has left a file that its client cannot install as it is.
+func (s *Session) CheckTestOutputs() error {
+	if s.getTestOptions() == nil {
+		return nil
+	}
+	// ScanChanges reports the errors of the walk.
+	return filepath.Walk(s.getUpperLayer(), func(layerPath string, info fs.FileInfo, _ error) error {
+		switch name := strings.TrimPrefix(layerPath, s.getUpperLayer()); {
+		case info == nil || name == "":
+		// A directory inherits the setgid bit from the node's own.
+		case info.Mode()&(fs.ModeNamedPipe|fs.ModeSticky|fs.ModeSetuid) != 0, info.Mode().IsRegular() && info.Mode()&fs.ModeSetgid != 0:
+			return fmt.Errorf("it leaves %q with the mode %v, which a node cannot send", name, info.Mode())
+		case info.Mode().IsRegular() && filestamp.CountLinks(info) > 1:
+			return fmt.Errorf("it leaves the hard link %q, which a node cannot send", name)
+		}
+		return nil
+	})
 }
 
 // isTreeWalk reports whether a test opens a directory with effect as tar does, which fails if the directory changes while it reads the entries.

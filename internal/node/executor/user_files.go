@@ -129,6 +129,9 @@ func (e *Executor) storeUserChanges(ctx context.Context, job *Job, process *comm
 		}
 		return nil
 	}
+	if err := run.session.CheckTestOutputs(); err != nil {
+		return err
+	}
 	// A command whose files the node has removed has not succeeded.
 	if run.outputs, err = run.action.StoreOutputs(run.session, result.Stdout, e.storeFile); err == nil && !run.files.Hints.IsTest && process.GetDiskNotice() == "" {
 		run.action.AddResult(ctx, run.session, run.outputs, result)

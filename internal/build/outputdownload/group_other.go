@@ -1,0 +1,7 @@
+//go:build !linux
+
+package outputdownload
+
+import "io/fs"
+
+func (c *stagedChange) setGroup(fs.FileInfo) error { return nil }
