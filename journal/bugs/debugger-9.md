@@ -1,6 +1,6 @@
 # debugger-9: a native frame showed the text of another file
 
-Ids: debugger-9. Tier 1. Status: partly fixed (a command that changes its input and then compiles it; in Ninja builds and tests, a source that was edited after the compilation, or that a prefix map makes ambiguous)
+Ids: debugger-9. Tier 1. Status: partly fixed (a source that was changed after its compilation, but is not newer than the program, or that the failed command itself has changed afterwards)
 
 **Found by** an independent model that tested the debugger's clients.
 
@@ -14,4 +14,8 @@ Ids: debugger-9. Tier 1. Status: partly fixed (a command that changes its input 
 
 **Cost** One request for each ancestor of the program, cached for the build, within the 2 s for sources. A synced artifact has no lineage record, so its frames have no text. Neither have those of a program that was submitted in the workspace, unless its sources are inputs too.
 
-**What is left** `TestSourceThatItsCompilerCommandHasPatched` in `test/native` shows it, as an expected failure.
+**Second fix** An output records whether its command has changed an input file, and the inputs of such a command give no text. That costs one `lstat` for each input.
+In Ninja builds and tests, a file that is newer than the program gives no text, even if it was only touched. Nor does a name that a prefix map makes ambiguous; that case has no test.
+`TestSourceThatItsCompilerCommandHasPatched` and `TestSourceThatWasEditedAfterItsCompilationIsNotShown` show the others.
+
+**What is left** GCC records neither a digest nor a time of a source. `TestSourceThatWasEditedBetweenCompilationAndLinkIsNotShown` shows it, as an expected failure.

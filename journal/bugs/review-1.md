@@ -1,6 +1,6 @@
 # review-1: a failing test passed without its variables
 
-Ids: review-1, reports/sanitizer_options_variable, reports/ctest_custom_environment. Tier 1. Status: partly fixed (the listed cases are fixed; a withheld variable whose name the search misses can still change an outcome)
+Ids: review-1, reports/sanitizer_options_variable, reports/ctest_custom_environment. Tier 1. Status: partly fixed (a name of which no file has the whole or a part with its underscore; a test that lists its environment)
 
 **Found by** an independent model that read the code against its dependencies, and an independent model that wrote inputs after public bug reports.
 
@@ -14,4 +14,11 @@ Ids: review-1, reports/sanitizer_options_variable, reports/ctest_custom_environm
 
 **Cost** The client reads each such file once in a suite, and of a program only its constants. A test whose library names a variable runs twice.
 
-**Wrong guesses and failed attempts** No system call shows a `getenv`, so the search is by text. It misses a name that a program composes or does not delimit, as Go and Rust may, and one that only an installed program reads.
+**Wrong guesses and failed attempts** No system call shows a `getenv`, so the search is by text.
+
+**Second fix** The search also covers installed programs, libraries and scripts, the parts of a name such as `APP_` and `_MODE`, and the undelimited strings of Go and Rust.
+In installed files it ignores suffixes, names below four characters and the variables of interactive shells. `TestVariableWithAComposedNameChangesNoOutcome`, `TestVariableOfAnInstalledProgramChangesNoOutcome` and `TestVariableInUndelimitedConstantsChangesNoOutcome` show it.
+More tests now run twice, the second time on the client, such as all that load OpenSSL while `SSL_CERT_FILE` is set. Their share has not been measured.
+
+**What is left** Which names a program computes is undecidable, and shells and interpreters copy the whole environment at their start, so a watchpoint cannot tell either. An exact rule must send every variable, with the secrets, or run every test on the client.
+`TestVariableWithAComputedNameChangesNoOutcome` shows it, as an expected failure.

@@ -19,7 +19,7 @@ flags. A variable was either listed or ignored.
 **Rejected on paper.** Asking the driver with `-###` is exact, but costs a process for each edge, and does not show which `ld` `collect2` starts. Parsing `specs`
 files would allow more, but that language reads the environment and names programs. Forwarding whole families of variables could send secrets.
 
-**Limits of the fix.** Flags are still open families (`-f`, `-W`, `-m`) with a list of those that start programs, read the machine or use the clock. A wrapper
+**Limits of the fix.** A wrapper
 that is an ELF file, has a tool's name and contains a vendor's text passes as that tool.
 
 **Test.** `internal/build/commandclassifier/toolchain_test.go`; all three of its tests for this bug fail at d0559017. The fixture of the older tests now writes a
@@ -27,3 +27,6 @@ vendor's text into its fake programs; their assertions are unchanged.
 
 **Cost.** Toolchains that install a `specs` or `.cfg` file run locally until `.allstopremote` lists it, and their results are then not shared with other directories.
 Each build reads its tools once, up to the first vendor's text. The share of the pool on the projects of `docs/ninja.md` has not been measured again.
+
+**Flags.** They were first open families with a deny list. A flag of a compiler, assembler or linker that `known_flags.go` lacks now keeps its command local (`TestUnknownFlagsAreLocal`).
+The list has GCC 12's optimizer and x86 flags, and common others. Projects with rarer flags lose the pool for those commands; their share has not been measured.

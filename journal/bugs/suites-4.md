@@ -1,6 +1,6 @@
 # suites-4: a test failed only because it ran on a node
 
-Ids: suites-4, suites-20, reports/stack_limit, reports/shared_temporary_directory, reports/server_started_by_dependency, reports/fixture_pattern_outcome, clients-5. Tier 2. Status: partly fixed (the listed cases are fixed; the link count of executable files and the limit on open files still differ)
+Ids: suites-4, suites-20, reports/stack_limit, reports/shared_temporary_directory, reports/server_started_by_dependency, reports/fixture_pattern_outcome, clients-5. Tier 2. Status: partly fixed (the limit on open files still differs)
 
 **Found by** an independent model that tested the test runner, an independent model that wrote inputs after public bug reports, and one that tested the clients.
 
@@ -14,4 +14,6 @@ Ids: suites-4, suites-20, reports/stack_limit, reports/shared_temporary_director
 
 **Cost** A copy of each data file for each test, and the transfer of whole directories for `find` or `tar`.
 
-**Wrong guesses and failed attempts** Executable files and those in the system's directories still have two links, because they are large and every test uses them. The limit on open files is still the node's.
+**Second fix** Executable and system files are copied too (`TestExecutableInputHasOneLink`). Each test pays for a copy of its programs and libraries, which has not been measured.
+
+**What is left** `TestTestsOnNodesGetTheUsersOpenFileLimit` shows it, as an expected failure.
