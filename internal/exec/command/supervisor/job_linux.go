@@ -38,6 +38,8 @@ type job struct {
 	finished chan Reply
 	// firstPID is 0 until the first process has executed its program.
 	firstPID atomic.Int64
+	// isFirstReaped is set once another process may get firstPID.
+	isFirstReaped atomic.Bool
 	// hasKernelThreadLimit is set once the kernel refuses forks just above the command's limit.
 	hasKernelThreadLimit atomic.Bool
 	memory               memoryMonitor
@@ -99,6 +101,7 @@ func (j *job) superviseCommand() {
 		j.sendReply(Reply{PID: pid})
 		kernel.CloseFiles(j.streams)
 		exit := reapUntilExit(pid)
+		j.isFirstReaped.Store(true)
 		j.awaitOutputEnd()
 		j.finished <- Reply{Exit: exit}
 	}()
@@ -146,10 +149,13 @@ func (j *job) awaitOutputEnd() {
 }
 
 func (j *job) signalProcessGroup(signal unix.Signal) {
-	if pid := int(j.firstPID.Load()); pid != 0 && !wakeup.IsClosed(j.done) {
+	if pid := int(j.firstPID.Load()); pid != 0 && !wakeup.IsClosed(j.done) && (!j.isFirstReaped.Load() || !isProcessIDUsed(pid)) {
 		_ = unix.Kill(-pid, signal) // A console command has no group of its own.
 	}
 }
+
+// isProcessIDUsed reports whether a process has pid. No new process gets the id of a group that still has a member.
+func isProcessIDUsed(pid int) bool { return !errors.Is(unix.Kill(pid, 0), unix.ESRCH) }
 
 func (j *job) mountView() error {
 	if err := mountRoots(j.request, j.Sandbox.mountView); err != nil {
