@@ -49,6 +49,12 @@ func (b *build) HasUnsuspendedThreads() (found bool) {
 	return found
 }
 
+func (b *build) IsClosing() bool {
+	b.Lock()
+	defer b.Unlock()
+	return b.isClosed
+}
+
 // awaitResumption suspends a thread that must stay active for the gate, if its build is suspended.
 func (t *threadRun) awaitResumption() {
 	b := t.build

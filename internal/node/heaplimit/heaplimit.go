@@ -23,7 +23,7 @@ const (
 	drainCheckCount    = 8
 )
 
-// A heap scan waits up to collectionTimeout after the end of a build for its memory.
+// A heap scan waits for the memory of an ended build while that is closing, and for at least collectionTimeout.
 const (
 	collectionTimeout      = 5 * time.Second
 	collectionPollInterval = 10 * time.Millisecond
@@ -34,6 +34,8 @@ type Build interface {
 	// SuspendThreads keeps the threads at their next safe point, where they allocate nothing, until resume is called.
 	SuspendThreads() (resume func())
 	HasUnsuspendedThreads() bool
+	// IsClosing reports whether the build has ended. It stays listed, with its memory, until its commands and their files are gone.
+	IsClosing() bool
 	// GetRequestedSize returns the largest allocation that waits for free heap memory.
 	GetRequestedSize() int
 	// MeasureMemory traverses values of up to about sizeLimit bytes, in the threads that are suspended.
@@ -178,15 +180,20 @@ func (s suspendedBuilds) setBuilds(builds []Build) {
 // collectGarbage suspends all builds, and returns them with the live size. It repeats while ended builds keep the heap over its limit,
 // because the others could take the whole limit in addition if they ran.
 func (e *Enforcer) collectGarbage(suspended suspendedBuilds) ([]Build, int) {
+	// Builds that end later are left to the next scan, so that a sequence of them cannot prolong this one without a bound.
+	closing := slices.DeleteFunc(e.listBuilds(), func(b Build) bool { return !b.IsClosing() })
 	for startTime := time.Now(); ; {
 		builds := e.listBuilds()
+		closing = slices.DeleteFunc(closing, func(b Build) bool { return !slices.Contains(builds, b) })
+		builds = slices.DeleteFunc(builds, Build.IsClosing)
 		suspended.setBuilds(builds)
 		for deadline := time.Now().Add(suspensionTimeout); slices.ContainsFunc(builds, Build.HasUnsuspendedThreads) && time.Now().Before(deadline); {
 			time.Sleep(time.Millisecond)
 		}
 		liveSize := guard.MeasureLiveSize()
 		e.forgetCollectedBuilds()
-		if !e.expectsCollection() || liveSize <= guard.GetHeapLimit() || time.Since(startTime) > collectionTimeout {
+		expectsRelease := len(closing) > 0 || e.expectsCollection() && time.Since(startTime) <= collectionTimeout
+		if !expectsRelease || liveSize <= guard.GetHeapLimit() {
 			return builds, liveSize
 		}
 		time.Sleep(collectionPollInterval)

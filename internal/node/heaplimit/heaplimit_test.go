@@ -1,7 +1,11 @@
 package heaplimit
 
 import (
+	"runtime"
+	"runtime/debug"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -9,10 +13,14 @@ import (
 )
 
 // fakeBuild holds heldSize bytes in one thread, while the heap is beyond its capacity.
-type fakeBuild struct{ heldSize, failureCount int }
+type fakeBuild struct {
+	heldSize, failureCount int
+	isClosing              bool
+}
 
 func (*fakeBuild) SuspendThreads() func()      { return func() {} }
 func (*fakeBuild) HasUnsuspendedThreads() bool { return false }
+func (b *fakeBuild) IsClosing() bool           { return b.isClosing }
 func (*fakeBuild) GetRequestedSize() int       { return guard.GetHeapCapacity() }
 
 func (b *fakeBuild) MeasureMemory(int) *BuildCharge {
@@ -37,4 +45,27 @@ func TestMemoryOfAnEndedBuildFailsNoOtherBuild(t *testing.T) {
 		enforcer.reclaimMemory()
 		require.Equal(t, test.expectedCount, b.failureCount, name)
 	}
+}
+
+// A slow disk delays the removal of an ended build's files. Other builds could meanwhile take the whole limit a second time.
+func TestThreadsStaySuspendedWhileAClosingBuildFillsTheHeap(t *testing.T) {
+	previousLimit := debug.SetMemoryLimit(64 << 20)
+	defer debug.SetMemoryLimit(previousLimit)
+	synctest.Test(t, func(t *testing.T) {
+		memory, closeTime := make([]byte, guard.GetHeapLimit()), time.Now().Add(collectionTimeout+time.Second)
+		running, closing := &fakeBuild{}, &fakeBuild{isClosing: true}
+		enforcer := NewEnforcer(func() []Build {
+			if time.Now().Before(closeTime) {
+				runtime.KeepAlive(memory)
+				return []Build{running, closing}
+			}
+			memory = nil
+			return []Build{running}
+		})
+		enforcer.AddEndedBuild(func() bool { return memory == nil })
+
+		builds, liveSize := enforcer.collectGarbage(suspendedBuilds{})
+		require.LessOrEqual(t, liveSize, guard.GetHeapLimit())
+		require.Equal(t, []Build{running}, builds)
+	})
 }
