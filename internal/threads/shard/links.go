@@ -14,6 +14,8 @@ const (
 	// probeTicks is how long a sender waits for an acknowledgement before it asks whether envelopes were
 	// lost. It covers the lazy commit and the delayed acknowledgement of the receiver.
 	probeTicks = 12
+	// stopTicks is what the first tick after a stop counts for, since a build that is stepped has hardly any other ticks.
+	stopTicks = probeTicks / 3
 	// linkWindow bounds the unacknowledged bytes on a link, and so the receiver's inbox.
 	linkWindow = 2 << 20
 	// promptAcknowledgementSize is the accepted size above which a receiver does not delay its acknowledgement.
@@ -34,6 +36,8 @@ type peer struct {
 	// receivedAcknowledgement takes effect once the gate is open.
 	receivedAcknowledgement uint64
 
+	// pendingProbe is a probe that has arrived behind a closed gate.
+	pendingProbe *pb.EnvelopeBatch
 	// inbox holds the envelopes that follow the accepted ones.
 	inbox []*pb.Envelope
 	// overtaking holds the batches that follow a gap, in order of sequence, and overtakingSize their size.
@@ -109,20 +113,30 @@ func (s *Shard) ReceiveBatch(batch *pb.EnvelopeBatch) Effects {
 	if s.open {
 		s.acceptWaitingEnvelopes()
 		s.transmitEnvelopes(ids.Shard(id))
-		s.handleProbe(batch, hasGap)
 	}
+	s.handleProbe(batch, hasGap)
 	return s.takeEffects()
 }
 
 // handleProbe answers a probe, or acts on the answer to one.
 func (s *Shard) handleProbe(batch *pb.EnvelopeBatch, hasGap bool) {
-	if batch.IsProbe && s.active {
+	if batch.IsProbe && !s.open {
+		s.peers[batch.FromShard].pendingProbe = batch
+	} else if batch.IsProbe && s.active {
 		answer := s.newBatch(ids.Shard(batch.FromShard), nil)
 		answer.ReportsGap = hasGap
 		s.effects.Batches = append(s.effects.Batches, answer)
 	}
 	if batch.ReportsGap && s.peers[batch.FromShard].isProbing {
 		s.rewindLink(ids.Shard(batch.FromShard))
+	}
+}
+
+// answerPendingProbe does nothing unless peer id has probed while the gate was closed.
+func (s *Shard) answerPendingProbe(id ids.Shard) {
+	if probe := s.peers[id].pendingProbe; probe != nil {
+		s.peers[id].pendingProbe = nil
+		s.handleProbe(probe, !s.appendToInbox(probe))
 	}
 }
 
@@ -209,11 +223,15 @@ func (s *Shard) HandleTick(isPassive bool) Effects {
 	}
 	s.tickChangeCount = s.changeCount
 	s.needsTick = false
+	tickCount := 1
+	if s.hasStoppedSinceTick {
+		tickCount, s.hasStoppedSinceTick = stopTicks, false
+	}
 	for index := range s.peers {
 		id, peer := ids.Shard(index), &s.peers[index]
 		if id != s.state.id && peer.transmitted > s.state.getLink(id).Acknowledged {
 			s.needsTick = true
-			if peer.idleTicks++; peer.idleTicks >= probeTicks {
+			if peer.idleTicks += tickCount; peer.idleTicks >= probeTicks {
 				peer.idleTicks, peer.isProbing = 0, true
 				probe := s.newBatch(id, nil)
 				probe.IsProbe = true

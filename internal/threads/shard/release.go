@@ -18,12 +18,13 @@ func (s *Shard) SetOpen(open bool) Effects {
 	if s.open == open {
 		return Effects{}
 	}
-	s.open = open
+	s.open, s.hasStoppedSinceTick = open, s.hasStoppedSinceTick || !open
 	if open {
 		s.acceptWaitingEnvelopes()
 		s.releaseEffects()
 		for id := range s.peers {
 			s.transmitEnvelopes(ids.Shard(id))
+			s.answerPendingProbe(ids.Shard(id))
 		}
 	}
 	return s.takeEffects()

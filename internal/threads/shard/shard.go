@@ -65,6 +65,8 @@ type Shard struct {
 	// releasedPeers is scratch space for releaseEnvelopes.
 	releasedPeers []ids.Shard
 	needsTick     bool
+	// hasStoppedSinceTick is set if the gate has closed since the last tick of an open gate.
+	hasStoppedSinceTick bool
 }
 
 // New returns an empty shard that is closed and inactive.
