@@ -20,7 +20,7 @@ const (
 	// event log. Larger content is replicated instead, so that replay can rely on it either way.
 	maxInlineSize = 64 << 10
 	// maxWriteCount bounds the concurrent calls of write_artifact in a build. Each holds a thread of the
-	// operating system, and a stop waits for it.
+	// operating system.
 	maxWriteCount = 4
 )
 
@@ -28,17 +28,27 @@ func (t *threadRun) getProducer() *pb.ThreadRef {
 	return &pb.ThreadRef{Id: t.image.Info.Id, Shard: uint32(t.host.id)}
 }
 
-// writeArtifact keeps the thread active while it writes, so that no file appears during a stop.
+// writeArtifact writes at a safe point, so that a slow disk cannot make a stop partial. The thread gets the handle only behind the gate.
 func (t *threadRun) writeArtifact(content []byte) (*pb.ArtifactRef, error) {
 	b := t.build
 	if err := t.acquireWritePermit(); err != nil {
 		return nil, err
 	}
-	t.releasePermit()
-	b.Unlock()
-	ref, err := b.node.artifacts.PutContent(b.id, bytes.NewReader(content), false)
-	b.writePermits.Release(1)
-	b.Lock()
+	var ref *pb.ArtifactRef
+	var err error
+	// The write is part of the thread's time slice, so that concurrent hits after it share an epoch.
+	waker, isFresh, hasWholeSlice := t.waker, t.task.IsFresh(), t.hasWholeSlice
+	t.setPassConcurrent(isFresh)
+	interruption := t.runIndependentOperation(pb.Activity_ACTIVITY_ARTIFACT, func(context.Context) error {
+		defer b.writePermits.Release(1)
+		ref, err = b.node.artifacts.PutContent(b.id, bytes.NewReader(content), false)
+		return nil
+	})
+	t.waker, t.hasWholeSlice = waker, hasWholeSlice
+	t.task.SetFresh(isFresh)
+	if t.setPassConcurrent(false); interruption != nil {
+		return nil, interruption
+	}
 	if err != nil {
 		// Like any operation, this one lets the thread move away from a full disk before it fails.
 		return nil, t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(context.Context) error { return err })
@@ -46,7 +56,7 @@ func (t *threadRun) writeArtifact(content []byte) (*pb.ArtifactRef, error) {
 	if ref.Producer = t.getProducer(); len(content) > maxInlineSize {
 		return ref, t.replicateArtifacts(b.node.artifacts.SyncUntilBuildEnd, ref)
 	}
-	return ref, t.passGate(pb.Activity_ACTIVITY_ARTIFACT)
+	return ref, nil
 }
 
 // acquireWritePermit waits at a safe point, and passes the gate.

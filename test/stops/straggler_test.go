@@ -18,7 +18,7 @@ import (
 )
 
 // A FIFO in the place of the build's pin log stands in for a stalled disk.
-func TestThreadOnStalledDiskIsUnconfirmedUntilItsWriteEnds(t *testing.T) {
+func TestStopIsCompleteDuringAStalledWrite(t *testing.T) {
 	cluster := harness.StartCluster(t, 6)
 	s := e2e.LaunchProgram(t, cluster, `
 def write():
@@ -40,14 +40,14 @@ def main():
 	}
 	require.NotEmpty(t, paths)
 	s.ResumeBuild(stopped.ThreadId)
-	require.False(t, s.RequireStop().Complete)
+	s.RequireStop()
+	require.Greater(t, len(s.RequireCompleteSnapshot(cluster).Threads), 1, "no write has stalled")
 
 	for _, path := range paths {
 		reader, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 		require.NoError(t, err)
 		defer reader.Close()
 	}
-	require.NotEqualValues(t, 1, s.RequireCompleteSnapshot(cluster).Revision)
 }
 
 // stalledStartProgram runs two threads on one node. The test takes a lease on the producer's program, which blocks

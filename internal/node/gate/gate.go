@@ -43,7 +43,7 @@ type Host interface {
 	HasThreads() bool
 	// IsRecovering reports whether any thread has yet to replay its history, which it does also behind a closed gate.
 	IsRecovering() bool
-	// HasConcurrentPasses reports whether a thread waits, within its first time slice, for the coordinator to count its pass of a breakpoint.
+	// HasConcurrentPasses reports whether a thread waits, within its first time slice, for the coordinator to count its pass of a breakpoint, or for write_artifact.
 	HasConcurrentPasses() bool
 	// GetStepOrigin returns where the stepping thread stood when its step began.
 	GetStepOrigin() *pb.StepOrigin
