@@ -145,7 +145,8 @@ func (n *Node) findFencePeers() (fencePeers []*pb.RaftStatus, reason string) {
 			"if they are gone for good, restore the pool from a backup or from another controller's directory", strings.Join(missing, ", "))
 	}
 	return nil, fmt.Sprintf("waiting for an answer from %s, to check that the data directory has lost nothing; "+
-		"if they are gone for good and the directory was neither emptied nor restored, start with --trust-disk", strings.Join(missing, ", "))
+		"if they are gone for good and the directory was neither emptied nor restored, start with --trust-disk; "+
+		"if it was restored, start controllers with their names and empty directories", strings.Join(missing, ", "))
 }
 
 func (n *Node) isSoleVoter() bool {
