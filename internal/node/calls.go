@@ -54,7 +54,7 @@ func (t *threadRun) performCall(request *pb.Request) (*pb.Outcome, error) {
 	redo, err := t.findRedoStep(call.Operation)
 	if err != nil {
 		return nil, err
-	} else if redo != nil && call.Operation != pb.Operation_OPERATION_RUN_COMMAND {
+	} else if redo != nil && call.Operation != pb.Operation_OPERATION_RUN_COMMAND && call.Operation != pb.Operation_OPERATION_SLEEP_MS {
 		return t.redoCall(request, redo)
 	}
 	if err := t.verifyOutputs(shard.ListSentArtifacts(request)); err != nil {
@@ -68,7 +68,9 @@ func (t *threadRun) performCall(request *pb.Request) (*pb.Outcome, error) {
 	if call.Operation == pb.Operation_OPERATION_RUN_COMMAND {
 		t.attachSpans()
 	}
-	if redo != nil {
+	if redo != nil && call.Operation == pb.Operation_OPERATION_SLEEP_MS {
+		call.NextRedoOffset = redo.NextOffset
+	} else if redo != nil {
 		call.Outcome = proto.CloneOf(call.Outcome) // The job and the action cache may share the result.
 		shard.RepeatCommandMetadata(call, redo)
 	}

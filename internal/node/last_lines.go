@@ -12,10 +12,13 @@ import (
 )
 
 // answerLastLinesRequest sends the unsaved log lines of a shard, from its state if this node has that, and otherwise from its backup.
+// For a request with ListsThreads it sends the threads in its backup instead.
 func (n *node) answerLastLinesRequest(session *membership.Session, frame *pb.ControllerFrame) {
-	record := frame.GetLastLinesRequest()
+	record := frame.GetLastLinesRequest().Shard
 	id, answer := ids.Shard(record.Id), &pb.LastLines{Shard: record.Id}
-	if b := n.findBuild(frame.Build); b != nil {
+	if frame.GetLastLinesRequest().ListsThreads {
+		answer.Threads = &pb.ShardEvents{Shard: record.Id, Generation: record.Active.GetGeneration()}
+	} else if b := n.findBuild(frame.Build); b != nil {
 		b.runLocked(func() {
 			if host := b.shards.findHost(id); host != nil && host.shard != nil && host.configuration.Generation >= record.Active.GetGeneration() {
 				answer.Source, answer.Lines = pb.LastLinesSource_LAST_LINES_SOURCE_OWNER, host.shard.ListUnsavedLines()
@@ -26,7 +29,9 @@ func (n *node) answerLastLinesRequest(session *membership.Session, frame *pb.Con
 	index := slices.IndexFunc(backups, func(backup *pb.Peer) bool { return backup.Name == n.record.Peer.Name })
 	if index >= 0 && answer.Source != pb.LastLinesSource_LAST_LINES_SOURCE_OWNER {
 		image, entries, err := n.logs.ReadCopy(eventlog.ID{Build: frame.Build, Shard: record.Id, Generation: record.Active.Generation}, backups[index])
-		if err == nil {
+		if err == nil && answer.Threads != nil {
+			err = shard.DecodeThreadList(answer.Threads, image, entries)
+		} else if err == nil {
 			answer.Lines, err = shard.DecodeUnsavedLines(id, image, entries)
 		}
 		if err == nil {

@@ -107,6 +107,7 @@ func (t *threadRun) replayCall(request *pb.Request) (*pb.Outcome, error) {
 		}
 	}
 	if request.GetGetTime() {
+		t.timeReadingNs = int64(outcome.Number)
 		t.lastTimeReadingNs = max(t.lastTimeReadingNs, int64(outcome.Number))
 	}
 	if hasMoved := t.image.Info.Shard != uint32(t.host.id); (t.isRecovering || hasMoved) && r.offset >= t.image.CheckpointOffset {

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 func TestKillNamesCommandOnNodeThatWasDeclaredDead(t *testing.T) {
@@ -49,5 +48,5 @@ def main():
 		commandLine, _ := os.ReadFile(path)
 		return strings.Contains(string(commandLine), startLogPath)
 	}), "no process of the command has survived the kill")
-	knownbug.ExpectFailure(t, "core-24", true, strings.Contains(result.Stderr, node))
+	require.Contains(t, result.Stderr, node)
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 func TestSleepUntilDeadlineEndsOnTimeAfterDrain(t *testing.T) {
@@ -35,5 +34,6 @@ def main():
 	require.Equal(t, "succeeded", result.State, result.Error)
 	delayMilliseconds := harness.DecodeJSON[int](t, result.Result)
 	t.Logf("the sleep ended %d ms after its deadline", delayMilliseconds)
-	knownbug.AllowFailure(t, "partitions-11", true, delayMilliseconds < 2000)
+	// A sleep that starts again ends at least 4000 ms late.
+	require.Less(t, delayMilliseconds, 4000)
 }

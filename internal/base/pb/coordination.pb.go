@@ -546,7 +546,7 @@ func (x *ControllerFrame) GetTakeCut() bool {
 	return false
 }
 
-func (x *ControllerFrame) GetLastLinesRequest() *Shard {
+func (x *ControllerFrame) GetLastLinesRequest() *LastLinesRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*ControllerFrame_LastLinesRequest); ok {
 			return x.LastLinesRequest
@@ -639,8 +639,8 @@ type ControllerFrame_TakeCut struct {
 }
 
 type ControllerFrame_LastLinesRequest struct {
-	// The build ends without the last state of this shard: the node answers with LastLines.
-	LastLinesRequest *Shard `protobuf:"bytes,26,opt,name=last_lines_request,json=lastLinesRequest,oneof"`
+	// The coordinator lacks the state of a shard: the node answers with LastLines.
+	LastLinesRequest *LastLinesRequest `protobuf:"bytes,26,opt,name=last_lines_request,json=lastLinesRequest,oneof"`
 }
 
 type ControllerFrame_TunnelOffer struct {
@@ -691,19 +691,74 @@ func (*ControllerFrame_ClientRequest) isControllerFrame_Kind() {}
 
 func (*ControllerFrame_EndedThreads) isControllerFrame_Kind() {}
 
+type LastLinesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard *Shard                 `protobuf:"bytes,1,opt,name=shard" json:"shard,omitempty"`
+	// Asks a backup for the threads of the shard instead of its lines.
+	ListsThreads  bool `protobuf:"varint,2,opt,name=lists_threads,json=listsThreads" json:"lists_threads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastLinesRequest) Reset() {
+	*x = LastLinesRequest{}
+	mi := &file_allstop_v1_coordination_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastLinesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastLinesRequest) ProtoMessage() {}
+
+func (x *LastLinesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_coordination_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastLinesRequest.ProtoReflect.Descriptor instead.
+func (*LastLinesRequest) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LastLinesRequest) GetShard() *Shard {
+	if x != nil {
+		return x.Shard
+	}
+	return nil
+}
+
+func (x *LastLinesRequest) GetListsThreads() bool {
+	if x != nil {
+		return x.ListsThreads
+	}
+	return false
+}
+
 // LastLines has the log lines of a shard that the coordinator has not saved.
 type LastLines struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard" json:"shard,omitempty"`
-	Source        LastLinesSource        `protobuf:"varint,2,opt,name=source,enum=allstop.v1.LastLinesSource" json:"source,omitempty"`
-	Lines         []*LogLine             `protobuf:"bytes,3,rep,name=lines" json:"lines,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shard  uint32                 `protobuf:"varint,1,opt,name=shard" json:"shard,omitempty"`
+	Source LastLinesSource        `protobuf:"varint,2,opt,name=source,enum=allstop.v1.LastLinesSource" json:"source,omitempty"`
+	Lines  []*LogLine             `protobuf:"bytes,3,rep,name=lines" json:"lines,omitempty"`
+	// Present in every answer to a request with lists_threads, with the generation that was asked for.
+	Threads       *ShardEvents `protobuf:"bytes,4,opt,name=threads" json:"threads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LastLines) Reset() {
 	*x = LastLines{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[2]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +770,7 @@ func (x *LastLines) String() string {
 func (*LastLines) ProtoMessage() {}
 
 func (x *LastLines) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[2]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +783,7 @@ func (x *LastLines) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastLines.ProtoReflect.Descriptor instead.
 func (*LastLines) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{2}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LastLines) GetShard() uint32 {
@@ -752,6 +807,13 @@ func (x *LastLines) GetLines() []*LogLine {
 	return nil
 }
 
+func (x *LastLines) GetThreads() *ShardEvents {
+	if x != nil {
+		return x.Threads
+	}
+	return nil
+}
+
 // EndedThreads lets a client agent discard the answers that it keeps for these threads.
 type EndedThreads struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -762,7 +824,7 @@ type EndedThreads struct {
 
 func (x *EndedThreads) Reset() {
 	*x = EndedThreads{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[3]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +836,7 @@ func (x *EndedThreads) String() string {
 func (*EndedThreads) ProtoMessage() {}
 
 func (x *EndedThreads) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[3]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +849,7 @@ func (x *EndedThreads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedThreads.ProtoReflect.Descriptor instead.
 func (*EndedThreads) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{3}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EndedThreads) GetThreads() []uint32 {
@@ -808,7 +870,7 @@ type TunnelOffer struct {
 
 func (x *TunnelOffer) Reset() {
 	*x = TunnelOffer{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[4]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +882,7 @@ func (x *TunnelOffer) String() string {
 func (*TunnelOffer) ProtoMessage() {}
 
 func (x *TunnelOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[4]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +895,7 @@ func (x *TunnelOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TunnelOffer.ProtoReflect.Descriptor instead.
 func (*TunnelOffer) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TunnelOffer) GetControllerAddress() string {
@@ -868,7 +930,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +942,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +955,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Assignment) GetProgram() *Program {
@@ -940,7 +1002,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1014,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1027,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LeaseRequest) GetId() uint64 {
@@ -1019,7 +1081,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1093,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1106,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -1096,7 +1158,7 @@ type SlotStatus struct {
 
 func (x *SlotStatus) Reset() {
 	*x = SlotStatus{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1170,7 @@ func (x *SlotStatus) String() string {
 func (*SlotStatus) ProtoMessage() {}
 
 func (x *SlotStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1183,7 @@ func (x *SlotStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotStatus.ProtoReflect.Descriptor instead.
 func (*SlotStatus) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SlotStatus) GetFreeSlots() *FreeSlots {
@@ -1156,7 +1218,7 @@ type MoveOrder struct {
 
 func (x *MoveOrder) Reset() {
 	*x = MoveOrder{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1230,7 @@ func (x *MoveOrder) String() string {
 func (*MoveOrder) ProtoMessage() {}
 
 func (x *MoveOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1243,7 @@ func (x *MoveOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveOrder.ProtoReflect.Descriptor instead.
 func (*MoveOrder) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MoveOrder) GetFromShard() uint32 {
@@ -1210,7 +1272,7 @@ type LogAcknowledgement struct {
 
 func (x *LogAcknowledgement) Reset() {
 	*x = LogAcknowledgement{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[10]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1284,7 @@ func (x *LogAcknowledgement) String() string {
 func (*LogAcknowledgement) ProtoMessage() {}
 
 func (x *LogAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[10]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1297,7 @@ func (x *LogAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAcknowledgement.ProtoReflect.Descriptor instead.
 func (*LogAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogAcknowledgement) GetShard() uint32 {
@@ -1273,7 +1335,7 @@ type BuildEvents struct {
 
 func (x *BuildEvents) Reset() {
 	*x = BuildEvents{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1347,7 @@ func (x *BuildEvents) String() string {
 func (*BuildEvents) ProtoMessage() {}
 
 func (x *BuildEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1360,7 @@ func (x *BuildEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildEvents.ProtoReflect.Descriptor instead.
 func (*BuildEvents) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BuildEvents) GetSequence() uint64 {
@@ -1363,7 +1425,7 @@ type ShardEvents struct {
 
 func (x *ShardEvents) Reset() {
 	*x = ShardEvents{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[12]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1437,7 @@ func (x *ShardEvents) String() string {
 func (*ShardEvents) ProtoMessage() {}
 
 func (x *ShardEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[12]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1450,7 @@ func (x *ShardEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardEvents.ProtoReflect.Descriptor instead.
 func (*ShardEvents) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardEvents) GetShard() uint32 {
@@ -1535,7 +1597,7 @@ type MovedThread struct {
 
 func (x *MovedThread) Reset() {
 	*x = MovedThread{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[13]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1609,7 @@ func (x *MovedThread) String() string {
 func (*MovedThread) ProtoMessage() {}
 
 func (x *MovedThread) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[13]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1622,7 @@ func (x *MovedThread) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovedThread.ProtoReflect.Descriptor instead.
 func (*MovedThread) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MovedThread) GetInfo() *ThreadInfo {
@@ -1591,7 +1653,7 @@ type PassiveState struct {
 
 func (x *PassiveState) Reset() {
 	*x = PassiveState{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[14]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1665,7 @@ func (x *PassiveState) String() string {
 func (*PassiveState) ProtoMessage() {}
 
 func (x *PassiveState) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[14]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1678,7 @@ func (x *PassiveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassiveState.ProtoReflect.Descriptor instead.
 func (*PassiveState) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PassiveState) GetThreadCount() uint32 {
@@ -1655,7 +1717,7 @@ type ThreadResult struct {
 
 func (x *ThreadResult) Reset() {
 	*x = ThreadResult{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[15]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1729,7 @@ func (x *ThreadResult) String() string {
 func (*ThreadResult) ProtoMessage() {}
 
 func (x *ThreadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[15]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1742,7 @@ func (x *ThreadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThreadResult.ProtoReflect.Descriptor instead.
 func (*ThreadResult) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ThreadResult) GetThread() uint32 {
@@ -1746,7 +1808,7 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"last_lines\x18\x1a \x01(\v2\x15.allstop.v1.LastLinesH\x00R\tlastLines\x12B\n" +
 	"\x0eclient_request\x182 \x01(\v2\x19.allstop.v1.ClientRequestH\x00R\rclientRequest\x12?\n" +
 	"\rclient_answer\x183 \x01(\v2\x18.allstop.v1.ClientAnswerH\x00R\fclientAnswerB\x06\n" +
-	"\x04kind\"\xfd\x06\n" +
+	"\x04kind\"\x88\a\n" +
 	"\x0fControllerFrame\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x125\n" +
@@ -1763,17 +1825,21 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x13log_acknowledgement\x18\x0e \x01(\v2\x1e.allstop.v1.LogAcknowledgementH\x00R\x12logAcknowledgement\x12\x12\n" +
 	"\x03end\x18\x0f \x01(\bH\x00R\x03end\x12+\n" +
 	"\x04move\x18\x10 \x01(\v2\x15.allstop.v1.MoveOrderH\x00R\x04move\x12\x1b\n" +
-	"\btake_cut\x18\x19 \x01(\bH\x00R\atakeCut\x12A\n" +
-	"\x12last_lines_request\x18\x1a \x01(\v2\x11.allstop.v1.ShardH\x00R\x10lastLinesRequest\x12<\n" +
+	"\btake_cut\x18\x19 \x01(\bH\x00R\atakeCut\x12L\n" +
+	"\x12last_lines_request\x18\x1a \x01(\v2\x1c.allstop.v1.LastLinesRequestH\x00R\x10lastLinesRequest\x12<\n" +
 	"\ftunnel_offer\x18\x1e \x01(\v2\x17.allstop.v1.TunnelOfferH\x00R\vtunnelOffer\x12?\n" +
 	"\rclient_answer\x182 \x01(\v2\x18.allstop.v1.ClientAnswerH\x00R\fclientAnswer\x12B\n" +
 	"\x0eclient_request\x183 \x01(\v2\x19.allstop.v1.ClientRequestH\x00R\rclientRequest\x12?\n" +
 	"\rended_threads\x184 \x01(\v2\x18.allstop.v1.EndedThreadsH\x00R\fendedThreadsB\x06\n" +
-	"\x04kind\"\x81\x01\n" +
+	"\x04kind\"`\n" +
+	"\x10LastLinesRequest\x12'\n" +
+	"\x05shard\x18\x01 \x01(\v2\x11.allstop.v1.ShardR\x05shard\x12#\n" +
+	"\rlists_threads\x18\x02 \x01(\bR\flistsThreads\"\xb4\x01\n" +
 	"\tLastLines\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x123\n" +
 	"\x06source\x18\x02 \x01(\x0e2\x1b.allstop.v1.LastLinesSourceR\x06source\x12)\n" +
-	"\x05lines\x18\x03 \x03(\v2\x13.allstop.v1.LogLineR\x05lines\"(\n" +
+	"\x05lines\x18\x03 \x03(\v2\x13.allstop.v1.LogLineR\x05lines\x121\n" +
+	"\athreads\x18\x04 \x01(\v2\x17.allstop.v1.ShardEventsR\athreads\"(\n" +
 	"\fEndedThreads\x12\x18\n" +
 	"\athreads\x18\x01 \x03(\rR\athreads\"R\n" +
 	"\vTunnelOffer\x12-\n" +
@@ -1883,99 +1949,102 @@ func file_allstop_v1_coordination_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_coordination_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_allstop_v1_coordination_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_allstop_v1_coordination_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_allstop_v1_coordination_proto_goTypes = []any{
 	(LastLinesSource)(0),       // 0: allstop.v1.LastLinesSource
 	(*NodeFrame)(nil),          // 1: allstop.v1.NodeFrame
 	(*ControllerFrame)(nil),    // 2: allstop.v1.ControllerFrame
-	(*LastLines)(nil),          // 3: allstop.v1.LastLines
-	(*EndedThreads)(nil),       // 4: allstop.v1.EndedThreads
-	(*TunnelOffer)(nil),        // 5: allstop.v1.TunnelOffer
-	(*Assignment)(nil),         // 6: allstop.v1.Assignment
-	(*LeaseRequest)(nil),       // 7: allstop.v1.LeaseRequest
-	(*Lease)(nil),              // 8: allstop.v1.Lease
-	(*SlotStatus)(nil),         // 9: allstop.v1.SlotStatus
-	(*MoveOrder)(nil),          // 10: allstop.v1.MoveOrder
-	(*LogAcknowledgement)(nil), // 11: allstop.v1.LogAcknowledgement
-	(*BuildEvents)(nil),        // 12: allstop.v1.BuildEvents
-	(*ShardEvents)(nil),        // 13: allstop.v1.ShardEvents
-	(*MovedThread)(nil),        // 14: allstop.v1.MovedThread
-	(*PassiveState)(nil),       // 15: allstop.v1.PassiveState
-	(*ThreadResult)(nil),       // 16: allstop.v1.ThreadResult
-	nil,                        // 17: allstop.v1.LeaseRequest.SelectorEntry
-	nil,                        // 18: allstop.v1.SlotStatus.MovableCountsEntry
-	nil,                        // 19: allstop.v1.ShardEvents.AnsweredPassCountsEntry
-	nil,                        // 20: allstop.v1.ShardEvents.SatisfiedPassCountsEntry
-	(*GateStatus)(nil),         // 21: allstop.v1.GateStatus
-	(*StopRequest)(nil),        // 22: allstop.v1.StopRequest
-	(*StepBlocked)(nil),        // 23: allstop.v1.StepBlocked
-	(*Report)(nil),             // 24: allstop.v1.Report
-	(*NodeResponse)(nil),       // 25: allstop.v1.NodeResponse
-	(*HitCountRequest)(nil),    // 26: allstop.v1.HitCountRequest
-	(*StoredPart)(nil),         // 27: allstop.v1.StoredPart
-	(*ClientRequest)(nil),      // 28: allstop.v1.ClientRequest
-	(*ClientAnswer)(nil),       // 29: allstop.v1.ClientAnswer
-	(*Directive)(nil),          // 30: allstop.v1.Directive
-	(*NodeRequest)(nil),        // 31: allstop.v1.NodeRequest
-	(*HitCountResponse)(nil),   // 32: allstop.v1.HitCountResponse
-	(*Shard)(nil),              // 33: allstop.v1.Shard
-	(*LogLine)(nil),            // 34: allstop.v1.LogLine
-	(*Program)(nil),            // 35: allstop.v1.Program
-	(*FreeSlots)(nil),          // 36: allstop.v1.FreeSlots
-	(*ThreadInfo)(nil),         // 37: allstop.v1.ThreadInfo
-	(*SpanBatch)(nil),          // 38: allstop.v1.SpanBatch
-	(*Value)(nil),              // 39: allstop.v1.Value
+	(*LastLinesRequest)(nil),   // 3: allstop.v1.LastLinesRequest
+	(*LastLines)(nil),          // 4: allstop.v1.LastLines
+	(*EndedThreads)(nil),       // 5: allstop.v1.EndedThreads
+	(*TunnelOffer)(nil),        // 6: allstop.v1.TunnelOffer
+	(*Assignment)(nil),         // 7: allstop.v1.Assignment
+	(*LeaseRequest)(nil),       // 8: allstop.v1.LeaseRequest
+	(*Lease)(nil),              // 9: allstop.v1.Lease
+	(*SlotStatus)(nil),         // 10: allstop.v1.SlotStatus
+	(*MoveOrder)(nil),          // 11: allstop.v1.MoveOrder
+	(*LogAcknowledgement)(nil), // 12: allstop.v1.LogAcknowledgement
+	(*BuildEvents)(nil),        // 13: allstop.v1.BuildEvents
+	(*ShardEvents)(nil),        // 14: allstop.v1.ShardEvents
+	(*MovedThread)(nil),        // 15: allstop.v1.MovedThread
+	(*PassiveState)(nil),       // 16: allstop.v1.PassiveState
+	(*ThreadResult)(nil),       // 17: allstop.v1.ThreadResult
+	nil,                        // 18: allstop.v1.LeaseRequest.SelectorEntry
+	nil,                        // 19: allstop.v1.SlotStatus.MovableCountsEntry
+	nil,                        // 20: allstop.v1.ShardEvents.AnsweredPassCountsEntry
+	nil,                        // 21: allstop.v1.ShardEvents.SatisfiedPassCountsEntry
+	(*GateStatus)(nil),         // 22: allstop.v1.GateStatus
+	(*StopRequest)(nil),        // 23: allstop.v1.StopRequest
+	(*StepBlocked)(nil),        // 24: allstop.v1.StepBlocked
+	(*Report)(nil),             // 25: allstop.v1.Report
+	(*NodeResponse)(nil),       // 26: allstop.v1.NodeResponse
+	(*HitCountRequest)(nil),    // 27: allstop.v1.HitCountRequest
+	(*StoredPart)(nil),         // 28: allstop.v1.StoredPart
+	(*ClientRequest)(nil),      // 29: allstop.v1.ClientRequest
+	(*ClientAnswer)(nil),       // 30: allstop.v1.ClientAnswer
+	(*Directive)(nil),          // 31: allstop.v1.Directive
+	(*NodeRequest)(nil),        // 32: allstop.v1.NodeRequest
+	(*HitCountResponse)(nil),   // 33: allstop.v1.HitCountResponse
+	(*Shard)(nil),              // 34: allstop.v1.Shard
+	(*LogLine)(nil),            // 35: allstop.v1.LogLine
+	(*Program)(nil),            // 36: allstop.v1.Program
+	(*FreeSlots)(nil),          // 37: allstop.v1.FreeSlots
+	(*ThreadInfo)(nil),         // 38: allstop.v1.ThreadInfo
+	(*SpanBatch)(nil),          // 39: allstop.v1.SpanBatch
+	(*Value)(nil),              // 40: allstop.v1.Value
 }
 var file_allstop_v1_coordination_proto_depIdxs = []int32{
-	21, // 0: allstop.v1.NodeFrame.gate_status:type_name -> allstop.v1.GateStatus
-	22, // 1: allstop.v1.NodeFrame.stop_request:type_name -> allstop.v1.StopRequest
-	23, // 2: allstop.v1.NodeFrame.step_blocked:type_name -> allstop.v1.StepBlocked
-	24, // 3: allstop.v1.NodeFrame.report:type_name -> allstop.v1.Report
-	12, // 4: allstop.v1.NodeFrame.events:type_name -> allstop.v1.BuildEvents
-	7,  // 5: allstop.v1.NodeFrame.lease_request:type_name -> allstop.v1.LeaseRequest
-	25, // 6: allstop.v1.NodeFrame.response:type_name -> allstop.v1.NodeResponse
-	26, // 7: allstop.v1.NodeFrame.hit_count_request:type_name -> allstop.v1.HitCountRequest
-	9,  // 8: allstop.v1.NodeFrame.slot_status:type_name -> allstop.v1.SlotStatus
-	27, // 9: allstop.v1.NodeFrame.cut:type_name -> allstop.v1.StoredPart
-	3,  // 10: allstop.v1.NodeFrame.last_lines:type_name -> allstop.v1.LastLines
-	28, // 11: allstop.v1.NodeFrame.client_request:type_name -> allstop.v1.ClientRequest
-	29, // 12: allstop.v1.NodeFrame.client_answer:type_name -> allstop.v1.ClientAnswer
-	30, // 13: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
-	6,  // 14: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
-	8,  // 15: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
-	31, // 16: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
-	32, // 17: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
-	11, // 18: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
-	10, // 19: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
-	33, // 20: allstop.v1.ControllerFrame.last_lines_request:type_name -> allstop.v1.Shard
-	5,  // 21: allstop.v1.ControllerFrame.tunnel_offer:type_name -> allstop.v1.TunnelOffer
-	29, // 22: allstop.v1.ControllerFrame.client_answer:type_name -> allstop.v1.ClientAnswer
-	28, // 23: allstop.v1.ControllerFrame.client_request:type_name -> allstop.v1.ClientRequest
-	4,  // 24: allstop.v1.ControllerFrame.ended_threads:type_name -> allstop.v1.EndedThreads
-	0,  // 25: allstop.v1.LastLines.source:type_name -> allstop.v1.LastLinesSource
-	34, // 26: allstop.v1.LastLines.lines:type_name -> allstop.v1.LogLine
-	35, // 27: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
-	33, // 28: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
-	17, // 29: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
-	36, // 30: allstop.v1.SlotStatus.free_slots:type_name -> allstop.v1.FreeSlots
-	18, // 31: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
-	13, // 32: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
-	37, // 33: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
-	37, // 34: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
-	16, // 35: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
-	34, // 36: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
-	15, // 37: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
-	14, // 38: allstop.v1.ShardEvents.moved:type_name -> allstop.v1.MovedThread
-	38, // 39: allstop.v1.ShardEvents.spans:type_name -> allstop.v1.SpanBatch
-	19, // 40: allstop.v1.ShardEvents.answered_pass_counts:type_name -> allstop.v1.ShardEvents.AnsweredPassCountsEntry
-	20, // 41: allstop.v1.ShardEvents.satisfied_pass_counts:type_name -> allstop.v1.ShardEvents.SatisfiedPassCountsEntry
-	37, // 42: allstop.v1.MovedThread.info:type_name -> allstop.v1.ThreadInfo
-	39, // 43: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	22, // 0: allstop.v1.NodeFrame.gate_status:type_name -> allstop.v1.GateStatus
+	23, // 1: allstop.v1.NodeFrame.stop_request:type_name -> allstop.v1.StopRequest
+	24, // 2: allstop.v1.NodeFrame.step_blocked:type_name -> allstop.v1.StepBlocked
+	25, // 3: allstop.v1.NodeFrame.report:type_name -> allstop.v1.Report
+	13, // 4: allstop.v1.NodeFrame.events:type_name -> allstop.v1.BuildEvents
+	8,  // 5: allstop.v1.NodeFrame.lease_request:type_name -> allstop.v1.LeaseRequest
+	26, // 6: allstop.v1.NodeFrame.response:type_name -> allstop.v1.NodeResponse
+	27, // 7: allstop.v1.NodeFrame.hit_count_request:type_name -> allstop.v1.HitCountRequest
+	10, // 8: allstop.v1.NodeFrame.slot_status:type_name -> allstop.v1.SlotStatus
+	28, // 9: allstop.v1.NodeFrame.cut:type_name -> allstop.v1.StoredPart
+	4,  // 10: allstop.v1.NodeFrame.last_lines:type_name -> allstop.v1.LastLines
+	29, // 11: allstop.v1.NodeFrame.client_request:type_name -> allstop.v1.ClientRequest
+	30, // 12: allstop.v1.NodeFrame.client_answer:type_name -> allstop.v1.ClientAnswer
+	31, // 13: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
+	7,  // 14: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
+	9,  // 15: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
+	32, // 16: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
+	33, // 17: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
+	12, // 18: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
+	11, // 19: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
+	3,  // 20: allstop.v1.ControllerFrame.last_lines_request:type_name -> allstop.v1.LastLinesRequest
+	6,  // 21: allstop.v1.ControllerFrame.tunnel_offer:type_name -> allstop.v1.TunnelOffer
+	30, // 22: allstop.v1.ControllerFrame.client_answer:type_name -> allstop.v1.ClientAnswer
+	29, // 23: allstop.v1.ControllerFrame.client_request:type_name -> allstop.v1.ClientRequest
+	5,  // 24: allstop.v1.ControllerFrame.ended_threads:type_name -> allstop.v1.EndedThreads
+	34, // 25: allstop.v1.LastLinesRequest.shard:type_name -> allstop.v1.Shard
+	0,  // 26: allstop.v1.LastLines.source:type_name -> allstop.v1.LastLinesSource
+	35, // 27: allstop.v1.LastLines.lines:type_name -> allstop.v1.LogLine
+	14, // 28: allstop.v1.LastLines.threads:type_name -> allstop.v1.ShardEvents
+	36, // 29: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
+	34, // 30: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
+	18, // 31: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
+	37, // 32: allstop.v1.SlotStatus.free_slots:type_name -> allstop.v1.FreeSlots
+	19, // 33: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
+	14, // 34: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
+	38, // 35: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
+	38, // 36: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
+	17, // 37: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
+	35, // 38: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
+	16, // 39: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
+	15, // 40: allstop.v1.ShardEvents.moved:type_name -> allstop.v1.MovedThread
+	39, // 41: allstop.v1.ShardEvents.spans:type_name -> allstop.v1.SpanBatch
+	20, // 42: allstop.v1.ShardEvents.answered_pass_counts:type_name -> allstop.v1.ShardEvents.AnsweredPassCountsEntry
+	21, // 43: allstop.v1.ShardEvents.satisfied_pass_counts:type_name -> allstop.v1.ShardEvents.SatisfiedPassCountsEntry
+	38, // 44: allstop.v1.MovedThread.info:type_name -> allstop.v1.ThreadInfo
+	40, // 45: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_coordination_proto_init() }
@@ -2027,7 +2096,7 @@ func file_allstop_v1_coordination_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_coordination_proto_rawDesc), len(file_allstop_v1_coordination_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -793,8 +793,10 @@ type ThreadImage struct {
 	AcceptedSequences map[uint32]uint64 `protobuf:"bytes,80,rep,name=accepted_sequences,json=acceptedSequences" json:"accepted_sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// By sender: the part of ThreadMessage.required_credit that has not been returned.
 	RequiredCredits map[uint32]uint64 `protobuf:"bytes,81,rep,name=required_credits,json=requiredCredits" json:"required_credits,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The offset in history up to which a debugger may have shown the outcomes.
+	ShownOffset   uint64 `protobuf:"varint,90,opt,name=shown_offset,json=shownOffset" json:"shown_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ThreadImage) Reset() {
@@ -1044,6 +1046,13 @@ func (x *ThreadImage) GetRequiredCredits() map[uint32]uint64 {
 	return nil
 }
 
+func (x *ThreadImage) GetShownOffset() uint64 {
+	if x != nil {
+		return x.ShownOffset
+	}
+	return 0
+}
+
 // BreakpointPass is the pass of one logpoint, or breakpoint with a hit condition, at one site.
 type BreakpointPass struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1188,10 +1197,12 @@ type Redo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// HistoryStep values. Those from offset to effect_offset must be repeated in order. Of the later ones only
 	// the message_count received messages matter, which precede those in the mailbox.
-	Steps         *TieredLog `protobuf:"bytes,1,opt,name=steps" json:"steps,omitempty"`
-	Offset        uint64     `protobuf:"varint,2,opt,name=offset" json:"offset,omitempty"`
-	EffectOffset  uint64     `protobuf:"varint,3,opt,name=effect_offset,json=effectOffset" json:"effect_offset,omitempty"`
-	MessageCount  uint64     `protobuf:"varint,4,opt,name=message_count,json=messageCount" json:"message_count,omitempty"`
+	Steps        *TieredLog `protobuf:"bytes,1,opt,name=steps" json:"steps,omitempty"`
+	Offset       uint64     `protobuf:"varint,2,opt,name=offset" json:"offset,omitempty"`
+	EffectOffset uint64     `protobuf:"varint,3,opt,name=effect_offset,json=effectOffset" json:"effect_offset,omitempty"`
+	MessageCount uint64     `protobuf:"varint,4,opt,name=message_count,json=messageCount" json:"message_count,omitempty"`
+	// Set after a rewind within one attempt: steps then also marks where the thread slept.
+	HasSleepSteps bool `protobuf:"varint,20,opt,name=has_sleep_steps,json=hasSleepSteps" json:"has_sleep_steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1252,6 +1263,13 @@ func (x *Redo) GetMessageCount() uint64 {
 		return x.MessageCount
 	}
 	return 0
+}
+
+func (x *Redo) GetHasSleepSteps() bool {
+	if x != nil {
+		return x.HasSleepSteps
+	}
+	return false
 }
 
 // Channel is a sender's state for one receiver.
@@ -2619,7 +2637,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"endClockNs\"8\n" +
 	"\x06Credit\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\rR\breceiver\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xc7\r\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xea\r\n" +
 	"\vThreadImage\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12'\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.allstop.v1.EntryR\x05entry\x12#\n" +
@@ -2656,7 +2674,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x14is_restart_requested\x18> \x01(\bR\x12isRestartRequested\x121\n" +
 	"\x15has_hit_since_command\x18F \x01(\bR\x12hasHitSinceCommand\x12]\n" +
 	"\x12accepted_sequences\x18P \x03(\v2..allstop.v1.ThreadImage.AcceptedSequencesEntryR\x11acceptedSequences\x12W\n" +
-	"\x10required_credits\x18Q \x03(\v2,.allstop.v1.ThreadImage.RequiredCreditsEntryR\x0frequiredCredits\x1aP\n" +
+	"\x10required_credits\x18Q \x03(\v2,.allstop.v1.ThreadImage.RequiredCreditsEntryR\x0frequiredCredits\x12!\n" +
+	"\fshown_offset\x18Z \x01(\x04R\vshownOffset\x1aP\n" +
 	"\rChannelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.allstop.v1.ChannelR\x05value:\x028\x01\x1a=\n" +
@@ -2682,12 +2701,13 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"PassRecord\x12.\n" +
 	"\x04pass\x18\x01 \x01(\v2\x1a.allstop.v1.BreakpointPassR\x04pass\x12'\n" +
-	"\x04line\x18\x02 \x01(\v2\x13.allstop.v1.LogLineR\x04line\"\x95\x01\n" +
+	"\x04line\x18\x02 \x01(\v2\x13.allstop.v1.LogLineR\x04line\"\xbd\x01\n" +
 	"\x04Redo\x12+\n" +
 	"\x05steps\x18\x01 \x01(\v2\x15.allstop.v1.TieredLogR\x05steps\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12#\n" +
 	"\reffect_offset\x18\x03 \x01(\x04R\feffectOffset\x12#\n" +
-	"\rmessage_count\x18\x04 \x01(\x04R\fmessageCount\"P\n" +
+	"\rmessage_count\x18\x04 \x01(\x04R\fmessageCount\x12&\n" +
+	"\x0fhas_sleep_steps\x18\x14 \x01(\bR\rhasSleepSteps\"P\n" +
 	"\aChannel\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12)\n" +
 	"\x10outstanding_size\x18\x02 \x01(\x04R\x0foutstandingSize\"\xf2\x01\n" +

@@ -493,6 +493,13 @@ func (m *ThreadImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ShownOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShownOffset))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.RequiredCredits) > 0 {
 		for k := range m.RequiredCredits {
 			v := m.RequiredCredits[k]
@@ -973,6 +980,18 @@ func (m *Redo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasSleepSteps {
+		i--
+		if m.HasSleepSteps {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.MessageCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MessageCount))
@@ -2741,6 +2760,9 @@ func (m *ThreadImage) SizeVT() (n int) {
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
+	if m.ShownOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShownOffset))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2809,6 +2831,9 @@ func (m *Redo) SizeVT() (n int) {
 	}
 	if m.MessageCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MessageCount))
+	}
+	if m.HasSleepSteps {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5581,6 +5606,25 @@ func (m *ThreadImage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RequiredCredits[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShownOffset", wireType)
+			}
+			m.ShownOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShownOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6016,6 +6060,26 @@ func (m *Redo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSleepSteps", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSleepSteps = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -218,6 +218,7 @@ func (m *ThreadImage) CloneVT() *ThreadImage {
 	r.UnconsumedHit = m.UnconsumedHit.CloneVT()
 	r.IsRestartRequested = m.IsRestartRequested
 	r.HasHitSinceCommand = m.HasHitSinceCommand
+	r.ShownOffset = m.ShownOffset
 	if rhs := m.Printed; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -312,6 +313,7 @@ func (m *Redo) CloneVT() *Redo {
 	r.Offset = m.Offset
 	r.EffectOffset = m.EffectOffset
 	r.MessageCount = m.MessageCount
+	r.HasSleepSteps = m.HasSleepSteps
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -845,6 +847,9 @@ func (this *ThreadImage) EqualVT(that *ThreadImage) bool {
 			return false
 		}
 	}
+	if this.ShownOffset != that.ShownOffset {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -905,6 +910,9 @@ func (this *Redo) EqualVT(that *Redo) bool {
 		return false
 	}
 	if this.MessageCount != that.MessageCount {
+		return false
+	}
+	if this.HasSleepSteps != that.HasSleepSteps {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

@@ -209,7 +209,7 @@ func (p *testPool) newNode(name ids.Node) *testNode {
 		HandleViewChange: func() {},
 		HandleFrame: func(session *membership.Session, frame *pb.ControllerFrame) {
 			node.terms.Store(frame.Build, frame.Term)
-			if shard := frame.GetLastLinesRequest(); shard != nil {
+			if shard := frame.GetLastLinesRequest().GetShard(); shard != nil {
 				answer := &pb.LastLines{Shard: shard.Id, Source: pb.LastLinesSource_LAST_LINES_SOURCE_OWNER}
 				session.SendFrame(&pb.NodeFrame{Build: frame.Build, Term: frame.Term, Kind: &pb.NodeFrame_LastLines{LastLines: answer}})
 			}

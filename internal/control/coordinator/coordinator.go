@@ -90,6 +90,10 @@ type Coordinator struct {
 	// shards is replaced, never modified.
 	shards  []*pb.Shard
 	members map[ids.Node]*member
+	// fencedNodes holds the former members that lost their shards while silent, until their next session.
+	fencedNodes map[ids.Node]bool
+	// threadListRequests has an entry for each backup that was asked for the threads of a shard, which is true once it has sent them.
+	threadListRequests map[threadListRequest]bool
 	// leaseRequests, readyGenerations and recoveryErrors are the inputs of the next placement round.
 	leaseRequests    []leaseRequest
 	readyGenerations map[ids.Shard]uint32
@@ -120,15 +124,17 @@ func New(config Config) *Coordinator {
 		record: config.Record, pool: config.Pool, store: messageStore{config.Artifacts, config.Record.Id}, recordStopExpiry: config.RecordStopExpiry, loop: eventloop.New(),
 		debugCopies: config.DebugCopies, handleConfirmedEnd: config.HandleConfirmedEnd, isSessionAuthorized: config.IsSessionAuthorized,
 		placementSignal: wakeup.NewSignal(), logSignal: wakeup.NewSignal(), traceSignal: wakeup.NewSignal(), logFlushSignal: wakeup.NewSignal(),
-		members:          map[ids.Node]*member{},
-		awaitedShards:    map[ids.Shard]bool{},
-		lineAnswers:      map[ids.Shard]lineAnswers{},
-		readyGenerations: map[ids.Shard]uint32{},
-		recoveryErrors:   map[ids.Shard]recoveryError{},
-		threads:          snapshot.NewThreadTable(),
-		termination:      newTerminationDetector(),
-		log:              newBuildLog(config.Record),
-		trace:            trace.NewCollector(config.Record.TraceSegments),
+		members:            map[ids.Node]*member{},
+		fencedNodes:        map[ids.Node]bool{},
+		threadListRequests: map[threadListRequest]bool{},
+		awaitedShards:      map[ids.Shard]bool{},
+		lineAnswers:        map[ids.Shard]lineAnswers{},
+		readyGenerations:   map[ids.Shard]uint32{},
+		recoveryErrors:     map[ids.Shard]recoveryError{},
+		threads:            snapshot.NewThreadTable(),
+		termination:        newTerminationDetector(),
+		log:                newBuildLog(config.Record),
+		trace:              trace.NewCollector(config.Record.TraceSegments),
 	}
 	// A stop may come before any node has received main, in any term. If main has ended, the state of its shard says so.
 	c.threads.PlaceThread(shard.NewMainInfo(), ids.MainShard)

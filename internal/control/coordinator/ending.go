@@ -229,13 +229,17 @@ func (c *Coordinator) KillBuild(ctx context.Context, user string) (*pb.BuildStat
 // describeSurvivors has a line for each reason to think that a command of the ended build still has a process.
 func (c *Coordinator) describeSurvivors() string {
 	var lines []string
+	unconfirmedNodes := maps.Clone(c.fencedNodes)
 	for name, m := range c.iterateMembersAndClient {
 		if !m.ended {
-			lines = append(lines, string(name)+" has not confirmed that the build's commands are dead")
+			unconfirmedNodes[name] = true
 		}
 		for _, survivor := range m.survivors {
 			lines = append(lines, "on "+string(name)+", "+survivor)
 		}
+	}
+	for name := range unconfirmedNodes {
+		lines = append(lines, string(name)+" has not confirmed that the build's commands are dead")
 	}
 	slices.Sort(lines)
 	return strings.Join(lines, "\n")

@@ -43,6 +43,8 @@ func (c *Coordinator) HandleFrame(node ids.Node, frame *pb.NodeFrame) {
 
 func (c *Coordinator) applyFrame(node ids.Node, frame *pb.NodeFrame) {
 	switch m := c.members[node]; {
+	case frame.GetLastLines().GetThreads() != nil:
+		c.applyThreadList(node, frame.GetLastLines())
 	case frame.GetLastLines() != nil:
 		c.applyLastLines(node, frame.GetLastLines())
 	case m != nil && frame.GetEvents() != nil:

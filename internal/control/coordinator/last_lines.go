@@ -69,7 +69,7 @@ func listLineHolders(record *pb.Shard) (names []ids.Node) {
 }
 
 func (c *Coordinator) requestLastLines(id ids.Shard, nodes ...ids.Node) {
-	c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_LastLinesRequest{LastLinesRequest: c.shards[id]}}, nodes...)
+	c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_LastLinesRequest{LastLinesRequest: &pb.LastLinesRequest{Shard: c.shards[id]}}}, nodes...)
 }
 
 // repeatLastLinesRequests must follow the start of a session with node.

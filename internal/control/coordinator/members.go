@@ -31,6 +31,8 @@ func (c *Coordinator) HandleSessionStart(node ids.Node) {
 
 func (c *Coordinator) resendState(node ids.Node) {
 	c.repeatLastLinesRequests(node)
+	c.resetThreadListRequests(node)
+	delete(c.fencedNodes, node)
 	switch m := c.members[node]; {
 	case c.end != nil:
 	case m != nil:
@@ -82,7 +84,7 @@ func (c *Coordinator) publishShards(shards []*pb.Shard) {
 			owners[owner.Name] = true
 		}
 	}
-	c.shards = shards
+	c.shards, c.nodes = shards, newNodeIndex(c.pool.ListNodes())
 	changes, table := newAssignmentEncoder(changed), newAssignmentEncoder(shards)
 	for name := range formerOwners {
 		if c.members[name] == nil && !owners[name] {
@@ -96,6 +98,9 @@ func (c *Coordinator) publishShards(shards []*pb.Shard) {
 		}
 		if !owners[name] {
 			delete(c.members, name)
+			if c.nodes.byName[name].GetHealth() != pb.NodeHealth_NODE_HEALTH_ALIVE {
+				c.fencedNodes[name] = true
+			}
 		}
 	}
 	for name := range owners {
@@ -104,7 +109,6 @@ func (c *Coordinator) publishShards(shards []*pb.Shard) {
 			c.sendFrame(table.newFrame(name, c.record.Program), name)
 		}
 	}
-	c.nodes = newNodeIndex(c.pool.ListNodes())
 	c.slots.setShards(shards)
 	c.slots.applyHeartbeats(c.nodes)
 	c.updateTopology()

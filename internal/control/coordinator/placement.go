@@ -68,6 +68,7 @@ func (p *placer) runRound(ctx context.Context) error {
 		c.checkTermination(c.debug.IsStopped())
 		c.slots.applyHeartbeats(plan.nodes)
 		c.balanceThreads()
+		c.requestThreadLists()
 		if !isInEpoch {
 			shortages = c.slots.listShortages()
 		}

@@ -113,6 +113,8 @@ type Coordinator struct {
 	// unlistedShards holds the shards of earlier terms that have not sent their state in this one.
 	unlistedShards  map[ids.Shard]bool
 	listingDeadline time.Time
+	// backupListedShards holds the unlisted shards whose threads the thread table has from all their backups.
+	backupListedShards map[ids.Shard]bool
 	// consumedHits outlives membership, since a node keeps its hits if it leaves and returns.
 	consumedHits map[nodeIncarnation]uint64
 	// shownHits holds the first id of each thread's last hit in an epoch that has ended.
@@ -141,7 +143,7 @@ func NewCoordinator(config Config, now time.Time) *Coordinator {
 	c := &Coordinator{
 		config: config, phase: PhaseRunning, breakpoints: config.Breakpoints,
 		consumedHits: map[nodeIncarnation]uint64{}, shownHits: map[ids.Thread]uint64{},
-		unlistedShards: map[ids.Shard]bool{}, listingDeadline: now.Add(ListingTimeout),
+		unlistedShards: map[ids.Shard]bool{}, backupListedShards: map[ids.Shard]bool{}, listingDeadline: now.Add(ListingTimeout),
 		started: state.Started, heldBy: state.HeldBy,
 		nextEpoch: config.EpochLimit + 1, epochLimit: config.EpochLimit,
 		endedEpoch: state.ResumedEpoch, resumedEpoch: state.ResumedEpoch,

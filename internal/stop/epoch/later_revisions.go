@@ -175,7 +175,7 @@ func (c *Coordinator) numberRevision(r *revision) {
 // isNewlyListed reports whether the thread table has learned threads of an unreachable or lost shard that the published revision
 // lacks, or the first list of any shard that has not reported. The event of a spawn can arrive after the report of the parent's node, or only with the recovery of the shard.
 func (c *Coordinator) isNewlyListed(id ids.Shard, shard snapshot.Shard) bool {
-	if shard.State == stateStopped || shard.Report != nil || c.unlistedShards[id] {
+	if shard.State == stateStopped || shard.Report != nil || c.LacksThreadList(id) {
 		return false
 	}
 	return shard.IsUnlisted || shard.State > stateUnconfirmed && slices.ContainsFunc(c.config.Threads.ListShardThreads(id), func(info *pb.ThreadInfo) bool {

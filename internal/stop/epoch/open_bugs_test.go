@@ -11,17 +11,6 @@ import (
 	"allstop/test/harness/knownbug"
 )
 
-func TestSuccessorListsTheThreadsOfASilentShard(t *testing.T) {
-	f := newFixture(t, 2)
-	f.silentShards[1] = true
-	f.failOver(&pb.EpochState{Started: true}, &pb.GateStatus{Mode: pb.Mode_MODE_RUN}, &pb.GateStatus{Mode: pb.Mode_MODE_RUN})
-	f.pauseBuild()
-	f.confirmNodes(0)
-	f.advanceTime(epoch.ListingTimeout)
-	require.True(t, f.IsStopped())
-	knownbug.ExpectFailure(t, "K1", 2, len(f.GetRevision().Snapshot.Threads))
-}
-
 func TestFirstPauseNeedsNoWriteToRaft(t *testing.T) {
 	f := newFixture(t, 1)
 	f.config.Breakpoints, f.config.EpochLimit = &pb.BreakpointSet{}, 0

@@ -87,7 +87,7 @@ func (c *Coordinator) buildFirstRevision() *revision { return c.mergeMembers(nil
 // listKnownThreads takes the threads of a shard without a report from the thread table.
 func (c *Coordinator) listKnownThreads(id ids.Shard, shard *snapshot.Shard) {
 	if shard.Report == nil {
-		shard.KnownThreads, shard.IsUnlisted = c.config.Threads.ListShardThreads(id), c.unlistedShards[id]
+		shard.KnownThreads, shard.IsUnlisted = c.config.Threads.ListShardThreads(id), c.LacksThreadList(id)
 	}
 }
 

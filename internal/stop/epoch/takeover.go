@@ -71,6 +71,17 @@ func (c *Coordinator) HandleShardState(shard ids.Shard, now time.Time) {
 	c.reviseSilentShards()
 }
 
+// LacksThreadList reports whether the threads of a shard of an earlier term are known neither from its owner nor from its backups.
+func (c *Coordinator) LacksThreadList(shard ids.Shard) bool {
+	return c.unlistedShards[shard] && !c.backupListedShards[shard]
+}
+
+// HandleBackupListing notes that the thread table has the threads of shard from all its backups.
+func (c *Coordinator) HandleBackupListing(shard ids.Shard) {
+	c.backupListedShards[shard] = true
+	c.reviseSilentShards()
+}
+
 // IsTakingOver reports whether the coordinator has yet to establish the state that its predecessor left.
 func (c *Coordinator) IsTakingOver() bool {
 	return c.phase == PhaseProbing || c.phase == PhaseStopping && c.stop.inherited

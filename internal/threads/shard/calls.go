@@ -60,8 +60,10 @@ func (s *state) applyCall(thread *pb.ThreadImage, call *pb.CallRecord) {
 		s.applyEffect(thread, call, step)
 	}
 	if call.NextRedoOffset != 0 {
-		// The step of a command precedes an effect, so it does not complete the redo.
-		thread.Redo.Offset = call.NextRedoOffset
+		s.advanceRedo(thread, call.NextRedoOffset)
+	} else if redo := thread.Redo; redo.GetHasSleepSteps() && isOrderedInRedo(call.Operation) && call.Outcome.GetError() == "" {
+		// Only optional steps remained before EffectOffset, and the thread has omitted them.
+		s.advanceRedo(thread, max(redo.Offset, redo.EffectOffset))
 	}
 	s.changes.outcome = GetOutcome(step)
 	s.appendStep(thread, step)
@@ -75,7 +77,7 @@ func (s *state) applyCall(thread *pb.ThreadImage, call *pb.CallRecord) {
 		s.setCheckpoint(thread, call)
 		s.countLog(thread.History, -1)
 		thread.Entry, thread.History, thread.HasContinued = call.Request.GetContinueAs(), nil, true
-		thread.CheckpointOffset, thread.EffectOffset, thread.ClientCallOffset = 0, 0, 0
+		thread.CheckpointOffset, thread.EffectOffset, thread.ClientCallOffset, thread.ShownOffset = 0, 0, 0, 0
 	}
 }
 

@@ -48,6 +48,7 @@ func GetPassedSiteCount(thread *pb.ThreadImage) uint64 {
 
 func (s *state) applyPass(thread *pb.ThreadImage, record *pb.PassRecord) {
 	pass := record.Pass
+	thread.ShownOffset = GetHistorySize(thread)
 	thread.Passes = append(slices.DeleteFunc(thread.Passes, func(other *pb.BreakpointPass) bool {
 		return other.SiteCount != pass.SiteCount || other.BreakpointId == pass.BreakpointId
 	}), pass)

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 )
 
@@ -22,7 +23,6 @@ func (s *Shard) ResendState() Effects {
 func (s *Shard) sendFullState() {
 	events := &pb.ShardEvents{
 		Full:           true,
-		Ended:          slices.Clone(s.state.ended),
 		Collected:      encodeSet(s.state.collected),
 		Results:        slices.Clone(s.state.reportedResults),
 		Lines:          slices.Clone(s.state.lines),
@@ -30,10 +30,19 @@ func (s *Shard) sendFullState() {
 
 		AnsweredPassCounts: maps.Clone(s.state.answeredPassCounts), SatisfiedPassCounts: maps.Clone(s.state.satisfiedPassCounts),
 	}
-	for _, thread := range s.state.threads {
+	s.state.fillThreadList(events)
+	s.pendingEvents, s.unsentSpans = nil, slices.Clone(s.state.spans[s.state.countSavedBatches(events.SavedSpanCount):])
+	s.changeCount++
+	s.sendAfterCommit(events)
+}
+
+// fillThreadList adds to events the threads that the shard runs, has in its outboxes, or has ended.
+func (s *state) fillThreadList(events *pb.ShardEvents) {
+	events.Ended = slices.Clone(s.ended)
+	for _, thread := range s.threads {
 		events.Started = append(events.Started, thread.Info)
 	}
-	for toShard, link := range s.state.links {
+	for toShard, link := range s.links {
 		for _, envelope := range link.Outbox {
 			switch spawn := envelope.GetSpawn(); {
 			case spawn == nil:
@@ -44,9 +53,15 @@ func (s *Shard) sendFullState() {
 			}
 		}
 	}
-	s.pendingEvents, s.unsentSpans = nil, slices.Clone(s.state.spans[s.state.countSavedBatches(events.SavedSpanCount):])
-	s.changeCount++
-	s.sendAfterCommit(events)
+}
+
+// DecodeThreadList adds to events the threads in the event log of events.Shard.
+func DecodeThreadList(events *pb.ShardEvents, image []byte, entries [][]byte) error {
+	decoded, err := decodeState(ids.Shard(events.Shard), image, entries)
+	if err == nil {
+		decoded.fillThreadList(events)
+	}
+	return err
 }
 
 // reportPassive notifies the coordinator, once for each state, that only an envelope can wake a thread of the shard.

@@ -112,7 +112,11 @@ func FindPrivateOutput(thread *pb.ThreadImage, ref *pb.ArtifactRef, store tiered
 		if stepOutputs := step.Outcome.GetCommand().GetOutputs(); outputs == nil && hasOutput(stepOutputs, ref) {
 			outputs, offset = stepOutputs, stepOffset
 		}
-		isSent = isSent || slices.ContainsFunc(ListSentArtifacts(step.Request), func(sent *pb.ArtifactRef) bool { return hasOutput(outputs, sent) })
+		isSent = isSent || slices.ContainsFunc(ListSentArtifacts(step.Request), func(sent *pb.ArtifactRef) bool {
+			return slices.ContainsFunc(outputs, func(output *pb.CommandFile) bool {
+				return bytes.Equal(newOutputKey(output.Artifact), newOutputKey(sent))
+			})
+		})
 		return nil
 	})
 	return offset, err == nil && outputs != nil && !isSent && offset >= thread.ClientCallOffset, err

@@ -30,6 +30,9 @@ func isOptionalInRedo(operation pb.Operation) bool {
 func FindRedoStep(thread *pb.ThreadImage, operation pb.Operation, reader *tieredlog.Reader) (*pb.RedoRecord, error) {
 	redo := thread.Redo
 	hasEffects := redo.Offset < redo.EffectOffset
+	if operation == pb.Operation_OPERATION_SLEEP_MS && hasEffects && redo.HasSleepSteps {
+		return findSleepStep(redo, reader)
+	}
 	isCommand := operation == pb.Operation_OPERATION_RUN_COMMAND
 	if !hasEffects && operation != pb.Operation_OPERATION_RECEIVE_MESSAGE || !isOrderedInRedo(operation) && !isOptionalInRedo(operation) && !isCommand {
 		return nil, nil
@@ -55,6 +58,22 @@ func FindRedoStep(thread *pb.ThreadImage, operation pb.Operation, reader *tiered
 			return nil, nil
 		}
 	}
+}
+
+// findSleepStep returns a record whose NextOffset skips the optional steps that a sleep makes stale: those before
+// the next sleep of the earlier run, or all if it has none. It returns nil if a required step comes first.
+func findSleepStep(redo *pb.Redo, reader *tieredlog.Reader) (record *pb.RedoRecord, err error) {
+	record = &pb.RedoRecord{Step: &pb.HistoryStep{Operation: pb.Operation_OPERATION_SLEEP_MS}, NextOffset: redo.Offset}
+	for record.NextOffset < redo.EffectOffset {
+		step := &pb.HistoryStep{}
+		if record.NextOffset, err = reader.ReadEntry(record.NextOffset, step); err != nil || isRequiredInRedo(step.Operation) {
+			return nil, err
+		}
+		if step.Operation == pb.Operation_OPERATION_SLEEP_MS {
+			break
+		}
+	}
+	return record, nil
 }
 
 // isOrderedInRedo reports whether such a call may not overtake a step that the thread must repeat.
@@ -101,10 +120,19 @@ func (s *state) applyRedo(thread *pb.ThreadImage, record *pb.RedoRecord) {
 	if record.NextOffset > redo.EffectOffset {
 		redo.MessageCount--
 	}
-	if redo.Offset = record.NextOffset; isRedoComplete(redo) {
-		s.countLog(redo.Steps, -1)
-		thread.Redo = nil
-	}
+	s.advanceRedo(thread, record.NextOffset)
 	s.changes.outcome = GetOutcome(record.Step)
 	s.appendStep(thread, record.Step)
+	if record.NextOffset <= redo.EffectOffset {
+		// A further rewind must keep this step too.
+		thread.ShownOffset = GetHistorySize(thread)
+	}
+}
+
+// advanceRedo discards the redo steps of thread before offset.
+func (s *state) advanceRedo(thread *pb.ThreadImage, offset uint64) {
+	if thread.Redo.Offset = offset; isRedoComplete(thread.Redo) {
+		s.countLog(thread.Redo.Steps, -1)
+		thread.Redo = nil
+	}
 }

@@ -11,9 +11,9 @@ import (
 // PlanRewind completes rewind, which truncates the history of thread at rewind.Offset, so that it runs that
 // part again. Other threads have seen its effects, so the inputs up to the last effect, and the effects,
 // become redo steps. Later messages return to the mailbox. Artifact operations run again, and so do commands,
-// whose redo steps have only the metadata of their results. Within one attempt, a printed line is an effect too.
+// whose redo steps have only the metadata of their results. Within one attempt, a printed line or an inspection is an effect too.
 func PlanRewind(thread *pb.ThreadImage, rewind *pb.RewindRecord, store tieredlog.Store) error {
-	redo := &pb.Redo{Steps: &pb.TieredLog{}}
+	redo := &pb.Redo{Steps: &pb.TieredLog{}, HasSleepSteps: !rewind.NewAttempt}
 	var inputEndOffset uint64
 	addStep := func(step *pb.HistoryStep, isObserved bool) (err error) {
 		if step.TextHash != 0 {
@@ -23,6 +23,8 @@ func PlanRewind(thread *pb.ThreadImage, rewind *pb.RewindRecord, store tieredlog
 		case step.Outcome.GetError() != "":
 		case step.Operation == pb.Operation_OPERATION_RUN_COMMAND:
 			err = appendRedoStep(redo, newCommandRedoStep(step), store)
+		case step.Operation == pb.Operation_OPERATION_SLEEP_MS && redo.HasSleepSteps:
+			err = appendRedoStep(redo, step, store)
 		case isRequiredInRedo(step.Operation) || isOptionalInRedo(step.Operation):
 			err = appendRedoStep(redo, step, store)
 			inputEndOffset = tieredlog.GetSize(redo.Steps)
@@ -32,8 +34,8 @@ func PlanRewind(thread *pb.ThreadImage, rewind *pb.RewindRecord, store tieredlog
 		}
 		return err
 	}
-	err := VisitSteps(thread.History, rewind.Offset, store, func(step *pb.HistoryStep, _ uint64) error {
-		return addStep(step, step.Operation == pb.Operation_OPERATION_PRINT)
+	err := VisitSteps(thread.History, rewind.Offset, store, func(step *pb.HistoryStep, offset uint64) error {
+		return addStep(step, step.Operation == pb.Operation_OPERATION_PRINT || offset < thread.ShownOffset)
 	})
 	if earlier := thread.Redo; err == nil && earlier != nil {
 		err = VisitSteps(earlier.Steps, earlier.Offset, store, func(step *pb.HistoryStep, offset uint64) error {
@@ -63,10 +65,18 @@ var errInputFound = errors.New("the history has an input")
 
 // HasInputSince reports whether the history of thread has, from offset on, a step whose outcome a second run need not repeat by itself.
 // A get_node before a print does not count: PlanRewind keeps it, and a run that omits it does not diverge.
+// The result of a command counts once a sync, a print or a debugger may have exposed it.
 func HasInputSince(thread *pb.ThreadImage, offset uint64, store tieredlog.Store) (bool, error) {
-	hasUnprintedNode := false
+	if thread.ShownOffset >= offset {
+		return true, nil
+	}
+	hasUnprintedNode, hasCommand := false, false
 	err := VisitSteps(thread.History, offset, store, func(step *pb.HistoryStep, _ uint64) error {
 		switch operation := step.Operation; {
+		case operation == pb.Operation_OPERATION_RUN_COMMAND:
+			hasCommand = true
+		case operation == pb.Operation_OPERATION_SYNC_ARTIFACT, operation == pb.Operation_OPERATION_PRINT && hasCommand:
+			return errInputFound
 		case operation == pb.Operation_OPERATION_GET_NODE || operation == pb.Operation_OPERATION_PRINT:
 			hasUnprintedNode = operation == pb.Operation_OPERATION_GET_NODE
 		case isRequiredInRedo(operation) || isOptionalInRedo(operation):
@@ -104,7 +114,7 @@ func (s *state) rewindThread(thread *pb.ThreadImage, rewind *pb.RewindRecord) {
 	s.countThreadLogs(thread, 1)
 	thread.Printed = append(thread.Printed, rewind.Printed...)
 	thread.Mailbox = slices.Concat(rewind.Returned, thread.Mailbox)
-	thread.EffectOffset = min(thread.EffectOffset, rewind.Offset)
+	thread.EffectOffset, thread.ShownOffset = min(thread.EffectOffset, rewind.Offset), min(thread.ShownOffset, rewind.Offset)
 	thread.ClientCallOffset, thread.OpenClientCall = min(thread.ClientCallOffset, rewind.Offset), pb.Operation_OPERATION_UNSPECIFIED
 	clearBreakpointState(thread)
 	thread.HasHitSinceCommand = false

@@ -133,6 +133,7 @@ func (s *state) applyRecord(record *pb.Record) {
 		thread.CrashCount = 0
 	case *pb.Record_Trap:
 		thread.TrapSiteCount, thread.UnconsumedHit, thread.HasHitSinceCommand = kind.Trap, record.Hit, true
+		thread.ShownOffset = GetHistorySize(thread)
 	case *pb.Record_Consume:
 		thread.UnconsumedHit = nil
 	case *pb.Record_Pass:

@@ -1,0 +1,55 @@
+package coordinator
+
+import (
+	"maps"
+	"slices"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/stop/epoch"
+)
+
+// A successor learns the threads of a shard from its owner. If a stop needs them before the owner has answered, it asks the
+// backups of the shard's event log. Together they have every record on which anything outside the shard depends.
+
+// threadListRequest identifies one backup of one event log.
+type threadListRequest struct {
+	shard, generation uint32
+	backup            ids.Node
+}
+
+// requestThreadLists asks each backup once for the threads that the open epoch lacks.
+func (c *Coordinator) requestThreadLists() {
+	if !c.debug.HasUnlistedShards() || !c.debug.IsInEpoch() || c.debug.GetPhase() == epoch.PhaseProbing {
+		return
+	}
+	for _, record := range c.shards {
+		for _, backup := range record.Active.GetBackups() {
+			key := threadListRequest{record.Id, record.Active.Generation, backup.Name}
+			if _, isRequested := c.threadListRequests[key]; !isRequested && c.debug.LacksThreadList(ids.Shard(record.Id)) {
+				c.threadListRequests[key] = false
+				request := &pb.LastLinesRequest{Shard: record, ListsThreads: true}
+				c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_LastLinesRequest{LastLinesRequest: request}}, backup.Name)
+			}
+		}
+	}
+}
+
+// resetThreadListRequests has the unanswered requests to node repeated. It must follow the start of a session with node.
+func (c *Coordinator) resetThreadListRequests(node ids.Node) {
+	maps.DeleteFunc(c.threadListRequests, func(key threadListRequest, isAnswered bool) bool { return key.backup == node && !isAnswered })
+}
+
+func (c *Coordinator) applyThreadList(node ids.Node, answer *pb.LastLines) {
+	if answer.Source != pb.LastLinesSource_LAST_LINES_SOURCE_BACKUP || !c.debug.LacksThreadList(ids.Shard(answer.Shard)) {
+		return
+	}
+	c.threads.ApplyEvents(answer.Threads)
+	c.threadListRequests[threadListRequest{answer.Shard, answer.Threads.Generation, node}] = true
+	active := c.shards[answer.Shard].Active
+	if !slices.ContainsFunc(active.Backups, func(backup *pb.Peer) bool {
+		return !c.threadListRequests[threadListRequest{answer.Shard, active.Generation, backup.Name}]
+	}) {
+		c.debug.HandleBackupListing(ids.Shard(answer.Shard))
+	}
+}
