@@ -1,15 +1,15 @@
 # K1: a partial stop omitted a thread after a failover
 
-Ids: K1. Tier 1. Status: partly fixed (the thread is still missing until its node has answered, but the stop says so)
+Ids: K1. Tier 1. Status: partly fixed (a thread is missing while neither its node nor its backups have answered, and the stop says so)
 
 **Found by** the project's own journal.
 
 **Symptom.** A partial stop lacked a live thread for at least 7 s.
 
-**Cause.** Two causes, shown with the state machine and not traced in the original run. A successor learns the threads from their nodes, and publishes after 4.5 s without them. When the list of an `unconfirmed` node then arrived, no revision followed.
+**Cause.** Not traced in the original run. A successor learned the threads only from their nodes, and published after 4.5 s without them. When the list of an `unconfirmed` node then arrived, no revision followed.
 
-**Fix.** That list now causes a revision. Until then the snapshot has `unlisted_nodes`, and the stop's description counts them.
+**Fix.** That list now causes a revision. During an epoch, a successor also asks the backups of each unlisted shard for its threads. Until the owner or all backups have answered, the snapshot has `unlisted_nodes`. The original run with seed 110 has not been repeated.
 
-**Test.** `TestStopNamesUnlistedNodesUntilTheirThreadsAreKnown`. What is left: `TestSuccessorListsTheThreadsOfASilentShard`.
+**Test.** `TestStopNamesUnlistedNodesUntilTheirThreadsAreKnown`, and `TestSuccessorListsTheThreadsOfASilentShard` in `test/stops`.
 
-**Cost.** None. A full fix needs a thread table that survives the coordinator; that was not built. The fault suite's checker is unchanged, and still reports such an omission.
+**Cost.** Each such backup decodes the event log once. Wire format: `LastLinesRequest`.

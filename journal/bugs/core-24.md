@@ -1,12 +1,15 @@
-# core-24: `allstop kill` does not name a command on a node that was declared dead
-Ids: core-24. Tier 3. Status: open
+# core-24: `allstop kill` did not name a command on a node that was declared dead
+
+Ids: core-24. Tier 3. Status: partly fixed (a new coordinator does not know the nodes that its predecessor has fenced)
 
 **Found by** an independent model that tested the core.
 
-**Symptom** `allstop kill` exits with 0 and no warning although a command of the build still runs on an unresponsive node that has already been declared dead.
+**Symptom.** `allstop kill` gave no warning although a command still ran on an unresponsive node.
 
-**Cause** From reading, not confirmed: `publishShards` deletes a former owner from `c.members` before it has confirmed anything, and `describeSurvivors` reads only `c.members`.
+**Cause.** `publishShards` removed a former owner from the members, and `describeSurvivors` read only those.
 
-**Fix** None.
+**Fix.** The coordinator keeps the nodes that lost their shards while silent, until their next session.
 
-**Test** `TestKillNamesCommandOnNodeThatWasDeclaredDead` (test/recovery), an expected failure. A first version looked up the pid that the command printed, which is not its pid on the host.
+**Test.** `TestKillNamesCommandOnNodeThatWasDeclaredDead` in `test/recovery`.
+
+**Cost.** `kill` also names a crashed node that has not returned.

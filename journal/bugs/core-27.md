@@ -1,6 +1,6 @@
 # core-27: a recovery changed a receive result and a time that a thread had printed
 
-Ids: core-27. Tier 1. Status: partly fixed (an input that only a debugger has shown can still change, if it follows a command whose lost output cannot be reproduced)
+Ids: core-27. Tier 1. Status: fixed
 
 **Found by** an independent model that tested stops, messages and logs.
 
@@ -8,8 +8,8 @@ Ids: core-27. Tier 1. Status: partly fixed (an input that only a debugger has sh
 
 **Cause.** A recovered thread went back to any command whose output was lost, and kept its inputs only up to its last send, spawn or cancel.
 
-**Fix.** The replay goes back at once only if no input, hit or inspection follows the command. Otherwise the output is regenerated when it is used. If that gives another digest, the thread goes back and gets its earlier inputs up to its last printed line.
+**Fix.** The replay goes back at once only if no input, hit or inspection follows the command. Otherwise the output is regenerated when it is used. If that gives another digest, the thread goes back and gets its earlier inputs up to its last printed line, hit or inspection (`ThreadImage.shown_offset`).
 
-**Test.** `TestLostOutputChangesNoPrintedInput`. What is left: `TestRewindKeepsAnInputThatOnlyADebuggerHasShown`.
+**Test.** `TestLostOutputChangesNoPrintedInput` and `TestEveryRewindKeepsAnInspectedInput`.
 
 **Cost.** Such a command that is not deterministic runs three times instead of twice. If its new output makes the thread receive differently before that line, the thread fails with a divergence error. Removing the immediate rewind altogether was tried first; `TestLostArtifacts` then counted a needless run.

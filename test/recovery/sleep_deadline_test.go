@@ -34,6 +34,5 @@ def main():
 	require.Equal(t, "succeeded", result.State, result.Error)
 	delayMilliseconds := harness.DecodeJSON[int](t, result.Result)
 	t.Logf("the sleep ended %d ms after its deadline", delayMilliseconds)
-	// A sleep that starts again ends at least 4000 ms late.
-	require.Less(t, delayMilliseconds, 4000)
+	require.Less(t, delayMilliseconds, 2000)
 }
