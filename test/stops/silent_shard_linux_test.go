@@ -13,7 +13,7 @@ import (
 func TestSuccessorListsTheThreadsOfASilentShard(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	pool := harness.StartPool(t, nil, [][]string{nil, nil, nil})
-	build := pool.SubmitProgram(`
+	build := pool.Client.SubmitProgram(`
 def run_worker():
     print("worker started")
     receive_message()
@@ -23,16 +23,16 @@ def main():
         join_thread(spawn_thread(run_worker, name = "silent", labels = {"role": "silent"}), check = False)
         sleep_ms(100)
 `)
-	pool.WaitForLog(build, "main started")
+	pool.Client.WaitForLog(build, "main started")
 	node := pool.AddNode("--label", "role=silent")
-	pool.WaitForLog(build, "worker started")
+	pool.Client.WaitForLog(build, "worker started")
 	coordinator := pool.GetCoordinator(build)
 	node.SendSignal(syscall.SIGSTOP)
 	defer node.SendSignal(syscall.SIGCONT)
 	coordinator.KillProcess()
-	pool.RunAllstop("pause", build).RequireSuccess(t)
-	harness.WaitUntil(t, "the stop lists both threads", func() bool { return len(pool.InspectBuild(build).Threads) == 2 })
-	thread := pool.InspectBuild(build).Threads[1]
+	pool.Client.RunAllstop("pause", build).RequireSuccess(t)
+	harness.WaitUntil(t, "the stop lists both threads", func() bool { return len(pool.Client.InspectBuild(build).Threads) == 2 })
+	thread := pool.Client.InspectBuild(build).Threads[1]
 	require.Equal(t, "silent", thread.Name)
 	require.NotEqual(t, "stopped", thread.State)
 }
