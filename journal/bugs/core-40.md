@@ -1,0 +1,13 @@
+# core-40: a retried thread cannot be stopped while it replays to its checkpoint, so a stop stays partial for over 6 s without any fault
+
+Ids: core-40. Tier 2. Status: open
+
+**Found by** an independent model that tested the core.
+
+**Symptom.** A retried thread stays `unconfirmed` in a stop until it has replayed to its checkpoint.
+
+**Cause.** From reading: by design, `isReplayingPast` (internal/node/replay.go) and `YieldProcessor` (calls.go) keep the thread active until the checkpoint, and `getState` (report.go) shows it as unconfirmed for that long. guarantees.md has no such exception.
+
+**Fix.** None. Nobody has attempted one yet.
+
+**Test.** It has no test.
