@@ -139,7 +139,9 @@ type RaftStatus struct {
 	// Describes the applied commands.
 	History *PoolHistory `protobuf:"bytes,7,opt,name=history" json:"history,omitempty"`
 	// The member has completed the fence that follows its start.
-	Fenced        bool `protobuf:"varint,8,opt,name=fenced" json:"fenced,omitempty"`
+	Fenced bool `protobuf:"varint,8,opt,name=fenced" json:"fenced,omitempty"`
+	// The wall clock of the member.
+	TimeUnixMs    int64 `protobuf:"varint,15,opt,name=time_unix_ms,json=timeUnixMs" json:"time_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +230,13 @@ func (x *RaftStatus) GetFenced() bool {
 		return x.Fenced
 	}
 	return false
+}
+
+func (x *RaftStatus) GetTimeUnixMs() int64 {
+	if x != nil {
+		return x.TimeUnixMs
+	}
+	return 0
 }
 
 type RaftConfiguration struct {
@@ -585,7 +594,7 @@ const file_allstop_v1_consensus_proto_rawDesc = "" +
 	"\n" +
 	"fence_term\x18\x02 \x01(\x04H\x00R\tfenceTerm\x120\n" +
 	"\x06sender\x18\x03 \x01(\v2\x16.allstop.v1.RaftMemberH\x00R\x06senderB\x06\n" +
-	"\x04kind\"\xae\x02\n" +
+	"\x04kind\"\xd0\x02\n" +
 	"\n" +
 	"RaftStatus\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\"\n" +
@@ -595,7 +604,9 @@ const file_allstop_v1_consensus_proto_rawDesc = "" +
 	"\x05ready\x18\x05 \x01(\bR\x05ready\x12C\n" +
 	"\rconfiguration\x18\x06 \x01(\v2\x1d.allstop.v1.RaftConfigurationR\rconfiguration\x121\n" +
 	"\ahistory\x18\a \x01(\v2\x17.allstop.v1.PoolHistoryR\ahistory\x12\x16\n" +
-	"\x06fenced\x18\b \x01(\bR\x06fenced\"[\n" +
+	"\x06fenced\x18\b \x01(\bR\x06fenced\x12 \n" +
+	"\ftime_unix_ms\x18\x0f \x01(\x03R\n" +
+	"timeUnixMs\"[\n" +
 	"\x11RaftConfiguration\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
 	"\amembers\x18\x02 \x03(\v2\x16.allstop.v1.RaftMemberR\amembers\"T\n" +

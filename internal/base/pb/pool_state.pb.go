@@ -406,8 +406,9 @@ type BuildReservation struct {
 	Owner    string                 `protobuf:"bytes,1,opt,name=owner" json:"owner,omitempty"`
 	UploadId string                 `protobuf:"bytes,2,opt,name=upload_id,json=uploadId" json:"upload_id,omitempty"`
 	// The state machine sets the following fields.
-	Build         ids.Build `protobuf:"varint,3,opt,name=build" json:"build,omitempty"`
-	TimeUnixMs    int64     `protobuf:"varint,4,opt,name=time_unix_ms,json=timeUnixMs" json:"time_unix_ms,omitempty"`
+	Build ids.Build `protobuf:"varint,3,opt,name=build" json:"build,omitempty"`
+	// The time of the command that made the reservation or, once the build has ended, of the one that ended it.
+	TimeUnixMs    int64 `protobuf:"varint,4,opt,name=time_unix_ms,json=timeUnixMs" json:"time_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -85,6 +85,8 @@ type Config struct {
 	StateMachine       StateMachine
 	// History is nil if all states of StateMachine count as one history.
 	History History
+	// GetWallTime reads the clock of this member. It defaults to time.Now.
+	GetWallTime func() time.Time
 }
 
 // Node is one member of the group.
@@ -99,6 +101,8 @@ type Node struct {
 	statusMu      sync.Mutex
 	status        *Status
 	statusChanged chan struct{}
+	// clockReadings has the last clockReading of each peer, by name.
+	clockReadings sync.Map
 
 	// RunMember owns the following fields.
 	storage *storage
@@ -120,6 +124,9 @@ type Node struct {
 func OpenNode(config Config) (*Node, error) {
 	if config.SnapshotEntryCount == 0 {
 		config.SnapshotEntryCount = defaultSnapshotEntryCount
+	}
+	if config.GetWallTime == nil {
+		config.GetWallTime = time.Now
 	}
 	config.AdvertiseAddress = cmp.Or(config.AdvertiseAddress, config.Addresses[config.Name])
 	storage, err := openStorage(config.Directory, len(config.Addresses) > 1)

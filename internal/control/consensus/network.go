@@ -129,6 +129,7 @@ func (n *Node) handleStatus(peer *peer, status *pb.RaftStatus) {
 		peer.unreadyTicks = failureTicks
 	}
 	peer.status = status
+	n.clockReadings.Store(peer.name, clockReading{wallTime: time.UnixMilli(status.TimeUnixMs), arrivalTime: time.Now()})
 	if status.Configuration.GetIndex() > n.network.newestConfiguration.GetIndex() {
 		n.network.newestConfiguration = status.Configuration
 	}

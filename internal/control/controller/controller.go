@@ -58,6 +58,9 @@ type Config struct {
 	MaxRunningBuilds int
 	// PacketBudget is the packets a second that the router sends to nodes; 0 for a default for each CPU.
 	PacketBudget int
+
+	// getWallTime is consensus.Config.GetWallTime.
+	getWallTime func() time.Time
 }
 
 type controller struct {
@@ -172,6 +175,7 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 		Dialer:           dialer,
 		StateMachine:     c.state,
 		History:          c.state,
+		GetWallTime:      config.getWallTime,
 		AdvertiseAddress: config.AdvertiseAddress,
 	})
 	if err != nil {

@@ -74,6 +74,8 @@ type testController struct {
 	directory string
 	proxy     *proxytest.Proxy
 	stop      func()
+	// clockOffset is the error of the wall clock, in nanoseconds.
+	clockOffset atomic.Int64
 }
 
 // startPool returns a new pool whose controllers are ready and have seen each other.
@@ -134,6 +136,7 @@ func (c *testController) startController() {
 	member := c.pool.authority.NewMember(identity.RoleController, c.name)
 	config := c.pool.config
 	config.DataDirectory, config.AdvertiseAddress = c.directory, c.proxy.GetAddress()
+	config.getWallTime = func() time.Time { return time.Now().Add(time.Duration(c.clockOffset.Load())) }
 	c.proxy.SetTarget(member.Server.GetAddress())
 	c.stop = runInBackground(c.pool.t, func(ctx context.Context) {
 		assert.NoError(c.pool.t, serveRequests(ctx, config, member.Credentials, member.Server, member.Dialer))

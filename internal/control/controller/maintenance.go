@@ -105,10 +105,12 @@ func (c *controller) listCoordinatorCandidates(status *consensus.Status) []strin
 	return names
 }
 
+// planExpiry goes by a majority of the clocks, since an expiry deletes logs and synced artifacts.
 func (c *controller) planExpiry(status *consensus.Status) []*pb.PoolCommand {
+	now := c.raft.GetTimeBounds().Earliest
 	expiry := &pb.BuildExpiry{
-		EndedBeforeUnixMs:    time.Now().Add(-c.config.Retention).UnixMilli(),
-		ReservedBeforeUnixMs: time.Now().Add(-reservationTimeout).UnixMilli(),
+		EndedBeforeUnixMs:    now.Add(-c.config.Retention).UnixMilli(),
+		ReservedBeforeUnixMs: now.Add(-reservationTimeout).UnixMilli(),
 	}
 	if status.Leader != c.name || !c.state.HasExpiringBuilds(expiry) {
 		return nil

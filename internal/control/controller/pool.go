@@ -34,7 +34,7 @@ const (
 
 // applyCommand returns the result of command once this controller has applied it, or its refusal.
 func (c *controller) applyCommand(ctx context.Context, command *pb.PoolCommand) (poolstate.Result, error) {
-	command.TimeUnixMs = time.Now().UnixMilli()
+	command.TimeUnixMs = c.raft.GetTimeBounds().Latest.UnixMilli()
 	data, err := proto.Marshal(command)
 	if err != nil {
 		return poolstate.Result{}, err

@@ -237,6 +237,7 @@ func mergeShards(table, changed []*pb.Shard) ([]*pb.Shard, error) {
 // endBuild stores record, which is a copy, with its end.
 func (s *State) endBuild(record *pb.BuildRecord, end *pb.BuildEnd, timeUnixMs int64) {
 	end.EndTimeUnixMs = cmp.Or(end.EndTimeUnixMs, timeUnixMs)
+	s.renewReservation(record.Id, timeUnixMs)
 	record.End, record.Queued = end, false
 	record.Program, record.Shards, record.DebugState, record.SavedLineCounts = nil, nil, nil, nil
 	s.storeBuild(record)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"allstop/internal/base/ids"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
@@ -48,6 +50,14 @@ func (s *State) storeReservation(reservation *pb.BuildReservation) {
 	s.uploads[uploadKey{reservation.Owner, reservation.UploadId}] = reservation.Build
 }
 
+// renewReservation starts the retention of build no earlier than timeUnixMs. The end time in the record of
+// the build comes from the clock of its coordinator alone, which may be behind.
+func (s *State) renewReservation(build ids.Build, timeUnixMs int64) {
+	reservation := proto.CloneOf(s.reservations[build])
+	reservation.TimeUnixMs = timeUnixMs
+	s.storeReservation(reservation)
+}
+
 func (s *State) reserveBuild(key uploadKey, timeUnixMs int64) (ids.Build, error) {
 	if build, found := s.uploads[key]; found {
 		return build, nil
@@ -72,7 +82,7 @@ func (s *State) listExpiring(expiry *pb.BuildExpiry) []*pb.BuildReservation {
 	for build, reservation := range s.reservations {
 		record := s.builds[build]
 		if record == nil && reservation.TimeUnixMs < expiry.ReservedBeforeUnixMs ||
-			record.GetEnd() != nil && record.End.EndTimeUnixMs < expiry.EndedBeforeUnixMs {
+			record.GetEnd() != nil && max(record.End.EndTimeUnixMs, reservation.TimeUnixMs) < expiry.EndedBeforeUnixMs {
 			expiring = append(expiring, reservation)
 		}
 	}
