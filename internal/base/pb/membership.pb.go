@@ -741,10 +741,12 @@ type PoolHistory struct {
 	// The first marker, whose id identifies the pool, and the latest ones, oldest first.
 	Markers []*HistoryMarker `protobuf:"bytes,1,rep,name=markers" json:"markers,omitempty"`
 	// The state includes the commands up to this Raft index.
-	Index         uint64    `protobuf:"varint,2,opt,name=index" json:"index,omitempty"`
-	LastBuild     ids.Build `protobuf:"varint,3,opt,name=last_build,json=lastBuild" json:"last_build,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Index     uint64    `protobuf:"varint,2,opt,name=index" json:"index,omitempty"`
+	LastBuild ids.Build `protobuf:"varint,3,opt,name=last_build,json=lastBuild" json:"last_build,omitempty"`
+	// Only between controllers, and without markers: the ids of those that the sender has in its log, but has not applied.
+	UnappliedMarkerIds []uint64 `protobuf:"fixed64,4,rep,packed,name=unapplied_marker_ids,json=unappliedMarkerIds" json:"unapplied_marker_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PoolHistory) Reset() {
@@ -796,6 +798,13 @@ func (x *PoolHistory) GetLastBuild() ids.Build {
 		return x.LastBuild
 	}
 	return 0
+}
+
+func (x *PoolHistory) GetUnappliedMarkerIds() []uint64 {
+	if x != nil {
+		return x.UnappliedMarkerIds
+	}
+	return nil
 }
 
 // HistoryMarker is the first command of a controller's process.
@@ -980,12 +989,13 @@ const file_allstop_v1_membership_proto_rawDesc = "" +
 	"\vrevocations\x18\t \x03(\v2\x16.allstop.v1.RevocationR\vrevocations\x121\n" +
 	"\x14controller_addresses\x18\n" +
 	" \x03(\tR\x13controllerAddresses\x123\n" +
-	"\amarkers\x18\v \x03(\v2\x19.allstop.v1.HistoryMarkerR\amarkers\"w\n" +
+	"\amarkers\x18\v \x03(\v2\x19.allstop.v1.HistoryMarkerR\amarkers\"\xa9\x01\n" +
 	"\vPoolHistory\x123\n" +
 	"\amarkers\x18\x01 \x03(\v2\x19.allstop.v1.HistoryMarkerR\amarkers\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
-	"last_build\x18\x03 \x01(\x04R\tlastBuild\"w\n" +
+	"last_build\x18\x03 \x01(\x04R\tlastBuild\x120\n" +
+	"\x14unapplied_marker_ids\x18\x04 \x03(\x06R\x12unappliedMarkerIds\"w\n" +
 	"\rHistoryMarker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1f\n" +

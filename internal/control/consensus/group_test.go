@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -167,7 +168,9 @@ func (m *testMember) startNode(options ...func(*Config)) {
 	m.stop = sync.OnceFunc(func() {
 		m.proxy.SetTarget("")
 		cancel()
-		assert.NoError(t, <-result)
+		if err := <-result; !errors.Is(err, ErrDiskSetAside) {
+			assert.NoError(t, err)
+		}
 		member.StopServer()
 	})
 	t.Cleanup(m.stop)

@@ -1,14 +1,19 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"os"
 	"slices"
 	"strings"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/base/pb"
 	"allstop/internal/base/poolhistory"
@@ -28,6 +33,8 @@ var errUnidentified = errors.New("only one of them has a pool identity")
 type History interface {
 	// EncodeMarkerCommand returns a command that adds a new marker.
 	EncodeMarkerCommand() ([]byte, error)
+	// DecodeMarkerCommand returns the id of the marker that command adds, if it adds one.
+	DecodeMarkerCommand(command []byte) (id uint64, isMarker bool)
 	// GetHistory describes the applied commands.
 	GetHistory() *pb.PoolHistory
 }
@@ -49,18 +56,50 @@ func (n *Node) getHistory() *pb.PoolHistory {
 	if n.config.History == nil {
 		return nil
 	}
-	return n.config.History.GetHistory()
+	history := n.config.History.GetHistory()
+	if len(history.Markers) == 0 {
+		history.UnappliedMarkerIds = n.listUnappliedMarkers()
+	}
+	return history
 }
 
-// isUnidentified reports whether a starting member has log entries of which nothing tells the pool.
-func isUnidentified(status *pb.RaftStatus) bool {
-	return !status.Fenced && status.LastLogIndex > 1 && len(status.History.GetMarkers()) == 0
+// listUnappliedMarkers returns the ids of the markers in the log after the applied entries.
+func (n *Node) listUnappliedMarkers() (markerIDs []uint64) {
+	lastIndex := n.storage.getLastPosition().index
+	if lastIndex <= n.applied.index {
+		return nil
+	}
+	entries, _ := n.storage.Entries(n.applied.index+1, lastIndex+1, math.MaxUint64) // Only applied entries are compacted.
+	for _, entry := range entries {
+		batch := &pb.RaftBatch{}
+		if entry.GetType() != raftpb.EntryNormal || proto.Unmarshal(entry.Data, batch) != nil {
+			continue
+		}
+		for _, command := range batch.Commands {
+			if id, isMarker := n.config.History.DecodeMarkerCommand(command); isMarker {
+				markerIDs = append(markerIDs, id)
+			}
+		}
+	}
+	return markerIDs
+}
+
+// hasFirstMarker reports whether a member with history has the marker poolID. It need not know that the marker is
+// committed: a quorum has a committed entry in its logs, but after a crash only one member may have the commit index.
+func hasFirstMarker(history *pb.PoolHistory, poolID uint64) bool {
+	return len(history.GetMarkers()) > 0 && history.Markers[0].Id == poolID || slices.Contains(history.GetUnappliedMarkerIds(), poolID)
+}
+
+// isUnidentified reports whether other has a pool identity, and a starting member with status has log entries that need not be of that pool.
+func isUnidentified(status *pb.RaftStatus, other *pb.PoolHistory) bool {
+	return !status.Fenced && status.LastLogIndex > 1 && len(status.History.GetMarkers()) == 0 &&
+		len(other.GetMarkers()) > 0 && !hasFirstMarker(status.History, other.Markers[0].Id)
 }
 
 // checkPeerHistory returns the reason why this member must ignore a peer with that status, if there is one.
 func (n *Node) checkPeerHistory(status *pb.RaftStatus) error {
 	own := n.buildPeerStatus(false)
-	if isUnidentified(own) && len(status.History.GetMarkers()) > 0 || isUnidentified(status) && len(own.History.GetMarkers()) > 0 {
+	if isUnidentified(own, status.History) || isUnidentified(status, own.History) {
 		return errUnidentified
 	}
 	return poolhistory.CheckCompatible(own.History, status.History)
@@ -110,16 +149,25 @@ func (n *Node) describeRefusals() string {
 // isDiskReplaceable reports whether this member's disk has no identity, while enough peers to overlap
 // every quorum agree on one. The disk may be of their pool or of another, and an empty one is safe in both cases.
 func (n *Node) isDiskReplaceable() bool {
-	peerCounts := map[uint64]int{}
 	for _, peer := range n.network.peers {
 		if markers := peer.refusedStatus.GetHistory().GetMarkers(); errors.Is(peer.refusal, errUnidentified) && len(markers) > 0 {
-			peerCounts[markers[0].Id]++
-			if voterCount := len(listVoters(peer.refusedStatus.Configuration.GetMembers())); peerCounts[markers[0].Id] >= (voterCount+1)/2 {
+			// The peer may have the disk of a smaller pool.
+			voterCount := max(len(listVoters(peer.refusedStatus.Configuration.GetMembers())), len(n.config.Addresses))
+			if n.countPeersOfPool(markers[0].Id) >= (voterCount+1)/2 {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+func (n *Node) countPeersOfPool(poolID uint64) (peerCount int) {
+	for _, peer := range n.network.peers {
+		if hasFirstMarker(cmp.Or(peer.status, peer.refusedStatus).GetHistory(), poolID) {
+			peerCount++
+		}
+	}
+	return peerCount
 }
 
 // setDiskAside keeps the file under another name. A transaction in flight writes to the renamed file.
