@@ -19,7 +19,8 @@ func (app *application) newArtifactCommand() *cobra.Command {
 		Use:   "get DIGEST --output FILE",
 		Short: "Download a synced artifact",
 		Long: `Download the synced artifact with the SHA-256 digest DIGEST, also while its build is stopped and
-after it has ended. FILE appears only once the content has been verified. It must be new or a regular file.`,
+after it has ended. FILE appears only once the content has been verified. It must be new or a regular file.
+The artifact must belong to a build that you may read.`,
 		Args: cobra.ExactArgs(1),
 		RunE: app.wrapPoolRun(func(ctx context.Context, pool *client.Client, arguments []string) error {
 			digest, err := hex.DecodeString(arguments[0])

@@ -66,7 +66,7 @@ func (app *application) newControllerCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "controller",
 		Short: "Run a controller in the foreground",
-		Long: `Run one controller of a pool until SIGTERM. A pool has three or five.
+		Long: `Run one controller of a pool until SIGTERM. A pool has three or five; with one, it does not survive that one's failure.
 
 Pass --bootstrap to each of the first controllers, at the very first start of the pool only. A
 controller that starts with an empty data directory and without --bootstrap catches up from the others.`,

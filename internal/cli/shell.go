@@ -34,6 +34,8 @@ func (app *application) newShellCommand() *cobra.Command {
 		Short: "Open a shell in the files of a frozen or failed command",
 		Long: `Run a shell, or ARGV, on the node of a command, with its directory, environment and account. Changes to
 files stay in the session, and the command's processes are out of reach. The exit code is that of ARGV.
+For an edge or test on the client, the shell is in your real files, and its changes stay. On a node without
+namespaces it is in a copy of the directory, and can reach the original.
 
 ` + sessionTargetHelp,
 		Example: `  allstop shell b-12 7

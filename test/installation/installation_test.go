@@ -58,6 +58,7 @@ func TestReleaseArchiveRunsAnExample(t *testing.T) {
 	require.Contains(t, runScript(t, directory, "./allstop version"), "allstop v1.2.3 ")
 	require.Contains(t, runScript(t, directory, "source completions/allstop.bash; complete -p allstop"), "__start_allstop")
 	require.FileExists(t, filepath.Join(directory, "systemd", "allstop-node.service"))
+	require.FileExists(t, filepath.Join(directory, "CHANGELOG.md"), "docs/operations.md refers to it for the upgrade steps")
 }
 
 func TestSystemdAcceptsTheUnits(t *testing.T) {
