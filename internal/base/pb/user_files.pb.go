@@ -93,6 +93,8 @@ const (
 	FileQueryKind_FILE_QUERY_KIND_LOOKUP      FileQueryKind = 1
 	FileQueryKind_FILE_QUERY_KIND_LISTING     FileQueryKind = 2
 	FileQueryKind_FILE_QUERY_KIND_CONTENT     FileQueryKind = 3
+	// The fact of a directory with its present modification time. The query is private.
+	FileQueryKind_FILE_QUERY_KIND_DIRECTORY_TIME FileQueryKind = 4
 )
 
 // Enum value maps for FileQueryKind.
@@ -102,12 +104,14 @@ var (
 		1: "FILE_QUERY_KIND_LOOKUP",
 		2: "FILE_QUERY_KIND_LISTING",
 		3: "FILE_QUERY_KIND_CONTENT",
+		4: "FILE_QUERY_KIND_DIRECTORY_TIME",
 	}
 	FileQueryKind_value = map[string]int32{
-		"FILE_QUERY_KIND_UNSPECIFIED": 0,
-		"FILE_QUERY_KIND_LOOKUP":      1,
-		"FILE_QUERY_KIND_LISTING":     2,
-		"FILE_QUERY_KIND_CONTENT":     3,
+		"FILE_QUERY_KIND_UNSPECIFIED":    0,
+		"FILE_QUERY_KIND_LOOKUP":         1,
+		"FILE_QUERY_KIND_LISTING":        2,
+		"FILE_QUERY_KIND_CONTENT":        3,
+		"FILE_QUERY_KIND_DIRECTORY_TIME": 4,
 	}
 )
 
@@ -146,7 +150,7 @@ type FileFact struct {
 	Path        string   `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`
 	Kind        FileKind `protobuf:"varint,3,opt,name=kind,enum=allstop.v1.FileKind" json:"kind,omitempty"`
 	Permissions uint32   `protobuf:"varint,4,opt,name=permissions" json:"permissions,omitempty"`
-	// The next three describe a regular file. A link also has its time, and so has a directory into which the build writes nothing.
+	// The next three describe a regular file. A link also has its time, and so has a directory, whose time may be stale or 0 in a cache.
 	Size       int64 `protobuf:"varint,5,opt,name=size" json:"size,omitempty"`
 	ModifiedNs int64 `protobuf:"varint,6,opt,name=modified_ns,json=modifiedNs" json:"modified_ns,omitempty"`
 	// Identifies the content, and shows that the build's owner has it. See package userfilecache.
@@ -499,9 +503,11 @@ type FileHints struct {
 	// Set with is_test.
 	TestOptions *TestOptions `protobuf:"bytes,30,opt,name=test_options,json=testOptions" json:"test_options,omitempty"`
 	// That of the directory of a compilation's source, in which the compiler looks first.
-	Filters       []*NameFilter `protobuf:"bytes,11,rep,name=filters" json:"filters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Filters []*NameFilter `protobuf:"bytes,11,rep,name=filters" json:"filters,omitempty"`
+	// The declared outputs that are directories. A new modification time of one counts as a change.
+	OutputDirectories []string `protobuf:"bytes,12,rep,name=output_directories,json=outputDirectories" json:"output_directories,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FileHints) Reset() {
@@ -639,17 +645,26 @@ func (x *FileHints) GetFilters() []*NameFilter {
 	return nil
 }
 
+func (x *FileHints) GetOutputDirectories() []string {
+	if x != nil {
+		return x.OutputDirectories
+	}
+	return nil
+}
+
 // TestOptions brings a test on a node closer to one on its client.
 type TestOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, the node ends the test before it opens a network socket.
 	ForbidsNetwork bool `protobuf:"varint,1,opt,name=forbids_network,json=forbidsNetwork" json:"forbids_network,omitempty"`
 	// As in command.Process.
-	SplitsOutput  bool   `protobuf:"varint,2,opt,name=splits_output,json=splitsOutput" json:"splits_output,omitempty"`
-	ProcessIdSeed uint32 `protobuf:"varint,3,opt,name=process_id_seed,json=processIdSeed" json:"process_id_seed,omitempty"`
-	StackLimit    uint64 `protobuf:"varint,4,opt,name=stack_limit,json=stackLimit" json:"stack_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SplitsOutput      bool   `protobuf:"varint,2,opt,name=splits_output,json=splitsOutput" json:"splits_output,omitempty"`
+	ProcessIdSeed     uint32 `protobuf:"varint,3,opt,name=process_id_seed,json=processIdSeed" json:"process_id_seed,omitempty"`
+	StackLimit        uint64 `protobuf:"varint,4,opt,name=stack_limit,json=stackLimit" json:"stack_limit,omitempty"`
+	OpenFileLimit     uint64 `protobuf:"varint,5,opt,name=open_file_limit,json=openFileLimit" json:"open_file_limit,omitempty"`
+	OpenFileHardLimit uint64 `protobuf:"varint,6,opt,name=open_file_hard_limit,json=openFileHardLimit" json:"open_file_hard_limit,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TestOptions) Reset() {
@@ -710,6 +725,20 @@ func (x *TestOptions) GetStackLimit() uint64 {
 	return 0
 }
 
+func (x *TestOptions) GetOpenFileLimit() uint64 {
+	if x != nil {
+		return x.OpenFileLimit
+	}
+	return 0
+}
+
+func (x *TestOptions) GetOpenFileHardLimit() uint64 {
+	if x != nil {
+		return x.OpenFileHardLimit
+	}
+	return 0
+}
+
 // FileQuery goes from a node to the coordinator, and on to the client unless the coordinator has the answer.
 type FileQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -725,7 +754,7 @@ type FileQuery struct {
 	// From the last FileAnswerBatch that the node has received.
 	LogId     uint64 `protobuf:"fixed64,7,opt,name=log_id,json=logId" json:"log_id,omitempty"`
 	LogLength uint32 `protobuf:"varint,8,opt,name=log_length,json=logLength" json:"log_length,omitempty"`
-	// Set for the content of a declared input, which other commands are unlikely to need.
+	// Set if no cache may keep the answer, as for the content of a declared input, which other commands are unlikely to need.
 	IsPrivate     bool `protobuf:"varint,9,opt,name=is_private,json=isPrivate" json:"is_private,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1273,7 +1302,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x06hashes\x18\x02 \x03(\aR\x06hashes\"H\n" +
 	"\rInvalidations\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12!\n" +
-	"\frecent_paths\x18\x02 \x03(\tR\vrecentPaths\"\xca\x04\n" +
+	"\frecent_paths\x18\x02 \x03(\tR\vrecentPaths\"\xf9\x04\n" +
 	"\tFileHints\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05umask\x18\x02 \x01(\rR\x05umask\x12*\n" +
@@ -1291,13 +1320,16 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x0eis_lookup_only\x18\x15 \x01(\bR\fisLookupOnly\x12&\n" +
 	"\x0fhas_client_slot\x18\x16 \x01(\bR\rhasClientSlot\x12:\n" +
 	"\ftest_options\x18\x1e \x01(\v2\x17.allstop.v1.TestOptionsR\vtestOptions\x120\n" +
-	"\afilters\x18\v \x03(\v2\x16.allstop.v1.NameFilterR\afilters\"\xa4\x01\n" +
+	"\afilters\x18\v \x03(\v2\x16.allstop.v1.NameFilterR\afilters\x12-\n" +
+	"\x12output_directories\x18\f \x03(\tR\x11outputDirectories\"\xfd\x01\n" +
 	"\vTestOptions\x12'\n" +
 	"\x0fforbids_network\x18\x01 \x01(\bR\x0eforbidsNetwork\x12#\n" +
 	"\rsplits_output\x18\x02 \x01(\bR\fsplitsOutput\x12&\n" +
 	"\x0fprocess_id_seed\x18\x03 \x01(\rR\rprocessIdSeed\x12\x1f\n" +
 	"\vstack_limit\x18\x04 \x01(\x04R\n" +
-	"stackLimit\"\xd0\x02\n" +
+	"stackLimit\x12&\n" +
+	"\x0fopen_file_limit\x18\x05 \x01(\x04R\ropenFileLimit\x12/\n" +
+	"\x14open_file_hard_limit\x18\x06 \x01(\x04R\x11openFileHardLimit\"\xd0\x02\n" +
 	"\tFileQuery\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.allstop.v1.FileQueryKindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12%\n" +
@@ -1356,12 +1388,13 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x13FILE_KIND_DIRECTORY\x10\x02\x12\x12\n" +
 	"\x0eFILE_KIND_LINK\x10\x03\x12\x15\n" +
 	"\x11FILE_KIND_LISTING\x10\x04\x12\x16\n" +
-	"\x12FILE_KIND_WITHHELD\x10\x05*\x86\x01\n" +
+	"\x12FILE_KIND_WITHHELD\x10\x05*\xaa\x01\n" +
 	"\rFileQueryKind\x12\x1f\n" +
 	"\x1bFILE_QUERY_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16FILE_QUERY_KIND_LOOKUP\x10\x01\x12\x1b\n" +
 	"\x17FILE_QUERY_KIND_LISTING\x10\x02\x12\x1b\n" +
-	"\x17FILE_QUERY_KIND_CONTENT\x10\x03B!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x17FILE_QUERY_KIND_CONTENT\x10\x03\x12\"\n" +
+	"\x1eFILE_QUERY_KIND_DIRECTORY_TIME\x10\x04B!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_user_files_proto_rawDescOnce sync.Once

@@ -390,6 +390,15 @@ func (m *FileHints) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if len(m.OutputDirectories) > 0 {
+		for iNdEx := len(m.OutputDirectories) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OutputDirectories[iNdEx])
+			copy(dAtA[i:], m.OutputDirectories[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OutputDirectories[iNdEx])))
+			i--
+			dAtA[i] = 0x62
+		}
+	}
 	if len(m.Filters) > 0 {
 		for iNdEx := len(m.Filters) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Filters[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -519,6 +528,16 @@ func (m *TestOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OpenFileHardLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenFileHardLimit))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.OpenFileLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenFileLimit))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.StackLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StackLimit))
@@ -1228,6 +1247,12 @@ func (m *FileHints) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.OutputDirectories) > 0 {
+		for _, s := range m.OutputDirectories {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.IsTest {
 		n += 3
 	}
@@ -1262,6 +1287,12 @@ func (m *TestOptions) SizeVT() (n int) {
 	}
 	if m.StackLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StackLimit))
+	}
+	if m.OpenFileLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OpenFileLimit))
+	}
+	if m.OpenFileHardLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OpenFileHardLimit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2588,6 +2619,38 @@ func (m *FileHints) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutputDirectories", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OutputDirectories = append(m.OutputDirectories, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsTest", wireType)
@@ -2809,6 +2872,44 @@ func (m *TestOptions) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StackLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenFileLimit", wireType)
+			}
+			m.OpenFileLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpenFileLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenFileHardLimit", wireType)
+			}
+			m.OpenFileHardLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpenFileHardLimit |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
