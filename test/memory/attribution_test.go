@@ -23,6 +23,12 @@ def keep_slices(): return keep_parts(lambda text: text[:4])
 def keep_bytes(): return keep_parts(lambda text: text[0])
 def join_lines(): return len("".join(LINES))
 def wait_for_slot(): run_command(["sleep", "100"], inputs = HEADERS)
+def keep_capacity():
+    kept = []
+    for _ in range(400):
+        kept.append([0] * 100000)
+        kept[-1].clear()
+        sleep_ms(1)
 def main(): return `
 	sharedCluster := startSmallCluster(t, 3)
 	neighbor := sharedCluster.SubmitProgram(neighborProgram)
@@ -30,6 +36,7 @@ def main(): return `
 	for name, test := range map[string]struct{ expression, result, failure string }{
 		"short slices":     {expression: "run(1, keep_slices)", result: "[200]"},
 		"single bytes":     {expression: "run(1, keep_bytes)", failure: "its process holds more than"},
+		"unused capacity":  {expression: "run(1, keep_capacity)", failure: "its process holds more than"},
 		"concurrent joins": {expression: "run(40, join_lines)", result: "[20000000]"},
 		"waiting commands": {expression: "run(400, wait_for_slot)", failure: "the most of any build"},
 	} {
@@ -45,4 +52,25 @@ def main(): return `
 	}
 	killed := sharedCluster.RunAllstop("kill", neighbor, "--json").RequireSuccess(t)
 	require.Equal(t, "cancelled", harness.DecodeJSON[struct{ State string }](t, killed).State, killed)
+}
+
+func TestLoopOperandsFailNoIdleBuildThatMadeGarbage(t *testing.T) {
+	cluster := startSmallCluster(t, 3)
+	idle := cluster.SubmitProgram(`
+def sleep():
+    for _ in range(500): len("a" * 1000000)
+    print("started")
+    sleep_ms(1 << 30)
+def main(): join_thread(spawn_thread(sleep, labels = {"os": "windows"}))`)
+	cluster.WaitForLog(idle, "started")
+	e2e.RequireFailure(t, cluster.RunProgram(`
+def create_list(): return [0] * 100000
+def iterate(depth):
+    for _ in create_list():
+        sleep_ms(1)
+        return depth == 400 or iterate(depth + 1)
+def main(): join_thread(spawn_thread(iterate, 0, labels = {"os": "windows"}))`), "its process holds more than")
+	killed := cluster.RunAllstop("kill", idle, "--json").RequireSuccess(t)
+	require.Equal(t, "cancelled", harness.DecodeJSON[struct{ State string }](t, killed).State, killed)
+	requireSmallNodes(t, cluster, "")
 }

@@ -27,7 +27,7 @@ func (p *Program) NewHeapScan(sizeLimit int) (scan *HeapScan, globalSize int) {
 	for _, loaded := range p.modules {
 		_ = scan.counter.AddValues(slices.Collect(maps.Values(loaded.globals)), scan.checkSize)
 	}
-	_ = scan.counter.AddValues(p.loaderMeter.ListRetainedTexts(), scan.checkSize)
+	_ = scan.counter.AddValues(p.loaderMeter.ListRetainedArrays(), scan.checkSize)
 	return scan, scan.counter.Size
 }
 
@@ -38,7 +38,7 @@ func (c *HeapScan) checkSize(size int) error {
 	return nil
 }
 
-// MeasureThread returns the memory that t holds, and the most that it has allocated between two calls of its host.
+// MeasureThread returns the memory that t holds, and what its unfinished operation may hold in addition.
 // It is valid when AnswerQuery is.
 func (c *HeapScan) MeasureThread(t *Thread) (heldSize, allocatedSize int) {
 	t.meter.WaitForOperation()

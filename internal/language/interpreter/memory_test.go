@@ -45,6 +45,82 @@ def main():
 	}
 }
 
+// Each statement makes a thread hold, or create and drop, at least 15 MB before it calls sleep_ms.
+func TestChargeOfAThreadMatchesItsLiveHeap(t *testing.T) {
+	const prelude = `
+def create_texts(): return ["a" * 500 + str(index) for index in range(40000)]
+def clear_all(container):
+    container.clear()
+    return container
+def pop_all(container):
+    for _ in range(len(container)): container.pop()
+    return container
+def sleep_once(index): return index == 0 and sleep_ms(1) or 0
+def main():
+    `
+	for _, statement := range []string{
+		`kept = clear_all([0] * 1000000)`,
+		`kept = clear_all({index: 0 for index in range(150000)})`,
+		`kept = pop_all(set(range(150000)))`,
+		`kept = pop_all(create_texts())`,
+		`kept = (lambda: tuple(create_texts())[20000:20300])()`,
+		`kept = (lambda: enumerate(create_texts())[0])()`,
+		`kept = (lambda: zip(create_texts())[0])()`,
+		`kept = (lambda: {0: 0, 1: create_texts()}.items()[0])()`,
+		`kept = [text.elems() for text in create_texts()]`,
+		`kept = [get_source("a") for _ in range(100000)]`,
+		`kept = [range(index) for index in range(400000)]`,
+		`kept = [index + (1 << 40) for index in range(400000)]`,
+		`kept = [LIST.append for LIST in [[]] for _ in range(300000)]`,
+		`for _ in create_texts(): return [1, 2, 3, 4, 5, 6, sleep_ms(1)]`,
+		`[[1, 2, 3, 4, 5, 6, sleep_once(index)] for index, _ in enumerate(create_texts())]`,
+		`(lambda: [[1, 2, 3, 4, 5, 6, sleep_once(index)] for index, _ in enumerate(create_texts())])()`,
+		`([0] * 1000000)[len([1, 2, 3, 4, 5, 6, sleep_ms(1)]):]`,
+		`sorted(range(300000), key = sleep_once)`,
+		`{index: sleep_once(149999 - index) for index in range(150000)}`,
+	} {
+		t.Run(statement, func(t *testing.T) {
+			f := newFixture(t, prelude+statement+"\n    sleep_ms(1)")
+			initialSize, grownSize, chargedSize := guard.MeasureLiveSize(), 0, 0
+			f.onCall = func(*pb.Request) *pb.Outcome {
+				if len(f.requests) == 1 {
+					grownSize, chargedSize = guard.MeasureLiveSize()-initialSize, f.measureThread()
+				}
+				return &pb.Outcome{}
+			}
+			f.runToResult()
+			require.InDelta(t, grownSize, chargedSize, float64(max(grownSize/4, 5<<20)))
+		})
+	}
+}
+
+func TestBlockedThreadIsNotChargedForItsGarbage(t *testing.T) {
+	f := newFixture(t, `def main(): sleep_ms(len([len("a" * 1000000) for _ in range(10)]))`)
+	f.onCall = func(*pb.Request) *pb.Outcome {
+		scan, _ := f.program.NewHeapScan(limits.ThreadMemory)
+		_, allocatedSize := scan.MeasureThread(f.thread)
+		require.Zero(t, allocatedSize)
+		return &pb.Outcome{}
+	}
+	f.runToResult()
+}
+
+// Dumps store step counts. The expected count is that of the code before loops had a hook.
+func TestProgramOfAnEarlierReleaseKeepsItsStepCounts(t *testing.T) {
+	f := newFixture(t, `
+def main():
+    for index in range(3000):
+        for text in ["a" * (index % 100), "b"]:
+            (lambda: {key: [text + other for other in (key, "c")] for key in ["d"]})()`)
+	var err error
+	f.compiled.HasLoopHooks = false
+	f.program, err = LoadProgram(t.Context(), f.compiled, fakeWorkspace{})
+	require.NoError(t, err)
+	f.resetThread(f.program.GetMainEntry())
+	f.runToResult()
+	require.EqualValues(t, 756632, f.thread.meter.GetStepCount())
+}
+
 func TestUnfinishedTextsAreChargedOrAnnounced(t *testing.T) {
 	const textSize = 20 << 20
 	for _, expression := range []string{`"".join(LINES)`, `repr(LINES)`, `json.encode(LINES)`, `"%r" % LINES`, `"{a}".format(a = LINES)`} {

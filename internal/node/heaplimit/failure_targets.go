@@ -22,7 +22,7 @@ type BuildCharge struct {
 
 // ThreadCharge is the memory of one thread.
 type ThreadCharge struct {
-	// Size is what the thread holds and asks for. AllocatedSize is what it has allocated, which bounds its temporary values.
+	// Size is what the thread holds and asks for. AllocatedSize is what its unfinished operation may hold in addition.
 	Size, AllocatedSize int
 	// Fail is nil if the thread has failed already, and a debugger keeps it from ending.
 	Fail func(size, limit int)
@@ -65,7 +65,7 @@ func selectFailureTargets(charges []*BuildCharge, usedSize, limit, capacity int)
 	for _, charge := range charges {
 		chargedSize += charge.Size
 	}
-	// What no heap scan finds belongs to the agent, or to builtins and loops that iterate over temporary values.
+	// What no heap scan finds belongs to the agent, or to the unfinished results of builtins.
 	isUnexplained := chargedSize < usedSize/3 || chargedSize < usedSize/2 && isRankingUncertain(charges)
 	if isUnexplained && !isCritical {
 		return nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
@@ -168,6 +169,10 @@ func sortElements(thread *starlark.Thread, builtin *starlark.Builtin, arguments 
 	defer iterable.Iterate().Done()
 	elements := slices.Collect(starlark.Elements(m.wrapIterable(iterable).(starlark.Iterable)))
 	entries := make([]sortEntry, len(elements))
+	// sortEntries needs a buffer of half the length.
+	sortSize := cap(elements)*value.ElementSize + len(entries)*int(unsafe.Sizeof(sortEntry{}))*3/2
+	m.memory.sortSize += sortSize
+	defer func() { m.memory.sortSize -= sortSize }()
 	m.memory.beginComprehension()
 	defer m.memory.endComprehension()
 	for index, element := range elements {

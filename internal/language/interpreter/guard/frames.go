@@ -71,7 +71,7 @@ func (m *Meter) ReleaseFrames() {
 	for index := m.Thread.CallStackDepth() - 1; index < len(m.retainedFrames); index++ {
 		m.retainedFrames[index].copy.SetZero()
 	}
-	m.operand.value, m.allocatedSize = nil, 0
+	m.operand.value, m.operationSize = nil, 0
 }
 
 // GetFrame returns the frame at depth, where 0 is innermost, unless it belongs to a builtin.
@@ -126,7 +126,7 @@ func (f Frame) AppendValues(values []starlark.Value) []starlark.Value {
 	return append(values, f.Function)
 }
 
-// appendOperands appends the operand stack of a running frame, including the values above its top, which the
+// appendOperands appends the operand stack of a frame, including the values above its top, which the
 // garbage collector keeps too. The interpreter allocates it in one array with the locals, and has no accessor.
 func (f Frame) appendOperands(values []starlark.Value) []starlark.Value {
 	locals := reflect.ValueOf(f.locals).Elem().FieldByName("locals")
@@ -135,9 +135,24 @@ func (f Frame) appendOperands(values []starlark.Value) []starlark.Value {
 	}
 	stackSize := reflect.ValueOf(f.Function).Elem().FieldByName("funcode").Elem().FieldByName("MaxStack").Int()
 	for _, v := range unsafe.Slice((*starlark.Value)(locals.UnsafePointer()), locals.Len()+int(stackSize))[locals.Len():] {
-		if v != nil {
-			values = append(values, v)
-		}
+		values = appendOperand(values, v)
 	}
 	return values
+}
+
+// appendOperand appends the program's value, if any, that v is or for which a hook has substituted v.
+func appendOperand(values []starlark.Value, v starlark.Value) []starlark.Value {
+	switch v := v.(type) {
+	case nil, *Meter, *operand:
+		return values
+	case *trackedLoop:
+		return append(values, v.Iterable)
+	case meteredIterable:
+		return append(values, v.Iterable)
+	case longSequence:
+		return append(values, v.Sliceable)
+	case hookedDict:
+		return append(values, v.Dict)
+	}
+	return append(values, v)
 }

@@ -20,7 +20,7 @@ func (m *Meter) Attr(site string) (starlark.Value, error) {
 	if err != nil {
 		return nil, err
 	}
-	m.statementStart = m.Thread.Steps
+	m.statementStart, m.operationSize = m.Thread.Steps, 0
 	if err := m.observer.ReachSite(index); err != nil || m.memory.pendingSize == 0 {
 		return starlark.True, err
 	}
@@ -58,6 +58,7 @@ func (o *operand) Attr(hook string) (starlark.Value, error) {
 	case "target":
 		return m.wrapTarget(v), m.checkInsertion(v, 1)
 	case "sliced":
+		m.trackTuple(v)
 		return m.wrapSliceable(v), nil
 	case "allocated":
 		return copyShortPart(v), m.ChargeBytes(value.GetShallowSize(v))

@@ -114,7 +114,7 @@ func visitReferences(v starlark.Value, visit func(starlark.Value) error) error {
 }
 
 // VisitReachable calls visit for each reference that can be reached from roots, in breadth-first
-// order, until visit returns an error. isRepeated is set for a value with references that was visited before.
+// order, until visit returns an error. isRepeated is set for a value with references, or an artifact handle, that was visited before.
 func VisitReachable(roots []starlark.Value, visit func(v starlark.Value, isRepeated bool) error) error {
 	return newVisitedSet().visitReachable(roots, visit)
 }
@@ -140,7 +140,7 @@ func (s visitedSet) visitReachable(roots []starlark.Value, visit func(v starlark
 		visitedCount := len(s.tuples) + len(s.values)
 		if tuple, isTuple := v.(starlark.Tuple); isTuple && len(tuple) > 0 {
 			s.tuples[tupleIdentity{&tuple[0], len(tuple)}] = struct{}{}
-		} else if !isTuple && (value.IsContainer(v) || hasType[*starlark.Function](v) || hasType[method](v)) {
+		} else if !isTuple && (value.IsContainer(v) || hasType[*starlark.Function](v) || hasType[method](v) || hasType[value.Artifact](v)) {
 			s.values[v] = struct{}{}
 		} else {
 			return visit(v, false)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"go.starlark.net/starlark"
+	"go.starlark.net/syntax"
 
 	"allstop/internal/base/limits"
 	"allstop/internal/language/interpreter/value"
@@ -38,11 +39,16 @@ type memoryAudit struct {
 	starts   []int
 	// dicts holds the results of the unfinished dict comprehensions, innermost last.
 	dicts []*starlark.Dict
+	// iterables holds the operands of the unfinished loops, innermost last.
+	iterables []starlark.Value
+	// sortSize is the size of the arrays of the unfinished calls of sorted.
+	sortSize int
 	// pendingResult is the argument of ChargeResult while that runs.
 	pendingResult starlark.String
 	// bufferSize is the sum of ChargeBuffer since ReleaseBuffer.
 	bufferSize int
-	texts      textTracker
+	texts      arrayTracker[byte]
+	tuples     arrayTracker[starlark.Value]
 }
 
 func (a *memoryAudit) beginComprehension() { a.starts = append(a.starts, len(a.elements)) }
@@ -126,7 +132,7 @@ func (m *Meter) ChargeBuffer(size int) error {
 func (m *Meter) ReleaseBuffer() { m.memory.bufferSize = 0 }
 
 // GetBufferSize returns the size of the unfinished result of a builtin, which ListRoots does not find.
-func (m *Meter) GetBufferSize() int { return m.memory.bufferSize }
+func (m *Meter) GetBufferSize() int { return m.memory.bufferSize + m.memory.sortSize }
 
 // MarkMemoryExceeded notes that the execution fails for its memory.
 func (m *Meter) MarkMemoryExceeded() { m.memory.isExceeded = true }
@@ -134,9 +140,9 @@ func (m *Meter) MarkMemoryExceeded() { m.memory.isExceeded = true }
 // HasExceededMemory reports whether the execution has failed for its memory.
 func (m *Meter) HasExceededMemory() bool { return m.memory.isExceeded }
 
-// GetAllocatedSize returns the largest size of the strings and collections that were created between two calls of
-// ReleaseFrames. That estimates the temporary values, and does not grow with the age of the execution.
-func (m *Meter) GetAllocatedSize() int { return m.maxAllocatedSize }
+// GetAllocatedSize returns the size that the last operation has reserved, which estimates an unfinished result that
+// ListRoots does not find. It is 0 between statements and in a call of the host.
+func (m *Meter) GetAllocatedSize() int { return m.operationSize }
 
 // GetAnnouncedSize returns the size of the large value that the execution creates after the present poll, or 0.
 func (m *Meter) GetAnnouncedSize() int { return m.announcedSize }
@@ -145,22 +151,26 @@ func (m *Meter) GetAnnouncedSize() int { return m.announcedSize }
 // returns their memory to the operating system, which an idle process would take minutes to do.
 func (m *Meter) ReleaseMemory() {
 	m.retainedFrames, m.memory.elements, m.memory.dicts, m.operand.value = nil, nil, nil, nil
-	m.keyChanges, m.memory.texts = KeyChanges{}, textTracker{}
+	m.keyChanges, m.memory.texts, m.memory.tuples = KeyChanges{}, arrayTracker[byte]{}, arrayTracker[starlark.Value]{}
 	if m.memory.isExceeded {
 		go debug.FreeOSMemory()
 	}
 }
 
-// ListRoots returns the variables, operands and unfinished comprehensions of the execution, and the
-// strings that parts of them keep in memory. A garbage collection must precede it.
+// ListRoots returns the variables, operands, unfinished loops and comprehensions of the execution, and the
+// strings and tuples that parts of them keep in memory. A garbage collection must precede it.
 func (m *Meter) ListRoots() []starlark.Value {
-	roots := append(append(m.listVariables(), m.memory.pendingResult), m.ListRetainedTexts()...)
-	for depth := range m.Thread.CallStackDepth() {
-		if frame, isFunction := m.GetFrame(depth); isFunction {
-			roots = frame.appendOperands(roots)
+	roots := append(append(m.listVariables(), m.memory.pendingResult), m.ListRetainedArrays()...)
+	// These include the frames of functions that have returned since ReleaseFrames.
+	for _, retained := range m.retainedFrames {
+		if frame := retained.restoreFrame(syntax.Position{}, 0); frame.Function != nil {
+			roots = frame.appendOperands(frame.AppendValues(roots))
 		}
 	}
-	return roots
+	for _, dict := range m.memory.dicts {
+		roots = append(roots, dict)
+	}
+	return appendOperand(roots, m.operand.value)
 }
 
 func (m *Meter) listVariables() (roots []starlark.Value) {
@@ -172,7 +182,7 @@ func (m *Meter) listVariables() (roots []starlark.Value) {
 			}
 		}
 	}
-	return append(roots, starlark.Tuple(m.memory.elements))
+	return append(append(roots, m.memory.iterables...), starlark.Tuple(m.memory.elements))
 }
 
 func (m *Meter) measureReachable() (int, error) {

@@ -70,15 +70,13 @@ type Meter struct {
 	// err is the error of a poll that could not return it.
 	err error
 
-	chargedSize      int    // since the last poll
-	polledSteps      uint64 // Thread.Steps at the last poll
-	statementStart   uint64 // Thread.Steps at the last site
-	operationStart   uint64 // getWorkSize at the last beginOperation
-	operationSize    int    // reserved since the last beginOperation
-	allocatedSize    int    // reserved since the last ReleaseFrames
-	maxAllocatedSize int    // the largest allocatedSize so far
-	announcedSize    int    // see GetAnnouncedSize
-	requestedSize    atomic.Int64
+	chargedSize    int    // since the last poll
+	polledSteps    uint64 // Thread.Steps at the last poll
+	statementStart uint64 // Thread.Steps at the last site
+	operationStart uint64 // getWorkSize at the last beginOperation
+	operationSize  int    // reserved since the last beginOperation, site or ReleaseFrames
+	announcedSize  int    // see GetAnnouncedSize
+	requestedSize  atomic.Int64
 	// operationDone is nil, or is closed at the end of the last long operation.
 	operationDone chan struct{}
 	// isOperationAbandoned is set once the execution no longer waits for that operation.
@@ -195,8 +193,7 @@ func (m *Meter) reserveResult(size int) error {
 
 // reserveHeap charges workSize, and returns when the heap has room for size bytes.
 func (m *Meter) reserveHeap(size, workSize int) error {
-	m.operationSize, m.allocatedSize = m.operationSize+size, m.allocatedSize+size
-	if m.maxAllocatedSize = max(m.maxAllocatedSize, m.allocatedSize); size >= longOperationSize {
+	if m.operationSize += size; size >= longOperationSize {
 		m.announcedSize = size
 	}
 	err := m.ChargeBytes(workSize)

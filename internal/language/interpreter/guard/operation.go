@@ -92,6 +92,9 @@ func (m *Meter) callBuiltin(builtin *starlark.Builtin, arguments starlark.Tuple,
 	if returnsParts(builtin) {
 		return result, err
 	}
+	if err == nil && returnsRows(builtin) {
+		return result, m.copyRows(result.(*starlark.List))
+	}
 	return m.checkResult(result, err)
 }
 
@@ -99,6 +102,9 @@ func computeBuiltin(thread *starlark.Thread, builtin *starlark.Builtin, argument
 	result, err := builtin.CallInternal(thread, arguments, keywords)
 	if err == nil && returnsParts(builtin) {
 		result = copyShortParts(result)
+	}
+	if list, isList := builtin.Receiver().(*starlark.List); isList && err == nil && (builtin.Name() == "pop" || builtin.Name() == "remove") {
+		clearRemovedElement(list)
 	}
 	return result, err
 }

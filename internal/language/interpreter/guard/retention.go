@@ -2,6 +2,7 @@ package guard
 
 import (
 	"maps"
+	"slices"
 	"strings"
 	"unsafe"
 	"weak"
@@ -21,37 +22,86 @@ const (
 	copiedPartSize = 4 << 10
 )
 
-// textTracker has the length of each long string that an execution has created, without keeping it in memory.
-type textTracker struct {
-	lengths map[weak.Pointer[byte]]int
-	// pruneCount is the number of entries at which those of collected strings are deleted.
+// arrayTracker follows arrays without keeping them in memory.
+type arrayTracker[T any] struct {
+	// lengths is keyed by the last element, so that the suffixes of an array share its entry.
+	lengths map[weak.Pointer[T]]int
+	// pruneCount is the number of entries at which those of collected arrays are deleted.
 	pruneCount int
 }
 
-// TrackText makes ListRetainedTexts list v, if that is a long string or bytes, for as long as any part of it is in memory.
-func (m *Meter) TrackText(v starlark.Value) {
-	text, _ := value.GetText(v)
-	if len(text) < trackedTextSize {
-		return
-	}
-	t := &m.memory.texts
+func (t *arrayTracker[T]) addArray(array []T) {
 	if len(t.lengths) >= t.pruneCount {
 		// A map does not shrink, so the remaining entries go into a new one.
-		maps.DeleteFunc(t.lengths, func(start weak.Pointer[byte], _ int) bool { return start.Value() == nil })
+		maps.DeleteFunc(t.lengths, func(last weak.Pointer[T], _ int) bool { return last.Value() == nil })
 		t.lengths, t.pruneCount = maps.Collect(maps.All(t.lengths)), 2*len(t.lengths)+64
 	}
-	start := weak.Make(unsafe.StringData(text))
-	t.lengths[start] = max(t.lengths[start], len(text))
+	last := weak.Make(&array[len(array)-1])
+	t.lengths[last] = max(t.lengths[last], len(array))
 }
 
-// ListRetainedTexts returns the arguments of TrackText that have not been collected.
-func (m *Meter) ListRetainedTexts() (texts []starlark.Value) {
-	for start, length := range m.memory.texts.lengths {
-		if data := start.Value(); data != nil {
-			texts = append(texts, starlark.String(unsafe.String(data, length)))
+// listArrays returns the arrays that have not been collected.
+func (t *arrayTracker[T]) listArrays() (arrays [][]T) {
+	for pointer, length := range t.lengths {
+		if last := pointer.Value(); last != nil {
+			first := unsafe.Add(unsafe.Pointer(last), (1-length)*int(unsafe.Sizeof(*last)))
+			arrays = append(arrays, unsafe.Slice((*T)(first), length))
 		}
 	}
-	return texts
+	return arrays
+}
+
+// TrackText makes ListRetainedArrays list v, if that is a long string or bytes, for as long as any part of it is in memory.
+func (m *Meter) TrackText(v starlark.Value) {
+	if text, _ := value.GetText(v); len(text) >= trackedTextSize {
+		m.memory.texts.addArray(value.GetTextBytes(text))
+	}
+}
+
+// trackTuple is TrackText for the operand of a slice expression, if that is a tuple whose parts may not be copied.
+func (m *Meter) trackTuple(v starlark.Value) {
+	if tuple, isTuple := v.(starlark.Tuple); isTuple && value.GetShallowSize(v) > copiedPartSize {
+		m.memory.tuples.addArray(tuple[:cap(tuple)])
+	}
+}
+
+// ListRetainedArrays returns the arguments of TrackText and trackTuple that have not been collected.
+func (m *Meter) ListRetainedArrays() (arrays []starlark.Value) {
+	for _, text := range m.memory.texts.listArrays() {
+		arrays = append(arrays, starlark.String(unsafe.String(&text[0], len(text))))
+	}
+	for _, elements := range m.memory.tuples.listArrays() {
+		if length := slices.Index(elements, nil); length >= 0 {
+			elements = elements[:length]
+		}
+		arrays = append(arrays, starlark.Tuple(elements))
+	}
+	return arrays
+}
+
+// clearRemovedElement drops the reference that pop and remove leave after the end of list.
+func clearRemovedElement(list *starlark.List) {
+	elements := value.GetListElements(list)
+	elements[:len(elements)+1][len(elements)] = nil
+}
+
+// returnsRows reports whether builtin returns a new list of tuples that are parts of one array.
+func returnsRows(builtin *starlark.Builtin) bool {
+	name := builtin.Name()
+	return name == "enumerate" || name == "items" || name == "zip"
+}
+
+// copyRows gives each tuple in rows an array of its own. It polls, but counts no steps.
+func (m *Meter) copyRows(rows *starlark.List) error {
+	elements := value.GetListElements(rows)
+	for index, row := range elements {
+		if elements[index] = slices.Clone(row.(starlark.Tuple)); (index+1)%pollSteps == 0 {
+			if err := m.observer.PollThread(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // copyShortPart returns a value that equals part, and shares no memory with it if part is a short string, bytes or tuple.

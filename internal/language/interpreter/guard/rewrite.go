@@ -31,13 +31,13 @@ var operatorHooks = map[syntax.Token]string{
 // rewriter rewrites the code of one function.
 type rewriter struct {
 	// noPosition is a position without a line, so that a hook adds no entry to the line table.
-	noPosition syntax.Position
-	isLambda   bool
+	noPosition             syntax.Position
+	isLambda, hasLoopHooks bool
 }
 
-// RewriteFile adds the hooks to a file that has not been resolved.
-func RewriteFile(file *syntax.File) {
-	rewriter{noPosition: syntax.MakePosition(&file.Path, 0, 0)}.rewriteStatements(file.Stmts)
+// RewriteFile adds the hooks to a file that has not been resolved. hasLoopHooks is as in pb.Program.
+func RewriteFile(file *syntax.File, hasLoopHooks bool) {
+	rewriter{noPosition: syntax.MakePosition(&file.Path, 0, 0), hasLoopHooks: hasLoopHooks}.rewriteStatements(file.Stmts)
 }
 
 // NewSiteHook returns an expression that calls Observer.ReachSite and is true. It is valid inside a def.
@@ -49,13 +49,16 @@ func newCall(name string, position syntax.Position) syntax.Expr {
 	return &syntax.CallExpr{Fn: &syntax.Ident{Name: name, NamePos: position}, Lparen: position}
 }
 
+func (r rewriter) newMeterReference(position syntax.Position) syntax.Expr {
+	if r.isLambda {
+		return newCall(getMeterName, position) // A lambda has no statement that could assign $meter.
+	}
+	return &syntax.Ident{Name: MeterName, NamePos: position}
+}
+
 // newHook returns `$meter[operand].name`.
 func (r rewriter) newHook(name string, operand syntax.Expr, position syntax.Position) syntax.Expr {
-	var meter syntax.Expr = &syntax.Ident{Name: MeterName, NamePos: r.noPosition}
-	if r.isLambda {
-		meter = newCall(getMeterName, r.noPosition) // A lambda has no statement that could assign $meter.
-	}
-	return &syntax.DotExpr{X: &syntax.IndexExpr{X: meter, Y: operand}, Dot: position, Name: &syntax.Ident{Name: name}}
+	return &syntax.DotExpr{X: &syntax.IndexExpr{X: r.newMeterReference(r.noPosition), Y: operand}, Dot: position, Name: &syntax.Ident{Name: name}}
 }
 
 func (r rewriter) rewriteStatements(statements []syntax.Stmt) {
@@ -75,7 +78,7 @@ func (r rewriter) rewriteStatements(statements []syntax.Stmt) {
 			s.Cond = r.rewriteExpression(s.Cond)
 			r.rewriteStatements(s.Body)
 		case *syntax.ForStmt:
-			s.X = r.guardUnpacking(r.rewriteExpression(s.X), r.rewriteTarget(s.Vars), 1, s.For)
+			s.X = r.newLoopHook(r.guardUnpacking(r.rewriteExpression(s.X), r.rewriteTarget(s.Vars), 1, s.For), s.For)
 			r.rewriteStatements(s.Body)
 		case *syntax.DefStmt:
 			r.rewriteArguments(s.Params, false)
@@ -194,7 +197,7 @@ func (r rewriter) rewriteExpression(expression syntax.Expr) syntax.Expr {
 		}
 	case *syntax.LambdaExpr:
 		r.rewriteArguments(e.Params, false)
-		body := rewriter{noPosition: r.noPosition, isLambda: true}.rewriteExpression(e.Body)
+		body := rewriter{noPosition: r.noPosition, isLambda: true, hasLoopHooks: r.hasLoopHooks}.rewriteExpression(e.Body)
 		e.Body = &syntax.BinaryExpr{X: newCall(enterName, e.Lambda), Op: syntax.AND, Y: body}
 	case *syntax.Comprehension:
 		return r.rewriteComprehension(e)
@@ -241,6 +244,7 @@ func (r rewriter) rewriteComprehension(e *syntax.Comprehension) syntax.Expr {
 			if index == 0 {
 				c.X = r.newHook(beginHook, c.X, c.For)
 			}
+			c.X = r.newLoopHook(c.X, c.For)
 		}
 	}
 	e.Body = r.rewriteExpression(e.Body)

@@ -26,14 +26,16 @@ func (c *SizeCounter) AddValues(roots []starlark.Value, checkSize func(size int)
 		c.visited, c.textSizes = newVisitedSet(), map[*byte]int{}
 	}
 	return c.visited.visitReachable(roots, func(v starlark.Value, isRepeated bool) error {
-		if text, _ := value.GetText(v); len(text) >= sharedTextSize {
+		if text := value.GetRetainedText(v); len(text) >= sharedTextSize {
 			end := unsafe.StringData(text[len(text)-1:])
 			if knownSize := c.textSizes[end]; len(text) > knownSize {
 				c.textSizes[end] = len(text)
 				c.Size += len(text) - knownSize
 			}
+		} else if bound, isMethod := v.(method); isMethod && !isRepeated {
+			c.Size += value.GetRetainedSize(bound.Builtin)
 		} else if !isRepeated {
-			c.Size += value.GetShallowSize(v)
+			c.Size += value.GetRetainedSize(v)
 		}
 		return checkSize(c.Size)
 	})
