@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"maps"
-	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -41,12 +40,10 @@ func New(config *Config) (*Client, error) {
 	}
 	dialer := transport.NewDialer(credentials)
 	dialer.UseControllerTunnels(config.Controllers)
-	checkControllers := sync.OnceFunc(func() { fetchRevocations(dialer, credentials, config.Controllers) })
-	connect := func(address string) (grpc.ClientConnInterface, error) {
-		checkControllers()
-		return dialer.GetConnection(transport.Target{Address: address, Role: identity.RoleController})
-	}
-	return &Client{config: config, dialer: dialer, router: newRouter(config.Controllers, connect, dialer.CountTraffic()), user: credentials.GetIdentity()}, nil
+	fetcher := newRevocationFetcher(dialer, credentials, config.Controllers)
+	router := newRouter(config.Controllers, fetcher.connectController, dialer.CountTraffic())
+	fetcher.recordContact = func() { router.hasContact.Store(true) }
+	return &Client{config: config, dialer: dialer, router: router, user: credentials.GetIdentity()}, nil
 }
 
 // Clone returns a client with its own connections, on which the transfers of c cause no delay.

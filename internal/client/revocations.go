@@ -2,58 +2,135 @@ package client
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"slices"
 	"sync"
-	"time"
+
+	"golang.org/x/sync/singleflight"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
 
 	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
 	"allstop/internal/net/identity"
 	"allstop/internal/net/membership"
 	"allstop/internal/net/transport"
 )
 
-// fetchRevocations makes dialer refuse each controller that one at addresses knows to be revoked. A revoked controller
-// does not say so itself, so it returns after two answers, unless the others fail or are late. Later answers still apply.
-func fetchRevocations(dialer *transport.Dialer, credentials *identity.Credentials, addresses []string) {
-	if len(addresses) < 2 {
-		return
-	}
-	var mutex sync.Mutex
-	var revocations []*pb.Revocation
-	results := make(chan error, len(addresses))
-	for _, address := range addresses {
-		go func() {
-			list, err := listRevokedControllers(dialer, address)
-			mutex.Lock()
-			defer mutex.Unlock()
-			known := slices.Concat(revocations, list.GetRevocations())
-			revocations = known
-			credentials.SetRevocationCheck(func(peer identity.Identity) bool { return membership.IsRevoked(known, peer) })
-			dialer.CloseRevoked()
-			results <- err
-		}()
-	}
-	var timeout <-chan time.Time
-	for range addresses {
-		select {
-		case <-timeout:
-			return
-		case err := <-results:
-			if err == nil && timeout != nil {
-				return
-			} else if err == nil {
-				timeout = time.After(membership.SecondAnswerTimeout)
-			}
-		}
-	}
+// revocationFetcher makes its dialer refuse each controller that another knows to be revoked. A revoked controller does not
+// say so itself, so no request precedes the answers of two controllers, or of all configured addresses. Later answers still apply.
+type revocationFetcher struct {
+	dialer              *transport.Dialer
+	credentials         *identity.Credentials
+	configuredAddresses []string
+	// recordContact runs when a controller has accepted a connection.
+	recordContact func()
+	// requests has the requests in progress, by address.
+	requests singleflight.Group
+	// confirmed closes once there are enough answers.
+	confirmed chan struct{}
+
+	mutex       sync.Mutex
+	revocations []*pb.Revocation
+	// controllerNames has the name of each controller that has answered, by address.
+	controllerNames map[string]string
+	// memberAddresses is from the latest answer. The controllers at configuredAddresses may have been replaced.
+	memberAddresses []string
 }
 
-func listRevokedControllers(dialer *transport.Dialer, address string) (*pb.RevocationList, error) {
-	connection, err := dialer.GetConnection(transport.Target{Address: address, Role: identity.RoleController})
-	if err != nil {
-		return nil, err
+func newRevocationFetcher(dialer *transport.Dialer, credentials *identity.Credentials, addresses []string) *revocationFetcher {
+	f := &revocationFetcher{
+		dialer: dialer, credentials: credentials, configuredAddresses: addresses, confirmed: make(chan struct{}), controllerNames: map[string]string{},
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), defaultTimeouts.silence)
-	defer cancel()
-	return pb.NewPoolServiceClient(connection).ListRevokedControllers(ctx, &pb.Empty{})
+	if len(addresses) < 2 {
+		close(f.confirmed)
+	}
+	return f
+}
+
+// connectController returns the connection to the controller at address, or the reason why it cannot be used yet.
+func (f *revocationFetcher) connectController(address string) (grpc.ClientConnInterface, error) {
+	if !wakeup.IsClosed(f.confirmed) {
+		if err := f.fetchRevocations(address); err != nil {
+			return nil, err
+		}
+	}
+	return f.dialer.GetConnection(transport.Target{Address: address, Role: identity.RoleController})
+}
+
+// fetchRevocations asks all known controllers, and returns nil as soon as there are enough answers. Its error concerns address.
+func (f *revocationFetcher) fetchRevocations(address string) error {
+	results := make(chan error, 1)
+	go func() {
+		var others sync.WaitGroup
+		startRequests := func(addresses []string) {
+			for _, other := range addresses {
+				others.Go(func() { _ = f.requestRevocations(other) })
+			}
+		}
+		startRequests(f.configuredAddresses)
+		err := f.requestRevocations(address)
+		if err == nil {
+			startRequests(f.listUnconfiguredAddresses())
+			others.Wait()
+			err = status.Errorf(codes.Unavailable, "%v: no second controller confirms that this one is not revoked; "+
+				"if the pool has only this one, remove the others from the client configuration", membership.ErrUnconfirmedController)
+		}
+		results <- err
+	}()
+	select {
+	case <-f.confirmed:
+	case err := <-results:
+		if !wakeup.IsClosed(f.confirmed) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *revocationFetcher) listUnconfiguredAddresses() []string {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(f.memberAddresses), func(address string) bool { return slices.Contains(f.configuredAddresses, address) })
+}
+
+// requestRevocations adds the answer of the controller at address. Concurrent calls share one request.
+func (f *revocationFetcher) requestRevocations(address string) error {
+	_, err, _ := f.requests.Do(address, func() (any, error) {
+		connection, err := f.dialer.GetConnection(transport.Target{Address: address, Role: identity.RoleController})
+		if err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), defaultTimeouts.silence)
+		defer cancel()
+		var controller peer.Peer
+		list, err := pb.NewPoolServiceClient(connection).ListRevokedControllers(ctx, &pb.Empty{}, grpc.Peer(&controller))
+		if controller.Addr != nil {
+			f.recordContact()
+		}
+		if err == nil {
+			f.addAnswer(address, transport.GetServerIdentity(&controller).Name, list)
+		} else if status.Code(err) == codes.DeadlineExceeded {
+			err = fmt.Errorf("%w for %s", errSilent, defaultTimeouts.silence)
+		}
+		return nil, err
+	})
+	return err
+}
+
+func (f *revocationFetcher) addAnswer(address, controllerName string, list *pb.RevocationList) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	revocations := membership.MergeRevocations(f.revocations, list.Revocations)
+	f.revocations, f.controllerNames[address], f.memberAddresses = revocations, controllerName, list.ControllerAddresses
+	f.credentials.SetRevocationCheck(func(peer identity.Identity) bool { return membership.IsRevoked(revocations, peer) })
+	f.dialer.CloseRevoked()
+	hasSecondAnswer := slices.ContainsFunc(slices.Collect(maps.Values(f.controllerNames)), func(name string) bool { return name != controllerName })
+	lacksAnswer := slices.ContainsFunc(f.configuredAddresses, func(address string) bool { return f.controllerNames[address] == "" })
+	if (hasSecondAnswer || !lacksAnswer) && !wakeup.IsClosed(f.confirmed) {
+		close(f.confirmed)
+	}
 }

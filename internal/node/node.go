@@ -164,7 +164,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	n.record.LastBuild = max(history.saved.GetLastBuild(), n.artifacts.GetLastBuild())
+	n.record.LastBuild = max(history.saved.GetHistory().GetLastBuild(), n.artifacts.GetLastBuild())
 	n.runner, err = command.NewRunner(command.Config{
 		Directory: filepath.Join(config.DataDirectory, "commands"), AgentName: self.Name, PoolID: credentials.GetCertificate().Leaf.AuthorityKeyId,
 		Freezer: config.Freezer, Slots: config.Slots, User: config.CommandUser, Isolation: config.Isolation,
@@ -211,9 +211,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	slog.Info("node started", "name", peer.Name, "address", peer.Address, "incarnation", peer.Incarnation, "slots", config.Slots)
 	group.Go(func() error {
 		// Nothing is served or deleted until the data directory is known to be this pool's.
-		if n.agent.JoinPool(ctx, func(pool *pb.PoolHistory, expectsUnidentified bool) error {
-			return n.acceptHistory(history, pool, expectsUnidentified)
-		}) {
+		if n.joinPool(ctx, history) {
 			group.Go(func() error { return n.server.ServeConnections(ctx) })
 			group.Go(func() error { n.agent.MaintainSessions(ctx); return nil })
 			group.Go(func() error { n.artifacts.RunMaintenance(ctx); return nil })

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -11,12 +12,14 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/base/durablefile"
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/base/poolhistory"
 	"allstop/internal/base/wakeup"
+	"allstop/internal/net/membership"
 )
 
 const (
@@ -30,42 +33,52 @@ const (
 type historyFile struct {
 	path string
 	// saved is nil if the directory has no intact file.
-	saved     *pb.PoolHistory
+	saved     *pb.StoredPoolHistory
 	isMissing bool
 }
 
-// openHistoryFile ignores a damaged file, so the node then accepts any pool.
+// openHistoryFile ignores a file that is damaged or unreadable, so the directory then has no pool identity.
 func openHistoryFile(directory string) (*historyFile, error) {
 	file := &historyFile{path: filepath.Join(directory, historyFileName)}
 	content, err := os.ReadFile(file.path)
 	if file.isMissing = errors.Is(err, fs.ErrNotExist); file.isMissing {
 		return file, nil
-	} else if err != nil {
-		return nil, err
 	}
 	stored := &pb.StoredPoolHistory{}
-	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(content, stored); err != nil || stored.FormatVersion == 0 {
+	if err == nil {
+		err = protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(content, stored)
+	}
+	if err == nil && stored.FormatVersion > historyFormatVersion {
+		return nil, fmt.Errorf("%s has format version %d, expected %d", file.path, stored.FormatVersion, historyFormatVersion)
+	}
+	if err == nil && (stored.History == nil || stored.Checksum != computeHistoryChecksum(stored)) {
+		err = errors.New("the content does not match its checksum")
+	}
+	if err != nil {
 		slog.Warn("ignoring a damaged file", "path", file.path, "error", err)
 		return file, nil
 	}
-	if stored.FormatVersion != historyFormatVersion {
-		return nil, fmt.Errorf("%s has format version %d, expected %d", file.path, stored.FormatVersion, historyFormatVersion)
-	}
-	file.saved = stored.History
+	file.saved = stored
 	return file, nil
+}
+
+func computeHistoryChecksum(stored *pb.StoredPoolHistory) uint32 {
+	covered := proto.CloneOf(stored)
+	covered.Checksum = 0
+	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(covered) // It cannot fail for a message without strings.
+	return crc32.ChecksumIEEE(encoded)
 }
 
 // findLastCommonBuild returns the highest build id that means the same in the data directory and in pool.
 // lastBuild is the highest one that the directory has. It fails if the directory belongs to another pool.
-// expectsUnidentified means that pool has registered this node with a directory that lacks the file.
+// expectsUnidentified means that pool accepts the directory without an intact file.
 func (f *historyFile) findLastCommonBuild(pool *pb.PoolHistory, lastBuild ids.Build, expectsUnidentified bool) (ids.Build, error) {
-	err := poolhistory.CheckCompatible(f.saved, pool)
+	err := poolhistory.CheckCompatible(f.saved.GetHistory(), pool)
 	if divergence, hasDiverged := errors.AsType[*poolhistory.DivergenceError](err); hasDiverged {
 		return min(divergence.LastCommonBuild, lastBuild), nil
 	}
-	// A directory without the file dates from before the first marker, which a pool without earlier builds rules out.
-	if f.isMissing && lastBuild > 0 && len(pool.Markers) > 0 && (pool.Markers[0].LastBuild == 0 || !expectsUnidentified) {
-		err = fmt.Errorf("%w: the directory has artifacts of builds, but no %s", poolhistory.ErrOtherPool, historyFileName)
+	if f.saved == nil && lastBuild > 0 && !expectsUnidentified {
+		err = fmt.Errorf("%w: the directory has artifacts of builds, but no intact %s", poolhistory.ErrOtherPool, historyFileName)
 	}
 	if err != nil {
 		return 0, fmt.Errorf("the data directory %s and the controllers do not match: %w; start the node with this pool's directory or an empty one", filepath.Dir(f.path), err)
@@ -73,14 +86,18 @@ func (f *historyFile) findLastCommonBuild(pool *pb.PoolHistory, lastBuild ids.Bu
 	return lastBuild, nil
 }
 
-// saveHistory writes the file if history has a new marker or build. A failure must not keep a node with a full
-// disk from serving its artifacts, and the next call repeats the write.
-func (f *historyFile) saveHistory(history *pb.PoolHistory) {
-	history.LastBuild = max(history.LastBuild, f.saved.GetLastBuild())
-	if f.saved != nil && history.LastBuild == f.saved.LastBuild && poolhistory.HasSameMarkers(history.Markers, f.saved.Markers) {
+// saveHistory writes the file if history has a new marker or build, or controllerCount has changed. A failure must not
+// keep a node with a full disk from serving its artifacts, and the next call repeats the write.
+func (f *historyFile) saveHistory(history *pb.PoolHistory, controllerCount int) {
+	previous := f.saved.GetHistory()
+	history.LastBuild = max(history.LastBuild, previous.GetLastBuild())
+	stored := &pb.StoredPoolHistory{FormatVersion: historyFormatVersion, History: history, ControllerCount: uint32(controllerCount)}
+	if previous != nil && stored.ControllerCount == f.saved.ControllerCount &&
+		history.LastBuild == previous.LastBuild && poolhistory.HasSameMarkers(history.Markers, previous.Markers) {
 		return
 	}
-	content, err := protojson.Marshal(&pb.StoredPoolHistory{FormatVersion: historyFormatVersion, History: history})
+	stored.Checksum = computeHistoryChecksum(stored)
+	content, err := protojson.Marshal(stored)
 	if err == nil {
 		err = durablefile.ReplaceFile(f.path, content, 0o600)
 	}
@@ -88,13 +105,24 @@ func (f *historyFile) saveHistory(history *pb.PoolHistory) {
 		slog.Debug("cannot save the pool's history", "error", err)
 		return
 	}
-	f.saved = history
+	f.saved = stored
 }
 
-// acceptHistory makes the data directory one of pool, or fails without a change.
-func (n *node) acceptHistory(file *historyFile, pool *pb.PoolHistory, expectsUnidentified bool) error {
-	lastBuild := n.record.LastBuild
-	lastCommonBuild, err := file.findLastCommonBuild(pool, lastBuild, expectsUnidentified)
+// joinPool returns true once the data directory is known to be that of the controllers' pool, and false if ctx ends first.
+func (n *node) joinPool(ctx context.Context, file *historyFile) (hasJoined bool) {
+	request := &pb.HistoryRequest{}
+	if file.saved == nil {
+		request.TraceSamples, request.HasDamagedIdentity = n.listTraceSamples(), !file.isMissing
+	}
+	return n.agent.JoinPool(ctx, membership.JoinConfig{
+		Saved: file.saved, Request: request, AcceptHistory: func(frame *pb.ControllerSessionFrame) error { return n.acceptHistory(file, frame) },
+	})
+}
+
+// acceptHistory makes the data directory one of the pool in frame, or fails without a change.
+func (n *node) acceptHistory(file *historyFile, frame *pb.ControllerSessionFrame) error {
+	pool, lastBuild := frame.GetHistory(), n.record.LastBuild
+	lastCommonBuild, err := file.findLastCommonBuild(pool, lastBuild, frame.ExpectsUnidentifiedDirectory)
 	if err != nil {
 		return err
 	}
@@ -104,7 +132,7 @@ func (n *node) acceptHistory(file *historyFile, pool *pb.PoolHistory, expectsUni
 			return err
 		}
 	}
-	file.saveHistory(&pb.PoolHistory{Markers: pool.Markers, Index: pool.Index, LastBuild: lastBuild})
+	file.saveHistory(&pb.PoolHistory{Markers: pool.Markers, Index: pool.Index, LastBuild: lastBuild}, len(frame.ControllerAddresses))
 	n.record.HasPoolIdentity = file.saved != nil
 	return nil
 }
@@ -113,6 +141,6 @@ func (n *node) acceptHistory(file *historyFile, pool *pb.PoolHistory, expectsUni
 func (n *node) saveHistoryChanges(ctx context.Context, file *historyFile) {
 	for isRunning := true; isRunning; {
 		isRunning = wakeup.SleepFor(ctx, historySaveInterval)
-		file.saveHistory(n.agent.GetHistory())
+		file.saveHistory(n.agent.GetHistory(), n.agent.CountControllers())
 	}
 }

@@ -1,5 +1,5 @@
 # operator-11: disks had no pool identity
-Ids: operator-11, operator-2, operator-7. Tier 1. Status: partly fixed (a directory that is exchanged before its first upgraded start has no identity to check)
+Ids: operator-11, operator-2, operator-7. Tier 1. Status: partly fixed (a directory without traces that is exchanged before its first upgraded start has nothing to check)
 
 **Found by** an independent model that tested the operator's tools.
 
@@ -14,15 +14,20 @@ A node stores the history in `pool.json`, and neither serves nor deletes anythin
 Migration: the first start commits the first marker, and nodes adopt it. A controller that later comes with a disk without markers cannot show which pool it is from.
 Once a majority of the others agree on an id, it keeps the file as `raft.db.unidentified` and catches up from an empty disk.
 
-A node's record in Raft says whether its directory has `pool.json`. A directory that has builds but no such file is adopted only while the pool has a record of that node without one, so at most once, and never for a new name.
+A node that has builds but no intact `pool.json` describes up to 64 of its trace segments, which have times in microseconds and which the builds' records list. One listed segment proves that the directory is this pool's.
+Otherwise, one from outside the time in which its build ran shows that it is not. Without either, the directory is adopted only if the pool has a record of that node that lacks the file, or any record of it if the file is damaged.
+The file has a checksum: an altered marker id had looked like a restore, and made the node delete synced artifacts. An unreadable file counts as damaged; it had kept the node from starting.
 
-**Test.** `TestReleasedNodeDirectoryOfAnotherPoolIsRefused` (test/upgrade), `TestMembersRefuseDisksOfAnotherPool` (test/operations), `TestReleasedDiskJoinsMigratedPool` and `TestReleasedPoolOpensWhole` for all three releases (test/upgrade), `TestCheckCompatible`.
+**Test.** `TestReleasedNodeDirectoryOfAnotherPoolIsRefused` and `TestReleasedNodeDirectoryThatIsReplacedDuringTheUpgradeIsRefused` (test/upgrade), `TestNodesWithADamagedPoolIdentityKeepTheirArtifacts`, `TestDirectoryOfAnotherPoolWithADamagedIdentityIsRefused` and `TestMembersRefuseDisksOfAnotherPool` (test/operations), `TestReleasedDiskJoinsMigratedPool` and `TestReleasedPoolOpensWhole` for all three releases (test/upgrade), `TestCheckCompatible`.
 
 **Cost.** One Raft entry for each start of a controller, and one more connection to each controller for each start of a node. A node that starts serves nothing until the controllers have a quorum.
-At most one synced write of `pool.json` a second. Wire protocol 5, pool snapshot 2. The nodes of a pool that is created anew need empty directories, and so does a node that was removed before the upgrade, or returns to a directory from before it.
+At most one synced write of `pool.json` a second. Wire protocol 5, pool snapshot 2. The nodes of a pool that is created anew need empty directories, and so does a node without a listed trace segment that was removed before the upgrade, or returns to a directory from before it.
+A start without an intact `pool.json` reads the first bytes of synced artifacts until it has found 64 trace segments.
 
-**Left.** Data from before the upgrade has no identity: a foreign disk that is already in place at the upgrade, under the name of a member, is adopted (`TestReleasedNodeDirectoryThatIsReplacedDuringTheUpgradeIsRefused`).
-No fix is possible: such a directory has only digests, build numbers and hashes of node names, the controllers have no list of the artifacts that builds synced, and refusing all such directories would lose those artifacts.
-A node with a damaged `pool.json` adopts the pool that it meets, so that this one fault costs no availability.
+**Left.** A foreign directory that is in place at the upgrade, under the name of a member, is adopted if it has no trace segment of a build id that this pool retains, or only ones from the same time as this pool's builds of those ids
+(`TestReleasedNodeDirectoryWithoutTracesThatIsReplacedDuringTheUpgradeIsRefused`). The same holds for one with a damaged `pool.json`.
+The controllers have no list of the artifacts that programs synced, and refusing all such directories would lose those artifacts.
+
+**Wrong guess.** That the directories of earlier releases have nothing to compare with the controllers' state.
 
 **Rejected.** A random id in the bootstrap snapshot: controllers bootstrap concurrently and must store the same snapshot. A pool id alone: it does not tell a restored history from the lost one (operator-4).

@@ -1,5 +1,5 @@
 # operator-21: the first controller split a grown pool with an old disk
-Ids: operator-21. Tier 1. Status: partly fixed (while no other controller can reach it, it serves its old state)
+Ids: operator-21. Tier 1. Status: partly fixed (while no other controller and no running node can reach it, it serves its old state)
 
 **Found by** an independent model that tested the operator's tools.
 
@@ -9,10 +9,14 @@ Ids: operator-21. Tier 1. Status: partly fixed (while no other controller can re
 
 **Fix.** A sole voter listens for 1 s before it trusts its disk, and dials every controller that dials it, so it finds the later configuration and catches up.
 If it has gone on alone, it ceases to be ready as soon as such a controller shows another history. Messages of non-members are dropped. Running nodes refuse it in any case ([operator-4](operator-4.md)).
+Such a node's hello also proves that the state is old, so the controller then serves no client, unless a majority of the nodes has accepted it.
+A node that restarted had deleted the artifacts of the later builds. It now stores the number of controllers, and accepts a loss in a pool of several only from two of them.
 
-**Test.** `TestFirstControllerWithADiskFromBeforeTheGrowth` (test/operations).
+**Test.** `TestFirstControllerWithADiskFromBeforeTheGrowth` and `TestFirstControllerWithAnOldDiskIsExposedByANode` (test/operations).
 
-**Cost.** A pool with one controller restarts 1 s later.
+**Cost.** A pool with one controller restarts 1 s later. After a grown pool is restored from a backup of its first controller, the nodes wait until a second one is added.
+A client of restored controllers whose nodes kept running fails after 30 s instead of at once.
 
 **Left.** With that disk, those flags and no contact, the controller cannot tell itself from a pool of one. The manual therefore asks to update its flags when the pool grows. `TestFirstControllerWithAnOldDiskWaitsForItsPool` shows it.
-No fix is possible: its disk, flags and received messages equal those of a pool of one that restarts, which must become ready.
+Its disk, flags and received messages then equal those of a pool of one that restarts, which must become ready. That argument was first made for any time without contact to other controllers, and overlooked the nodes.
+A node that has restarted does not count, because restarting the nodes is how an operator accepts a restore.

@@ -1,5 +1,5 @@
 # operator-22: clients accepted a revoked controller
-Ids: operator-22. Tier 1. Status: partly fixed (a client or new node that reaches no other controller cannot know)
+Ids: operator-22. Tier 1. Status: partly fixed (a client or new node that has only the address of the revoked controller cannot know)
 
 **Found by** an independent model that tested the operator's tools.
 
@@ -7,13 +7,15 @@ Ids: operator-22. Tier 1. Status: partly fixed (a client or new node that reache
 
 **Cause.** Clients never learned any revocation.
 
-**Fix.** Before its first request, a client asks all its controllers for the revoked ones and waits for two answers. Nodes refuse such a controller by the pool's identity ([operator-11](operator-11.md)).
-A node with an empty directory has no identity, so a starting node also gets the revocations with each controller's history, and waits for two answers.
+**Fix.** A client sends no request until two controllers with different certificates have listed the revoked ones, or all its addresses have answered. It also asks the members that an answer names, because its own addresses may be out of date.
+Nodes refuse such a controller by the pool's identity ([operator-11](operator-11.md)). A node without one needs two controllers that are not revoked and have compatible histories.
 
-**Test.** `TestClientsRefuseARevokedController` and `TestNewNodeRefusesARevokedController` (test/operations).
+**Test.** `TestClientsRefuseARevokedController`, `TestNewNodeRefusesARevokedController`, `TestClientRefusesARevokedControllerWithoutTheOthers` and `TestReplacementsConfirmTheLastOriginalController` (test/operations).
 
-**Cost.** Each client process connects to all its controllers, and waits for one more round trip. It waits 1 s longer if only one controller answers while another is silent. A node joins 1 s later if only one of its controllers answers.
+**Cost.** Each client process connects to all its controllers, and waits for one more round trip. A new node must reach two controllers.
+A pool of one controller is refused by a client or new node that also lists addresses which do not answer, as after a reduction from three. The error says to remove them.
 
-**Left.** A client or a node with an empty directory takes the first controller that it reaches if no second one answers within that second. `TestClientRefusesARevokedControllerWithoutTheOthers` shows it.
-A revocation does not change the client's configuration or the controller's certificate. A client that has not reached the pool since then therefore sees exactly what it would see had the other controllers been removed instead, where it must accept the remaining one.
-Only a fresh statement of the authority could tell the two apart, and the authority is offline. Not done: a client could store the revocations that it has once learned.
+**Left.** With only the revoked controller's address, a client has exactly the configuration and the answers of a client of a pool of one. `TestClientRefusesARevokedControllerAtItsOnlyAddress` shows it.
+Two revoked controllers also confirm each other, and so does a second controller that has not learned of the revocation.
+
+**Wrong guess.** The first fix gave up on the second answer after 1 s, because the others might have been replaced. Their replacements can answer instead, and a quorum of several controllers always has two.

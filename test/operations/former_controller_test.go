@@ -37,9 +37,10 @@ func TestFirstControllerWithADiskFromBeforeTheGrowth(t *testing.T) {
 	first.waitForHealth(http.StatusOK)
 	p.requireResult(build, `"retained"`)
 
-	// Without a sign of the others it goes on alone, but only until they are back.
+	// Without a sign of the others or of a node it goes on alone, but only until they are back.
 	restoreDisk()
 	stopDaemons(added...)
+	stopDaemons(p.nodes...)
 	first.startProcess()
 	first.waitForHealth(http.StatusOK)
 	p.controllers = append(p.controllers, added...)

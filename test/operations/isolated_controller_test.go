@@ -33,19 +33,85 @@ func TestFirstControllerWithAnOldDiskWaitsForItsPool(t *testing.T) {
 	knownbug.ExpectFailure(t, "operator-21", http.StatusServiceUnavailable, statusCode)
 }
 
-func TestClientRefusesARevokedControllerWithoutTheOthers(t *testing.T) {
+// The others are down, but a node has seen them.
+func TestFirstControllerWithAnOldDiskIsExposedByANode(t *testing.T) {
 	t.Parallel()
+	p := startPool(t, poolOptions{nodeCount: 2})
+	first := p.controllers[0]
+	restoreDisk := p.backUpDirectories(first)
+	first.startProcess()
+	p.waitUntilHealthy()
+	added := p.growPool()
+	build := p.syncText("retained")
+	stopDaemons(added...)
+
+	restoreDisk()
+	first.startProcess()
+	first.waitForHealthReason("the controllers have lost state")
+
+	// A node that restarts deletes nothing on the word of that one controller.
+	stopDaemons(p.nodes...)
+	startDaemons(p.nodes...)
+	for _, node := range p.nodes {
+		node.waitForHealthReason("no second one confirms")
+	}
+	restoreDisk()
+	p.controllers = append(p.controllers, added...)
+	startDaemons(p.controllers...)
+	p.waitUntilHealthy()
+	p.requireResult(build, `"retained"`)
+	p.downloadText("retained").RequireSuccess(t)
+}
+
+// startRevokedControllerAlone returns a pool of three controllers, of which only the first runs: revoked, and as a pool of its own.
+func startRevokedControllerAlone(t *testing.T) *pool {
 	p := startPool(t, poolOptions{controllerCount: 3})
-	revoked := p.controllers[0]
+	controllers, revoked := p.controllers, p.controllers[0]
 	revoked.stopProcess()
 	p.runClient("controllers", "remove", revoked.name)
 	p.runClient("credentials", "revoke", "controller", revoked.name)
 	stopDaemons(p.controllers...)
 	require.NoError(t, os.RemoveAll(revoked.getDataPath()))
-	p.controllers = p.controllers[:1]
+	p.controllers = controllers[:1]
 	revoked.startProcess("--bootstrap")
 	revoked.waitForHealth(http.StatusOK)
-	knownbug.ExpectFailure(t, "operator-22", 3, p.runAs("operator", "ps").ExitCode)
+	p.controllers = controllers
+	return p
+}
+
+func TestClientRefusesARevokedControllerWithoutTheOthers(t *testing.T) {
+	t.Parallel()
+	p := startRevokedControllerAlone(t)
+	node := p.addNode()
+	node.startProcess()
+	requireRefusal(t, p.runAs("operator", "ps"), 3, "no second controller confirms")
+	node.waitForHealthReason("no second controller confirms")
+	require.Zero(t, p.controllers[0].readMetric("allstop_node_sessions_total"))
+}
+
+func TestClientRefusesARevokedControllerAtItsOnlyAddress(t *testing.T) {
+	t.Parallel()
+	p := startRevokedControllerAlone(t)
+	p.issueCredentials("user", "alice", "--controllers", p.controllers[0].address)
+	knownbug.ExpectFailure(t, "operator-22", 3, p.runAs("alice", "ps").ExitCode)
+}
+
+func TestReplacementsConfirmTheLastOriginalController(t *testing.T) {
+	t.Parallel()
+	p := startPool(t, poolOptions{controllerCount: 3})
+	originals := p.controllers
+	added := p.addController("added")
+	added.startProcess()
+	p.runClient("controllers", "add", added.name, added.address)
+	for _, replaced := range originals[:2] {
+		p.runClient("controllers", "remove", replaced.name)
+		replaced.stopProcess()
+	}
+	p.controllers = originals
+	node := p.addNode()
+	node.startProcess()
+	node.waitForHealth(http.StatusOK)
+	p.runClient("ps")
 }
 
 func TestNewNodeRefusesARevokedController(t *testing.T) {

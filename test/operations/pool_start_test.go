@@ -3,7 +3,10 @@
 package operations_test
 
 import (
+	"os"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -49,6 +52,36 @@ func TestRestoreWithoutAnyInformedNodeReusesNoID(t *testing.T) {
 	lostBuild := p.syncText("lost")
 
 	restoreMembers()
+	startDaemons(members...)
+	p.waitUntilHealthy()
+	build := p.syncText("new")
+	require.NotEqual(t, lostBuild, build)
+	requireRefusal(t, p.runAs("operator", "wait", lostBuild), 2, "not found")
+
+	// An ordinary restart skips no id.
+	stopDaemons(p.controllers...)
+	startDaemons(p.controllers...)
+	p.waitUntilHealthy()
+	number, err := strconv.Atoi(strings.TrimPrefix(build, "b-"))
+	require.NoError(t, err)
+	require.Equal(t, "b-"+strconv.Itoa(number+1), p.syncText("next"))
+}
+
+// The rollback of a file system keeps the inode of raft.db, as the hard link does here: each start writes a new file.
+func TestFileSystemRollbackWithoutAnyInformedNodeReusesNoID(t *testing.T) {
+	t.Parallel()
+	p := startPool(t, poolOptions{nodeCount: 2})
+	members, storagePath := slices.Concat(p.nodes, p.controllers), p.controllers[0].getDataPath("raft.db")
+	restoreNodes := p.backUpDirectories(p.nodes...)
+	stopDaemons(members...)
+	require.NoError(t, os.Link(storagePath, p.getPath("saved.db")))
+	startDaemons(members...)
+	p.waitUntilHealthy()
+	lostBuild := p.syncText("lost")
+
+	stopDaemons(members...)
+	restoreNodes()
+	require.NoError(t, os.Rename(p.getPath("saved.db"), storagePath))
 	startDaemons(members...)
 	p.waitUntilHealthy()
 	knownbug.ExpectFailure(t, "pool-4", false, p.syncText("new") == lostBuild)

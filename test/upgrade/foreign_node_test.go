@@ -17,16 +17,20 @@ import (
 )
 
 func TestReleasedNodeDirectoryOfAnotherPoolIsRefused(t *testing.T) {
-	require.True(t, isForeignDirectoryRefused(t, true))
+	require.True(t, isForeignDirectoryRefused(t, true, true))
 }
 
 func TestReleasedNodeDirectoryThatIsReplacedDuringTheUpgradeIsRefused(t *testing.T) {
-	knownbug.ExpectFailure(t, "operator-11", true, isForeignDirectoryRefused(t, false))
+	require.True(t, isForeignDirectoryRefused(t, false, true))
+}
+
+func TestReleasedNodeDirectoryWithoutTracesThatIsReplacedDuringTheUpgradeIsRefused(t *testing.T) {
+	knownbug.ExpectFailure(t, "operator-11", true, isForeignDirectoryRefused(t, false, false))
 }
 
 // isForeignDirectoryRefused starts a node of an upgraded pool with the directory that an earlier release wrote for
 // another pool. With isMigrated, the node has first joined with its own directory.
-func isForeignDirectoryRefused(t *testing.T, isMigrated bool) bool {
+func isForeignDirectoryRefused(t *testing.T, isMigrated, hasTraces bool) bool {
 	archives := map[string]fs.FS{}
 	for _, release := range []string{"d0559017", "0962a31"} {
 		archive, err := zip.OpenReader(getArchivePath(release))
@@ -45,10 +49,13 @@ func isForeignDirectoryRefused(t *testing.T, isMigrated bool) bool {
 	require.NoError(t, err)
 	require.NoError(t, os.RemoveAll(node.DataDirectory))
 	require.NoError(t, os.CopyFS(node.DataDirectory, data))
-	if isMigrated {
-		node.StartProcess()
-	} else {
-		p.startDaemons()
+	if !hasTraces {
+		removeSegments(t, node.DataDirectory)
+	}
+	for _, daemon := range p.listDaemons() {
+		if daemon == node || !isMigrated {
+			daemon.StartProcess()
+		}
 	}
 
 	isRefused := false
@@ -59,4 +66,17 @@ func isForeignDirectoryRefused(t *testing.T, isMigrated bool) bool {
 		return isRefused || err == nil
 	})
 	return isRefused
+}
+
+// removeSegments deletes the artifacts in a node's directory that begin with the encoding of format_version 1.
+func removeSegments(t *testing.T, directory string) {
+	paths, err := filepath.Glob(filepath.Join(directory, "artifacts", "objects", "*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		if strings.HasPrefix(string(content), "\x08\x01") {
+			require.NoError(t, os.Remove(path))
+		}
+	}
 }

@@ -140,6 +140,8 @@ type RaftStatus struct {
 	History *PoolHistory `protobuf:"bytes,7,opt,name=history" json:"history,omitempty"`
 	// The member has completed the fence that follows its start.
 	Fenced bool `protobuf:"varint,8,opt,name=fenced" json:"fenced,omitempty"`
+	// The member's file is a copy, as after a restore from a backup, and it has committed no marker since.
+	HasCopiedFile bool `protobuf:"varint,12,opt,name=has_copied_file,json=hasCopiedFile" json:"has_copied_file,omitempty"`
 	// The wall clock of the member.
 	TimeUnixMs    int64 `protobuf:"varint,15,opt,name=time_unix_ms,json=timeUnixMs" json:"time_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -228,6 +230,13 @@ func (x *RaftStatus) GetHistory() *PoolHistory {
 func (x *RaftStatus) GetFenced() bool {
 	if x != nil {
 		return x.Fenced
+	}
+	return false
+}
+
+func (x *RaftStatus) GetHasCopiedFile() bool {
+	if x != nil {
+		return x.HasCopiedFile
 	}
 	return false
 }
@@ -594,7 +603,7 @@ const file_allstop_v1_consensus_proto_rawDesc = "" +
 	"\n" +
 	"fence_term\x18\x02 \x01(\x04H\x00R\tfenceTerm\x120\n" +
 	"\x06sender\x18\x03 \x01(\v2\x16.allstop.v1.RaftMemberH\x00R\x06senderB\x06\n" +
-	"\x04kind\"\xd0\x02\n" +
+	"\x04kind\"\xf8\x02\n" +
 	"\n" +
 	"RaftStatus\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\"\n" +
@@ -604,7 +613,8 @@ const file_allstop_v1_consensus_proto_rawDesc = "" +
 	"\x05ready\x18\x05 \x01(\bR\x05ready\x12C\n" +
 	"\rconfiguration\x18\x06 \x01(\v2\x1d.allstop.v1.RaftConfigurationR\rconfiguration\x121\n" +
 	"\ahistory\x18\a \x01(\v2\x17.allstop.v1.PoolHistoryR\ahistory\x12\x16\n" +
-	"\x06fenced\x18\b \x01(\bR\x06fenced\x12 \n" +
+	"\x06fenced\x18\b \x01(\bR\x06fenced\x12&\n" +
+	"\x0fhas_copied_file\x18\f \x01(\bR\rhasCopiedFile\x12 \n" +
 	"\ftime_unix_ms\x18\x0f \x01(\x03R\n" +
 	"timeUnixMs\"[\n" +
 	"\x11RaftConfiguration\x12\x14\n" +

@@ -112,13 +112,13 @@ func (x *NodeSessionFrame) GetBuild() *NodeFrame {
 	return nil
 }
 
-func (x *NodeSessionFrame) GetHistoryRequest() bool {
+func (x *NodeSessionFrame) GetHistoryRequest() *HistoryRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*NodeSessionFrame_HistoryRequest); ok {
 			return x.HistoryRequest
 		}
 	}
-	return false
+	return nil
 }
 
 type isNodeSessionFrame_Kind interface {
@@ -144,7 +144,7 @@ type NodeSessionFrame_Build struct {
 
 type NodeSessionFrame_HistoryRequest struct {
 	// In place of a hello. The controller answers with its history, if it has a quorum.
-	HistoryRequest bool `protobuf:"varint,5,opt,name=history_request,json=historyRequest,oneof"`
+	HistoryRequest *HistoryRequest `protobuf:"bytes,5,opt,name=history_request,json=historyRequest,oneof"`
 }
 
 func (*NodeSessionFrame_Hello) isNodeSessionFrame_Kind() {}
@@ -157,6 +157,130 @@ func (*NodeSessionFrame_Build) isNodeSessionFrame_Kind() {}
 
 func (*NodeSessionFrame_HistoryRequest) isNodeSessionFrame_Kind() {}
 
+type HistoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From a data directory without a pool identity: some of its trace segments.
+	TraceSamples []*TraceSample `protobuf:"bytes,1,rep,name=trace_samples,json=traceSamples" json:"trace_samples,omitempty"`
+	// The directory has a pool.json that is damaged or unreadable.
+	HasDamagedIdentity bool `protobuf:"varint,2,opt,name=has_damaged_identity,json=hasDamagedIdentity" json:"has_damaged_identity,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *HistoryRequest) Reset() {
+	*x = HistoryRequest{}
+	mi := &file_allstop_v1_membership_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryRequest) ProtoMessage() {}
+
+func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_membership_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
+func (*HistoryRequest) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HistoryRequest) GetTraceSamples() []*TraceSample {
+	if x != nil {
+		return x.TraceSamples
+	}
+	return nil
+}
+
+func (x *HistoryRequest) GetHasDamagedIdentity() bool {
+	if x != nil {
+		return x.HasDamagedIdentity
+	}
+	return false
+}
+
+// TraceSample describes a TraceSegment that a build pins on a node.
+type TraceSample struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Build  ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	Digest []byte                 `protobuf:"bytes,2,opt,name=digest" json:"digest,omitempty"`
+	// The range of the start times of its spans.
+	FirstUnixUs   int64 `protobuf:"varint,3,opt,name=first_unix_us,json=firstUnixUs" json:"first_unix_us,omitempty"`
+	LastUnixUs    int64 `protobuf:"varint,4,opt,name=last_unix_us,json=lastUnixUs" json:"last_unix_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TraceSample) Reset() {
+	*x = TraceSample{}
+	mi := &file_allstop_v1_membership_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TraceSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TraceSample) ProtoMessage() {}
+
+func (x *TraceSample) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_membership_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TraceSample.ProtoReflect.Descriptor instead.
+func (*TraceSample) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TraceSample) GetBuild() ids.Build {
+	if x != nil {
+		return x.Build
+	}
+	return 0
+}
+
+func (x *TraceSample) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *TraceSample) GetFirstUnixUs() int64 {
+	if x != nil {
+		return x.FirstUnixUs
+	}
+	return 0
+}
+
+func (x *TraceSample) GetLastUnixUs() int64 {
+	if x != nil {
+		return x.LastUnixUs
+	}
+	return 0
+}
+
 // ControllerSessionFrame goes from a controller to a node.
 type ControllerSessionFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -168,17 +292,19 @@ type ControllerSessionFrame struct {
 	//	*ControllerSessionFrame_History
 	//	*ControllerSessionFrame_EarlierAgentAddress
 	Kind isControllerSessionFrame_Kind `protobuf_oneof:"kind"`
-	// With history: the node is registered with a data directory that has no pool identity.
+	// With history: the node may join with a data directory that has builds, but no pool identity.
 	ExpectsUnidentifiedDirectory bool `protobuf:"varint,6,opt,name=expects_unidentified_directory,json=expectsUnidentifiedDirectory" json:"expects_unidentified_directory,omitempty"`
 	// With history: all revocations.
-	Revocations   []*Revocation `protobuf:"bytes,7,rep,name=revocations" json:"revocations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Revocations []*Revocation `protobuf:"bytes,7,rep,name=revocations" json:"revocations,omitempty"`
+	// With history: the addresses of all controllers.
+	ControllerAddresses []string `protobuf:"bytes,8,rep,name=controller_addresses,json=controllerAddresses" json:"controller_addresses,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ControllerSessionFrame) Reset() {
 	*x = ControllerSessionFrame{}
-	mi := &file_allstop_v1_membership_proto_msgTypes[1]
+	mi := &file_allstop_v1_membership_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -190,7 +316,7 @@ func (x *ControllerSessionFrame) String() string {
 func (*ControllerSessionFrame) ProtoMessage() {}
 
 func (x *ControllerSessionFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_membership_proto_msgTypes[1]
+	mi := &file_allstop_v1_membership_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -203,7 +329,7 @@ func (x *ControllerSessionFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerSessionFrame.ProtoReflect.Descriptor instead.
 func (*ControllerSessionFrame) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{1}
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ControllerSessionFrame) GetKind() isControllerSessionFrame_Kind {
@@ -272,6 +398,13 @@ func (x *ControllerSessionFrame) GetRevocations() []*Revocation {
 	return nil
 }
 
+func (x *ControllerSessionFrame) GetControllerAddresses() []string {
+	if x != nil {
+		return x.ControllerAddresses
+	}
+	return nil
+}
+
 type isControllerSessionFrame_Kind interface {
 	isControllerSessionFrame_Kind()
 }
@@ -323,7 +456,7 @@ type SessionHello struct {
 
 func (x *SessionHello) Reset() {
 	*x = SessionHello{}
-	mi := &file_allstop_v1_membership_proto_msgTypes[2]
+	mi := &file_allstop_v1_membership_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +468,7 @@ func (x *SessionHello) String() string {
 func (*SessionHello) ProtoMessage() {}
 
 func (x *SessionHello) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_membership_proto_msgTypes[2]
+	mi := &file_allstop_v1_membership_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,7 +481,7 @@ func (x *SessionHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionHello.ProtoReflect.Descriptor instead.
 func (*SessionHello) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{2}
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SessionHello) GetSession() uint64 {
@@ -391,7 +524,7 @@ type ControllerHeartbeat struct {
 
 func (x *ControllerHeartbeat) Reset() {
 	*x = ControllerHeartbeat{}
-	mi := &file_allstop_v1_membership_proto_msgTypes[3]
+	mi := &file_allstop_v1_membership_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +536,7 @@ func (x *ControllerHeartbeat) String() string {
 func (*ControllerHeartbeat) ProtoMessage() {}
 
 func (x *ControllerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_membership_proto_msgTypes[3]
+	mi := &file_allstop_v1_membership_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +549,7 @@ func (x *ControllerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerHeartbeat.ProtoReflect.Descriptor instead.
 func (*ControllerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{3}
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ControllerHeartbeat) GetReady() bool {
@@ -446,7 +579,7 @@ type PoolShares struct {
 
 func (x *PoolShares) Reset() {
 	*x = PoolShares{}
-	mi := &file_allstop_v1_membership_proto_msgTypes[4]
+	mi := &file_allstop_v1_membership_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +591,7 @@ func (x *PoolShares) String() string {
 func (*PoolShares) ProtoMessage() {}
 
 func (x *PoolShares) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_membership_proto_msgTypes[4]
+	mi := &file_allstop_v1_membership_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +604,7 @@ func (x *PoolShares) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolShares.ProtoReflect.Descriptor instead.
 func (*PoolShares) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PoolShares) GetLightDemandLimit() float32 {
@@ -500,7 +633,7 @@ type ViewSubscription struct {
 
 func (x *ViewSubscription) Reset() {
 	*x = ViewSubscription{}
-	mi := &file_allstop_v1_membership_proto_msgTypes[5]
+	mi := &file_allstop_v1_membership_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +645,7 @@ func (x *ViewSubscription) String() string {
 func (*ViewSubscription) ProtoMessage() {}
 
 func (x *ViewSubscription) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_membership_proto_msgTypes[5]
+	mi := &file_allstop_v1_membership_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +658,7 @@ func (x *ViewSubscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewSubscription.ProtoReflect.Descriptor instead.
 func (*ViewSubscription) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ViewSubscription) GetEnabled() bool {
@@ -554,7 +687,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_allstop_v1_membership_proto_msgTypes[6]
+	mi := &file_allstop_v1_membership_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +699,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_membership_proto_msgTypes[6]
+	mi := &file_allstop_v1_membership_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +712,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Revocation) GetRole() string {
@@ -630,7 +763,7 @@ type PoolView struct {
 
 func (x *PoolView) Reset() {
 	*x = PoolView{}
-	mi := &file_allstop_v1_membership_proto_msgTypes[7]
+	mi := &file_allstop_v1_membership_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +775,7 @@ func (x *PoolView) String() string {
 func (*PoolView) ProtoMessage() {}
 
 func (x *PoolView) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_membership_proto_msgTypes[7]
+	mi := &file_allstop_v1_membership_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +788,7 @@ func (x *PoolView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolView.ProtoReflect.Descriptor instead.
 func (*PoolView) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PoolView) GetIndex() uint64 {
@@ -751,7 +884,7 @@ type PoolHistory struct {
 
 func (x *PoolHistory) Reset() {
 	*x = PoolHistory{}
-	mi := &file_allstop_v1_membership_proto_msgTypes[8]
+	mi := &file_allstop_v1_membership_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +896,7 @@ func (x *PoolHistory) String() string {
 func (*PoolHistory) ProtoMessage() {}
 
 func (x *PoolHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_membership_proto_msgTypes[8]
+	mi := &file_allstop_v1_membership_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +909,7 @@ func (x *PoolHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolHistory.ProtoReflect.Descriptor instead.
 func (*PoolHistory) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PoolHistory) GetMarkers() []*HistoryMarker {
@@ -824,7 +957,7 @@ type HistoryMarker struct {
 
 func (x *HistoryMarker) Reset() {
 	*x = HistoryMarker{}
-	mi := &file_allstop_v1_membership_proto_msgTypes[9]
+	mi := &file_allstop_v1_membership_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +969,7 @@ func (x *HistoryMarker) String() string {
 func (*HistoryMarker) ProtoMessage() {}
 
 func (x *HistoryMarker) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_membership_proto_msgTypes[9]
+	mi := &file_allstop_v1_membership_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +982,7 @@ func (x *HistoryMarker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryMarker.ProtoReflect.Descriptor instead.
 func (*HistoryMarker) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HistoryMarker) GetId() uint64 {
@@ -885,13 +1018,17 @@ type StoredPoolHistory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion" json:"format_version,omitempty"`
 	History       *PoolHistory           `protobuf:"bytes,2,opt,name=history" json:"history,omitempty"`
+	// The number of controllers in the node's last view.
+	ControllerCount uint32 `protobuf:"varint,3,opt,name=controller_count,json=controllerCount" json:"controller_count,omitempty"`
+	// The CRC-32 of the binary encoding of this message without this field.
+	Checksum      uint32 `protobuf:"varint,4,opt,name=checksum" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredPoolHistory) Reset() {
 	*x = StoredPoolHistory{}
-	mi := &file_allstop_v1_membership_proto_msgTypes[10]
+	mi := &file_allstop_v1_membership_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +1040,7 @@ func (x *StoredPoolHistory) String() string {
 func (*StoredPoolHistory) ProtoMessage() {}
 
 func (x *StoredPoolHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_membership_proto_msgTypes[10]
+	mi := &file_allstop_v1_membership_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +1053,7 @@ func (x *StoredPoolHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPoolHistory.ProtoReflect.Descriptor instead.
 func (*StoredPoolHistory) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoredPoolHistory) GetFormatVersion() uint32 {
@@ -933,19 +1070,42 @@ func (x *StoredPoolHistory) GetHistory() *PoolHistory {
 	return nil
 }
 
+func (x *StoredPoolHistory) GetControllerCount() uint32 {
+	if x != nil {
+		return x.ControllerCount
+	}
+	return 0
+}
+
+func (x *StoredPoolHistory) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 var File_allstop_v1_membership_proto protoreflect.FileDescriptor
 
 const file_allstop_v1_membership_proto_rawDesc = "" +
 	"\n" +
 	"\x1ballstop/v1/membership.proto\x12\n" +
-	"allstop.v1\x1a\x1dallstop/v1/coordination.proto\x1a\x15allstop/v1/pool.proto\"\xa0\x02\n" +
+	"allstop.v1\x1a\x1dallstop/v1/coordination.proto\x1a\x15allstop/v1/pool.proto\"\xbc\x02\n" +
 	"\x10NodeSessionFrame\x120\n" +
 	"\x05hello\x18\x01 \x01(\v2\x18.allstop.v1.SessionHelloH\x00R\x05hello\x124\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x14.allstop.v1.NodeLoadH\x00R\theartbeat\x12B\n" +
 	"\fsubscription\x18\x03 \x01(\v2\x1c.allstop.v1.ViewSubscriptionH\x00R\fsubscription\x12-\n" +
-	"\x05build\x18\x04 \x01(\v2\x15.allstop.v1.NodeFrameH\x00R\x05build\x12)\n" +
-	"\x0fhistory_request\x18\x05 \x01(\bH\x00R\x0ehistoryRequestB\x06\n" +
-	"\x04kind\"\xad\x03\n" +
+	"\x05build\x18\x04 \x01(\v2\x15.allstop.v1.NodeFrameH\x00R\x05build\x12E\n" +
+	"\x0fhistory_request\x18\x05 \x01(\v2\x1a.allstop.v1.HistoryRequestH\x00R\x0ehistoryRequestB\x06\n" +
+	"\x04kind\"\x80\x01\n" +
+	"\x0eHistoryRequest\x12<\n" +
+	"\rtrace_samples\x18\x01 \x03(\v2\x17.allstop.v1.TraceSampleR\ftraceSamples\x120\n" +
+	"\x14has_damaged_identity\x18\x02 \x01(\bR\x12hasDamagedIdentity\"\x81\x01\n" +
+	"\vTraceSample\x12\x14\n" +
+	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\"\n" +
+	"\rfirst_unix_us\x18\x03 \x01(\x03R\vfirstUnixUs\x12 \n" +
+	"\flast_unix_us\x18\x04 \x01(\x03R\n" +
+	"lastUnixUs\"\xe0\x03\n" +
 	"\x16ControllerSessionFrame\x12?\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1f.allstop.v1.ControllerHeartbeatH\x00R\theartbeat\x12*\n" +
 	"\x04view\x18\x02 \x01(\v2\x14.allstop.v1.PoolViewH\x00R\x04view\x123\n" +
@@ -953,7 +1113,8 @@ const file_allstop_v1_membership_proto_rawDesc = "" +
 	"\ahistory\x18\x04 \x01(\v2\x17.allstop.v1.PoolHistoryH\x00R\ahistory\x124\n" +
 	"\x15earlier_agent_address\x18\x05 \x01(\tH\x00R\x13earlierAgentAddress\x12D\n" +
 	"\x1eexpects_unidentified_directory\x18\x06 \x01(\bR\x1cexpectsUnidentifiedDirectory\x128\n" +
-	"\vrevocations\x18\a \x03(\v2\x16.allstop.v1.RevocationR\vrevocationsB\x06\n" +
+	"\vrevocations\x18\a \x03(\v2\x16.allstop.v1.RevocationR\vrevocations\x121\n" +
+	"\x14controller_addresses\x18\b \x03(\tR\x13controllerAddressesB\x06\n" +
 	"\x04kind\"\xb8\x01\n" +
 	"\fSessionHello\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12.\n" +
@@ -1002,10 +1163,12 @@ const file_allstop_v1_membership_proto_rawDesc = "" +
 	"\vfirst_index\x18\x03 \x01(\x04R\n" +
 	"firstIndex\x12\x1d\n" +
 	"\n" +
-	"last_build\x18\x04 \x01(\x04R\tlastBuild\"m\n" +
+	"last_build\x18\x04 \x01(\x04R\tlastBuild\"\xb4\x01\n" +
 	"\x11StoredPoolHistory\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x121\n" +
-	"\ahistory\x18\x02 \x01(\v2\x17.allstop.v1.PoolHistoryR\ahistoryB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\ahistory\x18\x02 \x01(\v2\x17.allstop.v1.PoolHistoryR\ahistory\x12)\n" +
+	"\x10controller_count\x18\x03 \x01(\rR\x0fcontrollerCount\x12\x1a\n" +
+	"\bchecksum\x18\x04 \x01(\rR\bchecksumB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_membership_proto_rawDescOnce sync.Once
@@ -1019,48 +1182,52 @@ func file_allstop_v1_membership_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_membership_proto_rawDescData
 }
 
-var file_allstop_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_allstop_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_allstop_v1_membership_proto_goTypes = []any{
 	(*NodeSessionFrame)(nil),       // 0: allstop.v1.NodeSessionFrame
-	(*ControllerSessionFrame)(nil), // 1: allstop.v1.ControllerSessionFrame
-	(*SessionHello)(nil),           // 2: allstop.v1.SessionHello
-	(*ControllerHeartbeat)(nil),    // 3: allstop.v1.ControllerHeartbeat
-	(*PoolShares)(nil),             // 4: allstop.v1.PoolShares
-	(*ViewSubscription)(nil),       // 5: allstop.v1.ViewSubscription
-	(*Revocation)(nil),             // 6: allstop.v1.Revocation
-	(*PoolView)(nil),               // 7: allstop.v1.PoolView
-	(*PoolHistory)(nil),            // 8: allstop.v1.PoolHistory
-	(*HistoryMarker)(nil),          // 9: allstop.v1.HistoryMarker
-	(*StoredPoolHistory)(nil),      // 10: allstop.v1.StoredPoolHistory
-	(*NodeLoad)(nil),               // 11: allstop.v1.NodeLoad
-	(*NodeFrame)(nil),              // 12: allstop.v1.NodeFrame
-	(*ControllerFrame)(nil),        // 13: allstop.v1.ControllerFrame
-	(*NodeRecord)(nil),             // 14: allstop.v1.NodeRecord
-	(*NodeStatus)(nil),             // 15: allstop.v1.NodeStatus
+	(*HistoryRequest)(nil),         // 1: allstop.v1.HistoryRequest
+	(*TraceSample)(nil),            // 2: allstop.v1.TraceSample
+	(*ControllerSessionFrame)(nil), // 3: allstop.v1.ControllerSessionFrame
+	(*SessionHello)(nil),           // 4: allstop.v1.SessionHello
+	(*ControllerHeartbeat)(nil),    // 5: allstop.v1.ControllerHeartbeat
+	(*PoolShares)(nil),             // 6: allstop.v1.PoolShares
+	(*ViewSubscription)(nil),       // 7: allstop.v1.ViewSubscription
+	(*Revocation)(nil),             // 8: allstop.v1.Revocation
+	(*PoolView)(nil),               // 9: allstop.v1.PoolView
+	(*PoolHistory)(nil),            // 10: allstop.v1.PoolHistory
+	(*HistoryMarker)(nil),          // 11: allstop.v1.HistoryMarker
+	(*StoredPoolHistory)(nil),      // 12: allstop.v1.StoredPoolHistory
+	(*NodeLoad)(nil),               // 13: allstop.v1.NodeLoad
+	(*NodeFrame)(nil),              // 14: allstop.v1.NodeFrame
+	(*ControllerFrame)(nil),        // 15: allstop.v1.ControllerFrame
+	(*NodeRecord)(nil),             // 16: allstop.v1.NodeRecord
+	(*NodeStatus)(nil),             // 17: allstop.v1.NodeStatus
 }
 var file_allstop_v1_membership_proto_depIdxs = []int32{
-	2,  // 0: allstop.v1.NodeSessionFrame.hello:type_name -> allstop.v1.SessionHello
-	11, // 1: allstop.v1.NodeSessionFrame.heartbeat:type_name -> allstop.v1.NodeLoad
-	5,  // 2: allstop.v1.NodeSessionFrame.subscription:type_name -> allstop.v1.ViewSubscription
-	12, // 3: allstop.v1.NodeSessionFrame.build:type_name -> allstop.v1.NodeFrame
-	3,  // 4: allstop.v1.ControllerSessionFrame.heartbeat:type_name -> allstop.v1.ControllerHeartbeat
-	7,  // 5: allstop.v1.ControllerSessionFrame.view:type_name -> allstop.v1.PoolView
-	13, // 6: allstop.v1.ControllerSessionFrame.build:type_name -> allstop.v1.ControllerFrame
-	8,  // 7: allstop.v1.ControllerSessionFrame.history:type_name -> allstop.v1.PoolHistory
-	6,  // 8: allstop.v1.ControllerSessionFrame.revocations:type_name -> allstop.v1.Revocation
-	14, // 9: allstop.v1.SessionHello.record:type_name -> allstop.v1.NodeRecord
-	8,  // 10: allstop.v1.SessionHello.history:type_name -> allstop.v1.PoolHistory
-	4,  // 11: allstop.v1.ControllerHeartbeat.shares:type_name -> allstop.v1.PoolShares
-	15, // 12: allstop.v1.PoolView.nodes:type_name -> allstop.v1.NodeStatus
-	6,  // 13: allstop.v1.PoolView.revocations:type_name -> allstop.v1.Revocation
-	9,  // 14: allstop.v1.PoolView.markers:type_name -> allstop.v1.HistoryMarker
-	9,  // 15: allstop.v1.PoolHistory.markers:type_name -> allstop.v1.HistoryMarker
-	8,  // 16: allstop.v1.StoredPoolHistory.history:type_name -> allstop.v1.PoolHistory
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	4,  // 0: allstop.v1.NodeSessionFrame.hello:type_name -> allstop.v1.SessionHello
+	13, // 1: allstop.v1.NodeSessionFrame.heartbeat:type_name -> allstop.v1.NodeLoad
+	7,  // 2: allstop.v1.NodeSessionFrame.subscription:type_name -> allstop.v1.ViewSubscription
+	14, // 3: allstop.v1.NodeSessionFrame.build:type_name -> allstop.v1.NodeFrame
+	1,  // 4: allstop.v1.NodeSessionFrame.history_request:type_name -> allstop.v1.HistoryRequest
+	2,  // 5: allstop.v1.HistoryRequest.trace_samples:type_name -> allstop.v1.TraceSample
+	5,  // 6: allstop.v1.ControllerSessionFrame.heartbeat:type_name -> allstop.v1.ControllerHeartbeat
+	9,  // 7: allstop.v1.ControllerSessionFrame.view:type_name -> allstop.v1.PoolView
+	15, // 8: allstop.v1.ControllerSessionFrame.build:type_name -> allstop.v1.ControllerFrame
+	10, // 9: allstop.v1.ControllerSessionFrame.history:type_name -> allstop.v1.PoolHistory
+	8,  // 10: allstop.v1.ControllerSessionFrame.revocations:type_name -> allstop.v1.Revocation
+	16, // 11: allstop.v1.SessionHello.record:type_name -> allstop.v1.NodeRecord
+	10, // 12: allstop.v1.SessionHello.history:type_name -> allstop.v1.PoolHistory
+	6,  // 13: allstop.v1.ControllerHeartbeat.shares:type_name -> allstop.v1.PoolShares
+	17, // 14: allstop.v1.PoolView.nodes:type_name -> allstop.v1.NodeStatus
+	8,  // 15: allstop.v1.PoolView.revocations:type_name -> allstop.v1.Revocation
+	11, // 16: allstop.v1.PoolView.markers:type_name -> allstop.v1.HistoryMarker
+	11, // 17: allstop.v1.PoolHistory.markers:type_name -> allstop.v1.HistoryMarker
+	10, // 18: allstop.v1.StoredPoolHistory.history:type_name -> allstop.v1.PoolHistory
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_membership_proto_init() }
@@ -1077,7 +1244,7 @@ func file_allstop_v1_membership_proto_init() {
 		(*NodeSessionFrame_Build)(nil),
 		(*NodeSessionFrame_HistoryRequest)(nil),
 	}
-	file_allstop_v1_membership_proto_msgTypes[1].OneofWrappers = []any{
+	file_allstop_v1_membership_proto_msgTypes[3].OneofWrappers = []any{
 		(*ControllerSessionFrame_Heartbeat)(nil),
 		(*ControllerSessionFrame_View)(nil),
 		(*ControllerSessionFrame_Build)(nil),
@@ -1090,7 +1257,7 @@ func file_allstop_v1_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_membership_proto_rawDesc), len(file_allstop_v1_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

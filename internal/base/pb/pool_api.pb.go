@@ -228,10 +228,12 @@ func (x *BuildList) GetBuilds() []*BuildStatus {
 }
 
 type RevocationList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revocations   []*Revocation          `protobuf:"bytes,1,rep,name=revocations" json:"revocations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Revocations []*Revocation          `protobuf:"bytes,1,rep,name=revocations" json:"revocations,omitempty"`
+	// The addresses of all controllers.
+	ControllerAddresses []string `protobuf:"bytes,2,rep,name=controller_addresses,json=controllerAddresses" json:"controller_addresses,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RevocationList) Reset() {
@@ -267,6 +269,13 @@ func (*RevocationList) Descriptor() ([]byte, []int) {
 func (x *RevocationList) GetRevocations() []*Revocation {
 	if x != nil {
 		return x.Revocations
+	}
+	return nil
+}
+
+func (x *RevocationList) GetControllerAddresses() []string {
+	if x != nil {
+		return x.ControllerAddresses
 	}
 	return nil
 }
@@ -1092,9 +1101,10 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\aprogram\x18\x02 \x01(\v2\x13.allstop.v1.ProgramR\aprogram\x122\n" +
 	"\aoptions\x18\x03 \x01(\v2\x18.allstop.v1.BuildOptionsR\aoptions\"<\n" +
 	"\tBuildList\x12/\n" +
-	"\x06builds\x18\x01 \x03(\v2\x17.allstop.v1.BuildStatusR\x06builds\"J\n" +
+	"\x06builds\x18\x01 \x03(\v2\x17.allstop.v1.BuildStatusR\x06builds\"}\n" +
 	"\x0eRevocationList\x128\n" +
-	"\vrevocations\x18\x01 \x03(\v2\x16.allstop.v1.RevocationR\vrevocations\"8\n" +
+	"\vrevocations\x18\x01 \x03(\v2\x16.allstop.v1.RevocationR\vrevocations\x121\n" +
+	"\x14controller_addresses\x18\x02 \x03(\tR\x13controllerAddresses\"8\n" +
 	"\bNodeList\x12,\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x16.allstop.v1.NodeStatusR\x05nodes\"P\n" +
 	"\x0eControllerList\x12>\n" +

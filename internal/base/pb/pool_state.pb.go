@@ -48,6 +48,8 @@ type PoolCommand struct {
 	//	*PoolCommand_AddMarker
 	//	*PoolCommand_SetMaxRunningBuilds
 	Kind isPoolCommand_Kind `protobuf_oneof:"kind"`
+	// With add_marker: the build ids up to this one count as allocated.
+	LastBuild ids.Build `protobuf:"varint,30,opt,name=last_build,json=lastBuild" json:"last_build,omitempty"`
 	// Kept if the command succeeds. The state machine sets its build.
 	AuditRecord *AuditRecord `protobuf:"bytes,14,opt,name=audit_record,json=auditRecord" json:"audit_record,omitempty"`
 	// Absent if a late or repeated command is harmless, or has a precondition of its own.
@@ -231,6 +233,13 @@ func (x *PoolCommand) GetSetMaxRunningBuilds() uint32 {
 		if x, ok := x.Kind.(*PoolCommand_SetMaxRunningBuilds); ok {
 			return x.SetMaxRunningBuilds
 		}
+	}
+	return 0
+}
+
+func (x *PoolCommand) GetLastBuild() ids.Build {
+	if x != nil {
+		return x.LastBuild
 	}
 	return 0
 }
@@ -865,7 +874,7 @@ var File_allstop_v1_pool_state_proto protoreflect.FileDescriptor
 const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1ballstop/v1/pool_state.proto\x12\n" +
-	"allstop.v1\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/pool_api.proto\"\xe9\b\n" +
+	"allstop.v1\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/pool_api.proto\"\x88\t\n" +
 	"\vPoolCommand\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12=\n" +
@@ -888,7 +897,9 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\x15withdraw_audit_record\x18\x0f \x01(\v2\x17.allstop.v1.AuditRecordH\x00R\x13withdrawAuditRecord\x12\x1f\n" +
 	"\n" +
 	"add_marker\x18\x10 \x01(\x06H\x00R\taddMarker\x125\n" +
-	"\x16set_max_running_builds\x18\x12 \x01(\rH\x00R\x13setMaxRunningBuilds\x12:\n" +
+	"\x16set_max_running_builds\x18\x12 \x01(\rH\x00R\x13setMaxRunningBuilds\x12\x1d\n" +
+	"\n" +
+	"last_build\x18\x1e \x01(\x04R\tlastBuild\x12:\n" +
 	"\faudit_record\x18\x0e \x01(\v2\x17.allstop.v1.AuditRecordR\vauditRecord\x124\n" +
 	"\arequest\x18\x11 \x01(\v2\x1a.allstop.v1.StampedRequestR\arequestB\x06\n" +
 	"\x04kind\"c\n" +

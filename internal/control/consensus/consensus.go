@@ -144,7 +144,7 @@ func OpenNode(config Config) (*Node, error) {
 		writes:        writeQueue{results: make(chan error, 1), synced: storage.getState()},
 		reads:         readQueue{process: rand.Uint64(), origin: time.Now()},
 	}
-	if err := errors.Join(n.startRaft(), n.proposeMarker()); err != nil {
+	if err := n.startRaft(); err != nil {
 		storage.close()
 		return nil, err
 	}
@@ -246,6 +246,9 @@ func (n *Node) advanceRaft(ctx context.Context) error {
 		if err := n.processReady(n.raft.Ready()); err != nil {
 			return err
 		}
+	}
+	if err := n.clearCopyFlag(); err != nil {
+		return err
 	}
 	n.startTransaction()
 	n.publishStatus()

@@ -31,8 +31,8 @@ var errUnidentified = errors.New("only one of them has a pool identity")
 
 // History gives the state machine an identity; see package poolhistory.
 type History interface {
-	// EncodeMarkerCommand returns a command that adds a new marker.
-	EncodeMarkerCommand() ([]byte, error)
+	// EncodeMarkerCommand returns a command that adds a new marker. isRestored means that the group may have lost committed commands.
+	EncodeMarkerCommand(isRestored bool) ([]byte, error)
 	// DecodeMarkerCommand returns the id of the marker that command adds, if it adds one.
 	DecodeMarkerCommand(command []byte) (id uint64, isMarker bool)
 	// GetHistory describes the applied commands.
@@ -40,14 +40,36 @@ type History interface {
 }
 
 // proposeMarker makes a marker the first command of this process. The member is not ready until it is applied.
-func (n *Node) proposeMarker() error {
+func (n *Node) proposeMarker(fencePeers []*pb.RaftStatus) error {
 	if n.config.History == nil {
 		return nil
 	}
-	command, err := n.config.History.EncodeMarkerCommand()
+	command, err := n.config.History.EncodeMarkerCommand(n.isGroupRestored(fencePeers))
 	n.markerOutcome = make(chan outcome, 1)
-	n.proposals.waiting = []proposal{{ctx: context.Background(), command: command, done: n.markerOutcome}}
+	n.proposals.waiting = slices.Insert(n.proposals.waiting, 0, proposal{ctx: context.Background(), command: command, done: n.markerOutcome})
 	return err
+}
+
+// isGroupRestored reports whether this member or one of fencePeers has a copied file, and too few
+// of them have their original ones to overlap every quorum.
+func (n *Node) isGroupRestored(fencePeers []*pb.RaftStatus) bool {
+	hasCopy, originalCount := false, 0
+	for _, status := range append(fencePeers, n.buildPeerStatus(false)) {
+		if status.HasCopiedFile {
+			hasCopy = true
+		} else if status.LastLogIndex > 0 {
+			originalCount++
+		}
+	}
+	return hasCopy && 2*originalCount < len(listVoters(n.getNewestConfiguration().GetMembers()))
+}
+
+// clearCopyFlag makes a copied file count as the original, once the marker of this process has accounted for it.
+func (n *Node) clearCopyFlag() error {
+	if n.recovery.complete && n.hasAppliedMarker() && n.storage.isCopy.CompareAndSwap(true, false) {
+		return n.enqueueWrite(newLogUpdate(&raftpb.Snapshot{}, nil), nil)
+	}
+	return nil
 }
 
 func (n *Node) hasAppliedMarker() bool { return len(n.markerOutcome) == cap(n.markerOutcome) }

@@ -92,7 +92,7 @@ func (n *Node) advanceRecovery() error {
 	if n.isRecovered() && len(n.applied.confState.GetVoters()) == 1 {
 		n.startElection()
 	}
-	return nil
+	return n.proposeMarker(fencePeers)
 }
 
 // findFencePeers returns the statuses of the other voters that have reached the fence term. reason is

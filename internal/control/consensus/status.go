@@ -113,6 +113,7 @@ func (n *Node) buildPeerStatus(isReady bool) *pb.RaftStatus {
 		Configuration: n.applied.configuration,
 		History:       n.getHistory(),
 		Fenced:        n.recovery.complete,
+		HasCopiedFile: n.storage.isCopy.Load(),
 		TimeUnixMs:    n.config.GetWallTime().UnixMilli(),
 	}
 }

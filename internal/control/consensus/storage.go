@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -33,6 +35,7 @@ const (
 	unidentifiedSuffix   = ".unidentified"
 	damagedSuffix        = ".damaged"
 	storageFormatVersion = "1"
+	copiedFileID         = "copied"
 	// lockTimeout lets the previous process on the directory finish exiting.
 	lockTimeout    = 2 * time.Second
 	lockRetryDelay = 20 * time.Millisecond
@@ -48,6 +51,8 @@ var (
 	stateBucket  = []byte("state")
 	versionKey   = []byte("format_version")
 	hardStateKey = []byte("hard_state")
+	// fileIDKey has the fileID of the file to which it was written, or copiedFileID. Earlier releases did not write it.
+	fileIDKey = []byte("file_id")
 )
 
 var syncDuration = metrics.Factory.NewHistogram(prometheus.HistogramOpts{
@@ -63,6 +68,10 @@ type storage struct {
 	path     string
 	lock     *flock.Flock
 	database *bbolt.DB
+	// fileID is the result of readFileID for the open file.
+	fileID []byte
+	// isCopy means that the state was loaded from a copied file. It outlasts restarts, until the member has committed a marker.
+	isCopy atomic.Bool
 }
 
 // fileUpdate is a change of the file's snapshot and log.
@@ -131,6 +140,7 @@ func (s *storage) replaceFile() error {
 	if s.database, err = bbolt.Open(newPath, 0o600, &bbolt.Options{NoFreelistSync: true}); err != nil {
 		return err
 	}
+	s.fileID = readFileID(newPath)
 	snapshot, err := s.Snapshot()
 	if err != nil {
 		return err
@@ -190,6 +200,8 @@ func (s *storage) loadState(transaction *bbolt.Tx) error {
 	if hardState.GetCommit() > lastIndex {
 		return fmt.Errorf("%w: committed entry %d is missing", errDamaged, hardState.GetCommit())
 	}
+	storedID := state.Get(fileIDKey)
+	s.isCopy.Store(len(storedID) > 0 && !bytes.Equal(storedID, readFileID(s.path)))
 	// A change of only the commit index is not written.
 	hardState.Commit = new(max(hardState.GetCommit(), snapshot.GetMetadata().GetIndex()))
 	return s.updateMemory(snapshot, hardState, entries)
@@ -288,7 +300,11 @@ func (s *storage) updateFile(hardState *raftpb.HardState, updates ...fileUpdate)
 				return err
 			}
 		}
-		return errors.Join(state.Put(versionKey, []byte(storageFormatVersion)), putMessage(state, hardStateKey, hardState))
+		fileID := s.fileID
+		if s.isCopy.Load() {
+			fileID = []byte(copiedFileID)
+		}
+		return errors.Join(state.Put(versionKey, []byte(storageFormatVersion)), state.Put(fileIDKey, fileID), putMessage(state, hardStateKey, hardState))
 	})
 	if err != nil {
 		return fmt.Errorf("write %s: %w", s.path, err)

@@ -129,7 +129,7 @@ func serveRequests(ctx context.Context, config Config, credentials *identity.Cre
 	group.Go(func() error { return c.raft.RunMember(ctx) })
 	group.Go(func() error { return server.ServeConnections(ctx) })
 	group.Go(func() error {
-		return metrics.ServeMetrics(ctx, config.MetricsAddress, c.checkReady, metrics.NewExpiryGauge(credentials.GetExpiryTime))
+		return metrics.ServeMetrics(ctx, config.MetricsAddress, c.checkHealth, metrics.NewExpiryGauge(credentials.GetExpiryTime))
 	})
 	for _, run := range []func(context.Context){c.registry.MonitorNodes, c.runReconciliation, c.runMaintenance, c.runGauges, c.monitorPeerSessions} {
 		group.Go(func() error {
@@ -187,8 +187,9 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 	server.HandleTunnels(c.offerTunnel)
 	server.HandleControllerTunnels(dialer, c.ListControllerAddresses)
 	c.registry = membership.NewRegistry(server, membership.RegistryConfig{
-		HandleSessionStart: c.coordinators.handleSessionStart,
-		HandleFrame:        c.handleFrame,
+		HandleSessionStart:  c.coordinators.handleSessionStart,
+		HandleFrame:         c.handleFrame,
+		CompareTraceSamples: c.state.CompareTraceSamples,
 		HandleNodeChange: func() {
 			c.coordinators.handleNodeChange()
 			c.requestMaintenance()
@@ -217,6 +218,11 @@ func (c *controller) checkReady() error {
 		return errors.New(status.WaitingReason)
 	}
 	return nil
+}
+
+// checkHealth returns the reason why the controller serves no clients, if there is one.
+func (c *controller) checkHealth() error {
+	return cmp.Or(c.checkReady(), c.registry.CheckStateCurrent())
 }
 
 // waitForCoordinators must be called after the context of the coordinators has ended.

@@ -93,7 +93,7 @@ func (c *controller) SynchronizeState(ctx context.Context) error {
 		return c.convertError(err)
 	}
 	c.reconcileState()
-	return nil
+	return c.convertError(c.registry.CheckStateCurrent())
 }
 
 func (c *controller) ListNodes() []*pb.NodeStatus {

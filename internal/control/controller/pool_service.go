@@ -147,7 +147,7 @@ func (s *poolService) ListRevokedControllers(ctx context.Context, _ *pb.Empty) (
 	if _, err := authenticateUser(ctx); err != nil {
 		return nil, err
 	}
-	list := &pb.RevocationList{}
+	list := &pb.RevocationList{ControllerAddresses: s.controller.ListControllerAddresses()}
 	for _, revocation := range s.controller.state.ListRevocations() {
 		if revocation.Role == string(identity.RoleController) || revocation.Serial != "" {
 			list.Revocations = append(list.Revocations, revocation)

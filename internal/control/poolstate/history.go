@@ -1,16 +1,26 @@
 package poolstate
 
 import (
+	"bytes"
 	"math/rand/v2"
+	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 )
 
 // EncodeMarkerCommand returns a command that adds a new marker to the history.
-func (*State) EncodeMarkerCommand() ([]byte, error) {
-	return proto.Marshal(&pb.PoolCommand{Kind: &pb.PoolCommand_AddMarker{AddMarker: rand.Uint64()}})
+// With isRestored, an unknown number of builds may be lost, so build ids continue from the Unix time in seconds.
+// That exceeds every lost id, also after an earlier restore, unless the pool has averaged more than one build a second since.
+func (*State) EncodeMarkerCommand(isRestored bool) ([]byte, error) {
+	command := &pb.PoolCommand{Kind: &pb.PoolCommand_AddMarker{AddMarker: rand.Uint64()}}
+	if isRestored {
+		command.LastBuild = ids.Build(time.Now().Unix())
+	}
+	return proto.Marshal(command)
 }
 
 // DecodeMarkerCommand returns the id of the marker that the encoded command adds, if it adds one.
@@ -32,4 +42,21 @@ func (s *State) GetHistory() *pb.PoolHistory {
 
 func (s *State) getHistory() *pb.PoolHistory {
 	return &pb.PoolHistory{Markers: s.markers, Index: s.commandIndex, LastBuild: s.lastBuild}
+}
+
+// CompareTraceSamples reports whether the record of its build lists any of samples, and whether any is from outside the time
+// in which its build ran. An unlisted segment from within that time may be one that a coordinator wrote just before it failed.
+func (s *State) CompareTraceSamples(samples []*pb.TraceSample) (hasMatch, hasConflict bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, sample := range samples {
+		switch record := s.builds[sample.Build]; {
+		case record == nil:
+		case slices.ContainsFunc(record.TraceSegments, func(ref *pb.ArtifactRef) bool { return bytes.Equal(ref.Digest, sample.Digest) }):
+			hasMatch = true
+		case sample.LastUnixUs/1000 < record.SubmitTimeUnixMs, record.End != nil && sample.FirstUnixUs/1000 > record.End.EndTimeUnixMs:
+			hasConflict = true
+		}
+	}
+	return hasMatch, hasConflict
 }

@@ -1,27 +1,22 @@
 package membership
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/base/poolhistory"
 	"allstop/internal/base/wakeup"
-	"allstop/internal/net/identity"
 	"allstop/internal/net/transport"
 )
 
 // Build ids and view indexes have a meaning only within one history of one pool. A node therefore learns the
 // pool's history before its first session, and has sessions only with controllers whose history is compatible.
-
-// SecondAnswerTimeout is how long a node or client that has the revocations of one controller waits for those of another.
-const SecondAnswerTimeout = time.Second
 
 func getViewHistory(view *pb.PoolView) *pb.PoolHistory {
 	return &pb.PoolHistory{Markers: view.Markers, Index: view.Index, LastBuild: view.LastBuild}
@@ -39,82 +34,11 @@ func checkSessionHistory(node ids.Node, nodeHistory, controllerHistory *pb.PoolH
 	return nil
 }
 
-// JoinPool returns true once accept has returned nil for the history of a controller that has a quorum, and
-// false if ctx ends first. It must precede MaintainSessions. The calls of accept do not overlap.
-// A revoked controller does not say so itself, so the first answer waits for a second one, up to SecondAnswerTimeout.
-func (a *Agent) JoinPool(ctx context.Context, accept func(history *pb.PoolHistory, expectsUnidentifiedDirectory bool) error) (hasJoined bool) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var group sync.WaitGroup
-	var acceptMu sync.Mutex
-	var revocations []*pb.Revocation
-	hasAnswered, enoughAnswers := map[string]bool{}, make(chan struct{})
-	for _, address := range a.config.Controllers {
-		group.Go(func() {
-			newSessionRedialer(address).KeepConnected(ctx, func() (bool, error) {
-				frame, controller, err := a.fetchHistory(ctx, address)
-				if err != nil {
-					return false, err
-				}
-				acceptMu.Lock()
-				revocations, hasAnswered[controller.Name] = mergeRevocations(revocations, frame.Revocations), true
-				if len(hasAnswered) >= min(2, len(a.config.Controllers)) && !wakeup.IsClosed(enoughAnswers) {
-					close(enoughAnswers)
-				}
-				acceptMu.Unlock()
-				select {
-				case <-enoughAnswers:
-				case <-time.After(SecondAnswerTimeout):
-				case <-ctx.Done():
-					return false, ctx.Err()
-				}
-				acceptMu.Lock()
-				defer acceptMu.Unlock()
-				if hasJoined {
-					return false, nil
-				}
-				if IsRevoked(revocations, controller) {
-					return false, a.recordRefusal(fmt.Errorf("%s at %s has been revoked", controller, address))
-				}
-				history := frame.GetHistory()
-				if err := accept(history, frame.ExpectsUnidentifiedDirectory); err != nil {
-					return false, a.recordRefusal(err)
-				}
-				hasJoined = true
-				a.view.Store(&pb.PoolView{Markers: history.Markers, Index: history.Index})
-				a.refusal.Store(nil)
-				cancel()
-				return true, nil
-			})
-		})
-	}
-	group.Wait()
-	return hasJoined
-}
-
-// mergeRevocations appends the elements of added that known lacks.
-func mergeRevocations(known, added []*pb.Revocation) []*pb.Revocation {
-	return append(known, slices.DeleteFunc(added, func(revocation *pb.Revocation) bool { return slices.ContainsFunc(known, revocation.EqualVT) })...)
-}
-
-// fetchHistory returns a frame with a history, and the identity of its sender.
-func (a *Agent) fetchHistory(ctx context.Context, address string) (*pb.ControllerSessionFrame, identity.Identity, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	link, err := a.dialLink(ctx, transport.Target{Address: address, Role: identity.RoleController}, transport.LaneControl)
-	if err != nil {
-		return nil, identity.Identity{}, err
-	}
-	link.SendMessage(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_HistoryRequest{HistoryRequest: true}})
-	frame, err := receiveFirstFrame[pb.ControllerSessionFrame](link)
-	if frame.GetHistory() == nil {
-		return nil, identity.Identity{}, errors.Join(errors.New("the controller has no quorum"), err)
-	}
-	return frame, link.GetPeer(), nil
-}
-
 // GetHistory describes the view that the agent has.
 func (a *Agent) GetHistory() *pb.PoolHistory { return getViewHistory(a.view.Load()) }
+
+// CountControllers returns the number of controllers in the view that the agent has.
+func (a *Agent) CountControllers() int { return len(a.view.Load().ControllerAddresses) }
 
 func (a *Agent) checkControllerHistory(history *pb.PoolHistory) error {
 	if err := checkSessionHistory(a.config.Self.Peer.Name, a.GetHistory(), history); err != nil {
@@ -125,33 +49,49 @@ func (a *Agent) checkControllerHistory(history *pb.PoolHistory) error {
 
 // recordRefusal makes err, which it returns, the result of CheckHealth while the agent has no view.
 func (a *Agent) recordRefusal(err error) error {
-	if previous := a.refusal.Swap(&err); previous == nil {
+	if previous := a.refusal.Swap(&err); previous == nil || errors.Is(*previous, ErrUnconfirmedController) {
 		slog.Error("cannot join the pool", "error", err)
 	}
 	return err
 }
 
 // serveHistoryRequest answers once this controller has a quorum. A node that it leaves without an answer asks again.
-func (r *Registry) serveHistoryRequest(link *transport.Link) {
-	r.mu.RLock()
+func (r *Registry) serveHistoryRequest(link *transport.Link, request *pb.HistoryRequest) {
+	node := ids.Node(link.GetPeer().Name)
+	r.mu.Lock()
 	hasQuorum := r.hasQuorum
-	r.mu.RUnlock()
+	delete(r.divergences, node) // The node has restarted, and so accepts the loss.
+	r.mu.Unlock()
 	select {
 	case <-hasQuorum:
-		r.sendHistory(link)
+		r.sendHistory(link, r.acceptsUnidentifiedDirectory(node, request))
 	case <-time.After(UnreachableTimeout):
 	}
 }
 
-// sendHistory precedes the closing of link.
-func (r *Registry) sendHistory(link *transport.Link) {
-	r.mu.RLock()
-	frame := &pb.ControllerSessionFrame{Kind: &pb.ControllerSessionFrame_History{History: getViewHistory(r.pool)}, Revocations: r.pool.Revocations}
-	if entry := r.nodes[ids.Node(link.GetPeer().Name)]; entry != nil && entry.registered != nil {
-		frame.ExpectsUnidentifiedDirectory = !entry.registered.HasPoolIdentity
+// acceptsUnidentifiedDirectory reports whether the data directory in request, which has no pool identity, counts as this pool's.
+// If its trace samples do not decide that, the record of node must.
+func (r *Registry) acceptsUnidentifiedDirectory(node ids.Node, request *pb.HistoryRequest) bool {
+	if len(request.TraceSamples) > 0 {
+		if hasMatch, hasConflict := r.config.CompareTraceSamples(request.TraceSamples); hasMatch || hasConflict {
+			return hasMatch
+		}
 	}
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	entry := r.nodes[node]
+	return entry != nil && entry.registered != nil && (!entry.registered.HasPoolIdentity || request.HasDamagedIdentity)
+}
+
+// sendHistory precedes the closing of link.
+func (r *Registry) sendHistory(link *transport.Link, acceptsUnidentified bool) {
+	r.mu.RLock()
+	pool := r.pool
 	r.mu.RUnlock()
-	link.SendMessage(frame)
+	link.SendMessage(&pb.ControllerSessionFrame{
+		Kind: &pb.ControllerSessionFrame_History{History: getViewHistory(pool)}, Revocations: pool.Revocations,
+		ControllerAddresses: pool.ControllerAddresses, ExpectsUnidentifiedDirectory: acceptsUnidentified,
+	})
 }
 
 // checkNodeHistoryLocked returns the reason why a node with history can have no session, if there is one.
@@ -163,7 +103,21 @@ func (r *Registry) checkNodeHistoryLocked(node ids.Node, history *pb.PoolHistory
 		}
 		r.refusal = err
 	}
+	if _, hasDiverged := errors.AsType[*poolhistory.DivergenceError](err); hasDiverged {
+		r.divergences[node] = err
+	}
 	return err
+}
+
+// CheckStateCurrent returns an error while a running node has seen commands that this controller's state lacks,
+// unless enough other nodes have accepted that state.
+func (r *Registry) CheckStateCurrent() error {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if r.hasConfirmedBuildIDs || len(r.divergences) == 0 {
+		return nil
+	}
+	return r.divergences[slices.Min(slices.Collect(maps.Keys(r.divergences)))]
 }
 
 // closeDivergedSessionsLocked follows a change of the markers: a session may have begun before the marker of this controller's start.

@@ -36,6 +36,8 @@ type RegistryConfig struct {
 	// HandleNodeChange runs after the health or the record of some node has changed, unless SetReady
 	// changed it. It must not block.
 	HandleNodeChange func()
+	// CompareTraceSamples reports whether any of samples is certainly of this pool, and whether any is of another.
+	CompareTraceSamples func(samples []*pb.TraceSample) (hasMatch, hasConflict bool)
 }
 
 // Registry is a controller's end of all node sessions. It derives the health of nodes, and sends them
@@ -61,6 +63,8 @@ type Registry struct {
 	// refusal is why the history of a node was refused, if one was since the last session began.
 	refusal              error
 	hasConfirmedBuildIDs bool
+	// divergences has the reason for each node that was refused because it has seen a lost history, until it restarts.
+	divergences map[ids.Node]error
 	// firstReadyTime is zero until the controller has had a quorum.
 	firstReadyTime   time.Time
 	hadBuildsAtStart bool
@@ -108,7 +112,10 @@ func (e *nodeEntry) noteRestart(previous, next *pb.NodeRecord) {
 
 // NewRegistry returns a registry that accepts node sessions once server serves.
 func NewRegistry(server *transport.Server, config RegistryConfig) *Registry {
-	r := &Registry{config: config, viewChanged: wakeup.NewSignal(), nodes: map[ids.Node]*nodeEntry{}, pool: &pb.PoolView{}, hasQuorum: make(chan struct{})}
+	r := &Registry{
+		config: config, viewChanged: wakeup.NewSignal(), nodes: map[ids.Node]*nodeEntry{},
+		divergences: map[ids.Node]error{}, pool: &pb.PoolView{}, hasQuorum: make(chan struct{}),
+	}
 	r.pacer = newPacer()
 	roles := []identity.Role{identity.RoleNode}
 	server.HandleLinks(transport.LaneControl, roles, r.serveControlLink)

@@ -68,8 +68,8 @@ func (r *Registry) serveControlLink(link *transport.Link) {
 	if err != nil {
 		return
 	}
-	if frame.GetHistoryRequest() {
-		r.serveHistoryRequest(link)
+	if request := frame.GetHistoryRequest(); request != nil {
+		r.serveHistoryRequest(link, request)
 		return
 	}
 	hello := frame.GetHello()
@@ -83,7 +83,7 @@ func (r *Registry) serveControlLink(link *transport.Link) {
 	session := &nodeSession{id: hello.Session, control: link, history: hello.History, startTimeUnixNs: hello.StartTimeUnixNs, started: make(chan struct{}), closed: make(chan struct{})}
 	entry := r.addSession(session, hello.Record)
 	if entry == nil {
-		r.sendHistory(link)
+		r.sendHistory(link, false)
 		return
 	}
 	err = readFrames(link, &entry.silence, func(frame *pb.NodeSessionFrame) { r.handleSessionFrame(name, session, frame) })

@@ -54,6 +54,11 @@ func RequireRole(ctx context.Context, roles ...identity.Role) (identity.Identity
 	return caller.identity, nil
 }
 
+// GetServerIdentity returns the verified identity of server, which the option grpc.Peer has set in a successful call.
+func GetServerIdentity(server *peer.Peer) identity.Identity {
+	return server.AuthInfo.(callerInfo).identity
+}
+
 func newGRPCServer() *grpc.Server {
 	return grpc.NewServer(
 		grpc.Creds(admittedCredentials{insecure.NewCredentials()}),
@@ -73,7 +78,7 @@ func newGRPCServer() *grpc.Server {
 func newGRPCClient(address string, dial func(context.Context, string) (net.Conn, error)) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+address,
 		grpc.WithContextDialer(dial),
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithTransportCredentials(admittedCredentials{insecure.NewCredentials()}),
 		grpc.WithDefaultCallOptions(
 			grpc.ForceCodecV2(messageCodec{}),
 			grpc.MaxCallRecvMsgSize(maxResponseSize),
@@ -98,6 +103,10 @@ type admittedCredentials struct {
 
 func (admittedCredentials) ServerHandshake(c net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	return c, callerInfo{identity: c.(*connection).peer}, nil
+}
+
+func (c admittedCredentials) ClientHandshake(_ context.Context, _ string, stream net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return c.ServerHandshake(stream)
 }
 
 func (c admittedCredentials) Clone() credentials.TransportCredentials { return c }
