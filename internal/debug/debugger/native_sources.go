@@ -2,7 +2,6 @@ package debugger
 
 import (
 	"context"
-	"os"
 	"path"
 	"sync"
 
@@ -23,7 +22,8 @@ type sourceFinder struct {
 }
 
 // findNativeSource returns the content of a file that the debug information of command names, or nil. Unless the node
-// has traced them, the sources that a command lacks are those of the submitted workspace.
+// has traced them, the sources that a command lacks are those of the submitted workspace. It reads no file of this machine,
+// since the name comes from the build, and the content reaches GDB on a node and HTML reports.
 func (s *Stop) findNativeSource(ctx context.Context, command *pb.NativeCommand, frame *pb.NativeFrame) []byte {
 	file := frame.File
 	if content, found := command.Sources[file]; found || file == "" || command.HasTracedSources {
@@ -38,10 +38,6 @@ func (s *Stop) findNativeSource(ctx context.Context, command *pb.NativeCommand, 
 	}
 	if name := backtrace.TrimWorkDirectory(file); !path.IsAbs(name) {
 		content = s.readSubmittedFile(ctx, name)
-	} else if info, err := os.Stat(name); err == nil && s.program.TargetMap != nil && info.Mode().IsRegular() && info.Size() <= limits.NativeSourceSize &&
-		backtrace.CanBeSource(frame, info.ModTime().UnixNano()) {
-		// The commands of a Ninja build see the checkout at its own path.
-		content, _ = os.ReadFile(name)
 	}
 	if finder.contents == nil {
 		finder.contents = map[string][]byte{}

@@ -14,12 +14,11 @@ import (
 	"allstop/internal/exec/userfilecache"
 )
 
-// ReadSource returns the file of the user's project that the debug information of frame names. content is nil if
-// there is no such file, if it is newer than the frame's module or has more than sizeLimit bytes, or if the client is unreachable.
+// ReadSource returns the user's file that the debug information of frame names. content is nil if
+// the client lacks or withholds it, if it is newer than the frame's module or has more than sizeLimit bytes, or if the client is unreachable.
 func (u *UserFiles) ReadSource(ctx context.Context, frame *pb.NativeFrame, sizeLimit int) (clientPath string, content []byte) {
 	fact := u.findSource(ctx, frame.File)
-	if fact == nil || fact.Size > int64(sizeLimit) || !backtrace.CanBeSource(frame, fact.ModifiedNs) ||
-		!slices.ContainsFunc(u.Hints.Roots, func(root string) bool { return filetree.IsWithin(fact.Path, root) }) {
+	if fact == nil || fact.Size > int64(sizeLimit) || !backtrace.CanBeSource(frame, fact.ModifiedNs) {
 		return "", nil
 	}
 	file, err := u.provideFile(ctx, fact, "")
