@@ -1,6 +1,6 @@
 # debugger-9: a native frame showed the text of another file
 
-Ids: debugger-9. Tier 1. Status: partly fixed (a source that was changed after its compilation, but is not newer than the program, or that the failed command itself has changed afterwards)
+Ids: debugger-9. Tier 1. Status: partly fixed (a source that was changed between its compilation and the link or copy of a program, if neither a Ninja log nor an object file records the compilation)
 
 **Found by** an independent model that tested the debugger's clients.
 
@@ -18,4 +18,8 @@ Ids: debugger-9. Tier 1. Status: partly fixed (a source that was changed after i
 In Ninja builds and tests, a file that is newer than the program gives no text, even if it was only touched. Nor does a name that a prefix map makes ambiguous; that case has no test.
 `TestSourceThatItsCompilerCommandHasPatched` and `TestSourceThatWasEditedAfterItsCompilationIsNotShown` show the others.
 
-**What is left** GCC records neither a digest nor a time of a source. `TestSourceThatWasEditedBetweenCompilationAndLinkIsNotShown` shows it, as an expected failure.
+**Third fix** The client compares a source with the start of each Ninja edge from which the program was built (`build/sourcecheck`), by the manifest, the logs and its own state. For any other program it compares it with the object files in the project that name it. A node asks for each source, and shows no text without an answer. In a Starlark command that builds its own program, a source that is newer than that program has no text, nor has one that an input object had with other content.
+`TestSourceThatWasEditedDuringANinjaBuildIsNotShown`, `TestSourceThatWasEditedBetweenCompilationAndLinkIsNotShown` and `TestSourceOfAProgramThatTheFailedCommandHasBuilt` show these.
+It costs a request for each source, a parse of the manifest, and for a program that Ninja has not built one walk of the project. Wire format: `FileQuery.source_candidate`.
+
+**What is left** GCC records neither a digest nor a time of a source. Once the object file is gone, "edit a comment, compile, link" and "compile, edit the comment, link" leave the same files, so only showing no text for any such program would be safe. An object file also does not show an edit during its own compilation. `TestEditedSourceWithoutAnyRecordOfItsCompilationIsNotShown` shows it, as an expected failure.

@@ -63,7 +63,12 @@ func TestSourceThatWasEditedAfterItsCompilationIsNotShown(t *testing.T) {
 
 func TestSourceThatWasEditedBetweenCompilationAndLinkIsNotShown(t *testing.T) {
 	t.Parallel()
-	report := inspectHungTest(t, harness.BorrowCluster(t), "", "sed -i s/original/edited/ main.c && cc main.o -o program")
+	require.NotContains(t, inspectHungTest(t, harness.BorrowCluster(t), "", "touch -d '1 minute ago' main.o && sed -i s/original/edited/ main.c && cc main.o -o program"), "// edited")
+}
+
+func TestEditedSourceWithoutAnyRecordOfItsCompilationIsNotShown(t *testing.T) {
+	t.Parallel()
+	report := inspectHungTest(t, harness.BorrowCluster(t), "", "sed -i s/original/edited/ main.c && cc main.o -o program && rm main.o")
 	knownbug.ExpectFailure(t, "debugger-9", false, strings.Contains(report, "// edited"))
 }
 

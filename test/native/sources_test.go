@@ -7,8 +7,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"allstop/test/dapclient"
 	"allstop/test/harness"
 )
 
@@ -48,5 +50,63 @@ func TestNativeFrameShowsTheCompiledSourceOrNone(t *testing.T) {
 		require.Contains(t, report, "main at main.c:2")
 		require.Contains(t, report, test.expected, test)
 		require.Equal(t, min(len(test.expected), 1), strings.Count(report, "// "), report)
+	}
+}
+
+func TestSourceOfAProgramThatTheFailedCommandHasBuilt(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "cc")
+	cluster := harness.BorrowCluster(t)
+	for script, expected := range map[string]string{
+		"cc -g main.c -o test": "// original",
+		"sed -i s/original/patched/ main.c; cc -g main.c -o test":                              "// patched",
+		"cc -g main.c -o test; touch -d '1 minute ago' test; sed -i s/original/edited/ main.c": "",
+		"cc other.o -o test": "",
+	} {
+		otherInputs := "{}"
+		if strings.Contains(script, "other.o") {
+			otherInputs = `run_command(["cc", "-g", "-c", "main.c", "-o", "other.o"], inputs = {"main.c": get_source("other.c")}, outputs = ["other.o"]).outputs`
+		}
+		build := submitFiles(t, cluster, map[string]string{
+			"main.c":     "int main(void) { return *(volatile int *)0; } // original\n",
+			"other.c":    "int main(void) { return *(volatile int *)0; } // other\n",
+			"build.star": fmt.Sprintf("def main():\n    run_command(['sh', '-c', %q], inputs = {'main.c': get_source('main.c')} | %s)\n", script+"; ./test", otherInputs),
+		})
+		cluster.WaitForBuild(build)
+		report := cluster.RunAllstop("inspect", build, "native", "1").RequireSuccess(t)
+		require.Contains(t, report, "main at main.c:1")
+		assert.Contains(t, report, expected, script)
+		assert.Equal(t, min(len(expected), 1), strings.Count(report, "// "), script)
+	}
+}
+
+// The compiler's own edge edits the file, so the object and the program are both newer than the edit.
+func TestSourceThatWasEditedDuringANinjaBuildIsNotShown(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "cc")
+	cluster := harness.BorrowCluster(t)
+	for editedFile, expectedCount := range map[string]int{"unrelated.h": 1, "crash.h": 0} {
+		directory := writeFiles(t, map[string]string{
+			"main.c": "#include \"crash.h\"\n", "crash.h": "int main(void) { return *(volatile int *)0; } // original\n", "unrelated.h": "",
+			"build.ninja": `
+rule compile
+  command = cc -g -MD -c $in -o $out && sed -i s/original/edited/ ` + editedFile + ` && touch $out
+  depfile = main.d
+  deps = gcc
+rule link
+  command = cc $in -o $out
+rule copy
+  command = cp $in $out
+rule check
+  command = ./program
+build main.o: compile main.c
+build linked: link main.o
+build program: copy linked
+build result: check program
+`})
+		build := harness.DecodeJSON[dapclient.Build](t, cluster.RunAllstop("ninja", "-C", directory, "--json", "--remote", "program").Stdout).Build
+		report := runDebugger(t, cluster, build, "frame 0\n")
+		require.Contains(t, report, "crash.h:1")
+		require.Equal(t, expectedCount, min(strings.Count(report, "// "), 1), report)
 	}
 }

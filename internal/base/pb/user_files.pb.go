@@ -755,9 +755,11 @@ type FileQuery struct {
 	LogId     uint64 `protobuf:"fixed64,7,opt,name=log_id,json=logId" json:"log_id,omitempty"`
 	LogLength uint32 `protobuf:"varint,8,opt,name=log_length,json=logLength" json:"log_length,omitempty"`
 	// Set if no cache may keep the answer, as for the content of a declared input, which other commands are unlikely to need.
-	IsPrivate     bool `protobuf:"varint,9,opt,name=is_private,json=isPrivate" json:"is_private,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsPrivate bool `protobuf:"varint,9,opt,name=is_private,json=isPrivate" json:"is_private,omitempty"`
+	// If set, the query is private, and asks only for FileAnswer.matches_module.
+	SourceCandidate *SourceCandidate `protobuf:"bytes,12,opt,name=source_candidate,json=sourceCandidate" json:"source_candidate,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FileQuery) Reset() {
@@ -853,6 +855,84 @@ func (x *FileQuery) GetIsPrivate() bool {
 	return false
 }
 
+func (x *FileQuery) GetSourceCandidate() *SourceCandidate {
+	if x != nil {
+		return x.SourceCandidate
+	}
+	return nil
+}
+
+// SourceCandidate is the content of a user's file that a native frame would show.
+type SourceCandidate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
+	// SHA-256.
+	Digest []byte `protobuf:"bytes,2,opt,name=digest" json:"digest,omitempty"`
+	// As in NativeFrame.
+	Module           string `protobuf:"bytes,3,opt,name=module" json:"module,omitempty"`
+	ModuleModifiedNs int64  `protobuf:"varint,4,opt,name=module_modified_ns,json=moduleModifiedNs" json:"module_modified_ns,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SourceCandidate) Reset() {
+	*x = SourceCandidate{}
+	mi := &file_allstop_v1_user_files_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceCandidate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceCandidate) ProtoMessage() {}
+
+func (x *SourceCandidate) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_user_files_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceCandidate.ProtoReflect.Descriptor instead.
+func (*SourceCandidate) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SourceCandidate) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *SourceCandidate) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *SourceCandidate) GetModule() string {
+	if x != nil {
+		return x.Module
+	}
+	return ""
+}
+
+func (x *SourceCandidate) GetModuleModifiedNs() int64 {
+	if x != nil {
+		return x.ModuleModifiedNs
+	}
+	return 0
+}
+
 // FileAnswer holds the requested fact, and those that are likely to be requested next. The answer to a query for content
 // that the client does not have is empty.
 type FileAnswer struct {
@@ -860,13 +940,15 @@ type FileAnswer struct {
 	Facts             []*FileFact            `protobuf:"bytes,1,rep,name=facts" json:"facts,omitempty"`
 	Filters           []*NameFilter          `protobuf:"bytes,2,rep,name=filters" json:"filters,omitempty"`
 	InvalidationCount uint32                 `protobuf:"varint,3,opt,name=invalidation_count,json=invalidationCount" json:"invalidation_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Whether the module of FileQuery.source_candidate can have been compiled from that content.
+	MatchesModule bool `protobuf:"varint,6,opt,name=matches_module,json=matchesModule" json:"matches_module,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileAnswer) Reset() {
 	*x = FileAnswer{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[7]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +960,7 @@ func (x *FileAnswer) String() string {
 func (*FileAnswer) ProtoMessage() {}
 
 func (x *FileAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[7]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +973,7 @@ func (x *FileAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileAnswer.ProtoReflect.Descriptor instead.
 func (*FileAnswer) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FileAnswer) GetFacts() []*FileFact {
@@ -915,6 +997,13 @@ func (x *FileAnswer) GetInvalidationCount() uint32 {
 	return 0
 }
 
+func (x *FileAnswer) GetMatchesModule() bool {
+	if x != nil {
+		return x.MatchesModule
+	}
+	return false
+}
+
 // FileAnswerBatch is what a node receives. The coordinator logs the answers that several nodes have needed.
 type FileAnswerBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -928,7 +1017,7 @@ type FileAnswerBatch struct {
 
 func (x *FileAnswerBatch) Reset() {
 	*x = FileAnswerBatch{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[8]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1029,7 @@ func (x *FileAnswerBatch) String() string {
 func (*FileAnswerBatch) ProtoMessage() {}
 
 func (x *FileAnswerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[8]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1042,7 @@ func (x *FileAnswerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileAnswerBatch.ProtoReflect.Descriptor instead.
 func (*FileAnswerBatch) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FileAnswerBatch) GetAnswers() [][]byte {
@@ -1004,7 +1093,7 @@ type FileReport struct {
 
 func (x *FileReport) Reset() {
 	*x = FileReport{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[9]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1105,7 @@ func (x *FileReport) String() string {
 func (*FileReport) ProtoMessage() {}
 
 func (x *FileReport) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[9]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1118,7 @@ func (x *FileReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileReport.ProtoReflect.Descriptor instead.
 func (*FileReport) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FileReport) GetFallbackReason() string {
@@ -1118,7 +1207,7 @@ type FileState struct {
 
 func (x *FileState) Reset() {
 	*x = FileState{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[10]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1219,7 @@ func (x *FileState) String() string {
 func (*FileState) ProtoMessage() {}
 
 func (x *FileState) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[10]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1232,7 @@ func (x *FileState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileState.ProtoReflect.Descriptor instead.
 func (*FileState) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FileState) GetFormatVersion() uint32 {
@@ -1191,7 +1280,7 @@ type HashedFile struct {
 
 func (x *HashedFile) Reset() {
 	*x = HashedFile{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[11]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1292,7 @@ func (x *HashedFile) String() string {
 func (*HashedFile) ProtoMessage() {}
 
 func (x *HashedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[11]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1305,7 @@ func (x *HashedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashedFile.ProtoReflect.Descriptor instead.
 func (*HashedFile) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HashedFile) GetPath() string {
@@ -1329,7 +1418,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\vstack_limit\x18\x04 \x01(\x04R\n" +
 	"stackLimit\x12&\n" +
 	"\x0fopen_file_limit\x18\x05 \x01(\x04R\ropenFileLimit\x12/\n" +
-	"\x14open_file_hard_limit\x18\x06 \x01(\x04R\x11openFileHardLimit\"\xd0\x02\n" +
+	"\x14open_file_hard_limit\x18\x06 \x01(\x04R\x11openFileHardLimit\"\x98\x03\n" +
 	"\tFileQuery\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.allstop.v1.FileQueryKindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12%\n" +
@@ -1341,12 +1430,19 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\n" +
 	"log_length\x18\b \x01(\rR\tlogLength\x12\x1d\n" +
 	"\n" +
-	"is_private\x18\t \x01(\bR\tisPrivate\"\x99\x01\n" +
+	"is_private\x18\t \x01(\bR\tisPrivate\x12F\n" +
+	"\x10source_candidate\x18\f \x01(\v2\x1b.allstop.v1.SourceCandidateR\x0fsourceCandidate\"\x83\x01\n" +
+	"\x0fSourceCandidate\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x16\n" +
+	"\x06module\x18\x03 \x01(\tR\x06module\x12,\n" +
+	"\x12module_modified_ns\x18\x04 \x01(\x03R\x10moduleModifiedNs\"\xc0\x01\n" +
 	"\n" +
 	"FileAnswer\x12*\n" +
 	"\x05facts\x18\x01 \x03(\v2\x14.allstop.v1.FileFactR\x05facts\x120\n" +
 	"\afilters\x18\x02 \x03(\v2\x16.allstop.v1.NameFilterR\afilters\x12-\n" +
-	"\x12invalidation_count\x18\x03 \x01(\rR\x11invalidationCount\"a\n" +
+	"\x12invalidation_count\x18\x03 \x01(\rR\x11invalidationCount\x12%\n" +
+	"\x0ematches_module\x18\x06 \x01(\bR\rmatchesModule\"a\n" +
 	"\x0fFileAnswerBatch\x12\x18\n" +
 	"\aanswers\x18\x01 \x03(\fR\aanswers\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12\x1d\n" +
@@ -1409,7 +1505,7 @@ func file_allstop_v1_user_files_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_user_files_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_allstop_v1_user_files_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_allstop_v1_user_files_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_allstop_v1_user_files_proto_goTypes = []any{
 	(FileKind)(0),           // 0: allstop.v1.FileKind
 	(FileQueryKind)(0),      // 1: allstop.v1.FileQueryKind
@@ -1420,34 +1516,36 @@ var file_allstop_v1_user_files_proto_goTypes = []any{
 	(*FileHints)(nil),       // 6: allstop.v1.FileHints
 	(*TestOptions)(nil),     // 7: allstop.v1.TestOptions
 	(*FileQuery)(nil),       // 8: allstop.v1.FileQuery
-	(*FileAnswer)(nil),      // 9: allstop.v1.FileAnswer
-	(*FileAnswerBatch)(nil), // 10: allstop.v1.FileAnswerBatch
-	(*FileReport)(nil),      // 11: allstop.v1.FileReport
-	(*FileState)(nil),       // 12: allstop.v1.FileState
-	(*HashedFile)(nil),      // 13: allstop.v1.HashedFile
-	(*ArtifactRef)(nil),     // 14: allstop.v1.ArtifactRef
+	(*SourceCandidate)(nil), // 9: allstop.v1.SourceCandidate
+	(*FileAnswer)(nil),      // 10: allstop.v1.FileAnswer
+	(*FileAnswerBatch)(nil), // 11: allstop.v1.FileAnswerBatch
+	(*FileReport)(nil),      // 12: allstop.v1.FileReport
+	(*FileState)(nil),       // 13: allstop.v1.FileState
+	(*HashedFile)(nil),      // 14: allstop.v1.HashedFile
+	(*ArtifactRef)(nil),     // 15: allstop.v1.ArtifactRef
 }
 var file_allstop_v1_user_files_proto_depIdxs = []int32{
 	0,  // 0: allstop.v1.FileFact.kind:type_name -> allstop.v1.FileKind
 	3,  // 1: allstop.v1.FileFact.entries:type_name -> allstop.v1.DirectoryEntry
-	14, // 2: allstop.v1.FileFact.artifact:type_name -> allstop.v1.ArtifactRef
+	15, // 2: allstop.v1.FileFact.artifact:type_name -> allstop.v1.ArtifactRef
 	0,  // 3: allstop.v1.DirectoryEntry.kind:type_name -> allstop.v1.FileKind
 	2,  // 4: allstop.v1.FileHints.facts:type_name -> allstop.v1.FileFact
 	5,  // 5: allstop.v1.FileHints.invalidations:type_name -> allstop.v1.Invalidations
 	7,  // 6: allstop.v1.FileHints.test_options:type_name -> allstop.v1.TestOptions
 	4,  // 7: allstop.v1.FileHints.filters:type_name -> allstop.v1.NameFilter
 	1,  // 8: allstop.v1.FileQuery.kind:type_name -> allstop.v1.FileQueryKind
-	14, // 9: allstop.v1.FileQuery.lost_artifact:type_name -> allstop.v1.ArtifactRef
-	2,  // 10: allstop.v1.FileAnswer.facts:type_name -> allstop.v1.FileFact
-	4,  // 11: allstop.v1.FileAnswer.filters:type_name -> allstop.v1.NameFilter
-	2,  // 12: allstop.v1.FileReport.changes:type_name -> allstop.v1.FileFact
-	13, // 13: allstop.v1.FileState.files:type_name -> allstop.v1.HashedFile
-	14, // 14: allstop.v1.HashedFile.artifact:type_name -> allstop.v1.ArtifactRef
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	15, // 9: allstop.v1.FileQuery.lost_artifact:type_name -> allstop.v1.ArtifactRef
+	9,  // 10: allstop.v1.FileQuery.source_candidate:type_name -> allstop.v1.SourceCandidate
+	2,  // 11: allstop.v1.FileAnswer.facts:type_name -> allstop.v1.FileFact
+	4,  // 12: allstop.v1.FileAnswer.filters:type_name -> allstop.v1.NameFilter
+	2,  // 13: allstop.v1.FileReport.changes:type_name -> allstop.v1.FileFact
+	14, // 14: allstop.v1.FileState.files:type_name -> allstop.v1.HashedFile
+	15, // 15: allstop.v1.HashedFile.artifact:type_name -> allstop.v1.ArtifactRef
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_user_files_proto_init() }
@@ -1462,7 +1560,7 @@ func file_allstop_v1_user_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_user_files_proto_rawDesc), len(file_allstop_v1_user_files_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

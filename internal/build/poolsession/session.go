@@ -31,10 +31,12 @@ import (
 	"allstop/internal/base/safetext"
 	"allstop/internal/build/ninjabuild"
 	"allstop/internal/build/outputdownload"
+	"allstop/internal/build/sourcecheck"
 	"allstop/internal/client"
 	"allstop/internal/client/clientagent"
 	"allstop/internal/client/userfiles"
 	"allstop/internal/exec/command"
+	"allstop/internal/exec/userfilecache"
 	"allstop/internal/language/interpreter"
 	"allstop/internal/language/ninja"
 	"allstop/internal/store/artifact"
@@ -104,6 +106,8 @@ type Session struct {
 type BuildDescription struct {
 	// Roots are as in userfiles.Config, and Outputs as for userfiles.Server.ExpectOutputs.
 	Roots, Outputs []string
+	// Manifest is as in sourcecheck.Config.
+	Manifest string
 	// Variables is the environment of a remote step that has none of its own.
 	Variables map[string]string
 	// EntryFunction is that of threads.star with which the threads start.
@@ -162,7 +166,7 @@ func (s *Session) StartBuild(ctx context.Context, description BuildDescription) 
 		err = &client.ProgramError{Err: preparationErr}
 	}
 	if err == nil {
-		err = s.submitBuild(ctx, submission, runner)
+		err = s.submitBuild(ctx, description, submission, runner)
 	}
 	if s.runner = runner; err == nil {
 		return nil
@@ -229,15 +233,17 @@ func (s *Session) closeFiles() error {
 	return errors.Join(s.Files.Close(), s.Staging.RemoveDirectory())
 }
 
-func (s *Session) submitBuild(ctx context.Context, submission *client.PreparedBuild, runner *command.Runner) (err error) {
+func (s *Session) submitBuild(ctx context.Context, description BuildDescription, submission *client.PreparedBuild, runner *command.Runner) (err error) {
 	// Uploads are urgent, and must not wait behind downloads in the buffers of a connection.
 	if s.downloadPool, err = s.pool.Clone(); err != nil {
 		return err
 	}
+	sources := sourcecheck.NewChecker(sourcecheck.Config{Directory: s.Directory, Manifest: description.Manifest, Roots: description.Roots, CanSendFile: s.Files.CanSendFile})
 	s.agent, err = clientagent.New(clientagent.Config{
 		Pool: s.pool, Commands: runner.NewGroup(s.Directory),
-		HandleCall: s.dispatcher.handleCall, HandleThreadEnd: s.dispatcher.handleThreadEnd, HandleQuery: s.Files.AnswerQuery,
-		CanSendFile: s.Files.CanSendFile,
+		HandleCall: s.dispatcher.handleCall, HandleThreadEnd: s.dispatcher.handleThreadEnd,
+		HandleQuery: userfilecache.HandleSourceQueries(sources.MatchesModule, s.Files.AnswerQuery),
+		CanSendFile: s.Files.CanSendFile, MatchesModule: sources.MatchesModule,
 	})
 	if err != nil {
 		return err

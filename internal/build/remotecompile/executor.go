@@ -123,7 +123,7 @@ func (b *ninjaBuild) BeginPlan(ctx context.Context, plan *ninjabuild.Plan) error
 		return &client.ProgramError{Err: err}
 	}
 	description := poolsession.BuildDescription{
-		Roots: roots, Variables: b.classifier.GetVariables(), EntryFunction: "run_edge",
+		Roots: roots, Manifest: plan.Graph.Files[0], Variables: b.classifier.GetVariables(), EntryFunction: "run_edge",
 		DescribeTargets: func(workspace *poolsession.Upload) (*pb.TargetTable, error) {
 			return b.targets.describeTargets(plan, workspace)
 		},

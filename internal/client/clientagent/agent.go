@@ -43,6 +43,8 @@ type Config struct {
 	HandleThreadEnd func(thread ids.Thread)
 	// CanSendFile is as in commanddebug.Config.
 	CanSendFile func(path string) bool
+	// MatchesModule is as in commanddebug.Subject.
+	MatchesModule func(ctx context.Context, candidate *pb.SourceCandidate) bool
 }
 
 // frameQueue holds the frames for one stream to the coordinator.

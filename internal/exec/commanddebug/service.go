@@ -47,6 +47,8 @@ type Subject struct {
 	WriteExport func(ctx context.Context, directory string) error
 	// ReadSource is as fileview.UserFiles.ReadSource. It is nil unless the command runs on a user's files.
 	ReadSource func(ctx context.Context, frame *pb.NativeFrame, sizeLimit int) (clientPath string, content []byte)
+	// MatchesModule is as sourcecheck.Checker.MatchesModule. It is nil unless the command runs on a user's files, or in place.
+	MatchesModule func(ctx context.Context, candidate *pb.SourceCandidate) bool
 	// TraceSource, unless nil, returns the content from which the programs modules were compiled under the name file, or nil.
 	// ownContent is nil, or what the command itself has under that name.
 	TraceSource func(ctx context.Context, file string, modules []string, ownContent []byte, sizeLimit int) []byte
@@ -172,6 +174,7 @@ func (s *Service) InspectThreads(ctx context.Context, build ids.Build, threads [
 	defer cancelSources()
 	for index, subject := range subjects {
 		subject.addSources(sourceCtx, reports[index])
+		subject.removeChangedSources(sourceCtx, reports[index])
 		subject.traceSources(sourceCtx, reports[index])
 	}
 	return slices.DeleteFunc(reports, func(report *pb.NativeCommand) bool { return report == nil })

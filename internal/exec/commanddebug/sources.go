@@ -1,7 +1,9 @@
 package commanddebug
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"maps"
 	"slices"
 	"strings"
@@ -35,6 +37,31 @@ func (s *Subject) addSources(ctx context.Context, report *pb.NativeCommand) {
 				if clientPath, content := s.ReadSource(ctx, frame, sizeLimit); content != nil {
 					report.Sources[frame.File], report.SourcePaths[frame.File] = content, strings.ToValidUTF8(clientPath, "\uFFFD")
 					sizeLimit -= len(content)
+				}
+			}
+		}
+	}
+}
+
+// removeChangedSources removes the sources of report that may have changed since their compilation.
+func (s *Subject) removeChangedSources(ctx context.Context, report *pb.NativeCommand) {
+	if s.MatchesModule == nil {
+		return
+	}
+	isChecked := map[[2]string]bool{}
+	for _, process := range report.GetProcesses() {
+		for _, thread := range process.Threads {
+			for _, frame := range thread.Frames {
+				content, key := report.Sources[frame.File], [2]string{frame.File, frame.Module}
+				if content == nil || isChecked[key] {
+					continue
+				}
+				isChecked[key] = true
+				digest := sha256.Sum256(content)
+				if !s.MatchesModule(ctx, &pb.SourceCandidate{
+					Path: cmp.Or(report.SourcePaths[frame.File], frame.File), Digest: digest[:], Module: frame.Module, ModuleModifiedNs: frame.ModuleModifiedNs,
+				}) {
+					delete(report.Sources, frame.File)
 				}
 			}
 		}

@@ -39,10 +39,12 @@ func (t sourceTracer) traceSource(ctx context.Context, file string, modules []st
 	programs := slices.DeleteFunc(slices.Clone(t.inputs), func(input *pb.CommandFile) bool {
 		return !slices.ContainsFunc(modules, func(module string) bool { return filetree.IsWithin(backtrace.TrimWorkDirectory(module), input.Path) })
 	})
-	if len(programs) == 0 {
-		// The command has compiled or linked the program itself.
-		if programs = t.inputs; ownContent != nil {
-			return ownContent
+	isOwnProgram := len(programs) == 0
+	if isOwnProgram {
+		// The command has compiled or linked the program itself, from its own file of that name or from another input.
+		programs = slices.DeleteFunc(slices.Clone(t.inputs), func(input *pb.CommandFile) bool { return filetree.IsWithin(name, input.Path) })
+		if len(programs) < len(t.inputs) && ownContent == nil {
+			return nil
 		}
 	}
 	e := t.executor.Value()
@@ -57,6 +59,9 @@ func (t sourceTracer) traceSource(ctx context.Context, file string, modules []st
 		return ownContent
 	}
 	content, _ := e.Artifacts.ReadArtifact(ctx, e.Build, ref) // A stack is useful without its source.
+	if isOwnProgram && ownContent != nil && !bytes.Equal(content, ownContent) {
+		return nil
+	}
 	return content
 }
 

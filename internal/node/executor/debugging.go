@@ -25,7 +25,7 @@ func (e *Executor) exposeCommand(job *Job, process *command.Command, session *fi
 	exporter := exporter{&Executor{Config: Config{Build: e.Build, Artifacts: e.Artifacts}}, job.Request, process, session}
 	job.subject = &commanddebug.Subject{Build: e.Build, Thread: job.Producer.GetId(), Command: process, WriteExport: exporter.writeExport}
 	if job.userRun != nil {
-		job.subject.ReadSource = job.userRun.files.ReadSource
+		job.subject.ReadSource, job.subject.MatchesModule = job.userRun.files.ReadSource, job.userRun.files.MatchesModule
 	} else {
 		job.subject.HasTree = job.Request.View != nil
 		job.subject.TraceSource = sourceTracer{weak.Make(e), job.Request.Inputs}.traceSource

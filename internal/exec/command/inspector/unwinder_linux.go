@@ -161,20 +161,19 @@ func RunProcess() error {
 		}
 		files := socket.TakeFiles()
 		threads := unwinder.UnwindProcess(request.Image, files[1], files[0])
-		if request.HasUserFiles {
-			setModuleTimes(threads, files[0])
-		}
+		request.setModuleTimes(threads, files[0])
 		_ = socket.SendMessage(UnwinderReply{Threads: threads, Sources: request.readSources(threads, files[0])}) // The next receive fails as well.
 		kernel.CloseFiles(files)
 	}
 }
 
-// setModuleTimes sets ModuleModifiedNs in the frames of threads that have a file.
-func setModuleTimes(threads []*pb.NativeThread, root *os.File) {
+// setModuleTimes sets ModuleModifiedNs in the frames of threads that have a file. Inputs have
+// a fixed time, which is not comparable with that of the node's own files.
+func (r UnwinderRequest) setModuleTimes(threads []*pb.NativeThread, root *os.File) {
 	times := map[string]int64{}
 	for _, thread := range threads {
 		for _, frame := range thread.Frames {
-			if frame.File == "" {
+			if frame.File == "" || !r.HasUserFiles && filepath.IsAbs(backtrace.TrimWorkDirectory(frame.File)) {
 				continue
 			}
 			if times[frame.Module] == 0 {
