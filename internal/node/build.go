@@ -96,8 +96,8 @@ type build struct {
 	// stepper is the thread whose interpreter is set to step.
 	stepper *thread
 	step    stepProgress
-	// sortedMessages caches listMessages until the next report or change of phase.
-	sortedMessages []*pb.PendingMessage
+	// pendingMessages is the cache of readMessages, until the next report or change of phase.
+	pendingMessages *pendingMessages
 }
 
 func newBuild(n *node, id ids.Build) *build {

@@ -115,9 +115,8 @@ func (b *build) sendGateFrame(frame *pb.NodeFrame) {
 		b.link.sendFrame(frame)
 		return
 	}
-	dump, term := b.newNodeDump(0), b.participant.GetTerm()
-	dump.Report, dump.Messages = frame.GetReport(), b.listMessages()
-	b.storeNodeDump(dump, maxInlineCutSize, func(stored *pb.NodeResponse) {
+	term := b.participant.GetTerm()
+	sendPart := func(stored *pb.NodeResponse) {
 		if stored.Error != "" {
 			slog.Warn("cannot store this node's part of the cut of a failed build", "build", b.id, "error", stored.Error)
 		}
@@ -125,5 +124,15 @@ func (b *build) sendGateFrame(frame *pb.NodeFrame) {
 		if term == b.participant.GetTerm() {
 			b.link.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Cut{Cut: cmp.Or(stored.Dump, &pb.StoredPart{})}})
 		}
+	}
+	var list *pb.NodeResponse
+	b.readMessages(func(messages *pendingMessages) { list = messages.readAllPages() }, func() {
+		if list.Error != "" {
+			sendPart(list)
+			return
+		}
+		dump := b.newNodeDump(0)
+		dump.Report, dump.Messages = frame.GetReport(), list.Messages
+		b.storeNodeDump(dump, maxInlineCutSize, sendPart)
 	})
 }

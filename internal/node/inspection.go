@@ -9,7 +9,6 @@ import (
 	"allstop/internal/base/pb"
 	"allstop/internal/language/interpreter"
 	"allstop/internal/node/gate"
-	"allstop/internal/stop/snapshot"
 	"allstop/internal/threads/shard"
 )
 
@@ -31,8 +30,8 @@ func (b *build) answerRequest(request *pb.NodeRequest) {
 	case uncommittedIndex >= 0:
 		b.shards.hosts[uncommittedIndex].runAfterCommit(func() { b.answerRequest(request) })
 	case request.GetMessages() != nil:
-		page, hasMore := snapshot.SelectPage(b.listMessages(), request.GetMessages())
-		respond(&pb.NodeResponse{Messages: page, More: hasMore})
+		var page *pb.NodeResponse
+		b.readMessages(func(messages *pendingMessages) { page = messages.readPage(request.GetMessages()) }, func() { respond(page) })
 	case request.GetDump() != nil:
 		b.storeNodeDump(b.newNodeDump(ids.Thread(request.GetDump().Thread)), maxInlineDumpSize, respond)
 	case request.GetQuery() != nil:
@@ -62,19 +61,6 @@ func (b *build) restartThread(id ids.Thread, respond func(*pb.NodeResponse)) {
 	// This precedes the response on the same link, and therefore any resume that follows the restart.
 	t.host.applyEffects(t.host.shard.WithdrawPassive())
 	t.host.runAfterCommit(func() { respond(&pb.NodeResponse{}) })
-}
-
-// listMessages returns the messages of the shards in the last report, sorted once for all pages.
-func (b *build) listMessages() []*pb.PendingMessage {
-	if b.sortedMessages == nil {
-		for _, host := range b.shards.hosts {
-			if host.isReported {
-				b.sortedMessages = host.shard.AppendMessages(b.sortedMessages)
-			}
-		}
-		slices.SortFunc(b.sortedMessages, snapshot.CompareMessages)
-	}
-	return b.sortedMessages
 }
 
 func (b *build) answerQuery(query *pb.Query, respond func(*pb.NodeResponse)) {

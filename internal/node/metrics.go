@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"allstop/internal/base/metrics"
+	"allstop/internal/threads/shard"
 )
 
 var (
@@ -35,7 +36,7 @@ func (n *node) listGauges() []prometheus.Collector {
 		newGauge("allstop_node_messages_pending", "Messages in the mailboxes of this node's threads.", func() int {
 			return n.sumShards(func(host *shardHost) (count int) {
 				for image := range host.shard.IterateThreads() {
-					count += len(image.Mailbox)
+					count += shard.CountUnreceivedMessages(image)
 				}
 				return count
 			})

@@ -7,6 +7,7 @@ import (
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/node/scheduler"
+	"allstop/internal/threads/shard"
 )
 
 // CanReport is false while the text of a hit awaits a commit. It is also false while a command without a
@@ -29,7 +30,7 @@ func (b *build) CanReport() bool {
 // DescribeState adds every running shard to report, with all its threads and unacknowledged envelopes. It leaves out
 // a shard that is still opening or being recovered; describeShard in package epoch decides what that means.
 func (b *build) DescribeState(report *pb.Report) {
-	b.sortedMessages = nil
+	b.pendingMessages = nil
 	for host := range b.shards.iterateRunningHosts {
 		host.isReported = true
 		report.Shards = append(report.Shards, host.newReport())
@@ -44,7 +45,7 @@ func (b *build) DescribeState(report *pb.Report) {
 func (t *thread) newReport() *pb.ThreadReport {
 	report := &pb.ThreadReport{
 		Info: t.image.Info, State: t.getState(), Activity: t.activity, Attempt: t.image.Attempt,
-		MailboxCount: uint32(len(t.image.Mailbox)), IsOnClient: t.image.OpenClientCall == pb.Operation_OPERATION_RUN_ON_CLIENT,
+		MailboxCount: uint32(shard.CountUnreceivedMessages(t.image)), IsOnClient: t.image.OpenClientCall == pb.Operation_OPERATION_RUN_ON_CLIENT,
 	}
 	if ids.Shard(t.image.Info.Shard) != t.host.id {
 		report.AcceptedSequences = maps.Clone(t.image.AcceptedSequences)

@@ -108,7 +108,7 @@ func (b *build) AcceptDirective(directive *pb.Directive, consumed []*pb.Hit) {
 
 // ApplyPhase tells the interpreter whether threads must stop at their next statement, and opens or closes the shards.
 func (b *build) ApplyPhase(phase gate.Phase) {
-	b.sortedMessages = nil
+	b.pendingMessages = nil
 	b.configureProgram()
 	if isResumed := phase == gate.Open || phase == gate.Stepping; isResumed && b.stepper != nil && b.stepper.stepID != b.participant.GetStep().GetId() {
 		// The debugger has abandoned that step.

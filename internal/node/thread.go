@@ -88,6 +88,8 @@ type thread struct {
 	// lastWakeup is zero once the trace has it.
 	lastWakeup tracedWakeup
 	client     clientCallState
+	// archivedMessages is the spilled start of the mailbox of a thread that is about to end with a failure.
+	archivedMessages []*pb.PendingMessage
 }
 
 func (b *build) startThread(host *shardHost, image *pb.ThreadImage, isRecovered bool) {
@@ -159,7 +161,15 @@ func (t *thread) runAttempt() *pb.ThreadResult {
 		return t.failWithoutRunning(fmt.Sprintf("%d nodes in a row failed while they ran this thread at the same point", image.CrashCount))
 	default:
 		exit = (&threadRun{thread: t}).runInterpreter()
-		_ = t.releaseFailedJob(exit.Error != "" && image.RetriesLeft == 0 && !t.isInterrupted())
+		isFatal := exit.Error != "" && image.RetriesLeft == 0
+		if isFatal && !t.isInterrupted() {
+			// After an error the recording has fewer messages, and the thread's own failure stays the cause of its end.
+			t.archivedMessages, _ = shard.ReadArchivedMessages(image, threadStore{t})
+		}
+		_ = t.releaseFailedJob(isFatal && !t.isInterrupted())
+		if t.isInterrupted() {
+			t.archivedMessages = nil
+		}
 	}
 	switch {
 	case t.isClosed:
@@ -213,7 +223,9 @@ func (t *thread) endWithResult(result *pb.ThreadResult) {
 	t.host.trace.EndSpan(t.span, describeResult(result))
 	t.close()
 	t.attachSpans()
-	t.host.applyEffects(t.host.shard.EndThread(result, t.newRecording(result.Error)))
+	recording := t.newRecording(result.Error)
+	recording.Mailbox = t.archivedMessages
+	t.host.applyEffects(t.host.shard.EndThread(result, recording))
 	if step := b.participant.GetStep(); t.isSubjectOfStep(step) {
 		b.stepper = nil
 		t.addHit(&pb.Hit{Thread: t.image.Info.Id, Reason: pb.HitReason_HIT_REASON_STEP_ENDED, StepId: step.Id, Text: result.Error})

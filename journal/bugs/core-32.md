@@ -1,13 +1,17 @@
-# core-32: a complete stop omits messages that a retry has returned to the mailbox, if they exceed 4 MiB
+# core-32: a complete stop omitted messages that a retry had returned to the mailbox, if they exceeded 4 MiB
 
-Ids: core-32. Tier 1. Status: open
+Ids: core-32. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the core.
 
-**Symptom.** If a retry or restart returns more than 4 MiB of messages to a mailbox, a stop does not list all of them as pending. They are still delivered.
+**Symptom.** If a retry or restart returned more than 4 MiB of messages to a mailbox, a stop did not list all of them as pending. They were still delivered.
 
-**Cause.** From reading: `PlanRewind` (internal/threads/shard/rewind.go) leaves spilled messages in `Redo` (`MessageCount`). `thread.newReport` (internal/node/report.go) and `Shard.AppendMessages` (shard/report.go) read only `Mailbox`. From reading, `allstop restart`, the Messages scope and failure cuts have the same gap.
+**Cause.** `PlanRewind` leaves spilled messages in the thread's redo steps, which bounds its memory. Reports, listings, the cut of a failed build,
+the recording of a failed thread and the metric of pending messages read only the mailbox in memory.
 
-**Fix.** None. Nobody has attempted one yet.
+**Fix.** All of them include the spilled start of a mailbox, also that of a thread that is moving. A node reads it from the store without the build's lock,
+one page at a time, through an index that it builds once for each stop.
 
-**Test.** It has no test.
+**Test.** `TestReturnedMessagesArePendingAfterTheirSpill` in `test/stops`.
+
+**Cost.** The first listing in a stop reads the spilled messages twice. The index takes 32 bytes for each. They count towards the limit on a node's part of the cut of a failed build.

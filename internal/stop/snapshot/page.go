@@ -9,24 +9,49 @@ import (
 // messagePageSize is the encoded size at which a page of messages ends, unless the coordinator asks for less.
 const messagePageSize = 256 << 10
 
-// SelectPage returns the page of a holder's sorted messages that filter asks for. It never separates the two copies of a message
+// Page collects one page of a holder's sorted messages.
+type Page struct {
+	Filter           *pb.MessageFilter
+	Messages         []*pb.PendingMessage
+	size, memorySize int
+}
+
+// IsAfterStart reports whether message follows the previous page.
+func (p *Page) IsAfterStart(message *pb.PendingMessage) bool {
+	return p.Filter.After == nil || CompareMessages(message, p.Filter.After) > 0
+}
+
+// MatchesFilter reports whether message belongs on one of the filter's pages.
+func (p *Page) MatchesFilter(message *pb.PendingMessage) bool {
+	return p.Filter.Thread == 0 || p.Filter.Thread == message.To || p.Filter.Thread == message.From
+}
+
+// HasCapacity reports whether message may be added. A page never separates the two copies of a message
 // that is in one shard's outbox and in another's mailbox, since the next page starts after both.
-func SelectPage(messages []*pb.PendingMessage, filter *pb.MessageFilter) (page []*pb.PendingMessage, hasMore bool) {
-	start := sort.Search(len(messages), func(index int) bool {
-		return filter.After == nil || CompareMessages(messages[index], filter.After) > 0
-	})
-	size, memorySize := 0, 0
+func (p *Page) HasCapacity(message *pb.PendingMessage) bool {
+	isFull := p.size >= messagePageSize || p.Filter.PageMemorySize > 0 && p.memorySize >= int(p.Filter.PageMemorySize)
+	return !isFull || CompareMessages(message, p.Messages[len(p.Messages)-1]) == 0
+}
+
+// AddMessage appends message to the page.
+func (p *Page) AddMessage(message *pb.PendingMessage) {
+	p.Messages = append(p.Messages, message)
+	p.size += message.SizeVT()
+	p.memorySize += EstimateMessageMemory(message)
+}
+
+// SelectPage returns the page of a holder's sorted messages that filter asks for.
+func SelectPage(messages []*pb.PendingMessage, filter *pb.MessageFilter) (selected []*pb.PendingMessage, hasMore bool) {
+	page := Page{Filter: filter}
+	start := sort.Search(len(messages), func(index int) bool { return page.IsAfterStart(messages[index]) })
 	for _, message := range messages[start:] {
-		if filter.Thread != 0 && filter.Thread != message.To && filter.Thread != message.From {
+		if !page.MatchesFilter(message) {
 			continue
 		}
-		isFull := size >= messagePageSize || filter.PageMemorySize > 0 && memorySize >= int(filter.PageMemorySize)
-		if isFull && CompareMessages(message, page[len(page)-1]) != 0 {
-			return page, true
+		if !page.HasCapacity(message) {
+			return page.Messages, true
 		}
-		page = append(page, message)
-		size += message.SizeVT()
-		memorySize += EstimateMessageMemory(message)
+		page.AddMessage(message)
 	}
-	return page, false
+	return page.Messages, false
 }

@@ -40,13 +40,24 @@ func (s *state) archiveThread(thread *pb.ThreadImage, result *pb.ThreadResult, r
 		return
 	}
 	CompleteRecording(recording, thread)
-	for index, size := 0, 0; isFailure(result) && index < len(thread.Mailbox) && size < limits.ArchivedMailboxSize; index++ {
-		message := thread.Mailbox[index]
-		recording.Mailbox = append(recording.Mailbox, &pb.PendingMessage{From: message.From.Id, To: thread.Info.Id, Sequence: message.Sequence, Value: message.Value})
-		size += message.SizeVT()
+	if isFailure(result) && uint64(len(recording.Mailbox)) == thread.Redo.GetMessageCount() {
+		recording.Mailbox = appendArchivedMessages(recording.Mailbox, thread)
 	}
 	s.archive.Threads = append(s.archive.Threads, thread.Info.Id)
 	s.archive.Offsets = append(s.archive.Offsets, s.appendEntry(s.archive.Log, recording))
+}
+
+// appendArchivedMessages continues a result of ReadArchivedMessages with the messages of thread that are in memory.
+func appendArchivedMessages(messages []*pb.PendingMessage, thread *pb.ThreadImage) []*pb.PendingMessage {
+	size := 0
+	for _, message := range messages {
+		size += message.SizeVT()
+	}
+	for index := 0; index < len(thread.Mailbox) && size < limits.ArchivedMailboxSize; index++ {
+		message := messageLocation{receiver: GetThreadID(thread)}.describeMessage(thread.Mailbox[index])
+		messages, size = append(messages, message), size+message.SizeVT()
+	}
+	return messages
 }
 
 // SelectArchive returns the whole archive if thread is 0, and otherwise the part with that thread, if any. It shares memory with the shard.

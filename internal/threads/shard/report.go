@@ -16,7 +16,7 @@ func (s *Shard) NewReport() *pb.ShardReport {
 			if message := envelope.GetMessage(); message != nil {
 				header.FromThread, header.ToThread, header.MessageSequence = message.From.Id, envelope.Thread, message.Sequence
 			} else if spawn := envelope.GetSpawn(); spawn != nil {
-				header.Spawn, header.MailboxCount = spawn.Info, uint32(len(spawn.Mailbox))
+				header.Spawn, header.MailboxCount = spawn.Info, uint32(CountUnreceivedMessages(spawn))
 			} else if envelope.GetCredit() != nil {
 				header.ToThread = envelope.Thread
 			}
@@ -26,29 +26,52 @@ func (s *Shard) NewReport() *pb.ShardReport {
 	return report
 }
 
-// AppendMessages appends the messages in mailboxes and outboxes.
+// messageLocation is a mailbox if linkSequence is 0, and otherwise an envelope.
+type messageLocation struct {
+	receiver           ids.Thread
+	fromShard, toShard ids.Shard
+	linkSequence       uint64
+}
+
+func (l messageLocation) describeMessage(message *pb.ThreadMessage) *pb.PendingMessage {
+	return &pb.PendingMessage{
+		From: message.From.Id, To: uint32(l.receiver), Sequence: message.Sequence, Value: message.Value,
+		InFlight: l.linkSequence != 0, FromShard: uint32(l.fromShard), ToShard: uint32(l.toShard), LinkSequence: l.linkSequence,
+	}
+}
+
+// AppendMessages appends the messages in mailboxes and outboxes that are in memory.
 func (s *Shard) AppendMessages(messages []*pb.PendingMessage) []*pb.PendingMessage {
-	add := func(to ids.Thread, message *pb.ThreadMessage, toShard ids.Shard, linkSequence uint64) {
-		messages = append(messages, &pb.PendingMessage{
-			From: message.From.Id, To: uint32(to), Sequence: message.Sequence, Value: message.Value,
-			InFlight: linkSequence != 0, FromShard: uint32(s.state.id), ToShard: uint32(toShard), LinkSequence: linkSequence,
-		})
-	}
-	for id, image := range s.state.threads {
-		for _, message := range image.Mailbox {
-			add(id, message, s.state.id, 0)
+	s.visitMailboxes(func(thread *pb.ThreadImage, location messageLocation) {
+		for _, message := range thread.Mailbox {
+			messages = append(messages, location.describeMessage(message))
 		}
+	})
+	s.visitOutboxes(func(envelope *pb.Envelope, location messageLocation) {
+		if message := envelope.GetMessage(); message != nil {
+			messages = append(messages, location.describeMessage(message))
+		}
+	})
+	return messages
+}
+
+// visitMailboxes visits the threads of the shard, and those in its outboxes.
+func (s *Shard) visitMailboxes(visit func(*pb.ThreadImage, messageLocation)) {
+	for id, thread := range s.state.threads {
+		visit(thread, messageLocation{id, s.state.id, s.state.id, 0})
 	}
+	s.visitOutboxes(func(envelope *pb.Envelope, location messageLocation) {
+		if thread := envelope.GetSpawn(); thread != nil {
+			location.receiver = GetThreadID(thread)
+			visit(thread, location)
+		}
+	})
+}
+
+func (s *Shard) visitOutboxes(visit func(*pb.Envelope, messageLocation)) {
 	for id, link := range s.state.links {
 		for index, envelope := range link.Outbox {
-			linkSequence := link.Acknowledged + uint64(index) + 1
-			if message := envelope.GetMessage(); message != nil {
-				add(ids.Thread(envelope.Thread), message, ids.Shard(id), linkSequence)
-			}
-			for _, message := range envelope.GetSpawn().GetMailbox() {
-				add(ids.Thread(envelope.GetSpawn().Info.Id), message, ids.Shard(id), linkSequence)
-			}
+			visit(envelope, messageLocation{ids.Thread(envelope.Thread), s.state.id, ids.Shard(id), link.Acknowledged + uint64(index) + 1})
 		}
 	}
-	return messages
 }
