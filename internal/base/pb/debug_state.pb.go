@@ -38,7 +38,9 @@ type DebugState struct {
 	Term    ids.Term `protobuf:"varint,7,opt,name=term" json:"term,omitempty"`
 	Version uint64   `protobuf:"varint,8,opt,name=version" json:"version,omitempty"`
 	// The part of the build's log that logpoints have written, in bytes.
-	LogpointSize  int64 `protobuf:"varint,9,opt,name=logpoint_size,json=logpointSize" json:"logpoint_size,omitempty"`
+	LogpointSize int64 `protobuf:"varint,9,opt,name=logpoint_size,json=logpointSize" json:"logpoint_size,omitempty"`
+	// The highest reserved epoch. A copy of this state can have a higher one than the build's record.
+	EpochLimit    ids.Epoch `protobuf:"varint,10,opt,name=epoch_limit,json=epochLimit" json:"epoch_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +127,13 @@ func (x *DebugState) GetVersion() uint64 {
 func (x *DebugState) GetLogpointSize() int64 {
 	if x != nil {
 		return x.LogpointSize
+	}
+	return 0
+}
+
+func (x *DebugState) GetEpochLimit() ids.Epoch {
+	if x != nil {
+		return x.EpochLimit
 	}
 	return 0
 }
@@ -561,7 +570,7 @@ var File_allstop_v1_debug_state_proto protoreflect.FileDescriptor
 const file_allstop_v1_debug_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1callstop/v1/debug_state.proto\x12\n" +
-	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\x1a\x19allstop/v1/snapshot.proto\"\xcb\x03\n" +
+	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\x1a\x19allstop/v1/snapshot.proto\"\xec\x03\n" +
 	"\n" +
 	"DebugState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x124\n" +
@@ -571,7 +580,10 @@ const file_allstop_v1_debug_state_proto_rawDesc = "" +
 	"\x15published_line_counts\x18\x06 \x03(\v2/.allstop.v1.DebugState.PublishedLineCountsEntryR\x13publishedLineCounts\x12\x12\n" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12\x18\n" +
 	"\aversion\x18\b \x01(\x04R\aversion\x12#\n" +
-	"\rlogpoint_size\x18\t \x01(\x03R\flogpointSize\x1aF\n" +
+	"\rlogpoint_size\x18\t \x01(\x03R\flogpointSize\x12\x1f\n" +
+	"\vepoch_limit\x18\n" +
+	" \x01(\x04R\n" +
+	"epochLimit\x1aF\n" +
 	"\x18PublishedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x04\x10\x05\"h\n" +

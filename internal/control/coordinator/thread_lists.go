@@ -47,9 +47,8 @@ func (c *Coordinator) applyThreadList(node ids.Node, answer *pb.LastLines) {
 	c.threads.ApplyEvents(answer.Threads)
 	c.threadListRequests[threadListRequest{answer.Shard, answer.Threads.Generation, node}] = true
 	active := c.shards[answer.Shard].Active
-	if !slices.ContainsFunc(active.Backups, func(backup *pb.Peer) bool {
+	isComplete := !slices.ContainsFunc(active.Backups, func(backup *pb.Peer) bool {
 		return !c.threadListRequests[threadListRequest{answer.Shard, active.Generation, backup.Name}]
-	}) {
-		c.debug.HandleBackupListing(ids.Shard(answer.Shard))
-	}
+	})
+	c.debug.HandleBackupListing(ids.Shard(answer.Shard), isComplete)
 }

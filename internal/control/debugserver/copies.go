@@ -74,7 +74,10 @@ func (s *Server) RunStateCopier(ctx context.Context, store CopyStore) {
 			continue
 		}
 		if state := computeState(); store.StoreCopy(ctx, state) == nil {
-			s.loop.PostEvent(eventloop.Control, func() { s.saver.savedVersion = max(s.saver.savedVersion, state.Version) })
+			s.loop.PostEvent(eventloop.Control, func() {
+				s.saver.savedVersion = max(s.saver.savedVersion, state.Version)
+				s.HandleReservation(state.EpochLimit, time.Now())
+			})
 		}
 	}
 }

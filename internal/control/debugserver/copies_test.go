@@ -43,3 +43,16 @@ func TestSuccessorKeepsWhatWasConfirmedWithoutRaft(t *testing.T) {
 		requireBreakpoint(8)
 	})
 }
+
+func TestFirstPauseNeedsNoWriteToRaft(t *testing.T) {
+	runTest(t, nil, func(t *testing.T, h *harness) {
+		h.modifyState(func() { h.raftStalled, h.hasCopyMajority = make(chan struct{}), true })
+		start := time.Now()
+		first := h.pauseBuild()
+		require.Less(t, time.Since(start), 100*time.Millisecond)
+		require.NoError(t, h.server.Resume(t.Context(), "ada", &pb.ResumeRequest{}))
+
+		h.startNextTerm()
+		require.Greater(t, h.pauseBuild().Epoch, first.Epoch)
+	})
+}

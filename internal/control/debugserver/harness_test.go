@@ -34,6 +34,8 @@ type fakeNode struct {
 	messageCount uint64
 	// pageMemorySize is that of the last request for messages.
 	pageMemorySize uint32
+	// hasEndedSender replaces the thread with one message in flight to thread 1.
+	hasEndedSender bool
 }
 
 // harness is the rest of a coordinator, with Raft and two nodes. It runs in a synctest bubble.
@@ -177,6 +179,10 @@ func (h *harness) applyDirective(index int, directive *pb.Directive) {
 		report := node.participant.NewReport(0)
 		thread := &pb.ThreadReport{Info: newThreadInfo(index), State: pb.ThreadState_THREAD_STATE_STOPPED, MailboxCount: uint32(node.messageCount)}
 		report.Shards = []*pb.ShardReport{{Shard: uint32(index), Generation: 1, Threads: []*pb.ThreadReport{thread}}}
+		if shard := report.Shards[0]; node.hasEndedSender {
+			shard.Threads, shard.Sent = nil, []uint64{1}
+			shard.Unacknowledged = []*pb.EnvelopeHeader{{LinkSequence: 1, FromThread: 2, ToThread: 1, MessageSequence: 1}}
+		}
 		h.sendToServer(index, &pb.NodeFrame{Kind: &pb.NodeFrame_Report{Report: report.CloneVT()}})
 	}
 }
@@ -190,6 +196,8 @@ func (h *harness) answerRequest(index int, request *pb.NodeRequest) {
 		response.Error = "the node has run"
 	case request.GetQuery() != nil:
 		response.Query = &pb.QueryResult{Variable: &pb.Variable{Value: fmt.Sprint("answer ", node.requestCount)}}
+	case node.hasEndedSender:
+		response.Messages = []*pb.PendingMessage{{From: 2, To: 1, Sequence: 1, InFlight: true, FromShard: uint32(index), LinkSequence: 1}}
 	default:
 		filter := request.GetMessages()
 		node.pageMemorySize = filter.PageMemorySize

@@ -118,6 +118,11 @@ func (p *messagePager) requestPage(after *pb.PendingMessage, pageSize int) (err 
 	}
 	p.reserveMemory(p.reservedSize + pageSize)
 	filter := &pb.MessageFilter{Thread: uint32(p.thread), After: after}
+	if retained := p.server.GetRetainedMessages(p.nodeIndex); retained != nil {
+		page, hasMore := snapshot.SelectPage(retained, filter)
+		p.nextPage = &nodeRequest{response: &pb.NodeResponse{Messages: page, More: hasMore}}
+		return nil
+	}
 	p.nextPage, err = p.server.inspectNode(p.nodeIndex, &pb.NodeRequest{Kind: &pb.NodeRequest_Messages{Messages: filter}}, pageSize)
 	return err
 }
@@ -136,10 +141,13 @@ func (p *messagePager) readPage(ctx context.Context) ([]*pb.PendingMessage, erro
 	if !page.response.More || len(messages) == 0 {
 		return messages, nil
 	}
-	last := messages[len(messages)-1]
 	var err error
-	p.server.loop.RunEvent(func() {
-		err = p.requestPage(&pb.PendingMessage{To: last.To, From: last.From, Sequence: last.Sequence}, choosePageSize(1))
-	})
+	p.server.loop.RunEvent(func() { err = p.requestPage(newPageCursor(messages), choosePageSize(1)) })
 	return messages, err
+}
+
+// newPageCursor returns the MessageFilter.After of the page that follows messages.
+func newPageCursor(messages []*pb.PendingMessage) *pb.PendingMessage {
+	last := messages[len(messages)-1]
+	return &pb.PendingMessage{To: last.To, From: last.From, Sequence: last.Sequence}
 }

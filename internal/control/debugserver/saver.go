@@ -27,7 +27,8 @@ type saver struct {
 	// stopVersion is the version that must be saved before a client may see the stop: the one that records its holder,
 	// or its latest revision after the first. A successor could otherwise resume the stop, or return to an earlier revision.
 	stopVersion uint64
-	epochLimit  ids.Epoch
+	// epochLimit is the highest epoch that has been reserved, or that the next save reserves.
+	epochLimit ids.Epoch
 	// wake starts a write. HandleTimeout signals it at dueTime, unless that is zero.
 	wake    wakeup.Signal
 	dueTime time.Time
@@ -82,9 +83,9 @@ func (s *Server) RunStateSaver(ctx context.Context, updateBuild func(context.Con
 		var epochLimit ids.Epoch
 		var computeState func() *pb.DebugState
 		s.loop.RunEvent(func() {
-			version, epochLimit, s.saver.dueTime = s.saver.version, s.GetRequiredEpochLimit(), time.Time{}
-			if !s.hasEnded() && (version > s.saver.committedVersion || epochLimit > s.saver.epochLimit) {
-				s.saver.epochLimit, computeState = max(s.saver.epochLimit, epochLimit), s.exportState()
+			version, epochLimit, s.saver.dueTime = s.saver.version, s.saver.epochLimit, time.Time{}
+			if !s.hasEnded() && version > s.saver.committedVersion {
+				computeState = s.exportState()
 			}
 		})
 		if computeState == nil || ctx.Err() != nil {
@@ -106,6 +107,7 @@ func (s *Server) RunStateSaver(ctx context.Context, updateBuild func(context.Con
 func (s *Server) exportState() func() *pb.DebugState {
 	state, computeEpochState := s.exportSessions(), s.ExportState()
 	state.Term, state.Version, state.LogpointSize = s.config.Record.Term, s.saver.version, s.output.logpointSize
+	state.EpochLimit = s.saver.epochLimit
 	if s.output.isHolding {
 		state.PublishedLineCounts = maps.Clone(s.output.publishedLineCounts)
 	}

@@ -74,8 +74,9 @@ type Server struct {
 	lastBreakpointID uint32
 	hitCountRequests []hitCountRequest
 
-	output   heldOutput
-	requests requestTable
+	output    heldOutput
+	requests  requestTable
+	retention messageRetention
 	// inspectionCounts holds the number of inspections in progress for each user.
 	inspectionCounts map[string]int
 	saver            saver
@@ -89,7 +90,7 @@ func New(config Config) *Server {
 	s := &Server{
 		config: config, loop: config.Loop, threads: config.Threads, options: record.Options, log: slog.With("build", record.Id, "term", record.Term),
 		inspectionCounts: map[string]int{},
-		requests:         newRequestTable(), saver: saver{wake: wakeup.NewSignal(), copySignal: wakeup.NewSignal(), epochLimit: record.EpochLimit},
+		requests:         newRequestTable(), saver: saver{wake: wakeup.NewSignal(), copySignal: wakeup.NewSignal()},
 		output: heldOutput{isHolding: record.Term > 1},
 	}
 	state, err := loadState(record)
@@ -114,8 +115,9 @@ func (s *Server) restoreState(state *pb.DebugState) {
 	for shard, count := range state.PublishedLineCounts {
 		s.output.publishedLineCounts[shard] = max(s.output.publishedLineCounts[shard], count)
 	}
+	s.saver.epochLimit = max(record.EpochLimit, state.EpochLimit)
 	s.Coordinator = epoch.NewCoordinator(epoch.Config{
-		Build: record.Id, Term: record.Term, EpochLimit: record.EpochLimit, State: state.Epoch,
+		Build: record.Id, Term: record.Term, EpochLimit: s.saver.epochLimit, State: state.Epoch,
 		Breakpoints: s.mergeBreakpoints(), MaxStopDuration: s.config.MaxStopDuration, Threads: s.threads,
 	}, time.Now())
 }
@@ -135,8 +137,10 @@ func (s *Server) TakeEffects() Effects {
 		s.releaseStreams()
 	}
 	s.requests.retainRevision(s.GetRevision())
-	if s.GetRequiredEpochLimit() > s.saver.epochLimit {
-		s.saver.wake.NotifyReceiver()
+	s.retainMessages(s.GetRevision())
+	if epochLimit := s.GetRequiredEpochLimit(); epochLimit > s.saver.epochLimit {
+		s.saver.epochLimit = epochLimit
+		s.requestSave()
 	}
 	effects := s.effects
 	s.effects = Effects{}

@@ -155,6 +155,7 @@ func (c *Coordinator) buildNextRevision(nodes []revisionNode) *revision {
 		default:
 			shards[id] = c.describeShard(ids.Shard(id), old.Node, node)
 		}
+		shards[id].HasRetainedMessages = c.stop.hasRetainedMessages(ids.Shard(id), shards[id], nodes[old.Node])
 		// A late node may have spawned on the shard since the last listing.
 		if hasNewReport || c.isNewlyListed(ids.Shard(id), shards[id]) {
 			c.listKnownThreads(ids.Shard(id), &shards[id])
@@ -175,10 +176,13 @@ func (c *Coordinator) numberRevision(r *revision) {
 // isNewlyListed reports whether the thread table has learned threads of an unreachable or lost shard that the published revision
 // lacks, or the first list of any shard that has not reported. The event of a spawn can arrive after the report of the parent's node, or only with the recovery of the shard.
 func (c *Coordinator) isNewlyListed(id ids.Shard, shard snapshot.Shard) bool {
-	if shard.State == stateStopped || shard.Report != nil || c.LacksThreadList(id) {
+	if shard.State == stateStopped || shard.Report != nil {
 		return false
 	}
-	return shard.IsUnlisted || shard.State > stateUnconfirmed && slices.ContainsFunc(c.config.Threads.ListShardThreads(id), func(info *pb.ThreadInfo) bool {
+	if shard.IsUnlisted && !c.LacksThreadList(id) {
+		return true
+	}
+	return (shard.IsUnlisted || shard.State > stateUnconfirmed) && slices.ContainsFunc(c.config.Threads.ListShardThreads(id), func(info *pb.ThreadInfo) bool {
 		return c.stop.revision.FindThread(ids.Thread(info.Id)) == nil
 	})
 }

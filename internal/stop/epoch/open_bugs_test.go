@@ -2,7 +2,6 @@ package epoch_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,16 +9,6 @@ import (
 	"allstop/internal/stop/epoch"
 	"allstop/test/harness/knownbug"
 )
-
-func TestFirstPauseNeedsNoWriteToRaft(t *testing.T) {
-	f := newFixture(t, 1)
-	f.config.Breakpoints, f.config.EpochLimit = &pb.BreakpointSet{}, 0
-	f.startCoordinator()
-	f.pauseBuild()
-	f.confirmNodes(0)
-	f.advanceTime(5 * time.Second)
-	knownbug.ExpectFailure(t, "K28", true, f.IsStopped())
-}
 
 func TestStopIsCompleteBesideAReplay(t *testing.T) {
 	f := newFixture(t, 1)

@@ -48,6 +48,8 @@ type stop struct {
 	reportDurations []time.Duration
 	timing          *pb.StopTiming
 	revision        *revision // in PhaseStopped
+	// retainedMessages holds the arguments of RetainMessages, by the report of their node.
+	retainedMessages map[*snapshot.Report][]*pb.PendingMessage
 	// lateNoticeSent is set once the sessions know that a refresh would show more.
 	lateNoticeSent bool
 	// expired is set once the stop has reached MaxStopDuration.
@@ -217,7 +219,7 @@ func (c *Coordinator) publishIfReady(now time.Time) {
 		return
 	}
 	if s.epoch > c.epochLimit {
-		// Raft has not reserved this number yet. HandleReservation tries again.
+		// The controllers have not reserved this number yet. HandleReservation tries again.
 		return
 	}
 	c.advanceClock(r, now)

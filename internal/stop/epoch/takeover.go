@@ -76,9 +76,9 @@ func (c *Coordinator) LacksThreadList(shard ids.Shard) bool {
 	return c.unlistedShards[shard] && !c.backupListedShards[shard]
 }
 
-// HandleBackupListing notes that the thread table has the threads of shard from all its backups.
-func (c *Coordinator) HandleBackupListing(shard ids.Shard) {
-	c.backupListedShards[shard] = true
+// HandleBackupListing notes that the thread table has the threads of shard from another backup, and if isComplete, from all.
+func (c *Coordinator) HandleBackupListing(shard ids.Shard, isComplete bool) {
+	c.backupListedShards[shard] = isComplete
 	c.reviseSilentShards()
 }
 

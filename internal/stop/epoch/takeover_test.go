@@ -112,3 +112,20 @@ func TestWaitForRequesterHasDeadline(t *testing.T) {
 	f.RefreshStop()
 	require.Len(t, f.requireStop(1, 2, "ss").Hits, 1)
 }
+
+func TestThreadsFromOneBackupAreListedWhileAnotherIsSilent(t *testing.T) {
+	f := newFixture(t, 2)
+	f.silentShards[1] = true
+	f.failOver(&pb.EpochState{Started: true}, &pb.GateStatus{Mode: pb.Mode_MODE_RUN}, &pb.GateStatus{Mode: pb.Mode_MODE_RUN})
+	f.advanceTime(epoch.ListingTimeout)
+	f.pauseBuild()
+	f.confirmNodes(0)
+	f.advanceTime(epoch.StopTimeout)
+	stopEpoch := f.GetRevision().Snapshot.Epoch
+
+	f.config.Threads.PlaceThread(&pb.ThreadInfo{Id: 2}, 1)
+	f.HandleBackupListing(1, false)
+	require.Len(t, f.requireStop(stopEpoch, 2, "s?").UnlistedNodes, 1)
+	f.HandleBackupListing(1, true)
+	require.Empty(t, f.requireStop(stopEpoch, 3, "s?").UnlistedNodes)
+}

@@ -23,6 +23,8 @@ type Shard struct {
 	KnownThreads []*pb.ThreadInfo
 	// IsUnlisted is set if the thread table has had no list from the shard since the coordinator changed.
 	IsUnlisted bool
+	// HasRetainedMessages is set if the coordinator has a copy of the messages that Report counts.
+	HasRetainedMessages bool
 }
 
 // isComplete is the one definition of a complete stop: every shard has reported, and every thread in those reports is stopped.
@@ -35,6 +37,9 @@ func isComplete(shards []Shard) bool {
 
 // hasCurrentReport reports whether the shard's report describes its present state.
 func (s *Shard) hasCurrentReport() bool { return s.State == stateStopped && s.Report != nil }
+
+// canListMessages reports whether the messages that the shard's report counts can be read.
+func (s *Shard) canListMessages() bool { return s.hasCurrentReport() || s.HasRetainedMessages }
 
 // Revision is a snapshot with the reports behind it. It is immutable, and safe for concurrent
 // use, once it is published and ListThreads has returned.
@@ -142,7 +147,7 @@ func (r *Revision) countInFlight() (balance uint64) {
 // countPendingInFlight adds the messages in those envelopes to the pending counts of their receivers.
 func (r *Revision) countPendingInFlight() {
 	for from := range r.Shards {
-		if !r.Shards[from].hasCurrentReport() {
+		if !r.Shards[from].canListMessages() {
 			continue
 		}
 		for index := range r.Shards[from].Report.envelopes {
@@ -161,7 +166,7 @@ func (r *Revision) countPendingInFlight() {
 // isMessageInFlight is isInFlight for the messages of an envelope. The shard of a moved thread's address forwards its
 // messages. If that shard is not stopped, its copies are not listed, and the report of the thread itself decides.
 func (r *Revision) isMessageInFlight(fromShard ids.Shard, envelope *reportedEnvelope) bool {
-	if int(envelope.toShard) < len(r.Shards) && !r.Shards[envelope.toShard].hasCurrentReport() && envelope.messageSequence != 0 {
+	if int(envelope.toShard) < len(r.Shards) && !r.Shards[envelope.toShard].canListMessages() && envelope.messageSequence != 0 {
 		if index, found := slices.BinarySearch(r.threadIDs, envelope.receiverID); found {
 			if source := r.sources[index]; source.reported && r.Shards[source.shard].hasCurrentReport() {
 				return envelope.messageSequence > r.Shards[source.shard].Report.Threads[source.index].AcceptedSequences[uint32(envelope.senderID)]

@@ -25,6 +25,17 @@ func (r *Revision) ListMessageHolders() []uint32 {
 	return slices.Compact(nodes)
 }
 
+// ListHoldersWithoutThreads returns the results of ListMessageHolders whose reports have no thread.
+func (r *Revision) ListHoldersWithoutThreads() []uint32 {
+	hasThreads := map[uint32]bool{}
+	for _, shard := range r.Shards {
+		if shard.Report != nil && len(shard.Report.threads) > 0 {
+			hasThreads[shard.Node] = true
+		}
+	}
+	return slices.DeleteFunc(r.ListMessageHolders(), func(node uint32) bool { return hasThreads[node] })
+}
+
 // CompareMessages orders messages by receiver, sender and sequence.
 func CompareMessages(a, b *pb.PendingMessage) int {
 	return cmp.Or(cmp.Compare(a.To, b.To), cmp.Compare(a.From, b.From), cmp.Compare(a.Sequence, b.Sequence))
@@ -102,5 +113,5 @@ func (r *Revision) isPending(node uint32, message *pb.PendingMessage) bool {
 }
 
 func (r *Revision) hasCurrentReportFrom(node uint32, shard ids.Shard) bool {
-	return int(shard) < len(r.Shards) && r.Shards[shard].hasCurrentReport() && r.Shards[shard].Node == node
+	return int(shard) < len(r.Shards) && r.Shards[shard].canListMessages() && r.Shards[shard].Node == node
 }
