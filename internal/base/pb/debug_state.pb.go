@@ -307,8 +307,10 @@ type EpochState struct {
 	// Present while a stop is published.
 	Stop *StopRecord `protobuf:"bytes,5,opt,name=stop" json:"stop,omitempty"`
 	// The build clock, and the wall clock at which it had that value; 0 if it does not advance.
-	ClockNs       int64 `protobuf:"varint,6,opt,name=clock_ns,json=clockNs" json:"clock_ns,omitempty"`
-	ClockUnixNs   int64 `protobuf:"varint,7,opt,name=clock_unix_ns,json=clockUnixNs" json:"clock_unix_ns,omitempty"`
+	ClockNs     int64 `protobuf:"varint,6,opt,name=clock_ns,json=clockNs" json:"clock_ns,omitempty"`
+	ClockUnixNs int64 `protobuf:"varint,7,opt,name=clock_unix_ns,json=clockUnixNs" json:"clock_unix_ns,omitempty"`
+	// For each thread, the first id of its last hit in an epoch that has ended.
+	ShownHitIds   map[uint32]uint64 `protobuf:"bytes,8,rep,name=shown_hit_ids,json=shownHitIds" json:"shown_hit_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -392,6 +394,13 @@ func (x *EpochState) GetClockUnixNs() int64 {
 	return 0
 }
 
+func (x *EpochState) GetShownHitIds() map[uint32]uint64 {
+	if x != nil {
+		return x.ShownHitIds
+	}
+	return nil
+}
+
 // HitCursor names the hits of one run of a node with an id up to hit_id.
 type HitCursor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -468,6 +477,8 @@ type StopRecord struct {
 	PausedBy      string      `protobuf:"bytes,7,opt,name=paused_by,json=pausedBy" json:"paused_by,omitempty"`
 	ClockNs       int64       `protobuf:"varint,8,opt,name=clock_ns,json=clockNs" json:"clock_ns,omitempty"`
 	Timing        *StopTiming `protobuf:"bytes,9,opt,name=timing" json:"timing,omitempty"`
+	// What a resume adds to EpochState.shown_hit_ids.
+	ShownHitIds   map[uint32]uint64 `protobuf:"bytes,10,rep,name=shown_hit_ids,json=shownHitIds" json:"shown_hit_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -565,6 +576,13 @@ func (x *StopRecord) GetTiming() *StopTiming {
 	return nil
 }
 
+func (x *StopRecord) GetShownHitIds() map[uint32]uint64 {
+	if x != nil {
+		return x.ShownHitIds
+	}
+	return nil
+}
+
 var File_allstop_v1_debug_state_proto protoreflect.FileDescriptor
 
 const file_allstop_v1_debug_state_proto_rawDesc = "" +
@@ -598,7 +616,7 @@ const file_allstop_v1_debug_state_proto_rawDesc = "" +
 	"\x0fstop_on_failure\x18\x04 \x01(\bR\rstopOnFailure\x12\"\n" +
 	"\rstop_on_entry\x18\x05 \x01(\bR\vstopOnEntry\x12\x12\n" +
 	"\x04role\x18\x06 \x01(\tR\x04role\x12\x16\n" +
-	"\x06serial\x18\a \x01(\tR\x06serial\"\x8b\x02\n" +
+	"\x06serial\x18\a \x01(\tR\x06serial\"\x98\x03\n" +
 	"\n" +
 	"EpochState\x12\x18\n" +
 	"\astarted\x18\x01 \x01(\bR\astarted\x12\x17\n" +
@@ -607,11 +625,15 @@ const file_allstop_v1_debug_state_proto_rawDesc = "" +
 	"\rconsumed_hits\x18\x04 \x03(\v2\x15.allstop.v1.HitCursorR\fconsumedHits\x12*\n" +
 	"\x04stop\x18\x05 \x01(\v2\x16.allstop.v1.StopRecordR\x04stop\x12\x19\n" +
 	"\bclock_ns\x18\x06 \x01(\x03R\aclockNs\x12\"\n" +
-	"\rclock_unix_ns\x18\a \x01(\x03R\vclockUnixNs\"X\n" +
+	"\rclock_unix_ns\x18\a \x01(\x03R\vclockUnixNs\x12K\n" +
+	"\rshown_hit_ids\x18\b \x03(\v2'.allstop.v1.EpochState.ShownHitIdsEntryR\vshownHitIds\x1a>\n" +
+	"\x10ShownHitIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"X\n" +
 	"\tHitCursor\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x15\n" +
-	"\x06hit_id\x18\x03 \x01(\x04R\x05hitId\"\xbc\x02\n" +
+	"\x06hit_id\x18\x03 \x01(\x04R\x05hitId\"\xc9\x03\n" +
 	"\n" +
 	"StopRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -622,7 +644,12 @@ const file_allstop_v1_debug_state_proto_rawDesc = "" +
 	"\x0estep_cancelled\x18\x06 \x01(\bR\rstepCancelled\x12\x1b\n" +
 	"\tpaused_by\x18\a \x01(\tR\bpausedBy\x12\x19\n" +
 	"\bclock_ns\x18\b \x01(\x03R\aclockNs\x12.\n" +
-	"\x06timing\x18\t \x01(\v2\x16.allstop.v1.StopTimingR\x06timingB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x06timing\x18\t \x01(\v2\x16.allstop.v1.StopTimingR\x06timing\x12K\n" +
+	"\rshown_hit_ids\x18\n" +
+	" \x03(\v2'.allstop.v1.StopRecord.ShownHitIdsEntryR\vshownHitIds\x1a>\n" +
+	"\x10ShownHitIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_debug_state_proto_rawDescOnce sync.Once
@@ -636,7 +663,7 @@ func file_allstop_v1_debug_state_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_debug_state_proto_rawDescData
 }
 
-var file_allstop_v1_debug_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_allstop_v1_debug_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_allstop_v1_debug_state_proto_goTypes = []any{
 	(*DebugState)(nil),     // 0: allstop.v1.DebugState
 	(*DebugStateCopy)(nil), // 1: allstop.v1.DebugStateCopy
@@ -645,24 +672,28 @@ var file_allstop_v1_debug_state_proto_goTypes = []any{
 	(*HitCursor)(nil),      // 4: allstop.v1.HitCursor
 	(*StopRecord)(nil),     // 5: allstop.v1.StopRecord
 	nil,                    // 6: allstop.v1.DebugState.PublishedLineCountsEntry
-	(*Breakpoint)(nil),     // 7: allstop.v1.Breakpoint
-	(*StopTiming)(nil),     // 8: allstop.v1.StopTiming
+	nil,                    // 7: allstop.v1.EpochState.ShownHitIdsEntry
+	nil,                    // 8: allstop.v1.StopRecord.ShownHitIdsEntry
+	(*Breakpoint)(nil),     // 9: allstop.v1.Breakpoint
+	(*StopTiming)(nil),     // 10: allstop.v1.StopTiming
 }
 var file_allstop_v1_debug_state_proto_depIdxs = []int32{
-	2, // 0: allstop.v1.DebugState.sessions:type_name -> allstop.v1.DebugSession
-	3, // 1: allstop.v1.DebugState.epoch:type_name -> allstop.v1.EpochState
-	6, // 2: allstop.v1.DebugState.published_line_counts:type_name -> allstop.v1.DebugState.PublishedLineCountsEntry
-	0, // 3: allstop.v1.DebugStateCopy.state:type_name -> allstop.v1.DebugState
-	7, // 4: allstop.v1.DebugSession.breakpoints:type_name -> allstop.v1.Breakpoint
-	4, // 5: allstop.v1.EpochState.consumed_hits:type_name -> allstop.v1.HitCursor
-	5, // 6: allstop.v1.EpochState.stop:type_name -> allstop.v1.StopRecord
-	4, // 7: allstop.v1.StopRecord.published_hits:type_name -> allstop.v1.HitCursor
-	8, // 8: allstop.v1.StopRecord.timing:type_name -> allstop.v1.StopTiming
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: allstop.v1.DebugState.sessions:type_name -> allstop.v1.DebugSession
+	3,  // 1: allstop.v1.DebugState.epoch:type_name -> allstop.v1.EpochState
+	6,  // 2: allstop.v1.DebugState.published_line_counts:type_name -> allstop.v1.DebugState.PublishedLineCountsEntry
+	0,  // 3: allstop.v1.DebugStateCopy.state:type_name -> allstop.v1.DebugState
+	9,  // 4: allstop.v1.DebugSession.breakpoints:type_name -> allstop.v1.Breakpoint
+	4,  // 5: allstop.v1.EpochState.consumed_hits:type_name -> allstop.v1.HitCursor
+	5,  // 6: allstop.v1.EpochState.stop:type_name -> allstop.v1.StopRecord
+	7,  // 7: allstop.v1.EpochState.shown_hit_ids:type_name -> allstop.v1.EpochState.ShownHitIdsEntry
+	4,  // 8: allstop.v1.StopRecord.published_hits:type_name -> allstop.v1.HitCursor
+	10, // 9: allstop.v1.StopRecord.timing:type_name -> allstop.v1.StopTiming
+	8,  // 10: allstop.v1.StopRecord.shown_hit_ids:type_name -> allstop.v1.StopRecord.ShownHitIdsEntry
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_debug_state_proto_init() }
@@ -678,7 +709,7 @@ func file_allstop_v1_debug_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_debug_state_proto_rawDesc), len(file_allstop_v1_debug_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -88,7 +88,19 @@ func (s *Session) installBreakpointsLocked(ctx context.Context, breakpoints Brea
 		return err
 	}
 	s.breakpoints.Store(&installedBreakpoints{Breakpoints: breakpoints, coordinatorIDs: response.Ids})
+	for index, breakpoint := range breakpoints.List {
+		if id := getElement(response.Ids, uint32(index)); breakpoint.LogMessage != "" && !slices.Contains(s.logpointIDs, id) {
+			s.logpointIDs = append(s.logpointIDs, id)
+		}
+	}
 	return nil
+}
+
+// listLogpointIDs waits for a request in progress, whose logpoints may already have written messages.
+func (s *Session) listLogpointIDs() []uint32 {
+	s.breakpointMutex.Lock()
+	defer s.breakpointMutex.Unlock()
+	return slices.Clone(s.logpointIDs)
 }
 
 // ListHitBreakpoints returns this session's breakpoints among those that caused hit, which may be nil.

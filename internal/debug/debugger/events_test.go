@@ -31,3 +31,15 @@ func TestFailoverRepeatsNoStepThatAStopHasFollowed(t *testing.T) {
 	expectSequence(t, events, "running", "stopped 2", "replaced", "stopped 1")
 	require.Empty(t, pool.calls)
 }
+
+func TestReconnectionRecoversLogpointMessagesBesideAChangeOfBreakpoints(t *testing.T) {
+	pool := newFakePool(t)
+	pool.savedLines = []*pb.LogLine{{Sequence: 1, LogpointId: 40, Text: []byte("missed")}}
+	pool.sendEvents(newRunningEvent())
+	session, events := attachRecorder(t, pool)
+	require.NoError(t, session.SetBreakpoints(t.Context(), Breakpoints{List: []*pb.Breakpoint{{Id: 1, LogMessage: "missed"}}}))
+	require.NoError(t, session.SetBreakpoints(t.Context(), Breakpoints{}))
+
+	pool.sendEvents(nil, newStoppedEvent(1, 1))
+	expectSequence(t, events, "logpoint missed", "stopped 1")
+}

@@ -53,6 +53,8 @@ type Session struct {
 	// areBreakpointsConfirmed is set if the last request that breakpointMutex has covered succeeded. One that failed may have taken effect.
 	areBreakpointsConfirmed bool
 	breakpoints             atomic.Pointer[installedBreakpoints]
+	// logpointIDs, which breakpointMutex guards, includes the removed logpoints, whose last messages may not have arrived.
+	logpointIDs []uint32
 }
 
 // LaunchBuild submits a build whose main starts only at StartBuild. The session's goroutines call handle

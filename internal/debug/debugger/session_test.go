@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -72,7 +73,9 @@ func (p *fakePool) GetBuild(_ context.Context, build ids.Build) (*pb.BuildStatus
 
 func (p *fakePool) WatchBuild(_ context.Context, request *pb.WatchBuildRequest, handle func(*pb.BuildProgress)) (*pb.BuildStatus, error) {
 	if request.Logs {
-		handle(&pb.BuildProgress{Lines: p.savedLines})
+		handle(&pb.BuildProgress{Lines: slices.DeleteFunc(slices.Clone(p.savedLines), func(line *pb.LogLine) bool {
+			return line.LogpointId != 0 && !slices.Contains(request.LogpointIds, line.LogpointId)
+		})})
 	}
 	return &pb.BuildStatus{}, nil
 }
@@ -106,7 +109,7 @@ func (p *fakePool) Resume(_ context.Context, request *pb.ResumeRequest) (*pb.Emp
 
 func (p *fakePool) SetBreakpoints(_ context.Context, request *pb.SetBreakpointsRequest) (*pb.SetBreakpointsResponse, error) {
 	p.calls <- fmt.Sprint("breakpoints ", len(request.Breakpoints))
-	return &pb.SetBreakpointsResponse{Ids: []uint32{40}}, nil
+	return &pb.SetBreakpointsResponse{Ids: slices.Repeat([]uint32{40}, len(request.Breakpoints))}, nil
 }
 
 func (p *fakePool) Attach(_ *pb.AttachRequest, stream grpc.ServerStreamingServer[pb.DebugEvent]) error {
@@ -162,6 +165,8 @@ func attachRecorder(t *testing.T, pool *fakePool) (*Session, chan string) {
 			}
 		case EventEnded:
 			descriptions <- "ended"
+		case EventLogpoint:
+			descriptions <- "logpoint " + event.Text
 		case EventLogs:
 			for _, line := range event.Lines {
 				descriptions <- fmt.Sprint("line ", line.Sequence)

@@ -15,6 +15,7 @@
 package epoch
 
 import (
+	"maps"
 	"time"
 
 	"allstop/internal/base/ids"
@@ -118,7 +119,7 @@ type Coordinator struct {
 	// consumedHits outlives membership, since a node keeps its hits if it leaves and returns.
 	consumedHits map[nodeIncarnation]uint64
 	// shownHits holds the first id of each thread's last hit in an epoch that has ended.
-	shownHits   map[ids.Thread]uint64
+	shownHits   map[uint32]uint64
 	sequence    uint64
 	breakpoints *pb.BreakpointSet
 
@@ -142,7 +143,7 @@ func NewCoordinator(config Config, now time.Time) *Coordinator {
 	state := config.State
 	c := &Coordinator{
 		config: config, phase: PhaseRunning, breakpoints: config.Breakpoints,
-		consumedHits: map[nodeIncarnation]uint64{}, shownHits: map[ids.Thread]uint64{},
+		consumedHits: map[nodeIncarnation]uint64{}, shownHits: maps.Collect(maps.All(state.ShownHitIds)),
 		unlistedShards: map[ids.Shard]bool{}, backupListedShards: map[ids.Shard]bool{}, listingDeadline: now.Add(ListingTimeout),
 		started: state.Started, heldBy: state.HeldBy,
 		nextEpoch: config.EpochLimit + 1, epochLimit: config.EpochLimit,

@@ -11,16 +11,27 @@ import (
 // would lead to another hit, the coordinator does not publish the cut: the nodes of its sender and its receiver run a
 // delivery round and report again. The other nodes stay closed, so their reports remain part of a consistent cut, as in a step.
 
-// maxDeliveryRoundCount bounds a stop in a chain of messages. It covers a binary tree of 2,047 threads.
-const maxDeliveryRoundCount = 10
+const (
+	// maxDeliveryRoundCount covers a binary tree of 2,047 threads.
+	maxDeliveryRoundCount = 10
+	// spareDuration is the start of a stop in which any further round still ends within 300 ms, even if one of its nodes is silent.
+	spareDuration = 60 * time.Millisecond
+)
 
-// beginDeliveryRound returns false if r is to be published: no wakeup is pending, or the last round has added no hit.
+// beginDeliveryRound returns false if r is to be published. A round needs a pending wakeup, and two of the following:
+// the last one has added a hit, there have been fewer than maxDeliveryRoundCount, and spareDuration has not passed.
 func (c *Coordinator) beginDeliveryRound(r *revision, now time.Time) bool {
 	s, hitCount := c.stop, len(r.Snapshot.Hits)
-	if !s.isCoalesced || s.inherited || c.isAnyMemberAwaited() || hitCount <= s.deliveryHitCount || s.deliveryRoundCount == maxDeliveryRoundCount {
+	if !s.isCoalesced || s.inherited || c.isAnyMemberAwaited() {
 		return false
 	}
-	wakeups := r.ListPendingWakeups()
+	// One hit alone is no sign of a storm.
+	hasSpareTime := hitCount > 1 && now.Sub(s.openTime) < spareDuration
+	hasNewHit, isBelowLimit := hitCount > s.deliveryHitCount, s.deliveryRoundCount < maxDeliveryRoundCount
+	if mayContinue := hasNewHit && isBelowLimit || hasSpareTime && (hasNewHit || isBelowLimit); !mayContinue {
+		return false
+	}
+	wakeups := r.ListPendingWakeups(hasSpareTime)
 	if len(wakeups) == 0 {
 		return false
 	}

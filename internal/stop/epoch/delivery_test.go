@@ -2,6 +2,7 @@ package epoch_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -97,4 +98,43 @@ func TestWaitForPeersDoesNotCountAsSilence(t *testing.T) {
 		}
 		f.requireStop(1, 1, expectedStates)
 	}
+}
+
+// newStormReport is newSenderReport with hitCount threads at a hit, and one more that waits in their function.
+func (f *fixture) newStormReport(hitCount uint32) *pb.Report {
+	report := f.newSenderReport()
+	for index := range hitCount {
+		thread := &pb.ThreadReport{Info: &pb.ThreadInfo{Id: 10 + index}, State: stateStopped, Frames: []uint32{0, 1}}
+		if index == hitCount-1 {
+			thread.Activity, thread.Blocked = pb.Activity_ACTIVITY_RECEIVE, true
+		} else {
+			report.Hits = append(report.Hits, newHit(uint64(10+index), 10+index))
+		}
+		report.Shards[0].Threads = append(report.Shards[0].Threads, thread)
+	}
+	return report
+}
+
+// countDeliveryRounds answers each directive after roundDuration, with getHitCount(round) hits and a message in flight to receiverFunction.
+func countDeliveryRounds(t *testing.T, receiverFunction uint32, roundDuration time.Duration, getHitCount func(round uint32) uint32) (roundCount uint32) {
+	f := newFixture(t, 2)
+	f.requestStop(0)
+	for ; ; roundCount++ {
+		f.advanceTime(roundDuration)
+		f.sendReport(0, f.newStormReport(getHitCount(roundCount)))
+		if f.sendReport(1, f.newReceiverReport(receiverFunction)); f.IsStopped() {
+			return roundCount
+		}
+	}
+}
+
+func TestFastDeliveryRoundsCoverMoreThanTenLevels(t *testing.T) {
+	require.EqualValues(t, 30, countDeliveryRounds(t, 0, time.Millisecond, func(round uint32) uint32 { return min(round+1, 30) }))
+	require.EqualValues(t, 10, countDeliveryRounds(t, 0, 20*time.Millisecond, func(round uint32) uint32 { return round + 1 }))
+}
+
+func TestFastDeliveryRoundsPassThroughOtherFunctions(t *testing.T) {
+	getHitCount := func(uint32) uint32 { return 2 }
+	require.EqualValues(t, 10, countDeliveryRounds(t, 1, time.Millisecond, getHitCount))
+	require.Zero(t, countDeliveryRounds(t, 1, epoch.StopTimeout/2, getHitCount))
 }

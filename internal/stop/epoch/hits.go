@@ -35,18 +35,25 @@ func (r *revision) findCursor(node nodeIncarnation) uint64 {
 
 // isHitRepeated reports whether an epoch has shown the hit that hit repeats.
 func (c *Coordinator) isHitRepeated(hit *pb.Hit) bool {
-	return hit.FirstId != 0 && c.shownHits[ids.Thread(hit.Thread)] == hit.FirstId
+	return hit.FirstId != 0 && c.shownHits[hit.Thread] == hit.FirstId
 }
 
 // recordShownHits takes the hits of an epoch that ends.
 func (c *Coordinator) recordShownHits(hits []*pb.Hit) {
-	if liveCount, _ := c.config.Threads.CountThreads(); len(c.shownHits) > 2*liveCount {
-		maps.DeleteFunc(c.shownHits, func(thread ids.Thread, _ uint64) bool {
-			_, isLive := c.config.Threads.FindThread(thread)
+	if liveCount, _ := c.config.Threads.CountThreads(); len(c.shownHits) > 2*liveCount && !c.HasUnlistedShards() {
+		maps.DeleteFunc(c.shownHits, func(thread uint32, _ uint64) bool {
+			_, isLive := c.config.Threads.FindThread(ids.Thread(thread))
 			return !isLive
 		})
 	}
+	maps.Copy(c.shownHits, collectFirstHitIDs(hits))
+}
+
+// collectFirstHitIDs returns, for each thread in hits, the id that a repetition of its last hit would name.
+func collectFirstHitIDs(hits []*pb.Hit) map[uint32]uint64 {
+	firstIDs := make(map[uint32]uint64, len(hits))
 	for _, hit := range hits {
-		c.shownHits[ids.Thread(hit.Thread)] = cmp.Or(hit.FirstId, hit.Id)
+		firstIDs[hit.Thread] = cmp.Or(hit.FirstId, hit.Id)
 	}
+	return firstIDs
 }

@@ -39,3 +39,22 @@ func TestRepeatedHitIsShownOnlyIfItsOriginalWasNot(t *testing.T) {
 	require.False(t, f.IsStopped())
 	require.EqualValues(t, 30, f.getDirective(0).ConsumedHitId)
 }
+
+func TestSuccessorShowsNoRepetitionOfAShownHit(t *testing.T) {
+	for _, isResumeSaved := range []bool{true, false} {
+		f := newFixture(t, 1)
+		f.requestStop(0)
+		f.sendReport(0, f.newReport(0, newHit(10, 1)))
+		state := f.ExportState()()
+		if f.resumeBuild(); isResumeSaved {
+			state = f.ExportState()()
+		}
+		f.failOver(state, &pb.GateStatus{Mode: pb.Mode_MODE_RUN, Epoch: 1})
+
+		repeated := newHit(30, 1)
+		repeated.FirstId = 10
+		f.requestStop(0)
+		f.sendReport(0, f.newReport(0, repeated))
+		require.False(t, f.IsStopped(), "isResumeSaved = %t", isResumeSaved)
+	}
+}

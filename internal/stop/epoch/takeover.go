@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -119,6 +120,7 @@ func (c *Coordinator) finishProbing(now time.Time) {
 	c.endedEpoch = c.resumedEpoch
 	if record != nil && record.Epoch <= endedEpoch {
 		c.consumeHits(record.PublishedHits)
+		maps.Copy(c.shownHits, record.ShownHitIds)
 		record = nil
 	}
 
@@ -158,7 +160,7 @@ func (c *Coordinator) estimateInheritedClock(now time.Time) int64 {
 // ExportState returns a function that computes the present state for a successor. The function
 // hashes the snapshot, and may run concurrently with later events.
 func (c *Coordinator) ExportState() func() *pb.EpochState {
-	state := &pb.EpochState{Started: c.started, HeldBy: c.heldBy, ResumedEpoch: c.resumedEpoch, ClockNs: c.clock.baseNs}
+	state := &pb.EpochState{Started: c.started, HeldBy: c.heldBy, ResumedEpoch: c.resumedEpoch, ClockNs: c.clock.baseNs, ShownHitIds: maps.Clone(c.shownHits)}
 	if !c.clock.startTime.IsZero() {
 		state.ClockUnixNs = c.clock.startTime.UnixNano()
 	}
@@ -179,7 +181,7 @@ func (c *Coordinator) ExportState() func() *pb.EpochState {
 			state.Stop = &pb.StopRecord{
 				Epoch: r.Snapshot.Epoch, Revision: r.Snapshot.Revision, Digest: r.computeDigest(), PublishedHits: r.hitCursors,
 				StepId: stepID, StepCancelled: r.Snapshot.StepCancelled, PausedBy: r.Snapshot.PausedBy,
-				ClockNs: r.Snapshot.ClockNs, Timing: r.Snapshot.Timing,
+				ClockNs: r.Snapshot.ClockNs, Timing: r.Snapshot.Timing, ShownHitIds: collectFirstHitIDs(r.Snapshot.Hits),
 			}
 			return state
 		}

@@ -7,21 +7,29 @@ import (
 
 // ListPendingWakeups returns, for each thread in receive_message that may be about to hit as others have, the first
 // envelope in flight to it. If its message is already in the mailbox, the position has link sequence 0 and the thread's own shard.
-// Both shards of a position have a report.
-func (r *Revision) ListPendingWakeups() (positions []*pb.LinkPosition) {
+// Both shards of a position have a report. With includesRelays, while any such thread waits, so do all that wait for
+// a message without a timeout, since they may pass it on.
+func (r *Revision) ListPendingWakeups(includesRelays bool) (positions []*pb.LinkPosition) {
 	hitFunctions := r.collectHitFunctions()
+	mayHit := func(shard *ShardReport, thread *reportedThread) bool {
+		frames := shard.stacks[thread.stack].frames
+		// A common entry function alone does not suffice for a thread with a timeout, which is typical of background traffic.
+		return thread.activity == pb.Activity_ACTIVITY_RECEIVE && len(frames) > 0 && (hitFunctions[frames[0]] || thread.blocked && hitFunctions[frames[len(frames)-2]])
+	}
+	needsRelays := false
+	for shard := range r.iterateStoppedReports {
+		for index := 0; includesRelays && !needsRelays && index < len(shard.threads); index++ {
+			needsRelays = mayHit(shard, &shard.threads[index])
+		}
+	}
 	receivers := map[ids.Thread]bool{}
 	for shard := range r.iterateStoppedReports {
 		for index := range shard.threads {
 			thread := &shard.threads[index]
-			frames := shard.stacks[thread.stack].frames
-			if thread.activity != pb.Activity_ACTIVITY_RECEIVE || len(frames) == 0 {
-				continue
-			}
-			// A common entry function alone does not suffice for a thread with a timeout, which is typical of background traffic.
-			if mayHit := hitFunctions[frames[0]] || thread.blocked && hitFunctions[frames[len(frames)-2]]; mayHit && thread.mailboxCount > 0 {
+			isSelected := mayHit(shard, thread) || needsRelays && thread.activity == pb.Activity_ACTIVITY_RECEIVE && (thread.blocked || thread.mailboxCount > 0)
+			if isSelected && thread.mailboxCount > 0 {
 				positions = append(positions, &pb.LinkPosition{FromShard: shard.Shard, ToShard: shard.Shard})
-			} else if mayHit {
+			} else if isSelected {
 				receivers[shard.threadIDs[index]] = true
 			}
 		}
