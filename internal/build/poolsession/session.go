@@ -243,7 +243,7 @@ func (s *Session) submitBuild(ctx context.Context, description BuildDescription,
 		Pool: s.pool, Commands: runner.NewGroup(s.Directory),
 		HandleCall: s.dispatcher.handleCall, HandleThreadEnd: s.dispatcher.handleThreadEnd,
 		HandleQuery: userfilecache.HandleSourceQueries(sources.MatchesModule, s.Files.AnswerQuery),
-		CanSendFile: s.Files.CanSendFile, MatchesModule: sources.MatchesModule,
+		CanSendFile: s.Files.CanSendFile, CanSendOutput: newOutputPolicy(s.Directory, description.Roots).canSendOutput, MatchesModule: sources.MatchesModule,
 	})
 	if err != nil {
 		return err

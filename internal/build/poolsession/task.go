@@ -27,6 +27,8 @@ type Task struct {
 	listVariables func() (variables starlark.Tuple, size int)
 	// thread belongs to the task's goroutine. It is nil until the first step, and after the end of a thread.
 	thread *taskThread
+	// withheldResult is the last run on the client whose output must stay there, or nil. A run on a node resets it.
+	withheldResult *clientagent.CommandResult
 	// Straggling tells the task to start a second thread.
 	Straggling wakeup.Signal
 	Downloads  *outputdownload.Group
@@ -70,6 +72,9 @@ func (t *Task) CloseTask(ctx context.Context) {
 func (t *Task) takeStep(ctx context.Context, next Step) (*ThreadCall, error) {
 	if t.thread == nil {
 		t.thread = t.spawnThread(next.kind, false)
+	}
+	if next.kind == stepRemote {
+		t.withheldResult = nil
 	}
 	// The channels of the zero value never become ready.
 	backup := &taskThread{}
@@ -173,6 +178,9 @@ func (t *Task) runCommand(ctx context.Context, call *ThreadCall, process command
 	case err != nil:
 		return nil, &StartError{t.name, err}
 	}
+	if result.IsOutputWithheld {
+		t.withheldResult = &result
+	}
 	return &ClientRun{result, max(t.Clock.ReadTime()-startTime, time.Millisecond)}, nil
 }
 
@@ -188,6 +196,9 @@ func (e *StartError) Error() string {
 
 // FinishThread makes the thread, if there is one, print log unless that is empty, and succeed.
 func (t *Task) FinishThread(log string) {
+	if log != "" && t.withheldResult != nil {
+		log = clientagent.WithheldOutputNotice
+	}
 	if t.thread != nil {
 		t.thread.answerCall(newEndStep(log))
 	}
@@ -197,6 +208,14 @@ func (t *Task) FinishThread(log string) {
 // FailThread makes the thread take a step from NewFailureStep. A debugger may stop it there and restart it, in which case isFinal
 // is false, and the thread waits for its next step.
 func (t *Task) FailThread(ctx context.Context, failure Step) (isFinal bool, err error) {
+	if result := t.withheldResult; result != nil {
+		// The heading of failure may quote the output too.
+		heading := fmt.Sprint("the command has failed, with exit code ", result.Code)
+		if result.TimedOut {
+			heading = "the command has timed out"
+		}
+		failure = NewFailureStep(heading, "", result.Code, result.TimedOut, []byte(clientagent.WithheldOutputNotice))
+	}
 	t.thread.answerCall(failure)
 	select {
 	case t.thread.openCall = <-t.thread.calls:

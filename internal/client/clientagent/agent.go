@@ -43,6 +43,8 @@ type Config struct {
 	HandleThreadEnd func(thread ids.Thread)
 	// CanSendFile is as in commanddebug.Config.
 	CanSendFile func(path string) bool
+	// CanSendOutput, unless nil, reports whether the output of the command argv may reach the pool.
+	CanSendOutput func(argv []string, output []byte) bool
 	// MatchesModule is as in commanddebug.Subject.
 	MatchesModule func(ctx context.Context, candidate *pb.SourceCandidate) bool
 }

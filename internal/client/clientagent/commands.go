@@ -19,6 +19,9 @@ import (
 	"allstop/internal/language/interpreter"
 )
 
+// WithheldOutputNotice replaces an output that Config.CanSendOutput refuses.
+const WithheldOutputNotice = "The client does not send this output, because it may quote a private key, or a file that an .allstopignore excludes."
+
 // CommandResult is the end of a command that ran on the client.
 type CommandResult struct {
 	command.Exit
@@ -26,12 +29,16 @@ type CommandResult struct {
 	Output, Stdout []byte
 	// TimedOut is set if RunCommandUntil has ended the command.
 	TimedOut bool
+	// IsOutputWithheld is set if Output must not reach the pool.
+	IsOutputWithheld bool
 }
 
 // localCommand is the command of a call.
 type localCommand struct {
 	argv    []string
 	process *command.Command
+	// isWithheld reports whether output must not reach the pool.
+	isWithheld func(output []byte) bool
 	// final is nil until the command has ended. It has the output up to limits.RecordedOutputSize.
 	final    *pb.RecordedCommand
 	exitCode int
@@ -46,10 +53,14 @@ func (c localCommand) getRecord() *pb.RecordedCommand {
 		return c.final
 	}
 	stdout, stderr := c.process.ReadOutput()
-	return newRecordedCommand(c.argv, slices.Concat(stdout, stderr))
+	output := slices.Concat(stdout, stderr)
+	return newRecordedCommand(c.argv, output, c.isWithheld(output))
 }
 
-func newRecordedCommand(argv []string, output []byte) *pb.RecordedCommand {
+func newRecordedCommand(argv []string, output []byte, isWithheld bool) *pb.RecordedCommand {
+	if isWithheld {
+		output = []byte(WithheldOutputNotice)
+	}
 	recorded := &pb.RecordedCommand{Node: ids.ClientNode, Stdout: []byte(interpreter.ShortenText(string(output), limits.RecordedOutputSize))}
 	for _, argument := range argv {
 		recorded.Argv = append(recorded.Argv, replaceInvalidUTF8(argument))
@@ -68,7 +79,9 @@ func (a *Agent) RunCommandUntil(ctx context.Context, call *Call, process command
 	if !call.IsCommand {
 		return result, errors.New("a command can run only for a call of run_on_client")
 	}
-	local := &localCommand{argv: process.Argv}
+	local := &localCommand{argv: process.Argv, isWithheld: func(output []byte) bool {
+		return a.config.CanSendOutput != nil && !a.config.CanSendOutput(process.Argv, output)
+	}}
 	if local.process, err = a.config.Commands.NewCommand(); err != nil {
 		return result, err
 	}
@@ -89,6 +102,7 @@ func (a *Agent) RunCommandUntil(ctx context.Context, call *Call, process command
 	}
 	stdout, stderr := local.process.ReadOutput()
 	result.Stdout, result.Output = stdout, append(slices.Clip(stdout), stderr...)
+	result.IsOutputWithheld = local.isWithheld(result.Output)
 	// The gate opens at the latest when the agent has ended.
 	_ = a.RunEffect(context.Background(), func() {
 		a.calls.finishCommand(local, result)
@@ -169,7 +183,7 @@ func (t *callTable) addCommand(call *Call, local *localCommand) {
 }
 
 func (t *callTable) finishCommand(local *localCommand, result CommandResult) {
-	final := newRecordedCommand(local.argv, result.Output)
+	final := newRecordedCommand(local.argv, result.Output, result.IsOutputWithheld)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	delete(t.commandThreads, local.process)
