@@ -138,17 +138,22 @@ func downloadExport(ctx context.Context, pool *client.Client, start *pb.SessionS
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}
-	defer os.RemoveAll(file.Name())
+	defer os.Remove(file.Name())
+	extracted, err := os.MkdirTemp(directory, ".allstop-")
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	defer os.RemoveAll(extracted)
 	_, err = clientagent.RunSession(ctx, pool, client.Session{Start: start, Stdout: file, Stderr: io.Discard})
 	if err = cmp.Or(err, file.Close()); err == nil {
-		err = archive.UnpackFile(file.Name(), pb.ArtifactKind_ARTIFACT_KIND_DIRECTORY)
+		err = archive.ExtractWithMetadata(file.Name(), extracted)
 	}
 	if err != nil {
 		return err
 	}
-	entries, err := os.ReadDir(file.Name())
+	entries, err := os.ReadDir(extracted)
 	for _, entry := range entries {
-		err = errors.Join(err, os.Rename(filepath.Join(file.Name(), entry.Name()), filepath.Join(directory, entry.Name())))
+		err = errors.Join(err, os.Rename(filepath.Join(extracted, entry.Name()), filepath.Join(directory, entry.Name())))
 	}
 	return err
 }

@@ -1,13 +1,15 @@
 # clients-20: rerun.sh of an exported test sees the test's own outputs, and inputs with other modes and times
 
-Ids: clients-20. Tier 2. Status: open
+Ids: clients-20. Tier 2. Status: fixed
 
 **Found by** an independent model that tested the clients.
 
 **Symptom.** An exported test's `rerun.sh` sees the test's own outputs, and inputs with other modes and times.
 
-**Cause.** From reading: `rerunScript` (package `executor`) overlays the real directory, where the failed test's writes have been installed, with no whiteouts for the paths that it missed or created. Its `cp -RP` drops times. Modes 400, 600 and 666 all became 644 (probably in `fileview` `ExportFiles`; not traced).
+**Cause.** `rerun.sh` overlays the real directory, where the failed test's writes have been installed. The export travelled in the archive format of artifacts, which has neither permissions nor times, and `cp -RP` dropped them again.
 
-**Fix.** None. Nobody has attempted one yet.
+**Fix.** The script creates a whiteout for each path that the command has found absent or created. The archive of an export and the script's copy keep permissions and times.
 
-**Test.** It has no test.
+**Test.** `TestExportRepeatsTheFilesThatATestHasSeen` in `test/native`.
+
+**Cost.** `rerun.sh` lists those paths.

@@ -41,3 +41,26 @@ func TestExportRunsWithFilesThatTheCommandHadNotRead(t *testing.T) {
 	}
 	require.Equal(t, "undeclared\n", harness.ReadFile(t, filepath.Join(source, "data/undeclared.txt")))
 }
+
+func TestExportRepeatsTheFilesThatATestHasSeen(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "unshare", "ctest")
+	cluster := harness.BorrowCluster(t)
+	source := writeFiles(t, map[string]string{
+		"data/400": "", "data/600": "", "data/666": "",
+		"check":               "ls -d result data/state 2>/dev/null\nstat -c '%n %a %Y' data data/400 data/600 data/666 link\ntouch result; mkdir data/state\nexit 1\n",
+		"CTestTestfile.cmake": "add_test(unit sh check)\n",
+	})
+	runScript(t, source, "ln -s data link; cd data; for mode in *; do chmod $mode $mode; done; chmod 750 .; touch -h -d @1000000000 . * ../link")
+	build := harness.DecodeJSON[dapclient.Build](t, cluster.RunAllstop("test", "-C", source, "--json").Stdout).Build
+	require.FileExists(t, filepath.Join(source, "result"))
+	directory := t.TempDir()
+	cluster.RunAllstop("export", build, "unit", "--output-directory", directory).RequireSuccess(t)
+	t.Cleanup(func() { _ = exec.Command("chmod", "-R", "u+rwx", directory).Run() }) // The overlay leaves a directory without permissions.
+	const expected = "data 750 1000000000\ndata/400 400 1000000000\ndata/600 600 1000000000\ndata/666 666 1000000000\nlink 777 1000000000\n"
+	for range 2 {
+		result := harness.RunCommand(t, exec.Command(filepath.Join(directory, "rerun.sh")))
+		require.Equal(t, expected, result.Stdout, result.Stderr)
+	}
+	require.FileExists(t, filepath.Join(source, "result"))
+}

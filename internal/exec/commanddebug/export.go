@@ -31,7 +31,7 @@ func (s *session) sendExport(ctx context.Context, parent string) (err error) {
 		return err
 	}
 	defer root.Close()
-	if err := archive.WriteDirectory(output, archive.RootFS{Root: root}, filepath.Base(directory), root.Open); err != nil {
+	if err := archive.WriteDirectoryWithMetadata(output, archive.RootFS{Root: root}, filepath.Base(directory), root.Open); err != nil {
 		return err
 	}
 	return output.Flush()

@@ -22,13 +22,22 @@ run=$PWD/run
 chmod -Rf u+rwx "$run/overlays" || :
 rm -rf "$run"
 mkdir "$run" "$run/home" "$run/tmp"
-cp -RP inputs "$run/work"
+cp -RPp inputs "$run/work"
 [ $# -gt 0 ] || exec </dev/null
 set -- env -i {{quote .Path}} "HOME=$run/home" "TMPDIR=$run/tmp" {{quote .Env}} "$(command -v nice)" -n 0 "$@" \
   {{quote .Argv}}
 {{- if .Roots}}
 # The command needs its directories at their own paths. A private mount namespace leaves this machine's files there untouched.
 cd "$run/work"
+{{- if and .HasUserFiles .AbsentPaths}}
+# A whiteout hides each file of this machine that the command has found absent, such as its own outputs.
+for absent_path in {{quote .AbsentPaths}}; do
+  if [ -e "$absent_path" ] || [ -L "$absent_path" ]; then
+    mknod ".$absent_path" c 0 0 2>/dev/null || : # The overlay then fails too.
+    touch -r "$run/../inputs${absent_path%/*}" ".${absent_path%/*}"
+  fi
+done
+{{- end}}
 exec unshare --map-root-user --mount sh -euc '
   while [ "$1" != -- ]; do
     mkdir -p "$1"
@@ -38,7 +47,8 @@ exec unshare --map-root-user --mount sh -euc '
     mkdir -p "$overlay/work"
     ln -s "$1" "$overlay/lower"
     ln -s "$0/work$1" "$overlay/upper"
-    (cd "$overlay" && mount -t overlay -o userxattr,lowerdir=lower,upperdir=upper,workdir=work overlay "$1") ||
+    (cd "$overlay" && mount -t overlay -o userxattr,lowerdir=lower,upperdir=upper,workdir=work overlay "$1") && shift && continue
+    find ".$1" -type c -delete
     {{- end}}
     mount --no-canonicalize --bind ".$1" "$1"
     shift
@@ -53,13 +63,14 @@ exec "$@"
 {{- end}}
 `))
 
-// formatRerunScript returns rerun.sh. roots are those of the request's view, if it has one.
-func formatRerunScript(request *pb.CommandRequest, roots []string) []byte {
+// formatRerunScript returns rerun.sh. roots are those of the request's view, if it has one, and absentPaths what the command has missed there.
+func formatRerunScript(request *pb.CommandRequest, roots, absentPaths []string) []byte {
 	var script bytes.Buffer
 	path := "PATH=" + strings.Join(new(command.Process).ListSearchPath(), ":")
 	// A buffer cannot fail.
 	_ = rerunScript.Execute(&script, map[string]any{
-		"Path": []string{path}, "Env": request.Env, "Argv": request.Argv, "Cwd": []string{request.Cwd}, "Roots": roots, "HasUserFiles": len(request.View.GetHints()) > 0,
+		"Path": []string{path}, "Env": request.Env, "Argv": request.Argv, "Cwd": []string{request.Cwd}, "Roots": roots,
+		"AbsentPaths": absentPaths, "HasUserFiles": len(request.View.GetHints()) > 0,
 	})
 	return script.Bytes()
 }

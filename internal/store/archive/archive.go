@@ -20,12 +20,23 @@ import (
 // WriteDirectory writes the archive of the directory at path in files. It follows no link, and reads all that
 // is neither a link nor a directory through openFile.
 func WriteDirectory(destination io.Writer, files fs.FS, path string, openFile func(path string) (*os.File, error)) error {
+	return writeArchive(destination, files, path, openFile, false)
+}
+
+func writeArchive(destination io.Writer, files fs.FS, path string, openFile func(path string) (*os.File, error), hasMetadata bool) error {
 	writer := tar.NewWriter(destination)
 	err := fs.WalkDir(files, path, func(child string, entry fs.DirEntry, err error) error {
 		if err != nil || child == path {
 			return err
 		}
 		header := &tar.Header{Name: child[len(path)+1:], Mode: 0o755, ModTime: time.Unix(0, 0), Format: tar.FormatGNU}
+		if hasMetadata {
+			info, err := fs.Lstat(files, child)
+			if err != nil {
+				return err
+			}
+			header.Mode, header.ModTime, header.Format = int64(info.Mode().Perm()), info.ModTime(), tar.FormatPAX
+		}
 		switch entry.Type() {
 		case fs.ModeDir:
 			header.Typeflag, header.Name = tar.TypeDir, header.Name+"/"
@@ -40,7 +51,7 @@ func WriteDirectory(destination io.Writer, files fs.FS, path string, openFile fu
 				return fmt.Errorf("%q: %w", child, err)
 			}
 			defer file.Close()
-			return writeFile(writer, header, file)
+			return writeFile(writer, header, file, hasMetadata)
 		}
 		return writer.WriteHeader(header)
 	})
@@ -50,12 +61,12 @@ func WriteDirectory(destination io.Writer, files fs.FS, path string, openFile fu
 	return writer.Close()
 }
 
-func writeFile(writer *tar.Writer, header *tar.Header, file *os.File) error {
+func writeFile(writer *tar.Writer, header *tar.Header, file *os.File, hasMetadata bool) error {
 	info, err := file.Stat()
 	if err != nil {
 		return err
 	}
-	if header.Size = info.Size(); info.Mode()&0o100 == 0 {
+	if header.Size = info.Size(); !hasMetadata && info.Mode()&0o100 == 0 {
 		header.Mode = 0o644
 	}
 	if err := writer.WriteHeader(header); err != nil {
@@ -82,13 +93,13 @@ func UnpackFile(path string, kind pb.ArtifactKind) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(extractArchive(path, directory), os.Chmod(directory, 0o755), os.Remove(path)); err != nil {
+	if err := errors.Join(extractArchive(path, directory, func(*tar.Header) {}), os.Chmod(directory, 0o755), os.Remove(path)); err != nil {
 		return errors.Join(err, os.RemoveAll(directory))
 	}
 	return os.Rename(directory, path)
 }
 
-func extractArchive(path, directory string) error {
+func extractArchive(path, directory string, handleEntry func(*tar.Header)) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -105,6 +116,7 @@ func extractArchive(path, directory string) error {
 			return nil
 		}
 		if err == nil {
+			handleEntry(header)
 			err = extractEntry(root, header, reader)
 		}
 		if err != nil {
