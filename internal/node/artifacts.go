@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -156,7 +157,8 @@ func (t *threadRun) syncTreeMembers(members []*pb.ArtifactRef) error {
 
 // syncCheckpointArtifacts returns those of refs that it has synced. It skips one that is lost beyond regeneration and
 // rewinding: the thread may have handled that loss or never use the artifact, and no retry could restore it.
-func (t *threadRun) syncCheckpointArtifacts(refs []*pb.ArtifactRef) ([]*pb.ArtifactRef, error) {
+// request is the call of save_checkpoint or continue_as.
+func (t *threadRun) syncCheckpointArtifacts(request *pb.Request, refs []*pb.ArtifactRef) ([]*pb.ArtifactRef, error) {
 	if err := t.passGate(pb.Activity_ACTIVITY_ARTIFACT); err != nil || len(refs) == 0 {
 		return nil, err
 	}
@@ -168,15 +170,10 @@ func (t *threadRun) syncCheckpointArtifacts(refs []*pb.ArtifactRef) ([]*pb.Artif
 	if err != nil {
 		return nil, err
 	}
-	var synced []*pb.ArtifactRef
-	for _, ref := range refs {
-		if losses[ref] == nil {
-			synced = append(synced, ref)
-		} else if ids.Thread(ref.Producer.GetId()) == t.id && errors.Is(t.rewindToLostOutput(losses[ref]), errInterrupted) {
-			return nil, errInterrupted
-		}
+	if err := t.rewindBeforeCheckpoint(request, refs, losses); err != nil {
+		return nil, err
 	}
-	return synced, nil
+	return slices.DeleteFunc(refs, func(ref *pb.ArtifactRef) bool { return losses[ref] != nil }), nil
 }
 
 // Regenerate implements pb.RegenerationServiceServer.
@@ -202,12 +199,12 @@ func (n *node) Regenerate(ctx context.Context, request *pb.RegenerateRequest) (*
 	regenerated, err := b.executor.RegenerateArtifact(host.ctx, ref, lineageRef, b.segments, func(command *pb.CommandRequest) (isAdmitted bool) {
 		host.runLocked(func() { isAdmitted = b.admitOnHost(host, command) })
 		return isAdmitted
-	})
+	}, func(err error) { b.handleOperationFailure(host.ctx, ids.Thread(ref.GetProducer().GetId()), err) })
 	if errors.Is(err, context.Canceled) || errors.Is(err, executor.ErrNotAdmitted) {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	if err != nil {
-		return nil, status.Errorf(codes.DataLoss, "its regeneration failed: %v", err)
+		return nil, executor.NewRegenerationStatus(err)
 	}
 	return regenerated, nil
 }

@@ -22,6 +22,7 @@ func (t *threadRun) CallBuiltin(request *pb.Request) *pb.Outcome {
 	t.build.Lock()
 	defer t.build.Unlock()
 	t.isPinned = t.isPinned || isPinning(request)
+	t.maxCPUCount, t.maxMemoryMiB = max(t.maxCPUCount, request.GetCommand().GetCpus()), max(t.maxMemoryMiB, request.GetCommand().GetMemoryMib())
 	if waitAny := request.GetWaitAny(); waitAny != nil {
 		t.updateWaitSet(waitAny)
 	}
@@ -136,7 +137,7 @@ func (t *threadRun) prepareCall(request *pb.Request, call *pb.CallRecord) (err e
 		if err != nil {
 			return t.checkStoreError(err)
 		}
-		artifacts, err = t.syncCheckpointArtifacts(artifacts)
+		artifacts, err = t.syncCheckpointArtifacts(request, artifacts)
 		call.Request, call.SyncedDigests = request, t.host.shard.ListRegenerableDigests(artifacts)
 		return err
 	}

@@ -42,7 +42,7 @@ func (t *threadRun) runCommand(request *pb.CommandRequest) (result *pb.CommandRe
 	job.HandleExit = func(result *pb.CommandResult) { t.host.recordCommandExit(span, result) }
 	b.executor.EnqueueJob(job, !t.hasRunCommand)
 	t.job, t.hasRunCommand, t.client.failedCommand = job, true, nil
-	if t.fitsEveryCandidate(request) {
+	if t.fitsEveryCandidate() {
 		b.balancer.addThread(t.thread)
 	}
 	err = t.runOperation(pb.Activity_ACTIVITY_COMMAND, func(ctx context.Context) (err error) {
@@ -109,8 +109,14 @@ func (t *threadRun) getSelector() map[string]string {
 	return t.build.shards.table[t.host.id].GetSelector()
 }
 
-// fitsEveryCandidate reports whether t can run request wherever load balancing moves it.
-func (t *threadRun) fitsEveryCandidate(request *pb.CommandRequest) bool {
+// getLargestRequest returns a request that fits only the nodes on which all commands of the run so far fit.
+func (t *threadRun) getLargestRequest() *pb.CommandRequest {
+	return &pb.CommandRequest{Cpus: t.maxCPUCount, MemoryMib: t.maxMemoryMiB}
+}
+
+// fitsEveryCandidate reports whether t can run its commands so far wherever load balancing moves it.
+func (t *threadRun) fitsEveryCandidate() bool {
+	request := t.getLargestRequest()
 	return request.Cpus == 1 && request.MemoryMib == 0 ||
 		!slices.ContainsFunc(t.listCandidateNodes(), func(node *pb.NodeRecord) bool { return !executor.FitsNode(node, request) })
 }
@@ -133,6 +139,9 @@ func (t *threadRun) moveToLargerNode(request *pb.CommandRequest) error {
 		}
 		return fmt.Errorf("%s; %s is large enough, but the thread cannot move there, because it is main, has "+
 			"exchanged messages, has called get_node or has moved before; run the command in a new thread", problem, candidates[index].Peer.Name)
+	}
+	if largest := t.getLargestRequest(); slices.ContainsFunc(candidates, func(node *pb.NodeRecord) bool { return executor.FitsNode(node, largest) }) {
+		request = largest
 	}
 	target, err := t.takePlacement(shard.RequireResources(t.getSelector(), request))
 	if err != nil {

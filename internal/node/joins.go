@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/threads/shard"
@@ -26,14 +28,41 @@ func (t *threadRun) waitForAny(set *shard.WaitSet) (*pb.ThreadRef, error) {
 		return nil, err
 	}
 	t.host.applyEffects(set.WatchMembers())
-	if set.FindFirstEnded() == nil {
-		hasEnded := func() bool { return set.FindFirstEnded() != nil }
-		if err := t.waitUntil(pb.Activity_ACTIVITY_JOIN, condition{isMet: hasEnded, needsBuild: true, blocks: true, listAwaited: set.ListMembers}); err != nil {
+	search := endSearch{thread: t.thread, set: set}
+	if !search.hasEnded() {
+		if err := t.waitUntil(pb.Activity_ACTIVITY_JOIN, condition{isMet: search.hasEnded, needsBuild: true, blocks: true, listAwaited: set.ListMembers}); err != nil {
 			return nil, err
 		}
-		t.setLastWakeup(set.FindFirstEnded().Id)
+		t.setLastWakeup(search.first.Id)
 	}
-	return set.FindFirstEnded(), nil
+	return search.first, nil
+}
+
+// endSearch finds the first ended member of set, for one call. A shard that has never had an owner answers no watch.
+// The node's shard table may be outdated, so the coordinator confirms that state after the end of a member is known.
+type endSearch struct {
+	thread      *thread
+	set         *shard.WaitSet
+	first       *pb.ThreadRef
+	isRequested bool
+	// unplacedShards is the coordinator's answer.
+	unplacedShards []uint32
+}
+
+// hasEnded sets first, and reports whether there is one.
+func (s *endSearch) hasEnded() bool {
+	b := s.thread.build
+	s.first = s.set.FindFirstEnded(func(id ids.Shard) bool { return slices.Contains(s.unplacedShards, uint32(id)) })
+	mayBeUnplaced := func(id ids.Shard) bool { return b.shards.table[id].GetActive().GetGeneration() == 0 }
+	if s.first == nil && !s.isRequested && s.set.FindFirstEnded(mayBeUnplaced) != nil {
+		s.isRequested = true
+		query := &pb.LeaseRequest{ListsUnplacedShards: true}
+		b.link.sendRequest(&pb.NodeFrame{Kind: &pb.NodeFrame_LeaseRequest{LeaseRequest: query}}, &query.Id, func(frame *pb.ControllerFrame) {
+			s.unplacedShards = frame.GetLease().Shards
+			s.thread.wakeIfRunnable()
+		})
+	}
+	return s.first != nil
 }
 
 // waitToJoin waits for the result that request asks for, and puts it into call.

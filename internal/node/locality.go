@@ -36,7 +36,7 @@ func (t *threadRun) moveToInputs(request *pb.CommandRequest) error {
 	b := t.build
 	holder := findInputHolder(executor.ListInputArtifacts(request), b.node.record.Peer.Name)
 	canMove := func() bool { return t.isMovable() && t.host.shard.CanMove(t.image) && b.stepper != t.thread }
-	if holder == "" || !canMove() || !t.fitsEveryCandidate(request) {
+	if holder == "" || !canMove() || !t.fitsEveryCandidate() {
 		return nil
 	}
 	var answer *pb.Lease

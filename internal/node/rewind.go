@@ -1,9 +1,12 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
+	"slices"
 
+	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/node/executor"
 	"allstop/internal/threads/shard"
@@ -52,11 +55,12 @@ func (t *threadRun) verifyOutputs(refs []*pb.ArtifactRef) error {
 // rewindToLostOutput returns cause, unless that reports the loss of an output that has not left the thread. It then
 // truncates the history before the command of that output, aborts the interpreter and returns errInterrupted.
 func (t *threadRun) rewindToLostOutput(cause error) error {
-	o, lost := &t.outputs, executor.FindLostArtifact(cause)
+	o := &t.outputs
+	lost, repeatedOutputs := executor.FindLostArtifact(cause)
 	if lost == nil {
 		return cause
 	}
-	offset, found, err := shard.FindPrivateOutput(t.image, lost, threadStore{t.thread})
+	offset, found, err := shard.FindPrivateOutput(t.image, lost, repeatedOutputs, threadStore{t.thread})
 	if !found || o.rewindCounts[offset] == maxRewindCount {
 		return cmp.Or(t.checkStoreError(err), cause)
 	}
@@ -68,6 +72,34 @@ func (t *threadRun) rewindToLostOutput(cause error) error {
 		t.interpreter.AbortExecution()
 	}
 	return errInterrupted
+}
+
+// rewindBeforeCheckpoint is rewindToLostOutput for those of refs, in the order of the history, that checkpoint has found lost. The thread may
+// never use one again, so it does not go back if it cannot use it, or if it would diverge. Its only error is errInterrupted.
+func (t *threadRun) rewindBeforeCheckpoint(checkpoint *pb.Request, refs []*pb.ArtifactRef, losses map[*pb.ArtifactRef]error) error {
+	var lost []*pb.ArtifactRef
+	var exposed *pb.ArtifactRef
+	for _, ref := range refs {
+		if losses[ref] == nil || ids.Thread(ref.Producer.GetId()) != t.id {
+			continue
+		}
+		if isSent, err := shard.HasSentContent(t.image, ref, threadStore{t.thread}); err != nil {
+			return t.checkStoreError(err)
+		} else if isSent {
+			lost, exposed = nil, ref
+		} else if exposed == nil || exposed.CommandHash != ref.CommandHash {
+			lost = append(lost, ref)
+		}
+	}
+	entry := checkpoint.GetContinueAs()
+	for _, ref := range lost {
+		hasDigest := func(argument *pb.ArtifactRef) bool { return bytes.Equal(argument.Digest, ref.Digest) }
+		isUsable := entry == nil || slices.ContainsFunc(entry.GetArguments().GetArtifacts(), hasDigest)
+		if isUsable && errors.Is(t.rewindToLostOutput(losses[ref]), errInterrupted) {
+			return errInterrupted
+		}
+	}
+	return nil
 }
 
 // rewindHistory truncates the history at rewind.Offset. failure is the cause of a retry. Its only error is errInterrupted.

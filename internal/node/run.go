@@ -19,6 +19,8 @@ type threadRun struct {
 	timeReadingNs int64
 	// waitSet is nil until the run calls wait_any_thread.
 	waitSet *shard.WaitSet
+	// maxCPUCount and maxMemoryMiB cover all commands of the run, since a retry or rewind may repeat them after a move.
+	maxCPUCount, maxMemoryMiB uint32
 }
 
 func (t *threadRun) runInterpreter() interpreter.Exit {

@@ -194,11 +194,8 @@ func (t *thread) runIndependentOperation(activity pb.Activity, operation func(ct
 	t.wakeIfRunnable()
 	b.Unlock()
 	err := operation(ctx)
-	if errors.Is(err, syscall.ENOSPC) {
-		b.runLocked(t.reportRefusedWrite)
-	}
 	if err != nil {
-		b.waitForEviction(ctx)
+		b.handleOperationFailure(ctx, t.id, err)
 	}
 	b.Lock()
 	t.needsBuild = false
@@ -216,12 +213,20 @@ func (t *thread) releasePermit() {
 // evictionTimeout is how long, on the build clock, a failure on a full disk waits for its thread to move.
 const evictionTimeout = 5 * time.Second
 
+// handleOperationFailure is waitForEviction for an operation of thread that has returned err.
+func (b *build) handleOperationFailure(ctx context.Context, thread ids.Thread, err error) {
+	if errors.Is(err, syscall.ENOSPC) {
+		b.runLocked(func() { b.reportRefusedWrite(thread) })
+	}
+	b.waitForEviction(ctx)
+}
+
 // reportRefusedWrite has the node's threads moved, since another disk may have room for the write. It does so once
 // for each thread and node, so that a write that fits nowhere fails.
-func (t *thread) reportRefusedWrite() {
-	if refused := t.build.shards.refusedThreads; !refused[t.id] {
-		refused[t.id] = true
-		t.build.node.health.ReportRefusedWrite(evictionTimeout)
+func (b *build) reportRefusedWrite(thread ids.Thread) {
+	if refused := b.shards.refusedThreads; !refused[thread] {
+		refused[thread] = true
+		b.node.health.ReportRefusedWrite(evictionTimeout)
 	}
 }
 

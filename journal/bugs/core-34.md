@@ -1,13 +1,20 @@
 # core-34: after one crash, save_checkpoint or continue_as fails a good build with a divergence, for an output that is never used again
 
-Ids: core-34. Tier 2. Status: open
+Ids: core-34. Tier 2. Status: partly fixed (`save_checkpoint` after a send of stdout, of more than 64 KiB of content, or of a value computed from it)
 
 **Found by** an independent model that tested the core.
 
-**Symptom.** After a crash, `save_checkpoint` or `continue_as` can fail with a divergence error if the thread has sent the content of a lost output that is not reproducible.
+**Symptom.** After a crash, `save_checkpoint` or `continue_as` failed with a divergence error if the thread had sent the content of a lost output that is not reproducible.
 
-**Cause.** From reading: `syncCheckpointArtifacts` (internal/node/artifacts.go) calls `rewindToLostOutput` for every lost private output, also if sends or spawns follow the command. `FindPrivateOutput` (shard/history.go) looks only for sent handles, not for sent content or stdout. The same function skips an output that it cannot rewind to (partitions-3), which would have been right here.
+**Cause.** A checkpoint went back to the command of every lost private output, because the thread cannot do so afterwards. The repeated send then differed.
 
-**Fix.** None. Nobody has attempted one yet.
+**Fix.** `continue_as` goes back only for an output among its arguments, since it can use no other. Neither call goes back to, or beyond, a command of whose lost outputs
+the thread has sent the digest or the content (`rewindBeforeCheckpoint`).
 
-**Test.** It has no test.
+**Rejected on paper.** Never going back past a send. A thread that has sent an unrelated message would then lose an output that it uses after the checkpoint.
+
+**Remainder.** The history does not show whether another value depends on the command. That needs a rewind which can be undone when it diverges.
+
+**Test.** `TestLiveThreadLosesAnOutputAfterASend` (test/recovery). Three cases failed before the fix. The case "checkpoint after stdout" is an expected failure.
+
+**Cost.** A checkpoint reads the history once more for each output that is lost for good.

@@ -1,13 +1,17 @@
-# core-37: wait_any_thread does not return an ended thread while another one waits for a node (regression from the fix of core-2)
+# core-37: wait_any_thread did not return an ended thread while another one waited for a node (regression from the fix of core-2)
 
-Ids: core-37. Tier 3. Status: open
+Ids: core-37. Tier 3. Status: fixed
 
 **Found by** an independent model that tested the core.
 
-**Symptom.** Outside the parent, `wait_any_thread` does not return an ended thread while another of its threads waits for a node.
+**Symptom.** Outside the parent, `wait_any_thread` did not return an ended thread while another of its threads waited for a node.
 
-**Cause.** From reading: `WaitSet.FindFirstEnded` (internal/threads/shard/waitset.go) returns nil while any watch is unanswered. A new shard that has never had a node cannot answer.
+**Cause.** `WaitSet.FindFirstEnded` returned nil while any watch was unanswered. A shard that has never had a node cannot answer.
 
-**Fix.** None. Nobody has attempted one yet.
+**Fix.** If only such shards have not answered, and a member is known to have ended, the node asks the coordinator which shards have never had an owner. Their threads cannot have ended earlier.
 
-**Test.** It has no test.
+**Rejected on paper.** Trusting the node's own shard table. An outdated one would bring back core-2.
+
+**Test.** `TestWaitAnyReturnsWhileAnotherThreadWaitsForANode` (test/recovery) failed before the fix.
+
+**Cost.** One round trip to the coordinator for each such call.

@@ -995,9 +995,11 @@ type LeaseRequest struct {
 	// Instead of count: asks for no thread id, but for a shard on this node to move to. The answer has none unless the node has a free CPU slot.
 	Node ids.Node `protobuf:"bytes,4,opt,name=node" json:"node,omitempty"`
 	// Instead of count: this shard of the sender waits for an owner that matches selector. There is no answer.
-	WaitingShard  *uint32 `protobuf:"varint,5,opt,name=waiting_shard,json=waitingShard" json:"waiting_shard,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WaitingShard *uint32 `protobuf:"varint,5,opt,name=waiting_shard,json=waitingShard" json:"waiting_shard,omitempty"`
+	// Instead of count: the answer lists the shards that have never had an owner.
+	ListsUnplacedShards bool `protobuf:"varint,6,opt,name=lists_unplaced_shards,json=listsUnplacedShards" json:"lists_unplaced_shards,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LeaseRequest) Reset() {
@@ -1063,6 +1065,13 @@ func (x *LeaseRequest) GetWaitingShard() uint32 {
 		return *x.WaitingShard
 	}
 	return 0
+}
+
+func (x *LeaseRequest) GetListsUnplacedShards() bool {
+	if x != nil {
+		return x.ListsUnplacedShards
+	}
+	return false
 }
 
 // Lease places the thread with id first_thread_id + i on shards[i].
@@ -1850,13 +1859,14 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\aprogram\x18\x01 \x01(\v2\x13.allstop.v1.ProgramR\aprogram\x12)\n" +
 	"\x06shards\x18\x02 \x03(\v2\x11.allstop.v1.ShardR\x06shards\x12#\n" +
 	"\rrevoke_shards\x18\x03 \x01(\bR\frevokeShards\x12\x1b\n" +
-	"\tis_urgent\x18\x04 \x01(\bR\bisUrgent\"\xf5\x01\n" +
+	"\tis_urgent\x18\x04 \x01(\bR\bisUrgent\"\xa9\x02\n" +
 	"\fLeaseRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12B\n" +
 	"\bselector\x18\x02 \x03(\v2&.allstop.v1.LeaseRequest.SelectorEntryR\bselector\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x12\n" +
 	"\x04node\x18\x04 \x01(\tR\x04node\x12*\n" +
-	"\rwaiting_shard\x18\x05 \x01(\rB\x05\xaa\x01\x02\b\x01R\fwaitingShard\x1a;\n" +
+	"\rwaiting_shard\x18\x05 \x01(\rB\x05\xaa\x01\x02\b\x01R\fwaitingShard\x122\n" +
+	"\x15lists_unplaced_shards\x18\x06 \x01(\bR\x13listsUnplacedShards\x1a;\n" +
 	"\rSelectorEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x87\x01\n" +

@@ -1024,6 +1024,16 @@ func (m *LeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ListsUnplacedShards {
+		i--
+		if m.ListsUnplacedShards {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.WaitingShard != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.WaitingShard))
 		i--
@@ -2297,6 +2307,9 @@ func (m *LeaseRequest) SizeVT() (n int) {
 	}
 	if m.WaitingShard != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.WaitingShard))
+	}
+	if m.ListsUnplacedShards {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4822,6 +4835,26 @@ func (m *LeaseRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WaitingShard = &v
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListsUnplacedShards", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ListsUnplacedShards = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -53,6 +53,14 @@ func (c *Coordinator) applyFrame(node ids.Node, frame *pb.NodeFrame) {
 		request := frame.GetLeaseRequest()
 		lease := &pb.Lease{Id: request.Id, Shards: c.slots.reserveShard(request.Node, request.Selector, time.Now())}
 		c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_Lease{Lease: lease}}, node)
+	case m != nil && frame.GetLeaseRequest().GetListsUnplacedShards():
+		lease := &pb.Lease{Id: frame.GetLeaseRequest().Id}
+		for _, record := range c.shards {
+			if record.Active == nil {
+				lease.Shards = append(lease.Shards, record.Id)
+			}
+		}
+		c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_Lease{Lease: lease}}, node)
 	case m != nil && frame.GetLeaseRequest() != nil:
 		c.admitLeaseRequest(node, frame.GetLeaseRequest())
 	case m != nil && frame.GetSlotStatus() != nil:

@@ -32,27 +32,6 @@ const (
 // ErrNotAdmitted reports that the command of a regeneration needs another node.
 var ErrNotAdmitted = errors.New("this node lacks the labels or the size for the command")
 
-// regenerationError reports that ref is lost, and that its lineage record did not produce it again.
-type regenerationError struct {
-	ref     *pb.ArtifactRef
-	lostErr error
-	reason  string
-}
-
-func (e *regenerationError) Error() string {
-	return fmt.Sprintf("%v; thread %d produced it on %s, and %s", e.lostErr, e.ref.Producer.Id, e.ref.Node, e.reason)
-}
-
-func (e *regenerationError) Unwrap() error { return e.lostErr }
-
-// FindLostArtifact returns the artifact that err reports as lost beyond regeneration, or nil.
-func FindLostArtifact(err error) *pb.ArtifactRef {
-	if failure, found := errors.AsType[*regenerationError](err); found {
-		return failure.ref
-	}
-	return nil
-}
-
 // ArtifactOperation has the signature of methods such as artifact.Service.FetchArtifact.
 type ArtifactOperation func(ctx context.Context, build ids.Build, ref *pb.ArtifactRef) error
 
@@ -89,7 +68,7 @@ func (e *Executor) useArtifact(ctx context.Context, ref *pb.ArtifactRef, use Art
 		}
 		regenerated, reason := e.requestRegeneration(ctx, ref)
 		if reason != nil {
-			return &regenerationError{ref: ref, lostErr: err, reason: status.Convert(reason).Message()}
+			return &regenerationError{ref: ref, lostErr: err, answer: status.Convert(reason)}
 		}
 		ref = ref.CloneVT()
 		ref.Node = regenerated.Node
@@ -103,7 +82,7 @@ func (e *Executor) requestRegeneration(ctx context.Context, ref *pb.ArtifactRef)
 	for {
 		if callee := e.Host.FindShardOwner(ids.Shard(ref.Producer.Shard)); callee != nil {
 			regenerated, err := e.callRegenerate(ctx, callee, &pb.RegenerateRequest{Build: e.Build, Artifact: ref})
-			if code := status.Code(err); code == codes.OK || code == codes.DataLoss {
+			if code := status.Code(err); code == codes.OK || code == codes.DataLoss || code == codes.FailedPrecondition {
 				return regenerated, err
 			}
 		}
@@ -125,14 +104,18 @@ func (e *Executor) callRegenerate(ctx context.Context, callee *pb.Peer, request 
 
 // RegenerateArtifact produces ref again from the request that lineageRef refers to in store. lineageRef is nil if ref has none.
 // Concurrent calls share one run, whose command stops and resumes with the build. If the first call's ctx ends, all return its error.
-// The command runs only if admitCommand returns true.
+// The command runs only if admitCommand returns true. A run that fails ends with a call of handleFailure, which may block.
 func (e *Executor) RegenerateArtifact(
 	ctx context.Context, ref *pb.ArtifactRef, lineageRef *pb.LogEntryRef, store tieredlog.Store, admitCommand func(*pb.CommandRequest) bool,
+	handleFailure func(error),
 ) (*pb.ArtifactRef, error) {
 	// The key has the origin, because one lineage record may need the same digest from another.
 	key := fmt.Sprintf("%d/%d/%x", ref.GetProducer().GetShard(), ref.GetCommandHash(), ref.GetDigest())
 	regenerated, err, _ := e.regenerations.Do(key, func() (any, error) {
 		regenerated, err := e.repeatRequest(ctx, ref, lineageRef, store, admitCommand)
+		if err != nil {
+			handleFailure(err)
+		}
 		return regenerated, cmp.Or(ctx.Err(), err)
 	})
 	return regenerated.(*pb.ArtifactRef), err
@@ -156,7 +139,7 @@ func (e *Executor) repeatRequest(
 		return &pb.ArtifactRef{Node: e.Node.Peer.Name}, nil
 	}
 	if lineageRef == nil {
-		return nil, errors.New("it has no lineage record, because it had been synced")
+		return nil, irreproducibleError{error: errors.New("it has no lineage record, because it had been synced")}
 	}
 	if !admitCommand(request.GetCommand()) {
 		return nil, ErrNotAdmitted
@@ -175,5 +158,6 @@ func (e *Executor) repeatRequest(
 			return output.Artifact, nil
 		}
 	}
-	return nil, fmt.Errorf("command %q exited with code %d and did not produce the same digest", request.GetCommand().Argv, result.ExitCode)
+	err = fmt.Errorf("command %q exited with code %d and did not produce the same digest", request.GetCommand().Argv, result.ExitCode)
+	return nil, irreproducibleError{err, result.Outputs}
 }

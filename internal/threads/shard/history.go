@@ -2,6 +2,9 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
 	"slices"
 
 	"allstop/internal/base/pb"
@@ -103,8 +106,9 @@ func ListSentArtifacts(request *pb.Request) []*pb.ArtifactRef {
 }
 
 // FindPrivateOutput returns the offset of the command since the checkpoint of thread that produced
-// ref. found is false if there is none, or if the thread has passed one of its outputs to another or has called the client since.
-func FindPrivateOutput(thread *pb.ThreadImage, ref *pb.ArtifactRef, store tieredlog.Store) (offset uint64, found bool, err error) {
+// ref. found is false if there is none, or if the thread has since called the client, or has passed to another
+// thread either ref, or an output of that command that repeatedOutputs does not show to be reproducible.
+func FindPrivateOutput(thread *pb.ThreadImage, ref *pb.ArtifactRef, repeatedOutputs []*pb.CommandFile, store tieredlog.Store) (offset uint64, found bool, err error) {
 	var outputs []*pb.CommandFile
 	isSent := false
 	err = visitAllAttempts(thread, thread.CheckpointOffset, store, func(step *pb.HistoryStep, stepOffset uint64) error {
@@ -113,13 +117,31 @@ func FindPrivateOutput(thread *pb.ThreadImage, ref *pb.ArtifactRef, store tiered
 			outputs, offset = stepOutputs, stepOffset
 		}
 		isSent = isSent || slices.ContainsFunc(ListSentArtifacts(step.Request), func(sent *pb.ArtifactRef) bool {
-			return slices.ContainsFunc(outputs, func(output *pb.CommandFile) bool {
+			return !hasOutput(repeatedOutputs, sent) && slices.ContainsFunc(outputs, func(output *pb.CommandFile) bool {
 				return bytes.Equal(newOutputKey(output.Artifact), newOutputKey(sent))
 			})
 		})
 		return nil
 	})
 	return offset, err == nil && outputs != nil && !isSent && offset >= thread.ClientCallOffset, err
+}
+
+// HasSentContent reports whether a message or spawn of thread since its checkpoint has the digest of ref, or the content that the
+// thread has read from ref, apart from surrounding white space. The history has only small content.
+func HasSentContent(thread *pb.ThreadImage, ref *pb.ArtifactRef, store tieredlog.Store) (isSent bool, err error) {
+	var content []byte
+	digest := hex.AppendEncode(nil, ref.Digest)
+	err = visitAllAttempts(thread, thread.CheckpointOffset, store, func(step *pb.HistoryStep, _ uint64) error {
+		if read := step.Outcome.GetContent(); int64(len(read)) == ref.Size {
+			if readDigest := sha256.Sum256(read); bytes.Equal(readDigest[:], ref.Digest) {
+				content = bytes.TrimSpace(read)
+			}
+		}
+		sent := cmp.Or(step.Request.GetSend().GetValue(), step.Request.GetSpawn().GetEntry().GetArguments()).GetData()
+		isSent = isSent || bytes.Contains(sent, digest) || len(content) > 0 && bytes.Contains(sent, content)
+		return nil
+	})
+	return isSent, err
 }
 
 // visitAllAttempts visits the history of thread from offset on, and then its redo steps.

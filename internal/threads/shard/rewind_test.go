@@ -84,7 +84,7 @@ func TestOutputStaysPrivateIfOnlyEqualContentIsSent(t *testing.T) {
 		shard.RecordCall(ids.MainThread, &pb.CallRecord{Operation: pb.Operation_OPERATION_RUN_COMMAND, Outcome: &pb.Outcome{Command: result}})
 		send := &pb.SendRequest{To: &pb.ThreadRef{Id: 2, Shard: 1}, Value: &pb.Value{Artifacts: []*pb.ArtifactRef{{Digest: output.Digest, CommandHash: commandHash}}}}
 		shard.RecordCall(ids.MainThread, &pb.CallRecord{Operation: pb.Operation_OPERATION_SEND_MESSAGE, Request: &pb.Request{Kind: &pb.Request_Send{Send: send}}})
-		_, isPrivate, err := FindPrivateOutput(thread, output, nil)
+		_, isPrivate, err := FindPrivateOutput(thread, output, nil, nil)
 		require.NoError(t, err)
 		require.Equal(t, expected, isPrivate)
 	}

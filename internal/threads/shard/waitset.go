@@ -112,7 +112,7 @@ func (s *Shard) wakeJoiners(id ids.Thread) {
 // confirmMembers is called when the shard of thread id has answered that it is running.
 func (s *Shard) confirmMembers(id ids.Thread) {
 	for _, set := range s.joiners[id] {
-		if delete(set.unanswered, id); set.FindFirstEnded() != nil {
+		if delete(set.unanswered, id); len(set.ended) > 0 {
 			s.effects.Woken = append(s.effects.Woken, set.waiter)
 		}
 	}
@@ -125,9 +125,12 @@ func (s *WaitSet) compareEnds(a, b *waitMember) int {
 }
 
 // FindFirstEnded returns nil if no member is known to have ended, or one without an answer may have ended earlier.
-func (s *WaitSet) FindFirstEnded() *pb.ThreadRef {
-	if len(s.unanswered) > 0 {
-		return nil
+// The shards for which isUnplaced returns true have run no thread, and need not answer.
+func (s *WaitSet) FindFirstEnded(isUnplaced func(ids.Shard) bool) *pb.ThreadRef {
+	for id := range s.unanswered {
+		if !isUnplaced(ids.Shard(s.members[id].ref.Shard)) {
+			return nil
+		}
 	}
 	for ; len(s.ended) > 0; s.ended = s.ended[1:] {
 		if s.ended[0].count > 0 {

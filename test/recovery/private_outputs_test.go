@@ -1,0 +1,55 @@
+package recovery_test
+
+import (
+	"testing"
+
+	"allstop/test/harness"
+	"allstop/test/harness/e2e"
+	"allstop/test/harness/knownbug"
+)
+
+// In each case a thread sends a part of a command's result, and its node then loses the output "log", which is not reproducible.
+func TestLiveThreadLosesAnOutputAfterASend(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	t.Parallel()
+	const source = `
+def consume():
+    return run_producer(work, get_current_thread())
+def finish():
+    return "done"
+def work(parent):
+    result = run_command(["sh", "-c", "printf same > object; date +%s%N > log; date +%s%N > stamp; date +%s%N"], outputs = ["object", "log", "stamp"])
+    log = result.outputs["log"]
+    send_message(parent, select_message(result, log))
+    wait_for_loss()
+    use_log(log)
+    return "done"
+`
+	cases := map[string]struct{ message, use, knownBug string }{
+		"checkpoint after its content":   {message: `read_artifact(log).strip()`, use: `save_checkpoint()`},
+		"checkpoint after its digest":    {message: `log.digest`, use: `save_checkpoint()`},
+		"checkpoint after stdout":        {message: `result.stdout`, use: `save_checkpoint()`, knownBug: "core-34"},
+		"continue_as after stdout":       {message: `result.stdout`, use: `continue_as(finish)`},
+		"read after a checkpoint":        {message: `"text"`, use: `save_checkpoint(), read_artifact(log)`},
+		"read after a reproducible file": {message: `result.outputs["object"]`, use: `read_artifact(log)`},
+		"handled loss after another one": {message: `result.outputs["stamp"]`, use: `read_artifact(log, check = False)`},
+	}
+	cluster, directory := harness.StartCluster(t, 4), t.TempDir()
+	builds := map[string]string{}
+	for name, c := range cases {
+		functions := "def select_message(result, log): return " + c.message + "\ndef use_log(log): return " + c.use
+		builds[name] = cluster.SubmitProgram(artifactLossPrelude+source+functions, "directory="+directory)
+		cluster.WaitForLog(builds[name], "ready")
+	}
+	wipeProducer(t, cluster, directory)
+	for name, c := range cases {
+		t.Run(name, func(t *testing.T) {
+			ended := cluster.WithTest(t).WaitForBuild(builds[name])
+			if c.knownBug != "" {
+				e2e.RequireFailure(t, ended, "diverge")
+				knownbug.ExpectFailure(t, c.knownBug, "succeeded", ended.State)
+			}
+			e2e.RequireResult(t, `"done"`, ended)
+		})
+	}
+}
