@@ -8,7 +8,7 @@ Ids: core-41. Tier 1. Status: fixed
 
 **Cause.** `node.Regenerate` answered every error with `codes.DataLoss`. Unlike a thread's own operation, a regeneration did not wait for its shard to leave a full or broken disk.
 
-**Fix.** A failed regeneration waits for that eviction, and the reader follows the shard. The wait is inside the shared run, because it is longer than the timeout of one call.
+**Fix.** A failed regeneration waits for that eviction, and the reader follows the shard.
 Only a different digest, a missing lineage record or a lost input counts as a loss. Any other error fails the reader with its cause.
 
 **Test.** `TestRegenerationLeavesABrokenDisk` and `TestRegenerationThatOnlyABrokenDiskCouldServeReportsNoLoss` (test/operations). Both builds returned `None` before the fix.

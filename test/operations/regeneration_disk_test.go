@@ -9,9 +9,9 @@ import (
 	"allstop/test/harness/e2e"
 )
 
-// submitReaderOfBrokenDisk starts a build that reads an artifact after its only copy is gone, and the disk of its producer has become
+// submitReaderOfBrokenDisk starts a build that evaluates use for an artifact after its only copy is gone, and the disk of its producer has become
 // read-only. If hasSpareNode is set, another node has the labels of the producer.
-func submitReaderOfBrokenDisk(t *testing.T, hasSpareNode bool) (p *pool, build string) {
+func submitReaderOfBrokenDisk(t *testing.T, hasSpareNode bool, use string) (p *pool, build string) {
 	p = startPool(t, poolOptions{nodeCount: 4})
 	producer := p.nodes[3]
 	producer.flags = append(producer.flags, "--label", "role=producer")
@@ -22,7 +22,7 @@ def consume():
     artifact = join_thread(spawn_thread(produce, labels = {"role": "producer"}))
     print("ready")
     wait_for_release()
-    return read_artifact(artifact, check = False)
+    return ` + use + `
 def main(): return join_thread(spawn_thread(consume, labels = {"name": "n0"}))
 `)
 	p.waitForLog(build, "ready")
@@ -37,11 +37,17 @@ def main(): return join_thread(spawn_thread(consume, labels = {"name": "n0"}))
 }
 
 func TestRegenerationLeavesABrokenDisk(t *testing.T) {
-	p, build := submitReaderOfBrokenDisk(t, true)
+	p, build := submitReaderOfBrokenDisk(t, true, "read_artifact(artifact, check = False)")
 	p.requireResult(build, `"content"`)
 }
 
 func TestRegenerationThatOnlyABrokenDiskCouldServeReportsNoLoss(t *testing.T) {
-	p, build := submitReaderOfBrokenDisk(t, false)
+	p, build := submitReaderOfBrokenDisk(t, false, "read_artifact(artifact, check = False)")
 	e2e.RequireFailure(t, p.waitForBuild(build), "has no readable copy")
+}
+
+func TestCheckpointSyncsAnArtifactOfABrokenDisk(t *testing.T) {
+	p, build := submitReaderOfBrokenDisk(t, true, "[save_checkpoint()]")
+	p.requireResult(build, `[null]`)
+	p.requireArtifact("content")
 }

@@ -32,6 +32,7 @@ def work(parent):
 		"continue_as after stdout":       {message: `result.stdout`, use: `continue_as(finish)`},
 		"read after a checkpoint":        {message: `"text"`, use: `save_checkpoint(), read_artifact(log)`},
 		"read after a reproducible file": {message: `result.outputs["object"]`, use: `read_artifact(log)`},
+		"handled loss after a later one": {message: `sync_artifact(produce_random())`, use: `read_artifact(log, check = False)`, knownBug: "core-50"},
 		"handled loss after another one": {message: `result.outputs["stamp"]`, use: `read_artifact(log, check = False)`},
 	}
 	cluster, directory := harness.StartCluster(t, 4), t.TempDir()

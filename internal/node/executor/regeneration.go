@@ -15,6 +15,7 @@ import (
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
 	"allstop/internal/net/transport"
 	"allstop/internal/store/artifact"
 	"allstop/internal/threads/tieredlog"
@@ -23,10 +24,8 @@ import (
 const (
 	// maxRegenerationCount bounds how often one use of an artifact may find it lost again.
 	maxRegenerationCount = 3
-	// ownerPollInterval is how often a request that was refused checks whether the producer's shard has moved.
+	// ownerPollInterval is how often a request checks whether the producer's shard has moved.
 	ownerPollInterval = 200 * time.Millisecond
-	// regenerationCallTimeout does the same for a node that is silent. The next call rejoins the regeneration.
-	regenerationCallTimeout = 3 * time.Second
 )
 
 // ErrNotAdmitted reports that the command of a regeneration needs another node.
@@ -94,9 +93,18 @@ func (e *Executor) requestRegeneration(ctx context.Context, ref *pb.ArtifactRef)
 	}
 }
 
+// callRegenerate ends early if callee loses the producer's shard. It has no timeout, because a failure between two
+// calls would be lost, and a chain of regenerations would then begin again.
 func (e *Executor) callRegenerate(ctx context.Context, callee *pb.Peer, request *pb.RegenerateRequest) (*pb.ArtifactRef, error) {
-	ctx, cancel := context.WithTimeout(ctx, regenerationCallTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	go func() {
+		for wakeup.SleepFor(ctx, ownerPollInterval) {
+			if !callee.EqualVT(e.Host.FindShardOwner(ids.Shard(request.Artifact.Producer.Shard))) {
+				cancel()
+			}
+		}
+	}()
 	return transport.CallNode(ctx, e.Shared.Peers, callee.Name, func(ctx context.Context, connection grpc.ClientConnInterface) (*pb.ArtifactRef, error) {
 		return pb.NewRegenerationServiceClient(connection).Regenerate(ctx, request)
 	})

@@ -3,6 +3,7 @@ package executor
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -10,6 +11,9 @@ import (
 	"allstop/internal/base/pb"
 	"allstop/internal/store/artifact"
 )
+
+// maxReasonSize bounds the text of a failed regeneration, which quotes those of its inputs.
+const maxReasonSize = 8 << 10
 
 // irreproducibleError reports that no node can produce an artifact again.
 type irreproducibleError struct {
@@ -28,7 +32,11 @@ func NewRegenerationStatus(err error) error {
 			result.Outputs = append(result.Outputs, &pb.CommandFile{Artifact: &pb.ArtifactRef{Digest: output.Artifact.Digest}})
 		}
 	}
-	answer, err := status.Newf(code, "its regeneration failed: %v", err).WithDetails(result)
+	reason := err.Error()
+	if len(reason) > maxReasonSize {
+		reason = strings.ToValidUTF8(reason[:maxReasonSize/2]+" ... "+reason[len(reason)-maxReasonSize/2:], "")
+	}
+	answer, err := status.New(code, "its regeneration failed: "+reason).WithDetails(result)
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
-	"encoding/hex"
+	"fmt"
 	"slices"
 
 	"allstop/internal/base/pb"
@@ -130,7 +130,7 @@ func FindPrivateOutput(thread *pb.ThreadImage, ref *pb.ArtifactRef, repeatedOutp
 // thread has read from ref, apart from surrounding white space. The history has only small content.
 func HasSentContent(thread *pb.ThreadImage, ref *pb.ArtifactRef, store tieredlog.Store) (isSent bool, err error) {
 	var content []byte
-	digest := hex.AppendEncode(nil, ref.Digest)
+	digest := fmt.Appendf(nil, "%x", ref.Digest)
 	err = visitAllAttempts(thread, thread.CheckpointOffset, store, func(step *pb.HistoryStep, _ uint64) error {
 		if read := step.Outcome.GetContent(); int64(len(read)) == ref.Size {
 			if readDigest := sha256.Sum256(read); bytes.Equal(readDigest[:], ref.Digest) {
