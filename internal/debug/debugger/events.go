@@ -206,6 +206,9 @@ func (e *eventStream) handleReconnection(ctx context.Context, state *pb.DebugEve
 		}
 		// A coordinator acknowledges a step before it is safe from a failover, but not a resume.
 		hasResumed := !isAnswered && resume.thread == 0
+		if !isAnswered && !hasResumed && !snapshot.StepCancelled && !slices.ContainsFunc(snapshot.Hits, func(hit *pb.Hit) bool { return hit.StepId != 0 }) {
+			e.handle(Event{Kind: EventNotice, Text: "A failover of the coordinator has cancelled the step."})
+		}
 		if stop != nil && !hasResumed && stop.classifySnapshot(snapshot) == relationUnknown {
 			err := stop.newReplacedError(snapshot)
 			e.handle(Event{Kind: EventNotice, Text: "After the reconnection, " + err.Error() + "."})

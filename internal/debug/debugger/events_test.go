@@ -43,3 +43,18 @@ func TestReconnectionRecoversLogpointMessagesBesideAChangeOfBreakpoints(t *testi
 	pool.sendEvents(nil, newStoppedEvent(1, 1))
 	expectSequence(t, events, "logpoint missed", "stopped 1")
 }
+
+func TestReconnectionReportsAStepThatAFailoverHasLost(t *testing.T) {
+	pool, notices := newFakePool(t), make(chan string, 10)
+	pool.sendEvents(newStoppedEvent(1, 1))
+	session, err := AttachToBuild(t.Context(), pool, 12, func(event Event) { notices <- event.Text })
+	require.NoError(t, err)
+	t.Cleanup(session.Close)
+	expectSequence(t, notices, "")
+	require.NoError(t, session.StepThread(t.Context(), session.GetStop(), 1, pb.StepKind_STEP_KIND_OVER))
+
+	inherited := newStoppedEvent(1001, 1)
+	inherited.GetStopped().RunDigest, inherited.GetStopped().Hits = []byte("other"), []*pb.Hit{{Thread: 2}}
+	pool.sendEvents(newRunningEvent(), nil, inherited)
+	expectSequence(t, notices, "", "Reconnected to the build's coordinator.", "A failover of the coordinator has cancelled the step.")
+}

@@ -129,7 +129,7 @@ func (c *Coordinator) finishProbing(now time.Time) {
 	for _, status := range statuses {
 		if c.isInterrupted(status) {
 			interrupted = true
-			s.stepCancelled = s.stepCancelled || status.HasStep && record == nil
+			s.stepCancelled = s.stepCancelled || status.HasStep && status.Epoch > record.GetEpoch()
 		}
 	}
 	if interrupted && c.isDebugged() {

@@ -129,3 +129,14 @@ func TestThreadsFromOneBackupAreListedWhileAnotherIsSilent(t *testing.T) {
 	f.HandleBackupListing(1, true)
 	require.Empty(t, f.requireStop(stopEpoch, 3, "s?").UnlistedNodes)
 }
+
+func TestSuccessorCancelsAStepThatIsLaterThanItsRecord(t *testing.T) {
+	f := newFixture(t, 1)
+	f.pauseBuild()
+	f.confirmNodes(0)
+	f.failOver(f.ExportState()(), &pb.GateStatus{Mode: pb.Mode_MODE_STOP, Epoch: 2, RunCount: 2, HasStep: true})
+	report := f.newReport(0)
+	report.RunCount = 2
+	f.sendReport(0, report)
+	require.True(t, f.GetRevision().Snapshot.StepCancelled)
+}
