@@ -3,11 +3,13 @@ package stops_test
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -29,6 +31,7 @@ def main():
     breakpoint()
     return len([join_thread(thread, check = False) for thread in threads])
 `, nil)
+	require.NoError(t, s.CallAdapter(s.Context, "setExceptionBreakpoints", dapclient.Object{"filters": []string{}}, nil))
 	stopped := s.RequireStop()
 	var paths []string
 	for _, member := range cluster.ListMembers() {
@@ -40,14 +43,41 @@ def main():
 	}
 	require.NotEmpty(t, paths)
 	s.ResumeBuild(stopped.ThreadId)
-	s.RequireStop()
-	require.Greater(t, len(s.RequireCompleteSnapshot(cluster).Threads), 1, "no write has stalled")
+	// An overloaded host can make a stop partial, and a write that delayed the report would make every one so.
+	stopped = s.RequireStop()
+	for attempt := 0; !stopped.Complete && attempt < 20; attempt++ {
+		s.ResumeBuild(1)
+		require.NoError(t, s.CallAdapter(s.Context, "pause", dapclient.Object{"threadId": 1}, nil))
+		stopped = s.RequireStop()
+	}
+	require.True(t, stopped.Complete)
+	require.EqualValues(t, 1, stopped.Revision)
+	expected := s.RequireSnapshot()
+	require.Greater(t, len(expected.Threads), 1, "no write has stalled")
 
 	for _, path := range paths {
 		reader, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 		require.NoError(t, err)
 		defer reader.Close()
+		harness.WaitUntil(t, "the node has ended its write and closed the FIFO", func() bool {
+			require.NoError(t, reader.SetReadDeadline(time.Now().Add(time.Second)))
+			_, err := io.ReadAll(reader)
+			return err == nil
+		})
 	}
+	for _, thread := range expected.Threads {
+		if thread.Activity == "artifact" {
+			// The node refuses an expression in a thread that has gone on to its end.
+			frames, err := s.GetStack(s.Context, thread.ID)
+			require.NoError(t, err)
+			_, err = s.EvaluateExpression(s.Context, frames[0].Id, "1")
+			require.NoError(t, err)
+		}
+	}
+	cluster.RunAllstop("refresh", expected.Build).RequireSuccess(t)
+	require.Equal(t, expected, s.RequireSnapshot())
+	require.NoError(t, s.CallAdapter(s.Context, "disconnect", dapclient.Object{"terminateDebuggee": false}, nil))
+	e2e.RequireResult(t, "6", cluster.WaitForBuild(expected.Build))
 }
 
 // stalledStartProgram runs two threads on one node. The test takes a lease on the producer's program, which blocks
