@@ -24,6 +24,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// AuditRecordCopy is an audit record that Raft may not have yet. It is also the content of a file in pending-audit.
+type AuditRecordCopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Record        *AuditRecord           `protobuf:"bytes,1,opt,name=record" json:"record,omitempty"`
+	Stamp         *RequestStamp          `protobuf:"bytes,2,opt,name=stamp" json:"stamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditRecordCopy) Reset() {
+	*x = AuditRecordCopy{}
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditRecordCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditRecordCopy) ProtoMessage() {}
+
+func (x *AuditRecordCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditRecordCopy.ProtoReflect.Descriptor instead.
+func (*AuditRecordCopy) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *AuditRecordCopy) GetRecord() *AuditRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *AuditRecordCopy) GetStamp() *RequestStamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
 type NodeSessionList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The names of the nodes that have a session with the controller.
@@ -36,7 +89,7 @@ type NodeSessionList struct {
 
 func (x *NodeSessionList) Reset() {
 	*x = NodeSessionList{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[0]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -48,7 +101,7 @@ func (x *NodeSessionList) String() string {
 func (*NodeSessionList) ProtoMessage() {}
 
 func (x *NodeSessionList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[0]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -61,7 +114,7 @@ func (x *NodeSessionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSessionList.ProtoReflect.Descriptor instead.
 func (*NodeSessionList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{0}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *NodeSessionList) GetNodes() []ids.Node {
@@ -87,7 +140,7 @@ type CoordinatedBuildsRequest struct {
 
 func (x *CoordinatedBuildsRequest) Reset() {
 	*x = CoordinatedBuildsRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[1]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -99,7 +152,7 @@ func (x *CoordinatedBuildsRequest) String() string {
 func (*CoordinatedBuildsRequest) ProtoMessage() {}
 
 func (x *CoordinatedBuildsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[1]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -112,7 +165,7 @@ func (x *CoordinatedBuildsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatedBuildsRequest.ProtoReflect.Descriptor instead.
 func (*CoordinatedBuildsRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{1}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CoordinatedBuildsRequest) GetBuilds() []ids.Build {
@@ -134,7 +187,7 @@ type SubmitBuildRequest struct {
 
 func (x *SubmitBuildRequest) Reset() {
 	*x = SubmitBuildRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[2]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -146,7 +199,7 @@ func (x *SubmitBuildRequest) String() string {
 func (*SubmitBuildRequest) ProtoMessage() {}
 
 func (x *SubmitBuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[2]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -159,7 +212,7 @@ func (x *SubmitBuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBuildRequest.ProtoReflect.Descriptor instead.
 func (*SubmitBuildRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{2}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SubmitBuildRequest) GetUploadId() string {
@@ -192,7 +245,7 @@ type BuildList struct {
 
 func (x *BuildList) Reset() {
 	*x = BuildList{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[3]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +257,7 @@ func (x *BuildList) String() string {
 func (*BuildList) ProtoMessage() {}
 
 func (x *BuildList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[3]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,7 +270,7 @@ func (x *BuildList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildList.ProtoReflect.Descriptor instead.
 func (*BuildList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{3}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BuildList) GetBuilds() []*BuildStatus {
@@ -238,7 +291,7 @@ type RevocationList struct {
 
 func (x *RevocationList) Reset() {
 	*x = RevocationList{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[4]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +303,7 @@ func (x *RevocationList) String() string {
 func (*RevocationList) ProtoMessage() {}
 
 func (x *RevocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[4]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +316,7 @@ func (x *RevocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
 func (*RevocationList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RevocationList) GetRevocations() []*Revocation {
@@ -289,7 +342,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[5]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +354,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[5]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +367,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeList) GetNodes() []*NodeStatus {
@@ -333,7 +386,7 @@ type ControllerList struct {
 
 func (x *ControllerList) Reset() {
 	*x = ControllerList{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[6]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +398,7 @@ func (x *ControllerList) String() string {
 func (*ControllerList) ProtoMessage() {}
 
 func (x *ControllerList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[6]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +411,7 @@ func (x *ControllerList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerList.ProtoReflect.Descriptor instead.
 func (*ControllerList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ControllerList) GetControllers() []*ControllerStatus {
@@ -386,7 +439,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +451,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +464,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ControllerStatus) GetName() string {
@@ -469,7 +522,7 @@ type ControllerReport struct {
 
 func (x *ControllerReport) Reset() {
 	*x = ControllerReport{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +534,7 @@ func (x *ControllerReport) String() string {
 func (*ControllerReport) ProtoMessage() {}
 
 func (x *ControllerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +547,7 @@ func (x *ControllerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerReport.ProtoReflect.Descriptor instead.
 func (*ControllerReport) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ControllerReport) GetChecked() bool {
@@ -523,7 +576,7 @@ type RequestStamp struct {
 
 func (x *RequestStamp) Reset() {
 	*x = RequestStamp{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +588,7 @@ func (x *RequestStamp) String() string {
 func (*RequestStamp) ProtoMessage() {}
 
 func (x *RequestStamp) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +601,7 @@ func (x *RequestStamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestStamp.ProtoReflect.Descriptor instead.
 func (*RequestStamp) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RequestStamp) GetId() uint64 {
@@ -576,7 +629,7 @@ type ShareBuildRequest struct {
 
 func (x *ShareBuildRequest) Reset() {
 	*x = ShareBuildRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +641,7 @@ func (x *ShareBuildRequest) String() string {
 func (*ShareBuildRequest) ProtoMessage() {}
 
 func (x *ShareBuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +654,7 @@ func (x *ShareBuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareBuildRequest.ProtoReflect.Descriptor instead.
 func (*ShareBuildRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShareBuildRequest) GetBuild() ids.Build {
@@ -634,7 +687,7 @@ type ShareBuildResponse struct {
 
 func (x *ShareBuildResponse) Reset() {
 	*x = ShareBuildResponse{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +699,7 @@ func (x *ShareBuildResponse) String() string {
 func (*ShareBuildResponse) ProtoMessage() {}
 
 func (x *ShareBuildResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +712,7 @@ func (x *ShareBuildResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareBuildResponse.ProtoReflect.Descriptor instead.
 func (*ShareBuildResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShareBuildResponse) GetSharedWith() []string {
@@ -684,7 +737,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +749,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +762,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AuditRecord) GetTimeUnixMs() int64 {
@@ -756,7 +809,7 @@ type AuditRecordList struct {
 
 func (x *AuditRecordList) Reset() {
 	*x = AuditRecordList{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +821,7 @@ func (x *AuditRecordList) String() string {
 func (*AuditRecordList) ProtoMessage() {}
 
 func (x *AuditRecordList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +834,7 @@ func (x *AuditRecordList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecordList.ProtoReflect.Descriptor instead.
 func (*AuditRecordList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AuditRecordList) GetRecords() []*AuditRecord {
@@ -802,7 +855,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +867,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +880,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DrainNodeRequest) GetNode() ids.Node {
@@ -853,7 +906,7 @@ type DrainProgressRequest struct {
 
 func (x *DrainProgressRequest) Reset() {
 	*x = DrainProgressRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +918,7 @@ func (x *DrainProgressRequest) String() string {
 func (*DrainProgressRequest) ProtoMessage() {}
 
 func (x *DrainProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +931,7 @@ func (x *DrainProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainProgressRequest.ProtoReflect.Descriptor instead.
 func (*DrainProgressRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DrainProgressRequest) GetNode() ids.Node {
@@ -900,7 +953,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[16]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +965,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[16]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +978,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DrainNodeResponse) GetBuilds() []ids.Build {
@@ -951,7 +1004,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[17]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1016,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[17]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1029,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RemoveNodeRequest) GetNode() ids.Node {
@@ -996,7 +1049,7 @@ type AddControllerRequest struct {
 
 func (x *AddControllerRequest) Reset() {
 	*x = AddControllerRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[18]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1061,7 @@ func (x *AddControllerRequest) String() string {
 func (*AddControllerRequest) ProtoMessage() {}
 
 func (x *AddControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[18]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1074,7 @@ func (x *AddControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddControllerRequest.ProtoReflect.Descriptor instead.
 func (*AddControllerRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{18}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AddControllerRequest) GetName() string {
@@ -1047,7 +1100,7 @@ type RemoveControllerRequest struct {
 
 func (x *RemoveControllerRequest) Reset() {
 	*x = RemoveControllerRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[19]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1112,7 @@ func (x *RemoveControllerRequest) String() string {
 func (*RemoveControllerRequest) ProtoMessage() {}
 
 func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[19]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1125,7 @@ func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveControllerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveControllerRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{19}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RemoveControllerRequest) GetName() string {
@@ -1087,7 +1140,10 @@ var File_allstop_v1_pool_api_proto protoreflect.FileDescriptor
 const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\n" +
 	"\x19allstop/v1/pool_api.proto\x12\n" +
-	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x1callstop/v1/debug_state.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\"\xd4\x01\n" +
+	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x1callstop/v1/debug_state.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\"r\n" +
+	"\x0fAuditRecordCopy\x12/\n" +
+	"\x06record\x18\x01 \x01(\v2\x17.allstop.v1.AuditRecordR\x06record\x12.\n" +
+	"\x05stamp\x18\x02 \x01(\v2\x18.allstop.v1.RequestStampR\x05stamp\"\xd4\x01\n" +
 	"\x0fNodeSessionList\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12R\n" +
 	"\rhealth_states\x18\x02 \x03(\v2-.allstop.v1.NodeSessionList.HealthStatesEntryR\fhealthStates\x1aW\n" +
@@ -1176,12 +1232,13 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"RemoveNode\x12\x1d.allstop.v1.RemoveNodeRequest\x1a\x11.allstop.v1.Empty\x12=\n" +
 	"\x10RevokeCredential\x12\x16.allstop.v1.Revocation\x1a\x11.allstop.v1.Empty\x12M\n" +
 	"\rAddController\x12 .allstop.v1.AddControllerRequest\x1a\x1a.allstop.v1.ControllerList\x12S\n" +
-	"\x10RemoveController\x12#.allstop.v1.RemoveControllerRequest\x1a\x1a.allstop.v1.ControllerList2\xbe\x02\n" +
+	"\x10RemoveController\x12#.allstop.v1.RemoveControllerRequest\x1a\x1a.allstop.v1.ControllerList2\x82\x03\n" +
 	"\x11ControllerService\x12T\n" +
 	"\x15ListCoordinatedBuilds\x12$.allstop.v1.CoordinatedBuildsRequest\x1a\x15.allstop.v1.BuildList\x12A\n" +
 	"\x12WaitForCoordinator\x12\x18.allstop.v1.BuildRequest\x1a\x11.allstop.v1.Empty\x12B\n" +
 	"\x10ListNodeSessions\x12\x11.allstop.v1.Empty\x1a\x1b.allstop.v1.NodeSessionList\x12L\n" +
-	"\x12ExchangeDebugState\x12\x1a.allstop.v1.DebugStateCopy\x1a\x1a.allstop.v1.DebugStateCopyB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x12ExchangeDebugState\x12\x1a.allstop.v1.DebugStateCopy\x1a\x1a.allstop.v1.DebugStateCopy\x12B\n" +
+	"\x10StoreAuditRecord\x12\x1b.allstop.v1.AuditRecordCopy\x1a\x11.allstop.v1.EmptyB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_pool_api_proto_rawDescOnce sync.Once
@@ -1195,96 +1252,101 @@ func file_allstop_v1_pool_api_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_pool_api_proto_rawDescData
 }
 
-var file_allstop_v1_pool_api_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_allstop_v1_pool_api_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_allstop_v1_pool_api_proto_goTypes = []any{
-	(*NodeSessionList)(nil),          // 0: allstop.v1.NodeSessionList
-	(*CoordinatedBuildsRequest)(nil), // 1: allstop.v1.CoordinatedBuildsRequest
-	(*SubmitBuildRequest)(nil),       // 2: allstop.v1.SubmitBuildRequest
-	(*BuildList)(nil),                // 3: allstop.v1.BuildList
-	(*RevocationList)(nil),           // 4: allstop.v1.RevocationList
-	(*NodeList)(nil),                 // 5: allstop.v1.NodeList
-	(*ControllerList)(nil),           // 6: allstop.v1.ControllerList
-	(*ControllerStatus)(nil),         // 7: allstop.v1.ControllerStatus
-	(*ControllerReport)(nil),         // 8: allstop.v1.ControllerReport
-	(*RequestStamp)(nil),             // 9: allstop.v1.RequestStamp
-	(*ShareBuildRequest)(nil),        // 10: allstop.v1.ShareBuildRequest
-	(*ShareBuildResponse)(nil),       // 11: allstop.v1.ShareBuildResponse
-	(*AuditRecord)(nil),              // 12: allstop.v1.AuditRecord
-	(*AuditRecordList)(nil),          // 13: allstop.v1.AuditRecordList
-	(*DrainNodeRequest)(nil),         // 14: allstop.v1.DrainNodeRequest
-	(*DrainProgressRequest)(nil),     // 15: allstop.v1.DrainProgressRequest
-	(*DrainNodeResponse)(nil),        // 16: allstop.v1.DrainNodeResponse
-	(*RemoveNodeRequest)(nil),        // 17: allstop.v1.RemoveNodeRequest
-	(*AddControllerRequest)(nil),     // 18: allstop.v1.AddControllerRequest
-	(*RemoveControllerRequest)(nil),  // 19: allstop.v1.RemoveControllerRequest
-	nil,                              // 20: allstop.v1.NodeSessionList.HealthStatesEntry
-	(*Program)(nil),                  // 21: allstop.v1.Program
-	(*BuildOptions)(nil),             // 22: allstop.v1.BuildOptions
-	(*BuildStatus)(nil),              // 23: allstop.v1.BuildStatus
-	(*Revocation)(nil),               // 24: allstop.v1.Revocation
-	(*NodeStatus)(nil),               // 25: allstop.v1.NodeStatus
-	(NodeHealth)(0),                  // 26: allstop.v1.NodeHealth
-	(*BuildRequest)(nil),             // 27: allstop.v1.BuildRequest
-	(*Empty)(nil),                    // 28: allstop.v1.Empty
-	(*DebugStateCopy)(nil),           // 29: allstop.v1.DebugStateCopy
+	(*AuditRecordCopy)(nil),          // 0: allstop.v1.AuditRecordCopy
+	(*NodeSessionList)(nil),          // 1: allstop.v1.NodeSessionList
+	(*CoordinatedBuildsRequest)(nil), // 2: allstop.v1.CoordinatedBuildsRequest
+	(*SubmitBuildRequest)(nil),       // 3: allstop.v1.SubmitBuildRequest
+	(*BuildList)(nil),                // 4: allstop.v1.BuildList
+	(*RevocationList)(nil),           // 5: allstop.v1.RevocationList
+	(*NodeList)(nil),                 // 6: allstop.v1.NodeList
+	(*ControllerList)(nil),           // 7: allstop.v1.ControllerList
+	(*ControllerStatus)(nil),         // 8: allstop.v1.ControllerStatus
+	(*ControllerReport)(nil),         // 9: allstop.v1.ControllerReport
+	(*RequestStamp)(nil),             // 10: allstop.v1.RequestStamp
+	(*ShareBuildRequest)(nil),        // 11: allstop.v1.ShareBuildRequest
+	(*ShareBuildResponse)(nil),       // 12: allstop.v1.ShareBuildResponse
+	(*AuditRecord)(nil),              // 13: allstop.v1.AuditRecord
+	(*AuditRecordList)(nil),          // 14: allstop.v1.AuditRecordList
+	(*DrainNodeRequest)(nil),         // 15: allstop.v1.DrainNodeRequest
+	(*DrainProgressRequest)(nil),     // 16: allstop.v1.DrainProgressRequest
+	(*DrainNodeResponse)(nil),        // 17: allstop.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),        // 18: allstop.v1.RemoveNodeRequest
+	(*AddControllerRequest)(nil),     // 19: allstop.v1.AddControllerRequest
+	(*RemoveControllerRequest)(nil),  // 20: allstop.v1.RemoveControllerRequest
+	nil,                              // 21: allstop.v1.NodeSessionList.HealthStatesEntry
+	(*Program)(nil),                  // 22: allstop.v1.Program
+	(*BuildOptions)(nil),             // 23: allstop.v1.BuildOptions
+	(*BuildStatus)(nil),              // 24: allstop.v1.BuildStatus
+	(*Revocation)(nil),               // 25: allstop.v1.Revocation
+	(*NodeStatus)(nil),               // 26: allstop.v1.NodeStatus
+	(NodeHealth)(0),                  // 27: allstop.v1.NodeHealth
+	(*BuildRequest)(nil),             // 28: allstop.v1.BuildRequest
+	(*Empty)(nil),                    // 29: allstop.v1.Empty
+	(*DebugStateCopy)(nil),           // 30: allstop.v1.DebugStateCopy
 }
 var file_allstop_v1_pool_api_proto_depIdxs = []int32{
-	20, // 0: allstop.v1.NodeSessionList.health_states:type_name -> allstop.v1.NodeSessionList.HealthStatesEntry
-	21, // 1: allstop.v1.SubmitBuildRequest.program:type_name -> allstop.v1.Program
-	22, // 2: allstop.v1.SubmitBuildRequest.options:type_name -> allstop.v1.BuildOptions
-	23, // 3: allstop.v1.BuildList.builds:type_name -> allstop.v1.BuildStatus
-	24, // 4: allstop.v1.RevocationList.revocations:type_name -> allstop.v1.Revocation
-	25, // 5: allstop.v1.NodeList.nodes:type_name -> allstop.v1.NodeStatus
-	7,  // 6: allstop.v1.ControllerList.controllers:type_name -> allstop.v1.ControllerStatus
-	12, // 7: allstop.v1.AuditRecordList.records:type_name -> allstop.v1.AuditRecord
-	26, // 8: allstop.v1.NodeSessionList.HealthStatesEntry.value:type_name -> allstop.v1.NodeHealth
-	2,  // 9: allstop.v1.PoolService.SubmitBuild:input_type -> allstop.v1.SubmitBuildRequest
-	27, // 10: allstop.v1.PoolService.GetBuild:input_type -> allstop.v1.BuildRequest
-	27, // 11: allstop.v1.PoolService.LocateBuild:input_type -> allstop.v1.BuildRequest
-	28, // 12: allstop.v1.PoolService.ListBuilds:input_type -> allstop.v1.Empty
-	28, // 13: allstop.v1.PoolService.ListNodes:input_type -> allstop.v1.Empty
-	28, // 14: allstop.v1.PoolService.ListControllers:input_type -> allstop.v1.Empty
-	28, // 15: allstop.v1.PoolService.ListRevokedControllers:input_type -> allstop.v1.Empty
-	28, // 16: allstop.v1.PoolService.WatchController:input_type -> allstop.v1.Empty
-	28, // 17: allstop.v1.PoolService.CreateRequestStamp:input_type -> allstop.v1.Empty
-	10, // 18: allstop.v1.PoolService.ShareBuild:input_type -> allstop.v1.ShareBuildRequest
-	27, // 19: allstop.v1.PoolService.ListAuditRecords:input_type -> allstop.v1.BuildRequest
-	14, // 20: allstop.v1.AdministrationService.DrainNode:input_type -> allstop.v1.DrainNodeRequest
-	15, // 21: allstop.v1.AdministrationService.GetDrainProgress:input_type -> allstop.v1.DrainProgressRequest
-	17, // 22: allstop.v1.AdministrationService.RemoveNode:input_type -> allstop.v1.RemoveNodeRequest
-	24, // 23: allstop.v1.AdministrationService.RevokeCredential:input_type -> allstop.v1.Revocation
-	18, // 24: allstop.v1.AdministrationService.AddController:input_type -> allstop.v1.AddControllerRequest
-	19, // 25: allstop.v1.AdministrationService.RemoveController:input_type -> allstop.v1.RemoveControllerRequest
-	1,  // 26: allstop.v1.ControllerService.ListCoordinatedBuilds:input_type -> allstop.v1.CoordinatedBuildsRequest
-	27, // 27: allstop.v1.ControllerService.WaitForCoordinator:input_type -> allstop.v1.BuildRequest
-	28, // 28: allstop.v1.ControllerService.ListNodeSessions:input_type -> allstop.v1.Empty
-	29, // 29: allstop.v1.ControllerService.ExchangeDebugState:input_type -> allstop.v1.DebugStateCopy
-	23, // 30: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
-	23, // 31: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
-	23, // 32: allstop.v1.PoolService.LocateBuild:output_type -> allstop.v1.BuildStatus
-	3,  // 33: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
-	5,  // 34: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
-	6,  // 35: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
-	4,  // 36: allstop.v1.PoolService.ListRevokedControllers:output_type -> allstop.v1.RevocationList
-	8,  // 37: allstop.v1.PoolService.WatchController:output_type -> allstop.v1.ControllerReport
-	9,  // 38: allstop.v1.PoolService.CreateRequestStamp:output_type -> allstop.v1.RequestStamp
-	11, // 39: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
-	13, // 40: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
-	16, // 41: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
-	16, // 42: allstop.v1.AdministrationService.GetDrainProgress:output_type -> allstop.v1.DrainNodeResponse
-	28, // 43: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
-	28, // 44: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
-	6,  // 45: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
-	6,  // 46: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
-	3,  // 47: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
-	28, // 48: allstop.v1.ControllerService.WaitForCoordinator:output_type -> allstop.v1.Empty
-	0,  // 49: allstop.v1.ControllerService.ListNodeSessions:output_type -> allstop.v1.NodeSessionList
-	29, // 50: allstop.v1.ControllerService.ExchangeDebugState:output_type -> allstop.v1.DebugStateCopy
-	30, // [30:51] is the sub-list for method output_type
-	9,  // [9:30] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	13, // 0: allstop.v1.AuditRecordCopy.record:type_name -> allstop.v1.AuditRecord
+	10, // 1: allstop.v1.AuditRecordCopy.stamp:type_name -> allstop.v1.RequestStamp
+	21, // 2: allstop.v1.NodeSessionList.health_states:type_name -> allstop.v1.NodeSessionList.HealthStatesEntry
+	22, // 3: allstop.v1.SubmitBuildRequest.program:type_name -> allstop.v1.Program
+	23, // 4: allstop.v1.SubmitBuildRequest.options:type_name -> allstop.v1.BuildOptions
+	24, // 5: allstop.v1.BuildList.builds:type_name -> allstop.v1.BuildStatus
+	25, // 6: allstop.v1.RevocationList.revocations:type_name -> allstop.v1.Revocation
+	26, // 7: allstop.v1.NodeList.nodes:type_name -> allstop.v1.NodeStatus
+	8,  // 8: allstop.v1.ControllerList.controllers:type_name -> allstop.v1.ControllerStatus
+	13, // 9: allstop.v1.AuditRecordList.records:type_name -> allstop.v1.AuditRecord
+	27, // 10: allstop.v1.NodeSessionList.HealthStatesEntry.value:type_name -> allstop.v1.NodeHealth
+	3,  // 11: allstop.v1.PoolService.SubmitBuild:input_type -> allstop.v1.SubmitBuildRequest
+	28, // 12: allstop.v1.PoolService.GetBuild:input_type -> allstop.v1.BuildRequest
+	28, // 13: allstop.v1.PoolService.LocateBuild:input_type -> allstop.v1.BuildRequest
+	29, // 14: allstop.v1.PoolService.ListBuilds:input_type -> allstop.v1.Empty
+	29, // 15: allstop.v1.PoolService.ListNodes:input_type -> allstop.v1.Empty
+	29, // 16: allstop.v1.PoolService.ListControllers:input_type -> allstop.v1.Empty
+	29, // 17: allstop.v1.PoolService.ListRevokedControllers:input_type -> allstop.v1.Empty
+	29, // 18: allstop.v1.PoolService.WatchController:input_type -> allstop.v1.Empty
+	29, // 19: allstop.v1.PoolService.CreateRequestStamp:input_type -> allstop.v1.Empty
+	11, // 20: allstop.v1.PoolService.ShareBuild:input_type -> allstop.v1.ShareBuildRequest
+	28, // 21: allstop.v1.PoolService.ListAuditRecords:input_type -> allstop.v1.BuildRequest
+	15, // 22: allstop.v1.AdministrationService.DrainNode:input_type -> allstop.v1.DrainNodeRequest
+	16, // 23: allstop.v1.AdministrationService.GetDrainProgress:input_type -> allstop.v1.DrainProgressRequest
+	18, // 24: allstop.v1.AdministrationService.RemoveNode:input_type -> allstop.v1.RemoveNodeRequest
+	25, // 25: allstop.v1.AdministrationService.RevokeCredential:input_type -> allstop.v1.Revocation
+	19, // 26: allstop.v1.AdministrationService.AddController:input_type -> allstop.v1.AddControllerRequest
+	20, // 27: allstop.v1.AdministrationService.RemoveController:input_type -> allstop.v1.RemoveControllerRequest
+	2,  // 28: allstop.v1.ControllerService.ListCoordinatedBuilds:input_type -> allstop.v1.CoordinatedBuildsRequest
+	28, // 29: allstop.v1.ControllerService.WaitForCoordinator:input_type -> allstop.v1.BuildRequest
+	29, // 30: allstop.v1.ControllerService.ListNodeSessions:input_type -> allstop.v1.Empty
+	30, // 31: allstop.v1.ControllerService.ExchangeDebugState:input_type -> allstop.v1.DebugStateCopy
+	0,  // 32: allstop.v1.ControllerService.StoreAuditRecord:input_type -> allstop.v1.AuditRecordCopy
+	24, // 33: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
+	24, // 34: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
+	24, // 35: allstop.v1.PoolService.LocateBuild:output_type -> allstop.v1.BuildStatus
+	4,  // 36: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
+	6,  // 37: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
+	7,  // 38: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
+	5,  // 39: allstop.v1.PoolService.ListRevokedControllers:output_type -> allstop.v1.RevocationList
+	9,  // 40: allstop.v1.PoolService.WatchController:output_type -> allstop.v1.ControllerReport
+	10, // 41: allstop.v1.PoolService.CreateRequestStamp:output_type -> allstop.v1.RequestStamp
+	12, // 42: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
+	14, // 43: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
+	17, // 44: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
+	17, // 45: allstop.v1.AdministrationService.GetDrainProgress:output_type -> allstop.v1.DrainNodeResponse
+	29, // 46: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
+	29, // 47: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
+	7,  // 48: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
+	7,  // 49: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
+	4,  // 50: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
+	29, // 51: allstop.v1.ControllerService.WaitForCoordinator:output_type -> allstop.v1.Empty
+	1,  // 52: allstop.v1.ControllerService.ListNodeSessions:output_type -> allstop.v1.NodeSessionList
+	30, // 53: allstop.v1.ControllerService.ExchangeDebugState:output_type -> allstop.v1.DebugStateCopy
+	29, // 54: allstop.v1.ControllerService.StoreAuditRecord:output_type -> allstop.v1.Empty
+	33, // [33:55] is the sub-list for method output_type
+	11, // [11:33] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_pool_api_proto_init() }
@@ -1303,7 +1365,7 @@ func file_allstop_v1_pool_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_pool_api_proto_rawDesc), len(file_allstop_v1_pool_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -839,6 +839,7 @@ const (
 	ControllerService_WaitForCoordinator_FullMethodName    = "/allstop.v1.ControllerService/WaitForCoordinator"
 	ControllerService_ListNodeSessions_FullMethodName      = "/allstop.v1.ControllerService/ListNodeSessions"
 	ControllerService_ExchangeDebugState_FullMethodName    = "/allstop.v1.ControllerService/ExchangeDebugState"
+	ControllerService_StoreAuditRecord_FullMethodName      = "/allstop.v1.ControllerService/StoreAuditRecord"
 )
 
 // ControllerServiceClient is the client API for ControllerService service.
@@ -855,6 +856,8 @@ type ControllerServiceClient interface {
 	// Keeps the request's state, if that is newer than the present copy, and returns the latter if the request has none.
 	// Fails if a request of a higher term has preceded it.
 	ExchangeDebugState(ctx context.Context, in *DebugStateCopy, opts ...grpc.CallOption) (*DebugStateCopy, error)
+	// Returns once the record is on this controller's disk, from where it is proposed to Raft.
+	StoreAuditRecord(ctx context.Context, in *AuditRecordCopy, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type controllerServiceClient struct {
@@ -905,6 +908,16 @@ func (c *controllerServiceClient) ExchangeDebugState(ctx context.Context, in *De
 	return out, nil
 }
 
+func (c *controllerServiceClient) StoreAuditRecord(ctx context.Context, in *AuditRecordCopy, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, ControllerService_StoreAuditRecord_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ControllerServiceServer is the server API for ControllerService service.
 // All implementations must embed UnimplementedControllerServiceServer
 // for forward compatibility.
@@ -919,6 +932,8 @@ type ControllerServiceServer interface {
 	// Keeps the request's state, if that is newer than the present copy, and returns the latter if the request has none.
 	// Fails if a request of a higher term has preceded it.
 	ExchangeDebugState(context.Context, *DebugStateCopy) (*DebugStateCopy, error)
+	// Returns once the record is on this controller's disk, from where it is proposed to Raft.
+	StoreAuditRecord(context.Context, *AuditRecordCopy) (*Empty, error)
 	mustEmbedUnimplementedControllerServiceServer()
 }
 
@@ -940,6 +955,9 @@ func (UnimplementedControllerServiceServer) ListNodeSessions(context.Context, *E
 }
 func (UnimplementedControllerServiceServer) ExchangeDebugState(context.Context, *DebugStateCopy) (*DebugStateCopy, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExchangeDebugState not implemented")
+}
+func (UnimplementedControllerServiceServer) StoreAuditRecord(context.Context, *AuditRecordCopy) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method StoreAuditRecord not implemented")
 }
 func (UnimplementedControllerServiceServer) mustEmbedUnimplementedControllerServiceServer() {}
 func (UnimplementedControllerServiceServer) testEmbeddedByValue()                           {}
@@ -1034,6 +1052,24 @@ func _ControllerService_ExchangeDebugState_Handler(srv interface{}, ctx context.
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ControllerService_StoreAuditRecord_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AuditRecordCopy)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControllerServiceServer).StoreAuditRecord(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ControllerService_StoreAuditRecord_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControllerServiceServer).StoreAuditRecord(ctx, req.(*AuditRecordCopy))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ControllerService_ServiceDesc is the grpc.ServiceDesc for ControllerService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1056,6 +1092,10 @@ var ControllerService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ExchangeDebugState",
 			Handler:    _ControllerService_ExchangeDebugState_Handler,
+		},
+		{
+			MethodName: "StoreAuditRecord",
+			Handler:    _ControllerService_StoreAuditRecord_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

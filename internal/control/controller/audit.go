@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -28,6 +29,8 @@ const maxAuditDetailLength = 1024
 type auditWrites struct {
 	mu      sync.Mutex
 	pending []chan struct{}
+	// copyMutex orders the calls of storeAuditCopy.
+	copyMutex sync.Mutex
 }
 
 // updatePending drops the writes that have finished, and returns the others with added.
@@ -80,7 +83,7 @@ func (c *controller) startAuditWrite(command *pb.PoolCommand, previous chan stru
 		if previous != nil {
 			<-previous
 		}
-		if _, err := c.applyCommand(c.coordinators.ctx, command); err != nil {
+		if _, err := c.applyCommand(c.coordinators.ctx, command); err != nil && !errors.Is(err, poolstate.ErrRepeated) {
 			slog.Warn("an audit record is only in this log", "error", err)
 		}
 		close(done)
@@ -122,7 +125,12 @@ func (c *controller) auditCall(ctx context.Context, access buildAccess, action, 
 // taken effect, so its record stays. Success waits for the write, except in a session, whose next stop would wait with it.
 func (c *controller) auditExecutionControl(ctx context.Context, access buildAccess, session, action, detail string, call func() error) error {
 	record := newAuditRecord(access.user, action, access.record.Id, detail)
-	saved := c.startAuditWrite(newAuditCommand(record), nil)
+	command, copied := newAuditCommand(record), &pb.AuditRecordCopy{Record: record}
+	if session == "" {
+		copied.Stamp = c.state.NewRequestStamp()
+		command = newAuditCopyCommand(copied)
+	}
+	saved := c.startAuditWrite(command, nil)
 	err := call()
 	switch status.Code(err) {
 	case codes.OK, codes.Canceled, codes.DeadlineExceeded, codes.Unavailable:
@@ -131,7 +139,7 @@ func (c *controller) auditExecutionControl(ctx context.Context, access buildAcce
 		c.startAuditWrite(&pb.PoolCommand{Kind: &pb.PoolCommand_WithdrawAuditRecord{WithdrawAuditRecord: record}}, saved)
 	}
 	if err == nil && session == "" {
-		return c.waitForAuditWrite(ctx, saved)
+		return c.waitForDurableRecord(ctx, copied, saved)
 	}
 	return err
 }

@@ -3,16 +3,13 @@ package controller
 import (
 	"context"
 	"maps"
-	"slices"
 	"sync"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
-	"allstop/internal/base/wakeup"
 	"allstop/internal/control/consensus"
 	"allstop/internal/control/debugserver"
 	"allstop/internal/net/identity"
@@ -21,8 +18,6 @@ import (
 
 // This file implements debugserver.CopyStore as a quorum register. After
 // ClaimCopy, the controllers refuse the writes of earlier terms.
-
-const copyRetryInterval = 50 * time.Millisecond
 
 // debugCopies is this controller's replica of the registers.
 type debugCopies struct {
@@ -76,71 +71,32 @@ type debugCopyStore struct {
 }
 
 func (s debugCopyStore) StoreCopy(ctx context.Context, state *pb.DebugState) error {
-	_, err := s.callMajority(ctx, state)
+	_, err := s.exchangeWithMajority(ctx, state)
 	return err
 }
 
 func (s debugCopyStore) ClaimCopy(ctx context.Context) (*pb.DebugState, error) {
-	return s.callMajority(ctx, nil)
+	return s.exchangeWithMajority(ctx, nil)
 }
 
-// callMajority repeats callVoters until a majority of the voters has accepted the request, and
-// returns the newest state in their responses. state is nil for a claim.
-func (s debugCopyStore) callMajority(ctx context.Context, state *pb.DebugState) (*pb.DebugState, error) {
-	for {
-		if newest, hasMajority := s.callVoters(ctx, state); hasMajority {
-			return newest, nil
-		}
-		if !wakeup.SleepFor(ctx, copyRetryInterval) {
-			return nil, ctx.Err()
-		}
-	}
-}
-
-// callVoters sends the request to each voter once. A claim waits for every voter that has not failed, and
-// not only for a majority, because a voter that has restarted has lost its copy.
-func (s debugCopyStore) callVoters(ctx context.Context, state *pb.DebugState) (newest *pb.DebugState, hasMajority bool) {
-	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
-	defer cancel()
+// exchangeWithMajority returns the newest state in the responses of the voters. state is nil for a claim, which waits for
+// every voter that has not failed, because a voter that has restarted has lost its copy.
+func (s debugCopyStore) exchangeWithMajority(ctx context.Context, state *pb.DebugState) (newest *pb.DebugState, err error) {
 	c, request := s.controller, &pb.DebugStateCopy{Build: s.build, Term: s.term, State: state}
-	raftStatus, _ := c.raft.GetStatus()
-	voters := slices.DeleteFunc(slices.Clone(raftStatus.Members), func(member consensus.Member) bool { return member.Learner })
-	type answer struct {
-		response  *pb.DebugStateCopy
-		isAwaited bool
-	}
-	answers, awaitedCount, acceptedCount := make(chan answer, len(voters)), 0, 0
-	for _, member := range voters {
-		isAwaited := state == nil && !member.Failed
-		if isAwaited {
-			awaitedCount++
+	responses, err := callMajority(ctx, c, state == nil, func(ctx context.Context, member consensus.Member) (*pb.DebugStateCopy, error) {
+		if member.Name == c.name {
+			return c.exchangeDebugState(request)
 		}
-		go func() { answers <- answer{s.callVoter(ctx, member, request), isAwaited} }()
-	}
-	for range voters {
-		received := <-answers
-		if received.isAwaited {
-			awaitedCount--
+		client, err := c.getPeerClient(member)
+		if err != nil {
+			return nil, err
 		}
-		if received.response != nil {
-			acceptedCount++
-		}
-		if debugserver.IsNewerState(received.response.GetState(), newest) {
-			newest = received.response.State
-		}
-		if 2*acceptedCount > len(voters) && awaitedCount == 0 {
-			return newest, true
+		return client.ExchangeDebugState(ctx, request)
+	})
+	for _, response := range responses {
+		if debugserver.IsNewerState(response.State, newest) {
+			newest = response.State
 		}
 	}
-	return nil, false
-}
-
-// callVoter returns nil after any failure.
-func (s debugCopyStore) callVoter(ctx context.Context, member consensus.Member, request *pb.DebugStateCopy) (response *pb.DebugStateCopy) {
-	if member.Name == s.controller.name {
-		response, _ = s.controller.exchangeDebugState(request)
-	} else if client, err := s.controller.getPeerClient(member); err == nil {
-		response, _ = client.ExchangeDebugState(ctx, request)
-	}
-	return response
+	return newest, err
 }
