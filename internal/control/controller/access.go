@@ -76,10 +76,34 @@ func (c *controller) authorizeBuild(user identity.Identity, build ids.Build) (bu
 // authorizeBuildUnderLease is authorizeBuild for a caller that has not synchronized the state. It fails with
 // UNAVAILABLE if waitForAccessChange may have returned on another controller for a command that this one lacks.
 func (c *controller) authorizeBuildUnderLease(user identity.Identity, build ids.Build) (buildAccess, error) {
-	if !c.raft.HasLease() {
-		return buildAccess{}, c.convertError(consensus.ErrNotReady)
+	if err := c.CheckLease(); err != nil {
+		return buildAccess{}, err
 	}
 	return c.authorizeBuild(user, build)
+}
+
+// CheckLease implements artifact.Access.
+func (c *controller) CheckLease() error {
+	if !c.raft.HasLease() {
+		return c.convertError(consensus.ErrNotReady)
+	}
+	return nil
+}
+
+// waitForAccessLoss returns the reason once access is no longer granted, or nil when ctx ends.
+// It needs no lease, because a controller that loses its quorum closes the connections of users.
+func (c *controller) waitForAccessLoss(ctx context.Context, access buildAccess) error {
+	for {
+		reconciled := c.getReconciled()
+		if _, err := c.authorizeBuild(access.user, access.record.Id); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-reconciled:
+		}
+	}
 }
 
 // waitForAccessChange follows a command that takes access away. It returns once every other controller,

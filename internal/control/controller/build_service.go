@@ -52,10 +52,11 @@ func (s *buildService) GetTrace(request *pb.BuildRequest, stream grpc.ServerStre
 	if err != nil {
 		return err
 	}
+	send := authorizeStream(c, access, stream.Send)
 	if access.coordinator == nil {
-		return coordinator.SendSavedTrace(ctx, access.record, c.artifacts, stream.Send)
+		return coordinator.SendSavedTrace(ctx, access.record, c.artifacts, send)
 	}
-	return access.coordinator.SendTrace(ctx, stream.Send)
+	return access.coordinator.SendTrace(ctx, send)
 }
 
 func (s *buildService) KillBuild(ctx context.Context, request *pb.BuildRequest) (*pb.BuildStatus, error) {

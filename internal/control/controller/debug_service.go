@@ -163,7 +163,7 @@ func (s *debugService) ListMessages(request *pb.ListMessagesRequest, stream grpc
 	if err != nil {
 		return err
 	}
-	return access.server.ListMessages(stream.Context(), access.user.Name, request, stream.Send)
+	return access.server.ListMessages(stream.Context(), access.user.Name, request, authorizeStream(s.controller, access.buildAccess, stream.Send))
 }
 
 func (s *debugService) QueryThread(ctx context.Context, request *pb.QueryThreadRequest) (*pb.QueryResult, error) {

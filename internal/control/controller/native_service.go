@@ -200,6 +200,8 @@ func (g *nativeGateway) RunSession(client grpc.BidiStreamingServer[pb.SessionInp
 	if err := c.auditAccess(ctx, access, sessionActions[start.Kind], strings.TrimSpace(detail)); err != nil {
 		return err
 	}
+	// The program of a session can act without any input or output.
+	go func() { cancel(c.waitForAccessLoss(ctx, access)) }()
 	node, err := pb.NewNativeServiceClient(connection).RunSession(ctx)
 	if err == nil {
 		// The node's status arrives with Recv.

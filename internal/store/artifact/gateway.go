@@ -32,6 +32,8 @@ var userRoles = []identity.Role{identity.RoleUser, identity.RoleAdministrator}
 type Access interface {
 	// SynchronizeState returns a gRPC status error unless the controller's state is up to date.
 	SynchronizeState(ctx context.Context) error
+	// CheckLease returns a gRPC status error if the controller may lack a confirmed change of access. It does not block.
+	CheckLease() error
 	// ReserveBuild returns the id of the build that uploadID will submit. It is idempotent, and a
 	// reservation that is never submitted expires. Its errors are gRPC status errors.
 	ReserveBuild(ctx context.Context, user identity.Identity, uploadID string) (build ids.Build, err error)
@@ -236,7 +238,9 @@ func (g *gateway) Download(request *pb.DownloadRequest, stream grpc.ServerStream
 		return convertToStatus(err)
 	}
 	hint := locationHint{group: replicaGroup(request.GetReplicaGroup())}
+	pins := &pb.ArtifactLocation{}
 	s := &search{remote: g.remote, digests: []digest{name}, hint: hint, accept: func(_ int, location *pb.ArtifactLocation) bool {
+		pins.Builds = append(pins.Builds, location.GetBuilds()...)
 		return g.canReadCopy(user, location)
 	}}
 	s.queryPredictedNodes(ctx)
@@ -254,6 +258,14 @@ func (g *gateway) Download(request *pb.DownloadRequest, stream grpc.ServerStream
 	}
 	hint.node = found.node.GetName()
 	options := readOptions{hint: hint, verifyFirst: true}
-	_, err = g.remote.readContent(ctx, contentID{name, found.size}, options, stream.Send)
+	_, err = g.remote.readContent(ctx, contentID{name, found.size}, options, func(chunk *pb.ArtifactChunk) error {
+		if err := g.access.CheckLease(); err != nil {
+			return err
+		}
+		if !g.canReadCopy(user, pins) {
+			return status.Errorf(codes.PermissionDenied, "%s no longer has permission to read a build that holds artifact %s", user.Name, name)
+		}
+		return stream.Send(chunk)
+	})
 	return convertToStatus(err)
 }

@@ -28,6 +28,8 @@ type testAccess struct{}
 
 func (testAccess) SynchronizeState(context.Context) error { return nil }
 
+func (testAccess) CheckLease() error { return nil }
+
 func (testAccess) ReserveBuild(_ context.Context, _ identity.Identity, uploadID string) (ids.Build, error) {
 	build, err := strconv.ParseUint(uploadID, 10, 64)
 	return ids.Build(build), err

@@ -22,12 +22,14 @@ import (
 // testPool is a fixed pool in which an upload id is the build id and users may read every build.
 type testPool struct{ nodes []*pb.NodeStatus }
 
-func (p *testPool) ListNodes() []*pb.NodeStatus                  { return p.nodes }
-func (*testPool) ListControllerAddresses() []string              { return nil }
-func (*testPool) CheckHealth() error                             { return nil }
-func (*testPool) HasBuildEnded(ids.Build) bool                   { return false }
-func (*testPool) IsPinExpired(ids.Build) bool                    { return false }
-func (*testPool) SynchronizeState(context.Context) error         { return nil }
+func (p *testPool) ListNodes() []*pb.NodeStatus          { return p.nodes }
+func (*testPool) ListControllerAddresses() []string      { return nil }
+func (*testPool) CheckHealth() error                     { return nil }
+func (*testPool) HasBuildEnded(ids.Build) bool           { return false }
+func (*testPool) IsPinExpired(ids.Build) bool            { return false }
+func (*testPool) SynchronizeState(context.Context) error { return nil }
+func (*testPool) CheckLease() error                      { return nil }
+
 func (*testPool) IsBuildOwner(identity.Identity, ids.Build) bool { return true }
 
 func (*testPool) CanReadBuild(identity.Identity, ids.Build) bool { return true }
