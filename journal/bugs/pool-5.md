@@ -10,6 +10,6 @@ Ids: pool-5. Tier 2. Status: fixed
 **Fix** Those replicas are pinned in a reserved replica group, whose pins eviction, repair and drains treat as unsynced once the build has ended. A sync by the program, a checkpoint or the result adds pins in the artifact's own group, which stay.
 An artifact above 64 KiB that a thread has read with `read_artifact` is still synced for the retention time, and so are the pins of earlier releases.
 
-**Test** `TestDisksRecoverAfterBuildFailsForLackOfSpace` (test/recovery; it needs root for tmpfs) now waits for free space too, without its limit of 8 s. `TestTemporaryReplicasAreEvictedAfterTheBuildUnlessSynced` (internal/store/artifact).
+**Test** `TestDisksRecoverAfterBuildFailsForLackOfSpace` (test/recovery; it needs root for tmpfs) requires free space and no impaired node within 8 s. `TestTemporaryReplicasAreEvictedAfterTheBuildUnlessSynced` (internal/store/artifact).
 
 **Cost** The digest selects the nodes of these replicas, so a writer connects to more nodes, and a reader whose producer has failed searches the pool. A later sync of the artifact can make further copies.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -39,7 +40,7 @@ def main():
 `)
 	require.Equal(t, "failed", build.State)
 	t.Log(build.Error)
-	harness.WaitUntil(t, "every disk has room for another artifact, and no node is impaired", func() bool {
+	areDisksRecovered := func() bool {
 		for _, member := range members {
 			var statistics syscall.Statfs_t
 			require.NoError(t, syscall.Statfs(member.DataDirectory, &statistics))
@@ -48,5 +49,11 @@ def main():
 			}
 		}
 		return !strings.Contains(cluster.RunAllstop("nodes").RequireSuccess(t), "impaired")
+	}
+	deadline := time.Now().Add(8 * time.Second)
+	harness.WaitUntil(t, "every disk has room for another artifact, and no node is impaired", func() bool {
+		isRecovered := areDisksRecovered()
+		require.True(t, isRecovered || time.Now().Before(deadline), "the disks have not recovered within 8 s")
+		return isRecovered
 	})
 }
