@@ -1,6 +1,6 @@
 # core-24: `allstop kill` did not name a command on a node that was declared dead
 
-Ids: core-24. Tier 3. Status: partly fixed (a new coordinator does not know the nodes that its predecessor has fenced)
+Ids: core-24. Tier 3. Status: fixed
 
 **Found by** an independent model that tested the core.
 
@@ -8,8 +8,8 @@ Ids: core-24. Tier 3. Status: partly fixed (a new coordinator does not know the 
 
 **Cause.** `publishShards` removed a former owner from the members, and `describeSurvivors` read only those.
 
-**Fix.** The coordinator keeps the nodes that lost their shards while silent, until their next session.
+**Fix.** The coordinator keeps the nodes that lost their shards while silent, until their next session. The build's record lists them too, so a new coordinator takes over those that are still silent.
 
-**Test.** `TestKillNamesCommandOnNodeThatWasDeclaredDead` in `test/recovery`.
+**Test.** `TestKillNamesCommandOnNodeThatWasDeclaredDead` and `TestKillNamesCommandOnNodeThatAnEarlierCoordinatorDeclaredDead` in `test/recovery`.
 
 **Cost.** `kill` also names a crashed node that has not returned.

@@ -15,7 +15,13 @@ import (
 	"allstop/test/harness"
 )
 
-func TestKillNamesCommandOnNodeThatWasDeclaredDead(t *testing.T) {
+func TestKillNamesCommandOnNodeThatWasDeclaredDead(t *testing.T) { checkKillNamesDeadNode(t, false) }
+
+func TestKillNamesCommandOnNodeThatAnEarlierCoordinatorDeclaredDead(t *testing.T) {
+	checkKillNamesDeadNode(t, true)
+}
+
+func checkKillNamesDeadNode(t *testing.T, killsCoordinator bool) {
 	harness.SkipUnlessLong(t)
 	cluster, startLogPath := harness.StartCluster(t, 4), filepath.Join(t.TempDir(), "starts")
 	build := cluster.SubmitProgram(`
@@ -40,6 +46,10 @@ def main():
 	defer cluster.SendSignal(node, syscall.SIGCONT)
 	// The command starts a second time once its node has been declared dead.
 	waitForCommands(2)
+	if killsCoordinator {
+		type listing struct{ Coordinator string }
+		cluster.KillMember(harness.DecodeJSON[struct{ Builds []listing }](t, cluster.RunAllstop("ps", "--json").RequireSuccess(t)).Builds[0].Coordinator)
+	}
 	result := cluster.RunAllstop("kill", build)
 	result.RequireSuccess(t)
 	paths, err := filepath.Glob("/proc/[0-9]*/cmdline")

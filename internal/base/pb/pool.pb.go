@@ -830,6 +830,8 @@ type BuildRecord struct {
 	Queued bool `protobuf:"varint,17,opt,name=queued" json:"queued,omitempty"`
 	// Synced artifacts, each an encoded TraceSegment, in order.
 	TraceSegments []*ArtifactRef `protobuf:"bytes,18,rep,name=trace_segments,json=traceSegments" json:"trace_segments,omitempty"`
+	// The names of the nodes that have lost a shard while they counted as dead. Dropped when the build ends.
+	FencedOwners  []string `protobuf:"bytes,32,rep,name=fenced_owners,json=fencedOwners" json:"fenced_owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1000,6 +1002,13 @@ func (x *BuildRecord) GetQueued() bool {
 func (x *BuildRecord) GetTraceSegments() []*ArtifactRef {
 	if x != nil {
 		return x.TraceSegments
+	}
+	return nil
+}
+
+func (x *BuildRecord) GetFencedOwners() []string {
+	if x != nil {
+		return x.FencedOwners
 	}
 	return nil
 }
@@ -1669,7 +1678,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"generation\x12&\n" +
 	"\x05owner\x18\x02 \x01(\v2\x10.allstop.v1.PeerR\x05owner\x12*\n" +
 	"\abackups\x18\x03 \x03(\v2\x10.allstop.v1.PeerR\abackups\x12#\n" +
-	"\rfollows_crash\x18\x04 \x01(\bR\ffollowsCrash\"\x85\a\n" +
+	"\rfollows_crash\x18\x04 \x01(\bR\ffollowsCrash\"\xaa\a\n" +
 	"\vBuildRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1f\n" +
@@ -1694,7 +1703,8 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"debugState\x12&\n" +
 	"\x03end\x18\x10 \x01(\v2\x14.allstop.v1.BuildEndR\x03end\x12\x16\n" +
 	"\x06queued\x18\x11 \x01(\bR\x06queued\x12>\n" +
-	"\x0etrace_segments\x18\x12 \x03(\v2\x17.allstop.v1.ArtifactRefR\rtraceSegments\x1aB\n" +
+	"\x0etrace_segments\x18\x12 \x03(\v2\x17.allstop.v1.ArtifactRefR\rtraceSegments\x12#\n" +
+	"\rfenced_owners\x18  \x03(\tR\ffencedOwners\x1aB\n" +
 	"\x14SavedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xef\x01\n" +

@@ -56,6 +56,9 @@ func (c *Coordinator) revokeShardsOfOtherNodes() {
 	for _, status := range c.pool.ListNodes() {
 		if name := status.Record.Peer.Name; c.members[name] == nil {
 			c.revokeShards(name)
+			if (status.IsAbsent || status.Health != pb.NodeHealth_NODE_HEALTH_ALIVE) && slices.Contains(c.record.FencedOwners, string(name)) {
+				c.fencedNodes[name] = true
+			}
 		}
 	}
 }

@@ -163,6 +163,7 @@ func (s *State) updateBuild(update *pb.BuildUpdate, timeUnixMs int64) (*pb.Build
 	if err != nil {
 		return nil, err
 	}
+	addFencedOwners(record, update.Shards)
 	if record.Shards, err = mergeShards(record.Shards, update.Shards); err != nil {
 		return nil, err
 	}
@@ -195,6 +196,19 @@ func (s *State) updateBuild(update *pb.BuildUpdate, timeUnixMs int64) (*pb.Build
 		s.storeBuild(record)
 	}
 	return record, nil
+}
+
+// addFencedOwners records the nodes that lose one of changed without a handover, and so may still run its commands.
+func addFencedOwners(record *pb.BuildRecord, changed []*pb.Shard) {
+	for _, shard := range changed {
+		if int(shard.Id) >= len(record.Shards) || shard.Current.GetOwner() != nil && !shard.Current.FollowsCrash {
+			continue
+		}
+		name := record.Shards[shard.Id].Current.GetOwner().GetName()
+		if name != "" && name != shard.Current.GetOwner().GetName() && !slices.Contains(record.FencedOwners, string(name)) {
+			record.FencedOwners = append(slices.Clip(record.FencedOwners), string(name))
+		}
+	}
 }
 
 // appendSegment returns the segments before index followed by segment, or all segments if that is nil.
@@ -239,7 +253,7 @@ func (s *State) endBuild(record *pb.BuildRecord, end *pb.BuildEnd, timeUnixMs in
 	end.EndTimeUnixMs = cmp.Or(end.EndTimeUnixMs, timeUnixMs)
 	s.renewReservation(record.Id, timeUnixMs)
 	record.End, record.Queued = end, false
-	record.Program, record.Shards, record.DebugState, record.SavedLineCounts = nil, nil, nil, nil
+	record.Program, record.Shards, record.DebugState, record.SavedLineCounts, record.FencedOwners = nil, nil, nil, nil, nil
 	s.storeBuild(record)
 	s.admitBuilds()
 }
