@@ -99,7 +99,7 @@ func (a *attempt) probeController(ctx context.Context) error {
 	}()
 	go func() {
 		for build != noBuild && !a.route.hasBuildEnded && wakeup.SleepFor(ctx, r.timeouts.overdue) {
-			if current, err := r.lookUpRoute(ctx, build, r.controllers); err == nil && current.address != a.route.address {
+			if current, err := r.lookUpRoute(ctx, build, r.listControllers()); err == nil && current.address != a.route.address {
 				results <- fmt.Errorf("%w, and %s has replaced it", errReplaced, current.address)
 				return
 			}

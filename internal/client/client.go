@@ -42,6 +42,7 @@ func New(config *Config) (*Client, error) {
 	dialer.UseControllerTunnels(config.Controllers)
 	fetcher := newRevocationFetcher(dialer, credentials, config.Controllers)
 	router := newRouter(config.Controllers, fetcher.connectController, dialer.CountTraffic())
+	router.reloadControllers = config.reloadControllers
 	fetcher.recordContact = func() { router.hasContact.Store(true) }
 	return &Client{config: config, dialer: dialer, router: router, user: credentials.GetIdentity()}, nil
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -24,6 +25,8 @@ type Config struct {
 	Controllers []string `json:"controllers"`
 	// Credentials is the PEM bundle of a user or administrator.
 	Credentials string `json:"credentials"`
+	// Path is the absolute path from which LoadConfig has read the configuration, or empty. The file does not contain it.
+	Path string `json:"path,omitempty"`
 }
 
 // LoadConfig reads and validates the client configuration at path.
@@ -48,13 +51,26 @@ func LoadConfig(path string) (*Config, error) {
 	case config.Credentials == "":
 		return nil, fmt.Errorf("client configuration %s has no credentials", path)
 	}
+	config.Path, _ = filepath.Abs(path) // Without a working directory, the file is not read again.
 	return config, nil
+}
+
+// reloadControllers returns the addresses that the file of c has now, or nil if it cannot be read again.
+func (c *Config) reloadControllers() []string {
+	if info, err := os.Stat(c.Path); err != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	reloaded, err := LoadConfig(c.Path)
+	if err != nil {
+		return nil
+	}
+	return reloaded.Controllers
 }
 
 // WriteConfig atomically replaces path with config in the present format version, with mode 0600.
 func WriteConfig(path string, config *Config) error {
 	versioned := *config
-	versioned.Version = ConfigVersion
+	versioned.Version, versioned.Path = ConfigVersion, ""
 	content, err := json.MarshalIndent(versioned, "", "  ")
 	if err != nil {
 		return fmt.Errorf("encode client configuration: %w", err)

@@ -60,9 +60,13 @@ var defaultTimeouts = timeouts{
 
 // router chooses the controller for each call, and repeats the call when that controller fails.
 type router struct {
-	controllers []string
-	connect     func(address string) (grpc.ClientConnInterface, error)
-	getTraffic  func(address string) *transport.Traffic
+	// controllersMutex guards controllers, which only grows.
+	controllersMutex sync.Mutex
+	controllers      []string
+	// reloadControllers returns the addresses that are configured now. It may be nil.
+	reloadControllers func() []string
+	connect           func(address string) (grpc.ClientConnInterface, error)
+	getTraffic        func(address string) *transport.Traffic
 	// announceWait receives a line for the user with the reason for a long wait.
 	announceWait func(text string)
 	timeouts     timeouts
@@ -101,20 +105,45 @@ func newRouter(controllers []string, connect func(string) (grpc.ClientConnInterf
 	return &router{controllers: shuffled, connect: connect, getTraffic: getTraffic, announceWait: func(string) {}, timeouts: defaultTimeouts}
 }
 
+func (r *router) listControllers() []string {
+	r.controllersMutex.Lock()
+	defer r.controllersMutex.Unlock()
+	return r.controllers
+}
+
+// addReloadedControllers lets a client outlast the replacement of all controllers of its start.
+func (r *router) addReloadedControllers() {
+	if r.reloadControllers == nil {
+		return
+	}
+	addresses := r.reloadControllers()
+	r.controllersMutex.Lock()
+	defer r.controllersMutex.Unlock()
+	for _, address := range addresses {
+		if !slices.Contains(r.controllers, address) {
+			r.controllers = append(r.controllers, address)
+		}
+	}
+}
+
 // routeRequest runs the call against the controller that serves its build until the result is not
 // UNAVAILABLE. After a controller has failed the call, it tries all others before that one again.
 func (r *router) routeRequest(ctx context.Context, request request) error {
-	key := routeKey{request.build, int(request.affinity % uint64(max(len(r.controllers), 1)))}
-	controllers := slices.Concat(r.controllers[key.controllerIndex:], r.controllers[:key.controllerIndex])
+	controllers := r.listControllers()
+	key := routeKey{request.build, int(request.affinity % uint64(max(len(controllers), 1)))}
+	controllers = slices.Concat(controllers[key.controllerIndex:], controllers[:key.controllerIndex])
 	candidates := controllers
 	var outage time.Duration
 	isAnnounced := false
 	for {
 		startTime, current := time.Now(), &attempt{router: r, request: &request}
 		var err error
-		if current.route, err = r.findRoute(ctx, key, candidates); err != nil && len(candidates) < len(r.controllers) {
-			candidates = controllers
-			current.route, err = r.findRoute(ctx, key, candidates)
+		if current.route, err = r.findRoute(ctx, key, candidates); err != nil {
+			r.addReloadedControllers()
+			if controllers = append(controllers, r.listControllers()[len(controllers):]...); len(candidates) < len(controllers) {
+				candidates = controllers
+				current.route, err = r.findRoute(ctx, key, candidates)
+			}
 		}
 		if err == nil {
 			err = current.runCall(ctx)

@@ -146,6 +146,9 @@ func RunDaemon(ctx context.Context, config Config) error {
 	if n.record.Router = config.IsRouter; config.IsRouter {
 		n.mesh.StartRouter(ctx, n.server)
 	}
+	if err := membership.CheckRecordSize(n.record); err != nil {
+		return err
+	}
 	n.agent = membership.NewAgent(membership.AgentConfig{
 		Self: n.record, Controllers: config.Controllers, Dialer: n.dialer, Credentials: credentials,
 		ConnectRouter: n.mesh.ConnectRouter, GetLoad: n.getLoad, HandleShares: n.handleShares,

@@ -25,6 +25,8 @@ import (
 const (
 	historyFileName      = "pool.json"
 	historyFormatVersion = 1
+	// joinedSuffix names an empty file, which tells a directory whose file was deleted from that of an earlier release.
+	joinedSuffix = ".joined"
 	// historySaveInterval is the shortest time between two writes of the file.
 	historySaveInterval = time.Second
 )
@@ -60,6 +62,11 @@ func openHistoryFile(directory string) (*historyFile, error) {
 	}
 	file.saved = stored
 	return file, nil
+}
+
+func (f *historyFile) hasExisted() bool {
+	_, err := os.Lstat(f.path + joinedSuffix)
+	return !f.isMissing || err == nil
 }
 
 func computeHistoryChecksum(stored *pb.StoredPoolHistory) uint32 {
@@ -98,6 +105,9 @@ func (f *historyFile) saveHistory(history *pb.PoolHistory, controllerCount int) 
 	}
 	stored.Checksum = computeHistoryChecksum(stored)
 	content, err := protojson.Marshal(stored)
+	if err == nil && previous == nil {
+		err = os.WriteFile(f.path+joinedSuffix, nil, 0o600)
+	}
 	if err == nil {
 		err = durablefile.ReplaceFile(f.path, content, 0o600)
 	}
@@ -112,7 +122,7 @@ func (f *historyFile) saveHistory(history *pb.PoolHistory, controllerCount int) 
 func (n *node) joinPool(ctx context.Context, file *historyFile) (hasJoined bool) {
 	request := &pb.HistoryRequest{}
 	if file.saved == nil {
-		request.TraceSamples, request.HasDamagedIdentity = n.listTraceSamples(), !file.isMissing
+		request.TraceSamples, request.HasLostIdentity = n.listTraceSamples(), file.hasExisted()
 	}
 	return n.agent.JoinPool(ctx, membership.JoinConfig{
 		Saved: file.saved, Request: request, AcceptHistory: func(frame *pb.ControllerSessionFrame) error { return n.acceptHistory(file, frame) },

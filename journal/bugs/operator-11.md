@@ -15,7 +15,7 @@ Migration: the first start commits the first marker, and nodes adopt it. A contr
 Once a majority of the others agree on an id, it keeps the file as `raft.db.unidentified` and catches up from an empty disk.
 
 A node that has builds but no intact `pool.json` describes up to 64 of its trace segments, which have times in microseconds and which the builds' records list. One listed segment proves that the directory is this pool's.
-Otherwise, one from outside the time in which its build ran shows that it is not. Without either, the directory is adopted only if the pool has a record of that node that lacks the file, or any record of it if the file is damaged.
+Otherwise, one from outside the time in which its build ran shows that it is not. Without either, the directory is adopted only if the pool has a record of that node that lacks the file, or any record of it if the file is damaged or deleted. [operator-38](operator-38.md) adds one case.
 The file has a checksum: an altered marker id had looked like a restore, and made the node delete synced artifacts. An unreadable file counts as damaged; it had kept the node from starting.
 
 **Test.** `TestReleasedNodeDirectoryOfAnotherPoolIsRefused` and `TestReleasedNodeDirectoryThatIsReplacedDuringTheUpgradeIsRefused` (test/upgrade), `TestNodesWithADamagedPoolIdentityKeepTheirArtifacts`, `TestDirectoryOfAnotherPoolWithADamagedIdentityIsRefused` and `TestMembersRefuseDisksOfAnotherPool` (test/operations), `TestReleasedDiskJoinsMigratedPool` and `TestReleasedPoolOpensWhole` for all three releases (test/upgrade), `TestCheckCompatible`.

@@ -7,9 +7,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness"
 )
 
 // A released disk has no pool identity, so the disks of the same pool and of another one look alike.
@@ -48,4 +51,33 @@ func TestReleasedDiskJoinsMigratedPool(t *testing.T) {
 func (p *pool) issueAdministrator(name, controllerAddress string) {
 	p.runAs("operator", "credentials", "issue", "administrator", name, "--authority", filepath.Join(p.Client.Directory, "authority"),
 		"--controllers", controllerAddress, "--output", p.getConfigPath(name)).RequireSuccess(p.t)
+}
+
+// A node that has stored no trace of a restored build has no evidence of its pool.
+func TestRestoreOfAReleasedBackupAcceptsLaterNodes(t *testing.T) {
+	archive, err := zip.OpenReader(getArchivePath("d0559017"))
+	require.NoError(t, err)
+	defer archive.Close()
+	p := startPool(t)
+	p.restoreDataDirectories(archive)
+	p.startDaemons()
+	originals := slices.Clone(p.Nodes)
+	added := []*harness.Daemon{p.AddNode(), p.AddNode()}
+	p.WaitUntilHealthy()
+	for _, node := range originals {
+		p.runAs("operator", "drain", node.Name).RequireSuccess(t)
+	}
+	for _, daemon := range p.listDaemons() {
+		daemon.KillProcess()
+	}
+
+	p.Nodes = nil
+	p.restoreDataDirectories(archive)
+	p.Nodes = added
+	for _, node := range added {
+		require.NoError(t, os.Remove(filepath.Join(node.DataDirectory, "pool.json")))
+	}
+	removeSegments(t, added[0].DataDirectory)
+	p.startDaemons()
+	p.runAs("operator", "artifact", "get", computeSyncedDigest("b-1"), "--output", filepath.Join(t.TempDir(), "synced")).RequireSuccess(t)
 }

@@ -161,10 +161,10 @@ type HistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From a data directory without a pool identity: some of its trace segments.
 	TraceSamples []*TraceSample `protobuf:"bytes,1,rep,name=trace_samples,json=traceSamples" json:"trace_samples,omitempty"`
-	// The directory has a pool.json that is damaged or unreadable.
-	HasDamagedIdentity bool `protobuf:"varint,2,opt,name=has_damaged_identity,json=hasDamagedIdentity" json:"has_damaged_identity,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The directory has had a pool.json, which is now damaged, unreadable or deleted.
+	HasLostIdentity bool `protobuf:"varint,2,opt,name=has_lost_identity,json=hasLostIdentity" json:"has_lost_identity,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HistoryRequest) Reset() {
@@ -204,9 +204,9 @@ func (x *HistoryRequest) GetTraceSamples() []*TraceSample {
 	return nil
 }
 
-func (x *HistoryRequest) GetHasDamagedIdentity() bool {
+func (x *HistoryRequest) GetHasLostIdentity() bool {
 	if x != nil {
-		return x.HasDamagedIdentity
+		return x.HasLostIdentity
 	}
 	return false
 }
@@ -1096,10 +1096,10 @@ const file_allstop_v1_membership_proto_rawDesc = "" +
 	"\fsubscription\x18\x03 \x01(\v2\x1c.allstop.v1.ViewSubscriptionH\x00R\fsubscription\x12-\n" +
 	"\x05build\x18\x04 \x01(\v2\x15.allstop.v1.NodeFrameH\x00R\x05build\x12E\n" +
 	"\x0fhistory_request\x18\x05 \x01(\v2\x1a.allstop.v1.HistoryRequestH\x00R\x0ehistoryRequestB\x06\n" +
-	"\x04kind\"\x80\x01\n" +
+	"\x04kind\"z\n" +
 	"\x0eHistoryRequest\x12<\n" +
-	"\rtrace_samples\x18\x01 \x03(\v2\x17.allstop.v1.TraceSampleR\ftraceSamples\x120\n" +
-	"\x14has_damaged_identity\x18\x02 \x01(\bR\x12hasDamagedIdentity\"\x81\x01\n" +
+	"\rtrace_samples\x18\x01 \x03(\v2\x17.allstop.v1.TraceSampleR\ftraceSamples\x12*\n" +
+	"\x11has_lost_identity\x18\x02 \x01(\bR\x0fhasLostIdentity\"\x81\x01\n" +
 	"\vTraceSample\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\"\n" +

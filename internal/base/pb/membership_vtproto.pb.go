@@ -188,9 +188,9 @@ func (m *HistoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HasDamagedIdentity {
+	if m.HasLostIdentity {
 		i--
-		if m.HasDamagedIdentity {
+		if m.HasLostIdentity {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1067,7 +1067,7 @@ func (m *HistoryRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.HasDamagedIdentity {
+	if m.HasLostIdentity {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1719,7 +1719,7 @@ func (m *HistoryRequest) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasDamagedIdentity", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostIdentity", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1736,7 +1736,7 @@ func (m *HistoryRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.HasDamagedIdentity = bool(v != 0)
+			m.HasLostIdentity = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -48,7 +48,7 @@ type PoolCommand struct {
 	//	*PoolCommand_AddMarker
 	//	*PoolCommand_SetMaxRunningBuilds
 	Kind isPoolCommand_Kind `protobuf_oneof:"kind"`
-	// With add_marker: the build ids up to this one count as allocated.
+	// With add_marker, only after a restore: the build ids up to this one count as allocated.
 	LastBuild ids.Build `protobuf:"varint,30,opt,name=last_build,json=lastBuild" json:"last_build,omitempty"`
 	// Kept if the command succeeds. The state machine sets its build.
 	AuditRecord *AuditRecord `protobuf:"bytes,14,opt,name=audit_record,json=auditRecord" json:"audit_record,omitempty"`

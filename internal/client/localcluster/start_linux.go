@@ -23,7 +23,7 @@ const readinessTimeout = 90 * time.Second
 
 // StartCluster creates the cluster in options.Directory, or restarts its members that are down. It returns when
 // every controller sees the present process of every node as alive. It does not wait for members that
-// SIGSTOP has suspended. If it fails and no member ran before, it stops those that it started.
+// SIGSTOP has suspended, or that the pool has revoked or removed. If it fails and no member ran before, it stops those that it started.
 func StartCluster(ctx context.Context, options Options) error {
 	if options.Directory == "" {
 		return errors.New("cluster directory is empty, expected a path")
@@ -86,6 +86,8 @@ type startup struct {
 	started map[string]bool
 	// listening holds the names of the controllers that have accepted a connection.
 	listening map[string]bool
+	// excluded holds the names of the members for which isExcludedFromPool has been true.
+	excluded map[string]bool
 	// staleIncarnations holds incarnations whose process has exited, but which a controller may still list as alive.
 	staleIncarnations map[uint64]bool
 }
@@ -106,12 +108,16 @@ func runStartup(ctx context.Context, options Options, processes *sync.WaitGroup)
 	defer dialer.Close()
 	s := &startup{
 		cluster: c, options: options, dialer: dialer, abort: abort, processes: processes,
-		started: map[string]bool{}, listening: map[string]bool{}, staleIncarnations: map[uint64]bool{},
+		started: map[string]bool{}, listening: map[string]bool{}, excluded: map[string]bool{}, staleIncarnations: map[uint64]bool{},
 	}
 	for startTime := time.Now(); ; {
 		blocker, err := s.advanceStartup(ctx)
 		if err != nil || blocker == nil {
 			return err
+		}
+		// An earlier call could find a port closed, and gRPC would then delay an ordinary start.
+		if time.Since(startTime) > requestTimeout && s.isExcludedFromPool(ctx, blocker.member) {
+			s.excluded[blocker.member.name] = true
 		}
 		if time.Since(startTime) > readinessTimeout {
 			return fmt.Errorf("the cluster is not ready after %v: %s %s; %s",
@@ -148,7 +154,7 @@ func (s *startup) advanceStartup(ctx context.Context) (*blocker, error) {
 	if err != nil {
 		return nil, err
 	}
-	views, blocker := s.fetchViews(ctx, controllers[stateRunning])
+	views, blocker := s.fetchViews(ctx, s.omitExcluded(controllers[stateRunning]))
 	if blocker != nil {
 		return blocker, nil
 	}
@@ -162,7 +168,7 @@ func (s *startup) advanceStartup(ctx context.Context) (*blocker, error) {
 	if blocker, err := s.startMembers(nodes); blocker != nil || err != nil {
 		return blocker, err
 	}
-	return s.findAbsentNode(views, nodes[stateRunning]), nil
+	return s.findAbsentNode(views, s.omitExcluded(nodes[stateRunning])), nil
 }
 
 func groupByState(members []*member) (map[processState][]*member, error) {

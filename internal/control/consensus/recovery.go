@@ -45,6 +45,8 @@ type recovery struct {
 	watermark logPosition
 	// waitingReason explains why a step cannot complete.
 	waitingReason string
+	// isSuperseded is set once isAddressedToLaterProcess has been true, which voids this recovery.
+	isSuperseded bool
 }
 
 // logPosition identifies a log entry.
@@ -61,7 +63,7 @@ func compareLogPositions(first, second logPosition) int {
 func (n *Node) advanceRecovery() error {
 	r := &n.recovery
 	if r.complete {
-		return nil
+		return n.checkSupersession()
 	}
 	fencePeers, reason := n.findFencePeers()
 	if reason == "" && r.fenceTerm == 0 {
@@ -202,6 +204,10 @@ func (n *Node) stepMessage(message *raftpb.Message) {
 	isVoteRequest := message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
 	if !n.recovery.complete || !n.isAcceptedMember(message.GetFrom()) ||
 		isVoteRequest && compareLogPositions(logPosition{message.GetLogTerm(), message.GetIndex()}, n.recovery.watermark) < 0 {
+		return
+	}
+	if n.isAddressedToLaterProcess(message) {
+		n.recovery.isSuperseded = true
 		return
 	}
 	_ = n.raft.Step(message) // Fails for a dropped proposal or a removed sender; both are like message loss.

@@ -91,7 +91,7 @@ type controller struct {
 // RunDaemon serves until ctx ends, and then returns nil.
 func RunDaemon(ctx context.Context, config Config) error {
 	for {
-		if err := runController(ctx, config); !errors.Is(err, consensus.ErrDiskSetAside) {
+		if err := runController(ctx, config); !errors.Is(err, consensus.ErrDiskSetAside) && !errors.Is(err, consensus.ErrSuperseded) {
 			return err
 		}
 	}

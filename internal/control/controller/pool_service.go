@@ -144,12 +144,13 @@ func (s *poolService) ListControllers(ctx context.Context, _ *pb.Empty) (*pb.Con
 }
 
 func (s *poolService) ListRevokedControllers(ctx context.Context, _ *pb.Empty) (*pb.RevocationList, error) {
-	if _, err := authenticateUser(ctx); err != nil {
+	user, err := authenticateUser(ctx)
+	if err != nil {
 		return nil, err
 	}
 	list := &pb.RevocationList{ControllerAddresses: s.controller.ListControllerAddresses()}
 	for _, revocation := range s.controller.state.ListRevocations() {
-		if revocation.Role == string(identity.RoleController) || revocation.Serial != "" {
+		if revocation.Role == string(identity.RoleController) || revocation.Serial != "" || user.Role == identity.RoleAdministrator {
 			list.Revocations = append(list.Revocations, revocation)
 		}
 	}

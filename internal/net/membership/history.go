@@ -80,7 +80,11 @@ func (r *Registry) acceptsUnidentifiedDirectory(node ids.Node, request *pb.Histo
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	entry := r.nodes[node]
-	return entry != nil && entry.registered != nil && (!entry.registered.HasPoolIdentity || request.HasDamagedIdentity)
+	if entry != nil && entry.registered != nil {
+		return !entry.registered.HasPoolIdentity || request.HasLostIdentity
+	}
+	// A backup from before the first marker gives the pool a new identity, and lacks the nodes that were added later.
+	return request.HasLostIdentity && len(r.pool.Markers) > 0 && r.pool.Markers[0].LastBuild > 0
 }
 
 // sendHistory precedes the closing of link.

@@ -109,9 +109,18 @@ func checkRecord(holder identity.Identity, record *pb.NodeRecord) error {
 	if record.GetRouter() && !holder.MayRoute {
 		return fmt.Errorf("the credentials of node %q do not permit it to be a router", holder.Name)
 	}
-	if peer.GetAddress() == "" || record.SizeVT() > limits.NodeRecordSize {
-		return fmt.Errorf("node record has address %q and %d bytes; expected an address and at most %d bytes",
-			peer.GetAddress(), record.SizeVT(), limits.NodeRecordSize)
+	if peer.GetAddress() == "" {
+		return fmt.Errorf("the record of node %q has no address", holder.Name)
+	}
+	return CheckRecordSize(record)
+}
+
+// CheckRecordSize omits the fields that depend on the data directory, so a node that has joined once can do so again.
+func CheckRecordSize(record *pb.NodeRecord) error {
+	record = record.CloneVT()
+	record.LastBuild, record.HasPoolIdentity, record.Peer.Incarnation = 0, false, 0
+	if size := record.SizeVT(); size > limits.NodeRecordSize {
+		return fmt.Errorf("the name, address and labels of the node have %d bytes, and the limit is %d", size, limits.NodeRecordSize)
 	}
 	return nil
 }
