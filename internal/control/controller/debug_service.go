@@ -46,13 +46,15 @@ func (s *debugService) routeRequest(ctx context.Context, build ids.Build) (debug
 }
 
 // routeInspection is routeRequest for a call that may report an existing stop without asking any node.
-// It confirms with Raft that the coordinator has not been replaced, so that the stop still holds.
+// It confirms that the coordinator has not been replaced, so that the stop still holds.
 func (s *debugService) routeInspection(ctx context.Context, build ids.Build) (debugAccess, error) {
 	access, err := s.routeRequest(ctx, build)
 	if err != nil || !access.coordinator.IsStopped() {
 		return access, err
 	}
-	if err := s.controller.SynchronizeState(ctx); err != nil {
+	// A successor claims the register before it acts. The empty state replaces no other, so its write only checks the term.
+	store := debugCopyStore{s.controller, build, access.record.Term}
+	if err := runWithFallback(ctx, s.controller.SynchronizeState, func(ctx context.Context) error { return store.StoreCopy(ctx, &pb.DebugState{}) }); err != nil {
 		return access, err
 	}
 	return s.routeRequest(ctx, build)
