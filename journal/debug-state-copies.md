@@ -27,7 +27,7 @@ Memory is weaker than a disk, in two ways:
 - If all controllers lose power, a change that only the register had is lost. The register is therefore used only once Raft has needed 25 ms, and Raft's write goes on.
 
 The audit record of a breakpoint is now written beside the request, as that of a session's pause already was. Attaching, detaching, and the commands `allstop pause` and `allstop resume`
-still return only once their audit record is on disk. Their effect does not wait.
+still return only once their audit record is on disk. Their effect does not wait. Since [K28](bugs/K28.md), only attaching needs a leader for that.
 
 ## Result
 

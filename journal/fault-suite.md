@@ -203,7 +203,7 @@ lost shard in `isComplete`, was not built: it would also let a refresh call a pa
 One related case follows from the code and is in none of these violations. If such a node still holds an ended thread's message in flight, its failure
 lowers the receiver's `pending_count`, which also makes a revision without a newly unreachable or lost thread.
 `TestFailureOfNodeWithOnlyAMessageInFlightMakesARevision` reproduces it. Two rules conflict here: a snapshot leaves out the messages that only a failed node held,
-and a revision rises only for a thread. The behaviour stays, and the guarantees now state it. The checker is unchanged, and would still report it. These options were not built:
+and a revision rises only for a thread. The behaviour stays, and the guarantees now state it. The checker is unchanged, and would still report it. These options were not built then; [K14](bugs/K14.md) has since built the third:
 
 | Option | Why not |
 |---|---|

@@ -8,8 +8,14 @@ Ids: K1. Tier 1. Status: partly fixed (a thread is missing while neither its nod
 
 **Cause.** Not traced in the original run. A successor learned the threads only from their nodes, and published after 4.5 s without them. When the list of an `unconfirmed` node then arrived, no revision followed.
 
-**Fix.** That list now causes a revision. During an epoch, a successor also asks the backups of each unlisted shard for its threads. Until the owner or all backups have answered, the snapshot has `unlisted_nodes`. The original run with seed 110 has not been repeated.
+**Fix.** That list now causes a revision. During an epoch, a successor also asks the backups of each unlisted shard for its threads. Until the owner or all backups have answered, the snapshot has `unlisted_nodes`. The threads from each backup are listed as soon as it has answered, even if another is silent.
+The original run, with seed 110, was repeated on five loaded cores before that last change: 30 faults, no violation.
 
-**Test.** `TestStopNamesUnlistedNodesUntilTheirThreadsAreKnown`, and `TestSuccessorListsTheThreadsOfASilentShard` in `test/stops`.
+**What is left, and why.** A spawn is known to its shard's owner, to a backup of its event log, to the shard that receives the thread, and later to the coordinator's memory.
+If all of those that have it are failed or silent, no process that the successor can reach has the thread's id. Two runs, with and without that spawn, then look the same to it, so no rule can list the thread in one and not in the other.
+That takes at least three failures: the coordinator, the owner and a backup. A further copy of each spawn, as in Raft, would only raise that number.
+
+**Test.** `TestStopNamesUnlistedNodesUntilTheirThreadsAreKnown`, `TestThreadsFromOneBackupAreListedWhileAnotherIsSilent`, and `TestSuccessorListsTheThreadsOfASilentShard` in `test/stops`.
+What is left: `TestSuccessorListsAThreadWhoseNodeAndBackupsAreSilent`, an expected failure.
 
 **Cost.** Each such backup decodes the event log once. Wire format: `LastLinesRequest`.

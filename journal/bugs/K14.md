@@ -1,6 +1,6 @@
 # K14: a DAP stack had native frames or not, by the timing of requests
 
-Ids: K14. Tier 1. Status: partly fixed (the second half: a revision can drop a pending message when a node without threads fails)
+Ids: K14. Tier 1. Status: partly fixed (a message is still dropped if its node fails before the coordinator has fetched it)
 
 **Found by** the project's own notes on native stacks.
 
@@ -18,8 +18,15 @@ Ids: K14. Tier 1. Status: partly fixed (the second half: a revision can drop a p
 
 **Symptom.** A message whose sender has ended disappears from the snapshot when its node fails.
 
-**Cause.** Only that node holds the message. fault-suite.md has four rejected remedies.
+**Cause.** A report has only the headers of messages, and each listing asked the node for the values.
 
-**Fix.** Partly: since K19, `refresh` follows the recovered shard, which holds the message again.
+**Fix.** As soon as a stop is published, the coordinator fetches the messages of each node without threads, up to 32 MiB in an epoch. The failure of that node then changes neither the snapshot nor its revision.
+A node with threads is different: its failure makes a revision in any case, which leaves out the messages that only it held, as documented.
 
-**Test.** `TestMessageOfAnEndedSenderStaysPendingWhenItsNodeFails`, an expected failure.
+**What is left.** The node can fail between its report and its answer. Closing that interval means that no stop is announced before the values have left the node, and a backup has the events that led to them,
+since a value that has been shown must survive a failure. An outbox holds 16 MiB and a backup can be slow, so that wait has no bound below the 300 ms of a stop.
+In the interval no client has seen the message, only its count. Beyond 32 MiB the limit is the controller's memory. In both cases the next revision is partial, and `refresh` restores the message after the recovery.
+
+**Test.** `TestMessageOfAnEndedSenderStaysPendingWhenItsNodeFails`. What is left: `TestMessageStaysPendingIfItsNodeFailsBeforeItIsFetched`, an expected failure.
+
+**Cost.** One request after each stop to each node that has a message in flight and no thread.

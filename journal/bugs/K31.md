@@ -26,10 +26,16 @@ Ids: K31. Tier 1. Status: partly fixed (a node that is silent for 230 ms still m
 
 With both changes, 0 of 200 storms split in a run in which d0559017 and 97702c78, on the same cores at the same time, each took 6 extra epochs.
 
-A tree of more than ten levels, one whose inner threads share no function with those that hit, or one beside a silent node can still take several stops.
-Rounds for every message in flight would never end in a build with traffic.
+In the first 60 ms of a stop with several hits, a further round ends within 300 ms even beside a silent node. Rounds then go on beyond ten while they add hits. While a thread waits in the code that has hit,
+they also deliver to all other threads that wait for a message, so the inner threads of a tree need share no function with its leaves.
 
-**Test.** `TestStormThatATreeWakesIsOneEpoch`, `TestStormWithoutAMarkerIsOneEpoch`, `TestDeliveryRound*`, `TestWaitForPeersDoesNotCountAsSilence`.
+**What is left, and why.** A storm can still take several stops beside a silent node, or if its messages need more rounds than that.
+
+- A node that is silent for 300 ms is either dead, and the stop must be announced without it, or slow, and has hits. If the user resumes before it reports, its hits can only be shown in another stop, or be dropped. Refusing that resume would let a dead node hang the build.
+- Hits that a chain of messages separates are not simultaneous: each level takes a commit and a round trip, and a program can make the chain as long as it likes. Any bound on the time of a stop cuts some chain. [stops-8](stops-8.md) is the other side of this conflict.
+
+**Test.** `TestStormThatATreeWakesIsOneEpoch`, `TestStormWithoutAMarkerIsOneEpoch`, `TestDeliveryRound*`, `TestFastDeliveryRounds*`, `TestWaitForPeersDoesNotCountAsSilence`.
+What is left: `TestStormBesideASilentNodeIsOneEpochWithoutARefresh`, an expected failure.
 
 **Cost.** Each round adds a commit and a round trip, so a stop that would have split can take over 300 ms on an overloaded pool. A stop by a woken thread costs one more frame from each
-node. A node that fails between that frame and its report delays the stop by 400 ms. `Directive` has a new field.
+node. A node that fails between that frame and its report delays the stop by 400 ms. In a build with message traffic, a stop with several hits can spend its first 60 ms on rounds that add none. `Directive` has a new field.

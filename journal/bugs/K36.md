@@ -1,15 +1,32 @@
 # K36: checks with exemptions that hide bugs
 
-Ids: K36. Tier 1. Status: partly fixed (the other exemptions remain; no user sees them)
+Ids: K36. Tier 1. Status: partly fixed (two mutants are not found; no user sees that)
 
 **Found by** the project's own journal.
 
-**Symptom.** The simulation looked for omitted threads only in `main` once a node had failed. The pause has no 5 s bound beside a controller's fault, two mutants are not found, and about 15 tests refresh until a stop is complete.
+**Symptom.** The simulation looked for omitted threads only in `main` once a node had failed, and for missed breakpoints only in threads that had never moved. It checked no hit count, logpoint, outcome of a step or message to a moved thread.
+A pause had no bound beside a controller's fault, two mutants were not found, and about 15 tests refresh until a stop is complete.
 
-**Cause.** The first exemption covered K1.
+**Cause.** The first exemption covered K1. The others date from before hits were durable.
 
-**Fix.** It now applies only to a stop that names its unlisted nodes. 6,000 schedules passed. The bound beside a controller's fault was not added, since an election and the wait of 4.5 s for thread lists exceed it (K28). The mutants were not run again.
+**Fix.**
 
-**Test.** `checkKnownThreadsListed` in the simulation. The tests of K1 and K28 show what the remaining exemptions cover.
+| Check | Now |
+|---|---|
+| Omitted threads | Only a stop that names its unlisted nodes is exempt. |
+| `breakpoint()` | Each one is shown, also across moves, drains and recoveries. No hit is shown again after a resume, unless its thread was recovered before an expression had been evaluated in it. |
+| Hit counts and logpoints | A third of the builds have one of each from their start. One in five passes must hit, and each must be logged once. |
+| Steps | The next stop completes or cancels each confirmed step. |
+| The cut | It includes numbered messages to threads that move. |
+| A pause beside a controller's fault | The simulation allows 5 s from the end of the time that it grants for a failover. The fault suite allows 15 s: 5 s each for the failover, the thread lists and the stop. |
+
+They showed [stops-5](stops-5.md), [stops-6](stops-6.md) and [stops-7](stops-7.md). With those fixed, 12,000 schedules passed, with 782 drains, 13,412 passes and 8,231 steps.
+
+One of 200 seeds with a failure in every second schedule failed its build with "cannot be proved complete". A node had lost power while the coordinator was cut off from some members for 45 s.
+Probably one of those was the owner of a log that this node backed up, which makes two failed nodes. It was not traced further.
+
+The tests that refresh stay, because a loaded host can make any stop partial. `TestStopIsCompleteDuringAStalledWrite`, whose subject is completeness, no longer refreshes to get it.
+
+**Test.** `hit_checks.go` and `stop_checks.go` in the simulation.
 
 **Cost.** None.

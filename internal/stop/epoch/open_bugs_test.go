@@ -20,3 +20,48 @@ func TestStopIsCompleteBesideAReplay(t *testing.T) {
 	require.True(t, f.IsStopped())
 	knownbug.ExpectFailure(t, "K32", true, f.GetRevision().Snapshot.Complete)
 }
+
+func TestNodeThatFallsSilentInADeliveryRoundDoesNotDelayTheStop(t *testing.T) {
+	f := stopWithMessageInFlight(t, 0)
+	require.NotNil(t, f.getDirective(1).DeliveryRound)
+	f.sendReport(0, f.newSenderReport())
+	f.advanceTime(1)
+	knownbug.ExpectFailure(t, "stops-8", true, f.IsStopped())
+}
+
+func TestStormBesideASilentNodeIsOneEpochWithoutARefresh(t *testing.T) {
+	f := newFixture(t, 2)
+	f.requestStop(0)
+	f.sendReport(0, f.newReport(0, newHit(1, 1)))
+	f.advanceTime(epoch.StopTimeout)
+	f.resumeBuild()
+	f.requestStop(1)
+	f.confirmNodes(0)
+	f.sendReport(1, f.newReport(1, newHit(1, 2)))
+	knownbug.ExpectFailure(t, "K31", false, f.IsStopped())
+}
+
+func TestMessageStaysPendingIfItsNodeFailsBeforeItIsFetched(t *testing.T) {
+	f := newPausedFixture(t)
+	f.confirmSender(0, 0)
+	report := f.newReport(1)
+	report.Shards[0].Threads, report.Shards[0].Sent = nil, []uint64{1}
+	report.Shards[0].Unacknowledged = []*pb.EnvelopeHeader{{LinkSequence: 1, ToThread: 1, MessageSequence: 1}}
+	f.sendReport(1, report)
+	require.EqualValues(t, 1, f.GetRevision().FindThread(1).PendingCount)
+	f.nodes[1].Health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
+	f.applyTopology()
+	knownbug.ExpectFailure(t, "K14", uint32(1), f.GetRevision().FindThread(1).PendingCount)
+}
+
+func TestSuccessorListsAThreadWhoseNodeAndBackupsAreSilent(t *testing.T) {
+	f := newFixture(t, 2)
+	f.silentShards[1] = true
+	f.failOver(&pb.EpochState{Started: true}, &pb.GateStatus{Mode: pb.Mode_MODE_RUN}, &pb.GateStatus{Mode: pb.Mode_MODE_RUN})
+	f.advanceTime(epoch.ListingTimeout)
+	f.pauseBuild()
+	f.confirmNodes(0)
+	f.advanceTime(epoch.StopTimeout)
+	require.True(t, f.IsStopped())
+	knownbug.ExpectFailure(t, "K1", 2, len(f.GetRevision().Snapshot.Threads))
+}

@@ -107,7 +107,7 @@ func (b *build) findStopLatency(pause record.Entry) (time.Duration, bool) {
 	return 0, false
 }
 
-// checkPauses bounds the pauses during which no controller failed.
+// checkPauses bounds the pauses. Beside the fault of a controller, the failover and the thread lists of the successor each get another listingBound.
 func (c *checker) checkPauses(b *build) {
 	for _, entry := range b.requests {
 		if entry.Request.Action != record.ActionPause {
@@ -120,6 +120,7 @@ func (c *checker) checkPauses(b *build) {
 			c.addDuration("pause, beside unknown faults", latency)
 		case c.hasFault(entry.Start, entry.Start.Add(latency), func(fault *record.Fault) bool { return !fault.IsNode }):
 			c.addDuration("pause, beside a controller fault", latency)
+			c.checkRule(latency <= 3*listingBound, RuleStopCompletes, entry, "%+v took %v beside the fault of a controller", *entry.Request, latency)
 		default:
 			c.addDuration("pause, beside a node fault or none", latency)
 			c.checkRule(latency <= listingBound, RuleStopCompletes, entry, "%+v took %v", *entry.Request, latency)

@@ -29,6 +29,7 @@ type build struct {
 	callCounts map[string]int
 	// agent is nil unless the workload has local threads.
 	agent *agentObservations
+	hits  hitObservations
 
 	session                   *debugger.Session
 	isStarted, hasBreakpoints bool
@@ -58,7 +59,7 @@ type build struct {
 func newBuild(p *pool) *build {
 	b := &build{
 		pool: p, workload: drawWorkload(), changed: wakeup.NewSignal(), launchTime: time.Now(), resumeTime: time.Now(),
-		threads: map[string]*threadTruth{}, callCounts: map[string]int{}, shownHistories: map[string][]string{},
+		threads: map[string]*threadTruth{}, callCounts: map[string]int{}, shownHistories: map[string][]string{}, hits: newHitObservations(),
 	}
 	buildsByNonce[strconv.Itoa(b.workload.nonce)] = b
 	return b
@@ -146,6 +147,9 @@ func (b *build) handleEvent(event debugger.Event) {
 		logEvent("EVENT running: %v", event.Err)
 	case debugger.EventLogs:
 		b.streamedLines = appendTexts(b.streamedLines, event.Lines)
+	case debugger.EventLogpoint:
+		logEvent("EVENT logpoint: %s", event.Text)
+		b.hits.logpointKeys = append(b.hits.logpointKeys, event.Text)
 	case debugger.EventEnded:
 		logEvent("EVENT ended")
 		b.finalStatus = event.Status
@@ -153,6 +157,7 @@ func (b *build) handleEvent(event debugger.Event) {
 		reportViolation("P0 session", "%v", event.Err)
 	default:
 		logEvent("EVENT notice: %s", event.Text)
+		b.hits.recordNotice(event.Text)
 	}
 }
 
@@ -162,14 +167,6 @@ func (b *build) acceptRevision(kind string, stop *debugger.Stop) {
 	counts[fmt.Sprintf("event: %s, complete=%t", kind, snapshot.Complete)]++
 	if b.recordHits(stop); b.stop != nil {
 		b.checkRevision(stop)
-	}
-}
-
-func (b *build) recordHits(stop *debugger.Stop) {
-	for _, thread := range stop.ListThreads(debugger.Filter{}) {
-		if stop.GetHit(thread.ID).GetReason() == pb.HitReason_HIT_REASON_BUILTIN {
-			b.getThread(thread.Name).isHitShown = true
-		}
 	}
 }
 

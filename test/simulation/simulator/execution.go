@@ -32,6 +32,12 @@ func (b *build) repeatRequest(name string, send func(context.Context) error) {
 // startBuild does not always wait for the answer, so that a pause can precede the placement of main.
 func (b *build) startBuild() {
 	b.isStarted = true
+	if rand.N(3) == 0 {
+		for _, breakpoint := range passBreakpoints {
+			b.hits.permanentBreakpoints = append(b.hits.permanentBreakpoints, requireValue(b.session.ResolveBreakpoint(breakpoint)))
+		}
+		b.setBreakpoints(debugger.Breakpoints{})
+	}
 	if rand.N(2) == 0 {
 		go b.repeatRequest("start", b.session.StartBuild)
 	} else {
@@ -41,6 +47,7 @@ func (b *build) startBuild() {
 
 func (b *build) setBreakpoints(breakpoints debugger.Breakpoints) {
 	b.hasBreakpoints = len(breakpoints.List) > 0
+	breakpoints.List = append(breakpoints.List, b.hits.permanentBreakpoints...)
 	b.repeatRequest("set breakpoints", func(ctx context.Context) error { return b.session.SetBreakpoints(ctx, breakpoints) })
 }
 
@@ -55,7 +62,14 @@ func (b *build) stopBuild() {
 }
 
 // pauseBuild returns once the build is stopped. Unless a controller has a fault, one request and failureDetectionTimeout must suffice.
+// Otherwise that timeout begins when the fault has been repaired.
 func (b *build) pauseBuild() {
+	startTime := time.Now()
+	defer func() {
+		if extendTime(&startTime, b.pool.controlRecoveryTime); time.Since(startTime) >= failureDetectionTimeout && !b.hasEnded() {
+			reportViolation("P3 late stop", "a pause gave no stop within %v after a fault of a controller", failureDetectionTimeout)
+		}
+	}()
 	retryUntilSuccess("a pause", func(context.Context) error {
 		if b.isStopped() || b.hasEnded() {
 			return nil
@@ -95,9 +109,8 @@ func (b *build) resumeBuild() {
 		if stop == nil {
 			return nil
 		}
-		b.releaseStop()
 		requestTime := time.Now()
-		err := b.session.ResumeBuild(ctx, stop)
+		err := b.endStop(stop, false, func() error { return b.session.ResumeBuild(ctx, stop) })
 		if err == nil {
 			b.resumeTime, b.hasStepped = requestTime, false
 		}
@@ -112,14 +125,18 @@ func (b *build) stepThread() {
 	}
 	for _, thread := range b.stop.stoppedThreads {
 		revision, kind := b.stop.revision, drawElement([]pb.StepKind{pb.StepKind_STEP_KIND_IN, pb.StepKind_STEP_KIND_OVER, pb.StepKind_STEP_KIND_OUT})
-		b.releaseStop()
-		b.hasStepped = true
+		b.hasStepped, b.hits.stepThread, b.hits.stepKind, b.hits.isStepLost = true, thread.ID, kind, false
 		logEvent("step %s: %v", thread.Name, kind)
-		if sendRequest("step", func(ctx context.Context) error { return b.session.StepThread(ctx, revision, thread.ID, kind) }) != nil {
+		err := sendRequest("step", func(ctx context.Context) error {
+			return b.endStop(revision, true, func() error { return b.session.StepThread(ctx, revision, thread.ID, kind) })
+		})
+		if err != nil {
 			b.resumeBuild()
 		}
 		b.waitUntil(time.Duration(b.workload.roundMs)*time.Millisecond, b.isStopped)
-		b.pauseBuild()
+		if b.pauseBuild(); err == nil && !b.hasEnded() {
+			b.checkStepOutcome(thread.Name, revision.GetSnapshot().Epoch)
+		}
 		return
 	}
 }
@@ -188,6 +205,7 @@ func (b *build) restartTask(ctx context.Context) error {
 func (b *build) inspectStop() {
 	for name, send := range map[string]func(context.Context) error{
 		"snapshot": b.inspectSnapshot, "variables": b.inspectVariables, "log": b.inspectLog, "refresh": b.refreshStop, "restart": b.restartTask,
+		"hits": b.inspectHits,
 	} {
 		if b.isStopped() && rand.N(4) == 0 && (name != "restart" || rand.N(8) == 0) {
 			_ = sendRequest(name, send) // It has logged and counted the error.

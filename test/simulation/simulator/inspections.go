@@ -45,6 +45,9 @@ func (b *build) inspectSnapshot(ctx context.Context) error {
 				pending = append(pending, strings.Trim(message.Value, `"`))
 			}
 		}
+		if runs := receiver.run.thread.runs; strings.HasPrefix(receiver.Name, "job-") && runs[0].process != receiver.run.process {
+			counts["check: pending message of a moved job"] += len(pending)
+		}
 		if counts["check: pending message"] += len(pending); !slices.Equal(sent, slices.Concat(received, pending)) {
 			reportViolation("P2 pending messages", "%s has sent %q, %s has received %q, and %q are listed as pending", sender.Name, sent, receiver.Name, received, pending)
 		}

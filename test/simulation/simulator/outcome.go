@@ -48,12 +48,7 @@ func (b *build) checkOutcome() {
 		}
 	}
 	b.checkHistories(result.Histories)
-	for name, thread := range b.threads {
-		// A recovered thread does not repeat a hit whose report was lost with its node.
-		if b.isObserved && thread.hasTrapped && !thread.isHitShown && len(thread.runs) == 1 {
-			reportViolation("P1 missed breakpoint", "%s passed breakpoint(), and no stop showed its hit", name)
-		}
-	}
+	b.checkPasses()
 }
 
 // checkHistories takes the messages that each peer has received, in order.

@@ -184,8 +184,14 @@ func (b *build) checkBuildClock(name string, clockTime time.Duration) {
 }
 
 // forEachPeerPair passes visit the messages that one stopped peer has really sent to another, and those that it has received.
+// It does the same for the feeder and each job, whose messages follow it when it moves.
 func (s *reportedStop) forEachPeerPair(visit func(sender, receiver stoppedThread, sent, received []string)) {
 	peers := s.listStoppedPeers()
+	for name, thread := range s.stoppedThreads {
+		if (name == "feeder" || strings.HasPrefix(name, "job-")) && thread.run != nil {
+			peers = append(peers, thread)
+		}
+	}
 	for _, sender := range peers {
 		for _, receiver := range peers {
 			visit(sender, receiver, selectMessages(sender.run.sent, sender.Name, receiver.Name), selectMessages(receiver.run.received, sender.Name, receiver.Name))

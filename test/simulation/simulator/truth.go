@@ -31,6 +31,8 @@ type threadRun struct {
 	checksum                          uint64
 	children, sent, received, printed []string
 	hasEnded                          bool
+	// lastPassKey is the argument of the last call of record_pass.
+	lastPassKey string
 }
 
 func (b *build) getThread(name string) *threadTruth {
@@ -73,6 +75,8 @@ func (r *threadRun) recordEvent(kind, detail string) {
 		r.build.checkDurability(detail)
 	case "breakpoint":
 		r.thread.hasTrapped = true
+	case "pass":
+		r.lastPassKey, r.build.hits.passKeys[detail] = detail, true
 	case "cancel":
 		r.build.getThread(detail).isCancelled = true
 	case "end":

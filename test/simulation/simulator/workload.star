@@ -13,6 +13,7 @@ LOCAL_COUNT = get_param("local_count", 0)
 ROUND_COUNT = get_param("round_count", 0)
 ROUND_MS = get_param("round_ms", 0)
 STEP_COUNT = 2
+FEED_COUNT = 3
 
 def draw_number(label, limit):
     return int(compute_sha256("%d %s" % (BUILD, label))[:8], 16) % limit
@@ -29,6 +30,17 @@ def print_line(key, text = ""):
 
 def begin_round(index):
     return index
+
+# Some builds have a hit condition on count_pass and a logpoint on log_pass.
+
+def count_pass(key):
+    return key
+
+def log_pass(key):
+    return key
+
+def record_pass(name, index):
+    log_pass(count_pass(observe("pass", "%s#%d" % (name, index))))
 
 # Peers exchange numbered messages. Each message and line has a digest of its sender's order of receipt.
 
@@ -49,6 +61,7 @@ def run_peer(name, directory):
             if peer_name != name:
                 observe("send", message, send_message(peer, message))
         receive_numbered(history, 1)
+        record_pass(name, index)
         if index % 3 == 0:
             print_line("%s/%d" % (name, index), digest_history(history))
     while len(history) < ROUND_COUNT * (PEER_COUNT - 1):
@@ -72,20 +85,38 @@ def run_chain(name, chain, index, parent):
     else:
         observe("report", "", send_message(parent, name))
     begin_round(index)
+    record_pass(name, 0)
     if draw_number(name + " traps", 8) == 0:
         observe("breakpoint", "", breakpoint())
     print_line(name)
 
-# Jobs compete for CPU slots, so some of them move.
+# Jobs compete for CPU slots, so some of them move. The feeder sends messages to half of them meanwhile.
 
 def compile_file(name, label, inputs):
     argv = ["compile", str(BUILD), name, label, "%dms" % draw_number(label, 4 * ROUND_MS)]
     return observe("command", label, run_command(argv, inputs = inputs, outputs = ["output"])).outputs["output"]
 
+def list_feed_messages(name):
+    return ["feeder %s %d" % (name, index) for index in range(FEED_COUNT * draw_number(name + " receives", 2))]
+
+def run_feeder(_, jobs):
+    for index in range(FEED_COUNT):
+        for name, job in jobs.items():
+            for message in list_feed_messages(name)[index:index + 1]:
+                observe("send", message, send_message(job, message))
+        observe("sleep", "", sleep_ms(draw_number("feeder", ROUND_MS)))
+
 def finish_job(name):
-    return compile_file(name, name, {})
+    output = compile_file(name, name, {})
+    record_pass(name, 1)
+    for expected in list_feed_messages(name):
+        message = observe("receive", receive_message())
+        if message != expected:
+            fail("received %r, expected %r" % (message, expected))
+    return output
 
 def run_job(name):
+    record_pass(name, 0)
     if draw_number(name + " prints", 2) == 0:
         print_line(name)
     if draw_number(name + " continues", 4) == 0:
@@ -138,10 +169,12 @@ def run_main(_):
     for index in range(CHAIN_COUNT):
         start_thread(run_chain, "chain-%d.0" % index, index, 0, self)
     producers = [start_thread(run_task, "task-%d" % index, self, retries = STEP_COUNT) for index in range(TASK_COUNT)]
-    producers += [start_thread(run_job, "job-%d" % index) for index in range(JOB_COUNT)]
+    jobs = {"job-%d" % index: start_thread(run_job, "job-%d" % index) for index in range(JOB_COUNT)}
+    producers += jobs.values()
     producers += [start_thread(run_local, "local-%d" % index) for index in range(LOCAL_COUNT)]
     if JOB_COUNT:
         start_thread(run_timeouts, "timeouts")
+        start_thread(run_feeder, "feeder", jobs)
     reports = []
     for _ in range(CHAIN_COUNT + 2 * STEP_COUNT * TASK_COUNT):
         reports.append(observe("collect", "", receive_message()))
