@@ -1,6 +1,6 @@
 # clients-1: A removed directory's old files reappear for later remote edges
 
-Ids: clients-1. Tier 1. Status: open
+Ids: clients-1. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the clients.
 
@@ -8,8 +8,10 @@ Ids: clients-1. Tier 1. Status: open
 
 **Trigger.** Three remote edges in a chain (`.allstopremote`): `rm -rf stage`; `mkdir stage` and write a file; list or pack `stage`. The first edge's changes are still pending, because it has a large output or because of `--targets-only`.
 
-**Cause** (from reading d0559017, not confirmed). The removal is one pending fact for the directory alone (`userfiles/server.go AddPendingOutputs`). The later `mkdir` replaces that fact with a pending directory, and `paths.go readFact` and `directories.go readNamesLocked` then read its children from the disk, where the old ones still are. Verification uses the same view.
+**Cause.** The removal is one pending fact for the directory alone (`userfiles/server.go AddPendingOutputs`). The later `mkdir` replaces that fact with a pending directory, and `paths.go readFact` and `directories.go readNamesLocked` then read its children from the disk, where the old ones still are. Verification uses the same view.
 
-**Fix.** None. Nobody has attempted one yet.
+**Fix.** A pending removal hides all that the disk and earlier pending outputs have below its path, until it is installed or discarded (`userfiles/pending_directories.go`). A discarded one restores those outputs, which has no test.
 
-**Test.** `TestDirectoryThatPendingJobsRemoveAndRecreateHasNoOldFiles`, an expected failure.
+**Test.** `TestDirectoryThatPendingJobsRemoveAndRecreateHasNoOldFiles` in `test/userfiles`, and `TestRecreatedDirectoryHasNoOldFiles` in `test/ninjaparity`.
+
+**Cost.** Each observation reads a flag of each ancestor; not measured.

@@ -1,6 +1,6 @@
 # clients-11: A remote edge recreates its output directory, and its dependents stay stale in every later build
 
-Ids: clients-11. Tier 1. Status: open
+Ids: clients-11. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the clients.
 
@@ -8,8 +8,10 @@ Ids: clients-11. Tier 1. Status: open
 
 **Trigger.** CMake's `add_custom_command(OUTPUT site ...)`, which has `restat`, with a script in `.allstopremote`. The script runs `rm -rf site && mkdir -p site/pages` and writes below `site/pages`, or ends with `touch site`. Another edge depends on `site`. Edit the input, and build again.
 
-**Cause** (from reading d0559017, not confirmed). `fileview/changes.go addChange` reports nothing for a directory whose kind and mode are unchanged, even if it is opaque or has a new time. `outputdownload/install.go setDirectoryTimes` sets the time of an output directory only if a direct child has changed. `restat` then finds the old time and removes the dependents from the plan.
+**Cause.** `fileview/changes.go addChange` reports nothing for a directory whose kind and mode are unchanged, even if it is opaque or has a new time. `outputdownload/install.go setDirectoryTimes` sets the time of an output directory only if a direct child has changed. `restat` then finds the old time and removes the dependents from the plan.
 
-**Fix.** None. Nobody has attempted one yet.
+**Fix.** The hints name the declared outputs that are directories, and a node reports a new modification time of one as a change.
 
-**Test.** `TestDependentRunsAfterARemoteEdgeRecreatesItsOutputDirectory`, an expected failure. The case with `touch site` no longer reproduces; the recreated directory does.
+**Test.** `TestDependentRunsAfterARemoteEdgeRecreatesItsOutputDirectory` in `test/ninjaparity`.
+
+**Cost.** One more field in the hints.

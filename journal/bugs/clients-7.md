@@ -1,6 +1,6 @@
 # clients-7: nodes kept the old content after a write through a shared mapping
 
-Ids: clients-7. Tier 1. Status: partly fixed (on a tmpfs, a write through a mapping may change no time at all)
+Ids: clients-7. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the clients.
 
@@ -14,4 +14,4 @@ Ids: clients-7. Tier 1. Status: partly fixed (on a tmpfs, a write through a mapp
 
 **Cost** Two system calls for each file that is hashed; not measured.
 
-Writing back every file was rejected, since it would flush a fresh checkout. A tmpfs has no clean pages, and maps a page writable at its first read, so even a mapping that opens and closes between two builds can leave no trace. Only hashing such files at every use would help. `TestMappedWriteOnATmpfsChangesTheFact` shows it.
+Writing back every file was rejected, since it would flush a fresh checkout. A tmpfs has no clean pages, and maps a page writable at its first read, so even a mapping that opens and closes between two builds can leave no trace. Files on tmpfs, ramfs and hugetlbfs are therefore hashed at every use, which `TestMappedWriteOnATmpfsChangesTheFact` checks. A Ninja scan also hashes those that remote edges have used, and then saves no snapshot; that part has no test.

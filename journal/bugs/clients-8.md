@@ -1,6 +1,6 @@
 # clients-8: A remote edge is not run again after three changes of directories that it has used or listed
 
-Ids: clients-8. Tier 1. Status: open
+Ids: clients-8. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the clients.
 
@@ -8,8 +8,10 @@ Ids: clients-8. Tier 1. Status: open
 
 **Trigger.** A `--remote` script, and then: (a) a directory that it has examined with `test -e` is removed; (b) an entry of a listed directory changes from a file to a directory; (c) a listed directory inside the build directory gains a file, which covers every listing of an in-source build.
 
-**Cause** (from reading d0559017, not confirmed). (a) `userfiles/job.go verifyFacts` leaves directories out of `UsedPaths`. (b) `ninjabuild/reasons.go computeFingerprint` hashes names without types. (c) `ninjabuild/versions.go listVersions` drops all listings below the build directory.
+**Cause.** (a) `userfiles/job.go verifyFacts` leaves directories out of `UsedPaths`. (b) `ninjabuild/reasons.go computeFingerprint` hashes names without types. (c) `ninjabuild/versions.go listVersions` drops all listings below the build directory.
 
-**Fix.** None. Nobody has attempted one yet.
+**Fix.** A run records the directories that it has found. The version of a listing covers the names and types that the command has seen, also in the build directory (`ninjabuild/listings.go`). It leaves out the paths that the manifest declares, whose presence depends on the order of edges.
 
-**Test.** `TestRemoteEdgeRunsAfterAnExaminedDirectoryIsRemoved`, an expected failure. It covers case (a); all three still reproduce.
+**Test.** `TestRemoteEdgeRunsAfterAnExaminedDirectoryIsRemoved` and `TestRemoteEdgeRunsAfterAListedDirectoryChanges` in `test/ninjaparity`.
+
+**Cost.** A command that lists the build directory runs again after an undeclared file has appeared there. The state has more paths; not measured.

@@ -50,3 +50,15 @@ func TestTargetUsesTheNewInputsAfterAFallback(t *testing.T) {
 		p.requireFile("out/app", "second")
 	})
 }
+
+func TestRecreatedDirectoryHasNoOldFiles(t *testing.T) {
+	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
+		p.writeFile("out/stage/nested/obsolete", "")
+		p.addEdge("written:", "touch stage/pending written")
+		p.addEdge("removed: written", "rm -rf stage; touch removed")
+		p.addEdge("created: removed", "mkdir -p stage/nested; touch stage/current created")
+		p.addEdge("names: created", "find stage -type f > names")
+		p.requireBuild("--targets-only", "names")
+		p.requireFile("out/names", "stage/current\n")
+	})
+}

@@ -10,14 +10,15 @@ import (
 )
 
 func TestRemoteEdgeRunsAfterAnExaminedDirectoryIsRemoved(t *testing.T) {
-	runInModes(t, []mode{withRemoteScripts}, func(t *testing.T, p *project) {
+	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
 		p.writeFile("plugin/file", "")
 		p.addEdge("state:", "if test -e ../plugin; then echo present; else echo absent; fi > state")
 		p.requireBuild()
 		p.requireFile("out/state", "present\n")
 		p.runShell("rm -r plugin")
 		p.requireBuild()
-		knownbug.ExpectFailure(t, "clients-8", "absent\n", p.readFile("out/state"))
+		p.requireFile("out/state", "absent\n")
+		p.requireNoWork()
 	})
 }
 
@@ -36,7 +37,7 @@ func TestNewHeaderHidesOneInAnIdirafterDirectory(t *testing.T) {
 }
 
 func TestDependentRunsAfterARemoteEdgeRecreatesItsOutputDirectory(t *testing.T) {
-	runInModes(t, []mode{withRemoteScripts}, func(t *testing.T, p *project) {
+	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
 		p.writeFile("page", "old")
 		p.addEdge("site: ../page", "rm -rf site && mkdir -p site/pages && cat ../page > site/pages/page", restatBinding)
 		p.addStatements(formatEdge("bundle: site", "cat site/pages/page > bundle"))
@@ -45,6 +46,33 @@ func TestDependentRunsAfterARemoteEdgeRecreatesItsOutputDirectory(t *testing.T) 
 		p.writeFile("page", "new")
 		p.requireBuild()
 		p.requireFile("out/site/pages/page", "new")
-		knownbug.ExpectFailure(t, "clients-11", "new", p.readFile("out/bundle"))
+		p.requireFile("out/bundle", "new")
+		// The last build has the same inputs as the second, so the cache may answer it.
+		for _, content := range []string{"old", "new"} {
+			p.writeFile("page", content)
+			p.requireBuild()
+			p.requireFile("out/bundle", content)
+		}
+		p.requireNoWork()
+	})
+}
+
+func TestRemoteEdgeRunsAfterAListedDirectoryChanges(t *testing.T) {
+	type testCase struct{ directory, edit, expected string }
+	runCases(t, []mode{withRemoteScripts}, map[string]testCase{
+		"entryType":           {"data", "rm data/first; mkdir data/first", ""},
+		"belowBuildDirectory": {"out/data", "touch out/data/second", "first\nsecond\n"},
+		"buildDirectory":      {"out", "touch out/second", "first\nsecond\n"},
+	}, func(_ *testing.T, p *project, c testCase) {
+		p.writeFile(c.directory+"/first", "")
+		p.addEdge("names:", "find ../"+c.directory+` -maxdepth 1 -type f \( -name first -o -name second \) -printf '%f\n' | sort > names`)
+		p.addEdge("later: names", "cp names later")
+		p.requireBuild()
+		p.requireFile("out/later", "first\n")
+		p.requireNoWork()
+		p.runShell(c.edit)
+		p.requireBuild()
+		p.requireFile("out/later", c.expected)
+		p.requireNoWork()
 	})
 }

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 func TestSysIsThatOfTheClient(t *testing.T) {
@@ -59,5 +58,7 @@ func TestTimeOfADirectoryWithOutputsIsTheClients(t *testing.T) {
 	p.server.ExpectOutputs([]string{p.getPath("build/generated/new")})
 	o := p.runScript("stat -c%Y generated")
 	require.Empty(t, o.FallbackReason)
-	knownbug.ExpectFailure(t, "clients-6", "1100000000\n", o.output)
+	require.Equal(t, "1100000000\n", o.output)
+	runOnHost(t, p.directory, "touch -d @1200000000 build/generated build")
+	require.Equal(t, "1200000000\n1200000000\n", p.runScript("stat -c%Y generated .").output)
 }

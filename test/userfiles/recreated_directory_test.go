@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 func TestDirectoryThatPendingJobsRemoveAndRecreateHasNoOldFiles(t *testing.T) {
@@ -22,5 +21,5 @@ func TestDirectoryThatPendingJobsRemoveAndRecreateHasNoOldFiles(t *testing.T) {
 	}
 	o := p.runScript("ls stage")
 	require.Empty(t, o.FallbackReason)
-	knownbug.ExpectFailure(t, "clients-1", "current\n", o.output)
+	require.Equal(t, "current\n", o.output)
 }

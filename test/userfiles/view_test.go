@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -61,7 +62,7 @@ func testFilesOfTheUser(t *testing.T, cluster *harness.Cluster) {
 	}
 	require.Equal(t, []string{"/build/closed FILE_KIND_DIRECTORY 700 ", "/build/made FILE_KIND_LINK 0 old", "/build/new/d FILE_KIND_UNSPECIFIED 0 "}, changes)
 	require.Subset(t, o.UsedPaths, []string{p.getPath("src/link"), p.getPath("src/d/x")})
-	require.Contains(t, o.ListedPaths, p.getPath("src/d"))
+	require.True(t, slices.ContainsFunc(o.Listings, func(listing *pb.FileFact) bool { return listing.Path == p.getPath("src/d") }))
 	require.Contains(t, o.MissedPaths, p.getPath("build/absent"))
 	require.NotContains(t, o.MissedPaths, p.getPath("build/made"))
 }

@@ -28,4 +28,7 @@ func SetModificationTime(string, int64) error { return errors.ErrUnsupported }
 // HasOwnAttributes returns false.
 func HasOwnAttributes(string) bool { return false }
 
+// HasReliableTimes returns false.
+func HasReliableTimes(string) bool { return false }
+
 func exposeMappedWrites(*os.File) bool { return false }

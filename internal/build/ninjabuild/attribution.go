@@ -129,7 +129,12 @@ func (a *attribution) acceptRecurringChanges(t *task) {
 	versions, isChanged := listVersions(run, a.state.versions), false
 	for index, version := range versions {
 		status := a.files.statLink(version.path)
-		if version.fingerprint == 0 || a.files.matchesVersion(version, status) {
+		if version.fingerprint == 0 || a.matchesVersion(version, status) {
+			continue
+		}
+		if isListing(version.path) {
+			versions[index] = a.acceptRemoteEntries(version)
+			isChanged = isChanged || versions[index] != version
 			continue
 		}
 		current := cache.computeVersion(a.files, version.path, status)

@@ -144,9 +144,11 @@ type Result struct {
 	InputTime time.Time
 	// Duration, unless zero, is how long the command took without waiting for a slot. It orders the next build.
 	Duration time.Duration
-	// These are the absolute paths that a remote command has found, listed and not found. The edge is out of date once one of
+	// These are the absolute paths that a remote command has found and not found. The edge is out of date once one of
 	// them changes. The engine ignores the job's depfile and response file among them, and the outputs of all edges.
-	UsedPaths, ListedPaths, MissedPaths []string
+	UsedPaths, MissedPaths []string
+	// Listings have the entries that a remote command has seen in each directory that it has listed.
+	Listings []*pb.FileFact
 	// Changes are the paths that a remote command has written or removed.
 	Changes []*pb.FileFact
 	// HasChanged reports whether one of UsedPaths, which now has stamp, differs from what the command has found. It is nil for a local command.

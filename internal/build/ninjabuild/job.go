@@ -47,6 +47,8 @@ type jobRun struct {
 	// inputVersions has knownInputs as they were before the command, and editedInputs the inputs that have changed during it.
 	inputVersions map[string]inputVersion
 	editedInputs  []string
+	// inheritedListings has the listings among inheritedPaths, as they were before the command.
+	inheritedListings map[string]listing
 	// sourceTime is as in pb.NinjaRun.
 	sourceTime int64
 	// installedFiles are those that a remote command has written.
@@ -124,6 +126,10 @@ func (r *scheduler) startJob(t *task) error {
 		run.generatedInputs = r.listGeneratedInputs(t.Edge)
 	}
 	if run.startTime = time.Now(); r.switching[t] {
+		// The installation of a prerequisite may have removed a directory of the job meanwhile.
+		if err := r.prepareFiles(job); err != nil {
+			return err
+		}
 		delete(r.switching, t)
 		run.switched <- nil
 		return nil

@@ -112,6 +112,7 @@ func (r *scheduler) finishJob(t *task) error {
 // discardResult frees the memory that only the logs and the printer needed.
 func (r *jobRun) discardResult() {
 	r.result, r.discovered, r.outputs, r.versions = &Result{ExitCode: r.result.ExitCode}, nil, nil, nil
+	r.inheritedListings = nil
 	r.inheritedPaths, r.generatedInputs, r.knownInputs, r.inputVersions, r.editedInputs, r.installedFiles = nil, nil, nil, nil, nil, nil
 }
 

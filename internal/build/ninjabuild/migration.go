@@ -225,7 +225,7 @@ func (m *migration) migrateEdge(edge *ninja.Edge, record *pb.NinjaRecordV1, hasS
 		}
 		status := m.files.statLink(name)
 		if m.isGenerated(name) {
-			versions = append(versions, pathVersion{path: name, fingerprint: m.files.computeFingerprint(name, status)})
+			versions = append(versions, pathVersion{path: name, fingerprint: computeFingerprint(status)})
 		} else {
 			versions = append(versions, m.versions.computeVersion(m.files, name, status))
 		}

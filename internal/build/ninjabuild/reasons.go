@@ -8,8 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cespare/xxhash/v2"
-
 	"allstop/internal/base/pb"
 	"allstop/internal/language/ninja"
 )
@@ -50,16 +48,8 @@ type reasonState struct {
 }
 
 // computeFingerprint returns a hash of the kind, permissions, size and modification time in status.
-// For a directory it covers only the kind, and if name ends with a slash also the names of the entries.
-func (d *directory) computeFingerprint(name string, status fileStatus) uint64 {
-	if status.kind == kindDirectory && strings.HasSuffix(name, "/") {
-		entries, _ := os.ReadDir(d.resolvePath(name)) // An unreadable directory counts as empty.
-		fingerprint := uint64(kindDirectory)
-		for _, entry := range entries {
-			fingerprint = mixHash(fingerprint, xxhash.Sum64String(entry.Name()))
-		}
-		return fingerprint
-	}
+// For a directory it covers only the kind.
+func computeFingerprint(status fileStatus) uint64 {
 	if status.kind == kindMissing || status.kind == kindDirectory {
 		return uint64(status.kind)
 	}
@@ -132,7 +122,8 @@ func (s *scan) findVersionReason(index uint32, edge *ninja.Edge, run *pb.NinjaRu
 	version, state := s.state.versions[index], &s.versions[index]
 	if !state.isUsed {
 		// The manifest alone says who depends on a generated file. Meson, for example, avoids relinking that way.
-		state.isUsed, state.isChanged = true, !s.files.matchesVersion(version, state.status) && !s.isGenerated(version.path)
+		state.isUsed, state.isChanged = true, !s.matchesVersion(version, state.status) && !s.isGenerated(version.path)
+		s.sources.isRacy = s.sources.isRacy || version.signature == unreliableSignature
 		if state.isChanged && version.fingerprint == 0 && s.files.statFile(version.path).kind == kindDirectory {
 			state.contents = s.listSources(version.path)
 		}
@@ -209,7 +200,7 @@ func (b *build) isGenerated(name string) bool {
 // recordRun adds a successful job, whose line in .ninja_log is entry, to the state.
 func (r *scheduler) recordRun(t *task, entry ninja.LogEntry) error {
 	editedSource := r.selectEditedSource(t.run)
-	run := r.newRun(t.Edge, entry, t.run.statuses[0], t.run.outputs, t.run.versions)
+	run := r.newRun(t.Edge, entry, t.run.statuses[0], t.run.outputs, append(t.run.versions, r.listListingVersions(t.run)...))
 	run.IsObserved = t.run.result.IsRemote || len(t.run.inheritedPaths) > 0
 	run.InputTimeNs, run.SourceTimeNs, run.ChangedPath = t.run.getInputTime(), t.run.sourceTime, []byte(editedSource)
 	r.remoteChanges.addRun(t.run)

@@ -35,6 +35,7 @@ func (r *jobRun) repeatsChangedRun() bool { return strings.HasSuffix(r.job.Reaso
 
 // readKnownInputs precedes a local command, on the goroutine of its job.
 func (c *versionCache) readKnownInputs(files *directory, run *jobRun) {
+	run.inheritedListings = files.readListings(run.inheritedPaths)
 	run.inputVersions = make(map[string]inputVersion, len(run.knownInputs))
 	for index, name := range run.knownInputs {
 		if _, isRead := run.inputVersions[name]; isRead {

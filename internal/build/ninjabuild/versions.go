@@ -14,10 +14,24 @@ import (
 // changedFingerprint matches no file. It stands for a version that a command has used, and that is gone.
 const changedFingerprint = 1
 
+// unreliableSignature matches no status. It stands for a file whose content can change while its status stays.
+const unreliableSignature = 1
+
 // versionCache shares the results of lstat among jobs that overlap in time, and those of hashContent among all. It is safe for concurrent use.
 type versionCache struct {
 	entries       sync.Map
 	contentHashes filestamp.Cache[uint64]
+	// reliableDevices maps a device to the result of filestamp.HasReliableTimes.
+	reliableDevices sync.Map
+}
+
+func (c *versionCache) hasReliableTimes(files *directory, name string, status fileStatus) bool {
+	isReliable, isKnown := c.reliableDevices.Load(status.device)
+	if !isKnown {
+		isReliable = filestamp.HasReliableTimes(files.resolvePath(name))
+		c.reliableDevices.Store(status.device, isReliable)
+	}
+	return isReliable.(bool)
 }
 
 type cachedStatus struct {
@@ -39,6 +53,9 @@ func (c *versionCache) statLink(files *directory, name string, run *jobRun) file
 func (c *versionCache) listVersions(files *directory, run *jobRun) (versions []pathVersion) {
 	if !run.result.IsRemote {
 		for _, name := range run.inheritedPaths {
+			if isListing(name) {
+				continue
+			}
 			if c.statLink(files, name, run).exists() {
 				versions = append(versions, c.readVersion(files, name, run))
 			} else {
@@ -61,12 +78,6 @@ func (c *versionCache) listVersions(files *directory, run *jobRun) (versions []p
 			versions = append(versions, c.readVersion(files, name, run))
 		}
 	}
-	for _, name := range run.result.ListedPaths {
-		// The names in the build directory depend on the order of edges.
-		if name = strings.TrimSuffix(name, "/") + "/"; !strings.HasPrefix(name, files.path+"/") {
-			versions = append(versions, c.readVersion(files, name, run))
-		}
-	}
 	return versions
 }
 
@@ -76,7 +87,7 @@ func (c *versionCache) readVersion(files *directory, name string, run *jobRun) p
 	switch {
 	case run.generatedInputs[name]:
 		// findVersionReason ignores its changes, so objects and libraries need not be read again.
-		return pathVersion{path: name, fingerprint: files.computeFingerprint(name, status)}
+		return pathVersion{path: name, fingerprint: computeFingerprint(status)}
 	case run.hasMissedChange(name, status):
 		return pathVersion{path: name, fingerprint: changedFingerprint}
 	}
@@ -88,13 +99,13 @@ func (r *jobRun) hasMissedChange(name string, status fileStatus) bool {
 	switch {
 	case !status.exists():
 		return true
-	case status.kind == kindDirectory && !strings.HasSuffix(name, "/"):
+	case status.kind == kindDirectory:
 		return false
 	case min(status.time, status.changeTime) > r.getInputTime():
 		return true
 	}
 	// Old times prove nothing: mv and cp -p keep the modification time, and the rename of a parent directory keeps the ctime too.
-	return r.result.HasChanged != nil && status.kind != kindDirectory && r.result.HasChanged(name, status.getStamp())
+	return r.result.HasChanged != nil && r.result.HasChanged(name, status.getStamp())
 }
 
 // listGeneratedInputs returns the set of the absolute paths of those declared inputs of edge that another edge writes.
@@ -110,10 +121,12 @@ func (s *scan) listGeneratedInputs(edge *ninja.Edge) map[string]bool {
 
 // computeVersion returns a version that also reveals an edit that keeps the size and modification time of a file.
 func (c *versionCache) computeVersion(files *directory, name string, status fileStatus) pathVersion {
-	version := pathVersion{path: name, fingerprint: files.computeFingerprint(name, status)}
+	version := pathVersion{path: name, fingerprint: computeFingerprint(status)}
 	if status.kind == kindRegular {
 		version.signature = status.computeSignature()
-		if status.size <= maxHashedSize {
+		if !c.hasReliableTimes(files, name, status) {
+			version.signature, version.contentHash = unreliableSignature, files.hashInput(name, status)
+		} else if status.size <= maxHashedSize {
 			// After an error, such as a change since status, the version matches only a file with the same signature.
 			if hash, err := c.contentHashes.ComputeValue(files.resolvePath(name), status.getStamp(), hashFile); err == nil {
 				version.contentHash = hash
@@ -124,12 +137,14 @@ func (c *versionCache) computeVersion(files *directory, name string, status file
 }
 
 // matchesVersion reads the file only if its ctime or inode alone has changed, as after a new hard link or in a new container.
-func (d *directory) matchesVersion(version pathVersion, status fileStatus) bool {
-	if d.computeFingerprint(version.path, status) != version.fingerprint {
+func (b *build) matchesVersion(version pathVersion, status fileStatus) bool {
+	if isListing(version.path) {
+		return b.hashListing(version.path, b.files.readListing(version.path)) == version.fingerprint
+	} else if computeFingerprint(status) != version.fingerprint {
 		return false
 	}
 	return version.signature == 0 || version.signature == status.computeSignature() ||
-		version.contentHash != 0 && version.contentHash == d.hashContent(version.path, status)
+		version.contentHash != 0 && version.contentHash == b.files.hashInput(version.path, status)
 }
 
 // listObservedPaths returns what the last run of edge on the pool has used or missed, so that a local run can inherit those dependencies.

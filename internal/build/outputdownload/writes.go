@@ -172,6 +172,7 @@ func (t *WriteTable) FinalizeRun(a *Acceptance, isInstalled bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, change := range a.Verification.Changes {
+		hiddenPaths := t.files.RevealEntries(change)
 		writes := t.paths[change.Path]
 		isLast := len(writes.pending) > 0 && writes.pending[len(writes.pending)-1].acceptance == a
 		if writes.pending = slices.DeleteFunc(writes.pending, func(other pendingChange) bool { return other.acceptance == a }); isInstalled {
@@ -183,14 +184,26 @@ func (t *WriteTable) FinalizeRun(a *Acceptance, isInstalled bool) {
 			t.files.MarkInstalled(change.Path)
 		case len(writes.pending) > 0:
 			// The dependents of the previous writer must see its change again, and not the disk.
-			previous := writes.pending[len(writes.pending)-1]
-			t.files.AddPendingOutputs(&userfiles.Verification{Time: previous.acceptance.Verification.Time, Changes: []*pb.FileFact{previous.change}})
+			t.restorePendingChange(change.Path)
 		default:
 			t.files.DropPendingOutput(change.Path)
+		}
+		if !isInstalled {
+			for _, hiddenPath := range hiddenPaths {
+				t.restorePendingChange(hiddenPath)
+			}
 		}
 	}
 	a.Verification, a.predecessors, a.isInstalled, t.pendingSize = nil, nil, isInstalled, t.pendingSize-a.Size
 	close(a.finalized)
+}
+
+// restorePendingChange makes the last pending change of filePath, if it has one, count as present again. It needs t.mutex.
+func (t *WriteTable) restorePendingChange(filePath string) {
+	if pending := t.paths[filePath].pending; len(pending) > 0 {
+		last := pending[len(pending)-1]
+		t.files.AddPendingOutputs(&userfiles.Verification{Time: last.acceptance.Verification.Time, Changes: []*pb.FileFact{last.change}})
+	}
 }
 
 // hasInstalled reports whether the file or link with info is as a run of this build has left it.

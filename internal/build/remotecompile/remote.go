@@ -108,7 +108,7 @@ func (r *jobRun) runAndInstall(ctx context.Context, run *poolsession.NodeRun) (*
 		return nil, err
 	}
 	result.InputTime, result.HasChanged, result.Changes = verification.Time, verification.HasChanged, verification.Changes
-	result.UsedPaths, result.ListedPaths, result.MissedPaths = listInputs(verification), verification.ListedPaths, verification.MissedPaths
+	result.UsedPaths, result.Listings, result.MissedPaths = listInputs(verification), verification.Listings, verification.MissedPaths
 	return result, nil
 }
 
@@ -190,7 +190,7 @@ func listInputs(verification *userfiles.Verification) []string {
 			replacedPaths = append(replacedPaths, change.Path)
 		}
 	}
-	return slices.DeleteFunc(verification.UsedPaths, func(used string) bool {
+	return slices.DeleteFunc(slices.Concat(verification.UsedPaths, verification.UsedDirectories), func(used string) bool {
 		return isChanged[used] || slices.ContainsFunc(replacedPaths, func(replaced string) bool { return filetree.IsWithin(used, replaced) })
 	})
 }

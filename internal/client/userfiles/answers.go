@@ -55,12 +55,22 @@ func (s *Server) AnswerQuery(ctx context.Context, encoded []byte) ([]byte, error
 		a.addLookup(node, query.RemainingPath)
 	case pb.FileQueryKind_FILE_QUERY_KIND_LISTING:
 		a.message.Facts = append(a.message.Facts, s.observeListing(node, a.startTime))
+	case pb.FileQueryKind_FILE_QUERY_KIND_DIRECTORY_TIME:
+		a.message.Facts = append(a.message.Facts, node.addDirectoryTime(a.observeDirectory(node)))
 	case pb.FileQueryKind_FILE_QUERY_KIND_CONTENT:
 		if err := a.addContent(ctx, node, query); err != nil {
 			return nil, err
 		}
 	}
 	return userfilecache.EncodeMessage(&a.message), nil
+}
+
+// observeDirectory returns the fact of node if that is a directory, and otherwise that of an absent path.
+func (a *answer) observeDirectory(node *pathNode) *pb.FileFact {
+	if fact := a.observeNode(node, a.startTime); fact.Kind == pb.FileKind_FILE_KIND_DIRECTORY {
+		return fact
+	}
+	return &pb.FileFact{Path: node.path}
 }
 
 // addRememberedFacts adds what the first jobs have named, and what the nodes of earlier builds have asked for.

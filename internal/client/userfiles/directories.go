@@ -26,6 +26,9 @@ func (d *directoryNames) hasName(name string) bool {
 
 // readNamesLocked returns the entries of the directory node, as of its last observation or later.
 func (n *pathNode) readNamesLocked() *directoryNames {
+	if n.hasHiddenEntries() {
+		return &directoryNames{}
+	}
 	if !n.hasCurrentNames() {
 		n.names = &directoryNames{stamp: n.stamp, isRacy: n.isRacy}
 		if n.names.entries, n.names.err = os.ReadDir(n.getSystemPath()); n.isPending && isAbsenceError(n.names.err) {

@@ -110,6 +110,9 @@ func (j *Job) EncodeHints() ([]byte, error) {
 	isHinted := map[*pathNode]bool{}
 	addFact := func(node *pathNode, fact *pb.FileFact) {
 		if !isHinted[node] {
+			if !config.IsRelocatable {
+				fact = node.addDirectoryTime(fact)
+			}
 			isHinted[node], hints.Facts = true, append(hints.Facts, node.locateFact(fact))
 		}
 	}
@@ -129,6 +132,8 @@ func (j *Job) EncodeHints() ([]byte, error) {
 				}
 			}
 			inputHash.Write(binary.AppendVarint(node.getDigest(), fact.Size))
+		} else if index < len(config.Inputs)+len(config.Outputs) && fact.GetKind() == pb.FileKind_FILE_KIND_DIRECTORY {
+			hints.OutputDirectories = append(hints.OutputDirectories, node.path)
 		}
 	}
 	for _, correction := range j.corrections {
@@ -181,9 +186,11 @@ type Verification struct {
 	Time time.Time
 	// Changes are the paths that the command has written or removed, parents first.
 	Changes []*pb.FileFact
-	// UsedPaths are the files and links that it used, ListedPaths the directories that it listed, and MissedPaths the
+	// UsedPaths are the files and links that it used, UsedDirectories the directories that it found, and MissedPaths the
 	// absent paths that it looked up and did not create. None has a link among its ancestors.
-	UsedPaths, ListedPaths, MissedPaths []string
+	UsedPaths, UsedDirectories, MissedPaths []string
+	// Listings are the facts of the directories that it listed.
+	Listings []*pb.FileFact
 	// The next four are as in pb.FileReport.
 	IsSignaled, UsedNetwork, HasLeftState bool
 	StdoutSize                            int
@@ -249,10 +256,13 @@ func (j *Job) verifyFacts(report *pb.FileReport, v *Verification) error {
 			return err
 		}
 		observe := s.observeNode
-		if record.fact.Kind == pb.FileKind_FILE_KIND_LISTING {
-			observe, v.ListedPaths = s.observeListing, append(v.ListedPaths, cmp.Or(record.node.path, "/"))
-		} else if record.fact.Kind != pb.FileKind_FILE_KIND_DIRECTORY {
+		switch {
+		case record.fact.Kind == pb.FileKind_FILE_KIND_LISTING:
+			observe, v.Listings = s.observeListing, append(v.Listings, record.fact)
+		case record.fact.Kind != pb.FileKind_FILE_KIND_DIRECTORY:
 			v.UsedPaths = append(v.UsedPaths, record.node.path)
+		case record.node != s.top:
+			v.UsedDirectories = append(v.UsedDirectories, record.node.path)
 		}
 		if j.recordInputTime(record.fact); observe(record.node, j.startTime).Id != id {
 			j.rejectFact(record, v)

@@ -1,7 +1,6 @@
 package userfiles
 
 import (
-	"bytes"
 	"errors"
 	"os"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"allstop/internal/base/filestamp"
-	"allstop/test/harness/knownbug"
 )
 
 func TestWriteThroughAMappingChangesTheFact(t *testing.T) {
@@ -52,6 +50,5 @@ func TestMappedWriteOnATmpfsChangesTheFact(t *testing.T) {
 	require.Equal(t, "GOOD", string(mapping))
 	copy(mapping, "FAIL")
 	require.NoError(t, errors.Join(unix.Munmap(mapping), file.Close()))
-	// A later kernel may update the time.
-	knownbug.AllowFailure(t, "clients-7", false, bytes.Equal(proof, queryFact(t, server, path).Proof))
+	require.NotEqual(t, proof, queryFact(t, server, path).Proof)
 }

@@ -41,6 +41,11 @@ type pathNode struct {
 	isExpected, isOutput atomic.Bool
 	// outputCount is at least the number of children with either flag, and at most twice that.
 	outputCount atomic.Int64
+	// hidesEntries is set while hidingChanges has an element.
+	hidesEntries atomic.Bool
+	// pendingTimeNs is the time of the change while isPending is set. pendingEntries is the set of the children with isPending.
+	pendingTimeNs  atomic.Int64
+	pendingEntries sync.Map
 	// hasCachedFilter is set if a cache may have a filter of this directory that has not been invalidated.
 	hasCachedFilter atomic.Bool
 	// access is nil unless the path was a directory at the last observation.
@@ -59,6 +64,8 @@ type pathNode struct {
 	observationTime monotonicTime
 	// isPending is set while fact describes an output that is not on the disk yet.
 	isPending bool
+	// hidingChanges maps each pending change that replaces what is below the path to the paths of the pending outputs that were there.
+	hidingChanges map[*pb.FileFact][]string
 	// isCached is set if fact has been part of an answer.
 	isCached bool
 	// digest is that of a regular file, and location is nil or the version of fact with its last upload.
@@ -228,7 +235,7 @@ func matchesFile(fact *pb.FileFact, info fs.FileInfo) bool {
 
 // readFact returns nil if the status of node shows that its fact is still true.
 func (s *Server) readFact(node *pathNode, parentAccess *directoryAccess) *pb.FileFact {
-	if parentAccess == nil && node != s.top {
+	if parentAccess == nil && node != s.top || node.parent.hasHiddenEntries() {
 		node.stamp = filestamp.Stamp{}
 		return &pb.FileFact{}
 	}

@@ -168,9 +168,11 @@ func (s *Server) AddPendingOutputs(verification *Verification) {
 			fact.Proof = secret.ComputeProof(s.config.User)
 		}
 		node.setOutputFlag(&node.isOutput)
+		s.hideEntries(node, change)
 		node.mutex.Lock()
 		s.replaceFact(node, fact)
-		node.isPending, node.stamp, node.observationTime = true, filestamp.Stamp{}, 0
+		node.setPendingLocked(true, verification.Time.UnixNano())
+		node.stamp, node.observationTime = filestamp.Stamp{}, 0
 		node.mutex.Unlock()
 	}
 }
@@ -184,8 +186,8 @@ func (s *Server) MarkInstalled(name string) {
 	if node.isPending && node.fact.Kind == pb.FileKind_FILE_KIND_REGULAR {
 		// The installer has verified the content. A later write would give the file a later time than that of the fact.
 		if info, err := os.Lstat(node.path); err == nil && matchesFile(node.fact, info) {
-			node.stamp, node.isRacy, node.digest = filestamp.NewStamp(info), false, node.fact.Artifact.GetDigest()
-			if node.digest != nil {
+			node.stamp, node.digest = filestamp.NewStamp(info), node.fact.Artifact.GetDigest()
+			if node.isRacy = !filestamp.HasReliableTimes(node.path); node.digest != nil && !node.isRacy {
 				s.state.rememberFile(node.path, node.stamp, node.fact.Proof, node.fact.Artifact)
 			}
 		}
@@ -203,7 +205,7 @@ func (s *Server) DropPendingOutput(name string) {
 
 func (s *Server) endPendingLocked(node *pathNode) {
 	// Only a fact that is in a cache needs an observation before its next use.
-	if node.isPending = false; node.isCached {
+	if node.setPendingLocked(false, 0); node.isCached {
 		s.observeLocked(node, node.parent.getAccess(), readClock())
 	}
 	// That observation has not covered the ancestors.

@@ -30,8 +30,10 @@ type changeScanner struct {
 	upper      *os.Root
 	handleFile FileHandler
 	// isTree is set for a tree, whose directories are always writable for their owner.
-	isTree  bool
-	changes []*pb.FileFact
+	isTree bool
+	// outputDirectories is as in pb.FileHints.
+	outputDirectories []string
+	changes           []*pb.FileFact
 }
 
 // ScanChanges returns what the command has written and removed so far, parents first. Sockets and FIFOs are left out.
@@ -45,6 +47,7 @@ func (s *Session) ScanChanges(handleFile FileHandler) ([]*pb.FileFact, error) {
 	defer upper.Close()
 	scanner := &changeScanner{upper: upper, handleFile: handleFile, isTree: s.tree != nil}
 	if s.tree == nil {
+		scanner.outputDirectories = s.userFiles.Hints.OutputDirectories
 		err := scanner.scanDirectory(".", "", s.top, false)
 		return scanner.changes, cmp.Or(err, s.annotateChanges(scanner.changes))
 	}
@@ -120,7 +123,7 @@ func (c *changeScanner) addChange(layerPath, path string, child fs.DirEntry, pre
 		if change.Kind = pb.FileKind_FILE_KIND_DIRECTORY; c.isTree {
 			permissions = getPermissions(change)
 		}
-		if previous.GetKind() == change.Kind && getPermissions(previous) == permissions {
+		if previous.GetKind() == change.Kind && getPermissions(previous) == permissions && !c.hasNewTime(path, info, previous) {
 			return nil
 		} else if previous.GetKind() != change.Kind {
 			change.ModifiedNs = max(info.ModTime().UnixNano(), 1)
@@ -148,6 +151,12 @@ func (c *changeScanner) addChange(layerPath, path string, child fs.DirEntry, pre
 	}
 	c.changes = append(c.changes, change)
 	return nil
+}
+
+// hasNewTime reports whether path is a declared output that was the directory previous, and that the command has created again or
+// whose entries it has changed. Ninja compares that time. info is the status in the upper layer.
+func (c *changeScanner) hasNewTime(path string, info fs.FileInfo, previous *pb.FileFact) bool {
+	return slices.Contains(c.outputDirectories, path) && info.ModTime().UnixNano() != previous.ModifiedNs
 }
 
 // isUnmodifiedCopy reports whether the kernel has only copied previous to the upper layer, as it does for O_RDWR and for a hard link.

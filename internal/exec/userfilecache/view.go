@@ -81,3 +81,23 @@ func (v *View) LocateContent(ctx context.Context, fact *pb.FileFact, lostArtifac
 	}
 	return located, err
 }
+
+// RefreshDirectoryTime returns a version of fact, that of a directory, whose modification time is no older than the hints.
+// Each output changes that time, so no cache keeps it up to date.
+func (v *View) RefreshDirectoryTime(ctx context.Context, fact *pb.FileFact) (*pb.FileFact, error) {
+	if v.hinted.findChild(SplitPath(fact.Path)) == fact || fact.ModifiedNs != 0 && IsSystemPath(fact.Path) {
+		return fact, nil
+	}
+	v.table.mutex.RLock()
+	sendQuery := v.table.sendQuery
+	v.table.mutex.RUnlock()
+	_, answers, err := exchangeMessages(ctx, sendQuery, &pb.FileQuery{Kind: pb.FileQueryKind_FILE_QUERY_KIND_DIRECTORY_TIME, Path: fact.Path, IsPrivate: true})
+	if err != nil {
+		return nil, fmt.Errorf("ask the client: %w", err)
+	}
+	refreshed := fact.CloneVT()
+	for _, present := range answers[0].Facts {
+		refreshed.ModifiedNs = present.ModifiedNs
+	}
+	return refreshed, nil
+}
