@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 func TestRemoteEdgeRunsAfterAnExaminedDirectoryIsRemoved(t *testing.T) {
@@ -24,7 +23,7 @@ func TestRemoteEdgeRunsAfterAnExaminedDirectoryIsRemoved(t *testing.T) {
 
 func TestNewHeaderHidesOneInAnIdirafterDirectory(t *testing.T) {
 	harness.SkipUnlessLong(t)
-	runInModes(t, []mode{withoutPool}, func(t *testing.T, p *project) {
+	runInModes(t, []mode{withoutPool}, func(_ *testing.T, p *project) {
 		p.writeFile("first/other.h", "")
 		p.writeFile("second/settings.h", "#define VALUE \"old\"\n")
 		p.addProgram("#include <settings.h>", "VALUE", "-idirafter ../first -idirafter ../second")
@@ -32,7 +31,7 @@ func TestNewHeaderHidesOneInAnIdirafterDirectory(t *testing.T) {
 		p.requireProgramOutput("old")
 		p.writeFile("first/settings.h", "#define VALUE \"new\"\n")
 		p.requireBuild()
-		knownbug.ExpectFailure(t, "clients-9", "new", p.runShell("out/app"))
+		p.requireProgramOutput("new")
 	})
 }
 

@@ -118,6 +118,8 @@ type NinjaRun struct {
 	// with targets_hash runs this edge again, and then the edges with these first outputs.
 	RepeatedEdges [][]byte `protobuf:"bytes,16,rep,name=repeated_edges,json=repeatedEdges" json:"repeated_edges,omitempty"`
 	TargetsHash   uint64   `protobuf:"fixed64,17,opt,name=targets_hash,json=targetsHash" json:"targets_hash,omitempty"`
+	// The include path of a local compilation, with a NUL between its directories. Empty if the text of the command gives the same.
+	IncludePath   []byte `protobuf:"bytes,18,opt,name=include_path,json=includePath" json:"include_path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,6 +273,13 @@ func (x *NinjaRun) GetTargetsHash() uint64 {
 	return 0
 }
 
+func (x *NinjaRun) GetIncludePath() []byte {
+	if x != nil {
+		return x.IncludePath
+	}
+	return nil
+}
+
 // NinjaOutput is a declared output, a file in one that is a directory, or a discovered input that the command has written.
 type NinjaOutput struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -359,6 +368,7 @@ type NinjaPathVersion struct {
 	// 0 for a missing path, 2 for a directory, and otherwise a hash of the names, or of the type, permissions, size and modification time.
 	Fingerprint uint64 `protobuf:"fixed64,2,opt,name=fingerprint" json:"fingerprint,omitempty"`
 	// A hash that covers the ctime and inode of a regular file, or 0 if only the fingerprint counts. A file with another must still have content_hash.
+	// For a searched directory it is the inode, or 0 if that is unknown.
 	Signature uint64 `protobuf:"fixed64,3,opt,name=signature" json:"signature,omitempty"`
 	// XXH64, or 0 for a file that was not read.
 	ContentHash   uint64 `protobuf:"fixed64,4,opt,name=content_hash,json=contentHash" json:"content_hash,omitempty"`
@@ -672,7 +682,7 @@ var File_allstop_v1_ninja_proto protoreflect.FileDescriptor
 const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/ninja.proto\x12\n" +
-	"allstop.v1\"\xfc\x04\n" +
+	"allstop.v1\"\x9f\x05\n" +
 	"\bNinjaRun\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x19\n" +
 	"\bstart_ms\x18\x02 \x01(\x05R\astartMs\x12\x15\n" +
@@ -692,7 +702,8 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\fchanged_path\x18\x0e \x01(\fR\vchangedPath\x12#\n" +
 	"\raltered_edges\x18\x0f \x03(\fR\falteredEdges\x12%\n" +
 	"\x0erepeated_edges\x18\x10 \x03(\fR\rrepeatedEdges\x12!\n" +
-	"\ftargets_hash\x18\x11 \x01(\x06R\vtargetsHash\"\x97\x01\n" +
+	"\ftargets_hash\x18\x11 \x01(\x06R\vtargetsHash\x12!\n" +
+	"\finclude_path\x18\x12 \x01(\fR\vincludePath\"\x97\x01\n" +
 	"\vNinjaOutput\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x17\n" +

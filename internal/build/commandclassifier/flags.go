@@ -32,13 +32,13 @@ func (t toolCall) appendArgument(arguments []string, argument string, depth int)
 	case !strings.HasPrefix(argument, "@"):
 		return append(arguments, argument), nil
 	case t.request.ResponseFile != "" && argument[1:] == t.request.ResponseFile && depth == 0:
-		parts = splitResponseFile(t.request.ResponseContent)
+		parts = SplitResponseFile(t.request.ResponseContent)
 	default:
 		content, err := os.ReadFile(t.resolvePath(argument[1:]))
 		if err != nil || depth > maxResponseFileDepth {
 			return nil, newLocalError(t.name, "the response file %s cannot be read", argument[1:])
 		}
-		parts, depth = splitResponseFile(string(content)), depth+1
+		parts, depth = SplitResponseFile(string(content)), depth+1
 	}
 	for _, part := range parts {
 		if arguments, err = t.appendArgument(arguments, part, depth); err != nil {
@@ -48,8 +48,8 @@ func (t toolCall) appendArgument(arguments []string, argument string, depth int)
 	return arguments, nil
 }
 
-// splitResponseFile follows the rules of GCC: quotes group, and a backslash escapes any byte.
-func splitResponseFile(content string) (arguments []string) {
+// SplitResponseFile follows the rules of GCC: quotes group, and a backslash escapes any byte.
+func SplitResponseFile(content string) (arguments []string) {
 	var argument []byte
 	var quote byte
 	for index := 0; index < len(content); index++ {

@@ -49,6 +49,9 @@ type jobRun struct {
 	editedInputs  []string
 	// inheritedListings has the listings among inheritedPaths, as they were before the command.
 	inheritedListings map[string]listing
+	// includeDirectories is the include path of a local command with a depfile, and encodedIncludePath is as in pb.NinjaRun.
+	includeDirectories []string
+	encodedIncludePath []byte
 	// sourceTime is as in pb.NinjaRun.
 	sourceTime int64
 	// installedFiles are those that a remote command has written.

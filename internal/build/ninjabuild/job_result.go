@@ -44,6 +44,11 @@ func (r *scheduler) examineResult(run *jobRun) {
 		run.statuses = append(run.statuses, status)
 	}
 	run.outputs = r.files.appendCreatedInputs(run.outputs, run)
+	if !result.IsRemote && len(run.discovered) > 0 {
+		command, parser := job.Command+" "+job.ResponseFileContent, includePathParser{files: r.files, environment: r.environment}
+		run.includeDirectories = parser.listDirectories(command)
+		run.encodedIncludePath = encodeIncludePath(command, run.includeDirectories)
+	}
 	run.versions, run.installedFiles = r.versions.listVersions(r.files, run), r.files.listInstalledFiles(result.Changes)
 	if !result.IsRemote {
 		r.files.findEditedInputs(run)
@@ -112,7 +117,7 @@ func (r *scheduler) finishJob(t *task) error {
 // discardResult frees the memory that only the logs and the printer needed.
 func (r *jobRun) discardResult() {
 	r.result, r.discovered, r.outputs, r.versions = &Result{ExitCode: r.result.ExitCode}, nil, nil, nil
-	r.inheritedListings = nil
+	r.inheritedListings, r.includeDirectories, r.encodedIncludePath = nil, nil, nil
 	r.inheritedPaths, r.generatedInputs, r.knownInputs, r.inputVersions, r.editedInputs, r.installedFiles = nil, nil, nil, nil, nil, nil
 }
 

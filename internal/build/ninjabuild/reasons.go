@@ -27,6 +27,8 @@ type versionState struct {
 	isUsed, isChanged bool
 	// contents lists the files below a path that was missing and is now a directory: their relative paths, by their names.
 	contents map[string][]string
+	// linkedDirectories are the relative paths in contents that are links to directories.
+	linkedDirectories []string
 	// isListed is set once the sources in a searched directory are in searchedFiles. newestChangeTime is the latest of theirs.
 	isListed         bool
 	newestChangeTime int64
@@ -87,17 +89,20 @@ func (s *scan) findAdditionalReason(edge *ninja.Edge, newestInputTime int64) str
 			return source.Path + changedDuringRun
 		}
 	}
-	mayBeShadowed := false
+	mayBeShadowed, replacedDirectories := false, map[string]bool{}
 	for index := range listVersionIndexes(run) {
-		if name := s.state.versions[index].path; strings.HasSuffix(name, searchedSuffix) {
-			s.versions[index].isUsed = true
-			mayBeShadowed = s.hasSourcesSince(name, &s.versions[index], getSearchTime(run)) || mayBeShadowed
+		if version := &s.state.versions[index]; version.fingerprint != 0 && strings.HasSuffix(version.path, searchedSuffix) {
+			state, timeNs := &s.versions[index], getSearchTime(run)
+			if state.isUsed = true; state.status.inode != version.signature {
+				timeNs, replacedDirectories[path.Clean(version.path)] = 1, true
+			}
+			mayBeShadowed = s.hasSourcesSince(version.path, state, timeNs) || mayBeShadowed
 		} else if reason := s.findVersionReason(index, edge, run); reason != "" {
 			return reason
 		}
 	}
 	if mayBeShadowed {
-		if reason := s.findShadowingHeader(edge, run); reason != "" {
+		if reason := s.findShadowingHeader(edge, run, replacedDirectories); reason != "" {
 			return reason
 		}
 	}
@@ -125,7 +130,7 @@ func (s *scan) findVersionReason(index uint32, edge *ninja.Edge, run *pb.NinjaRu
 		state.isUsed, state.isChanged = true, !s.matchesVersion(version, state.status) && !s.isGenerated(version.path)
 		s.sources.isRacy = s.sources.isRacy || version.signature == unreliableSignature
 		if state.isChanged && version.fingerprint == 0 && s.files.statFile(version.path).kind == kindDirectory {
-			state.contents = s.listSources(version.path)
+			state.contents, state.linkedDirectories = s.listSources(version.path)
 		}
 	}
 	switch {
@@ -134,7 +139,7 @@ func (s *scan) findVersionReason(index uint32, edge *ninja.Edge, run *pb.NinjaRu
 	case version.fingerprint != 0:
 		return version.path + hasChanged
 	case state.contents == nil, run.IsObserved && s.mayHaveMissedPath(edge, version.path, state.contents):
-		return version.path + wasAdded
+		return strings.TrimSuffix(version.path, searchedSuffix) + wasAdded
 	}
 	// Otherwise the directory matters only if it has a file that the command has found elsewhere.
 	usedPaths := ninja.ListPaths(s.edges[edge.Index].discovered)
@@ -147,6 +152,15 @@ func (s *scan) findVersionReason(index uint32, edge *ninja.Edge, run *pb.NinjaRu
 		for _, relativePath := range state.contents[path.Base(usedPath)] {
 			if strings.HasSuffix("/"+usedPath, "/"+relativePath) {
 				return path.Join(version.path, relativePath) + wasAdded
+			}
+		}
+		for _, link := range state.linkedDirectories {
+			if start := strings.LastIndex("/"+usedPath, "/"+link+"/"); start >= 0 {
+				name := path.Join(version.path, usedPath[start:])
+				status := s.files.statFile(name)
+				if s.sources.addStatus(name, status, true); status.exists() && status != s.files.statFile(usedPath) {
+					return name + wasAdded
+				}
 			}
 		}
 	}
@@ -172,17 +186,21 @@ func (s *scan) mayHaveMissedPath(edge *ninja.Edge, directory string, contents ma
 	return len(entries) == 0
 }
 
-// listSources returns the relative paths of the files below directory that no edge generates, by their base names.
-func (s *scan) listSources(directory string) map[string][]string {
-	contents := map[string][]string{}
+// listSources returns the relative paths of the files below directory that no edge generates, by their base names, and those
+// of them that are links to directories.
+func (s *scan) listSources(directory string) (contents map[string][]string, linkedDirectories []string) {
+	contents = map[string][]string{}
 	s.files.walkFiles(directory, func(name string, entry fs.DirEntry) {
 		if entry.IsDir() {
 			s.sources.addContent(name, s.files.statFile(name))
 		} else if relativePath, err := filepath.Rel(directory, name); err == nil && !s.isGenerated(name) {
 			contents[entry.Name()] = append(contents[entry.Name()], relativePath)
+			if entry.Type() == fs.ModeSymlink && s.files.statFile(name).kind == kindDirectory {
+				linkedDirectories = append(linkedDirectories, relativePath)
+			}
 		}
 	})
-	return contents
+	return contents, linkedDirectories
 }
 
 // isGenerated reports whether an edge has name as an output, in its absolute or relative spelling.
@@ -201,7 +219,7 @@ func (b *build) isGenerated(name string) bool {
 func (r *scheduler) recordRun(t *task, entry ninja.LogEntry) error {
 	editedSource := r.selectEditedSource(t.run)
 	run := r.newRun(t.Edge, entry, t.run.statuses[0], t.run.outputs, append(t.run.versions, r.listListingVersions(t.run)...))
-	run.IsObserved = t.run.result.IsRemote || len(t.run.inheritedPaths) > 0
+	run.IsObserved, run.IncludePath = t.run.result.IsRemote || len(t.run.inheritedPaths) > 0, t.run.encodedIncludePath
 	run.InputTimeNs, run.SourceTimeNs, run.ChangedPath = t.run.getInputTime(), t.run.sourceTime, []byte(editedSource)
 	r.remoteChanges.addRun(t.run)
 	return r.state.appendRuns(run)

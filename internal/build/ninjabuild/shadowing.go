@@ -16,12 +16,12 @@ import (
 // Those paths are as many as headers times directories, so a run records only their directories.
 
 // searchedSuffix ends the path of the version of such a directory. It also makes lstat follow a link.
+// The signature of that version is the inode, because a rename or a link replaces a directory without changing the times below it.
 const searchedSuffix = "/."
 
 // forEachLookup calls visit with the name under which each header may have been included, and with the directories
 // of the include path that the compiler has searched without finding it. inputs has the source and then the headers.
-func forEachLookup(command string, inputs []string, visit func(directories []string, includeName string)) {
-	directories := listIncludeDirectories(command)
+func forEachLookup(directories, inputs []string, visit func(directories []string, includeName string)) {
 	for _, header := range inputs[1:] {
 		for index, directory := range directories {
 			if includeName, isBelow := cutDirectory(header, directory); isBelow {
@@ -69,19 +69,15 @@ func (c *versionCache) listSearchedDirectories(files *directory, run *jobRun) (v
 	addLocation = func(directory, subdirectory string) bool {
 		isPresent, isKnown := exists[location{directory, subdirectory}]
 		if !isKnown && (subdirectory == "." || addLocation(directory, path.Dir(subdirectory))) {
-			name := path.Join(directory, subdirectory)
-			if isPresent = c.statLink(files, name+searchedSuffix, run).exists(); isPresent {
-				versions = append(versions, pathVersion{path: name + searchedSuffix, fingerprint: uint64(kindDirectory)})
-			} else if !c.statLink(files, name, run).exists() {
-				versions = append(versions, pathVersion{path: name})
-			}
+			version := c.readSearchedVersion(files, path.Join(directory, subdirectory), run)
+			isPresent, versions = version.fingerprint != 0, append(versions, version)
 		}
 		exists[location{directory, subdirectory}] = isPresent
 		return isPresent
 	}
 	// searchedCounts has the longest list of directories for each subdirectory.
 	searchedCounts, includers := map[string]int{}, listIncluderDirectories(run.discovered)
-	forEachLookup(run.job.Command+" "+run.job.ResponseFileContent, run.discovered, func(directories []string, includeName string) {
+	forEachLookup(run.includeDirectories, run.discovered, func(directories []string, includeName string) {
 		subdirectory := path.Dir(includeName)
 		searchedCount, isKnown := searchedCounts[subdirectory]
 		for index := 0; index < len(includers) && !isKnown; index++ {
@@ -95,14 +91,30 @@ func (c *versionCache) listSearchedDirectories(files *directory, run *jobRun) (v
 	return versions
 }
 
+// readSearchedVersion returns the version of a directory that run has searched. It has no signature if that may have been another one.
+func (c *versionCache) readSearchedVersion(files *directory, name string, run *jobRun) pathVersion {
+	version := pathVersion{path: name + searchedSuffix}
+	if status := c.statLink(files, version.path, run); status.exists() {
+		version.fingerprint, version.signature = uint64(kindDirectory), status.inode
+	}
+	for ; version.signature != 0 && name != path.Dir(name); name = path.Dir(name) {
+		if c.statLink(files, name, run).isRenamedSince(run.getInputTime()) {
+			version.signature = 0
+		}
+	}
+	return version
+}
+
 // searchedFile is a source in a searched directory.
 type searchedFile struct {
 	path       string
 	changeTime int64
+	// identity reveals a file that the depfile has under another path.
+	identity fileIdentity
 }
 
 // hasSourcesSince reports whether the searched directory of a version may have gained a source since timeNs, and
-// adds its sources to searchedFiles.
+// adds its sources to searchedFiles. timeNs is 1 for a directory that has been replaced.
 func (s *scan) hasSourcesSince(directory string, state *versionState, timeNs int64) bool {
 	if state.status.changeTime < timeNs {
 		return false
@@ -112,7 +124,7 @@ func (s *scan) hasSourcesSince(directory string, state *versionState, timeNs int
 		entries, _ := os.ReadDir(s.files.resolvePath(directory)) // An unreadable directory hides nothing.
 		for _, entry := range entries {
 			if name := path.Join(directory, entry.Name()); !entry.IsDir() && !strings.HasPrefix(entry.Name(), ".") && !s.isGenerated(name) {
-				file := searchedFile{name, s.files.statLink(name).changeTime}
+				file := searchedFile{name, s.files.statLink(name).changeTime, s.files.statFile(name).getIdentity()}
 				s.searchedFiles[entry.Name()], state.newestChangeTime = append(s.searchedFiles[entry.Name()], file), max(state.newestChangeTime, file.changeTime)
 			}
 		}
@@ -122,13 +134,17 @@ func (s *scan) hasSourcesSince(directory string, state *versionState, timeNs int
 
 func getSearchTime(run *pb.NinjaRun) int64 { return cmp.Or(run.InputTimeNs, run.LogTimeNs) }
 
-// findShadowingHeader returns a reason if one of searchedFiles is newer than run, and lies where the compiler has searched without a match.
-func (s *scan) findShadowingHeader(edge *ninja.Edge, run *pb.NinjaRun) (reason string) {
+// findShadowingHeader returns a reason if one of searchedFiles is newer than run or in one of replacedDirectories, and lies where the
+// compiler has searched without a match.
+func (s *scan) findShadowingHeader(edge *ninja.Edge, run *pb.NinjaRun, replacedDirectories map[string]bool) (reason string) {
 	discovered := s.edges[edge.Index].discovered
 	var candidates []string
 	for _, input := range discovered {
 		for _, file := range s.searchedFiles[input.Path[strings.LastIndexByte(input.Path, '/')+1:]] {
-			if file.changeTime >= getSearchTime(run) && file.path != input.Path && !slices.Contains(discovered, s.graph.FindNode(file.path)) {
+			if file.identity != s.getNode(input).status.getIdentity() && (file.changeTime >= getSearchTime(run) || replacedDirectories[path.Dir(file.path)]) &&
+				!slices.ContainsFunc(discovered, func(used *ninja.Node) bool {
+					return used.Path == file.path || s.getNode(used).status.getIdentity() == file.identity
+				}) {
 				candidates = append(candidates, file.path)
 			}
 		}
@@ -138,7 +154,8 @@ func (s *scan) findShadowingHeader(edge *ninja.Edge, run *pb.NinjaRun) (reason s
 	}
 	inputs := ninja.ListPaths(discovered)
 	includers := listIncluderDirectories(inputs)
-	forEachLookup(edge.GetVariable("command")+" "+edge.GetVariable("rspfile_content"), inputs, func(directories []string, includeName string) {
+	includePath := decodeIncludePath(edge.GetVariable("command")+" "+edge.GetVariable("rspfile_content"), run.IncludePath)
+	forEachLookup(includePath, inputs, func(directories []string, includeName string) {
 		for index, directory := range slices.Concat(directories, includers) {
 			name := path.Join(directory, includeName)
 			if slices.Contains(candidates, name) && (index < len(directories) || s.hasQuotedInclude(inputs, directory, includeName)) {
@@ -171,33 +188,4 @@ func getSystemIncludeName(header string) string {
 		}
 		name = rest
 	}
-}
-
-// listIncludeDirectories returns the clean include path that the flags in command give, in the order of the search.
-// A word that it splits wrongly names no directory of a header, and so has no effect.
-func listIncludeDirectories(command string) (directories []string) {
-	var quote rune
-	words := strings.FieldsFunc(command, func(character rune) bool {
-		if character == quote {
-			quote = 0
-		} else if quote == 0 && (character == '\'' || character == '"') {
-			quote = character
-		}
-		return quote == 0 && (character == ' ' || character == '\n')
-	})
-	for _, flag := range []string{"-iquote", "-I", "-isystem"} {
-		for index, word := range words {
-			directory, isFlag := strings.CutPrefix(strings.TrimLeft(word, `'"`), flag)
-			if !isFlag {
-				continue
-			}
-			if directory = strings.Trim(directory, `'"`); directory == "" && index+1 < len(words) {
-				directory = strings.Trim(words[index+1], `'"`)
-			}
-			if directory = path.Clean(directory); !slices.Contains(directories, directory) {
-				directories = append(directories, directory)
-			}
-		}
-	}
-	return directories
 }

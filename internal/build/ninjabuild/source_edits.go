@@ -92,6 +92,12 @@ func (d *directory) hasEditedInput(run *jobRun, name string, previous inputVersi
 	return !run.repeatsChangedRun() || !hasSameContent()
 }
 
+// isRenamedSince reports whether the file may have got its name after timeNs.
+func (s fileStatus) isRenamedSince(timeNs int64) bool {
+	// A new entry sets both times of a directory, and a rename only the change time.
+	return s.changeTime > timeNs && (s.kind != kindDirectory || s.time <= timeNs)
+}
+
 // isReplacedSince reports whether a link or a rename has changed the meaning of the path name after timeNs. cache is keyed by path.
 func (d *directory) isReplacedSince(name string, timeNs int64, cache map[string]bool) bool {
 	if base := path.Base(name); base == "." || base == ".." || base == "/" {
@@ -99,9 +105,7 @@ func (d *directory) isReplacedSince(name string, timeNs int64, cache map[string]
 	}
 	isReplaced, isKnown := cache[name]
 	if !isKnown {
-		// A new entry sets both times of a directory, and a rename only the change time.
-		status := d.statLink(name)
-		isReplaced = status.changeTime > timeNs && (status.kind != kindDirectory || status.time <= timeNs) || d.isReplacedSince(path.Dir(name), timeNs, cache)
+		isReplaced = d.statLink(name).isRenamedSince(timeNs) || d.isReplacedSince(path.Dir(name), timeNs, cache)
 		cache[name] = isReplaced
 	}
 	return isReplaced
