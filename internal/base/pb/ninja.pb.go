@@ -119,9 +119,11 @@ type NinjaRun struct {
 	RepeatedEdges [][]byte `protobuf:"bytes,16,rep,name=repeated_edges,json=repeatedEdges" json:"repeated_edges,omitempty"`
 	TargetsHash   uint64   `protobuf:"fixed64,17,opt,name=targets_hash,json=targetsHash" json:"targets_hash,omitempty"`
 	// The include path of a local compilation, with a NUL between its directories. Empty if the text of the command gives the same.
-	IncludePath   []byte `protobuf:"bytes,18,opt,name=include_path,json=includePath" json:"include_path,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IncludePath []byte `protobuf:"bytes,18,opt,name=include_path,json=includePath" json:"include_path,omitempty"`
+	// Set until a change of the content of an output is accepted, which another run of the edge would destroy.
+	HasOriginalOutputs bool `protobuf:"varint,19,opt,name=has_original_outputs,json=hasOriginalOutputs" json:"has_original_outputs,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NinjaRun) Reset() {
@@ -278,6 +280,13 @@ func (x *NinjaRun) GetIncludePath() []byte {
 		return x.IncludePath
 	}
 	return nil
+}
+
+func (x *NinjaRun) GetHasOriginalOutputs() bool {
+	if x != nil {
+		return x.HasOriginalOutputs
+	}
+	return false
 }
 
 // NinjaOutput is a declared output, a file in one that is a directory, or a discovered input that the command has written.
@@ -682,7 +691,7 @@ var File_allstop_v1_ninja_proto protoreflect.FileDescriptor
 const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/ninja.proto\x12\n" +
-	"allstop.v1\"\x9f\x05\n" +
+	"allstop.v1\"\xd1\x05\n" +
 	"\bNinjaRun\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x19\n" +
 	"\bstart_ms\x18\x02 \x01(\x05R\astartMs\x12\x15\n" +
@@ -703,7 +712,8 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\raltered_edges\x18\x0f \x03(\fR\falteredEdges\x12%\n" +
 	"\x0erepeated_edges\x18\x10 \x03(\fR\rrepeatedEdges\x12!\n" +
 	"\ftargets_hash\x18\x11 \x01(\x06R\vtargetsHash\x12!\n" +
-	"\finclude_path\x18\x12 \x01(\fR\vincludePath\"\x97\x01\n" +
+	"\finclude_path\x18\x12 \x01(\fR\vincludePath\x120\n" +
+	"\x14has_original_outputs\x18\x13 \x01(\bR\x12hasOriginalOutputs\"\x97\x01\n" +
 	"\vNinjaOutput\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x17\n" +

@@ -49,6 +49,18 @@ func (m *NinjaRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasOriginalOutputs {
+		i--
+		if m.HasOriginalOutputs {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.IncludePath) > 0 {
 		i -= len(m.IncludePath)
 		copy(dAtA[i:], m.IncludePath)
@@ -402,6 +414,9 @@ func (m *NinjaRun) SizeVT() (n int) {
 	l = len(m.IncludePath)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasOriginalOutputs {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -923,6 +938,26 @@ func (m *NinjaRun) UnmarshalVT(dAtA []byte) error {
 				m.IncludePath = []byte{}
 			}
 			iNdEx = postIndex
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOriginalOutputs", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOriginalOutputs = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

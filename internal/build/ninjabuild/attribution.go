@@ -5,9 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
-	"allstop/internal/base/filestamp"
 	"allstop/internal/base/pb"
 	"allstop/internal/language/ninja"
 )
@@ -102,14 +100,17 @@ func (s *scan) acceptChangesByJobs() error {
 			run = s.state.findRun(edge, s.logs.build)
 		}
 		if run != nil {
+			hadOriginalOutputs := run.HasOriginalOutputs
 			s.acceptOutputChanges(edge, run, getStatus, func(name string, status fileStatus) bool {
 				isAccepted := s.isChangedByRemoteJob(name, status) || a.isChangedByLocalJob(edge, run, name, status)
-				if isAccepted && run == s.edges[edge.Index].history.run {
-					// The repetition of an earlier build would not make this change.
+				if isAccepted && !hadOriginalOutputs {
+					// The repetition of one build would not make the changes of the other.
 					run.RepeatedEdges = nil
 				}
 				return isAccepted
 			})
+		} else if err := s.invalidateUntimedEntry(edge, getStatus(edge.Outputs[0])); err != nil {
+			return err
 		}
 	}
 	return s.saveAcceptedOutputs()
@@ -181,26 +182,35 @@ func (a *attribution) isChangedByLocalJob(producer *ninja.Edge, run *pb.NinjaRun
 	return len(candidates) > 0
 }
 
-// listRepeatedEdges returns the first outputs of the jobs that have followed producer. It returns nil unless running them again
+// listRepeatedEdges returns the first outputs of the jobs that need producer. It returns nil unless running them again
 // after producer is certain to make all changes of its output name again.
 func (a *attribution) listRepeatedEdges(producer *ninja.Edge, name string, candidates []*task) (names [][]byte) {
-	first := a.edges[producer.Index].task
 	// An edge without an output file runs in every build, so that its changes add up.
-	if a.targetsHash == 0 || first == nil || first.run == nil || slices.ContainsFunc(candidates, func(t *task) bool { return !a.files.statFile(t.GetName()).exists() }) {
+	if a.targetsHash == 0 || slices.ContainsFunc(candidates, func(t *task) bool { return t.isFinished && !a.files.statFile(t.GetName()).exists() }) {
 		return nil
 	}
-	isDependent := map[*task]bool{first: true}
-	for pending := slices.Clone(first.dependents); len(pending) > 0; pending = pending[1:] {
-		if t := pending[0]; !isDependent[t] {
-			if isDependent[t], pending = true, append(pending, t.dependents...); t.run != nil {
-				names = append(names, []byte(t.GetName()))
-			}
+	isDependent := map[*ninja.Edge]bool{producer: true}
+	for _, t := range a.tasks {
+		if t.run != nil && t.Edge != producer && a.markDependents(t.Edge, isDependent) {
+			names = append(names, []byte(t.GetName()))
 		}
 	}
-	if slices.ContainsFunc(a.localJobs, func(t *task) bool { return !isDependent[t] && containsWord(t.run.job.Command, path.Base(name)) }) {
+	if slices.ContainsFunc(a.localJobs, func(t *task) bool { return !isDependent[t.Edge] && containsWord(t.run.job.Command, path.Base(name)) }) {
 		return nil
 	}
 	return names
+}
+
+// markDependents reports whether edge needs, directly or not, an edge that is set in isDependent. It adds each answer there.
+func (s *scan) markDependents(edge *ninja.Edge, isDependent map[*ninja.Edge]bool) bool {
+	if _, isKnown := isDependent[edge]; !isKnown {
+		isDependent[edge] = false
+		lists := s.listInputs(edge)
+		isDependent[edge] = slices.ContainsFunc(slices.Concat(lists[:]...), func(input *ninja.Node) bool {
+			return input.Producer != nil && s.markDependents(input.Producer, isDependent)
+		})
+	}
+	return isDependent[edge]
 }
 
 // planRepetition returns the reason to run edge and its RepeatedEdges again, or "". Other targets could race with those edges.
@@ -218,26 +228,6 @@ func (s *scan) planRepetition(edge *ninja.Edge, run *pb.NinjaRun) string {
 		}
 	}
 	return "an output of " + edge.GetName() + wasAltered + ", perhaps by a later edge"
-}
-
-// isChangedByNinja reports whether .ninja_log has an edge that may change the output name of producer, and that Ninja may have run since
-// that got its status. A newer log alone proves nothing, because CMake and Meson also rewrite it.
-func (s *scan) isChangedByNinja(producer *ninja.Edge, name string, status fileStatus) bool {
-	changeTime := s.files.findChangeTime(name, status)
-	if s.hasBegun || changeTime > s.logs.buildFile.status.time {
-		return false
-	}
-	return slices.ContainsFunc(s.graph.Edges, func(edge *ninja.Edge) bool {
-		history := &s.edges[edge.Index].history
-		if !history.isLogged || history.run != nil || history.firstEntry.CommandHash == 0 {
-			return false
-		}
-		// The logged time is that of the start or of an output. It is 0 without an output, and that of an input after restat in version 5.
-		entry := history.firstEntry
-		isTimeKnown := entry.TimeNs != 0 && (s.logs.build.Version > ninja.OldestLogVersion || !edge.IsRestat())
-		endTime := entry.TimeNs + int64(time.Duration(entry.EndMs-entry.StartMs)*time.Millisecond+filestamp.FineResolution)
-		return (isTimeKnown && changeTime <= endTime || !isTimeKnown && changeTime > s.state.file.status.time) && s.mayChangeOutput(edge, producer, name)
-	})
 }
 
 // findChangeTime returns when the path name got status. A removal has the time of the directory.

@@ -100,7 +100,9 @@ func (s *scan) acceptOutputChanges(edge *ninja.Edge, run *pb.NinjaRun, getStatus
 		if status.size == output.Size && status.time == output.TimeNs && (status.changeTime == output.ChangeTimeNs || output.ContentHash == 0) {
 			continue
 		}
-		if hash := s.files.hashContent(node.Path, status); hash != 0 && hash == output.ContentHash || isAccepted(node.Path, status) {
+		hash := s.files.hashContent(node.Path, status)
+		if hasSameContent := hash != 0 && hash == output.ContentHash; hasSameContent || isAccepted(node.Path, status) {
+			run.HasOriginalOutputs = run.HasOriginalOutputs && hasSameContent
 			run.Outputs[index], isChanged = newWatchedFile(output.Path, status, hash), true
 		} else if modified == "" {
 			modified = node.Path

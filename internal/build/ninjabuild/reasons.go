@@ -221,6 +221,7 @@ func (r *scheduler) recordRun(t *task, entry ninja.LogEntry) error {
 	run := r.newRun(t.Edge, entry, t.run.statuses[0], t.run.outputs, append(t.run.versions, r.listListingVersions(t.run)...))
 	run.IsObserved, run.IncludePath = t.run.result.IsRemote || len(t.run.inheritedPaths) > 0, t.run.encodedIncludePath
 	run.InputTimeNs, run.SourceTimeNs, run.ChangedPath = t.run.getInputTime(), t.run.sourceTime, []byte(editedSource)
+	run.HasOriginalOutputs = true
 	r.remoteChanges.addRun(t.run)
 	return r.state.appendRuns(run)
 }
