@@ -134,7 +134,7 @@ func TestTestsOnNodesGetTheUsersLimitsAndSanitizerOptions(t *testing.T) {
 	harness.SkipWithoutPrograms(t, "prlimit")
 	c.wrapper = append([]string{"prlimit", "--stack=4194304:"}, c.wrapper...)
 	c.variables = append(c.variables, "UBSAN_OPTIONS=halt_on_error=1")
-	log := c.requireResultsOfCTest("", "", scriptTest{name: "limit", script: "ulimit -s >limit"}, scriptTest{name: "options", script: "env | grep SAN_OPT >options"})
+	log := c.requireResultsOfCTest("", "", scriptTest{name: "limit", script: "ulimit -s >limit"}, scriptTest{name: "options", script: "echo $UBSAN_OPTIONS >options"})
 	require.Equal(t, 2, strings.Count(log, "it ran on node-"), log)
 }
 

@@ -57,7 +57,35 @@ int main(void) { return getenv(strndup(constants + 14, 6)) != 0; }' | cc -xc -o 
 func TestVariableWithAComputedNameChangesNoOutcome(t *testing.T) {
 	c := newComparison(t)
 	c.variables = append(c.variables, "STRICT_MODE=1")
-	c.expectStatusMismatch("review-1", "", `test -z "$(printenv "$(echo strict-mode | tr a-z- A-Z_)")"`, "failed")
+	const assignment = "name=$(echo strict-mode | tr a-z- A-Z_); "
+	log := c.requireResultsOfCTest("", "",
+		scriptTest{name: "argument", script: assignment + `test -z "$(printenv "$name")"`},
+		scriptTest{name: "evaluation", script: assignment + `eval "test -z \"\$$name\""`},
+		scriptTest{name: "indirection", script: assignment + `bash -c 'test -z "${!1}"' - $name`},
+		scriptTest{name: "index", script: assignment + `awk -v name=$name 'BEGIN { exit ENVIRON[name] != "" }'`},
+		scriptTest{name: "listing", script: "! env | grep -qi ^strict"},
+		scriptTest{name: "exports", script: "! export -p | grep -qi strict.mode"},
+		scriptTest{name: "process", script: "! grep -qi strict.mode /proc/self/environ"},
+		scriptTest{name: "constant", script: `set -x; env A=1 printenv A`})
+	require.Contains(t, log, "constant: it ran on node-")
+}
+
+func TestVariableThatACompiledProgramSelectsChangesNoOutcome(t *testing.T) {
+	harness.SkipWithoutPrograms(t, "cc")
+	c := newComparison(t)
+	c.variables = append(c.variables, "STRICT_MODE=1")
+	const setupScript = `compile() { echo "$2" | cc -include ctype.h -include stdio.h -include stdlib.h -include strings.h -xc -o ../$1 -; }
+compile lists 'extern char **environ; int main(void) { for (char **e = environ; *e; e++) if (!strncasecmp(*e, "stri", 4)) return 1; }'
+compile converts 'int main(void) { char n[20]; sprintf(n, "%s_%s", "strict", "mode"); for (char *c = n; *c; c++) *c = toupper(*c); return !!getenv(n); }'`
+	c.requireResultsOfCTest("", setupScript, scriptTest{name: "listing", script: "../lists"}, scriptTest{name: "conversion", script: "../converts"})
+}
+
+func TestVariableThatAProgramFindsInTheThirdArgumentOfMainChangesNoOutcome(t *testing.T) {
+	harness.SkipWithoutPrograms(t, "cc")
+	c := newComparison(t)
+	c.variables = append(c.variables, "STRICT_MODE=1")
+	const setupScript = `echo 'int main(int n, char **a, char **e) { for (; *e; e++) if (!strncasecmp(*e, "stri", 4)) return 1; }' | cc -include strings.h -xc -o ../program -`
+	c.expectStatusMismatch("review-1", setupScript, "../program", "failed")
 }
 
 func TestExecutableInputHasOneLink(t *testing.T) {
@@ -68,9 +96,14 @@ func TestExecutableInputHasOneLink(t *testing.T) {
 
 func TestTestsOnNodesGetTheUsersOpenFileLimit(t *testing.T) {
 	harness.SkipWithoutPrograms(t, "prlimit")
-	c := newComparison(t)
-	c.wrapper = append([]string{"prlimit", "--nofile=777:777"}, c.wrapper...)
-	c.expectStatusMismatch("suites-4", "", `ulimit -n; test "$(ulimit -n)" = 777`, "passed")
+	for name, limits := range map[string]string{"equal": "777:777", "lowerSoftLimit": "333:777", "onlySoftLimit": "333:"} {
+		t.Run(name, func(t *testing.T) {
+			c := newComparison(t)
+			c.wrapper = append([]string{"prlimit", "--nofile=" + limits}, c.wrapper...)
+			log := c.requireResultsOfCTest("", "", scriptTest{name: "unit", script: "ulimit -Sn >soft; ulimit -Hn >hard"})
+			require.Contains(t, log, "unit: it ran on node-")
+		})
+	}
 }
 
 func TestPassedTestWithALabelRepeatsNoRequestIfItsOutputCannotBeInstalled(t *testing.T) {

@@ -2,7 +2,10 @@ package remotesuite
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 	"os"
+	"os/exec"
 	"regexp"
 	"strings"
 
@@ -25,4 +28,13 @@ func selectNodeEnvironment(addedVariables map[string]string) (environment []stri
 		}
 	}
 	return keyvalue.FormatEntries(variables), cmp.Or(problem, findLimitProblem())
+}
+
+// readOpenFileLimits returns the user's RLIMIT_NOFILE. The Go runtime has raised the soft limit, and restores it only in a child process.
+func readOpenFileLimits(ctx context.Context) (softLimit, hardLimit uint64, err error) {
+	output, err := exec.CommandContext(ctx, "/bin/sh", "-c", "ulimit -Sn; ulimit -Hn").Output()
+	if err == nil {
+		_, err = fmt.Sscan(string(output), &softLimit, &hardLimit)
+	}
+	return softLimit, hardLimit, err
 }

@@ -50,6 +50,8 @@ type Executor struct {
 	withheld        *withheldVariables
 	// environmentProblem, if set, keeps all tests on the client.
 	environmentProblem string
+	// openFileLimit and openFileHardLimit are the user's RLIMIT_NOFILE.
+	openFileLimit, openFileHardLimit uint64
 	// localSlots bounds the tests that run on the client, and reservedSlots those that a node may return for their speed alone.
 	localSlots, reservedSlots *semaphore.Weighted
 	localSlotCount            int
@@ -87,6 +89,9 @@ func (e *Executor) BeginSuite(ctx context.Context, suite *testsuite.Suite) error
 		return &client.ProgramError{Err: err}
 	}
 	e.nodeEnvironment, e.environmentProblem = selectNodeEnvironment(e.config.Variables)
+	if e.openFileLimit, e.openFileHardLimit, err = readOpenFileLimits(ctx); err != nil {
+		e.environmentProblem = "RLIMIT_NOFILE is unknown: " + err.Error()
+	}
 	e.withheld = newWithheldVariables(e.nodeEnvironment, roots)
 	e.leavesState, e.hasRunLocally, e.startTime = make([]atomic.Bool, len(suite.Tests)), make([]atomic.Bool, len(suite.Tests)), time.Now()
 	e.lastProcessIDSeed.Store(1 + rand.Uint32N(1<<31))
@@ -285,6 +290,7 @@ func (r *testRun) newNodeRun() *poolsession.NodeRun {
 		// Labels ask for the network of certain nodes.
 		TestOptions: &pb.TestOptions{
 			ForbidsNetwork: len(r.Config.Labels) == 0, SplitsOutput: test.SplitsOutput, ProcessIdSeed: r.executor.lastProcessIDSeed.Add(1), StackLimit: readStackLimit(),
+			OpenFileLimit: r.executor.openFileLimit, OpenFileHardLimit: r.executor.openFileHardLimit,
 		},
 		Env: slices.DeleteFunc(environment, func(entry string) bool { return strings.HasPrefix(entry, "HOME=") && !slices.Contains(test.Env, entry) }),
 	}
@@ -348,7 +354,7 @@ func (r *testRun) findWithheldVariable(paths []string) string {
 	if name == "" {
 		return ""
 	}
-	return fmt.Sprintf("%s names your variable %s, which only --env sends to nodes", location, name)
+	return fmt.Sprintf("%s may read your variable %s, which only --env sends to nodes", location, name)
 }
 
 func (r *testRun) dependsOnLocalTest() bool {

@@ -32,7 +32,8 @@ var interactiveVariablePattern = regexp.MustCompile(`^(HOSTNAME|HOSTTYPE|OSTYPE|
 	`LS_COLORS|LESS[A-Z]*|INSIDE_EMACS|SSH_(CLIENT|CONNECTION|TTY))$`)
 
 // withheldVariables finds out whether a test may read a variable of the user that does not reach nodes. No system call shows that,
-// but the name of the variable, or the constant part of it, is then in the test's command or in one of its files. It is safe for concurrent use.
+// but the name of the variable, or the constant part of it, or code that computes it, is then in the test's command or in one of its files.
+// It is safe for concurrent use.
 type withheldVariables struct {
 	// project searches the test's command and own files, and system the installed programs, libraries and scripts.
 	project, system nameSearch
@@ -47,12 +48,15 @@ type nameSearch struct {
 	namesByWord map[string][]string
 	// minSize is the size of the shortest word that counts.
 	minSize int
+	// findsComputedNames is set if code that can compute a name counts. Every installed shell and C library has such code.
+	findsComputedNames bool
 	// mentions has the names in each file.
 	mentions filestamp.Cache[[]string]
 }
 
 func newWithheldVariables(nodeEnvironment, roots []string) *withheldVariables {
 	w := &withheldVariables{roots: roots, project: nameSearch{namesByWord: map[string][]string{}}, system: nameSearch{namesByWord: map[string][]string{}, minSize: minFragmentSize}}
+	w.project.findsComputedNames = true
 	for _, entry := range os.Environ() {
 		name, _, _ := strings.Cut(entry, "=")
 		if name == "" || keyvalue.HasKey(nodeEnvironment, name) || slices.Contains(sessionVariables, name) {
@@ -129,7 +133,15 @@ func (w *nameSearch) scanFile(file *os.File) ([]string, error) {
 	if head, _ := content.Peek(content.Size()); bytes.Contains(head, []byte{0}) {
 		minSize = minBinaryNameSize
 	}
-	return w.listMentions(content, minSize)
+	names, err := w.listMentions(content, minSize)
+	if err != nil || !w.findsComputedNames || minSize == minBinaryNameSize {
+		return names, err
+	}
+	script, err := io.ReadAll(io.NewSectionReader(file, 0, maxScriptSize))
+	if hasComputedAccess(script) {
+		names = append(names, w.names...)
+	}
+	return names, err
 }
 
 // scanConstants searches the section .rodata of program. Go and Rust put no delimiter between their strings.
@@ -139,6 +151,9 @@ func (w *nameSearch) scanConstants(program *elf.File) ([]string, error) {
 		return nil, err
 	}
 	names, err := w.listMentions(bytes.NewReader(constants), 1)
+	if w.findsComputedNames {
+		names = append(names, listComputableNames(program, constants, w.names)...)
+	}
 	if program.Section(".go.buildinfo") != nil || bytes.Contains(constants, []byte("RUST_BACKTRACE")) {
 		for _, name := range w.names {
 			if len(name) >= w.minSize && bytes.Contains(constants, []byte(name)) {
@@ -152,7 +167,11 @@ func (w *nameSearch) scanConstants(program *elf.File) ([]string, error) {
 // findMention returns a withheld variable that one of words or of the files at paths names, and where. It leaves out the
 // variables for which isOverridden is true.
 func (w *withheldVariables) findMention(words, paths []string, isOverridden func(name string) bool) (name, location string) {
-	names, _ := w.project.listMentions(strings.NewReader(strings.Join(words, " ")), 1) // A string has no read errors.
+	command := strings.Join(words, " ")
+	names, _ := w.project.listMentions(strings.NewReader(command), 1) // A string has no read errors.
+	if hasComputedAccess([]byte(command)) {
+		names = append(names, w.project.names...)
+	}
 	if names = slices.DeleteFunc(names, isOverridden); len(names) > 0 {
 		return names[0], "its command"
 	}

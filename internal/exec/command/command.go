@@ -34,6 +34,8 @@ type Process struct {
 	ProcessIDSeed uint32
 	// StackLimit, unless 0, is the soft RLIMIT_STACK of a command that is not in place.
 	StackLimit uint64
+	// OpenFileLimit, unless 0, and OpenFileHardLimit are the RLIMIT_NOFILE of such a command.
+	OpenFileLimit, OpenFileHardLimit uint64
 	// IsConsole gives an in-place command the stdin, stdout, stderr and process group of the
 	// calling process. The command ends when its first process exits.
 	IsConsole bool

@@ -124,6 +124,7 @@ func (t *supervisedTree) prepareSandboxed(process Process) error {
 		Argv: process.Argv, Env: view.BuildEnvironment(process.Env), Directory: t.directory, WorkPath: process.WorkPath,
 		Account: t.platform.account, MemoryLimit: cmp.Or(process.MemoryLimit, math.MaxInt64), Session: process.session,
 		Priority: process.priority, ProcessIDSeed: process.ProcessIDSeed, StackLimit: process.StackLimit,
+		OpenFileLimit: process.OpenFileLimit, OpenFileHardLimit: process.OpenFileHardLimit,
 		Overlay: process.Overlay, IsObserved: process.Observer != nil, ThreadLimits: t.platform.computeThreadLimits(process.slotCount),
 		CorePattern: kernel.ReadCorePattern(),
 	}

@@ -45,7 +45,7 @@ func (j *job) startProcess() (pid int, err error) {
 		return 0, err
 	}
 	if !j.IsInPlace {
-		if err := errors.Join(kernel.LowerPriority(unix.Gettid(), request.Priority), j.limitCoreSize(), j.limitStackSize(), j.limitThreads()); err != nil {
+		if err := errors.Join(kernel.LowerPriority(unix.Gettid(), request.Priority), j.limitCoreSize(), j.limitStackSize(), j.limitThreads(), j.limitOpenFiles()); err != nil {
 			return 0, err
 		}
 	}
@@ -165,6 +165,18 @@ func (j *job) limitStackSize() error {
 		return nil
 	}
 	return resourceLimits{unix.RLIMIT_STACK: {Cur: j.request.StackLimit, Max: j.limits[unix.RLIMIT_STACK].Max}}.applyLimits()
+}
+
+// limitOpenFiles sets the RLIMIT_NOFILE that the command inherits, if it asks for one. A lower hard limit makes the supervisor unusable afterwards.
+func (j *job) limitOpenFiles() error {
+	if j.request.OpenFileLimit == 0 {
+		return nil
+	}
+	hardLimit := min(j.request.OpenFileHardLimit, j.limits[unix.RLIMIT_NOFILE].Max)
+	if j.request.OpenFileLimit > hardLimit {
+		return fmt.Errorf("the soft RLIMIT_NOFILE of %d exceeds the node's hard limit of %d", j.request.OpenFileLimit, hardLimit)
+	}
+	return resourceLimits{unix.RLIMIT_NOFILE: {Cur: j.request.OpenFileLimit, Max: hardLimit}}.applyLimits()
 }
 
 // installFilter runs on the launcher thread, and must be its last step before the start.

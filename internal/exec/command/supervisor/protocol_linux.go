@@ -47,6 +47,8 @@ type PrepareRequest struct {
 	// ProcessIDSeed and StackLimit are as in command.Process.
 	ProcessIDSeed uint32
 	StackLimit    uint64
+	// OpenFileLimit and OpenFileHardLimit are as in command.Process.
+	OpenFileLimit, OpenFileHardLimit uint64
 	// IsObserved requests the interception of all calls that name a path.
 	IsObserved bool
 	// Session is nil for a command of a build.
