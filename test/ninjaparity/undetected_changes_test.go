@@ -75,3 +75,25 @@ func TestRemoteEdgeRunsAfterAListedDirectoryChanges(t *testing.T) {
 		p.requireNoWork()
 	})
 }
+
+func TestOutputOfADyndepFileDoesNotChangeAListing(t *testing.T) {
+	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
+		p.writeFile("out/later.dd", "ninja_dyndep_version = 1\nbuild later | module: dyndep\n")
+		p.addEdge("names:", "echo *.dd > names")
+		p.addEdge("later: names || later.dd", "touch later module", "dyndep = later.dd")
+		p.requireBuild()
+		p.requireNoWork()
+	})
+}
+
+func TestSourceThatALaterCommandRewritesAndThenRenamesConverges(t *testing.T) {
+	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
+		p.writeFile("text", "a")
+		p.addEdge("copy:", "cat ../text > copy")
+		// The rename sets a change time that is later than the modification time.
+		p.addStatements(formatEdge("format: copy", "echo b > new && until touch format && test format -nt new; do :; done && mv new ../text"))
+		p.requireBuild()
+		p.requireBuild()
+		p.requireNoWork()
+	})
+}

@@ -140,8 +140,8 @@ func (a *attribution) acceptRecurringChanges(t *task) {
 		}
 		current := cache.computeVersion(a.files, version.path, status)
 		// No edit is lost if a write during a local job has kept the content.
-		isRewritten := version.contentHash != 0 && version.contentHash == current.contentHash && status.time == status.changeTime &&
-			slices.ContainsFunc(a.localJobs, func(job *task) bool { return job.wasRunningAt(status.changeTime) })
+		isRewritten := version.contentHash != 0 && version.contentHash == current.contentHash &&
+			slices.ContainsFunc(a.localJobs, func(job *task) bool { return job.wasRunningAt(status.time) && job.wasRunningAt(status.changeTime) })
 		if isRewritten || a.isChangedByRemoteJob(version.path, status) {
 			versions[index], isChanged = current, true
 		}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -73,6 +74,17 @@ func (b *build) listDeclaredPaths() map[string]bool {
 	return isDeclared
 }
 
+// mayBeDyndepOutput reports whether the manifest has dyndep files, and .ninja_log has the absolute path name as an output.
+func (b *build) mayBeDyndepOutput(name string) bool {
+	if len(b.declaredOutputCounts) == 0 {
+		return false
+	}
+	relativePath, _ := filepath.Rel(b.files.path, name)
+	_, hasAbsolutePath := b.logs.build.Entries[name]
+	_, hasRelativePath := b.logs.build.Entries[relativePath]
+	return hasAbsolutePath || hasRelativePath
+}
+
 // hashListing returns the fingerprint of the absolute path name, which is a listing with kinds.
 func (b *build) hashListing(name string, kinds listing) uint64 {
 	if kinds == nil {
@@ -83,7 +95,7 @@ func (b *build) hashListing(name string, kinds listing) uint64 {
 	}
 	fingerprint := uint64(kindDirectory)
 	for _, entry := range slices.Sorted(maps.Keys(kinds)) {
-		if !b.declaredPaths[name+entry] && entry != stateDirectory && !strings.HasPrefix(entry, ".ninja_") {
+		if !b.declaredPaths[name+entry] && !b.mayBeDyndepOutput(name+entry) && entry != stateDirectory && !strings.HasPrefix(entry, ".ninja_") {
 			fingerprint = mixHash(fingerprint, xxhash.Sum64String(entry), uint64(kinds[entry]))
 		}
 	}
