@@ -141,10 +141,19 @@ func (app *application) buildMesonTests(ctx context.Context, flags *testFlags) e
 	}
 	build := flags.ninjaFlags
 	build.isBackgroundCopy, build.options = false, ninjabuild.Options{
-		Directory: flags.selection.Directory, File: "build.ninja", Targets: []string{"all", "meson-test-prereq"}, FailureLimit: 1, Stdout: app.Stderr, Stderr: app.Stderr,
+		Directory: flags.selection.Directory, File: "build.ninja", Targets: []string{"build.ninja"}, FailureLimit: 1, Stdout: app.Stderr, Stderr: app.Stderr,
 		Env: flags.options.Env,
 	}
-	_, _, err := app.runNinjaBuild(ctx, &build)
+	// A regeneration can change the tests and their dependencies.
+	regeneration := build
+	regeneration.options.IsQuiet = true
+	_, _, err := app.runNinjaBuild(ctx, &regeneration)
+	if err == nil {
+		if build.options.Targets, err = testsuite.ListMesonTargets(ctx, flags.selection); err != nil {
+			return withExitCode(exitUsage, err)
+		}
+		_, _, err = app.runNinjaBuild(ctx, &build)
+	}
 	if _, isFailure := errors.AsType[*ninjabuild.FailureError](err); isFailure {
 		return withExitCode(exitBuildFailed, fmt.Errorf("cannot build the tests: %w", err))
 	}

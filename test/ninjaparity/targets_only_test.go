@@ -62,3 +62,17 @@ func TestRecreatedDirectoryHasNoOldFiles(t *testing.T) {
 		p.requireFile("out/names", "stage/current\n")
 	})
 }
+
+func TestTargetThatRefersToOtherOutputsGetsThem(t *testing.T) {
+	type testCase struct{ command, readCommand string }
+	runCases(t, []mode{withRemoteScripts}, map[string]testCase{
+		"link":        {"ln -s member target", "cat target"},
+		"thinArchive": {"ar rcT target member", "ar p target"},
+	}, func(_ *testing.T, p *project, c testCase) {
+		p.addEdge("member:", "echo text > member")
+		p.addEdge("target: member", c.command)
+		p.requireBuild("--targets-only", "target")
+		p.runShell("cd out && " + c.readCommand + " > ../content")
+		p.requireFile("content", "text\n")
+	})
+}

@@ -97,3 +97,14 @@ func TestSourceThatALaterCommandRewritesAndThenRenamesConverges(t *testing.T) {
 		p.requireNoWork()
 	})
 }
+
+func TestChangeOfDirectoryFollowsCDPATH(t *testing.T) {
+	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
+		p.writeFile("data/text", "source")
+		p.writeFile("out/data/text", "build")
+		p.addEdge("copy:", "(cd data > /dev/null && cat text) > copy")
+		p.environment = append(p.environment, "CDPATH=..")
+		p.requireBuild()
+		p.requireFile("out/copy", "source")
+	})
+}

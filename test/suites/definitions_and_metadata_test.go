@@ -40,7 +40,7 @@ func TestDependentsSeeHardLinksFIFOsAndStickyBits(t *testing.T) {
 }
 
 func TestExistingHardLinksAreOneFile(t *testing.T) {
-	newComparison(t).expectStatusMismatch("clients-18", "echo 1 >file; ln file other", "test file -ef other", "passed")
+	newComparison(t).requireResultsOfCTest("", "echo 1 >file; ln file other", scriptTest{name: "unit", script: "test file -ef other"})
 }
 
 func TestInstalledFilesHaveTheGroupOfALocalWrite(t *testing.T) {

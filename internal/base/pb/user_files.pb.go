@@ -663,8 +663,10 @@ type TestOptions struct {
 	StackLimit        uint64 `protobuf:"varint,4,opt,name=stack_limit,json=stackLimit" json:"stack_limit,omitempty"`
 	OpenFileLimit     uint64 `protobuf:"varint,5,opt,name=open_file_limit,json=openFileLimit" json:"open_file_limit,omitempty"`
 	OpenFileHardLimit uint64 `protobuf:"varint,6,opt,name=open_file_hard_limit,json=openFileHardLimit" json:"open_file_hard_limit,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// If set, the node ends the test before it uses its TMPDIR, which lacks the files of earlier tests on the client.
+	ForbidsTemporaryDirectory bool `protobuf:"varint,7,opt,name=forbids_temporary_directory,json=forbidsTemporaryDirectory" json:"forbids_temporary_directory,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *TestOptions) Reset() {
@@ -737,6 +739,13 @@ func (x *TestOptions) GetOpenFileHardLimit() uint64 {
 		return x.OpenFileHardLimit
 	}
 	return 0
+}
+
+func (x *TestOptions) GetForbidsTemporaryDirectory() bool {
+	if x != nil {
+		return x.ForbidsTemporaryDirectory
+	}
+	return false
 }
 
 // FileQuery goes from a node to the coordinator, and on to the client unless the coordinator has the answer.
@@ -1410,7 +1419,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x0fhas_client_slot\x18\x16 \x01(\bR\rhasClientSlot\x12:\n" +
 	"\ftest_options\x18\x1e \x01(\v2\x17.allstop.v1.TestOptionsR\vtestOptions\x120\n" +
 	"\afilters\x18\v \x03(\v2\x16.allstop.v1.NameFilterR\afilters\x12-\n" +
-	"\x12output_directories\x18\f \x03(\tR\x11outputDirectories\"\xfd\x01\n" +
+	"\x12output_directories\x18\f \x03(\tR\x11outputDirectories\"\xbd\x02\n" +
 	"\vTestOptions\x12'\n" +
 	"\x0fforbids_network\x18\x01 \x01(\bR\x0eforbidsNetwork\x12#\n" +
 	"\rsplits_output\x18\x02 \x01(\bR\fsplitsOutput\x12&\n" +
@@ -1418,7 +1427,8 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\vstack_limit\x18\x04 \x01(\x04R\n" +
 	"stackLimit\x12&\n" +
 	"\x0fopen_file_limit\x18\x05 \x01(\x04R\ropenFileLimit\x12/\n" +
-	"\x14open_file_hard_limit\x18\x06 \x01(\x04R\x11openFileHardLimit\"\x98\x03\n" +
+	"\x14open_file_hard_limit\x18\x06 \x01(\x04R\x11openFileHardLimit\x12>\n" +
+	"\x1bforbids_temporary_directory\x18\a \x01(\bR\x19forbidsTemporaryDirectory\"\x98\x03\n" +
 	"\tFileQuery\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.allstop.v1.FileQueryKindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12%\n" +

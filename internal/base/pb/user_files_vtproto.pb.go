@@ -529,6 +529,16 @@ func (m *TestOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForbidsTemporaryDirectory {
+		i--
+		if m.ForbidsTemporaryDirectory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.OpenFileHardLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenFileHardLimit))
 		i--
@@ -1372,6 +1382,9 @@ func (m *TestOptions) SizeVT() (n int) {
 	}
 	if m.OpenFileHardLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OpenFileHardLimit))
+	}
+	if m.ForbidsTemporaryDirectory {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3025,6 +3038,26 @@ func (m *TestOptions) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForbidsTemporaryDirectory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForbidsTemporaryDirectory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -96,11 +96,9 @@ func NewClassifier(config Config) (*Classifier, error) {
 	for name, value := range config.AddedVariables {
 		c.localEnvironment = append(c.localEnvironment, name+"="+value)
 	}
+	c.environmentProblem = cmp.Or(c.environmentProblem, FindToolVariableProblem(c.localEnvironment, c.variables))
 	for _, assignment := range c.localEnvironment {
-		name, value, _ := strings.Cut(assignment, "=")
-		if _, reachesPool := c.variables[name]; !reachesPool && isUnknownToolVariable(name) {
-			c.environmentProblem = cmp.Or(c.environmentProblem, name+" is set")
-		} else if name == "HOME" {
+		if name, value, _ := strings.Cut(assignment, "="); name == "HOME" {
 			c.homeDirectory = value
 		}
 	}

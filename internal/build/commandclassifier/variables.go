@@ -22,9 +22,9 @@ var ForwardedVariables = []string{
 // UnsupportedVariables add code or flags to a compiler, or make all compilers append to one file. While one is set, no command is understood.
 var UnsupportedVariables = []string{"LD_PRELOAD", "LD_AUDIT", "CCC_OVERRIDE_OPTIONS", "DEPENDENCIES_OUTPUT", "SUNPRO_DEPENDENCIES"}
 
-// toolVariable matches the families of names that GCC, Clang, their linkers and the dynamic loader read, now or in a later version.
+// toolVariable matches the families of names that GCC, Clang, their linkers, the dynamic loader and `cd` read, now or in a later version.
 var toolVariable = regexp.MustCompile(`^(GCC|CLANG|LIBCLANG|LLVM|LLD|LD|MOLD|COLLECT|CCC|CC_PRINT|CC_LOG|RC_DEBUG|RC_CC|FORCE_CLANG|SCE|NCC|XCC)_|` +
-	`_(DEPLOYMENT_TARGET|INCLUDE_PATH)$|^(LPATH|OBJECT_MODE|AS_SECURE_LOG_FILE|INCLUDE|LIB|CL|_CL_|VCINSTALLDIR|VCToolsInstallDir|GLIBC_TUNABLES|LOCPATH|GCONV_PATH)$`)
+	`_(DEPLOYMENT_TARGET|INCLUDE_PATH)$|^(LPATH|OBJECT_MODE|AS_SECURE_LOG_FILE|INCLUDE|LIB|CL|_CL_|VCINSTALLDIR|VCToolsInstallDir|GLIBC_TUNABLES|LOCPATH|GCONV_PATH|CDPATH)$`)
 
 // neutralToolVariable matches the names in those families that only build systems, containers and compiled programs read.
 var neutralToolVariable = regexp.MustCompile(`^(GCC|CLANG|LLVM)_(VERSION|DIR|ROOT|HOME|PATH|AR|NM|RANLIB|CONFIG|SYMBOLIZER_PATH|PROFILE_FILE)$|^(LD_GOLD|LIBCLANG_PATH)$`)
@@ -32,6 +32,17 @@ var neutralToolVariable = regexp.MustCompile(`^(GCC|CLANG|LLVM)_(VERSION|DIR|ROO
 // isUnknownToolVariable reports whether a tool may read the variable name, with an effect that is not known to be the same on the pool.
 func isUnknownToolVariable(name string) bool {
 	return toolVariable.MatchString(name) && !neutralToolVariable.MatchString(name) && !slices.Contains(ForwardedVariables, name) && !slices.Contains(UnsupportedVariables, name)
+}
+
+// FindToolVariableProblem names a variable of environment that a tool may read, and that sentVariables lacks, or returns "".
+func FindToolVariableProblem(environment []string, sentVariables map[string]string) string {
+	for _, assignment := range environment {
+		name, _, _ := strings.Cut(assignment, "=")
+		if _, isSent := sentVariables[name]; !isSent && isUnknownToolVariable(name) {
+			return name + " is set"
+		}
+	}
+	return ""
 }
 
 // SelectVariables returns the environment of remote commands, and the reason if there can be none.

@@ -2,8 +2,11 @@ package remotecompile
 
 import (
 	"context"
+	"regexp"
+	"slices"
 	"sync"
 
+	"allstop/internal/base/pb"
 	"allstop/internal/base/wakeup"
 	"allstop/internal/build/ninjabuild"
 	"allstop/internal/build/poolsession"
@@ -68,6 +71,17 @@ func (o *omission) cancelOmission() {
 	defer o.mutex.Unlock()
 	if !wakeup.IsClosed(o.final) && !wakeup.IsClosed(o.cancelled) {
 		close(o.cancelled)
+	}
+}
+
+// thinArchivePattern matches a command that writes an archive with only the paths of its members.
+var thinArchivePattern = regexp.MustCompile(`\bar(-[\d.]+)?["']?(\s+-?[a-zA-Z]+)*\s+-?[a-zA-Z]*T[a-zA-Z]*\s|\s--thin\s`)
+
+// cancelForReferences cancels the omission, which may be nil, if r is requested, and changes has a link or a thin archive. Those need other outputs.
+func (o *omission) cancelForReferences(r *jobRun, changes []*pb.FileFact) {
+	isLink := func(change *pb.FileFact) bool { return change.Kind == pb.FileKind_FILE_KIND_LINK }
+	if o != nil && o.isRequested[r.planned] && (slices.ContainsFunc(changes, isLink) || thinArchivePattern.MatchString(r.job.Command)) {
+		o.cancelOmission()
 	}
 }
 

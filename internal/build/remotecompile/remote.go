@@ -104,6 +104,7 @@ func (r *jobRun) runAndInstall(ctx context.Context, run *poolsession.NodeRun) (*
 		r.isReleased = true
 		r.job.ReleaseDependents()
 	}
+	r.build.omission.cancelForReferences(r, verification.Changes)
 	if err := r.installOutputs(ctx, run, result); err != nil {
 		return nil, err
 	}

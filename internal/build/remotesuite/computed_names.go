@@ -36,7 +36,7 @@ func hasComputedAccess(script []byte) bool {
 }
 
 // listComputableNames returns those of names that program may read without having them among its constants: all if it refers to
-// environ, and if it calls a function like getenv, those whose parts are words of constants in any case.
+// environ, and if it calls a function like getenv, those whose parts are words of constants in any case, or that hasOptimizedLiteral finds.
 func listComputableNames(program *elf.File, constants []byte, names []string) []string {
 	symbols, _ := program.DynamicSymbols() // A static program has none, and always contains getenv.
 	if slices.ContainsFunc(symbols, func(symbol elf.Symbol) bool { return strings.TrimLeft(symbol.Name, "_") == "environ" }) {
@@ -50,7 +50,23 @@ func listComputableNames(program *elf.File, constants []byte, names []string) []
 	for word := range strings.FieldsFuncSeq(string(bytes.ToLower(constants)), isSeparator) {
 		isWord[word] = true
 	}
+	var code []byte
+	if section := program.Section(".text"); section != nil {
+		code, _ = section.Data() // A truncated program does not run.
+	}
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		return len(name) < minFragmentSize || slices.ContainsFunc(strings.FieldsFunc(strings.ToLower(name), isSeparator), func(part string) bool { return !isWord[part] })
+		lacksPart := slices.ContainsFunc(strings.FieldsFunc(strings.ToLower(name), isSeparator), func(part string) bool { return !isWord[part] })
+		return (len(name) < minFragmentSize || lacksPart) && !hasOptimizedLiteral(code, constants, name)
 	})
+}
+
+// hasOptimizedLiteral reports whether a linker may have merged the literal name into the end of another of constants, or a compiler
+// has split it into the operands of code, which have 4, 8 or 16 bytes.
+func hasOptimizedLiteral(code, constants []byte, name string) bool {
+	const wordSize, vectorSize = 8, 16
+	operandSize := minFragmentSize
+	if len(name) >= wordSize {
+		operandSize = wordSize
+	}
+	return bytes.Contains(constants, []byte(name + "\x00")[:min(len(name)+1, vectorSize)]) || len(name) >= operandSize && bytes.Contains(code, []byte(name[:operandSize]))
 }

@@ -14,8 +14,9 @@ import (
 )
 
 // testVariablePattern matches the variables that reach the tests on nodes in addition to those that reach compilers: those of the
-// account, and the families that configure sanitizers, coverage, allocators, test frameworks and language runtimes.
-var testVariablePattern = regexp.MustCompile(`^(HOME|USER|LOGNAME|SHELL|[A-Z]+SAN_(OPTIONS|SYMBOLIZER_PATH)|VALGRIND_OPTS|LLVM_PROFILE_FILE|` +
+// account, shell and terminal, and the families that configure sanitizers, coverage, allocators, test frameworks and language runtimes.
+var testVariablePattern = regexp.MustCompile(`^(HOME|USER|LOGNAME|SHELL|PWD|OLDPWD|SHLVL|TERM|COLORTERM|COLUMNS|LINES|` +
+	`[A-Z]+SAN_(OPTIONS|SYMBOLIZER_PATH)|VALGRIND_OPTS|LLVM_PROFILE_FILE|` +
 	`(LC|GCOV|MALLOC|GTEST|BOOST_TEST|CK|CMOCKA|QTEST|RUST_TEST|OMP|GOMP|KMP|GFORTRAN)_\w+|G_(DEBUG|SLICE|MESSAGES_DEBUG)|QT_(QPA_PLATFORM|FATAL_\w+)|` +
 	`PYTHON[A-Z0-9]+|PYTEST_ADDOPTS|PERL5OPT|RUST_(BACKTRACE|MIN_STACK)|GO(DEBUG|RACE|TRACEBACK))$`)
 
@@ -27,7 +28,7 @@ func selectNodeEnvironment(addedVariables map[string]string) (environment []stri
 			variables[name] = value
 		}
 	}
-	return keyvalue.FormatEntries(variables), cmp.Or(problem, findLimitProblem())
+	return keyvalue.FormatEntries(variables), cmp.Or(problem, commandclassifier.FindToolVariableProblem(os.Environ(), variables), findLimitProblem())
 }
 
 // readOpenFileLimits returns the user's RLIMIT_NOFILE. The Go runtime has raised the soft limit, and restores it only in a child process.

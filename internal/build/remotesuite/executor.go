@@ -21,6 +21,7 @@ import (
 	"go.starlark.net/starlark"
 	"golang.org/x/sync/semaphore"
 
+	"allstop/internal/base/filestamp"
 	"allstop/internal/base/keyvalue"
 	"allstop/internal/base/pb"
 	"allstop/internal/build/poolsession"
@@ -60,9 +61,9 @@ type Executor struct {
 	lastProcessIDSeed atomic.Uint32
 	// leavesState is indexed by Test.Index. It is set for a test that has left what a node cannot see, and for its successors.
 	leavesState []atomic.Bool
-	// hasRunLocally has the same index.
-	hasRunLocally []atomic.Bool
-	startTime     time.Time
+	// hasRunLocally and followsLocalTest have the same index. The latter has the result of dependsOnLocalTest.
+	hasRunLocally, followsLocalTest []atomic.Bool
+	startTime                       time.Time
 }
 
 // NewExecutor returns an executor that has not connected to anything.
@@ -94,6 +95,7 @@ func (e *Executor) BeginSuite(ctx context.Context, suite *testsuite.Suite) error
 	}
 	e.withheld = newWithheldVariables(e.nodeEnvironment, roots)
 	e.leavesState, e.hasRunLocally, e.startTime = make([]atomic.Bool, len(suite.Tests)), make([]atomic.Bool, len(suite.Tests)), time.Now()
+	e.followsLocalTest = make([]atomic.Bool, len(suite.Tests))
 	e.lastProcessIDSeed.Store(1 + rand.Uint32N(1<<31))
 	s := poolsession.New(e.config, suite.Directory)
 	if err := s.StartBuild(ctx, poolsession.BuildDescription{
@@ -175,6 +177,7 @@ func (e *Executor) RunTest(ctx context.Context, test *testsuite.Test, decide fun
 	r := &testRun{executor: e, test: test, localReason: cmp.Or(test.LocalReason, e.environmentProblem)}
 	r.Task = e.NewTask(test.Name, r.listTestVariables)
 	defer r.CloseTask(ctx)
+	e.followsLocalTest[test.Index].Store(r.dependsOnLocalTest())
 	switch {
 	case e.followsLocalState(test, map[*testsuite.Test]bool{}):
 		r.localReason = "an earlier test has left a process or a temporary file here"
@@ -290,9 +293,12 @@ func (r *testRun) newNodeRun() *poolsession.NodeRun {
 		// Labels ask for the network of certain nodes.
 		TestOptions: &pb.TestOptions{
 			ForbidsNetwork: len(r.Config.Labels) == 0, SplitsOutput: test.SplitsOutput, ProcessIdSeed: r.executor.lastProcessIDSeed.Add(1), StackLimit: readStackLimit(),
-			OpenFileLimit: r.executor.openFileLimit, OpenFileHardLimit: r.executor.openFileHardLimit,
+			OpenFileLimit: r.executor.openFileLimit, OpenFileHardLimit: r.executor.openFileHardLimit, ForbidsTemporaryDirectory: r.dependsOnLocalTest(),
 		},
-		Env: slices.DeleteFunc(environment, func(entry string) bool { return strings.HasPrefix(entry, "HOME=") && !slices.Contains(test.Env, entry) }),
+		Env: slices.DeleteFunc(environment, func(entry string) bool {
+			name, _, _ := strings.Cut(entry, "=")
+			return slices.Contains([]string{"HOME", "PWD", "OLDPWD"}, name) && !slices.Contains(test.Env, entry)
+		}),
 	}
 	return &poolsession.NodeRun{
 		Task: r.Task, FileConfig: files, ReadFileClock: r.Staging.ReadFileClock, CPUCount: min(max(test.CPUCount, 1), r.Capacity.GetSize().MaxSlotCount),
@@ -318,7 +324,7 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 	run := decodeRun(call)
 	run.IsSignaled, run.Stdout = verification.IsSignaled, run.Output[:min(verification.StdoutSize, len(run.Output))]
 	hasFailedWithNetwork := verification.UsedNetwork && r.hasFailed(run)
-	if reason := r.findWithheldVariable(verification.UsedPaths); reason != "" && !hasFailedWithNetwork {
+	if reason := cmp.Or(r.findWithheldVariable(verification.UsedPaths), r.findHardLink(verification.UsedPaths)); reason != "" && !hasFailedWithNetwork {
 		return nil, poolsession.NewFallbackError("%s", reason)
 	}
 	switch {
@@ -357,9 +363,22 @@ func (r *testRun) findWithheldVariable(paths []string) string {
 	return fmt.Sprintf("%s may read your variable %s, which only --env sends to nodes", location, name)
 }
 
+// findHardLink returns the reason to run on the client if one of the project's files at paths has several names, which a node cannot show.
+func (r *testRun) findHardLink(paths []string) string {
+	for _, name := range paths {
+		if r.executor.withheld.isInstalled(name) {
+			continue
+		}
+		if info, err := os.Lstat(name); err == nil && info.Mode().IsRegular() && filestamp.CountLinks(info) > 1 {
+			return fmt.Sprintf("it uses %s, which has %d hard links", name, filestamp.CountLinks(info))
+		}
+	}
+	return ""
+}
+
 func (r *testRun) dependsOnLocalTest() bool {
 	return r.test.NeedsFixture() || slices.ContainsFunc(r.test.ListPredecessors(), func(predecessor *testsuite.Test) bool {
-		return predecessor.HasDependents && r.executor.hasRunLocally[predecessor.Index].Load()
+		return predecessor.HasDependents && r.executor.hasRunLocally[predecessor.Index].Load() || r.executor.followsLocalTest[predecessor.Index].Load()
 	})
 }
 

@@ -24,8 +24,8 @@ const (
 	minFragmentSize = 4
 )
 
-// sessionVariables describe the user's shell and terminal, which no test has, or have a value of their own on a node.
-var sessionVariables = []string{"_", "PWD", "OLDPWD", "SHLVL", "TERM", "COLORTERM", "COLUMNS", "LINES", "TMPDIR"}
+// sessionVariables have another value for each program, or on a node.
+var sessionVariables = []string{"_", "TMPDIR"}
 
 // interactiveVariablePattern matches the variables that installed shells and utilities read only for a terminal or a login, or set themselves.
 var interactiveVariablePattern = regexp.MustCompile(`^(HOSTNAME|HOSTTYPE|OSTYPE|MACHTYPE|EDITOR|VISUAL|PAGER|MANPAGER|BROWSER|MAIL|HIST[A-Z]+|INPUTRC|PS[0-4]|PROMPT_COMMAND|` +
@@ -164,6 +164,11 @@ func (w *nameSearch) scanConstants(program *elf.File) ([]string, error) {
 	return names, err
 }
 
+// isInstalled reports whether path is in a system directory, and outside the project.
+func (w *withheldVariables) isInstalled(path string) bool {
+	return userfilecache.IsSystemPath(path) && !slices.ContainsFunc(w.roots, func(root string) bool { return filetree.IsWithin(path, root) })
+}
+
 // findMention returns a withheld variable that one of words or of the files at paths names, and where. It leaves out the
 // variables for which isOverridden is true.
 func (w *withheldVariables) findMention(words, paths []string, isOverridden func(name string) bool) (name, location string) {
@@ -177,7 +182,7 @@ func (w *withheldVariables) findMention(words, paths []string, isOverridden func
 	}
 	for _, path := range paths {
 		search := &w.project
-		if userfilecache.IsSystemPath(path) && !slices.ContainsFunc(w.roots, func(root string) bool { return filetree.IsWithin(path, root) }) {
+		if w.isInstalled(path) {
 			search = &w.system
 		}
 		if stamp := filestamp.ReadStamp(path); stamp.IsRegular() {

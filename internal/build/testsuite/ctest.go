@@ -208,6 +208,9 @@ func (p *ctestProperties) configureTest(test *Test, settings *ctestSettings, has
 	switch {
 	case p.unknownName != "":
 		return "it has the property " + p.unknownName
+	case p.WorkingDirectory != "" && !filepath.IsAbs(p.WorkingDirectory):
+		// The listing has run in another directory, from which ctest may have found another program.
+		return "its WORKING_DIRECTORY is relative"
 	case len(test.Argv) == 0:
 		return "its program has not been built yet"
 	case isScriptWithoutInterpreter(resolvePath(test.Directory, test.Argv[0])):
@@ -341,7 +344,10 @@ var dashboardTimeoutPattern = regexp.MustCompile(`(?m)^TimeOut: *(\d+)`)
 
 // readDashboardTimeout returns the default that include(CTest) configures, or 0.
 func readDashboardTimeout(directory string) time.Duration {
-	content, _ := os.ReadFile(filepath.Join(directory, "DartConfiguration.tcl")) // Most projects have none.
+	content, err := os.ReadFile(filepath.Join(directory, "CTestConfiguration.ini"))
+	if err != nil {
+		content, _ = os.ReadFile(filepath.Join(directory, "DartConfiguration.tcl")) // Most projects have neither.
+	}
 	if match := dashboardTimeoutPattern.FindSubmatch(content); match != nil {
 		seconds, _ := strconv.ParseFloat(string(match[1]), 64)
 		return convertSeconds(seconds)

@@ -3,6 +3,7 @@ package testsuite
 import (
 	"encoding/xml"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -34,8 +35,19 @@ type junitMessage struct {
 }
 
 // FormatJUnit returns the JUnit XML of results, which took elapsed. Characters that XML forbids become U+FFFD.
+// A test without a result counts as failed, so that the report of an interrupted suite shows no success.
 func (s *Suite) FormatJUnit(results []*Result, elapsed time.Duration) ([]byte, error) {
 	getSeconds := func(duration time.Duration) float64 { return float64(duration.Milliseconds()) / 1000 }
+	hasResult := map[*Test]bool{}
+	for _, result := range results {
+		hasResult[result.Test] = true
+	}
+	results = slices.Clip(results)
+	for _, test := range s.Tests {
+		if !hasResult[test] {
+			results = append(results, &Result{Test: test, Outcome: newFailure("the suite was aborted before this test ended")})
+		}
+	}
 	document := junitSuite{Name: filepath.Base(s.Directory), Tests: len(results), Time: getSeconds(elapsed)}
 	for _, result := range results {
 		run := result.GetLastRun()

@@ -1,13 +1,13 @@
 package testsuite
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
 	"os"
 	"os/exec"
 	"runtime"
+	"sync"
 	"syscall"
 	"time"
 
@@ -56,24 +56,33 @@ func runProcess(ctx context.Context, test *Test) *Run {
 		return &Run{StartError: err.Error()}
 	}
 	defer reader.Close()
+	stderrReader, stderrWriter, err := os.Pipe()
+	if err != nil {
+		return &Run{StartError: errors.Join(err, writer.Close()).Error()}
+	}
+	defer stderrReader.Close()
 	command, run, start := exec.Command(test.Argv[0], test.Argv[1:]...), &Run{}, time.Now()
 	command.Dir, command.Env, command.SysProcAttr = test.Directory, test.ApplyEnvironment(os.Environ()), processgroup.NewAttributes()
-	var stderr bytes.Buffer
 	if command.Stdout, command.Stderr = writer, writer; test.SplitsOutput {
-		command.Stderr, command.WaitDelay = &stderr, outputTimeout
+		command.Stderr = stderrWriter
 	}
-	if err := errors.Join(command.Start(), writer.Close()); err != nil {
+	if err := errors.Join(command.Start(), writer.Close(), stderrWriter.Close()); err != nil {
 		return &Run{StartError: err.Error()}
 	}
 	cancelKill := context.AfterFunc(ctx, func() {
 		_ = processgroup.SendSignal(command.Process.Pid, syscall.SIGKILL) // The group may have ended.
-		time.AfterFunc(outputTimeout, func() { reader.Close() })
+		time.AfterFunc(outputTimeout, func() { _ = errors.Join(reader.Close(), stderrReader.Close()) })
 	})
-	run.Output, _ = io.ReadAll(reader) // It fails only after the kill.
+	var stderr []byte
+	var stderrCopy sync.WaitGroup
+	// The reads fail only after the kill.
+	stderrCopy.Go(func() { stderr, _ = io.ReadAll(stderrReader) })
+	run.Output, _ = io.ReadAll(reader)
+	stderrCopy.Wait()
 	if err := command.Wait(); command.ProcessState == nil {
 		run.StartError = err.Error()
 	}
-	run.Stdout, run.Output = run.Output, append(run.Output, stderr.Bytes()...)
+	run.Stdout, run.Output = run.Output, append(run.Output, stderr...)
 	if run.TimedOut, run.Duration = !cancelKill() && errors.Is(ctx.Err(), context.DeadlineExceeded), time.Since(start); run.StartError != "" {
 		return run
 	}

@@ -67,7 +67,7 @@ print(json.dumps(details))
 // mesonTest is an element of the output of meson introspect --tests.
 type mesonTest struct {
 	Name, Workdir, Protocol string
-	Suite                   []string
+	Suite, Depends          []string
 	Timeout, Priority       float64
 	IsParallel              bool `json:"is_parallel"`
 }
@@ -93,6 +93,10 @@ func readMesonSourceDirectory(directory string) string {
 	return info.Directories.Source
 }
 
+func (t mesonTest) isSelected(pattern *regexp.Regexp, details mesonDetails) bool {
+	return pattern.MatchString(t.Name) && !slices.ContainsFunc(details.ExcludedSuites, t.isInSuite)
+}
+
 func loadMesonTests(ctx context.Context, selection Selection) (tests []*Test, err error) {
 	pattern, err := regexp.Compile(selection.Pattern)
 	if err != nil {
@@ -104,7 +108,7 @@ func loadMesonTests(ctx context.Context, selection Selection) (tests []*Test, er
 	}
 	durations := readMesonDurations(selection.Directory)
 	for index, listed := range listing.Tests {
-		if details := listing.Details[index]; pattern.MatchString(listed.Name) && !slices.ContainsFunc(details.ExcludedSuites, listed.isInSuite) {
+		if details := listing.Details[index]; listed.isSelected(pattern, details) {
 			if !slices.Contains(mesonProtocols, listed.Protocol) {
 				return nil, fmt.Errorf("test %s has the protocol %q, expected one of %q", listed.Name, listed.Protocol, mesonProtocols)
 			} else if len(details.UnknownSettings) > 0 {

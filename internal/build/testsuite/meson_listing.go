@@ -21,7 +21,7 @@ import (
 // suite. A damaged file, or one of another version, has no matching key.
 const (
 	mesonListingFile    = ".allstop/meson-tests.json"
-	mesonListingVersion = 1
+	mesonListingVersion = 2
 )
 
 // mesonListingInputs are the files from which Meson derives a listing.

@@ -247,6 +247,8 @@ func (t *Test) setEnvironment(values map[string]*string) {
 	}
 }
 
+// convertSeconds returns at most a century, so that neither the result nor a deadline overflows.
 func convertSeconds(seconds float64) time.Duration {
-	return time.Duration(seconds * float64(time.Second))
+	const maxSeconds = 100 * 365 * 24 * 3600
+	return time.Duration(min(seconds, maxSeconds) * float64(time.Second))
 }

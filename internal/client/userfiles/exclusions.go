@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
@@ -93,6 +94,9 @@ func (s *Server) addLinkAliases(link *pathNode, parent *directoryAccess) {
 		}
 		if alias.links = append(slices.Clip(alias.links), link); isPrivate {
 			alias.reason = privateReason
+		}
+		if alias.reason != "" {
+			alias.reason += ", as the target of the link " + strconv.Quote(link.path)
 		}
 		target := s.findNode(targetPath)
 		if index > 0 && len(target.listAliases()) >= maxAliasCount {

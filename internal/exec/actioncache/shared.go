@@ -205,6 +205,9 @@ func (a *SharedAction) AddResult(ctx context.Context, session *fileview.Session,
 	if uncacheableReason == "" && hasZone && session.HasReadText("__DATE__", "__TIME__", "__TIMESTAMP__") {
 		uncacheableReason = "TZ is set, and an input mentions a macro for the date or time"
 	}
+	if uncacheableReason == "" && !a.files.Hints.UsesFileTimes && session.HasDependencyPragma() {
+		uncacheableReason = "an input has a dependency pragma, which compares the times of files"
+	}
 	if uncacheableReason == "" {
 		uncacheableReason = status.Convert(a.storeRun(ctx, session, outputs, result)).Message()
 	}

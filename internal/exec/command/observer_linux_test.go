@@ -57,6 +57,8 @@ func (r *pathRecorder) HandleNetwork() error {
 	return nil
 }
 
+func (r *pathRecorder) HandleMachineState(error) error { return nil }
+
 func (r *pathRecorder) HandleUnobservable(cause error) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

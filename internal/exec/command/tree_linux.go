@@ -78,7 +78,7 @@ func (t *supervisedTree) openStreams(process Process, request *supervisor.Prepar
 		return nil, err
 	}
 	if streams = []*os.File{t.stdout.writer, t.stderr.writer}; request.AwaitsOutputEnd {
-		streams = append(streams, t.stdout.reader)
+		streams = append(streams, t.stdout.reader, t.stderr.reader)
 	}
 	return streams, nil
 }
@@ -149,8 +149,10 @@ func (t *supervisedTree) startProcess(killed <-chan struct{}, freezeRequested wa
 	// If the supervisor is gone, receiveReplies notices.
 	_ = t.supervisor.socket.SendMessage(supervisor.Request{Prepare: t.pendingPreparation, Start: true}, t.pendingStreams...)
 	if t.awaitsOutputEnd {
-		// The supervisor waits until the pipe has no writer.
-		t.stdout.writer.Close()
+		// The supervisor waits until the pipes have no writer.
+		if t.stdout.writer.Close(); t.stderr != nil {
+			t.stderr.writer.Close()
+		}
 	}
 	started := make(chan error, 1)
 	go t.receiveReplies(started)

@@ -1,8 +1,12 @@
 package fileview
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
+	"os"
+	"regexp"
+	"slices"
 
 	"allstop/internal/base/filestamp"
 	"allstop/internal/base/pb"
@@ -32,6 +36,25 @@ func (s *Session) checkMetadataUse(e *entry, effect intercept.Effect) error {
 		return err
 	}
 	return e.checkWriteProtection(effect)
+}
+
+// dependencyPragmaPattern matches the words of `#pragma GCC dependency`, which may also be an argument of _Pragma or of a macro.
+var dependencyPragmaPattern = regexp.MustCompile(`(GCC|clang)([\s\\]|/\*.*?\*/)+dependency`)
+
+// HasDependencyPragma reports whether a compiler may have compared the modification times of two of its inputs.
+func (s *Session) HasDependencyPragma() bool {
+	hasCompiler := s.HasReadFile(compilerPattern)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return hasCompiler && slices.ContainsFunc(s.entries, func(e *entry) bool {
+		if !e.hasContent || !e.isFile() || !e.containsText([]string{"dependency"}) {
+			return false
+		}
+		isFound, err := deriveResult(e.layerNode.file, e.diskPath, dependencyPragmaPattern.String(), func(file *os.File) (bool, error) {
+			return dependencyPragmaPattern.MatchReader(bufio.NewReader(file)), nil
+		})
+		return isFound || err != nil
+	})
 }
 
 // restoreTime undoes the effect of a new or removed entry on the modification time of the directory n.

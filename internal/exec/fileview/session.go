@@ -226,7 +226,7 @@ func (s *Session) HandlePath(tid int, name string, effect intercept.Effect) erro
 		return err
 	}
 	e, err := s.observePath(tid, name, effect)
-	if err = cmp.Or(err, s.countCall(), s.checkRename(e, effect), s.checkDirectoryMode(e)); err != nil && s.ctx.Err() == nil {
+	if err = cmp.Or(err, s.countCall(), s.checkRename(e, effect), s.checkDirectoryMode(e), s.checkTemporaryPath(e, effect)); err != nil && s.ctx.Err() == nil {
 		s.failCommand(err)
 	}
 	return err
@@ -268,6 +268,17 @@ func (s *Session) HandleNetwork() error {
 	s.usedNetwork = true
 	s.recordSideEffect("it opened a network socket")
 	return nil
+}
+
+// HandleMachineState implements intercept.Handler.
+func (s *Session) HandleMachineState(cause error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.tracer == nil {
+		return nil
+	}
+	s.failCommand(cause)
+	return cause
 }
 
 // HandleUnobservable implements intercept.Handler.

@@ -12,6 +12,7 @@ import (
 	"allstop/internal/base/filestamp"
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
+	"allstop/internal/exec/command"
 	"allstop/internal/exec/intercept"
 )
 
@@ -49,6 +50,18 @@ func (s *Session) checkRename(e *entry, effect intercept.Effect) error {
 		return fmt.Errorf("it renames the directory %s, which a node can only copy", e.path)
 	case source == nil:
 		s.renamedEntry = e
+	}
+	return nil
+}
+
+// checkTemporaryPath returns an error if e, which may be nil, is in TMPDIR, and a test's call with effect on it may differ on the client.
+func (s *Session) checkTemporaryPath(e *entry, effect intercept.Effect) error {
+	switch options := s.getTestOptions(); {
+	case options == nil || e == nil || !filetree.IsWithin(e.path, command.SandboxPath+"/tmp"):
+	case options.ForbidsTemporaryDirectory:
+		return errors.New("it uses TMPDIR, in which a fixture or an earlier test may have left files on the client")
+	case effect&intercept.AddsHardLink != 0:
+		return fmt.Errorf("it creates a hard link with %s, which is on another file system of a node", e.path)
 	}
 	return nil
 }
@@ -101,7 +114,7 @@ func (s *Session) separateFile(e *entry) error {
 	if err := errors.Join(os.Chmod(copyPath, getPermissions(e.fact)), filestamp.SetModificationTime(copyPath, e.fact.ModifiedNs), s.store.setOwner(copyPath)); err != nil {
 		return err
 	}
-	return os.Rename(copyPath, e.diskPath)
+	return errors.Join(os.Rename(copyPath, e.diskPath), e.parent.layerNode.restoreTime())
 }
 
 // removeSeparatedFiles must precede the release of the layer.

@@ -46,6 +46,10 @@ const (
 	kindTrace
 	// kindMount is a call that changes how paths resolve.
 	kindMount
+	// kindOwner is a call that sets the owner and group of a file.
+	kindOwner
+	// kindSharedObject is a call whose first argument is the key or name of an IPC object.
+	kindSharedObject
 	// kindRefused fails with ENOSYS, after which programs use older calls.
 	kindRefused
 )
@@ -123,14 +127,19 @@ var callTable = func() map[uint32]callDescription {
 		unix.SYS_MKDIRAT:           describePaths(newPathAt(0, Creates)),
 		unix.SYS_MKNODAT:           describePaths(newPathAt(0, Creates)),
 		unix.SYS_SYMLINKAT:         describePaths(newPathAt(1, Creates)),
-		unix.SYS_LINKAT:            describePaths(newPathAt(0, Reads|FollowsLink), newPathAt(2, Creates)),
+		unix.SYS_LINKAT:            describePaths(newPathAt(0, Reads|FollowsLink|AddsHardLink), newPathAt(2, Creates|AddsHardLink)),
 		unix.SYS_UNLINKAT:          describePaths(newPathAt(0, removesName)),
 		unix.SYS_RENAMEAT:          describePaths(newPathAt(0, movesName), newPathAt(2, removesName)),
 		unix.SYS_RENAMEAT2:         describePaths(newPathAt(0, movesName), newPathAt(2, removesName).addFlags(4, applyExchangeFlag)),
 		unix.SYS_TRUNCATE:          describePaths(newPath(0, modifiesAttributes|FollowsLink)),
 		unix.SYS_FCHMODAT:          describePaths(newPathAt(0, modifiesAttributes|FollowsLink)),
 		unix.SYS_FCHMODAT2:         describePaths(newPathAt(0, modifiesAttributes).addFlags(3, applyNoFollowFlag)),
-		unix.SYS_FCHOWNAT:          describePaths(newPathAt(0, modifiesAttributes).addFlags(4, applyNoFollowFlag)),
+		unix.SYS_FCHOWNAT:          {kindOwner, []pathArgument{newPathAt(0, modifiesAttributes).addFlags(4, applyNoFollowFlag)}},
+		unix.SYS_FCHOWN:            {kind: kindOwner},
+		unix.SYS_SHMGET:            {kind: kindSharedObject},
+		unix.SYS_SEMGET:            {kind: kindSharedObject},
+		unix.SYS_MSGGET:            {kind: kindSharedObject},
+		unix.SYS_MQ_OPEN:           {kind: kindSharedObject},
 		unix.SYS_UTIMENSAT:         describePaths(newPathAt(0, modifiesAttributes|SetsMetadata).addFlags(3, applyNoFollowFlag)),
 		unix.SYS_SETXATTR:          describePaths(newPath(0, modifiesAttributes|SetsMetadata|FollowsLink)),
 		unix.SYS_LSETXATTR:         describePaths(newPath(0, modifiesAttributes|SetsMetadata)),

@@ -45,6 +45,8 @@ const (
 	ChecksWriteAccess
 	// SetsMetadata is set in addition to Writes if the call sets times or extended attributes.
 	SetsMetadata
+	// AddsHardLink is set for both paths of a call of link.
+	AddsHardLink
 )
 
 // Handler receives the calls of one process tree, one at a time. If a method returns an error, the system call fails with EIO.
@@ -53,6 +55,8 @@ type Handler interface {
 	HandlePath(tid int, path string, effect Effect) error
 	// HandleNetwork reports the creation of a socket that can reach another process without a path that HandlePath receives.
 	HandleNetwork() error
+	// HandleMachineState reports a call, which cause describes, that depends on the accounts or the IPC objects of one machine.
+	HandleMachineState(cause error) error
 	// HandleUnobservable reports that paths may go unreported from now on, for the given cause.
 	HandleUnobservable(cause error) error
 }

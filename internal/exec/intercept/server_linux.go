@@ -84,11 +84,31 @@ func (s *Server) reportCall(c call) error {
 		return s.reportSocketAddress(&c)
 	case kindTrace:
 		return s.reportTraceCall(&c)
+	case kindOwner:
+		if c.number != unix.SYS_FCHOWN || c.changesOwner() {
+			if err := handler.HandleMachineState(errors.New("it sets the owner or group of a file")); err != nil {
+				return err
+			}
+		}
+		return s.reportPaths(&c, description)
+	case kindSharedObject:
+		if c.arguments[0] == unix.IPC_PRIVATE {
+			return nil
+		}
+		return handler.HandleMachineState(errors.New("it uses a System V object or a message queue, which belongs to one machine"))
 	case kindMount:
 		return handler.HandleUnobservable(errors.New("it tried to mount a file system or to change its root directory"))
 	default:
 		return s.reportPaths(&c, description)
 	}
+}
+
+// changesOwner reports whether a call of fchown has another uid or gid than its file. gzip and `sed -i` pass the present ones.
+func (c *call) changesOwner() bool {
+	var status unix.Stat_t
+	err := unix.Stat(fmt.Sprintf("/proc/%d/fd/%d", c.tid, int32(c.arguments[0])), &status)
+	uid, gid := uint32(c.arguments[1]), uint32(c.arguments[2])
+	return err != nil || uid != math.MaxUint32 && uid != status.Uid || gid != math.MaxUint32 && gid != status.Gid
 }
 
 func (s *Server) reportTraceCall(c *call) error {

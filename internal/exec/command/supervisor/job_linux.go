@@ -26,8 +26,8 @@ type job struct {
 	request *PrepareRequest
 	// streams are stdout and stderr, followed by stdin unless that is the null device.
 	streams []*os.File
-	// outputReader is nil unless request.AwaitsOutputEnd is set. It is never read.
-	outputReader *os.File
+	// outputReaders is nil unless request.AwaitsOutputEnd is set. They are never read.
+	outputReaders []*os.File
 	// preparation is the reply to the PrepareRequest, and replyFiles are the descriptors that are sent with it.
 	preparation Reply
 	replyFiles  []*os.File
@@ -52,7 +52,7 @@ func (h *helper) beginJob(request *PrepareRequest, streams []*os.File) *job {
 		finished: make(chan Reply, 1),
 	}
 	if request.AwaitsOutputEnd {
-		j.streams, j.outputReader = streams[:2], streams[2]
+		j.streams, j.outputReaders = streams[:2], streams[2:]
 	}
 	go j.superviseCommand()
 	return j
@@ -61,7 +61,7 @@ func (h *helper) beginJob(request *PrepareRequest, streams []*os.File) *job {
 func (j *job) superviseCommand() {
 	defer close(j.done)
 	defer j.memory.close()
-	defer j.outputReader.Close()
+	defer kernel.CloseFiles(j.outputReaders)
 	defer kernel.CloseFiles(j.streams)
 	launcher := j.launcher
 	var reply Reply
@@ -133,10 +133,14 @@ func (j *job) prepareSandbox() (isPrepared bool) {
 	return true
 }
 
-// awaitOutputEnd returns once the pipe of j.outputReader has no writer, or that file is closed.
+// awaitOutputEnd returns once the pipes of j.outputReaders have no writer, or those files are closed.
 func (j *job) awaitOutputEnd() {
-	// Both calls fail only if the file is nil or closed.
-	if connection, err := j.outputReader.SyscallConn(); err == nil {
+	for _, reader := range j.outputReaders {
+		// Both calls fail only if the file is closed.
+		connection, err := reader.SyscallConn()
+		if err != nil {
+			continue
+		}
 		_ = connection.Read(func(descriptor uintptr) bool {
 			events := []unix.PollFd{{Fd: int32(descriptor)}}
 			for {
@@ -218,7 +222,7 @@ func (j *job) awaitEnd() Reply {
 // value that j.finished has delivered, or nil if it has not yet.
 func (j *job) killDescendants(reply *Reply) Reply {
 	// A process outside the command may have been given the pipe.
-	j.outputReader.Close()
+	kernel.CloseFiles(j.outputReaders)
 	for startTime := time.Now(); reply == nil || hasChildren(); {
 		if os.Getpid() == 1 {
 			// In a PID namespace this reaches all other processes at once, however fast they fork.

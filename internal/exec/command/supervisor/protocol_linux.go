@@ -27,10 +27,10 @@ type Request struct {
 }
 
 // PrepareRequest is accompanied by the descriptors of stdout and stderr, and then by that of stdin or, with
-// AwaitsOutputEnd, by the reading end of stdout.
+// AwaitsOutputEnd, by the reading end of each of their pipes.
 type PrepareRequest struct {
 	Priority kernel.Priority
-	// AwaitsOutputEnd makes the command last until no process has stdout open.
+	// AwaitsOutputEnd makes the command last until no process has stdout or stderr open.
 	AwaitsOutputEnd bool
 	// ProcessGroupID is the process group that the first process joins, or 0 for a new group. If
 	// it is not 0, the supervisor leaves its session and cannot be reused.

@@ -1,0 +1,54 @@
+package testsuite
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+)
+
+// ListMesonTargets returns the Ninja targets that `meson test` builds for selection. The manifest must be up to date.
+func ListMesonTargets(ctx context.Context, selection Selection) (paths []string, err error) {
+	pattern, err := regexp.Compile(selection.Pattern)
+	if err != nil {
+		return nil, err
+	}
+	listing, err := loadMesonListing(ctx, selection.Directory)
+	if err != nil {
+		return nil, err
+	}
+	var info struct{ Directories struct{ Build string } }
+	var targets []struct {
+		ID       string
+		Filename []string
+	}
+	for name, result := range map[string]any{"meson-info.json": &info, "intro-targets.json": &targets} {
+		content, err := os.ReadFile(filepath.Join(selection.Directory, "meson-info", name))
+		if err != nil {
+			return nil, err
+		} else if err := json.Unmarshal(content, result); err != nil {
+			return nil, fmt.Errorf("meson-info/%s: %w", name, err)
+		}
+	}
+	filesByID := map[string][]string{}
+	for _, target := range targets {
+		filesByID[target.ID] = target.Filename
+	}
+	for index, test := range listing.Tests {
+		if test.isSelected(pattern, listing.Details[index]) {
+			for _, id := range test.Depends {
+				paths = append(paths, filesByID[id]...)
+			}
+		}
+	}
+	for index, path := range paths {
+		if paths[index], err = filepath.Rel(info.Directories.Build, path); err != nil {
+			return nil, err
+		}
+	}
+	slices.Sort(paths)
+	return slices.Compact(paths), nil
+}
