@@ -1,6 +1,6 @@
 # K5: edits during a local command are missed, or count as its own output
 
-Ids: K5, K6. Tier 1. Status: partly fixed (K5 is fixed. Of K6, a user's change of an output during a later local command is still kept if the producer has not run in that build, or if that command has no output file)
+Ids: K5, K6. Tier 1. Status: partly fixed (K5 is fixed. Of K6, a user's change of an output during a later local command is still kept if that command has no output file, if the next build has other targets, or if an earlier build has already changed that output)
 
 **Found by** the project's own audit ([hidden edits](../hidden-edits.md), [the engine](../ninja-engine.md)).
 
@@ -8,10 +8,13 @@ Ids: K5, K6. Tier 1. Status: partly fixed (K5 is fixed. Of K6, a user's change o
 
 **Cause** Only modification times were compared. Any job that named or needed an altered output counted as its writer.
 
-**Fix** `source_edits.go` compares the inode, size and times of each known input before and after a local command, and the content of declared ones, so the build's own `ln` or `chmod` causes no work. A newly discovered input counts as edited by the change times along its path. `attribution.go` accepts an altered output if a node has reported the write, if the command spells it out, or if it recurs in the command's next run. If the producer has run in the same build, the next build of the same targets forces that: it runs the producer and all that followed it again. The manual has its earlier promise again.
+**Fix** `source_edits.go` compares the inode, size and times of each known input before and after a local command, and the content of declared ones, so the build's own `ln` or `chmod` causes no work. A newly discovered input counts as edited by the change times along its path. `attribution.go` accepts an altered output if a node has reported the write, if the command spells it out, or if it recurs in the command's next run. Unless an earlier build has changed the output too, the next build of the same targets forces that: it runs the producer and all that followed it again. The manual has its earlier promise again.
 
-**Test** `TestOlderFileThatArrivesDuringALocalCommandIsBuilt`, `TestOutputThatTheUserAltersDuringALaterCommandIsRepaired` and `TestScriptThatChangesAnEarlierOutputCausesOneFurtherBuild` in `test/ninjaparity`. `TestOutputOfAnEarlierBuildThatTheUserAltersDuringACommand` shows what is left.
+**Test** `TestOlderFileThatArrivesDuringALocalCommandIsBuilt`, `TestOutputThatTheUserAltersDuringALaterCommandIsRepaired` and `TestScriptThatChangesAnEarlierOutputCausesOneFurtherBuild` in `test/ninjaparity`. `TestOutputOfAnEarlierBuildThatTheUserAltersDuringACommand` and `TestChangesByTargetsOfSeparateBuildsSurviveARepeatedBuild` cover an output of an earlier build. `TestOutputThatTheUserAltersDuringACommandWithoutAnOutputFile` shows what is left.
 
 **Cost** Two more `stat` calls for each input of a local command, and a hash of its declared sources. For 3,000 trivial edges with 100 headers each, in two runs on a loaded host, a cold build took 13.2 to 13.9 s of CPU time against 13.0 to 13.6 s, and a rebuild 11.5 to 12.5 s against 9.8 to 10.0 s. A script that changes an earlier output causes one further build in each build directory.
 
 **Wrong guesses and failed attempts** The seeded comparison with Ninja found that a file in the edge's own directory output counted as an edited input. The first version took every doubtful change for the user's. A model that tested it showed that `ninja sign; ninja bundle` then relinked the program and packaged it unsigned. A repair destroys the change, so it is safe only as a repetition of the same build; otherwise the change is kept, as Ninja keeps it. `TestChangeByATargetSurvivesTheBuildOfAnother` shows that. Large and linked inputs were not hashed, so a command that touched one ran in every build. Only observing local commands could close the rest.
+That was considered and not built: fanotify gives an unprivileged listener no pid, a lease misses a rename, and seccomp or ptrace breaks `sudo`.
+
+A source that a later local command rewrote with equal content was accepted only if its two times were equal, so `sed -i` sometimes caused further builds on a loaded host. Both times must now lie within that command, which `TestSourceThatALaterCommandRewritesAndThenRenamesConverges` checks.

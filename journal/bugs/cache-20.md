@@ -1,6 +1,6 @@
 # cache-20: an ignored link keeps commands that use its target off the pool
 
-Ids: cache-20. Tier 3. Status: open
+Ids: cache-20. Tier 3. Status: fixed
 
 **Found by** an independent model that tested the fixes of the cache and of exclusions.
 
@@ -8,8 +8,6 @@ Ids: cache-20. Tier 3. Status: open
 
 **Cause.** Since the fix of cache-3, an ignored link excludes its whole target (`scanLinks` in `userfiles/exclusions.go`).
 
-**Fix.** None yet.
+**Fix.** The reason names the link. The target stays excluded, as `docs/security.md` promises.
 
-**Test.** None yet.
-
-**Cost.** Results are right, but local.
+**Test.** `TestReasonForAnExcludedTargetNamesItsLink` in `test/ninjaparity`.

@@ -1,6 +1,6 @@
 # clients-16: an installed file lost its group
 
-Ids: clients-16. Tier 1. Status: partly fixed (a command's own `chgrp` is not installed)
+Ids: clients-16. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the clients.
 
@@ -13,3 +13,5 @@ Ids: clients-16. Tier 1. Status: partly fixed (a command's own `chgrp` is not in
 **Test** `TestInstalledFilesHaveTheGroupOfALocalWrite` in `test/suites`.
 
 **Cost** Two `stat` calls for each installed file.
+
+**Second fix** An edge or test runs on the client if it calls `chown` on a path, or `fchown` with other ids than the file's (`TestGroupThatATestSetsReachesTheClient`).

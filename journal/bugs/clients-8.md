@@ -15,3 +15,5 @@ Ids: clients-8. Tier 1. Status: fixed
 **Test.** `TestRemoteEdgeRunsAfterAnExaminedDirectoryIsRemoved` and `TestRemoteEdgeRunsAfterAListedDirectoryChanges` in `test/ninjaparity`.
 
 **Cost.** A command that lists the build directory runs again after an undeclared file has appeared there. The state has more paths; not measured.
+
+The first version counted the outputs of dyndep files as new entries (`TestOutputOfADyndepFileDoesNotChangeAListing`). The seeded comparison with Ninja also failed because an unquoted variable made its gate list the build directory, in which later edges write undeclared files.

@@ -1,15 +1,15 @@
-# clients-9: After a local compilation, a header that hides one in the depfile is missed in five more cases
+# clients-9: after a local compilation, a header that hides one in the depfile was missed in five more cases
 
-Ids: clients-9. Tier 1. Status: open
+Ids: clients-9. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the clients.
 
-**Symptom.** After a local compilation, a new header that hides one in the depfile is missed, as under Ninja, if it arrives by a moved directory or a retargeted link, or if the include path comes from `CPATH`, `-idirafter` or a response file other than the edge's `rspfile`.
+**Symptom** A new header was missed, as under Ninja, if it arrived by a moved directory or a retargeted link, or if the include path came from `CPATH`, `-idirafter` or a response file other than the edge's `rspfile`.
 
-**Trigger.** The new header arrives in an earlier include directory by (a) `mv` of a directory that holds it, or (b) a retargeted link (`ln -sfn v2 current`). Or the include path comes from (c) `CPATH`, (d) `-idirafter`, or (e) a response file that is not the edge's `rspfile`.
+**Cause** The check needed a new change time on the header itself, and read only `-iquote`, `-I` and `-isystem` from the command.
 
-**Cause** (from reading d0559017, not confirmed). (a, b) `ninjabuild/shadowing.go hasSourcesSince` and `findShadowingHeader` need a new ctime on the header itself, and do not record which directory was searched. (c to e) `listIncludeDirectories` reads only `-iquote`, `-I` and `-isystem` from the command.
+**Fix** A run records the inode of each searched directory, and all files of a replaced one count as new. `ninjabuild/include_path.go` reads the further flags of GCC and Clang, their variables, shell variables, nested response files and the default directories of the sysroot. The run stores that path if the text of the command gives another. Flags that only a wrapper or a command substitution supplies are not seen, because local commands are not observed.
 
-**Fix.** None. Nobody has attempted one yet.
+**Test** `TestNewHeaderHidesAnotherAfterALocalCompilation`, `TestNewHeaderHidesOneInAnIdirafterDirectory` and `TestCopyOfAnIncludeDirectoryCausesNoWork` in `test/ninjaparity`.
 
-**Test.** `TestNewHeaderHidesOneInAnIdirafterDirectory`, an expected failure. It covers case (d); all five still reproduce.
+**Cost** A scan lists a replaced directory until the edges that have searched it run again. Not measured.

@@ -1,6 +1,6 @@
 # ninja-6: a new header or an altered output is not noticed
 
-Ids: ninja-6, ninja-11, ninja-12. Tier 1. Status: partly fixed (of ninja-12: if Ninja has run a target without an output file that needs the output, a later reconfiguration still validates an alteration)
+Ids: ninja-6, ninja-11, ninja-12. Tier 1. Status: partly fixed (of ninja-12: an alteration is still kept if Ninja has run a target without an output file since Allstop's last build, and that target names the output or has run after the alteration)
 
 **Found by** an independent model that tested Ninja builds.
 
@@ -14,4 +14,7 @@ Ids: ninja-6, ninja-11, ninja-12. Tier 1. Status: partly fixed (of ninja-12: if 
 
 **Cost** A build that writes undeclared files into a new directory of a search path causes one further build, since a node reports only the first missing component.
 
-**Wrong guesses and failed attempts** The first version required the alteration to lie within the logged run. Ninja 1.11 logs no time for a custom target, so Allstop undid its `strip`. Such an entry now counts, also if it is old, which `TestOutputThatTheUserAltersBetweenATargetOfNinjaAndARewriteOfTheLog` shows.
+**Wrong guesses and failed attempts** The first version required the alteration to lie within the logged run. Ninja 1.11 logs no time for a custom target, so Allstop undid its `strip`. Counting every such entry let an old `install` validate any alteration.
+
+**Second fix** After a rewrite of the log, an entry without a time counts only if its command, or a script in it, names the file. The end of a plan invalidates such entries. `TestOutputThatTheUserAltersBetweenATargetOfNinjaAndARewriteOfTheLog` and `TestChangeByATargetOfNinjaSurvivesARewriteOfTheLog` show both sides, and the case `named` of the first shows what is left: no file records when Ninja ran that target.
+If a target of Ninja has changed an output without naming it, a build after a reconfiguration now restores that output.

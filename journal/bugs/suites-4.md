@@ -1,6 +1,6 @@
 # suites-4: a test failed only because it ran on a node
 
-Ids: suites-4, suites-20, reports/stack_limit, reports/shared_temporary_directory, reports/server_started_by_dependency, reports/fixture_pattern_outcome, clients-5. Tier 2. Status: partly fixed (the limit on open files still differs)
+Ids: suites-4, suites-20, reports/stack_limit, reports/shared_temporary_directory, reports/server_started_by_dependency, reports/fixture_pattern_outcome, clients-5. Tier 2. Status: fixed
 
 **Found by** an independent model that tested the test runner, an independent model that wrote inputs after public bug reports, and one that tested the clients.
 
@@ -16,4 +16,4 @@ Ids: suites-4, suites-20, reports/stack_limit, reports/shared_temporary_director
 
 **Second fix** Executable and system files are copied too (`TestExecutableInputHasOneLink`). Each test pays for a copy of its programs and libraries, which has not been measured.
 
-**What is left** `TestTestsOnNodesGetTheUsersOpenFileLimit` shows it, as an expected failure.
+**Third fix** A test gets the user's soft limit on open files, and the lower of the user's and the node's hard limits (`TestTestsOnNodesGetTheUsersOpenFileLimit`). A lower hard limit costs a new supervisor for each test; not measured. A node refuses a test whose soft limit exceeds its own hard limit.

@@ -1,0 +1,13 @@
+# clients-30: three file operations fail only on a node
+
+Ids: clients-30. Tier 2. Status: partly fixed (a mapping of an input does not show the test's later write, and directories have another link count)
+
+**Found by** an independent model that tested the clients.
+
+**Symptom** A hard link into `TMPDIR` failed. A shared mapping of an input does not show a later write. `st_nlink` of a directory differs.
+
+**Cause** `TMPDIR` is another file system. From reading: a mapping stays on the lower file after overlayfs has copied it, and a node creates only the subdirectories that a command uses.
+
+**Fix** A test that links into or out of `TMPDIR` runs on the client. The others were not attempted: a node sees neither mappings nor the use of a field of `stat`.
+
+**Test** `TestHardLinkIntoTheTemporaryDirectoryWorks` in `test/suites`. `TestDirectoryHasTheLinkCountOfTheClient` shows the link count, as an expected failure.
