@@ -37,7 +37,7 @@ func TestReasonForAnExcludedTargetNamesItsLink(t *testing.T) {
 func TestObjectOfAnAssemblerSourceLacksTheTemporaryDirectoryOfANode(t *testing.T) {
 	harness.SkipWithoutPrograms(t, "clang")
 	runInModes(t, []mode{withPool}, func(t *testing.T, p *project) {
-		p.writeFile("data.S", ".text\nnop\n")
+		p.writeFile("data.S", ".data\n")
 		p.addStatements(formatEdge("data.o: ../data.S", "clang -g -c ../data.S -o data.o"))
 		p.requireBuild()
 		require.False(t, strings.Contains(p.readFile("out/data.o"), "/allstop/tmp"))

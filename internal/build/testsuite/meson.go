@@ -93,8 +93,8 @@ func readMesonSourceDirectory(directory string) string {
 	return info.Directories.Source
 }
 
-func (t mesonTest) isSelected(pattern *regexp.Regexp, details mesonDetails) bool {
-	return pattern.MatchString(t.Name) && !slices.ContainsFunc(details.ExcludedSuites, t.isInSuite)
+func (m mesonTest) isSelected(pattern *regexp.Regexp, details mesonDetails) bool {
+	return pattern.MatchString(m.Name) && !slices.ContainsFunc(details.ExcludedSuites, m.isInSuite)
 }
 
 func loadMesonTests(ctx context.Context, selection Selection) (tests []*Test, err error) {

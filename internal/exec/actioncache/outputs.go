@@ -14,6 +14,7 @@ import (
 
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
+	"allstop/internal/exec/command"
 	"allstop/internal/exec/fileview"
 	"allstop/internal/exec/userfilecache"
 )
@@ -29,7 +30,7 @@ var encodedPathMarkers = []string{
 var symbolReplacer = strings.NewReplacer("/", "_", ".", "_", "+", "_", "@", "_", "-", "_")
 
 var (
-	errSearchPathInOutput = errors.New("it contains the value of PATH, which differs on a node")
+	errSearchPathInOutput = errors.New("it contains the value of PATH or TMPDIR, which differs on a node")
 	// searchPathExpansionPattern matches the use of PATH by a shell. A compiler may store that value in pieces, which no search finds.
 	searchPathExpansionPattern = regexp.MustCompile(`\$(\{#?)?PATH\b`)
 )
@@ -82,7 +83,7 @@ func (a *SharedAction) StoreOutputs(session *fileview.Session, output []byte, st
 
 func (a *SharedAction) inspectOutput(outputs *Outputs, content *io.SectionReader) (err error) {
 	if !a.files.Hints.IsTest {
-		if hasMarker, err := fileview.ContainsText(io.NewSectionReader(content, 0, content.Size()), []string{fileview.SearchMarker}); hasMarker || err != nil {
+		if hasMarker, err := fileview.ContainsText(io.NewSectionReader(content, 0, content.Size()), []string{fileview.SearchMarker, command.SandboxPath + "/tmp/"}); hasMarker || err != nil {
 			return cmp.Or(err, errSearchPathInOutput)
 		}
 	}
