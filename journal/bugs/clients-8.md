@@ -16,4 +16,4 @@ Ids: clients-8. Tier 1. Status: fixed
 
 **Cost.** A command that lists the build directory runs again after an undeclared file has appeared there. The state has more paths; not measured.
 
-The first version counted the outputs of dyndep files as new entries (`TestOutputOfADyndepFileDoesNotChangeAListing`). The seeded comparison with Ninja also failed because an unquoted variable made its gate list the build directory, in which later edges write undeclared files.
+The first version counted the outputs of dyndep files as new entries (`TestOutputOfADyndepFileDoesNotChangeAListing`). It also counted the listings of an edge's own output directory, which a local run inherited, as seed 17 of `TestManyRandomGraphs` showed. That test also failed because an unquoted variable made its gate list the build directory, in which later edges write undeclared files.

@@ -46,7 +46,7 @@ type includePathParser struct {
 
 // listDirectories returns the clean include path of command, in the order of the search. It may be called once.
 func (p *includePathParser) listDirectories(command string) (directories []string) {
-	p.addArguments(os.Expand(command, func(name string) string { return strings.Join(listValues(p.environment, name), " ") }))
+	p.addArguments(os.Expand(command, p.getVariable))
 	for index, argument := range p.arguments {
 		if position := slices.IndexFunc(includeFlags, func(flag string) bool { return strings.HasPrefix(argument, flag) }); position >= 0 {
 			flag := includeFlags[position]
@@ -84,6 +84,14 @@ func (p *includePathParser) listDirectories(command string) (directories []strin
 		}
 	}
 	return directories
+}
+
+// getVariable returns the value that the shell of a command has for name.
+func (p *includePathParser) getVariable(name string) string {
+	if name == "PWD" && p.files != nil {
+		return p.files.path
+	}
+	return strings.Join(listValues(p.environment, name), " ")
 }
 
 // addArguments splits text, which is a command or a response file.

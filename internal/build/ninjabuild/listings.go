@@ -109,7 +109,10 @@ func (b *build) listListingVersions(run *jobRun) (versions []pathVersion) {
 		listings = applyChanges(run.result.Listings, run.result.Changes)
 	}
 	for name, kinds := range listings {
-		versions = append(versions, pathVersion{path: name, fingerprint: b.hashListing(name, kinds)})
+		// The command itself fills a directory among its outputs, and no node reports that for a local run.
+		if !slices.ContainsFunc(run.job.Outputs, func(output string) bool { return strings.HasPrefix(name, ninja.ResolvePath(b.files.path, output)+"/") }) {
+			versions = append(versions, pathVersion{path: name, fingerprint: b.hashListing(name, kinds)})
+		}
 	}
 	return versions
 }
