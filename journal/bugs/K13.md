@@ -1,11 +1,15 @@
 # K13: recording changes how a traced process behaves
 
-Ids: K13, K16. Tier 2. Status: open
+Ids: K13, K16. Tier 2. Status: partly fixed (all but the lost descriptor)
 
 **Found by** the project's own journal ([transparent-recording.md](../transparent-recording.md), [test-reliability.md](../test-reliability.md)).
 
 **Symptom.** Recording causes `EINTR` in a traced process and short pipe writes; its ARM64 code has never run. A local command can lose a descriptor, and early pids vary.
 
-**Fix.** None. Nobody has attempted one yet.
+**Cause.** Go's `ForkExec` overwrites the descriptor after the highest one that it passes, if another goroutine has just closed lower ones. The kernel wakes a traced thread even for a signal that it ignores.
 
-**Test.** It has no test.
+**Fix.** A supervisor's socket now lies above all inherited descriptors. Nobody has attempted the rest: a tracer would have to split a short `write` into two calls and add their results, a thread has only one tracer, and Go cannot choose a pid.
+
+**Test.** `TestSupervisorInheritsEveryDescriptor` in `internal/exec/command`. `TestIgnoredSignalShortensNoWriteOfAnObservedCommand` there shows the short write, as an expected failure.
+
+**Cost.** One listing of `/proc/self/fd` for each start of a supervisor; not measured.

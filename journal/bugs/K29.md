@@ -6,6 +6,6 @@ Ids: K29. Tier 2. Status: partly fixed (the sender of the original `SIGKILL` is 
 
 **Symptom.** A node once did not start, because its supervisor was killed. The supervisor can signal a pid that it has reaped.
 
-**Fix.** After it has reaped a command's first process, the supervisor signals its group only while no process has that pid. The check and the signal are two calls, and a foreign group whose leader has exited too passes it.
+**Fix.** A supervisor that dies before its first reply is replaced, twice at most. The sender of the original `SIGKILL` is unknown. After it has reaped a command's first process, the supervisor signals its group only while no process has that pid. The check and the signal are two calls, and a foreign group whose leader has exited too passes it.
 
-**Test.** `TestSignalSparesAProcessThatReusesAReapedPID` in `internal/exec/command/supervisor`. The failed start has not been reproduced, and has no test.
+**Test.** `TestSignalSparesAProcessThatReusesAReapedPID` in `internal/exec/command/supervisor`. `TestSupervisorThatIsKilledAtItsStartIsReplaced` in `internal/exec/command` shows the start.

@@ -40,9 +40,15 @@ func (t *supervisedTree) prepareInPlace(process Process) error {
 	if t.pendingStreams, err = t.openStreams(process, request, unlimitedOutputSize); err != nil {
 		return err
 	}
-	t.pendingPreparation, t.processGroupID, t.startTime = request, request.ProcessGroupID, time.Now()
-	if err := t.acquireSupervisor(); err != nil || !process.RecordsCrashes {
+	t.processGroupID, t.startTime = request.ProcessGroupID, time.Now()
+	if !process.RecordsCrashes {
+		t.pendingPreparation = request
+		return t.acquireSupervisor()
+	}
+	reply, err := t.sendPreparation(request, t.pendingStreams)
+	if t.pendingStreams = nil; err != nil {
 		return err
 	}
-	return t.startWatcher(supervisor.Reply{LauncherTID: t.supervisor.inPlaceLauncherTID, NeedsCrashRecorder: true}, workPath, nil)
+	reply.LauncherTID, reply.NeedsCrashRecorder = t.supervisor.inPlaceLauncherTID, true
+	return t.startWatcher(reply, workPath, nil)
 }

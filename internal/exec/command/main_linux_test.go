@@ -30,6 +30,7 @@ const roleVariable = "COMMAND_TEST_ROLE"
 const corePatternVariable = "COMMAND_TEST_CORE_PATTERN"
 
 func TestMain(m *testing.M) {
+	killSupervisorIfRequested()
 	RunHelperIfRequested()
 	kernel.CorePatternPath = cmp.Or(os.Getenv(corePatternVariable), kernel.CorePatternPath)
 	switch os.Getenv(roleVariable) {

@@ -204,6 +204,11 @@ func (p *linuxPlatform) acquireSupervisor() (*supervisorHandle, error) {
 	}
 	p.startPermits <- struct{}{}
 	s, err := p.startSupervisor()
+	// Any process of the account can kill a supervisor, which has run no command yet.
+	const maxAttemptCount = 3
+	for attemptCount := 1; errors.Is(err, ErrSupervisorLost) && attemptCount < maxAttemptCount; attemptCount++ {
+		s, err = p.startSupervisor()
+	}
 	<-p.startPermits
 	if err != nil {
 		return nil, fmt.Errorf("start a command supervisor: %w", err)

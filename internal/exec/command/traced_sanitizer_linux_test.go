@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 func TestCommandThatRecordsCrashesCanUseLeakSanitizer(t *testing.T) {
@@ -18,5 +17,5 @@ func TestCommandThatRecordsCrashesCanUseLeakSanitizer(t *testing.T) {
 	require.Equal(t, "0\n", output)
 	process.RecordsCrashes = true
 	output, _ = runInPlaceUntilEnd(t, group, process, script)
-	knownbug.ExpectFailure(t, "K8", "0\n", output)
+	require.Equal(t, "0\n", output)
 }

@@ -117,7 +117,7 @@ func StartHelper(name string, attributes *syscall.SysProcAttr, env ...string) (*
 	if err != nil {
 		return nil, nil, os.NewSyscallError("socketpair", err)
 	}
-	helperEnd := os.NewFile(uintptr(descriptors[1]), "agent socket")
+	helperEnd := os.NewFile(uintptr(moveAboveInheritedDescriptors(descriptors[1])), "agent socket")
 	defer helperEnd.Close()
 	socket, err := NewMessageSocket(os.NewFile(uintptr(descriptors[0]), name+" socket"))
 	if err != nil {

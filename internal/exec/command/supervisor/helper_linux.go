@@ -139,6 +139,9 @@ func (h *helper) serveRequests() {
 		case request.Prepare != nil:
 			endJob()
 			current = h.beginJob(request.Prepare, h.socket.TakeFiles())
+			if h.IsInPlace && !request.Start {
+				current.prepareTracing()
+			}
 		case !request.Start:
 			endJob()
 		}

@@ -5,12 +5,28 @@ import (
 	"os/signal"
 
 	"golang.org/x/sys/unix"
+
+	"allstop/internal/exec/command/kernel"
 )
 
 // handleInterruptions catches the signals that Ninja handles. Commands then start with the default
 // actions for them, and the supervisor survives them until its socket closes.
 func handleInterruptions() {
 	signal.Notify(make(chan os.Signal, 1), unix.SIGINT, unix.SIGTERM, unix.SIGHUP)
+}
+
+// prepareTracing answers the PrepareRequest of an in-place command, which precedes the start only if the agent will trace it.
+// The filter lets the agent release a process that the command wants to trace itself.
+func (j *job) prepareTracing() {
+	// The command also runs without the filter.
+	<-j.launcher.SubmitOperation(func() error {
+		if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
+			return err
+		}
+		return j.installFilter()
+	})
+	j.sendReply(j.preparation, j.replyFiles...)
+	kernel.CloseFiles(j.replyFiles)
 }
 
 // awaitInPlaceEnd returns once the job has ended or been killed. It enforces no limit. Processes
