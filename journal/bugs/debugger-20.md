@@ -1,6 +1,6 @@
 # debugger-20: the scope `Command` was empty after a failure
 
-Ids: debugger-20, debugger-23, debugger-26. Tier 3. Status: partly fixed (the native frames of a timed-out command in `bt` after `check = False`)
+Ids: debugger-20, debugger-23, debugger-26. Tier 3. Status: fixed
 
 **Found by** an independent model that tested the debugger's clients.
 
@@ -14,4 +14,4 @@ Ids: debugger-20, debugger-23, debugger-26. Tier 3. Status: partly fixed (the na
 
 **Cost** One request to the node when that scope is opened.
 
-**What is left** `TestStackHasTimedOutCommandThatWasNotChecked` in `test/native` shows it, as an expected failure.
+**Second fix** `bt` also prints the native frames of a command that has timed out or crashed under `check = False`, which costs one request to the node. They follow the thread's stack, which they are no part of, since `run_command` has returned; an editor gets them from the report `native`. `TestStackHasTimedOutCommandThatWasNotChecked` in `test/native` shows it.

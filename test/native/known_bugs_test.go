@@ -90,7 +90,7 @@ func TestStackHasTimedOutCommandThatWasNotChecked(t *testing.T) {
 	command.Stdin = strings.NewReader("run\nbt\n")
 	output := harness.RunCommand(t, command).RequireSuccess(t)
 	require.Contains(t, output, "main at build.star:3")
-	knownbug.ExpectFailure(t, "debugger-20", true, strings.Contains(output, "nanosleep"))
+	require.Contains(t, output, "nanosleep")
 }
 
 func TestLocalCrashUnderTimeoutHasStack(t *testing.T) {

@@ -139,6 +139,19 @@ func newProcessTree(commands []*pb.NativeCommand) treeNode {
 	return newRecord("", "", nodes...)
 }
 
+// ListFailedCommandFrames returns the native frames of the command that has failed just before the hit of thread, without
+// failing it. They are no part of its stack, since run_command has returned.
+func (s *Stop) ListFailedCommandFrames(ctx context.Context, thread *Thread) ([]NativeFrame, error) {
+	if thread.MayHaveCommand() || s.IsInPast(thread.ID) {
+		return nil, nil
+	}
+	commands, err := s.ListCommands(ctx, []*Thread{thread}, pb.NativeDetail_NATIVE_DETAIL_STACKS)
+	if err != nil || len(commands) == 0 || len(commands[0].Processes) == 0 {
+		return nil, err
+	}
+	return s.joinStacks(ctx, commands[0]), nil
+}
+
 // writeJoinedStack shows one thread's stack from its innermost native frame to its entry function.
 func (s *Stop) writeJoinedStack(ctx context.Context, text *strings.Builder, command *pb.NativeCommand) {
 	fmt.Fprintf(text, "Thread %s on %s: %s\n", s.FormatThread(command.Thread), safetext.EscapeLine(string(command.Node)), cmp.Or(describeCommandState(command), "frozen"))

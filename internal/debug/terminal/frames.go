@@ -168,6 +168,7 @@ func (s *shell) printBacktrace(ctx context.Context, mode string) error {
 	if thread, _ := s.getSelectedThread(); thread.HasSpawnSite() {
 		s.printf("Spawned by thread %s in %s\n", s.stop.FormatThread(thread.Parent), safetext.EscapeLine(thread.SpawnSite.String()))
 	}
+	s.printFailedCommand(ctx)
 	return nil
 }
 

@@ -27,6 +27,21 @@ func (s *shell) fetchNativeFrames(ctx context.Context) (frames []debugger.Native
 	return frames
 }
 
+// printFailedCommand prints the stacks of an unchecked command that the selected thread still has.
+func (s *shell) printFailedCommand(ctx context.Context) {
+	thread, err := s.getSelectedThread()
+	if err != nil {
+		return
+	}
+	frames, _ := s.stop.ListFailedCommandFrames(ctx, thread) // The thread's own stack is complete without them.
+	if len(frames) > 0 {
+		s.printf("Its last command has failed in:\n")
+	}
+	for _, frame := range frames {
+		s.printf("    %s\n", safetext.EscapeLine(frame.String()))
+	}
+}
+
 // getStarlarkFrameIndex returns the frame whose variables apply. That of a native frame is the caller of run_command.
 func (s *shell) getStarlarkFrameIndex() int {
 	return max(s.frameIndex, 0)
