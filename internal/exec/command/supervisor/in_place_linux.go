@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"os"
 	"os/signal"
 
@@ -18,13 +19,11 @@ func handleInterruptions() {
 // prepareTracing answers the PrepareRequest of an in-place command, which precedes the start only if the agent will trace it.
 // The filter lets the agent release a process that the command wants to trace itself.
 func (j *job) prepareTracing() {
-	// The command also runs without the filter.
-	<-j.launcher.SubmitOperation(func() error {
-		if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
-			return err
-		}
-		return j.installFilter()
-	})
+	if err := <-j.launcher.SubmitOperation(func() error {
+		return cmp.Or(unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), j.installFilter())
+	}); err != nil {
+		j.preparation.Error = err.Error()
+	}
 	j.sendReply(j.preparation, j.replyFiles...)
 	kernel.CloseFiles(j.replyFiles)
 }
