@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"weak"
 
 	"golang.org/x/sync/semaphore"
 
@@ -113,7 +114,7 @@ func newBuild(n *node, id ids.Build) *build {
 		leases:       map[string]*lease{},
 	}
 	b.ctx, b.cancel = context.WithCancel(n.ctx)
-	b.executor = executor.New(executor.Config{Build: id, Node: n.record, Artifacts: n.artifacts, Commands: b.commands, Host: b, Shared: n.shared})
+	b.executor = executor.New(executor.Config{Build: id, Node: n.record, Artifacts: n.artifacts, Commands: b.commands, Host: weakHost{weak.Make(b)}, Shared: n.shared})
 	b.segments = segmentStore{ctx: b.ctx, build: id, artifacts: n.artifacts, readPermits: semaphore.NewWeighted(maxChunkReadCount)}
 	b.link = newCoordinatorLink(id, n.record.Peer.Name, firstSequence)
 	b.clock, b.commandClock = buildclock.New(b.runLocked), buildclock.New(b.runLocked)
@@ -130,7 +131,7 @@ func newBuild(n *node, id ids.Build) *build {
 	return b
 }
 
-// close ends all threads and returns once all commands are dead.
+// close ends all threads, and cancels their operations.
 func (b *build) close() {
 	b.runLocked(func() {
 		b.isClosed, b.link.session = true, nil
@@ -142,8 +143,6 @@ func (b *build) close() {
 		}
 	})
 	b.cancel()
-	b.commands.Close()
-	b.executor.RemoveViews()
 }
 
 func (b *build) handleFrame(session *membership.Session, frame *pb.ControllerFrame) {
@@ -196,7 +195,9 @@ func (b *build) applyAssignment(assignment *pb.Assignment) {
 		b.link.beginResync()
 		if b.source == nil {
 			b.source = assignment.Program
-			index := workspace.NewIndex(func() ([]byte, error) { return b.node.artifacts.ReadArtifact(b.ctx, b.id, b.source.Workspace) })
+			// The executor keeps the index, which therefore must not refer to b.
+			artifacts, ctx, id, manifest := b.node.artifacts, b.ctx, b.id, b.source.Workspace
+			index := workspace.NewIndex(func() ([]byte, error) { return artifacts.ReadArtifact(ctx, id, manifest) })
 			b.commands.SetUser(b.source.Owner)
 			b.executor.SetSubmission(b.source.Owner, index)
 			go b.loadProgram(index)

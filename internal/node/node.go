@@ -17,7 +17,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"weak"
 
 	"golang.org/x/sync/errgroup"
 
@@ -88,8 +87,9 @@ type node struct {
 	heap            *heaplimit.Enforcer
 	slotVersion     atomic.Uint64
 
-	mu     sync.RWMutex
-	builds map[ids.Build]*build
+	mu            sync.RWMutex
+	builds        map[ids.Build]*build
+	closingBuilds map[ids.Build]*closingBuild
 }
 
 // RunDaemon serves until ctx ends, then kills all commands.
@@ -126,6 +126,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 		interpreterPool: scheduler.NewPool(scheduler.ConfigureProcessors()),
 		memory:          newSharedMemory(),
 		builds:          map[ids.Build]*build{},
+		closingBuilds:   map[ids.Build]*closingBuild{},
 	}
 	defer n.dialer.Close()
 	if n.server, err = transport.OpenServer(config.ListenAddress, credentials); err != nil {
@@ -193,12 +194,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 		return err
 	}
 	pb.RegisterActionCacheServiceServer(n.server.GetRegistrar(), n.shared.Cache)
-	n.heap = heaplimit.NewEnforcer(func() (builds []heaplimit.Build) {
-		for _, b := range n.listBuilds() {
-			builds = append(builds, b)
-		}
-		return builds
-	})
+	n.heap = heaplimit.NewEnforcer(n.listHeapBuilds)
 	n.health = health.NewMonitor(config.DataDirectory, n.runner)
 	n.shared.Health = n.health
 	n.artifacts.SetDiskCheck(n.health.CheckDisk)
@@ -233,9 +229,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	group.Go(func() error { return metrics.ServeMetrics(ctx, config.MetricsAddress, n.agent.CheckHealth, gauges...) })
 	err = group.Wait()
 	// Closing the builds first keeps the deaths of their commands out of the event logs.
-	for _, b := range n.listBuilds() {
-		n.removeBuild(b)
-	}
+	n.removeAllBuilds()
 	return err
 }
 
@@ -265,24 +259,11 @@ func (n *node) openBuild(id ids.Build) *build {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.builds[id] == nil {
+	if n.builds[id] == nil && n.closingBuilds[id] == nil {
 		n.builds[id] = newBuild(n, id)
 		n.memory.setBuildCount(len(n.builds))
 	}
 	return n.builds[id]
-}
-
-// removeBuild returns once the commands of b are dead.
-func (n *node) removeBuild(b *build) {
-	reference := weak.Make(b)
-	n.heap.AddEndedBuild(func() bool { return reference.Value() == nil })
-	b.close()
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.builds[b.id] == b {
-		delete(n.builds, b.id)
-		n.memory.setBuildCount(len(n.builds))
-	}
 }
 
 func (n *node) handleViewChange() {
@@ -291,7 +272,7 @@ func (n *node) handleViewChange() {
 	n.mesh.SetDedicatedRouters(n.ctx, mesh.ListDedicatedRouters(n.agent.ListNodes()))
 	for _, b := range n.listBuilds() {
 		if n.agent.HasBuildEnded(b.id) {
-			go n.removeBuild(b)
+			go n.removeBuild(b.id)
 		}
 	}
 	n.logs.RetainBuilds(n.agent.HasBuildEnded)
@@ -302,10 +283,7 @@ func (n *node) handleFrame(session *membership.Session, frame *pb.ControllerFram
 	case frame.GetEnd():
 		go func() {
 			reply := &pb.NodeFrame{Build: frame.Build, Term: frame.Term, Kind: &pb.NodeFrame_Ended{Ended: true}}
-			if b := n.findBuild(frame.Build); b != nil {
-				n.removeBuild(b)
-				reply.Survivors = b.commands.ListSurvivors()
-			}
+			reply.Survivors = n.removeBuild(frame.Build)
 			session.SendFrame(reply)
 		}()
 	case frame.GetLastLinesRequest() != nil:

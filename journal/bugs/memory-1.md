@@ -15,4 +15,4 @@ builds take the whole limit in addition. On a busy disk the removal takes longer
 
 **Test.** `TestThreadsStaySuspendedWhileAClosingBuildFillsTheHeap`.
 
-**Cost.** On a node whose heap is over its limit, threads wait for as long as the disk takes to remove an ended build's files.
+**Cost.** On a node whose heap is over its limit, threads waited for as long as the disk took to remove an ended build's files, until the fix of [memory-2](memory-2.md).
