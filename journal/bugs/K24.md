@@ -8,4 +8,4 @@ Ids: K24. Tier 2. Status: open
 
 **Fix.** None. Nobody has attempted one yet.
 
-**Test.** It has no test.
+**Test.** `TestThreadReachesSafePointsDuringARehashOfKeywordArguments` (internal/language/interpreter) shows one such operation, as an expected failure.

@@ -8,4 +8,4 @@ Ids: K26. Tier 2. Status: open
 
 **Fix.** None. Nobody has attempted one yet.
 
-**Test.** It has no test.
+**Test.** `TestEntriesOfEndedThreadsLeaveMemory` (internal/threads/shard) shows the entries of ended threads, as an expected failure. The other parts have no test.

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 func TestFailuresThatQuoteAFailureHeaderAreShown(t *testing.T) {
@@ -26,5 +25,5 @@ def main():
 		return strings.Count(cluster.RunAllstop("run", program, "--param", "prefix="+prefix).Stderr, prefix+" case-")
 	}
 	require.Equal(t, 3, countShownFailures("error:"))
-	knownbug.ExpectFailure(t, "core-30", 3, countShownFailures("thread 1 (main) on node-0 failed:"))
+	require.Equal(t, 3, countShownFailures("thread 1 (main) on node-0 failed:"))
 }

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"allstop/internal/base/ids"
@@ -92,8 +91,7 @@ func (c *Coordinator) rankFailedThreads() (threads []uint32) {
 			threads = append(threads, thread)
 		}
 	}
-	firstLine, _, _ := strings.Cut(c.pendingEnd.Error, "\n")
-	for _, text := range slices.Backward(interpreter.ListFailedThreads(firstLine)) {
+	for _, text := range slices.Backward(interpreter.ListFailedThreads(c.pendingEnd.Error)) {
 		if thread, err := strconv.ParseUint(text, 10, 32); err == nil {
 			addThread(uint32(thread))
 		}

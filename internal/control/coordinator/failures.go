@@ -33,8 +33,9 @@ func selectIndependentFailures(shownText string, failures []*pb.ThreadResult) (t
 		own := fmt.Sprint(failure.Thread)
 		if chains[index] = interpreter.ListFailedThreads(failure.Error); len(chains[index]) == 0 || chains[index][0] != own {
 			chains[index] = append([]string{own}, chains[index]...)
-			firstLine, _, _ := strings.Cut(failure.Error, "\n")
-			isShown[own] = strings.Contains(shownText, firstLine)
+		}
+		if firstLine, _, _ := strings.Cut(failure.Error, "\n"); strings.Contains(shownText, firstLine) {
+			markShown(chains[index])
 		}
 	}
 	for _, isDerived := range []bool{false, true} {

@@ -86,9 +86,11 @@ func ShortenText(text string, sizeLimit int) string {
 // failureHeaderPattern matches the start of a thread's failure, which join_thread passes on unchanged, and captures the id.
 var failureHeaderPattern = regexp.MustCompile(`thread (\d+) \(.*?\) on \S+ failed(?: in attempt \d+)?: `)
 
-// ListFailedThreads returns the ids of the threads whose failures text quotes, the outermost first.
+// ListFailedThreads returns the ids of the threads whose failures the first line of text quotes, the outermost first.
+// The other lines may be the output of a command.
 func ListFailedThreads(text string) []string {
 	var threads []string
+	text, _, _ = strings.Cut(text, "\n")
 	for _, match := range failureHeaderPattern.FindAllStringSubmatch(text, -1) {
 		threads = append(threads, match[1])
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
+	"allstop/test/harness/knownbug"
 )
 
 // isRehashing reports whether some goroutine is inside the interpreter's rehash of a dict or set.
@@ -56,4 +57,12 @@ func TestAbortEndsTheInsertionOfCollidingKeys(t *testing.T) {
 		f.thread.meter.WaitForOperation()
 		return true
 	}, time.Minute, time.Millisecond)
+}
+
+func TestThreadReachesSafePointsDuringARehashOfKeywordArguments(t *testing.T) {
+	f := newFixture(t, "def count(**table): return len(table)\ndef main():\n    table = {str(index): 0 for index in range(110000)}\n    sleep_ms(1)\n    return count(**table)")
+	isObserved := false
+	f.onYield = func() { isObserved = isObserved || len(f.requests) > 0 && isRehashing() }
+	require.Equal(t, "110000", f.runToResult())
+	knownbug.AllowFailure(t, "K24", true, isObserved)
 }
