@@ -42,7 +42,7 @@ type Process struct {
 	// ConsoleStdout, unless nil, replaces that stdout.
 	ConsoleStdout *os.File
 	// RecordsCrashes makes the calling process the tracer of an in-place command, in order to write a core file
-	// when a process crashes. The command can then neither use ptrace nor gain privileges.
+	// when a process crashes. The command then cannot gain privileges.
 	RecordsCrashes bool
 	// HandlePrepared, unless nil, is called once the sandbox is ready and only the execution of the program remains.
 	HandlePrepared func()

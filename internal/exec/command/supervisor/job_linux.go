@@ -153,9 +153,17 @@ func (j *job) awaitOutputEnd() {
 }
 
 func (j *job) signalProcessGroup(signal unix.Signal) {
-	if pid := int(j.firstPID.Load()); pid != 0 && !wakeup.IsClosed(j.done) && (!j.isFirstReaped.Load() || !isProcessIDUsed(pid)) {
+	if pid := int(j.firstPID.Load()); pid != 0 && !wakeup.IsClosed(j.done) && (!j.isFirstReaped.Load() || !isProcessIDUsed(pid) && hasDescendantInGroup(pid)) {
 		_ = unix.Kill(-pid, signal) // A console command has no group of its own.
 	}
+}
+
+func hasDescendantInGroup(groupID int) bool {
+	threads, _ := kernel.ListDescendantThreads(os.Getpid()) // killDescendants ends what a failed listing has missed.
+	return slices.ContainsFunc(threads, func(thread kernel.ThreadStatus) bool {
+		id, err := unix.Getpgid(thread.PID)
+		return err == nil && id == groupID
+	})
 }
 
 // isProcessIDUsed reports whether a process has pid. No new process gets the id of a group that still has a member.
