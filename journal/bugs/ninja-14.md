@@ -1,6 +1,6 @@
 # ninja-14: a lost client is taken for a suspended one, and the reverse
 
-Ids: ninja-14, K21, K22, K30. Tier 2. Status: fixed
+Ids: ninja-14, K21, K22, K30. Tier 2. Status: partly fixed (K30, for an end that the pool decides)
 
 **Found by** an independent model that tested Ninja builds, and the project's own simulation and audits.
 
@@ -15,3 +15,5 @@ Ids: ninja-14, K21, K22, K30. Tier 2. Status: fixed
 **Cost** A client whose machine sleeps, or whose cgroup is frozen, now counts as cut off. Each dial of a dead controller costs a handshake with the others. `kill` takes one more round trip to the client. The wire protocol has a new call and a new lane.
 
 **Wrong guesses and failed attempts** The simulation still accepts the end of a build whose coordinator accepts no connection from anybody for 30 s, which no tunnel helps. An end that the pool itself decides, such as the loss of all nodes, is still recorded first: a deposed coordinator must not end the client of a build that goes on.
+
+**What is left** `TestClientKillsItsCommandsBeforeAFailureIsRecorded` in `test/clientagent` shows that order, as an expected failure.

@@ -1,6 +1,6 @@
 # storage-3: a shard's selector is not what its live threads need
 
-Ids: storage-3, storage-17, storage-16, operator-10, partitions-6. Tier 2. Status: fixed
+Ids: storage-3, storage-17, storage-16, operator-10, partitions-6. Tier 2. Status: partly fixed (the drain of the only large node)
 
 **Found by** three independent models, which tested artifacts, network faults and the operator's commands
 
@@ -13,3 +13,5 @@ Ids: storage-3, storage-17, storage-16, operator-10, partitions-6. Tier 2. Statu
 **Test** `TestRecoveredThreadWaitsForALargeNodeOnlyWhileItNeedsOne`, `TestThreadThatHasMovedToTheOnlyLargeNodeSurvivesIt`, `TestLabelOfAnEndedThreadBlocksNoRecovery` and `TestLabelOfAnEndedThreadBlocksNoDrain` in `test/recovery`.
 
 **Cost** A shard may move twice, which restarts its running commands. A drain still waits for a live thread that has once moved to the only large node. Wire format: `LeaseRequest.waiting_shard`.
+
+**What is left** `TestDrainMovesAThreadThatNoLongerNeedsTheLargeNode` in `test/recovery` shows that drain, as an expected failure.
