@@ -18,3 +18,4 @@ the thread has sent the digest or the content (`rewindBeforeCheckpoint`).
 **Test.** `TestLiveThreadLosesAnOutputAfterASend` (test/recovery). Three cases failed before the fix. The case "checkpoint after stdout" is an expected failure.
 
 **Cost.** A checkpoint reads the history once more for each output that is lost for good.
+The test for sent content is a substring search, so very short content can match by chance. The output is then reported lost at its next use.

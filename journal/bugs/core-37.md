@@ -15,3 +15,5 @@ Ids: core-37. Tier 3. Status: fixed
 **Test.** `TestWaitAnyReturnsWhileAnotherThreadWaitsForANode` (test/recovery) failed before the fix.
 
 **Cost.** One round trip to the coordinator for each such call.
+
+**Limits of the fix.** From reading, not reproduced: the call still waits for a thread that is moving to a larger node while no such node is live, because its watch is forwarded to that new shard.
