@@ -25,6 +25,9 @@ type daemonSet struct {
 	directory string
 	network   *testnet.Network
 	daemons   []*daemon
+	// hasMachineSizes gives each member one of machineSizes, and a file system of its own at one of mountPoints.
+	hasMachineSizes bool
+	mountPoints     []string
 }
 
 type daemon struct {
@@ -37,15 +40,15 @@ type daemon struct {
 }
 
 // startNetworkCluster starts a cluster on the hosts of network, which have the names of the members, and "client".
-func startNetworkCluster(ctx context.Context, network *testnet.Network, binary, directory string, nodeCount int, freezer string) (*localCluster, error) {
+func startNetworkCluster(ctx context.Context, network *testnet.Network, options *options, directory, freezer string) (*localCluster, error) {
 	clientHost, err := network.AddHost("client")
 	if err != nil {
 		return nil, err
 	}
-	s := &daemonSet{directory: directory, network: network}
-	s.client = client{binary: binary, configPath: s.getCredentialsPath("operator"), host: clientHost}
-	if err := s.configureDaemons(ctx, nodeCount, freezer); err != nil {
-		return nil, err
+	s := &daemonSet{directory: directory, network: network, hasMachineSizes: options.hasMachineFaults}
+	s.client = client{binary: options.binary, configPath: s.getCredentialsPath("operator"), host: clientHost}
+	if err := s.configureDaemons(ctx, options.nodeCount, freezer); err != nil {
+		return nil, errors.Join(err, s.stopMembers())
 	}
 	if err := s.startMembers(ctx); err != nil {
 		return nil, errors.Join(err, s.stopMembers())
@@ -78,7 +81,11 @@ func (s *daemonSet) configureDaemons(ctx context.Context, nodeCount int, freezer
 		if err != nil {
 			return err
 		}
-		node.arguments = append(node.arguments, "--controllers", strings.Join(addresses, ","), "--slots", "8", "--freezer", freezer)
+		slotCount := 8
+		if s.hasMachineSizes {
+			slotCount = machineSizes[index%len(machineSizes)].slotCount
+		}
+		node.arguments = append(node.arguments, "--controllers", strings.Join(addresses, ","), "--slots", fmt.Sprint(slotCount), "--freezer", freezer)
 		if os.Geteuid() == 0 {
 			node.arguments = append(node.arguments, "--command-user", "root") // Commands write to files of the suite.
 		}
@@ -95,6 +102,12 @@ func (s *daemonSet) addDaemon(ctx context.Context, role string, index int) (*dae
 	d := &daemon{member: member{Name: name, Role: role, DataDirectory: filepath.Join(s.directory, "data", name)}, host: host}
 	d.arguments = []string{role, "--listen", host.Address + daemonPort, "--credentials", s.getCredentialsPath(name), "--data-directory", d.DataDirectory}
 	s.daemons = append(s.daemons, d)
+	if s.hasMachineSizes {
+		if err := mountDisk(d.DataDirectory, machineSizes[index%len(machineSizes)].diskSizeMiB); err != nil {
+			return nil, err
+		}
+		s.mountPoints = append(s.mountPoints, d.DataDirectory)
+	}
 	return d, s.runCredentialsCommand(ctx, "issue", role, name, "--output", s.getCredentialsPath(name))
 }
 
@@ -168,7 +181,11 @@ func (s *daemonSet) stopMembers() error {
 			<-d.exited
 		}
 	}
-	return nil
+	var err error
+	for _, directory := range s.mountPoints {
+		err = errors.Join(err, runTool("umount", "--lazy", directory))
+	}
+	return err
 }
 
 func (s *daemonSet) listMembers(context.Context) ([]member, error) {

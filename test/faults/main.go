@@ -34,6 +34,8 @@ type options struct {
 	stopsOnFailure, runsNinja                           bool
 	// networkKinds is nil for faults of processes and disks.
 	networkKinds []string
+	// hasMachineFaults means that networkKinds is from machineKinds.
+	hasMachineFaults bool
 }
 
 func parseOptions(arguments []string) (*options, error) {
@@ -52,7 +54,12 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.BoolVar(&o.stopsOnFailure, "stop-on-failure", false, "also stop at the tasks' failures, and restart them there")
 	flags.BoolVar(&o.runsNinja, "ninja", false, "make the debugged builds Ninja builds with local and remote edges")
 	flags.Func("network", "inject network faults of these `kinds` instead: all, or a list of "+strings.Join(networkKinds, ","), func(text string) (err error) {
-		o.networkKinds, err = parseNetworkKinds(text)
+		o.networkKinds, err = parseNetworkKinds(text, networkKinds)
+		return err
+	})
+	var selectedMachineKinds []string
+	flags.Func("machine", "inject machine faults of these `kinds` instead: all, or a list of "+strings.Join(machineKinds, ","), func(text string) (err error) {
+		selectedMachineKinds, err = parseNetworkKinds(text, machineKinds)
 		return err
 	})
 	flags.StringVar(&o.configPath, "config", "", "external mode: client configuration `file` of a cluster whose faults somebody else injects")
@@ -67,6 +74,12 @@ func parseOptions(arguments []string) (*options, error) {
 	}
 	if min(o.faultCount, o.faultsPerCluster, o.parallelCount, o.buildCount) < 1 || min(o.nodeCount, o.peerCount) < 4 {
 		return nil, errors.New("--faults, --faults-per-cluster, --parallel and --builds must be at least 1, and --nodes and --peers at least 4")
+	}
+	if o.hasMachineFaults = selectedMachineKinds != nil; o.hasMachineFaults {
+		if o.configPath != "" || o.networkKinds != nil {
+			return nil, errors.New("--machine cannot be combined with --config or --network")
+		}
+		o.networkKinds = selectedMachineKinds
 	}
 	if o.configPath != "" && o.networkKinds != nil {
 		return nil, errors.New("--network needs clusters of its own, and cannot be combined with --config")

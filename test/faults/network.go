@@ -36,7 +36,7 @@ var (
 	}
 	networkKinds = slices.Concat(cutKinds, []string{kindBlockDials, kindLoss, kindLimitBandwidth, kindLossEverywhere, kindLatencyEverywhere})
 	// nodeOnlyKinds would repeat another kind on a controller, or would not concern it.
-	nodeOnlyKinds = []string{kindKeepOneController, kindCutNodesThenKill, kindLossEverywhere, kindLatencyEverywhere}
+	nodeOnlyKinds = []string{kindKeepOneController, kindCutNodesThenKill, kindLossEverywhere, kindLatencyEverywhere, kindReadOnlyDisk, kindRestartLoop}
 )
 
 // Directions of a cut, as the member sees them.
@@ -46,15 +46,15 @@ const (
 	directionIncoming = "incoming"
 )
 
-// parseNetworkKinds parses the value of --network.
-func parseNetworkKinds(text string) ([]string, error) {
+// parseNetworkKinds parses the value of --network or --machine, which selects from allKinds.
+func parseNetworkKinds(text string, allKinds []string) ([]string, error) {
 	if text == "all" {
-		return networkKinds, nil
+		return allKinds, nil
 	}
 	kinds := strings.Split(text, ",")
 	for _, kind := range kinds {
-		if !slices.Contains(networkKinds, kind) {
-			return nil, fmt.Errorf("unknown kind %q, expected all or a list of %s", kind, strings.Join(networkKinds, ","))
+		if !slices.Contains(allKinds, kind) {
+			return nil, fmt.Errorf("unknown kind %q, expected all or a list of %s", kind, strings.Join(allKinds, ","))
 		}
 	}
 	return kinds, nil
@@ -92,12 +92,20 @@ func drawNetworkPlans(random *rand.Rand, count int, kinds []string) []plan {
 	return plans
 }
 
-// disturbNetwork applies a network fault, observes the cluster beside it, and removes it.
+// disturbNetwork applies a network or machine fault, observes the cluster beside it, and removes it.
 func (i *injector) disturbNetwork(ctx context.Context, armed *trigger, fault *record.Fault) error {
 	plan, faultedMember := armed.plan, armed.getMember()
 	fault.Network = &record.NetworkFault{Direction: plan.direction, IsLasting: plan.isLasting}
 	dropCount := i.network.GetDropCount()
-	fault.Network.Peers = i.applyNetworkFault(armed)
+	removeFault := func() error { return nil }
+	if i.options.hasMachineFaults {
+		var err error
+		if removeFault, err = i.applyMachineFault(ctx, armed); err != nil {
+			return err
+		}
+	} else {
+		fault.Network.Peers = i.applyNetworkFault(armed)
+	}
 	fault.Network.Start = time.Now()
 	close(armed.applied)
 
@@ -109,6 +117,9 @@ func (i *injector) disturbNetwork(ctx context.Context, armed *trigger, fault *re
 		waitUntil(ctx, hangTimeout, func() bool { return i.haveBuildsEndedSince(fault.Network.Start) })
 	}
 	fault.Network.End, fault.Network.DropCount = time.Now(), i.network.GetDropCount()-dropCount
+	if err := removeFault(); err != nil {
+		return err
+	}
 	if plan.kind == kindIsolate && plan.direction != directionIncoming {
 		fault.DownStart, fault.DownEnd = fault.Network.Start, fault.Network.End
 	}

@@ -71,6 +71,20 @@ func TestShortRunWithNetworkFaultsKeepsPromises(t *testing.T) {
 	}
 }
 
+func TestShortRunWithMachineFaultsKeepsPromises(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	harness.SkipWithoutPrograms(t, "mkfs.ext4", "fsfreeze")
+	directory := filepath.Join(t.TempDir(), "disk")
+	if err := mountDisk(directory, 16); err != nil {
+		t.Skipf("mounting a loop device needs privilege: %v", err)
+	}
+	require.NoError(t, runTool("umount", "--lazy", directory))
+	report := requireCleanRun(t, "--machine", "all", "--seed", "1", "--faults", "4", "--parallel", "1", "--nodes", "5")
+	for _, kind := range machineKinds {
+		require.Equal(t, 1, report.Counts["faults of kind "+kind])
+	}
+}
+
 func TestRestartsAtFailureBreakpointsKeepPromises(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	cluster := harness.StartCluster(t, 4, "--slots", "8")

@@ -56,7 +56,7 @@ func recordTrial(ctx context.Context, options *options, directory string, index 
 		} else {
 			t.network = testnet.New()
 			defer t.network.Close()
-			t.cluster, err = startNetworkCluster(ctx, t.network, options.binary, clusterDirectory, options.nodeCount, freezer)
+			t.cluster, err = startNetworkCluster(ctx, t.network, options, clusterDirectory, freezer)
 		}
 		if err != nil {
 			return err
