@@ -1,12 +1,18 @@
 # K18: a crash of the coordinator loses an audit record
 
-Ids: K18. Tier 3. Status: open
+Ids: K18. Tier 3. Status: fixed
 
 **Found by** the project's own journal ([security-model.md](../security-model.md)).
 
 **Symptom.** A crash of the coordinator loses the audit record of a pause, resume, step or breakpoint.
 
-**Fix.** None. In one attempt, the coordinator passed each record to a second controller before its call returned. One run still lost the record of a step.
-Probably the debug adapter confirms a step when the next stop arrives, without waiting for the call; that was not traced. The attempt was withdrawn.
+**Cause.** No stop may wait for a disk, so a session's call returned while only the coordinator's memory had its record.
 
-**Test.** `TestConfirmedStepIsAuditedAfterACrashOfItsCoordinator` (test/operations), an expected failure. It uses `AllowFailure`, because the step must be confirmed within 1 s.
+**Fix.** The coordinator passes the record to the memory of a majority of the controllers, each of which proposes it, before it resumes, steps or sets breakpoints.
+A pause does so afterwards, and its session repeats it if the coordinator fails first. A pool of one controller has no other memory, so its crash can still lose the record.
+
+**Failed attempt.** Forwarding after the call still lost the record of a step, because the debug adapter answers at the event that ends the epoch, which can overtake the call's result.
+
+**Test.** `TestConfirmedStepIsAuditedAfterACrashOfItsCoordinator` (test/operations).
+
+**Cost.** One round trip between controllers before each such call, and one Raft command for each controller instead of one in all. A coordinator that is cut off from the others no longer steps or resumes.

@@ -12,7 +12,6 @@ import (
 
 	"allstop/test/dapclient"
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 func TestConfirmedStepIsAuditedAfterACrashOfItsCoordinator(t *testing.T) {
@@ -44,6 +43,6 @@ func TestConfirmedStepIsAuditedAfterACrashOfItsCoordinator(t *testing.T) {
 		confirmedCount++
 	}
 	coordinator.KillProcess()
-	p.Network.HealFaults()
-	knownbug.AllowFailure(t, "K18", true, countStepRecords() >= confirmedCount)
+	// The cut stays, because the kernel could still deliver what the killed process has sent.
+	harness.WaitUntil(t, "each confirmed step has a record", func() bool { return countStepRecords() >= confirmedCount })
 }

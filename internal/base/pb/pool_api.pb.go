@@ -1232,13 +1232,14 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"RemoveNode\x12\x1d.allstop.v1.RemoveNodeRequest\x1a\x11.allstop.v1.Empty\x12=\n" +
 	"\x10RevokeCredential\x12\x16.allstop.v1.Revocation\x1a\x11.allstop.v1.Empty\x12M\n" +
 	"\rAddController\x12 .allstop.v1.AddControllerRequest\x1a\x1a.allstop.v1.ControllerList\x12S\n" +
-	"\x10RemoveController\x12#.allstop.v1.RemoveControllerRequest\x1a\x1a.allstop.v1.ControllerList2\x82\x03\n" +
+	"\x10RemoveController\x12#.allstop.v1.RemoveControllerRequest\x1a\x1a.allstop.v1.ControllerList2\xc8\x03\n" +
 	"\x11ControllerService\x12T\n" +
 	"\x15ListCoordinatedBuilds\x12$.allstop.v1.CoordinatedBuildsRequest\x1a\x15.allstop.v1.BuildList\x12A\n" +
 	"\x12WaitForCoordinator\x12\x18.allstop.v1.BuildRequest\x1a\x11.allstop.v1.Empty\x12B\n" +
 	"\x10ListNodeSessions\x12\x11.allstop.v1.Empty\x1a\x1b.allstop.v1.NodeSessionList\x12L\n" +
 	"\x12ExchangeDebugState\x12\x1a.allstop.v1.DebugStateCopy\x1a\x1a.allstop.v1.DebugStateCopy\x12B\n" +
-	"\x10StoreAuditRecord\x12\x1b.allstop.v1.AuditRecordCopy\x1a\x11.allstop.v1.EmptyB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x10StoreAuditRecord\x12\x1b.allstop.v1.AuditRecordCopy\x1a\x11.allstop.v1.Empty\x12D\n" +
+	"\x12ForwardAuditRecord\x12\x1b.allstop.v1.AuditRecordCopy\x1a\x11.allstop.v1.EmptyB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_pool_api_proto_rawDescOnce sync.Once
@@ -1320,30 +1321,32 @@ var file_allstop_v1_pool_api_proto_depIdxs = []int32{
 	29, // 30: allstop.v1.ControllerService.ListNodeSessions:input_type -> allstop.v1.Empty
 	30, // 31: allstop.v1.ControllerService.ExchangeDebugState:input_type -> allstop.v1.DebugStateCopy
 	0,  // 32: allstop.v1.ControllerService.StoreAuditRecord:input_type -> allstop.v1.AuditRecordCopy
-	24, // 33: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
-	24, // 34: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
-	24, // 35: allstop.v1.PoolService.LocateBuild:output_type -> allstop.v1.BuildStatus
-	4,  // 36: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
-	6,  // 37: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
-	7,  // 38: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
-	5,  // 39: allstop.v1.PoolService.ListRevokedControllers:output_type -> allstop.v1.RevocationList
-	9,  // 40: allstop.v1.PoolService.WatchController:output_type -> allstop.v1.ControllerReport
-	10, // 41: allstop.v1.PoolService.CreateRequestStamp:output_type -> allstop.v1.RequestStamp
-	12, // 42: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
-	14, // 43: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
-	17, // 44: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
-	17, // 45: allstop.v1.AdministrationService.GetDrainProgress:output_type -> allstop.v1.DrainNodeResponse
-	29, // 46: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
-	29, // 47: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
-	7,  // 48: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
-	7,  // 49: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
-	4,  // 50: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
-	29, // 51: allstop.v1.ControllerService.WaitForCoordinator:output_type -> allstop.v1.Empty
-	1,  // 52: allstop.v1.ControllerService.ListNodeSessions:output_type -> allstop.v1.NodeSessionList
-	30, // 53: allstop.v1.ControllerService.ExchangeDebugState:output_type -> allstop.v1.DebugStateCopy
-	29, // 54: allstop.v1.ControllerService.StoreAuditRecord:output_type -> allstop.v1.Empty
-	33, // [33:55] is the sub-list for method output_type
-	11, // [11:33] is the sub-list for method input_type
+	0,  // 33: allstop.v1.ControllerService.ForwardAuditRecord:input_type -> allstop.v1.AuditRecordCopy
+	24, // 34: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
+	24, // 35: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
+	24, // 36: allstop.v1.PoolService.LocateBuild:output_type -> allstop.v1.BuildStatus
+	4,  // 37: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
+	6,  // 38: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
+	7,  // 39: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
+	5,  // 40: allstop.v1.PoolService.ListRevokedControllers:output_type -> allstop.v1.RevocationList
+	9,  // 41: allstop.v1.PoolService.WatchController:output_type -> allstop.v1.ControllerReport
+	10, // 42: allstop.v1.PoolService.CreateRequestStamp:output_type -> allstop.v1.RequestStamp
+	12, // 43: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
+	14, // 44: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
+	17, // 45: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
+	17, // 46: allstop.v1.AdministrationService.GetDrainProgress:output_type -> allstop.v1.DrainNodeResponse
+	29, // 47: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
+	29, // 48: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
+	7,  // 49: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
+	7,  // 50: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
+	4,  // 51: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
+	29, // 52: allstop.v1.ControllerService.WaitForCoordinator:output_type -> allstop.v1.Empty
+	1,  // 53: allstop.v1.ControllerService.ListNodeSessions:output_type -> allstop.v1.NodeSessionList
+	30, // 54: allstop.v1.ControllerService.ExchangeDebugState:output_type -> allstop.v1.DebugStateCopy
+	29, // 55: allstop.v1.ControllerService.StoreAuditRecord:output_type -> allstop.v1.Empty
+	29, // 56: allstop.v1.ControllerService.ForwardAuditRecord:output_type -> allstop.v1.Empty
+	34, // [34:57] is the sub-list for method output_type
+	11, // [11:34] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name

@@ -48,7 +48,7 @@ type PoolServiceClient interface {
 	ListBuilds(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*BuildList, error)
 	ListNodes(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*NodeList, error)
 	ListControllers(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ControllerList, error)
-	// Does not wait for Raft. A client asks several controllers before it trusts any.
+	// Does not wait for Raft. A client asks several controllers before it trusts any. An administrator gets all revocations.
 	ListRevokedControllers(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*RevocationList, error)
 	// Sends a report twice a second, until the client cancels the call.
 	WatchController(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ControllerReport], error)
@@ -202,7 +202,7 @@ type PoolServiceServer interface {
 	ListBuilds(context.Context, *Empty) (*BuildList, error)
 	ListNodes(context.Context, *Empty) (*NodeList, error)
 	ListControllers(context.Context, *Empty) (*ControllerList, error)
-	// Does not wait for Raft. A client asks several controllers before it trusts any.
+	// Does not wait for Raft. A client asks several controllers before it trusts any. An administrator gets all revocations.
 	ListRevokedControllers(context.Context, *Empty) (*RevocationList, error)
 	// Sends a report twice a second, until the client cancels the call.
 	WatchController(*Empty, grpc.ServerStreamingServer[ControllerReport]) error
@@ -840,6 +840,7 @@ const (
 	ControllerService_ListNodeSessions_FullMethodName      = "/allstop.v1.ControllerService/ListNodeSessions"
 	ControllerService_ExchangeDebugState_FullMethodName    = "/allstop.v1.ControllerService/ExchangeDebugState"
 	ControllerService_StoreAuditRecord_FullMethodName      = "/allstop.v1.ControllerService/StoreAuditRecord"
+	ControllerService_ForwardAuditRecord_FullMethodName    = "/allstop.v1.ControllerService/ForwardAuditRecord"
 )
 
 // ControllerServiceClient is the client API for ControllerService service.
@@ -858,6 +859,8 @@ type ControllerServiceClient interface {
 	ExchangeDebugState(ctx context.Context, in *DebugStateCopy, opts ...grpc.CallOption) (*DebugStateCopy, error)
 	// Returns once the record is on this controller's disk, from where it is proposed to Raft.
 	StoreAuditRecord(ctx context.Context, in *AuditRecordCopy, opts ...grpc.CallOption) (*Empty, error)
+	// Is StoreAuditRecord without the disk, so the record survives only a crash of the caller.
+	ForwardAuditRecord(ctx context.Context, in *AuditRecordCopy, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type controllerServiceClient struct {
@@ -918,6 +921,16 @@ func (c *controllerServiceClient) StoreAuditRecord(ctx context.Context, in *Audi
 	return out, nil
 }
 
+func (c *controllerServiceClient) ForwardAuditRecord(ctx context.Context, in *AuditRecordCopy, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, ControllerService_ForwardAuditRecord_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ControllerServiceServer is the server API for ControllerService service.
 // All implementations must embed UnimplementedControllerServiceServer
 // for forward compatibility.
@@ -934,6 +947,8 @@ type ControllerServiceServer interface {
 	ExchangeDebugState(context.Context, *DebugStateCopy) (*DebugStateCopy, error)
 	// Returns once the record is on this controller's disk, from where it is proposed to Raft.
 	StoreAuditRecord(context.Context, *AuditRecordCopy) (*Empty, error)
+	// Is StoreAuditRecord without the disk, so the record survives only a crash of the caller.
+	ForwardAuditRecord(context.Context, *AuditRecordCopy) (*Empty, error)
 	mustEmbedUnimplementedControllerServiceServer()
 }
 
@@ -958,6 +973,9 @@ func (UnimplementedControllerServiceServer) ExchangeDebugState(context.Context, 
 }
 func (UnimplementedControllerServiceServer) StoreAuditRecord(context.Context, *AuditRecordCopy) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method StoreAuditRecord not implemented")
+}
+func (UnimplementedControllerServiceServer) ForwardAuditRecord(context.Context, *AuditRecordCopy) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method ForwardAuditRecord not implemented")
 }
 func (UnimplementedControllerServiceServer) mustEmbedUnimplementedControllerServiceServer() {}
 func (UnimplementedControllerServiceServer) testEmbeddedByValue()                           {}
@@ -1070,6 +1088,24 @@ func _ControllerService_StoreAuditRecord_Handler(srv interface{}, ctx context.Co
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ControllerService_ForwardAuditRecord_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AuditRecordCopy)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControllerServiceServer).ForwardAuditRecord(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ControllerService_ForwardAuditRecord_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControllerServiceServer).ForwardAuditRecord(ctx, req.(*AuditRecordCopy))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ControllerService_ServiceDesc is the grpc.ServiceDesc for ControllerService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1096,6 +1132,10 @@ var ControllerService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "StoreAuditRecord",
 			Handler:    _ControllerService_StoreAuditRecord_Handler,
+		},
+		{
+			MethodName: "ForwardAuditRecord",
+			Handler:    _ControllerService_ForwardAuditRecord_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

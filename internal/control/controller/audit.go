@@ -23,7 +23,10 @@ import (
 // A change of the pool's state shares one Raft entry with its audit record. Most other actions wait for an entry that
 // holds only the record. The execution control of a debugger runs beside that write, so that no stop waits for a disk.
 
-const maxAuditDetailLength = 1024
+const (
+	maxAuditDetailLength = 1024
+	pauseAction          = "pause"
+)
 
 // auditWrites holds the result of each unfinished startAuditWrite.
 type auditWrites struct {
@@ -122,15 +125,18 @@ func (c *controller) auditCall(ctx context.Context, access buildAccess, action, 
 }
 
 // auditExecutionControl writes a record while call runs, and withdraws it if call is refused. A call that was interrupted may have
-// taken effect, so its record stays. Success waits for the write, except in a session, whose next stop would wait with it.
+// taken effect, so its record stays. Success waits for the write. A session, whose next stop would wait for a disk with it,
+// needs only forwardAuditRecord. That precedes call, because an event can confirm the action before call returns. A pause must
+// not be delayed, and its session repeats it until it succeeds.
 func (c *controller) auditExecutionControl(ctx context.Context, access buildAccess, session, action, detail string, call func() error) error {
 	record := newAuditRecord(access.user, action, access.record.Id, detail)
-	command, copied := newAuditCommand(record), &pb.AuditRecordCopy{Record: record}
-	if session == "" {
-		copied.Stamp = c.state.NewRequestStamp()
-		command = newAuditCopyCommand(copied)
+	copied := &pb.AuditRecordCopy{Record: record, Stamp: c.state.NewRequestStamp()}
+	saved := c.startAuditWrite(newAuditCopyCommand(copied), nil)
+	if session != "" && action != pauseAction {
+		if err := c.forwardAuditRecord(ctx, copied); err != nil {
+			return err
+		}
 	}
-	saved := c.startAuditWrite(command, nil)
 	err := call()
 	switch status.Code(err) {
 	case codes.OK, codes.Canceled, codes.DeadlineExceeded, codes.Unavailable:
@@ -140,6 +146,9 @@ func (c *controller) auditExecutionControl(ctx context.Context, access buildAcce
 	}
 	if err == nil && session == "" {
 		return c.waitForDurableRecord(ctx, copied, saved)
+	}
+	if err == nil && action == pauseAction {
+		return c.forwardAuditRecord(ctx, copied)
 	}
 	return err
 }

@@ -52,12 +52,40 @@ func (c *controller) waitForDurableRecord(ctx context.Context, copied *pb.AuditR
 	})
 }
 
-func (s *controllerService) StoreAuditRecord(ctx context.Context, request *pb.AuditRecordCopy) (*pb.Empty, error) {
-	if _, err := transport.RequireRole(ctx, identity.RoleController); err != nil {
+// forwardAuditRecord returns once a majority of the controllers propose copied, this one included. It waits for no disk.
+func (c *controller) forwardAuditRecord(ctx context.Context, copied *pb.AuditRecordCopy) error {
+	_, err := callMajority(ctx, c, false, func(ctx context.Context, member consensus.Member) (*pb.Empty, error) {
+		if member.Name == c.name {
+			return &pb.Empty{}, nil
+		}
+		client, err := c.getPeerClient(member)
+		if err != nil {
+			return nil, err
+		}
+		return client.ForwardAuditRecord(ctx, copied)
+	})
+	return status.FromContextError(err).Err()
+}
+
+func checkAuditCopy(ctx context.Context, request *pb.AuditRecordCopy) error {
+	_, err := transport.RequireRole(ctx, identity.RoleController)
+	if err == nil && (request.Record == nil || request.Stamp == nil) {
+		return status.Error(codes.InvalidArgument, "the copy of an audit record needs a record and a stamp")
+	}
+	return err
+}
+
+func (s *controllerService) ForwardAuditRecord(ctx context.Context, request *pb.AuditRecordCopy) (*pb.Empty, error) {
+	if err := checkAuditCopy(ctx, request); err != nil {
 		return nil, err
 	}
-	if request.Record == nil || request.Stamp == nil {
-		return nil, status.Error(codes.InvalidArgument, "the copy of an audit record needs a record and a stamp")
+	s.controller.startAuditWrite(newAuditCopyCommand(request), nil)
+	return &pb.Empty{}, nil
+}
+
+func (s *controllerService) StoreAuditRecord(ctx context.Context, request *pb.AuditRecordCopy) (*pb.Empty, error) {
+	if err := checkAuditCopy(ctx, request); err != nil {
+		return nil, err
 	}
 	return &pb.Empty{}, s.controller.storeAuditCopy(request)
 }

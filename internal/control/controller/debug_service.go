@@ -120,7 +120,7 @@ func (s *debugService) Pause(ctx context.Context, request *pb.SessionRequest) (*
 		return nil, err
 	}
 	var snapshot *pb.Snapshot
-	err = s.controller.auditExecutionControl(ctx, access.buildAccess, request.Session, "pause", "", func() (err error) {
+	err = s.controller.auditExecutionControl(ctx, access.buildAccess, request.Session, pauseAction, "", func() (err error) {
 		snapshot, err = access.server.Pause(ctx, access.user.Name, request)
 		return err
 	})
