@@ -8,12 +8,12 @@ Ids: K37. Tier 3. Status: partly fixed (the contradictions; the weaker promises 
 
 ## Weaker promises
 
-"Inherent" means that no system could keep the stronger promise. "Kept" means that one could, and gives the reason against it.
+"Inherent" means that no system could keep the stronger promise. "Kept" means that one could, and gives the reason against it. An independent model checked the arguments, and showed that five entries were wholly or partly choices.
 
 | # | Promise | Result |
 |---|---|---|
-| 1 | A stop can take seconds, or never be announced | The wait without a bound is now 3 s. The wait for the only hit, and for a new coordinator, is inherent: the node that knows the hit is silent. The delay during an election is open, as [K28](K28.md). |
-| 2 | A dead node is `stopped` for 2 s | Inherent. A node can die between its last heartbeat and the display. Its threads do not run meanwhile. |
+| 1 | A stop can take seconds, or never be announced | The wait without a bound is now 3 s. Kept for the only hit and for a new coordinator: an earlier announcement would be a stop without its hit or its threads. The delay during an election is open, as [K28](K28.md). |
+| 2 | A dead node is `stopped` for 2 s | Some delay is inherent, since a node can die between its last heartbeat and the display. Its length is kept: a shorter one marks busy nodes as unreachable. Its threads do not run meanwhile. |
 | 3 | Partial stops meet the 300 ms | Inherent for a late node, which cannot be told from a dead one in 300 ms. Needless partial stops are [K32](K32.md) and [K38](K38.md). |
 | 4 | A storm can give several epochs | [K31](K31.md) |
 | 5 | A restart equals a clean run only with deterministic commands | Inherent. Two clean runs of such a command differ too, and a node can die between a command's outside effect and its record. |
@@ -21,14 +21,14 @@ Ids: K37. Tier 3. Status: partly fixed (the contradictions; the weaker promises 
 | 7 | Unreachable threads can be missing | [K1](K1.md) |
 | 8 | Two inspections can differ | Inherent in the requirements: a node that dies between two inspections must be listed as unreachable within 5 s. Each change is an announced revision. |
 | 9 | Something can run during a stop | Inherent for a node that is cut off; its threads are not shown as stopped. Kept for the daemon of an ended local edge, which other builds may share. |
-| 10 | A stop can change a command's result | Inherent: the wall clock and the command's peers go on, as under any debugger. |
+| 10 | A stop can change a command's result | Inherent for the command's peers. Kept for its own timers, which go on as under GDB: Linux cannot change the clock offset of a running process. |
 | 11 | The picture can disagree with itself | Missing messages are [K14](K14.md) and [core-32](core-32.md); variables that lag are [core-40](core-40.md). What a silent node has received cannot be known. |
-| 12 | A breakpoint can be passed | Inherent for a node that the breakpoint has not reached. Native and top-level breakpoints would be features. |
+| 12 | A breakpoint can be passed | Kept: the request could wait for every node, but a silent one would then hang it. A notice names such nodes. Native and top-level breakpoints would be features. |
 | 13 | A stop ends with its last session | Kept: the documented interface, and what GDB does at a detach. `allstop pause` and `suspendDebuggee` hold a stop. |
 | 14 | Synced artifacts expire | Kept, since disks are finite. One wrong clock could expire them early: [clock-1](clock-1.md), fixed. |
 | 15 | A lost output can be replaced | Kept: the thread goes back to before it saw the output, and no other thread has seen it. The requirements allow a flushed artifact to be lost. |
 | 16 | Overload slows scheduling | Kept: 13 ms for a spawn and join misses a target, and is no starvation. |
-| 17 | Losses under one failure | Inherent for the client, which has the only copy of the sources, and for killing a command on a silent node. The audit record is [K18](K18.md). |
+| 17 | Losses under one failure | Kept for the client, which runs the local edges and uploads files only on demand. Kept for commands on a silent node: a lease would kill them in every outage of the controllers. The audit record is [K18](K18.md). |
 | 18 | Tests and edges can get another result | One that names another variable runs on the client. The rest is [review-1](review-1.md). |
 | 19 | Secrets leave the machine | Inherent for a secret that looks like a source. Kept for tracked files of a program's workspace, which are its documented input, and for encryption at rest, which the disk can provide. |
 | 20 | Isolation is partial | Kept: commands need the network, and accounts or quotas for each user would be features. |

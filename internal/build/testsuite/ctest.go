@@ -115,6 +115,9 @@ func (s *Suite) loadCTestTests(ctx context.Context, selection Selection) (err er
 	for index, listed := range listing.Tests {
 		tests[index] = &Test{Name: listed.Name, Argv: listed.Command, Directory: selection.Directory, defaultTimeout: defaultTimeout, Duration: durations[listed.Name]}
 		listedCounts[listed.Name]++
+		if err := records.checkListedName(listed.Name, listedCounts[listed.Name]); err != nil {
+			return err
+		}
 		nameNumbers[index] = listedCounts[listed.Name]
 		if graph := listing.BacktraceGraph; listed.Backtrace != nil {
 			node := graph.Nodes[*listed.Backtrace]
