@@ -28,6 +28,7 @@ With both changes, 0 of 200 storms split in a run in which d0559017 and 97702c78
 
 In the first 60 ms of a stop with several hits, a further round ends within 300 ms even beside a silent node. Rounds then go on beyond ten while they add hits. While a thread waits in the code that has hit,
 they also deliver to all other threads that wait for a message, so the inner threads of a tree need share no function with its leaves.
+A chain of four such threads, with messages of 300 kB and eight leaves each, gave all 32 hits in its first stop in 8 of 10 runs on loaded cores, and in none before. With small messages, three other trees did not split even before.
 
 **What is left, and why.** A storm can still take several stops beside a silent node, or if its messages need more rounds than that.
 

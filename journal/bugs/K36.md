@@ -1,6 +1,6 @@
 # K36: checks with exemptions that hide bugs
 
-Ids: K36. Tier 1. Status: partly fixed (two mutants are not found; no user sees that)
+Ids: K36. Tier 1. Status: partly fixed (the simulation does not time the detection of a silent node around a controller's fault, and about 15 tests refresh a partial stop)
 
 **Found by** the project's own journal.
 
@@ -24,6 +24,9 @@ They showed [stops-5](stops-5.md), [stops-6](stops-6.md) and [stops-7](stops-7.m
 
 One of 200 seeds with a failure in every second schedule failed its build with "cannot be proved complete". A node had lost power while the coordinator was cut off from some members for 45 s.
 Probably one of those was the owner of a log that this node backed up, which makes two failed nodes. It was not traced further.
+
+The simulation still finds neither mutant in 2,400 schedules with a failure each. Unit tests do: `TestSuccessorWaitsForThreadsOfLiveNode` and two others fail with `stop-before-shard-state`,
+and `TestMainIsListedBeforeItsShardOpensInEveryTerm` with `main-listed-in-first-term`.
 
 The tests that refresh stay, because a loaded host can make any stop partial. `TestStopIsCompleteDuringAStalledWrite`, whose subject is completeness, no longer refreshes to get it.
 

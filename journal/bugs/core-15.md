@@ -10,6 +10,9 @@ Ids: core-15. Tier 2. Status: partly fixed (for a thread that read the clock dur
 
 **Fix.** At the resume the node sets its clock back. Sleeps and timeouts that began during the lead count from the build's reading, and deadlines stay. A thread's `get_time_ms` never decreases, also after a move or recovery.
 
+**What is left, and why.** The thread has read a time that is ahead of the build clock. Its readings cannot both never decrease, advance at the full rate, and agree with those of other threads again, unless all other clocks jump forward.
+A reduced rate would only trade equal readings for a longer disagreement. It was not attempted.
+
 **Test.** `TestSleepsContinueAfterAMissedStop`. What is left: `TestTimeAdvancesForAThreadThatRanThroughAStop`.
 
 **Cost.** The times of that node's log lines can go back. Advancing all other clocks instead was rejected, since every thread would see the time of the stop.
