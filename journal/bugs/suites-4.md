@@ -16,4 +16,4 @@ Ids: suites-4, suites-20, reports/stack_limit, reports/shared_temporary_director
 
 **Second fix** Executable and system files are copied too (`TestExecutableInputHasOneLink`). Each test pays for a copy of its programs and libraries, which has not been measured.
 
-**Third fix** A test gets the user's soft limit on open files, and the lower of the user's and the node's hard limits (`TestTestsOnNodesGetTheUsersOpenFileLimit`). A lower hard limit costs a new supervisor for each test; not measured. A node refuses a test whose soft limit exceeds its own hard limit.
+**Third fix** A test gets the user's soft limit on open files, and the lower of the user's and the node's hard limits (`TestTestsOnNodesGetTheUsersOpenFileLimit`). A lower hard limit costs a new supervisor for each test; not measured. A test runs on the client if its soft limit exceeds the hard limit of the node.

@@ -5,6 +5,7 @@ package suites_test
 import (
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -95,7 +96,12 @@ func TestGroupThatATestSetsReachesTheClient(t *testing.T) {
 	}
 	c := newComparison(t)
 	c.wrapper[slices.Index(c.wrapper, "--clear-groups")] = "--groups=50"
-	c.requireResultsOfCTest("", "", scriptTest{name: "unit", script: "touch file; chgrp 50 file; stat -c %g file >group"})
+	directory := c.createCMakeProject("", "", scriptTest{name: "unit", script: "touch file; chgrp 50 file"})
+	statuses, log := c.runOnPool(directory)
+	require.Equal(t, map[string]string{"unit": "passed"}, statuses, log)
+	info, err := os.Stat(directory + "/data/file")
+	require.NoError(t, err)
+	require.EqualValues(t, 50, info.Sys().(*syscall.Stat_t).Gid, log)
 }
 
 func TestVariableOfTheDynamicLoaderChangesNoOutcome(t *testing.T) {
