@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 
@@ -31,9 +30,7 @@ func (t *threadRun) CallBuiltin(request *pb.Request) *pb.Outcome {
 		answerCall = t.replayCall
 	}
 	outcome, err := answerCall(request)
-	if _, isTimeReading := request.Kind.(*pb.Request_GetTime); !isTimeReading {
-		t.timeReadingNs = 0
-	}
+	t.updateTimeReading(request, outcome)
 	if err != nil {
 		return newErrorOutcome(err)
 	}
@@ -48,7 +45,7 @@ func newErrorOutcome(err error) *pb.Outcome {
 func (t *threadRun) performCall(request *pb.Request) (*pb.Outcome, error) {
 	t.replay.passedSiteCount = 0
 	t.endRecovery()
-	if !preservesFailedJob(request) && t.releaseFailedJob(false) != nil {
+	if t.prepareFailedJob(request) != nil {
 		return nil, errInterrupted
 	}
 	h, call := t.host, &pb.CallRecord{Operation: shard.GetOperation(request)}
@@ -103,7 +100,7 @@ func (t *threadRun) prepareCall(request *pb.Request, call *pb.CallRecord) (err e
 		call.Outcome.Thread, err = t.waitForAny(t.waitSet)
 		return err
 	case *pb.Request_SleepNs:
-		return t.sleepFrom(min(cmp.Or(t.timeReadingNs, b.clock.ReadNs()), b.clock.ReadNs()), kind.SleepNs)
+		return t.sleepFrom(t.beginSleep(kind.SleepNs), kind.SleepNs)
 	case *pb.Request_SleepUntilNs:
 		return t.sleepFrom(0, kind.SleepUntilNs)
 	case *pb.Request_Print:
@@ -148,10 +145,8 @@ func (t *threadRun) prepareCall(request *pb.Request, call *pb.CallRecord) (err e
 	case *pb.Request_Cancel:
 		call.Request = request
 	case *pb.Request_GetTime:
-		t.timeReadingNs = max(b.clock.ReadNs(), t.lastTimeReadingNs)
-		t.lastTimeReadingNs = t.timeReadingNs
 		t.countPoll()
-		call.Outcome = &pb.Outcome{Number: uint64(t.timeReadingNs)}
+		call.Outcome = &pb.Outcome{Number: uint64(max(b.clock.ReadNs(), t.lastTimeReadingNs))}
 	case *pb.Request_GetNode:
 		call.Outcome = &pb.Outcome{NodeName: b.node.record.Peer.Name, NodeLabels: b.node.record.Labels}
 	case *pb.Request_RecordNumber:
@@ -184,7 +179,6 @@ func (t *threadRun) printLine(request *pb.Request, call *pb.CallRecord) error {
 func (t *threadRun) YieldProcessor() {
 	t.build.Lock()
 	defer t.build.Unlock()
-	t.timeReadingNs = 0
 	t.advanceRecovery()
 	if t.hasWholeSlice {
 		t.waker = waker{}
@@ -202,6 +196,9 @@ func (t *threadRun) YieldProcessor() {
 		// The thread lets others run, but is not at a safe point, so a stop waits for it.
 		t.awaitResumption()
 		t.task.AcquirePermit()
+		return
+	}
+	if t.interpreter.GetStepCount()-t.failedJobStepCount > maxFailedJobStepCount && t.endFailedProcesses() != nil {
 		return
 	}
 	if t.reserveMemory(pb.Activity_ACTIVITY_CODE, t.interpreter.GetAnnouncedSize()) == nil {

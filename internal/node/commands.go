@@ -55,7 +55,7 @@ func (t *threadRun) runCommand(request *pb.CommandRequest) (result *pb.CommandRe
 		result = nil
 	}
 	if t.job = nil; job.NeedsRelease() {
-		t.failedJob = job
+		t.failedJob, t.failedJobStepCount = job, t.interpreter.GetStepCount()
 	}
 	t.recordCommandEnd(span, result)
 	return result, err

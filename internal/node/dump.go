@@ -35,7 +35,7 @@ func (t *thread) newRecording(errorText string) *pb.ThreadRecording {
 		command.Stdout = []byte(interpreter.ShortenText(string(command.Stdout), limits.RecordedOutputSize))
 		command.Stderr = []byte(interpreter.ShortenText(string(command.Stderr), limits.RecordedOutputSize))
 	}
-	if t.interpreter != nil {
+	if t.hasCurrentStack() {
 		recording.Point = t.interpreter.GetExecutionPoint()
 	}
 	return recording

@@ -8,6 +8,41 @@ import (
 
 // A thread keeps a command that has failed while it examines and reports the result. It releases the command before it
 // waits or does anything that another thread can observe, so no program can tell that a timed-out process outlived its call.
+// Such a process has its ports, locks and memory, so it is saved and killed if the examination is not short.
+
+// maxFailedJobStepCount is the computation, about 10 ms, for which a thread keeps the processes of a timed-out command.
+const maxFailedJobStepCount = 1 << 20
+
+// prepareFailedJob releases what the thread may not keep of its failed command during request. It returns nil or errInterrupted.
+func (t *thread) prepareFailedJob(request *pb.Request) error {
+	if !preservesFailedJob(request) {
+		return t.releaseFailedJob(false)
+	}
+	if t.needsArtifactTransfer(request) {
+		return t.endFailedProcesses()
+	}
+	return nil
+}
+
+// needsArtifactTransfer reports whether request may wait for the artifact store of another node.
+func (t *thread) needsArtifactTransfer(request *pb.Request) bool {
+	if ref := request.GetReadArtifact(); ref != nil {
+		return ref.Node != t.build.node.record.Peer.Name || ref.Size > maxInlineSize
+	}
+	return request.GetSyncArtifact() != nil || len(request.GetWriteArtifact()) > maxInlineSize || len(request.TreeMembers) > 0
+}
+
+// endFailedProcesses replaces the processes of a timed-out command with core files. It returns nil or errInterrupted.
+func (t *thread) endFailedProcesses() error {
+	job := t.failedJob
+	if job == nil || !job.HasProcesses() || t.isInterrupted() {
+		return nil
+	}
+	return t.runIndependentOperation(pb.Activity_ACTIVITY_COMMAND, func(ctx context.Context) error {
+		t.build.executor.EndProcesses(ctx, job)
+		return nil
+	})
+}
 
 // preservesFailedJob reports whether a thread may keep its failed command during request.
 func preservesFailedJob(request *pb.Request) bool {

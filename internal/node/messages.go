@@ -94,7 +94,7 @@ func (s *shardSet) receiveEarlyBatches() {
 func (t *threadRun) waitToReceive(timeoutNs int64, call *pb.CallRecord) error {
 	var timeout *buildclock.Alarm
 	if timeoutNs > 0 && len(t.image.Mailbox) == 0 {
-		timeout = t.build.clock.SetAlarm(timeoutNs, t.wakeIfRunnable)
+		timeout = t.build.clock.SetAlarm(t.beginReceiveTimeout(timeoutNs), t.wakeIfRunnable)
 		defer t.build.clock.CancelAlarm(timeout)
 	}
 	mustWait := len(t.image.Mailbox) == 0

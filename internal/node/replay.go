@@ -15,6 +15,9 @@ import (
 	"allstop/internal/threads/tieredlog"
 )
 
+// maxAwaitedReplayStepCount is the computation, about 10 ms, that a stop lets the replay of a moved thread finish.
+const maxAwaitedReplayStepCount = 1 << 20
+
 // replay is the position of an interpreter in its thread's history.
 type replay struct {
 	// The steps from offset to end are still to be replayed.
@@ -23,6 +26,8 @@ type replay struct {
 	reader, redoReader *tieredlog.Reader
 	// passedSiteCount keeps breakpoints off up to that site, or until the next new call. The thread has passed them after its last step.
 	passedSiteCount uint64
+	// followsMove is set until a thread that has moved is back at the call from which it moved.
+	followsMove bool
 }
 
 func (t *threadRun) beginReplay() {
@@ -31,7 +36,7 @@ func (t *threadRun) beginReplay() {
 		t.interpreter.RepeatTrap(t.image.TrapSiteCount, interpreter.Trap{Reason: hit.Reason, BreakpointIDs: hit.BreakpointIds, Text: hit.Text})
 	}
 	if t.image.PassedBreakpoints {
-		t.replay.passedSiteCount = math.MaxUint64
+		t.replay.passedSiteCount, t.replay.followsMove = math.MaxUint64, !t.isRecovering
 	}
 	if t.replay.end > 0 {
 		t.replay.reader = tieredlog.NewReader(t.image.History, threadStore{t.thread})
@@ -62,6 +67,7 @@ func (t *thread) setRecovering(isRecovering bool) {
 // endRecovery makes the thread stop at its next statement if the gate is closed.
 func (t *threadRun) endRecovery() {
 	t.setRecovering(false)
+	t.replay.followsMove = false
 	t.interpreter.IgnoreStopRequests(0)
 }
 
@@ -76,10 +82,19 @@ func (t *threadRun) IsReplaying() bool {
 	return t.replay.offset < t.replay.end || t.replay.passedSiteCount != 0 && t.interpreter.GetSiteCount() <= t.replay.passedSiteCount
 }
 
-// isReplayingPast reports whether a restarted thread is on its way to its checkpoint. It then has a stack from
-// its past, which a stop must not show. Replay has no effects, so it goes on, and the stop waits for it.
+// hasOutdatedStack reports whether a restarted, rewound or moved thread is replaying. It then has a stack from
+// its past, which a stop must not show, so reports list it as queued.
+func (t *thread) hasOutdatedStack() bool {
+	return t.replay.followsMove || t.replay.offset < t.replay.end && !t.isRecovering
+}
+
+// hasCurrentStack reports whether a debugger may see the interpreter.
+func (t *thread) hasCurrentStack() bool { return t.interpreter != nil && !t.hasOutdatedStack() }
+
+// isReplayingPast reports whether a thread with an outdated stack goes on despite a stop, which waits for it. That is
+// safe, because replay has no effects. After maxAwaitedReplayStepCount a moved thread stops like any other.
 func (t *thread) isReplayingPast() bool {
-	return t.replay.offset < t.replay.end && !t.isRecovering && !t.isInterrupted()
+	return t.hasOutdatedStack() && !t.isInterrupted() && (!t.replay.followsMove || t.interpreter.GetStepCount() <= maxAwaitedReplayStepCount)
 }
 
 // replayCall answers request from the next step of the history.
@@ -105,10 +120,6 @@ func (t *threadRun) replayCall(request *pb.Request) (*pb.Outcome, error) {
 			t.replay = replay{}
 			return t.performCall(request)
 		}
-	}
-	if request.GetGetTime() {
-		t.timeReadingNs = int64(outcome.Number)
-		t.lastTimeReadingNs = max(t.lastTimeReadingNs, int64(outcome.Number))
 	}
 	if hasMoved := t.image.Info.Shard != uint32(t.host.id); (t.isRecovering || hasMoved) && r.offset >= t.image.CheckpointOffset {
 		t.outputs.recordRecoveredStep(step)

@@ -53,6 +53,10 @@ func (t *thread) newReport() *pb.ThreadReport {
 	if report.State != pb.ThreadState_THREAD_STATE_STOPPED {
 		return report
 	}
+	if t.hasOutdatedStack() {
+		report.Activity = pb.Activity_ACTIVITY_QUEUED
+		return report
+	}
 	report.Frames, report.Blocked, report.WaitsForSlot = t.getFrames(), t.isBlocked, t.waitsForSlot()
 	if t.isBlocked && t.condition.listAwaited != nil {
 		for _, id := range t.condition.listAwaited() {

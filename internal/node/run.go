@@ -14,9 +14,11 @@ import (
 // It implements interpreter.Host, and so the builtins. It waits through its thread, which knows nothing of builtins.
 type threadRun struct {
 	*thread
-	// timeReadingNs is the result of get_time_ms until the thread's next call or yield, and otherwise 0. A sleep counts
+	// timeReadingNs is the result of get_time_ms until the thread's next call, and otherwise 0. A sleep counts
 	// from it, so sleep_ms(deadline - get_time_ms()) ends on time although the process was descheduled between the calls.
 	timeReadingNs int64
+	// timeReadingStepCount and failedJobStepCount are the interpreter's step counts when it got timeReadingNs and failedJob.
+	timeReadingStepCount, failedJobStepCount uint64
 	// waitSet is nil until the run calls wait_any_thread.
 	waitSet *shard.WaitSet
 	// maxCPUCount and maxMemoryMiB cover all commands of the run, since a retry or rewind may repeat them after a move.

@@ -23,7 +23,7 @@ type stepProgress struct {
 func (t *thread) recordStepOrigin(step *pb.Step) {
 	if b := t.build; b.step.id != step.Id {
 		b.step = stepProgress{id: step.Id, origin: &pb.StepOrigin{Attempt: t.image.Attempt}}
-		if t.interpreter != nil && t.getState() == pb.ThreadState_THREAD_STATE_STOPPED {
+		if t.hasCurrentStack() && t.getState() == pb.ThreadState_THREAD_STATE_STOPPED {
 			b.step.origin.Depth, b.step.origin.SiteCount = uint32(t.interpreter.GetCallDepth()), t.interpreter.GetSiteCount()
 		}
 	}
@@ -46,7 +46,11 @@ func (t *thread) beginStep() {
 	b := t.build
 	if step := b.participant.GetStep(); ids.Thread(step.GetThread()) == t.id && step.Id != t.stepID && t.interpreter != nil {
 		t.stepID, b.stepper = step.Id, t
-		t.interpreter.SetStep(step.Kind)
+		if t.hasCurrentStack() {
+			t.interpreter.SetStep(step.Kind)
+		} else {
+			t.interpreter.SetStep(pb.StepKind_STEP_KIND_IN)
+		}
 	}
 }
 

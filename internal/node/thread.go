@@ -58,7 +58,7 @@ type thread struct {
 	isRecovering bool
 	// mayHaveBypassedGate is set if the thread was recovering when it last passed the gate, so that the gate may have been closed.
 	mayHaveBypassedGate bool
-	// replay and outputs belong to the thread's goroutine.
+	// Only the thread's goroutine changes replay and outputs.
 	replay  replay
 	outputs outputState
 

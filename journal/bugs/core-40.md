@@ -8,6 +8,6 @@ Ids: core-40. Tier 2. Status: open
 
 **Cause.** From reading: by design, `isReplayingPast` (internal/node/replay.go) and `YieldProcessor` (calls.go) keep the thread active until the checkpoint, and `getState` (report.go) shows it as unconfirmed for that long. guarantees.md has no such exception.
 
-**Fix.** None. Nobody has attempted one yet.
+**Fix.** None. The fix of core-44 was tried: freeze a long replay, and list the thread as queued without a stack. The stop was then complete, but `refresh` could no longer show the restarted thread at its checkpoint, which `TestRestartedThreadIsNotShownBeforeItsCheckpoint` requires. It was undone for restarts. Meeting both needs a checkpoint that restores the interpreter without a replay.
 
-**Test.** It has no test.
+**Test.** `TestStopIsCompleteDuringReplayToACheckpoint` in `test/stops`, an expected failure.

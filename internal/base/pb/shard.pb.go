@@ -794,7 +794,9 @@ type ThreadImage struct {
 	// By sender: the part of ThreadMessage.required_credit that has not been returned.
 	RequiredCredits map[uint32]uint64 `protobuf:"bytes,81,rep,name=required_credits,json=requiredCredits" json:"required_credits,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The offset in history up to which a debugger may have shown the outcomes.
-	ShownOffset   uint64 `protobuf:"varint,90,opt,name=shown_offset,json=shownOffset" json:"shown_offset,omitempty"`
+	ShownOffset uint64 `protobuf:"varint,90,opt,name=shown_offset,json=shownOffset" json:"shown_offset,omitempty"`
+	// The build clock when the thread began the sleep, or the receive with a timeout, that follows its last step.
+	WaitStartNs   *int64 `protobuf:"varint,100,opt,name=wait_start_ns,json=waitStartNs" json:"wait_start_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1049,6 +1051,13 @@ func (x *ThreadImage) GetRequiredCredits() map[uint32]uint64 {
 func (x *ThreadImage) GetShownOffset() uint64 {
 	if x != nil {
 		return x.ShownOffset
+	}
+	return 0
+}
+
+func (x *ThreadImage) GetWaitStartNs() int64 {
+	if x != nil && x.WaitStartNs != nil {
+		return *x.WaitStartNs
 	}
 	return 0
 }
@@ -1429,6 +1438,7 @@ type Record struct {
 	//	*Record_Consume
 	//	*Record_Pass
 	//	*Record_Restart
+	//	*Record_WaitStartNs
 	Kind isRecord_Kind `protobuf_oneof:"kind"`
 	// With trap: the new ThreadImage.unconsumed_hit.
 	Hit *Hit `protobuf:"bytes,63,opt,name=hit" json:"hit,omitempty"`
@@ -1650,6 +1660,15 @@ func (x *Record) GetRestart() bool {
 	return false
 }
 
+func (x *Record) GetWaitStartNs() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_WaitStartNs); ok {
+			return x.WaitStartNs
+		}
+	}
+	return 0
+}
+
 func (x *Record) GetHit() *Hit {
 	if x != nil {
 		return x.Hit
@@ -1772,6 +1791,11 @@ type Record_Restart struct {
 	Restart bool `protobuf:"varint,62,opt,name=restart,oneof"`
 }
 
+type Record_WaitStartNs struct {
+	// The new ThreadImage.wait_start_ns.
+	WaitStartNs int64 `protobuf:"varint,100,opt,name=wait_start_ns,json=waitStartNs,oneof"`
+}
+
 func (*Record_Call) isRecord_Kind() {}
 
 func (*Record_Redo) isRecord_Kind() {}
@@ -1807,6 +1831,8 @@ func (*Record_Consume) isRecord_Kind() {}
 func (*Record_Pass) isRecord_Kind() {}
 
 func (*Record_Restart) isRecord_Kind() {}
+
+func (*Record_WaitStartNs) isRecord_Kind() {}
 
 type CallRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2637,7 +2663,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"endClockNs\"8\n" +
 	"\x06Credit\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\rR\breceiver\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xea\r\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\x95\x0e\n" +
 	"\vThreadImage\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12'\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.allstop.v1.EntryR\x05entry\x12#\n" +
@@ -2675,7 +2701,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x15has_hit_since_command\x18F \x01(\bR\x12hasHitSinceCommand\x12]\n" +
 	"\x12accepted_sequences\x18P \x03(\v2..allstop.v1.ThreadImage.AcceptedSequencesEntryR\x11acceptedSequences\x12W\n" +
 	"\x10required_credits\x18Q \x03(\v2,.allstop.v1.ThreadImage.RequiredCreditsEntryR\x0frequiredCredits\x12!\n" +
-	"\fshown_offset\x18Z \x01(\x04R\vshownOffset\x1aP\n" +
+	"\fshown_offset\x18Z \x01(\x04R\vshownOffset\x12)\n" +
+	"\rwait_start_ns\x18d \x01(\x03B\x05\xaa\x01\x02\b\x01R\vwaitStartNs\x1aP\n" +
 	"\rChannelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.allstop.v1.ChannelR\x05value:\x028\x01\x1a=\n" +
@@ -2716,7 +2743,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x13.allstop.v1.RequestR\arequest\x12-\n" +
 	"\aoutcome\x18\x03 \x01(\v2\x13.allstop.v1.OutcomeR\aoutcome\x123\n" +
 	"\amessage\x18\x04 \x01(\v2\x19.allstop.v1.ThreadMessageR\amessage\x12\x1b\n" +
-	"\ttext_hash\x18\x05 \x01(\x06R\btextHash\"\xf8\a\n" +
+	"\ttext_hash\x18\x05 \x01(\x06R\btextHash\"\x9e\b\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x12,\n" +
 	"\x04call\x18\x02 \x01(\v2\x16.allstop.v1.CallRecordH\x00R\x04call\x12,\n" +
@@ -2738,7 +2765,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"clientCall\x12\x1a\n" +
 	"\aconsume\x18< \x01(\bH\x00R\aconsume\x12,\n" +
 	"\x04pass\x18= \x01(\v2\x16.allstop.v1.PassRecordH\x00R\x04pass\x12\x1a\n" +
-	"\arestart\x18> \x01(\bH\x00R\arestart\x12!\n" +
+	"\arestart\x18> \x01(\bH\x00R\arestart\x12$\n" +
+	"\rwait_start_ns\x18d \x01(\x03H\x00R\vwaitStartNs\x12!\n" +
 	"\x03hit\x18? \x01(\v2\x0f.allstop.v1.HitR\x03hit\x12%\n" +
 	"\x0eformat_version\x18\x0f \x01(\rR\rformatVersion\x129\n" +
 	"\trecording\x18\x19 \x01(\v2\x1b.allstop.v1.ThreadRecordingR\trecording\x12+\n" +
@@ -3046,6 +3074,7 @@ func file_allstop_v1_shard_proto_init() {
 		(*Record_Consume)(nil),
 		(*Record_Pass)(nil),
 		(*Record_Restart)(nil),
+		(*Record_WaitStartNs)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -493,6 +493,13 @@ func (m *ThreadImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WaitStartNs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.WaitStartNs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ShownOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShownOffset))
 		i--
@@ -1547,6 +1554,20 @@ func (m *Record_Restart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x3
 	i--
 	dAtA[i] = 0xf0
+	return len(dAtA) - i, nil
+}
+func (m *Record_WaitStartNs) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Record_WaitStartNs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitStartNs))
+	i--
+	dAtA[i] = 0x6
+	i--
+	dAtA[i] = 0xa0
 	return len(dAtA) - i, nil
 }
 func (m *CallRecord) MarshalVT() (dAtA []byte, err error) {
@@ -2763,6 +2784,9 @@ func (m *ThreadImage) SizeVT() (n int) {
 	if m.ShownOffset != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShownOffset))
 	}
+	if m.WaitStartNs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.WaitStartNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3107,6 +3131,15 @@ func (m *Record_Restart) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 3
+	return n
+}
+func (m *Record_WaitStartNs) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitStartNs))
 	return n
 }
 func (m *CallRecord) SizeVT() (n int) {
@@ -5625,6 +5658,26 @@ func (m *ThreadImage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitStartNs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WaitStartNs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7147,6 +7200,26 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitStartNs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Record_WaitStartNs{WaitStartNs: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -271,6 +271,10 @@ func (m *ThreadImage) CloneVT() *ThreadImage {
 		}
 		r.RequiredCredits = tmpContainer
 	}
+	if rhs := m.WaitStartNs; rhs != nil {
+		tmpVal := *rhs
+		r.WaitStartNs = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -848,6 +852,9 @@ func (this *ThreadImage) EqualVT(that *ThreadImage) bool {
 		}
 	}
 	if this.ShownOffset != that.ShownOffset {
+		return false
+	}
+	if p, q := this.WaitStartNs, that.WaitStartNs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

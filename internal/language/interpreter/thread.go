@@ -220,6 +220,9 @@ func (t *Thread) decodeMessage(encoded *pb.Value) (starlark.Value, error) {
 // A stop must not find the thread there. Only the thread's own goroutine may call it.
 func (t *Thread) IsAssigningResult() bool { return t.meter.GetStepCount() < t.assignmentEndStep }
 
+// GetStepCount returns the work of the run so far, in instructions. Only the thread's own goroutine may call it.
+func (t *Thread) GetStepCount() uint64 { return t.meter.GetStepCount() }
+
 func (t *Thread) yieldToHost() error {
 	t.isYieldDue = false
 	if !t.isAborted.Load() {

@@ -21,7 +21,7 @@ func (s *state) appendStep(thread *pb.ThreadImage, step *pb.HistoryStep) {
 	if step.Operation == pb.Operation_OPERATION_RUN_COMMAND || step.Operation == pb.Operation_OPERATION_RUN_ON_CLIENT {
 		thread.HasHitSinceCommand = false
 	}
-	thread.CrashCount = 0
+	thread.CrashCount, thread.WaitStartNs = 0, nil
 	thread.OpenClientCall = pb.Operation_OPERATION_UNSPECIFIED
 	if step.Request != nil {
 		thread.EffectOffset = GetHistorySize(thread)

@@ -117,7 +117,7 @@ func (s *state) rewindThread(thread *pb.ThreadImage, rewind *pb.RewindRecord) {
 	thread.EffectOffset, thread.ShownOffset = min(thread.EffectOffset, rewind.Offset), min(thread.ShownOffset, rewind.Offset)
 	thread.ClientCallOffset, thread.OpenClientCall = min(thread.ClientCallOffset, rewind.Offset), pb.Operation_OPERATION_UNSPECIFIED
 	clearBreakpointState(thread)
-	thread.HasHitSinceCommand = false
+	thread.HasHitSinceCommand, thread.WaitStartNs = false, nil
 	if rewind.NewAttempt {
 		thread.Attempt, thread.IsRestartRequested = thread.Attempt+1, false
 	}

@@ -141,6 +141,11 @@ func (s *Shard) RecordWait(thread ids.Thread) Effects {
 	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Settle{Settle: true}})
 }
 
+// RecordWaitStart notes that thread has begun a sleep or a receive with a timeout at clockNs. Its next step or rewind ends that.
+func (s *Shard) RecordWaitStart(thread ids.Thread, clockNs int64) Effects {
+	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_WaitStartNs{WaitStartNs: clockNs}})
+}
+
 // RewindThread truncates the history of thread. rewind comes from PlanRewind, and belongs to the shard afterwards.
 func (s *Shard) RewindThread(thread ids.Thread, rewind *pb.RewindRecord) Effects {
 	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Rewind{Rewind: rewind}})

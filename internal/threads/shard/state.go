@@ -131,6 +131,8 @@ func (s *state) applyRecord(record *pb.Record) {
 		}
 	case *pb.Record_Settle:
 		thread.CrashCount = 0
+	case *pb.Record_WaitStartNs:
+		thread.WaitStartNs = &kind.WaitStartNs
 	case *pb.Record_Trap:
 		thread.TrapSiteCount, thread.UnconsumedHit, thread.HasHitSinceCommand = kind.Trap, record.Hit, true
 		thread.ShownOffset = GetHistorySize(thread)
