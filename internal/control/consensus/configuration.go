@@ -72,19 +72,23 @@ func (n *Node) RemoveMember(ctx context.Context, name string) error {
 // changeMembers proposes the changes that plan derives from the status, until plan is done or fails.
 // A change applies only to the configuration that it was planned for, so repeating it is safe.
 func (n *Node) changeMembers(ctx context.Context, plan func(*Status) (change *memberChange, done bool, err error)) error {
-	if err := n.SynchronizeState(ctx); err != nil {
+	committed, err := n.readCommittedPosition(ctx)
+	if err != nil {
 		return err
 	}
-	for {
-		status, changed := n.GetStatus()
-		if len(status.Members) == 0 {
-			return ErrStopped
+	for startTime := time.Now(); ; {
+		_, changed := n.GetStatus()
+		status, err := n.getDurableStatus(ctx, committed, time.Since(startTime) > diskFailureTimeout)
+		if err != nil {
+			return err
 		}
 		change, done, err := plan(status)
 		if done || err != nil {
 			return err
 		}
+		delay := tickInterval // The progress of a disk does not close changed.
 		if change != nil {
+			delay *= proposalRetryTicks
 			if err := n.proposeMemberChange(ctx, status, change); err != nil {
 				return err
 			}
@@ -93,7 +97,7 @@ func (n *Node) changeMembers(ctx context.Context, plan func(*Status) (change *me
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-changed:
-		case <-time.After(proposalRetryTicks * tickInterval):
+		case <-time.After(delay):
 		}
 	}
 }

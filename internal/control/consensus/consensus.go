@@ -180,10 +180,18 @@ func (n *Node) startRaft() error {
 	return err
 }
 
-// RunMember takes part in the group until ctx ends, and then returns nil. It returns an error if the
+// RunMember takes part in the group until ctx ends, and then writes its queued changes. It returns an error if the
 // storage or the state machine fails.
 func (n *Node) RunMember(ctx context.Context) error {
 	defer n.storage.close()
+	if err := n.handleEvents(ctx); err != nil {
+		return err
+	}
+	return n.flushWrites()
+}
+
+// handleEvents returns once ctx has ended or an error has occurred, and all its goroutines have exited.
+func (n *Node) handleEvents(ctx context.Context) error {
 	defer n.goroutines.Wait()
 	defer close(n.stopped)
 	defer n.setStatus(&Status{WaitingReason: ErrStopped.Error()})

@@ -42,7 +42,8 @@ const (
 )
 
 var (
-	// entryBucket maps big-endian indexes to the entries after the snapshot.
+	// entryBucket maps big-endian indexes to the entries after the snapshot. Its sequence number is the
+	// last index of the log, or 0 in the file of an earlier release.
 	entryBucket = []byte("entries")
 	// snapshotBucket has only the parts of the snapshot, from snapshotKey on: bbolt rewrites a value whenever its neighbour changes.
 	snapshotBucket = []byte("snapshots")
@@ -200,6 +201,14 @@ func (s *storage) loadState(transaction *bbolt.Tx) error {
 	if hardState.GetCommit() > lastIndex {
 		return fmt.Errorf("%w: committed entry %d is missing", errDamaged, hardState.GetCommit())
 	}
+	if expectedIndex := transaction.Bucket(entryBucket).Sequence(); lastIndex < expectedIndex {
+		return fmt.Errorf("%w: entry %d is missing", errDamaged, expectedIndex)
+	} else if expectedIndex == 0 && lastIndex > 0 {
+		// Earlier releases did not call mirrorMetaPage.
+		if err := checkMetaPages(transaction.DB()); err != nil {
+			return err
+		}
+	}
 	storedID := state.Get(fileIDKey)
 	s.isCopy.Store(len(storedID) > 0 && !bytes.Equal(storedID, readFileID(s.path)))
 	// A change of only the commit index is not written.
@@ -219,12 +228,13 @@ func (s *storage) saveState(snapshot *raftpb.Snapshot, hardState *raftpb.HardSta
 func newLogUpdate(snapshot *raftpb.Snapshot, entries []*raftpb.Entry) fileUpdate {
 	return func(snapshots, log *bbolt.Bucket) error {
 		if !raft.IsEmptySnap(snapshot) {
-			if err := errors.Join(putSnapshot(snapshots, snapshot, snapshotPartSize), deleteEntries(log, 0, math.MaxUint64)); err != nil {
+			if err := errors.Join(putSnapshot(snapshots, snapshot, snapshotPartSize), deleteEntries(log, 0, math.MaxUint64),
+				log.SetSequence(snapshot.GetMetadata().GetIndex())); err != nil {
 				return err
 			}
 		}
 		if len(entries) > 0 {
-			if err := deleteEntries(log, entries[0].GetIndex(), math.MaxUint64); err != nil {
+			if err := errors.Join(deleteEntries(log, entries[0].GetIndex(), math.MaxUint64), log.SetSequence(entries[len(entries)-1].GetIndex())); err != nil {
 				return err
 			}
 		}
@@ -306,6 +316,9 @@ func (s *storage) updateFile(hardState *raftpb.HardState, updates ...fileUpdate)
 		}
 		return errors.Join(state.Put(versionKey, []byte(storageFormatVersion)), state.Put(fileIDKey, fileID), putMessage(state, hardStateKey, hardState))
 	})
+	if err == nil {
+		err = mirrorMetaPage(s.database)
+	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", s.path, err)
 	}

@@ -78,3 +78,15 @@ func (n *Node) completeTransaction(err error) error {
 	}
 	return nil
 }
+
+// flushWrites completes all writes without sending their responses, so that the file of a stopped member has every applied entry.
+func (n *Node) flushWrites() error {
+	queue := &n.writes
+	for n.startTransaction(); len(queue.inFlight) > 0; n.startTransaction() {
+		if err := <-queue.results; err != nil {
+			return err
+		}
+		queue.inFlight = nil
+	}
+	return nil
+}

@@ -220,9 +220,12 @@ func (c *controller) checkReady() error {
 	return nil
 }
 
-// checkHealth returns the reason why the controller serves no clients, if there is one.
+// checkHealth returns the reason why the controller serves no clients or its disk lacks a confirmed change, if there is one.
 func (c *controller) checkHealth() error {
-	return cmp.Or(c.checkReady(), c.registry.CheckStateCurrent())
+	if err := cmp.Or(c.checkReady(), c.registry.CheckStateCurrent()); err != nil {
+		return err
+	}
+	return c.raft.CheckDurability()
 }
 
 // waitForCoordinators must be called after the context of the coordinators has ended.
