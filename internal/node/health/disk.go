@@ -30,11 +30,29 @@ type diskGuard struct {
 	killCount atomic.Int64
 	// refusalEndTime is when the last ReportRefusedWrite expires.
 	refusalEndTime time.Time
+
+	// reasonMutex guards shortage, and orders the calls of setImpairment. It is never held during an access to the disk.
+	reasonMutex sync.Mutex
+	// shortage is the reason that the last CheckDisk has measured, or "".
+	shortage string
+}
+
+// publishDiskImpairment calls update, which changes the shortage or the probe's failure, and reports whether either exists.
+func (m *Monitor) publishDiskImpairment(update func()) bool {
+	m.disk.reasonMutex.Lock()
+	defer m.disk.reasonMutex.Unlock()
+	update()
+	reason := cmp.Or(m.disk.shortage, m.probe.getFailure())
+	m.setImpairment(pb.ImpairmentKind_IMPAIRMENT_KIND_DISK, reason)
+	return reason != ""
 }
 
 // CheckDisk reports whether the disk is short of space. If it is, it first kills the commands of builds above limits.BuildDiskSize.
 func (m *Monitor) CheckDisk() bool {
 	const kind = pb.ImpairmentKind_IMPAIRMENT_KIND_DISK
+	if m.probe.isBlocked.Load() {
+		return true // statfs may block too.
+	}
 	m.disk.mutex.Lock()
 	defer m.disk.mutex.Unlock()
 	for {
@@ -43,9 +61,7 @@ func (m *Monitor) CheckDisk() bool {
 			if reason == "" && time.Now().Before(m.disk.refusalEndTime) {
 				reason = "its disk has too little space for an artifact"
 			}
-			reason = cmp.Or(reason, m.probe.getFailure())
-			m.setImpairment(kind, reason)
-			return reason != ""
+			return m.publishDiskImpairment(func() { m.disk.shortage = reason })
 		}
 		m.disk.killCount.Add(1)
 	}

@@ -20,11 +20,16 @@ const (
 	maxProbeCheckCount = 10
 )
 
+// requiredDirectories are those in the data directory that the agent creates only at its start, and without which work fails.
+var requiredDirectories = []string{"artifacts/objects", "artifacts/pins", "artifacts/temporary", "commands", "logs", "views"}
+
 // diskProbe writes to the data directory, because statfs reports neither a hung disk nor every failed one.
 type diskProbe struct {
 	writes singleflight.Group
 	// failure is nil while the last write has succeeded.
 	failure atomic.Pointer[string]
+	// isBlocked is set while the pending write counts as hung.
+	isBlocked atomic.Bool
 }
 
 func (p *diskProbe) getFailure() string {
@@ -43,17 +48,31 @@ func writeProbeFile(path string) error {
 	return errors.Join(err, file.Close())
 }
 
-// ProbeDisk returns once a write has ended or counts as hung, or ctx has ended. CheckDisk then reports a failure of that write.
+// probeDirectory checks the layout of the data directory, and writes to it.
+func probeDirectory(directory string) error {
+	_, _, _ = measureDisk(directory) // CheckDisk reports the result, but cannot report that the call blocks.
+	for _, name := range requiredDirectories {
+		if _, err := os.Stat(filepath.Join(directory, name)); errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("its subdirectory %s has been removed; restart the agent", name)
+		} else if err != nil {
+			return err
+		}
+	}
+	return writeProbeFile(filepath.Join(directory, probeFileName))
+}
+
+// ProbeDisk returns once a write has ended or counts as hung, or ctx has ended. A failure of that write impairs the node.
 func (m *Monitor) ProbeDisk(ctx context.Context) {
 	setFailure := func(cause any) {
 		failure := fmt.Sprintf("cannot write to the data directory %s: %v", m.directory, cause)
-		m.probe.failure.Store(&failure)
+		m.publishDiskImpairment(func() { m.probe.failure.Store(&failure) })
 	}
-	result := m.probe.writes.DoChan("", func() (any, error) { return nil, writeProbeFile(filepath.Join(m.directory, probeFileName)) })
+	result := m.probe.writes.DoChan("", func() (any, error) { return nil, probeDirectory(m.directory) })
 	for range maxProbeCheckCount {
 		checkContext, cancel := context.WithTimeout(ctx, resourceCheckInterval)
 		select {
 		case write := <-result:
+			m.probe.isBlocked.Store(false)
 			// CheckDisk measures the free space itself, and a lack of descriptors is no fault of the disk.
 			if cancel(); write.Err == nil || errors.Is(write.Err, syscall.ENOSPC) || errors.Is(write.Err, syscall.EMFILE) {
 				m.probe.failure.Store(nil)
@@ -68,6 +87,7 @@ func (m *Monitor) ProbeDisk(ctx context.Context) {
 		}
 	}
 	setFailure("a write does not return")
+	m.probe.isBlocked.Store(true)
 }
 
 // monitorWrites probes the disk until ctx ends.
