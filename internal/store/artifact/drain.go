@@ -104,8 +104,9 @@ func (s *Service) IsDrained() bool {
 	}
 	plan, _ := s.repairer.preparePlan(view, self)
 	isDrained := len(view.selectReplicas(digest{}, groupByDigest, plan.isEligible)) >= 2
-	for range s.pendingReplicas.Range {
-		isDrained = false
+	// On a hung disk, a request never returns although its sender has cancelled it.
+	for _, ctx := range s.awaitedRequests.Range {
+		isDrained = isDrained && ctx.(context.Context).Err() != nil
 	}
 	s.store.visitObjects(func(name digest, o *object) {
 		if o.copy != nil && plan.addObject(name, o) {

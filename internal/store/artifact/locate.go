@@ -91,7 +91,9 @@ func (s *search) queryAllNodes(ctx context.Context) error {
 		view := s.remote.getView()
 		s.silent = slices.DeleteFunc(slices.Clone(view.members), func(m *member) bool { return answered[computeFingerprint(m)] })
 		isUncertain := hasStaleHealth && len(s.silent) > 0 || s.isAbsenceUncertain(view)
-		mayAnswer := func(m *member) bool { return !m.isDead() || !s.remote.peers.GetStatus(m.GetName()).IsDead }
+		mayAnswer := func(m *member) bool {
+			return m.GetName() != s.failedHolder && (!m.isDead() || !s.remote.peers.GetStatus(m.GetName()).IsDead)
+		}
 		if delay > 0 && len(answered) >= 2 && !slices.ContainsFunc(s.silent, mayAnswer) && (!isUncertain || time.Since(answerTime) > lossGracePeriod) {
 			return nil
 		}
@@ -226,6 +228,28 @@ func (v *poolView) findIsolatedNode() (name ids.Node) {
 			name = m.GetName()
 		}
 	}
+	return name
+}
+
+// findHungHolder returns the one of holders whose disk is impaired, or "" unless there is exactly one. They have sent nothing for
+// stallDuration. Such a node answers a search from its index, so only the stall shows that it cannot read its copies.
+// Only the first read waits for likelyHolderTimeout, since a build may need many of them in turn.
+func (r *Remote) findHungHolder(view *poolView, holders []*member, stallDuration time.Duration) ids.Node {
+	impaired := slices.DeleteFunc(slices.Clone(holders), func(m *member) bool {
+		return view.membersByName[m.GetName()].impairment != pb.ImpairmentKind_IMPAIRMENT_KIND_DISK
+	})
+	// If pings fail too, the cause is the network, and the disk may only be full.
+	if len(impaired) != 1 || !r.isResponsive(impaired[0]) {
+		return ""
+	}
+	name, timeout := impaired[0].GetName(), likelyHolderTimeout
+	if r.hungHolders.containsKey(name) {
+		timeout = hungHolderTimeout
+	}
+	if stallDuration <= timeout {
+		return ""
+	}
+	r.hungHolders.addKey(name)
 	return name
 }
 

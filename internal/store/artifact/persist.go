@@ -40,6 +40,8 @@ func (s *Service) persistReplicas(ctx context.Context, request *pb.PersistReques
 	}
 	s.pendingReplicas.Store(request, pins)
 	defer s.pendingReplicas.Delete(request)
+	s.awaitedRequests.Store(request, ctx)
+	defer s.awaitedRequests.Delete(request)
 	// IsDrained sees every request that passes this check. The sender tries again, until its view has the draining too.
 	if self := s.remote.getView().membersByName[s.name]; self != nil && self.isDraining {
 		return nil, status.Errorf(codes.FailedPrecondition, "node %s is draining", s.name)
@@ -99,6 +101,9 @@ func (s *Service) persistReplicas(ctx context.Context, request *pb.PersistReques
 				&pb.PersistFailure{Index: uint32(index), Lost: errors.Is(err, ErrLost), LacksSpace: errors.Is(err, errNoSpace), Message: err.Error()})
 		}
 	}
+	if err := ctx.Err(); err != nil {
+		return nil, err // IsDrained may have ignored the request.
+	}
 	return response, nil
 }
 
@@ -126,13 +131,24 @@ func (s *Service) fetchForRepair(ctx context.Context, build ids.Build, ref *pb.A
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	result := make(chan error, 1)
-	go func() { result <- s.FetchArtifact(s.repairContext, build, ref) }()
+	_, err := waitForCall(ctx, func() (struct{}, error) { return struct{}{}, s.FetchArtifact(s.repairContext, build, ref) })
+	return err
+}
+
+// waitForCall returns the result of call, or the error of ctx if that ends first. call then continues in the background.
+func waitForCall[Result any](ctx context.Context, call func() (Result, error)) (Result, error) {
+	var result, zero Result
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = call()
+		done <- err
+	}()
 	select {
-	case err := <-result:
-		return err
+	case err := <-done:
+		return result, err
 	case <-ctx.Done():
-		return ctx.Err()
+		return zero, ctx.Err()
 	}
 }
 

@@ -21,6 +21,8 @@ const (
 	// likelyHolderTimeout is how long a read without progress waits for live nodes that should have a copy
 	// before it asks all the others. When the pool is slow, such searches on every node would overwhelm it.
 	likelyHolderTimeout = 30 * time.Second
+	// hungHolderTimeout replaces it for a node whose disk has just let a read time out.
+	hungHolderTimeout = 3 * initialStallTimeout
 )
 
 type readOptions struct {
@@ -72,8 +74,9 @@ func (r *Remote) readContent(ctx context.Context, id contentID, options readOpti
 		if round > 0 && !wakeup.SleepFor(ctx, retryInterval) {
 			return nil, ctx.Err()
 		}
-		if len(holders) == 0 || read.wait.getDuration() > likelyHolderTimeout {
-			if read.wait.getDuration() > likelyHolderTimeout {
+		options.failedHolder = r.findHungHolder(view, holders, read.wait.getDuration())
+		if isOverdue := read.wait.getDuration() > likelyHolderTimeout; len(holders) == 0 || isOverdue || options.failedHolder != "" {
+			if isOverdue && options.failedHolder == "" {
 				options.failedHolder = view.findIsolatedNode()
 			}
 			if found, err = r.findHolder(ctx, id, options); err != nil {
@@ -145,6 +148,7 @@ func (c *contentRead) streamContent(ctx context.Context, source *member, request
 	redirect, err = c.remote.callRead(ctx, source, request, c.stallTimeout, func(chunk *pb.ArtifactChunk, queueDepth uint32) error {
 		c.publishQueueDepth(queueDepth)
 		if chunk.Size > 0 {
+			c.remote.hungHolders.removeKey(source.GetName())
 			c.writeError = c.handleChunk(chunk)
 			c.offset += int64(chunk.Size)
 		}

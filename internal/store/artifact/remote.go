@@ -29,6 +29,8 @@ type Remote struct {
 	batcher syncBatcher
 	// unlistedTimes holds when a search first named a node that the view lacks, or the zero time for a removed node.
 	unlistedTimes sync.Map // ids.Node -> time.Time
+	// hungHolders holds the results of findHungHolder, until they send content again.
+	hungHolders expiringSet
 
 	readPermits sync.Map // readClass -> *readPermits
 }

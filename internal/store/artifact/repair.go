@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
@@ -35,6 +37,8 @@ type expiringSet struct {
 func (s *expiringSet) addKey(name ids.Node) {
 	s.deadlines.Store(name, time.Now().Add(exclusionDuration))
 }
+
+func (s *expiringSet) removeKey(name ids.Node) { s.deadlines.Delete(name) }
 
 func (s *expiringSet) containsKey(name ids.Node) bool {
 	deadline, found := s.deadlines.Load(name)
@@ -210,8 +214,13 @@ func (r *repairer) sendRequests(ctx context.Context, target *member, replicas []
 	for batch := range slices.Chunk(replicas, repairBatchSize) {
 		callContext, cancel := context.WithTimeout(ctx, repairTimeout+10*estimatePersistTime(batch))
 		response, err := r.service.remote.persistOnNode(callContext, target, &pb.PersistRequest{Replicas: batch, Purpose: purpose})
+		hasTimedOut := callContext.Err() != nil || status.Code(err) == codes.DeadlineExceeded
 		cancel()
 		if err != nil {
+			// A hung disk or a link that carries no content never refuses. For another node, a timeout may mean a slow transfer.
+			if hasTimedOut && (target.impairment == pb.ImpairmentKind_IMPAIRMENT_KIND_DISK || target.impairment == pb.ImpairmentKind_IMPAIRMENT_KIND_NETWORK) {
+				r.excluded.addKey(target.GetName())
+			}
 			return append(unconfirmed, replicas...), err
 		}
 		replicas = replicas[len(batch):]

@@ -68,6 +68,8 @@ type Service struct {
 	hasNewHandover atomic.Bool
 	// pendingReplicas holds the requests in progress, whose copies have no synced pin yet.
 	pendingReplicas sync.Map // *pb.PersistRequest -> []replicaPins
+	// awaitedRequests holds the contexts of the same requests. One whose context has ended confirms nothing.
+	awaitedRequests sync.Map // *pb.PersistRequest -> context.Context
 }
 
 // NewService opens or creates the store, and registers its handlers.

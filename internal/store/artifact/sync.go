@@ -248,7 +248,8 @@ func (o persistOutcome) updateAttempts() error {
 // persistOnNode makes a Persist call, and records its confirmations for repair. The indexes of the response's failures are valid.
 func (r *Remote) persistOnNode(ctx context.Context, target *member, request *pb.PersistRequest) (*pb.PersistResponse, error) {
 	if r.isSelf(target) {
-		return r.local.persistReplicas(ctx, request)
+		// A write to a hung disk ignores ctx.
+		return waitForCall(ctx, func() (*pb.PersistResponse, error) { return r.local.persistReplicas(ctx, request) })
 	}
 	response, err := callStore(ctx, r, target.GetName(), pb.ArtifactStoreServiceClient.Persist, request)
 	if err != nil {
