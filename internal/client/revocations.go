@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 
@@ -35,15 +34,16 @@ type revocationFetcher struct {
 
 	mutex       sync.Mutex
 	revocations []*pb.Revocation
-	// controllerNames has the name of each controller that has answered, by address.
-	controllerNames map[string]string
+	// hasAnswered is indexed by address. informedNames holds the name of each controller that has answered from a state.
+	hasAnswered, informedNames map[string]bool
 	// memberAddresses is from the latest answer. The controllers at configuredAddresses may have been replaced.
 	memberAddresses []string
 }
 
 func newRevocationFetcher(dialer *transport.Dialer, credentials *identity.Credentials, addresses []string) *revocationFetcher {
 	f := &revocationFetcher{
-		dialer: dialer, credentials: credentials, configuredAddresses: addresses, confirmed: make(chan struct{}), controllerNames: map[string]string{},
+		dialer: dialer, credentials: credentials, configuredAddresses: addresses, confirmed: make(chan struct{}),
+		hasAnswered: map[string]bool{}, informedNames: map[string]bool{},
 	}
 	if len(addresses) < 2 {
 		close(f.confirmed)
@@ -125,12 +125,14 @@ func (f *revocationFetcher) addAnswer(address, controllerName string, list *pb.R
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	revocations := membership.MergeRevocations(f.revocations, list.Revocations)
-	f.revocations, f.controllerNames[address], f.memberAddresses = revocations, controllerName, list.ControllerAddresses
+	f.revocations, f.hasAnswered[address], f.memberAddresses = revocations, true, list.ControllerAddresses
 	f.credentials.SetRevocationCheck(func(peer identity.Identity) bool { return membership.IsRevoked(revocations, peer) })
 	f.dialer.CloseRevoked()
-	hasSecondAnswer := slices.ContainsFunc(slices.Collect(maps.Values(f.controllerNames)), func(name string) bool { return name != controllerName })
-	lacksAnswer := slices.ContainsFunc(f.configuredAddresses, func(address string) bool { return f.controllerNames[address] == "" })
-	if (hasSecondAnswer || !lacksAnswer) && !wakeup.IsClosed(f.confirmed) {
+	if !list.HasNoState {
+		f.informedNames[controllerName] = true
+	}
+	lacksAnswer := slices.ContainsFunc(f.configuredAddresses, func(address string) bool { return !f.hasAnswered[address] })
+	if (len(f.informedNames) > 1 || !lacksAnswer) && !wakeup.IsClosed(f.confirmed) {
 		close(f.confirmed)
 	}
 }

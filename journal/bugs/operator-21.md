@@ -9,7 +9,7 @@ Ids: operator-21. Tier 1. Status: partly fixed (while no other controller and no
 
 **Fix.** A sole voter listens for 1 s before it trusts its disk, and dials every controller that dials it, so it finds the later configuration and catches up.
 If it has gone on alone, it ceases to be ready as soon as such a controller shows another history. Messages of non-members are dropped. Running nodes refuse it in any case ([operator-4](operator-4.md)).
-Such a node's hello also proves that the state is old, so the controller then serves no client, unless a majority of the nodes has accepted it.
+Such a node's hello also proves that the state is old, so the controller then serves no client, unless a majority of the nodes has accepted it ([recheck-3](recheck-3.md)).
 A node that restarted had deleted the artifacts of the later builds. It now stores the number of controllers, and accepts a loss in a pool of several only from two of them.
 
 **Test.** `TestFirstControllerWithADiskFromBeforeTheGrowth` and `TestFirstControllerWithAnOldDiskIsExposedByANode` (test/operations).

@@ -7,7 +7,7 @@ Ids: operator-22. Tier 1. Status: partly fixed (a client or new node that has on
 
 **Cause.** Clients never learned any revocation.
 
-**Fix.** A client sends no request until two controllers with different certificates have listed the revoked ones, or all its addresses have answered. It also asks the members that an answer names, because its own addresses may be out of date.
+**Fix.** A client sends no request until two controllers with different certificates have listed the revoked ones, or all its addresses have answered. One with an empty disk is not among the two (`TestEmptyControllerConfirmsNoRevokedController`). It also asks the members that an answer names, because its own addresses may be out of date.
 Nodes refuse such a controller by the pool's identity ([operator-11](operator-11.md)). A node without one needs two controllers that are not revoked and have compatible histories.
 
 **Test.** `TestClientsRefuseARevokedController`, `TestNewNodeRefusesARevokedController`, `TestClientRefusesARevokedControllerWithoutTheOthers` and `TestReplacementsConfirmTheLastOriginalController` (test/operations).
@@ -16,6 +16,6 @@ Nodes refuse such a controller by the pool's identity ([operator-11](operator-11
 A pool of one controller is refused by a client or new node that also lists addresses which do not answer, as after a reduction from three. The error says to remove them.
 
 **Left.** With only the revoked controller's address, a client has exactly the configuration and the answers of a client of a pool of one. `TestClientRefusesARevokedControllerAtItsOnlyAddress` shows it.
-Two revoked controllers also confirm each other, and so does a second controller that has not learned of the revocation.
+Two revoked controllers also confirm each other, and so does a second controller whose state is from before the revocation.
 
 **Wrong guess.** The first fix gave up on the second answer after 1 s, because the others might have been replaced. Their replacements can answer instead, and a quorum of several controllers always has two.

@@ -89,6 +89,31 @@ func TestClientRefusesARevokedControllerWithoutTheOthers(t *testing.T) {
 	require.Zero(t, p.controllers[0].readMetric("allstop_node_sessions_total"))
 }
 
+func TestEmptyControllerConfirmsNoRevokedController(t *testing.T) {
+	t.Parallel()
+	p := startRevokedControllerAlone(t)
+	emptied := p.controllers[1]
+	require.NoError(t, os.RemoveAll(emptied.getDataPath()))
+	emptied.startProcess()
+	emptied.waitForHealth(http.StatusServiceUnavailable)
+	requireRefusal(t, p.runAs("operator", "ps"), 3, "no second controller confirms")
+}
+
+func TestOneRestartedNodeDoesNotConfirmRestoredControllers(t *testing.T) {
+	t.Parallel()
+	p := startPool(t, poolOptions{nodeCount: 3})
+	restoreDisk := p.backUpDirectories(p.controllers...)
+	startDaemons(p.controllers...)
+	p.waitUntilHealthy()
+	build := p.syncText("newest")
+	stopDaemons(p.nodes[0])
+	restoreDisk()
+	startDaemons(p.controllers[0], p.nodes[0])
+	p.controllers[0].waitForHealthReason("the controllers have lost state")
+	// The client retries for longer than the controller waits for a majority of the nodes.
+	requireRefusal(t, p.runAs("operator", "wait", build), 3, "the controllers have lost state")
+}
+
 func TestClientRefusesARevokedControllerAtItsOnlyAddress(t *testing.T) {
 	t.Parallel()
 	p := startRevokedControllerAlone(t)

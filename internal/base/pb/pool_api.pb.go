@@ -285,8 +285,10 @@ type RevocationList struct {
 	Revocations []*Revocation          `protobuf:"bytes,1,rep,name=revocations" json:"revocations,omitempty"`
 	// The addresses of all controllers.
 	ControllerAddresses []string `protobuf:"bytes,2,rep,name=controller_addresses,json=controllerAddresses" json:"controller_addresses,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The controller has an empty disk, and so knows of no revocation.
+	HasNoState    bool `protobuf:"varint,3,opt,name=has_no_state,json=hasNoState" json:"has_no_state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevocationList) Reset() {
@@ -331,6 +333,13 @@ func (x *RevocationList) GetControllerAddresses() []string {
 		return x.ControllerAddresses
 	}
 	return nil
+}
+
+func (x *RevocationList) GetHasNoState() bool {
+	if x != nil {
+		return x.HasNoState
+	}
+	return false
 }
 
 type NodeList struct {
@@ -1157,10 +1166,12 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\aprogram\x18\x02 \x01(\v2\x13.allstop.v1.ProgramR\aprogram\x122\n" +
 	"\aoptions\x18\x03 \x01(\v2\x18.allstop.v1.BuildOptionsR\aoptions\"<\n" +
 	"\tBuildList\x12/\n" +
-	"\x06builds\x18\x01 \x03(\v2\x17.allstop.v1.BuildStatusR\x06builds\"}\n" +
+	"\x06builds\x18\x01 \x03(\v2\x17.allstop.v1.BuildStatusR\x06builds\"\x9f\x01\n" +
 	"\x0eRevocationList\x128\n" +
 	"\vrevocations\x18\x01 \x03(\v2\x16.allstop.v1.RevocationR\vrevocations\x121\n" +
-	"\x14controller_addresses\x18\x02 \x03(\tR\x13controllerAddresses\"8\n" +
+	"\x14controller_addresses\x18\x02 \x03(\tR\x13controllerAddresses\x12 \n" +
+	"\fhas_no_state\x18\x03 \x01(\bR\n" +
+	"hasNoState\"8\n" +
 	"\bNodeList\x12,\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x16.allstop.v1.NodeStatusR\x05nodes\"P\n" +
 	"\x0eControllerList\x12>\n" +

@@ -77,6 +77,8 @@ type testMember struct {
 	name      string
 	directory string
 	proxy     *proxytest.Proxy
+	// maySetDiskAside allows RunMember to return ErrDiskSetAside.
+	maySetDiskAside bool
 
 	// The following fields belong to the latest start.
 	transport *transporttest.Member
@@ -168,7 +170,7 @@ func (m *testMember) startNode(options ...func(*Config)) {
 	m.stop = sync.OnceFunc(func() {
 		m.proxy.SetTarget("")
 		cancel()
-		if err := <-result; !errors.Is(err, ErrDiskSetAside) {
+		if err := <-result; !m.maySetDiskAside || !errors.Is(err, ErrDiskSetAside) {
 			assert.NoError(t, err)
 		}
 		member.StopServer()

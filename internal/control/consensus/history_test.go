@@ -41,6 +41,7 @@ func enableHistory(config *Config) {
 // startUpgradedNodes starts all members with a history, restarts each that sets its disk aside, and waits until all are ready.
 func (g *testGroup) startUpgradedNodes() {
 	for _, member := range g.members {
+		member.maySetDiskAside = true
 		member.startNode(enableHistory)
 	}
 	require.Eventually(g.t, func() bool {

@@ -148,7 +148,7 @@ func (s *poolService) ListRevokedControllers(ctx context.Context, _ *pb.Empty) (
 	if err != nil {
 		return nil, err
 	}
-	list := &pb.RevocationList{ControllerAddresses: s.controller.ListControllerAddresses()}
+	list := &pb.RevocationList{ControllerAddresses: s.controller.ListControllerAddresses(), HasNoState: s.controller.state.GetViewIndex() == 0}
 	for _, revocation := range s.controller.state.ListRevocations() {
 		if revocation.Role == string(identity.RoleController) || revocation.Serial != "" || user.Role == identity.RoleAdministrator {
 			list.Revocations = append(list.Revocations, revocation)

@@ -177,5 +177,5 @@ func (r *Registry) confirmBuildIDsLocked() {
 			}
 		}
 	}
-	r.hasConfirmedBuildIDs = 2*informedCount > len(r.nodes) || connectedCount > 0 && time.Since(r.firstReadyTime) > nodeMajorityTimeout
+	r.hasConfirmedBuildIDs = 2*informedCount > len(r.nodes) || connectedCount > len(r.divergences) && time.Since(r.firstReadyTime) > nodeMajorityTimeout
 }
