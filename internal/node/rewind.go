@@ -55,8 +55,13 @@ func (t *threadRun) verifyOutputs(refs []*pb.ArtifactRef) error {
 // rewindToLostOutput returns cause, unless that reports the loss of an output that has not left the thread. It then
 // truncates the history before the command of that output, aborts the interpreter and returns errInterrupted.
 func (t *threadRun) rewindToLostOutput(cause error) error {
-	o := &t.outputs
 	lost, repeatedOutputs := executor.FindLostArtifact(cause)
+	return t.rewindToPrivateOutput(lost, repeatedOutputs, cause)
+}
+
+// rewindToPrivateOutput is rewindToLostOutput with the arguments of shard.FindPrivateOutput. lost may be nil.
+func (t *threadRun) rewindToPrivateOutput(lost *pb.ArtifactRef, repeatedOutputs []*pb.CommandFile, cause error) error {
+	o := &t.outputs
 	if lost == nil {
 		return cause
 	}
@@ -79,11 +84,22 @@ func (t *threadRun) rewindToLostOutput(cause error) error {
 func (t *threadRun) rewindBeforeCheckpoint(checkpoint *pb.Request, refs []*pb.ArtifactRef, losses map[*pb.ArtifactRef]error) error {
 	var lost []*pb.ArtifactRef
 	var exposed *pb.ArtifactRef
+	// The first inputCount elements of lost may be inputs of a lost output that another thread has.
+	inputCount := 0
 	for _, ref := range refs {
 		if losses[ref] == nil || ids.Thread(ref.Producer.GetId()) != t.id {
 			continue
 		}
-		if isSent, err := shard.HasSentContent(t.image, ref, threadStore{t.thread}); err != nil {
+		if _, repeatedOutputs := executor.FindLostArtifact(losses[ref]); len(repeatedOutputs) == 0 {
+			// The command of ref has not completed again, so ref may be reproducible once its inputs exist.
+			if _, isPrivate, err := shard.FindPrivateOutput(t.image, ref, nil, threadStore{t.thread}); err != nil {
+				return t.checkStoreError(err)
+			} else if isPrivate {
+				lost = append(lost, ref)
+			} else {
+				inputCount = len(lost)
+			}
+		} else if isSent, err := shard.HasSentContent(t.image, ref, threadStore{t.thread}); err != nil {
 			return t.checkStoreError(err)
 		} else if isSent {
 			lost, exposed = nil, ref
@@ -92,10 +108,11 @@ func (t *threadRun) rewindBeforeCheckpoint(checkpoint *pb.Request, refs []*pb.Ar
 		}
 	}
 	entry := checkpoint.GetContinueAs()
-	for _, ref := range lost {
+	for index, ref := range lost {
 		hasDigest := func(argument *pb.ArtifactRef) bool { return bytes.Equal(argument.Digest, ref.Digest) }
-		isUsable := entry == nil || slices.ContainsFunc(entry.GetArguments().GetArtifacts(), hasDigest)
-		if isUsable && errors.Is(t.rewindToLostOutput(losses[ref]), errInterrupted) {
+		isUsable := entry == nil || index < inputCount || slices.ContainsFunc(entry.GetArguments().GetArtifacts(), hasDigest)
+		lostOutput, _ := executor.FindLostArtifact(losses[ref])
+		if isUsable && errors.Is(t.rewindToPrivateOutput(lostOutput, nil, losses[ref]), errInterrupted) {
 			return errInterrupted
 		}
 	}

@@ -9,7 +9,7 @@ Ids: core-34. Tier 2. Status: partly fixed (`save_checkpoint` after a send of st
 **Cause.** A checkpoint went back to the command of every lost private output, because the thread cannot do so afterwards. The repeated send then differed.
 
 **Fix.** `continue_as` goes back only for an output among its arguments, since it can use no other. Neither call goes back to, or beyond, a command of whose lost outputs
-the thread has sent the digest or the content (`rewindBeforeCheckpoint`).
+the thread has sent the digest or the content (`rewindBeforeCheckpoint`). threads-1 and threads-3 have narrowed both rules.
 
 **Rejected on paper.** Never going back past a send. A thread that has sent an unrelated message would then lose an output that it uses after the checkpoint.
 

@@ -14,4 +14,4 @@ Ids: core-43. Tier 2. Status: fixed
 
 **Test.** `TestLiveThreadLosesAnOutputAfterASend` (test/recovery), case "read after a reproducible file", failed before the fix.
 
-**Cost.** None beyond the digests in that answer.
+**Cost.** The digests in that answer. The fix caused threads-2.

@@ -14,7 +14,13 @@ func TestLiveThreadLosesAnOutputAfterASend(t *testing.T) {
 	t.Parallel()
 	const source = `
 def consume():
-    return run_producer(work, get_current_thread())
+    result = run_producer(work, get_current_thread())
+    message = receive_message()
+    if type(message) == "list":
+        read_artifact(message[0])
+    return result
+def derive_output(log):
+    return run_command(["sh", "-c", "test -s log && echo PASS > verdict"], inputs = {"log": log}, outputs = ["verdict"]).outputs["verdict"]
 def finish():
     return "done"
 def work(parent):
@@ -26,14 +32,17 @@ def work(parent):
     return "done"
 `
 	cases := map[string]struct{ message, use, knownBug string }{
-		"checkpoint after its content":   {message: `read_artifact(log).strip()`, use: `save_checkpoint()`},
-		"checkpoint after its digest":    {message: `log.digest`, use: `save_checkpoint()`},
-		"checkpoint after stdout":        {message: `result.stdout`, use: `save_checkpoint()`, knownBug: "core-34"},
-		"continue_as after stdout":       {message: `result.stdout`, use: `continue_as(finish)`},
-		"read after a checkpoint":        {message: `"text"`, use: `save_checkpoint(), read_artifact(log)`},
-		"read after a reproducible file": {message: `result.outputs["object"]`, use: `read_artifact(log)`},
-		"handled loss after a later one": {message: `sync_artifact(produce_random())`, use: `read_artifact(log, check = False)`, knownBug: "core-50"},
-		"handled loss after another one": {message: `result.outputs["stamp"]`, use: `read_artifact(log, check = False)`},
+		"checkpoint after its content":     {message: `read_artifact(log).strip()`, use: `save_checkpoint()`},
+		"checkpoint after its digest":      {message: `log.digest`, use: `save_checkpoint()`},
+		"checkpoint after stdout":          {message: `result.stdout`, use: `save_checkpoint()`, knownBug: "core-34"},
+		"checkpoint after derived content": {message: `read_artifact(derive_output(log))`, use: `save_checkpoint(), read_artifact(log)`},
+		"checkpoint after file and stdout": {message: `result.outputs["object"], result.stdout`, use: `save_checkpoint()`},
+		"continue_as after a derived file": {message: `[derive_output(log)]`, use: `continue_as(finish)`},
+		"continue_as after stdout":         {message: `result.stdout`, use: `continue_as(finish)`},
+		"read after a checkpoint":          {message: `"text"`, use: `save_checkpoint(), read_artifact(log)`},
+		"read after a reproducible file":   {message: `result.outputs["object"]`, use: `read_artifact(log)`},
+		"handled loss after a later one":   {message: `sync_artifact(produce_random())`, use: `read_artifact(log, check = False)`, knownBug: "core-50"},
+		"handled loss after another one":   {message: `result.outputs["stamp"]`, use: `read_artifact(log, check = False)`},
 	}
 	cluster, directory := harness.StartCluster(t, 4), t.TempDir()
 	builds := map[string]string{}
