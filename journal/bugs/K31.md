@@ -40,3 +40,6 @@ What is left: `TestStormBesideASilentNodeIsOneEpochWithoutARefresh`, an expected
 
 **Cost.** Each round adds a commit and a round trip, so a stop that would have split can take over 300 ms on an overloaded pool. A stop by a woken thread costs one more frame from each
 node. A node that fails between that frame and its report delays the stop by 400 ms. In a build with message traffic, a stop with several hits can spend its first 60 ms on rounds that add none. `Directive` has a new field.
+
+`bench storms --nodes 50 --storms 40` on five cores of a shared host, one run each: 32 ms at p50 and at most 57 ms from the first hit to `stopped`, against 24 and 43 ms at d0559017. No storm split.
+With 300 nodes on those cores, neither version reached its first storm in 130 s.
