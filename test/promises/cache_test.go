@@ -61,12 +61,12 @@ func TestSecondUserGetsTheOutputsOfNinja(t *testing.T) {
 			manifest := "rule run\n  command = " + scenario.command + "\nbuild o: run ../a.c\n"
 			script := "cat > a.c <<'END'\n// " + name + "\n" + scenario.source + "\nEND\n" +
 				"printf '#pragma once\\n#if __COUNTER__\\n#endif\\n' | tee x.h y.h; touch -d 2002-01-01 x.h y.h\n"
-			newNinjaProject(t, cluster, "first", manifest, script).runBuild("--config", firstConfig)
+			firstLog := newNinjaProject(t, cluster, "first", manifest, script).runBuild("--config", firstConfig)
 			second := newNinjaProject(t, cluster, "second-checkout", manifest, script+scenario.secondScript)
 			log := second.runBuild("--config", secondConfig)
 			second.requireOutputsOfNinja(log)
 			if scenario.expectsHit {
-				require.Contains(t, log, "o: cache hit")
+				require.Contains(t, log, "o: cache hit", "first build:\n%s", firstLog)
 			}
 		})
 	}
