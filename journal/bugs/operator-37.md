@@ -9,8 +9,9 @@ Ids: operator-37. Tier 2. Status: fixed
 **Cause.** The node answered searches from its index, and a stalled read gave up only on a node with a `network` impairment.
 
 **Fix.** After 30 s without progress, a read also gives up on its one stalled holder that has a `disk` impairment and answers pings. Full disks elsewhere do not prevent that.
-Further reads give up on that node after about 4 s, until it sends content. The search does not wait for it, since a hung write can block its index too.
+Further reads give up on that node after about 4 s, until it sends content or its impairment ends. The search does not wait for it, since a hung write can block its index too.
+A first version forgot the node after 30 s. The reader and the regenerating node then each forgot it while the other waited, so every artifact cost 64 s.
 
-**Test.** `TestOnlyCopyOnAHungDiskCountsAsLost` and `TestSearchDoesNotWaitForTheFailedHolder` (internal/store/artifact).
+**Test.** `TestOnlyCopyOnAHungDiskCountsAsLost`, `TestHungHolderIsRememberedUntilItsImpairmentEnds` and `TestSearchDoesNotWaitForTheFailedHolder` (internal/store/artifact).
 
-**Cost.** If a disk resumes after 30 s to 2 minutes, an unsynced output that cannot be reproduced is now reported lost, as after the death of its node.
+**Cost.** Each node that needs such an artifact waits 30 s once. If a disk resumes after 30 s to 2 minutes, an unsynced output that cannot be reproduced is now reported lost, as after the death of its node.

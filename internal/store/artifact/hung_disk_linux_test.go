@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -141,4 +142,26 @@ func TestDrainOfANodeWithAHungPinWrite(t *testing.T) {
 	case <-time.After(waitReportDelay):
 	}
 	knownbug.ExpectFailure(t, "operator-32", true, isDrained)
+}
+
+// A regeneration between two reads can itself wait for likelyHolderTimeout, on another node.
+func TestHungHolderIsRememberedUntilItsImpairmentEnds(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	hung, reader := c.nodes[0], c.nodes[1].remote
+	findHungHolder := func(stallDuration time.Duration) string {
+		view := reader.getView()
+		return string(reader.findHungHolder(view, view.members, stallDuration+time.Second))
+	}
+	hung.reportImpairment(pb.ImpairmentKind_IMPAIRMENT_KIND_DISK)
+	require.Empty(t, findHungHolder(hungHolderTimeout))
+	synctest.Test(t, func(t *testing.T) {
+		require.EqualValues(t, hung.name, findHungHolder(likelyHolderTimeout))
+		time.Sleep(nodeWaitTimeout)
+		require.EqualValues(t, hung.name, findHungHolder(hungHolderTimeout), "after the delay")
+	})
+	hung.updateStatus(func(status *pb.NodeStatus) { status.Impairment = nil })
+	require.Empty(t, findHungHolder(likelyHolderTimeout))
+	hung.reportImpairment(pb.ImpairmentKind_IMPAIRMENT_KIND_DISK)
+	require.Empty(t, findHungHolder(hungHolderTimeout))
 }

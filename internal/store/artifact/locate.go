@@ -243,13 +243,13 @@ func (r *Remote) findHungHolder(view *poolView, holders []*member, stallDuration
 		return ""
 	}
 	name, timeout := impaired[0].GetName(), likelyHolderTimeout
-	if r.hungHolders.containsKey(name) {
+	if _, isHung := r.hungHolders.Load(name); isHung {
 		timeout = hungHolderTimeout
 	}
 	if stallDuration <= timeout {
 		return ""
 	}
-	r.hungHolders.addKey(name)
+	r.hungHolders.Store(name, true)
 	return name
 }
 

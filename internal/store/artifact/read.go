@@ -21,7 +21,7 @@ const (
 	// likelyHolderTimeout is how long a read without progress waits for live nodes that should have a copy
 	// before it asks all the others. When the pool is slow, such searches on every node would overwhelm it.
 	likelyHolderTimeout = 30 * time.Second
-	// hungHolderTimeout replaces it for a node whose disk has just let a read time out.
+	// hungHolderTimeout replaces it for a node whose disk has already let a read time out.
 	hungHolderTimeout = 3 * initialStallTimeout
 )
 
@@ -148,7 +148,7 @@ func (c *contentRead) streamContent(ctx context.Context, source *member, request
 	redirect, err = c.remote.callRead(ctx, source, request, c.stallTimeout, func(chunk *pb.ArtifactChunk, queueDepth uint32) error {
 		c.publishQueueDepth(queueDepth)
 		if chunk.Size > 0 {
-			c.remote.hungHolders.removeKey(source.GetName())
+			c.remote.hungHolders.Delete(source.GetName())
 			c.writeError = c.handleChunk(chunk)
 			c.offset += int64(chunk.Size)
 		}

@@ -29,8 +29,8 @@ type Remote struct {
 	batcher syncBatcher
 	// unlistedTimes holds when a search first named a node that the view lacks, or the zero time for a removed node.
 	unlistedTimes sync.Map // ids.Node -> time.Time
-	// hungHolders holds the results of findHungHolder, until they send content again.
-	hungHolders expiringSet
+	// hungHolders holds the results of findHungHolder, until they send content again or their impairment ends.
+	hungHolders sync.Map // ids.Node -> true
 
 	readPermits sync.Map // readClass -> *readPermits
 }
@@ -137,6 +137,9 @@ func (r *Remote) replaceView(previous *poolView, nodes []*pb.NodeStatus) *poolVi
 		for _, m := range previous.members {
 			if view.membersByName[m.GetName()] == nil {
 				r.unlistedTimes.Store(m.GetName(), time.Time{})
+			}
+			if m.impairment != pb.ImpairmentKind_IMPAIRMENT_KIND_DISK {
+				r.hungHolders.Delete(m.GetName())
 			}
 		}
 	}

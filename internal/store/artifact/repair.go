@@ -38,8 +38,6 @@ func (s *expiringSet) addKey(name ids.Node) {
 	s.deadlines.Store(name, time.Now().Add(exclusionDuration))
 }
 
-func (s *expiringSet) removeKey(name ids.Node) { s.deadlines.Delete(name) }
-
 func (s *expiringSet) containsKey(name ids.Node) bool {
 	deadline, found := s.deadlines.Load(name)
 	return found && time.Now().Before(deadline.(time.Time))
