@@ -56,14 +56,15 @@ func (t *threadRun) runInterpreter() interpreter.Exit {
 	if err := t.prepareResult(exit.Value); errors.Is(err, errInterrupted) {
 		return interpreter.Exit{Aborted: true}
 	} else if err != nil {
-		return t.failAtReturn(err.Error())
+		return t.failAtReturn(exit, err.Error())
 	}
 	return exit
 }
 
 // failAtReturn stops for a debugger, as a failure inside the interpreter does.
-func (t *threadRun) failAtReturn(reason string) interpreter.Exit {
+func (t *threadRun) failAtReturn(exit interpreter.Exit, reason string) interpreter.Exit {
 	if b := t.build; b.breakpoints.GetStopOnFailure() {
+		defer t.interpreter.ShowReturnedFrame(exit)()
 		b.Unlock()
 		t.HandleTrap(interpreter.Trap{Reason: pb.HitReason_HIT_REASON_FAILURE, Text: reason})
 		if b.Lock(); t.isInterrupted() {

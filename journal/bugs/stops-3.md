@@ -1,12 +1,14 @@
 # stops-3: the stop for a divergence at a return has no variables
-Ids: stops-3. Tier 3. Status: open
+Ids: stops-3. Tier 3. Status: fixed
 
 **Found by** an independent model that tested stops.
 
 **Symptom** When the debugger stops because a retried thread has returned without repeating an earlier send, its frame has no variables, and expressions fail with "frame 0 is out of range".
 
-**Cause** From reading, not confirmed: `failAtReturn` traps after `RunEntry` has returned, without `unwoundFrames`.
+**Cause** `failAtReturn` trapped after `RunEntry` had returned and released its frames.
 
-**Fix** None.
+**Fix** The exit of a run keeps the frame of the entry function, which that stop shows at the line of its `def`.
 
-**Test** `TestDivergenceAtReturnHasVariables` (test/dap), an expected failure in 2 of 2 runs.
+**Test** `TestDivergenceAtReturnHasVariables` in `test/dap`.
+
+**Cost** The variables of that function stay in memory until its result has been checked.

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 func TestDivergenceAtReturnHasVariables(t *testing.T) {
@@ -31,5 +30,5 @@ def main():
 	if err != nil {
 		actual = err.Error()
 	}
-	knownbug.ExpectFailure(t, "stops-3", "[1, 2]", actual)
+	require.Equal(t, "[1, 2]", actual)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"go.starlark.net/starlark"
+	"go.starlark.net/syntax"
 
 	"allstop/internal/base/pb"
 	"allstop/internal/language/interpreter/guard"
@@ -57,6 +58,8 @@ type Exit struct {
 	// Continued is set if continue_as succeeded.
 	Continued bool
 	Aborted   bool
+	// returnedFrame is that of the entry function, if it has returned Value.
+	returnedFrame guard.Frame
 }
 
 var (
@@ -139,10 +142,18 @@ func (t *Thread) RunEntry() Exit {
 		if t.rerun != nil {
 			t.rerun.saveReturn()
 		}
-		return Exit{Value: result}
+		return Exit{Value: result, returnedFrame: t.meter.GetOutermostFrame(syntax.Position{})}
 	}
 	t.failure = nil
 	return t.reportFailure(err)
+}
+
+// ShowReturnedFrame makes the entry function that has returned with exit the thread's stack, until hide is called.
+func (t *Thread) ShowReturnedFrame(exit Exit) (hide func()) {
+	frame := exit.returnedFrame
+	frame.Position = frame.Function.Position()
+	t.unwoundFrames = []guard.Frame{frame}
+	return func() { t.unwoundFrames = nil }
 }
 
 func (t *Thread) callEntry() (*pb.Value, error) {

@@ -1,0 +1,15 @@
+# clients-34: a step over the end of a build gave a stop without threads
+
+Ids: clients-34. Tier 3. Status: partly fixed (a step over the end of the last other thread)
+
+**Found by** an independent model that tested the clients.
+
+**Symptom** A step over the end of `main` gave a `stopped` event with an empty list of threads, and the build then ended without a resume.
+
+**Cause** The end of a stepping thread is a hit, whose stop raced with the end of the build.
+
+**Fix** The end of `main` is no hit.
+
+**Test** `TestStepOverTheEndOfMainGivesNoStop` in `test/dap`.
+
+**What is left** `main` can end before the stop for the end of another thread reaches it, as in 1 of 8 steps over the last edge of a Ninja build. `TestStopAfterTheLastEdgeHasAThread` allows that failure.

@@ -1,0 +1,46 @@
+package dap_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/google/go-dap"
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness"
+	"allstop/test/harness/knownbug"
+)
+
+func TestStepOverTheEndOfMainGivesNoStop(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	cluster := borrowCluster(t)
+	// The stop races with the end of the build.
+	for range 10 {
+		e, _ := launchProgram(t, cluster, "def main():\n    breakpoint()\n")
+		e.sendRequest("stepOut", object{"threadId": e.waitForStop().ThreadId})
+		event, err := e.WaitForEvent(e.ctx, "stopped", "terminated")
+		require.NoError(t, err)
+		require.Equal(t, "terminated", event.Event)
+	}
+}
+
+func TestStopAfterTheLastEdgeHasAThread(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	cluster := borrowCluster(t)
+	for range 20 {
+		e, manifest := startEditor(t, ""), filepath.Join(t.TempDir(), "build.ninja")
+		require.NoError(t, os.WriteFile(manifest, []byte("rule create\n  command = touch $out\nbuild output: create\n"), 0o644))
+		e.sendRequest("launch", object{"program": manifest, "config": cluster.ConfigPath})
+		require.NoError(t, e.SetBreakpoints(e.ctx, manifest, dap.SourceBreakpoint{Line: 3}))
+		e.sendRequest("configurationDone", nil)
+		e.sendRequest("next", object{"threadId": e.waitForStop().ThreadId})
+		event, err := e.WaitForEvent(e.ctx, "stopped", "terminated")
+		require.NoError(t, err)
+		var listing dap.ThreadsResponseBody
+		if event.Event == "stopped" && e.CallAdapter(e.ctx, "threads", nil, &listing) == nil {
+			knownbug.AllowFailure(t, "clients-34", true, len(listing.Threads) > 0)
+		}
+		e.finish()
+	}
+}
