@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"allstop/test/harness"
+	"allstop/test/harness/knownbug"
 )
 
 func TestNewHeaderHidesAnotherAfterALocalCompilation(t *testing.T) {
@@ -58,5 +59,20 @@ func TestCopyOfAnIncludeDirectoryCausesNoWork(t *testing.T) {
 		p.requireBuild()
 		p.runShell("for name in first second; do mv $name $name.old; cp -a $name.old $name; done")
 		p.requireNoWork()
+	})
+}
+
+func TestNewHeaderHidesAnotherOnAComputedIncludePath(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	runInModes(t, []mode{withoutPool}, func(t *testing.T, p *project) {
+		p.writeFile("first/other.h", "")
+		p.writeFile("second/settings.h", "#define VALUE \"old\"\n")
+		p.writeFile("print_flags.sh", "echo -I../first -I../second\n")
+		p.addProgram("#include <settings.h>", "VALUE", "$$(sh ../print_flags.sh)")
+		p.requireBuild()
+		p.requireProgramOutput("old")
+		p.writeFile("first/settings.h", "#define VALUE \"new\"\n")
+		p.requireBuild()
+		knownbug.ExpectFailure(t, "clients-9", "new", p.runShell("out/app"))
 	})
 }
