@@ -1,6 +1,6 @@
 # ninja-6: a new header or an altered output is not noticed
 
-Ids: ninja-6, ninja-11, ninja-12. Tier 1. Status: partly fixed (of ninja-12: an alteration is still kept if Ninja has run a target without an output file since Allstop's last build, and that target names the output or has run after the alteration)
+Ids: ninja-6, ninja-11, ninja-12. Tier 1. Status: partly fixed (of ninja-12: an alteration is still kept if Ninja has run a target without an output file since Allstop's last build, that target names or needs the output, and it or a reconfiguration has followed the alteration)
 
 **Found by** an independent model that tested Ninja builds.
 
@@ -16,5 +16,4 @@ Ids: ninja-6, ninja-11, ninja-12. Tier 1. Status: partly fixed (of ninja-12: an 
 
 **Wrong guesses and failed attempts** The first version required the alteration to lie within the logged run. Ninja 1.11 logs no time for a custom target, so Allstop undid its `strip`. Counting every such entry let an old `install` validate any alteration.
 
-**Second fix** After a rewrite of the log, an entry without a time counts only if its command, or a script in it, names the file. The end of a plan invalidates such entries. `TestOutputThatTheUserAltersBetweenATargetOfNinjaAndARewriteOfTheLog` and `TestChangeByATargetOfNinjaSurvivesARewriteOfTheLog` show both sides, and the case `named` of the first shows what is left: no file records when Ninja ran that target.
-If a target of Ninja has changed an output without naming it, a build after a reconfiguration now restores that output.
+**Second fix** The end of a plan invalidates the entries without a time. That fix also required such an entry to name the file after a rewrite of the log, which caused [files-9](files-9.md) and was undone. `TestOutputThatTheUserAltersBetweenATargetOfNinjaAndARewriteOfTheLog` and `TestChangeByATargetOfNinjaSurvivesARewriteOfTheLog` show both sides. The four expected failures of the first show what is left: no file records when Ninja ran that target.

@@ -66,9 +66,9 @@ func TestOutputThatTheUserAltersBetweenATargetOfNinjaAndARewriteOfTheLog(t *test
 		hasLaterBuild, isKnownBug bool
 	}
 	runCases(t, []mode{withoutPool}, map[string]testCase{
-		"restat":                 {command: "true", tool: "restat"},
-		"recompact":              {command: "true", tool: "recompact"},
-		"generatedList":          {command: "cat install_list", tool: "restat"},
+		"restat":                 {command: "true", tool: "restat", isKnownBug: true},
+		"recompact":              {command: "true", tool: "recompact", isKnownBug: true},
+		"generatedList":          {command: "cat install_list", tool: "restat", isKnownBug: true},
 		"namedBeforeALaterBuild": {command: "cat app", tool: "restat", hasLaterBuild: true},
 		"named":                  {command: "cat app", tool: "restat", isKnownBug: true},
 	}, func(t *testing.T, p *project, c testCase) {
@@ -90,7 +90,9 @@ func TestOutputThatTheUserAltersBetweenATargetOfNinjaAndARewriteOfTheLog(t *test
 }
 
 func TestChangeByATargetOfNinjaSurvivesARewriteOfTheLog(t *testing.T) {
-	commands := map[string]string{"argument": "sh ../append.sh app", "sourceScript": "sh ../sign.sh", "generatedScript": "sh sign.sh"}
+	commands := map[string]string{
+		"argument": "sh ../append.sh app", "sourceScript": "sh ../sign.sh", "generatedScript": "sh sign.sh", "glob": "sh ../append.sh a*",
+	}
 	runCases(t, []mode{withoutPool}, commands, func(_ *testing.T, p *project, command string) {
 		p.writeFile("append.sh", "echo signature >> $1\n")
 		p.writeFile("sign.sh", "echo signature >> app\n")
