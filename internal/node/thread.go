@@ -228,10 +228,7 @@ func (t *thread) endWithResult(result *pb.ThreadResult) {
 	t.host.applyEffects(t.host.shard.EndThread(result, recording))
 	if step := b.participant.GetStep(); t.isSubjectOfStep(step) {
 		b.stepper = nil
-		// The build ends with main, so no thread would be left to show.
-		if t.id != ids.MainThread {
-			t.addHit(&pb.Hit{Thread: t.image.Info.Id, Reason: pb.HitReason_HIT_REASON_STEP_ENDED, StepId: step.Id, Text: result.Error})
-		}
+		t.addHit(&pb.Hit{Thread: t.image.Info.Id, Reason: pb.HitReason_HIT_REASON_STEP_ENDED, StepId: step.Id, Text: result.Error})
 	}
 }
 

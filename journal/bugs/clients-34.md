@@ -1,6 +1,6 @@
 # clients-34: a step over the end of a build gave a stop without threads
 
-Ids: clients-34. Tier 3. Status: partly fixed (a step over the end of the last other thread)
+Ids: clients-34. Tier 3. Status: open
 
 **Found by** an independent model that tested the clients.
 
@@ -8,8 +8,8 @@ Ids: clients-34. Tier 3. Status: partly fixed (a step over the end of the last o
 
 **Cause** The end of a stepping thread is a hit, whose stop raced with the end of the build.
 
-**Fix** The end of `main` is no hit.
+**Fix** One attempt made the end of `main` no hit. It hung builds whose other threads outlive `main` ([threads-5](threads-5.md)), and was undone. The coordinator would have to omit a stop without a live thread.
 
-**Test** `TestStepOverTheEndOfMainGivesNoStop` in `test/dap`.
+**Test** `TestStepOverTheEndOfMainGivesNoStop` in `test/dap` allows the failure.
 
-**What is left** `main` can end before the stop for the end of another thread reaches it, as in 1 of 8 steps over the last edge of a Ninja build. `TestStopAfterTheLastEdgeHasAThread` allows that failure.
+**Variant** `main` can end before the stop for the end of another thread reaches it, as in 1 of 8 steps over the last edge of a Ninja build. `TestStopAfterTheLastEdgeHasAThread` allows that failure.

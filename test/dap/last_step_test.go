@@ -21,8 +21,16 @@ func TestStepOverTheEndOfMainGivesNoStop(t *testing.T) {
 		e.sendRequest("stepOut", object{"threadId": e.waitForStop().ThreadId})
 		event, err := e.WaitForEvent(e.ctx, "stopped", "terminated")
 		require.NoError(t, err)
-		require.Equal(t, "terminated", event.Event)
+		knownbug.AllowFailure(t, "clients-34", "terminated", event.Event)
 	}
+}
+
+func TestStepOverTheEndOfMainStopsInAnotherThread(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	e, _ := launchProgram(t, borrowCluster(t), "def wait_forever():\n    receive_message()\ndef main():\n    spawn_thread(wait_forever)\n    breakpoint()\n")
+	mainThread := e.waitForStop().ThreadId
+	e.sendRequest("stepOut", object{"threadId": mainThread})
+	require.NotEqual(t, mainThread, e.waitForStop().ThreadId)
 }
 
 func TestStopAfterTheLastEdgeHasAThread(t *testing.T) {
