@@ -1,6 +1,6 @@
 # core-29: regeneration runs another command that produced equal content
 
-Ids: core-29. Tier 2. Status: partly fixed (equal outputs that travel in one value share the first one's command)
+Ids: core-29. Tier 2. Status: partly fixed (equal outputs in a value that has no room for their origins within 16 MiB share the first one's command)
 
 **Found by** an independent model that tested the core
 
@@ -8,8 +8,10 @@ Ids: core-29. Tier 2. Status: partly fixed (equal outputs that travel in one val
 
 **Cause** A handle did not say which call had produced it. The first fix of storage-13 added only the thread.
 
-**Fix** A handle has a hash of its command's request, which selects the lineage record. The request has the handles of the inputs with their hashes, so records cannot form a cycle, and the special cases for copies are gone. A value that holds two equal artifacts still carries only the first one's origin, because equal values must have equal encodings for a restart. `TestEqualOutputsInOneValueKeepTheirOwnCommands` shows that as an expected failure.
+**Fix** A handle has a hash of its command's request, which selects the lineage record. The request has the handles of the inputs with their hashes, so records cannot form a cycle, and the special cases for copies are gone. A value that held two equal artifacts carried only the first one's origin, because equal values must have equal encodings for a restart. The other origins now travel beside the encoding (`Value.variant_indexes`), and a restart's comparison ignores them.
 
-**Test** `TestArtifactsAfterTheLossOfTheirProducer` in `test/recovery`, case "command after the same thread's command with equal content".
+**Test** `TestArtifactsAfterTheLossOfTheirProducer` in `test/recovery`, case "command after the same thread's command with equal content", and `TestEqualOutputsInOneValueKeepTheirOwnCommands`. `TestEqualArtifactsKeepTheirOrigins` and `TestValueEqualityIgnoresVariantsOfArtifacts` cover the encoding.
 
-**Cost** 9 bytes in each handle of an output, and one SHA-256 of each request that has outputs.
+**Cost** 9 bytes in each handle of an output, and one SHA-256 of each request that has outputs. A value carries, and a checkpoint or result syncs, one handle for each origin instead of one for each content. A lost output whose command is not reproducible no longer benefits from an equal, reproducible one earlier in its value.
+
+**What is left** Origins that would take a value beyond 16 MiB, at 69 bytes each, are left out, because the size limit must not depend on what a program cannot see. `TestEqualArtifactsKeepTheirOriginsAtTheSizeLimit` shows that as an expected failure.

@@ -13,7 +13,6 @@ import (
 	"allstop/internal/base/pb"
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
-	"allstop/test/harness/knownbug"
 )
 
 // artifactLossPrelude's threads run on node-3 with the labels PRODUCER, and on other nodes with CONSUMER.
@@ -66,7 +65,7 @@ def consume():
 	build := cluster.SubmitProgram(artifactLossPrelude+source, "directory="+directory)
 	cluster.WaitForLog(build, "ready")
 	wipeProducer(t, cluster, directory)
-	knownbug.ExpectFailure(t, "core-29", "succeeded", cluster.WaitForBuild(build).State)
+	e2e.RequireResult(t, `"stamp\n"`, cluster.WaitForBuild(build))
 }
 
 func TestArtifactsAfterTheLossOfTheirProducer(t *testing.T) {

@@ -967,10 +967,13 @@ func (x *ArtifactRef) GetHasChangedInputs() bool {
 type Value struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Data  []byte                 `protobuf:"bytes,1,opt,name=data" json:"data,omitempty"`
-	// The handles that data refers to by index.
-	Artifacts     []*ArtifactRef `protobuf:"bytes,2,rep,name=artifacts" json:"artifacts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The distinct artifacts, which data refers to by index, and then handles that equal one of them but have another origin.
+	Artifacts []*ArtifactRef `protobuf:"bytes,2,rep,name=artifacts" json:"artifacts,omitempty"`
+	// For each handle in data, in order: the index of such a handle that replaces it, or 0. Trailing zeros are omitted.
+	// These are not in data, which must not depend on origins. The first index above 0 is the number of distinct artifacts.
+	VariantIndexes []uint32 `protobuf:"varint,3,rep,packed,name=variant_indexes,json=variantIndexes" json:"variant_indexes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Value) Reset() {
@@ -1013,6 +1016,13 @@ func (x *Value) GetData() []byte {
 func (x *Value) GetArtifacts() []*ArtifactRef {
 	if x != nil {
 		return x.Artifacts
+	}
+	return nil
+}
+
+func (x *Value) GetVariantIndexes() []uint32 {
+	if x != nil {
+		return x.VariantIndexes
 	}
 	return nil
 }
@@ -3217,10 +3227,11 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\vpermissions\x18\b \x01(\rR\vpermissions\x12!\n" +
 	"\fcommand_hash\x18\t \x01(\x06R\vcommandHash\x12,\n" +
 	"\x12has_changed_inputs\x18\n" +
-	" \x01(\bR\x10hasChangedInputs\"R\n" +
+	" \x01(\bR\x10hasChangedInputs\"{\n" +
 	"\x05Value\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x125\n" +
-	"\tartifacts\x18\x02 \x03(\v2\x17.allstop.v1.ArtifactRefR\tartifacts\"T\n" +
+	"\tartifacts\x18\x02 \x03(\v2\x17.allstop.v1.ArtifactRefR\tartifacts\x12'\n" +
+	"\x0fvariant_indexes\x18\x03 \x03(\rR\x0evariantIndexes\"T\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\rR\bfunction\x12/\n" +
 	"\targuments\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\targuments\"\xb6\b\n" +

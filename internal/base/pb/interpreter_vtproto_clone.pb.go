@@ -81,6 +81,11 @@ func (m *Value) CloneVT() *Value {
 		}
 		r.Artifacts = tmpContainer
 	}
+	if rhs := m.VariantIndexes; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.VariantIndexes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -256,6 +261,15 @@ func (this *Value) EqualVT(that *Value) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if len(this.VariantIndexes) != len(that.VariantIndexes) {
+		return false
+	}
+	for i, vx := range this.VariantIndexes {
+		vy := that.VariantIndexes[i]
+		if vx != vy {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

@@ -109,9 +109,19 @@ func IsRepetition(request *pb.Request, step *pb.HistoryStep) bool {
 // areValuesEqual ignores where the values' artifacts were produced.
 func areValuesEqual(left, right *pb.Value) bool {
 	return bytes.Equal(left.GetData(), right.GetData()) &&
-		slices.EqualFunc(left.GetArtifacts(), right.GetArtifacts(), func(left, right *pb.ArtifactRef) bool {
+		slices.EqualFunc(listDistinctArtifacts(left), listDistinctArtifacts(right), func(left, right *pb.ArtifactRef) bool {
 			return bytes.Equal(left.Digest, right.Digest) && left.Executable == right.Executable
 		})
+}
+
+// listDistinctArtifacts returns the artifacts of encoded that its data refers to.
+func listDistinctArtifacts(encoded *pb.Value) []*pb.ArtifactRef {
+	for _, index := range encoded.GetVariantIndexes() {
+		if index > 0 {
+			return encoded.Artifacts[:index]
+		}
+	}
+	return encoded.GetArtifacts()
 }
 
 // applyRedo moves a redo step back into the history, without its effect.

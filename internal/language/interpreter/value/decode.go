@@ -1,6 +1,7 @@
 package value
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -24,6 +25,8 @@ type decoder struct {
 	data              []byte
 	artifacts         []*pb.ArtifactRef
 	usedArtifactCount int
+	// variantIndexes is the rest of Value.variant_indexes.
+	variantIndexes []uint32
 	// elementBudget is the number of elements that further containers may declare. Every element
 	// takes a byte, so it bounds allocation by the size of the data.
 	elementBudget int
@@ -42,12 +45,13 @@ func (c Codec) DecodeValue(encoded *pb.Value) (starlark.Value, error) {
 		return nil, fmt.Errorf("the encoded value has format version %d, expected %d", data[0], formatVersion)
 	}
 	d := decoder{
-		footprint:     footprint{meter: c.Meter},
-		functions:     c.Functions,
-		data:          data[1:],
-		artifacts:     encoded.GetArtifacts(),
-		elementBudget: len(data),
-		isDataOnly:    c.IsDataOnly,
+		footprint:      footprint{meter: c.Meter},
+		functions:      c.Functions,
+		data:           data[1:],
+		artifacts:      encoded.GetArtifacts(),
+		variantIndexes: encoded.GetVariantIndexes(),
+		elementBudget:  len(data),
+		isDataOnly:     c.IsDataOnly,
 	}
 	defer releaseBuffer(c.Meter)
 	v := d.decodeValue()
@@ -135,10 +139,13 @@ func (d *decoder) decodeFields(tag byte) starlark.Value {
 		return Thread{ID: uint32(d.readNumber(math.MaxUint32)), Shard: uint32(d.readNumber(math.MaxUint32))}
 	case tagArtifact:
 		index := int(d.readNumber(uint64(d.usedArtifactCount)))
+		d.usedArtifactCount = max(d.usedArtifactCount, index+1)
+		if len(d.variantIndexes) > 0 {
+			index, d.variantIndexes = cmp.Or(int(d.variantIndexes[0]), index), d.variantIndexes[1:]
+		}
 		if !d.checkCondition(index < len(d.artifacts), "artifact index out of range") {
 			return nil
 		}
-		d.usedArtifactCount = max(d.usedArtifactCount, index+1)
 		return Artifact{d.artifacts[index]}
 	case tagFunction:
 		function := d.functions.GetFunction(uint32(d.readNumber(math.MaxUint32)))

@@ -40,6 +40,9 @@ const (
 // canonicalNaN stands for every NaN, whose sign and payload differ between processors.
 const canonicalNaN = 0x7ff8000000000001
 
+// handleSize is the number of bytes that one ArtifactRef counts towards limits.ValueSize.
+const handleSize = 64
+
 // FunctionTable maps the top-level functions of a program to their indexes and back.
 type FunctionTable interface {
 	GetFunctionIndex(function *starlark.Function) (index uint32, found bool)
@@ -97,6 +100,7 @@ type encoder struct {
 	data            []byte
 	artifacts       []*pb.ArtifactRef
 	artifactIndexes map[Identity]int
+	variants        variantTable
 	depth           int
 	isDataOnly      bool
 }
@@ -112,11 +116,15 @@ func (c Codec) EncodeValue(v starlark.Value) (*pb.Value, error) {
 	if err := e.checkSize(0); err != nil {
 		return nil, err
 	}
-	return &pb.Value{Data: e.data, Artifacts: e.artifacts}, nil
+	encoded := &pb.Value{Data: e.data, Artifacts: e.artifacts}
+	// Whether a value is within limits.ValueSize must not depend on origins, which a program cannot see.
+	if len(e.variants.refs) > 0 && e.checkSize(e.variants.estimateSize()) == nil {
+		e.variants.appendToValue(encoded)
+	}
+	return encoded, nil
 }
 
 func (e *encoder) checkSize(additionalSize int) error {
-	const handleSize = 64
 	if size := len(e.data) + len(e.artifacts)*handleSize + additionalSize; size > limits.ValueSize {
 		return fmt.Errorf("the encoded value has at least %d bytes, which exceeds the limit of %d; pass large content as an artifact",
 			size, limits.ValueSize)
@@ -230,6 +238,7 @@ func (e *encoder) encodeArtifact(artifact Artifact) {
 		index = len(e.artifacts)
 		e.artifacts = append(e.artifacts, artifact.Ref)
 	}
+	e.variants.addHandle(artifact, e.artifacts[index])
 	e.appendHeader(tagArtifact, index)
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
+	"allstop/test/harness/knownbug"
 )
 
 // noFunctions is the FunctionTable of a program without functions.
@@ -91,8 +92,39 @@ func TestArtifactIdentityIgnoresHints(t *testing.T) {
 	require.NoError(t, err)
 	actual, err := testCodec.EncodeValue(starlark.Tuple{original, relocated})
 	require.NoError(t, err)
-	require.True(t, expected.EqualVT(actual))
-	require.Len(t, actual.Artifacts, len(testArtifacts))
+	require.Equal(t, expected.Data, actual.Data)
+	require.Equal(t, testArtifacts, expected.Artifacts)
+	require.Equal(t, testArtifacts, actual.Artifacts[:actual.VariantIndexes[len(original)]])
+}
+
+func TestEqualArtifactsKeepTheirOrigins(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var handles starlark.Tuple
+	for range 500 {
+		ref := testArtifacts[random.IntN(len(testArtifacts))].CloneVT()
+		ref.Producer, ref.CommandHash = &pb.ThreadRef{Id: random.Uint32N(2)}, random.Uint64N(2)
+		handles = append(handles, Artifact{ref})
+	}
+	encoded, err := testCodec.EncodeValue(handles)
+	require.NoError(t, err)
+	require.LessOrEqual(t, len(encoded.Artifacts), 4*len(testArtifacts))
+	decoded, err := testCodec.DecodeValue(encoded)
+	require.NoError(t, err)
+	for index, handle := range decoded.(starlark.Tuple) {
+		require.True(t, handles[index].(Artifact).Ref.EqualVT(handle.(Artifact).Ref), index)
+	}
+	encoded.VariantIndexes[0] = uint32(len(encoded.Artifacts))
+	_, err = testCodec.DecodeValue(encoded)
+	require.ErrorIs(t, err, ErrMalformed)
+}
+
+func TestEqualArtifactsKeepTheirOriginsAtTheSizeLimit(t *testing.T) {
+	padding := starlark.String(make([]byte, limits.ValueSize-2*handleSize))
+	encoded, err := testCodec.EncodeValue(starlark.Tuple{Artifact{&pb.ArtifactRef{CommandHash: 1}}, Artifact{&pb.ArtifactRef{CommandHash: 2}}, padding})
+	require.NoError(t, err)
+	decoded, err := testCodec.DecodeValue(encoded)
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "core-29", uint64(2), decoded.(starlark.Tuple)[1].(Artifact).Ref.CommandHash)
 }
 
 func TestEncodingLimits(t *testing.T) {
