@@ -59,6 +59,25 @@ func TestAbortEndsTheInsertionOfCollidingKeys(t *testing.T) {
 	}, time.Minute, time.Millisecond)
 }
 
+func TestThreadReachesSafePointsWhileABuiltinInsertsKeywords(t *testing.T) {
+	for _, call := range []string{"dict(**table)", "dict([], **table)", "{}.update(**table)"} {
+		t.Run(call, func(t *testing.T) {
+			// The call repeats until one poll coincides with a rehash.
+			f := newFixture(t, "def main():\n    table = {str(index): 0 for index in range(110000)}\n    sleep_ms(1)\n    for _ in range(100): "+call)
+			isObserved := false
+			f.onYield = func() {
+				if len(f.requests) > 0 && isRehashing() {
+					isObserved = true
+					f.thread.AbortExecution()
+				}
+			}
+			f.thread.RunEntry()
+			f.thread.meter.WaitForOperation()
+			require.True(t, isObserved)
+		})
+	}
+}
+
 func TestThreadReachesSafePointsDuringARehashOfKeywordArguments(t *testing.T) {
 	f := newFixture(t, "def count(**table): return len(table)\ndef main():\n    table = {str(index): 0 for index in range(110000)}\n    sleep_ms(1)\n    return count(**table)")
 	isObserved := false

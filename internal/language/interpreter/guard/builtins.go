@@ -84,11 +84,11 @@ func newIterationCheck(elementSize int) argumentCheck {
 	}
 }
 
-func checkHashTableConstructor(m *Meter, arguments starlark.Tuple, _ []starlark.Tuple) error {
+func checkHashTableConstructor(m *Meter, arguments starlark.Tuple, keywords []starlark.Tuple) error {
 	if len(arguments) == 0 {
-		return nil
+		return m.prepareKeys(nil, 0, len(keywords))
 	}
-	keyCount := starlark.Len(arguments[0])
+	keyCount := min(starlark.Len(arguments[0]), maximumLength) + len(keywords)
 	if err := m.reserveMemory(multiplySizes(keyCount, value.EntrySize)); err != nil {
 		return err
 	}

@@ -58,7 +58,7 @@ func (b method) CallInternal(thread *starlark.Thread, arguments starlark.Tuple, 
 	case *starlark.List:
 		err = m.checkListMethod(receiver, b.Name(), arguments)
 	case *starlark.Dict, *starlark.Set:
-		err = m.checkHashTableMethod(receiver, b.Name(), arguments)
+		err = m.checkHashTableMethod(receiver, b.Name(), arguments, len(keywords))
 	}
 	if err != nil {
 		return nil, err
@@ -109,7 +109,7 @@ func (m *Meter) checkListMethod(list *starlark.List, name string, arguments star
 	return m.checkMutation(list)
 }
 
-func (m *Meter) checkHashTableMethod(table starlark.Value, name string, arguments starlark.Tuple) error {
+func (m *Meter) checkHashTableMethod(table starlark.Value, name string, arguments starlark.Tuple, keywordCount int) error {
 	switch name {
 	case "get":
 		return m.checkKey(getArgument(arguments, 0))
@@ -128,7 +128,7 @@ func (m *Meter) checkHashTableMethod(table starlark.Value, name string, argument
 	if len(arguments) == 0 && binarySetMethods[name] {
 		return fmt.Errorf("%s: got 0 arguments, want 1", name)
 	}
-	addedCount := 0
+	addedCount := keywordCount
 	for _, argument := range arguments {
 		addedCount += min(max(starlark.Len(argument), 0), maximumLength)
 	}
