@@ -8,8 +8,8 @@ Ids: core-26. Tier 1. Status: fixed
 
 **Cause** The timeout fired before the agent had read the exit. It then held a command without processes, and counted any failure after the expiry as a timeout.
 
-**Fix** A hold needs a live process, and otherwise waits for the exit. A result has `timed_out` only with the exit code 137, which the supervisor now gives to every command that fails after a request to kill it.
+**Fix** A hold needs a live process, and otherwise waits for the exit. A result has `timed_out` only if the command has failed after a request to kill it (`Exit.IsKilledOnRequest`). The first fix inferred that from the exit code 137, which a command can also return by itself.
 
-**Test** `TestCommandThatEndsWhileItsAgentIsPausedHasNotTimedOut` in `test/recovery`.
+**Test** `TestCommandThatEndsWhileItsAgentIsPausedHasNotTimedOut` and `TestCommandThatExitsWith137WhileItsAgentIsPausedHasNotTimedOut` in `test/recovery`.
 
-**Cost** A command that passes its deadline and ends by itself during such a pause has its own result. One that exits with 137 by itself then still counts as timed out.
+**Cost** A command that passes its deadline and ends by itself during such a pause has its own result.

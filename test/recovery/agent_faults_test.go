@@ -18,6 +18,15 @@ import (
 )
 
 func TestCommandThatEndsWhileItsAgentIsPausedHasNotTimedOut(t *testing.T) {
+	requireNoTimeoutAfterAgentPause(t, 3)
+}
+
+func TestCommandThatExitsWith137WhileItsAgentIsPausedHasNotTimedOut(t *testing.T) {
+	requireNoTimeoutAfterAgentPause(t, 137)
+}
+
+// requireNoTimeoutAfterAgentPause lets commands exit with 0 or exitCode while their agent is paused across their deadline.
+func requireNoTimeoutAfterAgentPause(t *testing.T, exitCode int) {
 	harness.SkipUnlessLong(t)
 	t.Parallel()
 	const timeout = 10 * time.Second
@@ -27,12 +36,12 @@ def run_script(exit_code):
     result = run_command(["sh", "-c", script], timeout_ms = get_param("timeout_ms", 0), check = False)
     return [result.exit_code, result.timed_out]
 def main():
-    threads = [spawn_thread(run_script, index % 2 * 3, labels = {"os": "macos"}) for index in range(8)]
+    threads = [spawn_thread(run_script, index % 2 * get_param("exit_code", 0), labels = {"os": "macos"}) for index in range(8)]
     return set([tuple(join_thread(thread)) for thread in threads])
 `
 	// No other node has the label, so the threads stay however long the pause is.
-	cluster, duration := harness.StartCluster(t, 4, "--slots", "8"), fmt.Sprintf("3000.%d", os.Getpid())
-	build := cluster.SubmitProgram(source, "duration="+duration, fmt.Sprint("timeout_ms=", timeout.Milliseconds()))
+	cluster, duration := harness.StartCluster(t, 4, "--slots", "8"), fmt.Sprintf("3000.%d%03d", os.Getpid(), exitCode)
+	build := cluster.SubmitProgram(source, "duration="+duration, fmt.Sprint("timeout_ms=", timeout.Milliseconds()), fmt.Sprint("exit_code=", exitCode))
 	harness.WaitUntil(t, "all commands run", func() bool { return len(e2e.ListProcesses("sleep", duration)) == 8 })
 	deadline := time.Now().Add(timeout)
 	cluster.SendSignal("node-3", syscall.SIGSTOP)
@@ -41,7 +50,7 @@ def main():
 	}
 	harness.WaitUntil(t, "the timeouts have passed", func() bool { return time.Now().After(deadline) })
 	cluster.SendSignal("node-3", syscall.SIGCONT)
-	e2e.RequireResult(t, `[[0, false], [3, false]]`, cluster.WaitForBuild(build))
+	e2e.RequireResult(t, fmt.Sprintf(`[[0, false], [%d, false]]`, exitCode), cluster.WaitForBuild(build))
 }
 
 func readParentID(t *testing.T, pid int) int {

@@ -59,5 +59,5 @@ func TestKillIsNotOutOfMemory(t *testing.T) {
 	command := startScript(t, newTestGroup(t), "sleep 600")
 	command.KillProcesses()
 	waitForClose(t, command.Done(), "the exit")
-	require.Equal(t, Exit{Code: KilledExitCode, Signal: 9}, command.GetExit())
+	require.Equal(t, Exit{Code: KilledExitCode, Signal: 9, IsKilledOnRequest: true}, command.GetExit())
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -47,6 +48,8 @@ type supervisedTree struct {
 	exit            chan Exit
 	// The following are set before startProcess fails or exit delivers.
 	isSupervisorBroken, hasSurvivors, hasDaemons bool
+	// hasSentKillSignal is set once the agent itself has killed processes, whose exit the supervisor may see before the request to kill them.
+	hasSentKillSignal atomic.Bool
 }
 
 func (p *linuxPlatform) prepareTree(directory supervisor.Directory, process Process) (processTree, error) {
@@ -228,6 +231,9 @@ func (t *supervisedTree) receiveReplies(started chan<- error) {
 	}
 	reply.Exit.HasLeftProcesses = (reply.Exit.HasLeftProcesses || reply.HasDaemons) && reply.Exit.Signal == 0
 	reply.Exit.IsOutputTruncated = t.stdout.isTruncated() || t.stderr.isTruncated()
+	if reply.Exit.Code == KilledExitCode && t.hasSentKillSignal.Load() {
+		reply.Exit.IsKilledOnRequest = true
+	}
 	t.exit <- reply.Exit
 }
 
@@ -312,6 +318,9 @@ func (t *supervisedTree) killFrozenProcesses() {
 	t.killProcesses()
 	// The supervisor handles the request asynchronously, and no process may run between the thaw and its SIGKILL.
 	threads, _ := kernel.ListDescendantThreads(t.supervisor.process.Process.Pid)
+	if len(threads) > 0 {
+		t.hasSentKillSignal.Store(true)
+	}
 	_ = kernel.KillThreads(threads) // The supervisor reports those that survive.
 }
 

@@ -249,8 +249,8 @@ func (e *Executor) runProcess(ctx context.Context, job *Job, process *command.Co
 	defer context.AfterFunc(ctx, process.KillProcesses)()
 	job.startTime = time.Now()
 	err := process.StartProcess(ctx, description)
+	exit := command.Exit{Code: command.KilledExitCode, IsKilledOnRequest: true}
 	if err == nil {
-		exit := command.Exit{Code: command.KilledExitCode}
 		select {
 		case <-process.Done():
 			exit = process.GetExit()
@@ -268,7 +268,7 @@ func (e *Executor) runProcess(ctx context.Context, job *Job, process *command.Co
 		result.ExitCode, err = command.KilledExitCode, nil
 	}
 	// After a stall of the agent, the timeout of a command that has ended by itself may expire before its exit is read.
-	result.TimedOut = hasExpired && result.ExitCode == command.KilledExitCode && !result.OutOfMemory
+	result.TimedOut = hasExpired && exit.IsKilledOnRequest && result.ExitCode == command.KilledExitCode && !result.OutOfMemory
 	// The copy leaves out the outputs, which are added to result without the job's lock.
 	job.setProgress(process, &pb.CommandResult{Stdout: result.Stdout, Stderr: result.Stderr})
 	job.HandleExit(result)

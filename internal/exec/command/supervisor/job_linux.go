@@ -82,7 +82,7 @@ func (j *job) superviseCommand() {
 		// The agent expects a reply only if it has requested the start. That request precedes the kill, so j.started is closed by now.
 		select {
 		case <-j.started:
-			j.sendReply(Reply{HasEnded: true, Exit: Exit{Code: KilledExitCode}})
+			j.sendReply(Reply{HasEnded: true, Exit: Exit{Code: KilledExitCode, IsKilledOnRequest: true}})
 		default:
 		}
 		return
@@ -204,7 +204,7 @@ func (j *job) awaitEnd() Reply {
 			reply := j.killDescendants(nil)
 			// The first process may have outlived a killed child for long enough to report that failure.
 			if reply.Exit.Code != 0 {
-				reply.Exit.Code = KilledExitCode
+				reply.Exit.Code, reply.Exit.IsKilledOnRequest = KilledExitCode, true
 			}
 			return reply
 		case <-timer.C:

@@ -23,6 +23,8 @@ type Exit struct {
 	IsOutputTruncated bool
 	// IsOutOfMemory is set if the command was killed at its memory limit, or by the kernel for lack of memory.
 	IsOutOfMemory bool
+	// IsKilledOnRequest is set if a request to kill the command has preceded its failure. In-place commands do not report it.
+	IsKilledOnRequest bool
 	// IsSupervisorLost is set if the command was killed because its supervisor ended.
 	IsSupervisorLost bool
 	// HasLeftProcesses is set if processes have outlived a first process that no signal has ended. Only those of an in-place command keep running.
