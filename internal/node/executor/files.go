@@ -65,12 +65,15 @@ func (e *Executor) copyInputs(ctx context.Context, request *pb.CommandRequest, d
 	return nil
 }
 
+// errOutputMissing reports that a command has not created an output. The artifact store can return fs.ErrNotExist too.
+var errOutputMissing = errors.New("the output does not exist")
+
 // storeOutputs treats an invalid output of a failed command as missing, because the failure is the cause to report.
 func (e *Executor) storeOutputs(job *Job, process *command.Command, result *pb.CommandResult) error {
 	hasChanges := hasChangedInputs(job.Request, process.GetDirectory())
 	for _, path := range job.Request.Outputs {
 		ref, err := e.storeOutput(process, path)
-		if errors.Is(err, fs.ErrNotExist) || err != nil && result.ExitCode != 0 {
+		if errors.Is(err, errOutputMissing) || err != nil && result.ExitCode != 0 {
 			continue
 		}
 		if err != nil {
@@ -128,6 +131,9 @@ func (e *Executor) storeOutput(process *command.Command, path string) (*pb.Artif
 		return e.storeContent(reader, pb.ArtifactKind_ARTIFACT_KIND_DIRECTORY)
 	}
 	file, err := process.OpenOutput(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, errOutputMissing
+	}
 	if err != nil {
 		return nil, err
 	}
