@@ -10,6 +10,6 @@ Ids: programs-12, programs-14, storage-23. Tier 3. Status: partly fixed (program
 
 **Fix** The tail uses the notice's space until the limit is exceeded. All errors of the program's path give 126. `archive.RootFS` accepts any name.
 
-**Test** `TestStreamBelowItsLimitIsComplete`, `TestUncheckedCommandBelowRegularFileHasExitCode` and `TestDirectoryOutputKeepsNamesThatAreNotUTF8` in `test/recovery`. `TestLabelledThreadsStayWithinMaxNodes` shows programs-14, as an expected failure; no fix was attempted.
+**Test** `TestStreamBelowItsLimitIsComplete`, `TestUncheckedCommandBelowRegularFileHasExitCode` and `TestDirectoryOutputKeepsNamesThatAreNotUTF8` in `test/recovery`. `TestLabelledThreadsStayWithinMaxNodes` shows programs-14, as an expected failure; no fix was attempted. The limit is exceeded when none of the build's nodes has the labels. Refusing that spawn would fail builds at random, because their earlier nodes are chosen at random; a fix has to move their shards to the labelled node.
 
 **Cost** None.
