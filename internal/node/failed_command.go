@@ -38,10 +38,18 @@ func (t *thread) endFailedProcesses() error {
 	if job == nil || !job.HasProcesses() || t.isInterrupted() {
 		return nil
 	}
-	return t.runIndependentOperation(pb.Activity_ACTIVITY_COMMAND, func(ctx context.Context) error {
-		t.build.executor.EndProcesses(ctx, job)
+	b := t.build
+	// The operation passes the gate before it returns. The final passGate reports an interruption again.
+	_ = t.runIndependentOperation(pb.Activity_ACTIVITY_COMMAND, func(ctx context.Context) error {
+		b.executor.SaveProcesses(ctx, job)
 		return nil
 	})
+	// The thread is not at a safe point until the processes are dead, so that they cannot change during a complete stop.
+	t.releasePermit()
+	b.Unlock()
+	job.KillProcesses(b.ctx)
+	b.Lock()
+	return t.passGate(pb.Activity_ACTIVITY_COMMAND)
 }
 
 // preservesFailedJob reports whether a thread may keep its failed command during request.
@@ -62,6 +70,10 @@ func (t *thread) releaseFailedJob(hasThreadFailed bool) error {
 	job, executor := t.failedJob, t.build.executor
 	if job == nil {
 		return nil
+	}
+	if hasThreadFailed {
+		// The job needs its release also after an interruption, for which the caller checks.
+		_ = t.endFailedProcesses()
 	}
 	if t.failedJob = nil; hasThreadFailed {
 		t.fatalJob = job

@@ -102,7 +102,7 @@ func (t *threadRun) rewindBeforeCheckpoint(checkpoint *pb.Request, refs []*pb.Ar
 		} else if isSent, err := shard.HasSentContent(t.image, ref, threadStore{t.thread}); err != nil {
 			return t.checkStoreError(err)
 		} else if isSent {
-			lost, exposed = nil, ref
+			lost, inputCount, exposed = nil, 0, ref
 		} else if exposed == nil || exposed.CommandHash != ref.CommandHash {
 			lost = append(lost, ref)
 		}

@@ -8,7 +8,7 @@ Ids: core-30. Tier 3. Status: fixed
 
 **Cause.** `ListFailedThreads` searched the whole text of a failure, which includes the output of the command.
 
-**Fix.** It searches only the first line, where `join_thread` quotes a failure. A failure also counts as shown if the build's error contains its whole first line.
+**Fix.** It searches only the first line, where `join_thread` quotes a failure. A failure also counts as shown if the build's error contains its whole first line. A header in the first line itself is [threads-4](threads-4.md).
 
 **Test.** `TestFailuresThatQuoteAFailureHeaderAreShown` (test/recovery), which was an expected failure.
 

@@ -10,6 +10,8 @@ Ids: threads-3. Tier 2. Status: fixed
 
 **Fix.** It also goes back for an output that precedes a sent, lost output whose command could not run again. See `rewindBeforeCheckpoint` in internal/node/rewind.go.
 
-**Test.** `TestLiveThreadLosesAnOutputAfterASend` (test/recovery), case "continue_as after a derived file".
+The first version kept `inputCount` when sent content cleared the list of lost outputs, so `continue_as` went back for a later, unused output and diverged. A model that checked the fix found that.
+
+**Test.** `TestLiveThreadLosesAnOutputAfterASend` (test/recovery), case "continue_as after a derived file", and for that mistake "continue_as after three commands".
 
 **Cost.** That earlier output need not be an input, so more commands may run again than necessary, and the rewind can diverge as in core-34.

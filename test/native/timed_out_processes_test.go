@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,6 +43,39 @@ def main():
 			output := cluster.RunAllstop("inspect", build.Build, "native", "1").RequireSuccess(t)
 			t.Log(output)
 			require.Contains(t, output, "libc")
+		})
+	}
+}
+
+// The buffer of dd prolongs the writing of the core files, so that the pause falls into it unless the host is loaded.
+func TestTimedOutProcessIsNotKilledDuringAStop(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	t.Parallel()
+	const source = `
+def exceed_timeout():
+    run_command(["sh", "-c", "dd if=/dev/zero bs=200M count=1 | sleep 3600"], timeout_ms = 2000, check = False)
+    print("timed out")
+    %s
+
+def main():
+    spawn_thread(exceed_timeout)
+    sleep_ms(3600000)
+`
+	for name, statement := range map[string]string{"computation": "while True: pass", "failure": `fail("timeout")`} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, 3, "--controllers", "1")
+			build := cluster.SubmitProgram(fmt.Sprintf(source, statement))
+			cluster.WaitForLog(build, "timed out")
+			subcommand := "pause"
+			harness.WaitUntil(t, "the stop is complete", func() bool {
+				output := cluster.RunAllstop(subcommand, build, "--json").RequireSuccess(t)
+				subcommand = "refresh"
+				return harness.DecodeJSON[dapclient.Snapshot](t, output).Complete
+			})
+			expected := cluster.RunAllstop("inspect", build, "processes").RequireSuccess(t)
+			time.Sleep(3 * time.Second) // The interval in which the processes must not change.
+			require.Equal(t, expected, cluster.RunAllstop("inspect", build, "processes").RequireSuccess(t))
 		})
 	}
 }

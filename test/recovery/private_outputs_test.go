@@ -21,6 +21,8 @@ def consume():
     return result
 def derive_output(log):
     return run_command(["sh", "-c", "test -s log && echo PASS > verdict"], inputs = {"log": log}, outputs = ["verdict"]).outputs["verdict"]
+def read_time_stamp():
+    return run_command(["sh", "-c", "date +%s%N | tee unused"], outputs = ["unused"]).stdout
 def finish():
     return "done"
 def work(parent):
@@ -38,6 +40,7 @@ def work(parent):
 		"checkpoint after derived content": {message: `read_artifact(derive_output(log))`, use: `save_checkpoint(), read_artifact(log)`},
 		"checkpoint after file and stdout": {message: `result.outputs["object"], result.stdout`, use: `save_checkpoint()`},
 		"continue_as after a derived file": {message: `[derive_output(log)]`, use: `continue_as(finish)`},
+		"continue_as after three commands": {message: `derive_output(log), produce_random().digest, read_time_stamp()`, use: `continue_as(finish)`},
 		"continue_as after stdout":         {message: `result.stdout`, use: `continue_as(finish)`},
 		"read after a checkpoint":          {message: `"text"`, use: `save_checkpoint(), read_artifact(log)`},
 		"read after a reproducible file":   {message: `result.outputs["object"]`, use: `read_artifact(log)`},

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
+	"allstop/test/harness/knownbug"
 )
 
 func TestFailuresThatQuoteAFailureHeaderAreShown(t *testing.T) {
@@ -26,4 +27,26 @@ def main():
 	}
 	require.Equal(t, 3, countShownFailures("error:"))
 	require.Equal(t, 3, countShownFailures("thread 1 (main) on node-0 failed:"))
+}
+
+func TestFailuresThatBeginWithAFailureHeaderAreShown(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	program := harness.WriteProgram(t, `
+def run_case(number):
+    fail("%s case-%d" % (get_param("prefix"), number))
+
+def main():
+    threads = [spawn_thread(run_case, number) for number in range(3)]
+    for thread in threads:
+        wait_any_thread([thread])
+    join_thread(threads[0])
+`)
+	cluster := harness.BorrowCluster(t)
+	countShownFailures := func(prefix string) int {
+		return strings.Count(cluster.RunAllstop("run", program, "--param", "prefix="+prefix).Stderr, prefix+" case-")
+	}
+	require.Equal(t, 3, countShownFailures("error:"))
+	shownCount := countShownFailures("thread 1 (main) on node-0 failed:")
+	require.Positive(t, shownCount)
+	knownbug.ExpectFailure(t, "threads-4", 3, shownCount)
 }

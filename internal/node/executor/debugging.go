@@ -83,21 +83,22 @@ func (e *Executor) ReleaseJob(ctx context.Context, job *Job, hasThreadFailed boo
 		e.Shared.Debugger.RemoveSubject(subject)
 		return
 	}
-	e.saveProcesses(ctx, subject)
+	e.SaveProcesses(ctx, job)
 	e.Shared.Debugger.RetainSubject(subject)
 }
 
-// EndProcesses saves the processes of job for debuggers, and returns once they are dead or ctx has ended. ReleaseJob must still follow.
-func (e *Executor) EndProcesses(ctx context.Context, job *Job) {
-	e.saveProcesses(ctx, job.subject)
-	job.subject.Command.KillProcesses()
+// KillProcesses returns once the processes of j are dead or ctx has ended. ReleaseJob must still follow.
+func (j *Job) KillProcesses(ctx context.Context) {
+	j.subject.Command.KillProcesses()
 	select {
-	case <-job.subject.Command.Done():
+	case <-j.subject.Command.Done():
 	case <-ctx.Done():
 	}
 }
 
-func (e *Executor) saveProcesses(ctx context.Context, subject *commanddebug.Subject) {
+// SaveProcesses saves the frozen processes of job for debuggers. It must precede KillProcesses.
+func (e *Executor) SaveProcesses(ctx context.Context, job *Job) {
+	subject := job.subject
 	if err := subject.Command.SaveProcesses(ctx); err != nil && ctx.Err() == nil {
 		slog.Warn("cannot save the processes of a command that has timed out", "build", e.Build, "thread", subject.Thread, "error", err)
 	}
