@@ -2,10 +2,13 @@ package ninjabuild
 
 import (
 	"io/fs"
+	"os"
 	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"allstop/internal/base/filestamp"
 	"allstop/internal/language/ninja"
@@ -133,7 +136,19 @@ func (c *versionCache) computeVersion(files *directory, name string, status file
 			}
 		}
 	}
+	if status.kind == kindLink {
+		version.contentHash = files.hashLinkTarget(name, status)
+	}
 	return version
+}
+
+// hashLinkTarget returns 0 unless name is a symbolic link that still has status.
+func (d *directory) hashLinkTarget(name string, status fileStatus) uint64 {
+	target, err := os.Readlink(d.resolvePath(name))
+	if err != nil || d.statLink(name) != status {
+		return 0
+	}
+	return mixHash(uint64(kindLink), xxhash.Sum64String(target))
 }
 
 // matchesVersion reads the file only if its ctime or inode alone has changed, as after a new hard link or in a new container.
@@ -141,7 +156,7 @@ func (b *build) matchesVersion(version pathVersion, status fileStatus) bool {
 	if isListing(version.path) {
 		return b.hashListing(version.path, b.files.readListing(version.path)) == version.fingerprint
 	} else if computeFingerprint(status) != version.fingerprint {
-		return false
+		return status.kind == kindLink && version.contentHash != 0 && version.contentHash == b.files.hashLinkTarget(version.path, status)
 	}
 	return version.signature == 0 || version.signature == status.computeSignature() ||
 		version.contentHash != 0 && version.contentHash == b.files.hashInput(version.path, status)
