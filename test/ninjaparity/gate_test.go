@@ -44,7 +44,7 @@ func newGate(t *testing.T) *gate {
 
 func (g *gate) formatProgram() string {
 	// Bash drops a SIGINT that arrives while it waits for a child, so it has none once it is connected.
-	const program = "#!/bin/bash\nnamespace=$(readlink /proc/self/ns/mnt)\nexec 3<>/dev/tcp/127.0.0.1/%d\necho \"$namespace\" >&3\nread -r -u 3\nexit 0\n"
+	const program = "#!/bin/bash\nnamespace=$(readlink /proc/self/ns/mnt)\nexec 3<>/dev/tcp/127.0.0.1/%d\necho $namespace >&3\nread -r -u 3\nexit 0\n"
 	return fmt.Sprintf(program, g.listener.Addr().(*net.TCPAddr).Port)
 }
 

@@ -86,6 +86,17 @@ func (s *scan) acceptChangesByJobs() error {
 			a.acceptRecurringChanges(t)
 		}
 	}
+	// Runs must be saved in the order in which they have added versions.
+	if err := s.saveAcceptedOutputs(); err != nil {
+		return err
+	}
+	if changes := a.listDirectoryChanges(); changes != nil {
+		for _, edge := range s.graph.Edges {
+			if run := s.findLastRun(edge); run != nil {
+				a.acceptDirectoryChanges(edge, run, changes)
+			}
+		}
+	}
 	statuses := s.files.statNodes(s.graph.Nodes)
 	s.finalStatuses = statuses
 	getStatus := func(node *ninja.Node) fileStatus {
@@ -95,11 +106,7 @@ func (s *scan) acceptChangesByJobs() error {
 		return s.files.statFile(node.Path)
 	}
 	for _, edge := range s.graph.Edges {
-		run := s.edges[edge.Index].history.run
-		if t := s.edges[edge.Index].task; t != nil && t.run != nil {
-			run = s.state.findRun(edge, s.logs.build)
-		}
-		if run != nil {
+		if run := s.findLastRun(edge); run != nil {
 			hadOriginalOutputs := run.HasOriginalOutputs
 			s.acceptOutputChanges(edge, run, getStatus, func(name string, status fileStatus) bool {
 				isAccepted := s.isChangedByRemoteJob(name, status) || a.isChangedByLocalJob(edge, run, name, status)
@@ -114,6 +121,14 @@ func (s *scan) acceptChangesByJobs() error {
 		}
 	}
 	return s.saveAcceptedOutputs()
+}
+
+// findLastRun returns the last run of edge at the end of a plan, or nil.
+func (s *scan) findLastRun(edge *ninja.Edge) *pb.NinjaRun {
+	if t := s.edges[edge.Index].task; t != nil && t.run != nil {
+		return s.state.findRun(edge, s.logs.build)
+	}
+	return s.edges[edge.Index].history.run
 }
 
 func (t *task) wasRunningAt(timeNs int64) bool {

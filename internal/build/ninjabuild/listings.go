@@ -16,8 +16,8 @@ import (
 	"allstop/internal/language/ninja"
 )
 
-// The version of a listed directory covers the names and kinds of its entries. It leaves out those that the manifest declares,
-// whose presence depends on the order of edges and on the targets.
+// The version of a listed directory covers the names and kinds of its entries. It leaves out those that the manifest declares
+// in the build directory, whose presence depends on the order of edges and on the targets.
 
 // listing maps the name of each entry to its kind. It is nil for a path that is no directory.
 type listing map[string]fileKind
@@ -55,7 +55,7 @@ func (d *directory) readListings(names []string) map[string]listing {
 	return listings
 }
 
-// listDeclaredPaths returns the set of the absolute paths of all outputs, depfiles and response files, and of their ancestors in the
+// listDeclaredPaths returns the set of the absolute paths of all depfiles and response files, and of the outputs and ancestors in the
 // build directory. It leaves out the outputs of dyndep files, which one scan may know and another not.
 func (b *build) listDeclaredPaths() map[string]bool {
 	isDeclared := map[string]bool{}
@@ -64,7 +64,8 @@ func (b *build) listDeclaredPaths() map[string]bool {
 			continue
 		}
 		outputs := edge.Outputs[:cmp.Or(b.declaredOutputCounts[edge], len(edge.Outputs))]
-		for _, name := range append(ninja.ListPaths(outputs), edge.GetPathVariable("depfile"), edge.GetPathVariable("rspfile")) {
+		paths := slices.DeleteFunc(ninja.ListPaths(outputs), func(name string) bool { return !b.files.containsPath(ninja.ResolvePath(b.files.path, name)) })
+		for _, name := range append(paths, edge.GetPathVariable("depfile"), edge.GetPathVariable("rspfile")) {
 			name = ninja.ResolvePath(b.files.path, name)
 			for isDeclared[name] = true; b.files.containsPath(path.Dir(name)) && !isDeclared[path.Dir(name)]; isDeclared[name] = true {
 				name = path.Dir(name)
@@ -74,9 +75,10 @@ func (b *build) listDeclaredPaths() map[string]bool {
 	return isDeclared
 }
 
-// mayBeDyndepOutput reports whether the manifest has dyndep files, and .ninja_log has the absolute path name as an output.
+// mayBeDyndepOutput reports whether the manifest has dyndep files, and .ninja_log has the absolute path name as an output
+// in the build directory.
 func (b *build) mayBeDyndepOutput(name string) bool {
-	if len(b.declaredOutputCounts) == 0 {
+	if len(b.declaredOutputCounts) == 0 || !b.files.containsPath(name) {
 		return false
 	}
 	relativePath, _ := filepath.Rel(b.files.path, name)
@@ -102,16 +104,36 @@ func (b *build) hashListing(name string, kinds listing) uint64 {
 	return fingerprint
 }
 
+// isOutOfSourceBuild reports whether the manifest has sources as explicit inputs, and none of them is in the build directory.
+func (s *scan) isOutOfSourceBuild() bool {
+	if s.isOutOfSource == nil {
+		hasSource := func(isInBuildDirectory bool) bool {
+			return slices.ContainsFunc(s.graph.Edges, func(edge *ninja.Edge) bool {
+				return slices.ContainsFunc(edge.Inputs, func(input *ninja.Node) bool {
+					return input.Producer == nil && s.files.containsPath(input.Path) == isInBuildDirectory
+				})
+			})
+		}
+		isOutOfSource := hasSource(false) && !hasSource(true)
+		s.isOutOfSource = &isOutOfSource
+	}
+	return *s.isOutOfSource
+}
+
 // listListingVersions returns a version for each directory that run has listed: what the command has seen, with the changes that a node has reported.
-func (b *build) listListingVersions(run *jobRun) (versions []pathVersion) {
+func (s *scan) listListingVersions(run *jobRun) (versions []pathVersion) {
 	listings := run.inheritedListings
 	if run.result.IsRemote {
 		listings = applyChanges(run.result.Listings, run.result.Changes)
 	}
 	for name, kinds := range listings {
+		// Commands leave undeclared files in their working directory, also under Ninja, where nothing attributes those to an edge.
+		if name == s.files.path+"/" && s.isOutOfSourceBuild() {
+			continue
+		}
 		// The command itself fills a directory among its outputs, and no node reports that for a local run.
-		if !slices.ContainsFunc(run.job.Outputs, func(output string) bool { return strings.HasPrefix(name, ninja.ResolvePath(b.files.path, output)+"/") }) {
-			versions = append(versions, pathVersion{path: name, fingerprint: b.hashListing(name, kinds)})
+		if !slices.ContainsFunc(run.job.Outputs, func(output string) bool { return strings.HasPrefix(name, ninja.ResolvePath(s.files.path, output)+"/") }) {
+			versions = append(versions, pathVersion{path: name, fingerprint: s.hashListing(name, kinds)})
 		}
 	}
 	return versions

@@ -47,6 +47,8 @@ type reasonState struct {
 	// repeatedEdges has the edges that must run again after a producer whose output was altered, and isRepeated all of those.
 	repeatedEdges map[*ninja.Edge][]*ninja.Edge
 	isRepeated    map[*ninja.Edge]bool
+	// isOutOfSource is nil, or the result of isOutOfSourceBuild.
+	isOutOfSource *bool
 }
 
 // computeFingerprint returns a hash of the kind, permissions, size and modification time in status.
@@ -98,6 +100,9 @@ func (s *scan) findAdditionalReason(edge *ninja.Edge, newestInputTime int64) str
 			}
 			mayBeShadowed = s.hasSourcesSince(version.path, state, timeNs) || mayBeShadowed
 		} else if reason := s.findVersionReason(index, edge, run); reason != "" {
+			if s.acceptRemovalsByNinja(edge, run) {
+				return s.findAdditionalReason(edge, newestInputTime)
+			}
 			return reason
 		}
 	}
