@@ -7,6 +7,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"hash/crc32"
@@ -43,6 +44,7 @@ func New(config *Config) (*Client, error) {
 	fetcher := newRevocationFetcher(dialer, credentials, config.Controllers)
 	router := newRouter(config.Controllers, fetcher.connectController, dialer.CountTraffic())
 	router.reloadControllers = config.reloadControllers
+	router.poolIdentity = cmp.Or(config.PoolIdentity, router.poolIdentity)
 	fetcher.recordContact = func() { router.hasContact.Store(true) }
 	return &Client{config: config, dialer: dialer, router: router, user: credentials.GetIdentity()}, nil
 }

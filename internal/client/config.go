@@ -27,6 +27,8 @@ type Config struct {
 	Credentials string `json:"credentials"`
 	// Path is the absolute path from which LoadConfig has read the configuration, or empty. The file does not contain it.
 	Path string `json:"path,omitempty"`
+	// PoolIdentity is shared by all clients of a loaded configuration, and otherwise nil. The file does not contain it.
+	PoolIdentity *PoolIdentity `json:"pool_identity,omitempty"`
 }
 
 // LoadConfig reads and validates the client configuration at path.
@@ -52,6 +54,7 @@ func LoadConfig(path string) (*Config, error) {
 		return nil, fmt.Errorf("client configuration %s has no credentials", path)
 	}
 	config.Path, _ = filepath.Abs(path) // Without a working directory, the file is not read again.
+	config.PoolIdentity = &PoolIdentity{}
 	return config, nil
 }
 
@@ -70,7 +73,7 @@ func (c *Config) reloadControllers() []string {
 // WriteConfig atomically replaces path with config in the present format version, with mode 0600.
 func WriteConfig(path string, config *Config) error {
 	versioned := *config
-	versioned.Version, versioned.Path = ConfigVersion, ""
+	versioned.Version, versioned.Path, versioned.PoolIdentity = ConfigVersion, "", nil
 	content, err := json.MarshalIndent(versioned, "", "  ")
 	if err != nil {
 		return fmt.Errorf("encode client configuration: %w", err)

@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
@@ -72,6 +73,8 @@ type router struct {
 	timeouts     timeouts
 	// hasContact is set once any controller has accepted a connection.
 	hasContact atomic.Bool
+	// poolIdentity excludes the controllers of other pools from routes.
+	poolIdentity *PoolIdentity
 	// routes maps a routeKey to the route that last served it.
 	routes sync.Map
 }
@@ -102,7 +105,7 @@ func newRouter(controllers []string, connect func(string) (grpc.ClientConnInterf
 	// A random order spreads the clients of a pool over its controllers.
 	shuffled := slices.Clone(controllers)
 	rand.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
-	return &router{controllers: shuffled, connect: connect, getTraffic: getTraffic, announceWait: func(string) {}, timeouts: defaultTimeouts}
+	return &router{controllers: shuffled, connect: connect, getTraffic: getTraffic, announceWait: func(string) {}, timeouts: defaultTimeouts, poolIdentity: &PoolIdentity{}}
 }
 
 func (r *router) listControllers() []string {
@@ -112,8 +115,9 @@ func (r *router) listControllers() []string {
 }
 
 // addReloadedControllers lets a client outlast the replacement of all controllers of its start.
+// It requires a pool id, without which the new addresses cannot be verified.
 func (r *router) addReloadedControllers() {
-	if r.reloadControllers == nil {
+	if r.reloadControllers == nil || r.poolIdentity.id.Load() == 0 {
 		return
 	}
 	addresses := r.reloadControllers()
@@ -189,12 +193,18 @@ func (r *router) requestStatus(ctx context.Context, address string, build ids.Bu
 	requestCtx, cancel := context.WithTimeout(ctx, r.timeouts.silence)
 	defer cancel()
 	var controller peer.Peer
-	buildStatus, err := pb.NewPoolServiceClient(connection).LocateBuild(requestCtx, &pb.BuildRequest{Build: build}, grpc.Peer(&controller))
+	var trailer metadata.MD
+	buildStatus, err := pb.NewPoolServiceClient(connection).LocateBuild(requestCtx, &pb.BuildRequest{Build: build}, grpc.Peer(&controller), grpc.Trailer(&trailer))
 	if controller.Addr != nil {
 		r.hasContact.Store(true)
 	}
 	if status.Code(err) == codes.DeadlineExceeded {
 		return nil, fmt.Errorf("%w for %s", errSilent, r.timeouts.silence)
+	}
+	if status.Code(err) != codes.Unavailable {
+		if err := r.poolIdentity.checkTrailer(trailer); err != nil {
+			return nil, err
+		}
 	}
 	return buildStatus, err
 }

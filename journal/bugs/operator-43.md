@@ -7,7 +7,7 @@ Ids: operator-43. Tier 2. Status: fixed
 
 **Cause.** A client read its addresses once.
 
-**Fix.** A client that finds no controller reads its configuration file again, and adds the new addresses.
+**Fix.** A client that finds no controller reads its configuration file again, and adds the new addresses. It uses only those of its own pool ([pool-8](pool-8.md)).
 
 **Test.** `TestRunningClientOutlastsAllControllersOfItsStart` (test/operations).
 

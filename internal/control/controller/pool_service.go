@@ -5,8 +5,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -15,6 +18,7 @@ import (
 	"allstop/internal/control/coordinator"
 	"allstop/internal/control/poolstate"
 	"allstop/internal/net/identity"
+	"allstop/internal/net/transport"
 )
 
 // poolService serves the requests of users that need no coordinator.
@@ -101,6 +105,7 @@ func (s *poolService) LocateBuild(ctx context.Context, request *pb.BuildRequest)
 	if err != nil {
 		return nil, err
 	}
+	defer c.setPoolIDTrailer(ctx)
 	access, err := c.authorizeBuildUnderLease(user, request.Build)
 	if err != nil || !isRunning(access.record) || !c.hasMajorityContact() {
 		if access, err = c.readBuild(ctx, request.Build); err != nil {
@@ -108,6 +113,15 @@ func (s *poolService) LocateBuild(ctx context.Context, request *pb.BuildRequest)
 		}
 	}
 	return c.addCoordinatorAddress(coordinator.DescribeBuild(access.record)), nil
+}
+
+// setPoolIDTrailer uses the trailer because an error response must carry the pool id too. The id is 0 before the first marker.
+func (c *controller) setPoolIDTrailer(ctx context.Context) {
+	var poolID uint64
+	if markers := c.state.GetHistory().Markers; len(markers) > 0 {
+		poolID = markers[0].Id
+	}
+	_ = grpc.SetTrailer(ctx, metadata.Pairs(transport.PoolIDKey, strconv.FormatUint(poolID, 16))) // It fails only if the call has ended.
 }
 
 func (s *poolService) ListBuilds(ctx context.Context, _ *pb.Empty) (*pb.BuildList, error) {

@@ -41,6 +41,9 @@ const (
 // RequestStampKey is the metadata key of an encoded pb.RequestStamp.
 const RequestStampKey = "allstop-stamp-bin"
 
+// PoolIDKey is the key of the hexadecimal pool id in the trailer of LocateBuild.
+const PoolIDKey = "allstop-pool-id"
+
 // RequireRole returns the identity of the caller of a gRPC handler, or a PERMISSION_DENIED error
 // unless it has one of roles.
 func RequireRole(ctx context.Context, roles ...identity.Role) (identity.Identity, error) {
