@@ -1,5 +1,5 @@
 # operator-44: a restore ran the builds that were queued at the backup
-Ids: operator-44. Tier 3. Status: fixed
+Ids: operator-44. Tier 3. Status: open
 
 **Found by** an independent model that tested the operator's tools.
 
@@ -7,8 +7,7 @@ Ids: operator-44. Tier 3. Status: fixed
 
 **Cause.** Nothing told a restored state from a current one.
 
-**Fix.** The command that follows a recognized restore ([pool-4](pool-4.md)) fails the queued builds. A restore that is not recognized, which is what is left of that bug, still runs them.
+**Failed attempt.** The command that follows a recognized restore ([pool-4](pool-4.md)) failed the queued builds. A data directory that was moved to another disk is a copy too,
+so a move lost its queued builds ([pool-6](pool-6.md)). That was worse, and the change was undone. A fix needs evidence that the state is old, from the nodes or the operator, before any queued build starts.
 
-**Test.** `TestRestoreRunsNoBuildThatWasQueuedAtTheBackup` (test/operations).
-
-**Cost.** Queued builds also fail if most controllers' directories are copied to other disks at once.
+**Test.** `TestRestoreRunsNoBuildThatWasQueuedAtTheBackup` (test/operations) is expected to fail.

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
+	"allstop/test/harness/knownbug"
 )
 
 func TestSuspendedControllerRecoversAfterATemporaryReplacement(t *testing.T) {
@@ -105,5 +106,6 @@ func TestRestoreRunsNoBuildThatWasQueuedAtTheBackup(t *testing.T) {
 	p.releaseThreads()
 	startDaemons(slices.Concat(p.nodes, p.controllers)...)
 	p.waitUntilHealthy()
-	require.Contains(t, p.waitForBuild(queued).Error, "restored from a backup")
+	hasRun := p.waitForBuild(queued).State == "succeeded"
+	knownbug.ExpectFailure(t, "operator-44", false, hasRun)
 }

@@ -18,21 +18,9 @@ import (
 func (*State) EncodeMarkerCommand(isRestored bool) ([]byte, error) {
 	command := &pb.PoolCommand{Kind: &pb.PoolCommand_AddMarker{AddMarker: rand.Uint64()}}
 	if isRestored {
-		now := time.Now()
-		command.LastBuild, command.TimeUnixMs = ids.Build(now.Unix()), now.UnixMilli()
+		command.LastBuild = ids.Build(time.Now().Unix())
 	}
 	return proto.Marshal(command)
-}
-
-// applyRestore skips the ids up to lastBuild, and fails the queued builds, which may have run or been killed since the backup.
-func (s *State) applyRestore(lastBuild ids.Build, timeUnixMs int64) {
-	s.lastBuild = max(s.lastBuild, lastBuild)
-	for _, record := range listValues(s.unended) {
-		if record = s.builds[record.Id]; record.Queued {
-			end := &pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: "the controllers were restored from a backup in which the build was queued"}
-			s.endBuild(copyRecord(record), end, timeUnixMs)
-		}
-	}
 }
 
 // DecodeMarkerCommand returns the id of the marker that the encoded command adds, if it adds one.

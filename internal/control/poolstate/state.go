@@ -103,9 +103,7 @@ func (s *State) ApplyCommand(index uint64, data []byte) (any, error) {
 	switch kind := command.Kind.(type) {
 	case *pb.PoolCommand_AddMarker:
 		s.markers = poolhistory.AppendMarker(s.getHistory(), kind.AddMarker)
-		if command.LastBuild != 0 {
-			s.applyRestore(command.LastBuild, command.TimeUnixMs)
-		}
+		s.lastBuild = max(s.lastBuild, command.LastBuild)
 	case *pb.PoolCommand_RegisterNode:
 		s.registerNode(kind.RegisterNode)
 	case *pb.PoolCommand_DrainNode:
