@@ -11,4 +11,4 @@ Ids: recheck-3. Tier 3. Status: fixed
 
 **Test.** `TestOneRestartedNodeDoesNotConfirmRestoredControllers` (test/operations).
 
-**Cost.** A node that has refused counts until it or the controller restarts.
+**Cost.** A node that has refused counts until it restarts, or has been silent for 15 s ([pool-7](pool-7.md)).

@@ -98,6 +98,22 @@ func (r *Registry) sendHistory(link *transport.Link, acceptsUnidentified bool) {
 	})
 }
 
+// nodeDivergence is the latest refused session of a node that has seen a lost history.
+type nodeDivergence struct {
+	reason error
+	age    time.Duration
+}
+
+// countRefusingNodesLocked omits the nodes that have stopped: a running one retries its session continuously.
+func (r *Registry) countRefusingNodesLocked() (nodeCount int) {
+	for _, divergence := range r.divergences {
+		if divergence.age <= nodeMajorityTimeout {
+			nodeCount++
+		}
+	}
+	return nodeCount
+}
+
 // checkNodeHistoryLocked returns the reason why a node with history can have no session, if there is one.
 func (r *Registry) checkNodeHistoryLocked(node ids.Node, history *pb.PoolHistory) error {
 	err := checkSessionHistory(node, history, getViewHistory(r.pool))
@@ -108,7 +124,7 @@ func (r *Registry) checkNodeHistoryLocked(node ids.Node, history *pb.PoolHistory
 		r.refusal = err
 	}
 	if _, hasDiverged := errors.AsType[*poolhistory.DivergenceError](err); hasDiverged {
-		r.divergences[node] = err
+		r.divergences[node] = &nodeDivergence{reason: err}
 	}
 	return err
 }
@@ -121,7 +137,7 @@ func (r *Registry) CheckStateCurrent() error {
 	if r.hasConfirmedBuildIDs || len(r.divergences) == 0 {
 		return nil
 	}
-	return r.divergences[slices.Min(slices.Collect(maps.Keys(r.divergences)))]
+	return r.divergences[slices.Min(slices.Collect(maps.Keys(r.divergences)))].reason
 }
 
 // closeDivergedSessionsLocked follows a change of the markers: a session may have begun before the marker of this controller's start.
@@ -177,5 +193,5 @@ func (r *Registry) confirmBuildIDsLocked() {
 			}
 		}
 	}
-	r.hasConfirmedBuildIDs = 2*informedCount > len(r.nodes) || connectedCount > len(r.divergences) && time.Since(r.firstReadyTime) > nodeMajorityTimeout
+	r.hasConfirmedBuildIDs = 2*informedCount > len(r.nodes) || connectedCount > r.countRefusingNodesLocked() && time.Since(r.firstReadyTime) > nodeMajorityTimeout
 }

@@ -63,8 +63,8 @@ type Registry struct {
 	// refusal is why the history of a node was refused, if one was since the last session began.
 	refusal              error
 	hasConfirmedBuildIDs bool
-	// divergences has the reason for each node that was refused because it has seen a lost history, until it restarts.
-	divergences map[ids.Node]error
+	// divergences has an entry for each node that was refused because it has seen a lost history, until it restarts.
+	divergences map[ids.Node]*nodeDivergence
 	// firstReadyTime is zero until the controller has had a quorum.
 	firstReadyTime   time.Time
 	hadBuildsAtStart bool
@@ -114,7 +114,7 @@ func (e *nodeEntry) noteRestart(previous, next *pb.NodeRecord) {
 func NewRegistry(server *transport.Server, config RegistryConfig) *Registry {
 	r := &Registry{
 		config: config, viewChanged: wakeup.NewSignal(), nodes: map[ids.Node]*nodeEntry{},
-		divergences: map[ids.Node]error{}, pool: &pb.PoolView{}, hasQuorum: make(chan struct{}),
+		divergences: map[ids.Node]*nodeDivergence{}, pool: &pb.PoolView{}, hasQuorum: make(chan struct{}),
 	}
 	r.pacer = newPacer()
 	roles := []identity.Role{identity.RoleNode}
@@ -358,6 +358,9 @@ func (r *Registry) updateHealth(elapsed time.Duration) {
 			entry.session.close()
 		}
 		r.invalidateViewLocked()
+	}
+	for _, divergence := range r.divergences {
+		divergence.age += elapsed
 	}
 	r.confirmBuildIDsLocked()
 	r.statuses.Store(nil) // The loads have changed.
