@@ -63,6 +63,7 @@ func TestRunningClientOutlastsAllControllersOfItsStart(t *testing.T) {
 		p.runClient("controllers", "remove", replaced.name)
 		replaced.stopProcess()
 	}
+	harness.WaitUntil(t, "an added controller coordinates the build", func() bool { return strings.HasPrefix(p.getBuild("b-1").Coordinator, "added") })
 	// The client may have followed the build to an added controller, and must now look it up again.
 	p.getCoordinator("b-1").stopProcess()
 	p.releaseThreads()
