@@ -12,4 +12,4 @@ Ids: clients-24. Tier 1. Status: fixed
 
 **Test.** `TestOutputThatQuotesAnExcludedFileStaysOnTheClient` in `test/ninjapool`.
 
-**Cost.** In a project with an `.allstopignore`, only the client prints the output of local commands: `allstop logs`, debuggers and reports lack it. The first local output of a build costs one walk of the project; not measured.
+**Cost.** In a project with an `.allstopignore`, only the client prints and [saves](files-11.md) the output of local commands: `allstop logs`, debuggers and reports lack it. The first local output of a build costs one walk of the project; not measured.

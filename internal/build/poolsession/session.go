@@ -99,7 +99,8 @@ type Session struct {
 	cancelBackground context.CancelFunc
 	Goroutines       sync.WaitGroup
 
-	abortion sync.Once
+	abortion    sync.Once
+	withheldLog withheldLog
 }
 
 // BuildDescription is what a session submits.

@@ -197,7 +197,7 @@ func (e *StartError) Error() string {
 // FinishThread makes the thread, if there is one, print log unless that is empty, and succeed.
 func (t *Task) FinishThread(log string) {
 	if log != "" && t.withheldResult != nil {
-		log = clientagent.WithheldOutputNotice
+		log = t.withholdMessage(t.name, log)
 	}
 	if t.thread != nil {
 		t.thread.answerCall(newEndStep(log))
@@ -214,7 +214,8 @@ func (t *Task) FailThread(ctx context.Context, failure Step) (isFinal bool, err 
 		if result.TimedOut {
 			heading = "the command has timed out"
 		}
-		failure = NewFailureStep(heading, "", result.Code, result.TimedOut, []byte(clientagent.WithheldOutputNotice))
+		message, _ := starlark.AsString(failure.fields["failure"])
+		failure = NewFailureStep(heading, "", result.Code, result.TimedOut, []byte(t.withholdMessage(t.name, message)))
 	}
 	t.thread.answerCall(failure)
 	select {
