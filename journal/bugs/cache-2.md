@@ -13,3 +13,5 @@ Ids: cache-2. Tier 1. Status: fixed
 **Test** `TestHomeBehindALinkIsNoRoot` in `internal/build/poolsession`.
 
 **Cost** One `stat` for each input directory and its ancestors; not measured.
+
+**The reproduction** later reported the leak again. Its compilation has `-fconstexpr-loop-limit`, which the list of known flags lacked, so it ran on the client. Both of its users have one account there, which may open a local shell in the real files. The flag is now known.

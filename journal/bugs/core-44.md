@@ -1,6 +1,6 @@
 # core-44: after load balancing, a stopped thread's variables went backwards, or the thread could not be stopped for seconds
 
-Ids: core-44. Tier 1. Status: fixed
+Ids: core-44. Tier 1. Status: partly fixed (no stack during a long replay)
 
 **Found by** an independent model that tested the core.
 
@@ -14,4 +14,4 @@ Refusing to move a thread that has computed much was rejected: it would wait for
 
 **Test.** `TestMovedThreadStopsWithoutShowingEarlierValues` in `test/stops`.
 
-**Cost.** A stop during a longer replay has no stack or variables for that thread. The first reproduction assumed that every stopped thread has a frame, and had to be changed to skip one that has none.
+**Cost.** A stop during a longer replay has no stack or variables for that thread. The first reproduction assumed that every stopped thread has a frame, and had to be changed to skip one that has none. An independent check found that assumption right, so the missing stack stays open, as an expected failure in that test.

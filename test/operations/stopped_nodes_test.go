@@ -2,7 +2,13 @@
 
 package operations_test
 
-import "testing"
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"allstop/test/harness"
+)
 
 func TestStoppedNodesDoNotBlockRestoredControllers(t *testing.T) {
 	t.Parallel()
@@ -20,4 +26,24 @@ func TestStoppedNodesDoNotBlockRestoredControllers(t *testing.T) {
 	startDaemons(p.nodes[:2]...)
 	p.waitUntilHealthy()
 	p.requireResult(p.submitProgram("def main(): return 1"), "1")
+}
+
+func TestRestoredQuorumIsHealthyAndRefusesRequestsUntilNodesRestart(t *testing.T) {
+	t.Parallel()
+	p := startPool(t, poolOptions{controllerCount: 3, nodeCount: 3})
+	restoreDisks := p.backUpDirectories(p.controllers...)
+	startDaemons(p.controllers...)
+	p.waitUntilHealthy()
+	build := p.syncText("lost")
+	restoreDisks()
+	startDaemons(p.controllers...)
+	for _, node := range p.nodes {
+		node.waitForHealthReason("the controllers have lost state")
+	}
+	harness.WaitUntil(t, "a request is refused", func() bool {
+		return strings.Contains(p.runAs("operator", "wait", build).Stderr, "the controllers have lost state")
+	})
+	for _, controller := range p.controllers {
+		controller.waitForHealth(http.StatusOK)
+	}
 }

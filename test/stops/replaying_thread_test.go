@@ -41,6 +41,7 @@ def main():
 			s := e2e.LaunchProgram(t, pool.Client, fmt.Sprintf(source, statement), nil)
 			s.RequireStop()
 			lastValues, queuedCounts := map[int]int{}, map[int]int{}
+			var replayingThread dapclient.Thread
 			for maxQueuedCount := 0; maxQueuedCount < 3; {
 				s.ResumeBuild(1)
 				time.Sleep(20 * time.Millisecond) // The sampling interval.
@@ -51,6 +52,7 @@ def main():
 					require.Less(t, len(lastValues), 30, "threads that have run without a stop during a replay")
 					if thread.Activity == "queued" && lastValues[thread.ID] > 0 {
 						require.Empty(t, thread.Frames)
+						replayingThread = thread
 						queuedCounts[thread.ID]++
 						maxQueuedCount = max(maxQueuedCount, queuedCounts[thread.ID])
 					} else if thread.Name == "run_worker" && len(thread.Frames) > 0 && thread.Frames[0].Line > dapclient.FindLine(source, "count = 0") {
@@ -64,6 +66,7 @@ def main():
 					}
 				}
 			}
+			t.Run("stack during the replay", func(t *testing.T) { knownbug.ExpectFailure(t, "core-44", true, len(replayingThread.Frames) > 0) })
 		})
 	}
 }

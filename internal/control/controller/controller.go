@@ -220,9 +220,18 @@ func (c *controller) checkReady() error {
 	return nil
 }
 
-// checkHealth returns the reason why the controller serves no clients or its disk lacks a confirmed change, if there is one.
+// mayHaveSplitOff reports whether the controller is the only member that it knows, so that others may have a later state.
+func (c *controller) mayHaveSplitOff() bool {
+	status, _ := c.raft.GetStatus()
+	return len(status.Members) <= 1
+}
+
+// checkHealth returns the reason why the controller may lack the state of its pool, or its disk lacks a confirmed change, if there is one.
 func (c *controller) checkHealth() error {
-	if err := cmp.Or(c.checkReady(), c.registry.CheckStateCurrent()); err != nil {
+	if err := c.checkReady(); err != nil {
+		return err
+	}
+	if err := c.registry.CheckStateCurrent(); err != nil && c.mayHaveSplitOff() {
 		return err
 	}
 	return c.raft.CheckDurability()

@@ -85,7 +85,7 @@ func (c *controller) convertError(err error) error {
 }
 
 // SynchronizeState returns once the state, the nodes and the coordinators of this controller reflect all
-// that was committed before the call. It fails with UNAVAILABLE.
+// that was committed before the call. It fails with a gRPC status error.
 func (c *controller) SynchronizeState(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
@@ -93,7 +93,12 @@ func (c *controller) SynchronizeState(ctx context.Context) error {
 		return c.convertError(err)
 	}
 	c.reconcileState()
-	return c.convertError(c.registry.CheckStateCurrent())
+	err := c.registry.CheckStateCurrent()
+	if err != nil && !c.mayHaveSplitOff() {
+		// A quorum has the restored state, so no other controller would answer differently.
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
+	return c.convertError(err)
 }
 
 func (c *controller) ListNodes() []*pb.NodeStatus {
