@@ -26,7 +26,6 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | What | Entry |
 |---|---|
 | On 600 machines, 3 stops in 1,000 are incomplete, and the goal is 1. An attach at a cold start can take over 1 s. | [late-reports](late-reports.md), [cold-attach](cold-attach.md) |
-| During a Raft election, `allstop pause` returns about a second late, and `allstop resume` also acts that late. | [cold-attach](cold-attach.md#pause-and-resume-during-an-election) |
 | A light user's commands get half of a core beside message-heavy builds, and those of the same user a fifth. Each edge of a chain costs 20 ms more than with `ninja`. | [fair-shares](fair-shares.md#left-open), [pool-scheduling](pool-scheduling.md#short-edges-on-the-client) |
 | An edge costs the daemons more CPU time than its target. No one part is worth a redesign. | [recording-cost](recording-cost.md#an-empty-edge-missed), [user-files](user-files.md#cpu-time-of-an-edge) |
 | A build from a warm cache is about as fast as with `ccache`, and the target is twice as fast. That needs lookups without threads, and a faster start of a build. | [shared-cache](shared-cache.md#the-cost-of-a-hit) |

@@ -1,6 +1,6 @@
 # files-7: After a build that removes its temporary directory, every later build fails
 
-Ids: files-7. Tier 2. Status: fixed
+Ids: files-7. Tier 2. Status: partly fixed (outside the build directory, after a removal by Ninja or by a script)
 
 **Found by** an independent model that tested the fixes of Ninja builds and test suites.
 
@@ -10,6 +10,6 @@ Ids: files-7. Tier 2. Status: fixed
 
 **Fix.** At the end of a plan, a run forgets a directory that has vanished during the plan if a node has reported the removal, if a local command names the directory, or if it is in the build directory and a local job needs the edge. A scan does the same in the build directory after Ninja has run such an edge (`ninjabuild/changed_directories.go`).
 
-**Test.** `TestLaterEdgeRemovesATemporaryDirectory` in `test/ninjaparity`.
+**Test.** `TestLaterEdgeRemovesATemporaryDirectory` in `test/ninjaparity`. `TestNinjaRemovesATemporaryDirectoryOfTheSources` is expected to fail.
 
 **Cost.** Local commands are not observed, so a removal by the user under the same conditions is taken for the build's own, and the edge stays up to date, as under Ninja. A removal outside the build directory still counts as the user's if Ninja ran the command, or if only a local script names the directory.

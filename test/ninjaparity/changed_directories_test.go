@@ -92,3 +92,15 @@ func TestRemoteEdgeRunsAfterTheUserAddsAFileToAnOutOfSourceBuildDirectory(t *tes
 		knownbug.ExpectFailure(t, "clients-8", "first.txt second.txt\n", p.readFile("out/names"))
 	})
 }
+
+func TestNinjaRemovesATemporaryDirectoryOfTheSources(t *testing.T) {
+	runInModes(t, []mode{withRemoteScripts}, func(t *testing.T, p *project) {
+		p.addStatements(formatEdge("prepared:", "mkdir -p ../work/nested && touch prepared"))
+		p.addEdge("table: prepared", "echo data > ../work/nested/table && mv ../work/nested/* table")
+		p.addStatements(formatEdge("cleaned: table", "rm -r ../work && touch cleaned"))
+		p.requireBuild("table")
+		waitForClockTick()
+		p.runNinja()
+		knownbug.ExpectFailure(t, "files-7", 0, p.runBuild().ExitCode)
+	})
+}
