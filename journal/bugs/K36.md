@@ -30,6 +30,9 @@ and `TestMainIsListedBeforeItsShardOpensInEveryTerm` with `main-listed-in-first-
 
 The tests that refresh stay, because a loaded host can make any stop partial. `TestStopIsCompleteDuringAStalledWrite`, whose subject is completeness, no longer refreshes to get it.
 
+An independent check found two more exemptions. After any new revision of a partial stop, the simulation lets the log gain lines of any thread, where the fault checker allows only those of threads that were not stopped.
+`TestStopIsCompleteDuringAStalledWrite` pauses up to 20 more times, so its first stop may be partial.
+
 **Test.** `hit_checks.go` and `stop_checks.go` in the simulation.
 
 **Cost.** None.

@@ -76,5 +76,6 @@ func TestListingOfAnySizeHasNativeFrames(t *testing.T) {
 			require.Equal(t, stack.StackFrames, frames)
 		}
 		findFrame(t, client, thread, "run_command")
+		require.Equal(t, stack.StackFrames[len(stack.StackFrames)-1], findFrame(t, client, thread, "run_sleep"))
 	}
 }

@@ -127,6 +127,11 @@ func (c *checker) checkLogs(b *build) {
 
 // haveLateThreadsPrinted reports whether only a refresh separates two inspections, and changed has no thread that the first showed as stopped.
 func (b *build) haveLateThreadsPrinted(previous, next *record.Inspection, changed map[int]record.LogSummary) bool {
+	for id, summary := range previous.Log {
+		if next.Log[id] != summary && next.Log[id].LineCount <= summary.LineCount {
+			return false // A refresh can only add lines.
+		}
+	}
 	shown := b.revisions[revisionKey{previous.Epoch, previous.Revision}]
 	return shown != nil && !shown.Complete && next.Revision > previous.Revision && len(changed) > 0 &&
 		!slices.ContainsFunc(shown.Threads, func(thread dapclient.Thread) bool {
