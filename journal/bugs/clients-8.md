@@ -1,6 +1,6 @@
 # clients-8: A remote edge is not run again after three changes of directories that it has used or listed
 
-Ids: clients-8. Tier 1. Status: partly fixed (open for the top level of an out-of-source build directory)
+Ids: clients-8. Tier 1. Status: partly fixed (open for listings in the build directory)
 
 **Found by** an independent model that tested the clients.
 
@@ -10,12 +10,12 @@ Ids: clients-8. Tier 1. Status: partly fixed (open for the top level of an out-o
 
 **Cause.** (a) `userfiles/job.go verifyFacts` leaves directories out of `UsedPaths`. (b) `ninjabuild/reasons.go computeFingerprint` hashes names without types. (c) `ninjabuild/versions.go listVersions` drops all listings below the build directory.
 
-**Fix.** A run records the directories that it has found. The version of a listing covers the names and types that the command has seen, also in the build directory (`ninjabuild/listings.go`). It leaves out the paths that the manifest declares in the build directory, whose presence depends on the order of edges.
+**Fix.** A run records the directories that it has found. The version of a listing covers the names and types that the command has seen (`ninjabuild/listings.go`).
 
 **Test.** `TestRemoteEdgeRunsAfterAnExaminedDirectoryIsRemoved` and `TestRemoteEdgeRunsAfterAListedDirectoryChanges` in `test/ninjaparity`.
 
-**Cost.** A command that lists a directory below the build directory, or that of an in-source build, runs again after an undeclared file has appeared there. The state has more paths; not measured.
+**Cost.** The state has more paths; not measured.
 
 The first version counted the outputs of dyndep files as new entries (`TestOutputOfADyndepFileDoesNotChangeAListing`). It also counted the listings of an edge's own output directory, which a local run inherited, as seed 17 of `TestManyRandomGraphs` showed. The fix also caused files-7, files-8 and files-12.
 
-**What is left.** A file that the user adds at the top level of an out-of-source build directory does not run an edge that has listed it, as under Ninja. That part of the fix was undone for files-8, which gives the reason. `TestRemoteEdgeRunsAfterTheUserAddsAFileToAnOutOfSourceBuildDirectory` is expected to fail. The costs of files-7 and files-8 name the cases in which a change by the user is taken for that of an edge.
+**What is left.** A file that the user adds in the build directory does not run an edge that has listed its directory, as under Ninja. That part of the fix was undone, at the top level for files-8 and then wholly for [final-1](final-1.md). `TestRemoteEdgeRunsAfterTheUserAddsAFileToAnOutOfSourceBuildDirectory` is expected to fail. The costs of files-7 and files-8 name the cases in which a change by the user is taken for that of an edge.

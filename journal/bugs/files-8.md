@@ -15,3 +15,5 @@ Recurrence does not suffice at the top level, where most commands leave their un
 **Test.** `TestListedDirectoryWithNewNamesInEachBuildConverges` in `test/ninjaparity`. `TestManyRandomGraphs` had shown the needless rebuilds, and its gate was wrongly changed so that it no longer listed the build directory. It has its original gate again.
 
 **Cost.** A part of clients-8 is open again. If the user changes a listed directory in the build directory during jobs of two consecutive builds, the second change is taken for the build's own.
+
+[final-1](final-1.md) has replaced this fix: no listing in the build directory is recorded.

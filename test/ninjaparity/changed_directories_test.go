@@ -3,9 +3,8 @@
 package ninjaparity_test
 
 import (
+	"strings"
 	"testing"
-
-	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness/knownbug"
 )
@@ -75,7 +74,7 @@ func TestListedDirectoryWithNewNamesInEachBuildConverges(t *testing.T) {
 		if c != (testCase{"../source", "."}) {
 			p.writeFile("out/"+c.directory+"/second", "")
 			p.requireBuild()
-			require.Contains(t, p.readFile("out/names"), "second")
+			knownbug.ExpectFailure(t, "clients-8", true, strings.Contains(p.readFile("out/names"), "second"))
 		}
 	})
 }
@@ -102,5 +101,45 @@ func TestNinjaRemovesATemporaryDirectoryOfTheSources(t *testing.T) {
 		waitForClockTick()
 		p.runNinja()
 		knownbug.ExpectFailure(t, "files-7", 0, p.runBuild().ExitCode)
+	})
+}
+
+// buildStagedProject runs script as a remote edge between local edges that fill and empty the directory "stage".
+func (p *project) buildStagedProject(script string) {
+	p.addStatements(formatEdge("prepared:", "mkdir -p stage && echo input > stage/input && touch prepared"))
+	p.addEdge("index: prepared", script)
+	p.addStatements(formatEdge("cleaned: index", "rm -f stage/* && touch cleaned"))
+	p.requireBuild()
+	p.requireFile("out/index", "input\n")
+}
+
+func TestLaterEdgeEmptiesAListedDirectory(t *testing.T) {
+	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
+		p.buildStagedProject("ls stage > index")
+		p.requireNoWork()
+		p.requireFile("out/index", "input\n")
+	})
+}
+
+func TestLaterEdgeRemovesATemporaryFileThatWasRead(t *testing.T) {
+	runInModes(t, []mode{withRemoteScripts}, func(t *testing.T, p *project) {
+		p.buildStagedProject("cat stage/input > index")
+		knownbug.ExpectFailure(t, "final-2", 0, p.runBuild().ExitCode)
+	})
+}
+
+func TestUserRemovesAUsedDirectoryAfterATargetOfNinja(t *testing.T) {
+	runInModes(t, []mode{withRemoteScripts}, func(t *testing.T, p *project) {
+		p.writeFile("out/plugins/obsolete", "")
+		p.addEdge("index:", "(test -d plugins && echo present || echo absent) > index")
+		p.addStatements(formatEdge("check: index", "true"))
+		p.requireBuild("index")
+		p.requireFile("out/index", "present\n")
+		waitForClockTick()
+		p.runNinja()
+		p.runShell("rm -r out/plugins")
+		p.requireBuild("index")
+		// Whether the log has a time for such a target depends on the version of Ninja.
+		knownbug.AllowFailure(t, "final-4", "absent\n", p.readFile("out/index"))
 	})
 }

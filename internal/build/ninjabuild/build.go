@@ -89,8 +89,6 @@ type build struct {
 	state *state
 	// dyndepUsers lists the edges of each dyndep file that has not been loaded.
 	dyndepUsers map[*ninja.Node][]*ninja.Edge
-	// declaredOutputCounts has, for each edge with a dyndep file, the number of its outputs in the manifest.
-	declaredOutputCounts map[*ninja.Edge]int
 	// declaredPaths is nil, or the result of listDeclaredPaths.
 	declaredPaths map[string]bool
 	// graphSources has the manifests and dyndep files that were read.
@@ -248,11 +246,10 @@ func (b *build) parseManifest() (err error) {
 	if err != nil {
 		return err
 	}
-	b.dyndepUsers, b.declaredOutputCounts, b.declaredPaths = map[*ninja.Node][]*ninja.Edge{}, map[*ninja.Edge]int{}, nil
+	b.dyndepUsers, b.declaredPaths = map[*ninja.Node][]*ninja.Edge{}, nil
 	for _, edge := range b.graph.Edges {
 		if edge.Dyndep != nil {
 			b.dyndepUsers[edge.Dyndep] = append(b.dyndepUsers[edge.Dyndep], edge)
-			b.declaredOutputCounts[edge] = len(edge.Outputs)
 		}
 	}
 	return nil

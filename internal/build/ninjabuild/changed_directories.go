@@ -1,7 +1,6 @@
 package ninjabuild
 
 import (
-	"maps"
 	"path"
 	"slices"
 
@@ -9,7 +8,7 @@ import (
 	"allstop/internal/language/ninja"
 )
 
-// Edges may remove a directory that an earlier edge has used, or change the entries of one that it has listed.
+// Edges may remove a directory that an earlier edge has used.
 
 // directoryChange is what the jobs of a plan may have done to the directory of a version.
 type directoryChange uint8
@@ -17,7 +16,6 @@ type directoryChange uint8
 const (
 	directoryUnchanged directoryChange = iota
 	directoryRemoved
-	directoryEntriesChanged
 )
 
 func (v pathVersion) isDirectory() bool {
@@ -26,43 +24,18 @@ func (v pathVersion) isDirectory() bool {
 
 // listDirectoryChanges returns a slice that is parallel to state.versions, or nil if no directory has changed.
 func (a *attribution) listDirectoryChanges() []directoryChange {
-	changes, fingerprints := make([]directoryChange, len(a.state.versions)), map[string]uint64{}
+	changes := make([]directoryChange, len(a.state.versions))
 	for index, version := range a.state.versions {
 		switch {
 		case !version.isDirectory():
 		case !a.files.statLink(version.path).exists():
 			changes[index] = directoryRemoved
-		case isListing(version.path) && a.files.containsPath(version.path):
-			if _, isKnown := fingerprints[version.path]; !isKnown {
-				fingerprints[version.path] = a.hashListingChangedByJobs(version.path)
-			}
-			if fingerprint := fingerprints[version.path]; fingerprint != 0 && fingerprint != version.fingerprint {
-				changes[index] = directoryEntriesChanged
-			}
 		}
 	}
 	if len(changes) == 0 || slices.Max(changes) == directoryUnchanged {
 		return nil
 	}
 	return changes
-}
-
-// hashListingChangedByJobs returns the fingerprint of the listing name if a job may have changed its undeclared entries, and otherwise 0.
-func (a *attribution) hashListingChangedByJobs(name string) uint64 {
-	kinds := a.files.readListing(name)
-	fingerprint := a.hashListing(name, kinds)
-	maps.DeleteFunc(kinds, func(entry string, _ fileKind) bool {
-		status := a.files.statLink(name + entry)
-		return !a.hadLocalJobAt(status.changeTime) && !a.isChangedByRemoteJob(name+entry, status)
-	})
-	if a.hashListing(name, kinds) == a.hashListing(name, listing{}) {
-		return 0
-	}
-	return fingerprint
-}
-
-func (a *attribution) hadLocalJobAt(timeNs int64) bool {
-	return slices.ContainsFunc(a.localJobs, func(job *task) bool { return job.wasRunningAt(timeNs) })
 }
 
 // acceptDirectoryChanges updates run, the last of edge, for changes, the result of listDirectoryChanges.
@@ -76,13 +49,6 @@ func (a *attribution) acceptDirectoryChanges(edge *ninja.Edge, run *pb.NinjaRun,
 			if hasExisted := run != previousRun || int(index) < len(a.versions) && a.versions[index].status.exists(); hasExisted && a.isRemovedByJob(edge, name) {
 				replacements[index] = nil
 			}
-		case directoryEntriesChanged:
-			// The user may have made the change during a job, so it counts as the build's own only if it recurs after the next run.
-			version := pathVersion{path: name, fingerprint: changedFingerprint}
-			if previousRun != nil && run != previousRun && slices.Contains(listVersions(previousRun, a.state.versions), version) {
-				version.fingerprint = a.hashListing(name, a.files.readListing(name))
-			}
-			replacements[index] = []pathVersion{version}
 		}
 	}
 	a.replaceVersions(run, replacements)

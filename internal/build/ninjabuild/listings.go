@@ -6,7 +6,6 @@ import (
 	"maps"
 	"os"
 	"path"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -16,8 +15,8 @@ import (
 	"allstop/internal/language/ninja"
 )
 
-// The version of a listed directory covers the names and kinds of its entries. It leaves out those that the manifest declares
-// in the build directory, whose presence depends on the order of edges and on the targets.
+// The version of a listed directory covers the names and kinds of its entries. It leaves out depfiles and response files,
+// whose presence depends on the order of edges.
 
 // listing maps the name of each entry to its kind. It is nil for a path that is no directory.
 type listing map[string]fileKind
@@ -55,36 +54,16 @@ func (d *directory) readListings(names []string) map[string]listing {
 	return listings
 }
 
-// listDeclaredPaths returns the set of the absolute paths of all depfiles and response files, and of the outputs and ancestors in the
-// build directory. It leaves out the outputs of dyndep files, which one scan may know and another not.
+// listDeclaredPaths returns the set of the absolute paths of all depfiles and response files.
 func (b *build) listDeclaredPaths() map[string]bool {
 	isDeclared := map[string]bool{}
 	for _, edge := range b.graph.Edges {
-		if edge.IsPhony() {
-			continue
-		}
-		outputs := edge.Outputs[:cmp.Or(b.declaredOutputCounts[edge], len(edge.Outputs))]
-		paths := slices.DeleteFunc(ninja.ListPaths(outputs), func(name string) bool { return !b.files.containsPath(ninja.ResolvePath(b.files.path, name)) })
-		for _, name := range append(paths, edge.GetPathVariable("depfile"), edge.GetPathVariable("rspfile")) {
-			name = ninja.ResolvePath(b.files.path, name)
-			for isDeclared[name] = true; b.files.containsPath(path.Dir(name)) && !isDeclared[path.Dir(name)]; isDeclared[name] = true {
-				name = path.Dir(name)
-			}
+		if !edge.IsPhony() {
+			isDeclared[ninja.ResolvePath(b.files.path, edge.GetPathVariable("depfile"))] = true
+			isDeclared[ninja.ResolvePath(b.files.path, edge.GetPathVariable("rspfile"))] = true
 		}
 	}
 	return isDeclared
-}
-
-// mayBeDyndepOutput reports whether the manifest has dyndep files, and .ninja_log has the absolute path name as an output
-// in the build directory.
-func (b *build) mayBeDyndepOutput(name string) bool {
-	if len(b.declaredOutputCounts) == 0 || !b.files.containsPath(name) {
-		return false
-	}
-	relativePath, _ := filepath.Rel(b.files.path, name)
-	_, hasAbsolutePath := b.logs.build.Entries[name]
-	_, hasRelativePath := b.logs.build.Entries[relativePath]
-	return hasAbsolutePath || hasRelativePath
 }
 
 // hashListing returns the fingerprint of the absolute path name, which is a listing with kinds.
@@ -97,27 +76,11 @@ func (b *build) hashListing(name string, kinds listing) uint64 {
 	}
 	fingerprint := uint64(kindDirectory)
 	for _, entry := range slices.Sorted(maps.Keys(kinds)) {
-		if !b.declaredPaths[name+entry] && !b.mayBeDyndepOutput(name+entry) && entry != stateDirectory && !strings.HasPrefix(entry, ".ninja_") {
+		if !b.declaredPaths[name+entry] && entry != stateDirectory && !strings.HasPrefix(entry, ".ninja_") {
 			fingerprint = mixHash(fingerprint, xxhash.Sum64String(entry), uint64(kinds[entry]))
 		}
 	}
 	return fingerprint
-}
-
-// isOutOfSourceBuild reports whether the manifest has sources as explicit inputs, and none of them is in the build directory.
-func (s *scan) isOutOfSourceBuild() bool {
-	if s.isOutOfSource == nil {
-		hasSource := func(isInBuildDirectory bool) bool {
-			return slices.ContainsFunc(s.graph.Edges, func(edge *ninja.Edge) bool {
-				return slices.ContainsFunc(edge.Inputs, func(input *ninja.Node) bool {
-					return input.Producer == nil && s.files.containsPath(input.Path) == isInBuildDirectory
-				})
-			})
-		}
-		isOutOfSource := hasSource(false) && !hasSource(true)
-		s.isOutOfSource = &isOutOfSource
-	}
-	return *s.isOutOfSource
 }
 
 // listListingVersions returns a version for each directory that run has listed: what the command has seen, with the changes that a node has reported.
@@ -127,8 +90,8 @@ func (s *scan) listListingVersions(run *jobRun) (versions []pathVersion) {
 		listings = applyChanges(run.result.Listings, run.result.Changes)
 	}
 	for name, kinds := range listings {
-		// Commands leave undeclared files in their working directory, also under Ninja, where nothing attributes those to an edge.
-		if name == s.files.path+"/" && s.isOutOfSourceBuild() {
+		// Unobserved commands add and remove entries in the build directory. Another run would see what later edges have left there.
+		if strings.HasPrefix(name, s.files.path+"/") {
 			continue
 		}
 		// The command itself fills a directory among its outputs, and no node reports that for a local run.

@@ -47,8 +47,6 @@ type reasonState struct {
 	// repeatedEdges has the edges that must run again after a producer whose output was altered, and isRepeated all of those.
 	repeatedEdges map[*ninja.Edge][]*ninja.Edge
 	isRepeated    map[*ninja.Edge]bool
-	// isOutOfSource is nil, or the result of isOutOfSourceBuild.
-	isOutOfSource *bool
 }
 
 // computeFingerprint returns a hash of the kind, permissions, size and modification time in status.

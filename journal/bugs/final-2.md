@@ -1,0 +1,13 @@
+# final-2: builds fail after a local edge has removed a temporary file
+
+Ids: final-2. Tier 2. Status: open
+
+**Found by** an independent model that tested the fixes of Ninja builds.
+
+**Symptom.** If a local edge removes an undeclared temporary file that a `--remote` edge has read, later builds run that edge without the file, and fail.
+
+**Cause.** `listDirectoryChanges` accepts removals only for directories. d0559017 has the bug too.
+
+**Fix.** None attempted. The edge that created the file would have to run again too.
+
+**Test.** `TestLaterEdgeRemovesATemporaryFileThatWasRead` in `test/ninjaparity` is expected to fail.

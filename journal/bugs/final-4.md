@@ -1,0 +1,13 @@
+# final-4: a removal by the user is taken for that of a target of Ninja
+
+Ids: final-4. Tier 1. Status: open
+
+**Found by** an independent model that tested the fixes of Ninja builds.
+
+**Symptom.** If you run a target with Ninja itself and then remove a directory in the build directory, a remote edge that has used the directory is not run again, as under Ninja.
+
+**Cause.** `acceptRemovalsByNinja` cannot date a removal, so any dependent edge that Ninja has run explains it. d0559017 misses the removal too.
+
+**Fix.** None attempted. Counting the removal would bring back [files-7](files-7.md).
+
+**Test.** `TestUserRemovesAUsedDirectoryAfterATargetOfNinja` in `test/ninjaparity` allows the failure.
