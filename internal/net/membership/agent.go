@@ -24,7 +24,7 @@ type AgentConfig struct {
 	Dialer      *transport.Dialer
 	// Credentials receives the pool's revocation check.
 	Credentials *identity.Credentials
-	// ConnectRouter precedes each session, and keeps a link to that controller's router until ctx ends.
+	// ConnectRouter runs once a controller has accepted the hello, and keeps a link to that controller's router until ctx ends.
 	ConnectRouter func(ctx context.Context, target transport.Target) error
 	// GetLoad is called for every heartbeat, and must not block.
 	GetLoad func() *pb.NodeLoad

@@ -120,10 +120,6 @@ func (a *Agent) runSession(ctx context.Context, address string) error {
 	}
 	defer a.removeSession(session)
 
-	// The node must be able to receive envelopes before it is given a shard.
-	if err := a.config.ConnectRouter(ctx, target); err != nil {
-		return fmt.Errorf("connect to the router: %w", err)
-	}
 	hello := &pb.SessionHello{Session: rand.Uint64(), Record: a.config.Self, History: a.GetHistory(), StartTimeUnixNs: a.startTime.UnixNano()}
 	control.SendMessage(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Hello{Hello: hello}})
 	firstFrame, err := receiveFirstFrame[pb.ControllerSessionFrame](control)
@@ -137,7 +133,7 @@ func (a *Agent) runSession(ctx context.Context, address string) error {
 		return errors.Join(errors.New("the controller refused the session"), a.checkControllerHistory(history))
 	}
 	session.controlSilence.resetSilence()
-	bulk, err := a.dialLink(ctx, target, transport.LaneBulk)
+	bulk, err := a.dialBulkAndRouterLinks(ctx, target)
 	if err != nil {
 		return err
 	}
@@ -156,6 +152,19 @@ func (a *Agent) runSession(ctx context.Context, address string) error {
 	readLink(control, &session.controlSilence)
 	readers.Wait()
 	return context.Cause(ctx)
+}
+
+// dialBulkAndRouterLinks returns the bulk link once the router link exists too, because the node must be able to receive
+// envelopes before it is given a shard. target must have accepted the hello: its router keeps one link for each
+// node name, so the link of a duplicate agent would replace that of the original.
+func (a *Agent) dialBulkAndRouterLinks(ctx context.Context, target transport.Target) (*transport.Link, error) {
+	routerResult := make(chan error, 1)
+	go func() { routerResult <- a.config.ConnectRouter(ctx, target) }() // Concurrent, because both dials count toward UnreachableTimeout.
+	bulk, err := a.dialLink(ctx, target, transport.LaneBulk)
+	if routerErr := <-routerResult; routerErr != nil {
+		return nil, fmt.Errorf("connect to the router: %w", routerErr)
+	}
+	return bulk, err
 }
 
 // dialLink returns a link that closes when ctx ends.

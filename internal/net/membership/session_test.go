@@ -99,10 +99,16 @@ func (c *testController) waitForSessionCount(t *testing.T, expected int32) {
 // startAgent starts an agent with the credentials of node-0. It answers a directive with a gate
 // status, and any other frame with ended.
 func startAgent(t *testing.T, pool *transporttest.Pool, record *pb.NodeRecord, addresses ...string) (agent *Agent, stop func()) {
+	agent = newTestAgent(t, pool, record, addresses...)
+	return agent, runInBackground(t, agent.MaintainSessions)
+}
+
+// newTestAgent returns the agent of startAgent without starting its sessions.
+func newTestAgent(t *testing.T, pool *transporttest.Pool, record *pb.NodeRecord, addresses ...string) *Agent {
 	credentials := pool.IssueCredentials(identity.RoleNode, "node-0")
 	dialer := transport.NewDialer(credentials)
 	t.Cleanup(dialer.Close)
-	agent = NewAgent(AgentConfig{
+	return NewAgent(AgentConfig{
 		ConnectRouter: func(context.Context, transport.Target) error { return nil },
 		Self:          record, Controllers: addresses, Dialer: dialer, Credentials: credentials,
 		GetLoad:          func() *pb.NodeLoad { return &pb.NodeLoad{ThreadCount: 7} },
@@ -115,7 +121,6 @@ func startAgent(t *testing.T, pool *transporttest.Pool, record *pb.NodeRecord, a
 			}
 		},
 	})
-	return agent, runInBackground(t, agent.MaintainSessions)
 }
 
 func startSession(t *testing.T) (*transporttest.Pool, *testController, *Agent) {
