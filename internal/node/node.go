@@ -154,6 +154,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 		Self: n.record, Controllers: config.Controllers, Dialer: n.dialer, Credentials: credentials,
 		ConnectRouter: n.mesh.ConnectRouter, GetLoad: n.getLoad, HandleShares: n.handleShares,
 		HandleFrame: n.handleFrame, HandleViewChange: n.handleViewChange,
+		DisconnectDedicatedRouters: func() { n.mesh.SetDedicatedRouters(ctx, nil) },
 	})
 	n.mesh.HandleFrames(mesh.ProtocolEnvelopes, n.handleBatch)
 	if n.logs, err = eventlog.NewService(filepath.Join(config.DataDirectory, "logs"), peer, n.mesh); err != nil {

@@ -34,6 +34,8 @@ type AgentConfig struct {
 	HandleFrame func(session *Session, frame *pb.ControllerFrame)
 	// HandleViewChange runs after the pool view has changed.
 	HandleViewChange func()
+	// DisconnectDedicatedRouters, unless it is nil, runs when the agent is refused as a duplicate and follows no view. It must not block.
+	DisconnectDedicatedRouters func()
 }
 
 // Agent keeps a node's sessions with all controllers, and its copy of the pool view.

@@ -127,7 +127,7 @@ func (a *Agent) runSession(ctx context.Context, address string) error {
 		return fmt.Errorf("wait for the first heartbeat: %w", err)
 	}
 	if address := firstFrame.GetEarlierAgentAddress(); address != "" {
-		return a.recordRefusal(newDuplicateError(a.config.Self.Peer.Name, address))
+		return a.handleDuplicateRefusal(address)
 	}
 	if history := firstFrame.GetHistory(); history != nil {
 		return errors.Join(errors.New("the controller refused the session"), a.checkControllerHistory(history))

@@ -17,6 +17,17 @@ func newDuplicateError(node ids.Node, address string) error {
 	return fmt.Errorf("another agent with the credentials of node %s runs at %s; give each machine its own credentials", node, address)
 }
 
+// handleDuplicateRefusal records and returns the refusal in favor of the agent at address. If this agent was
+// accepted earlier, it still has links to the dedicated routers, and each redial would replace a link of that agent.
+func (a *Agent) handleDuplicateRefusal(address string) error {
+	a.mu.Lock()
+	if a.source == nil && a.config.DisconnectDedicatedRouters != nil {
+		a.config.DisconnectDedicatedRouters()
+	}
+	a.mu.Unlock()
+	return a.recordRefusal(newDuplicateError(a.config.Self.Peer.Name, address))
+}
+
 // refuseDuplicateAgent reports whether an earlier agent with the name in hello still has a session. If that agent answers, it says so on link.
 // Two such agents would otherwise replace each other's sessions, and each change counts as a crash. After a
 // restart the earlier session ends at once, or when it has been silent for UnreachableTimeout.
