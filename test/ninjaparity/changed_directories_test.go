@@ -104,18 +104,18 @@ func TestNinjaRemovesATemporaryDirectoryOfTheSources(t *testing.T) {
 	})
 }
 
-// buildStagedProject runs script as a remote edge between local edges that fill and empty the directory "stage".
-func (p *project) buildStagedProject(script string) {
-	p.addStatements(formatEdge("prepared:", "mkdir -p stage && echo input > stage/input && touch prepared"))
+// buildStagedProject runs script as a remote edge between local edges that fill and empty directory.
+func (p *project) buildStagedProject(directory, script string) {
+	p.addStatements(formatEdge("prepared:", "mkdir -p "+directory+" && echo input > "+directory+"/input && touch prepared"))
 	p.addEdge("index: prepared", script)
-	p.addStatements(formatEdge("cleaned: index", "rm -f stage/* && touch cleaned"))
+	p.addStatements(formatEdge("cleaned: index", "rm -f "+directory+"/* && touch cleaned"))
 	p.requireBuild()
 	p.requireFile("out/index", "input\n")
 }
 
 func TestLaterEdgeEmptiesAListedDirectory(t *testing.T) {
 	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
-		p.buildStagedProject("ls stage > index")
+		p.buildStagedProject("stage", "ls stage > index")
 		p.requireNoWork()
 		p.requireFile("out/index", "input\n")
 	})
@@ -123,7 +123,7 @@ func TestLaterEdgeEmptiesAListedDirectory(t *testing.T) {
 
 func TestLaterEdgeRemovesATemporaryFileThatWasRead(t *testing.T) {
 	runInModes(t, []mode{withRemoteScripts}, func(t *testing.T, p *project) {
-		p.buildStagedProject("cat stage/input > index")
+		p.buildStagedProject("stage", "cat stage/input > index")
 		knownbug.ExpectFailure(t, "final-2", 0, p.runBuild().ExitCode)
 	})
 }
@@ -141,5 +141,13 @@ func TestUserRemovesAUsedDirectoryAfterATargetOfNinja(t *testing.T) {
 		p.requireBuild("index")
 		// Whether the log has a time for such a target depends on the version of Ninja.
 		knownbug.AllowFailure(t, "final-4", "absent\n", p.readFile("out/index"))
+	})
+}
+
+func TestLaterEdgeEmptiesAListedDirectoryOfTheSources(t *testing.T) {
+	runInModes(t, []mode{withRemoteScripts}, func(t *testing.T, p *project) {
+		p.buildStagedProject("../stage", "ls ../stage > index")
+		p.requireBuild()
+		knownbug.ExpectFailure(t, "final-5", "input\n", p.readFile("out/index"))
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"allstop/test/harness"
+	"allstop/test/harness/knownbug"
 )
 
 func TestStoppedNodesDoNotBlockRestoredControllers(t *testing.T) {
@@ -46,4 +47,11 @@ func TestRestoredQuorumIsHealthyAndRefusesRequestsUntilNodesRestart(t *testing.T
 	for _, controller := range p.controllers {
 		controller.waitForHealth(http.StatusOK)
 	}
+
+	stopDaemons(p.nodes...)
+	startDaemons(p.nodes...)
+	stderr := p.runAs("operator", "ps").Stderr
+	t.Run("first request after the restart", func(t *testing.T) {
+		knownbug.AllowFailure(t, "final-6", false, strings.Contains(stderr, "the controllers have lost state"))
+	})
 }

@@ -51,7 +51,7 @@ def main():
 				for _, thread := range s.RequireCompleteSnapshot(pool.Client).Threads {
 					require.Less(t, len(lastValues), 30, "threads that have run without a stop during a replay")
 					if thread.Activity == "queued" && lastValues[thread.ID] > 0 {
-						require.Empty(t, thread.Frames)
+						require.Empty(t, thread.Frames, "frames need the check of their values below")
 						replayingThread = thread
 						queuedCounts[thread.ID]++
 						maxQueuedCount = max(maxQueuedCount, queuedCounts[thread.ID])
