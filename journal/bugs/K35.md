@@ -8,4 +8,7 @@ Ids: K35. Tier 2. Status: partly fixed (the storm tests; the others can still fa
 
 **Fix.** [K31](K31.md) removes two causes of split storms. `TestTutorial` passed 5 of 5 runs and `TestDeadlockAmong300Commands` 4 of 4 on loaded cores, so their failures were not traced. The other tests were not examined.
 
+Two later failures were races in the tests. `TestTutorial` took the moment at which `main` had spawned its first case for the end, which also has two threads; it now waits until 299 have ended.
+In `TestFileOperationsThatANodeLacksWork`, a test that ran on the client rightly kept another's update from being installed; those two now run in order. No assertion has changed.
+
 **Test.** Those of K31. What is left has no test of its own.

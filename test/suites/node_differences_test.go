@@ -123,7 +123,7 @@ func TestTestsSeeWhatEarlierOnesHaveLeft(t *testing.T) {
 func TestFileOperationsThatANodeLacksWork(t *testing.T) {
 	harness.SkipWithoutPrograms(t, "perl")
 	log := newComparison(t).requireResultsOfCTest("", "mkdir old; echo 1 >old/file",
-		scriptTest{name: "renames_directory", script: `perl -e 'rename("old", "new") or die $!'`},
+		scriptTest{name: "renames_directory", script: `perl -e 'rename("old", "new") or die $!'`, properties: "DEPENDS sets_time"},
 		scriptTest{name: "sets_time", script: "touch -d @86400 dated"},
 		scriptTest{name: "reads_time", script: "test $(stat -c %Y dated) = 86400", properties: "DEPENDS sets_time"})
 	require.Contains(t, log, "sets_time: it ran on node-")

@@ -28,11 +28,14 @@ const (
 	pollingCommand = "allstop ps"
 	// documentedThreadID stands for the id that deadlockedThread finds in an earlier output.
 	documentedThreadID = "219"
+	deadlockCommand    = "allstop run examples/deadlock/build.star --detach"
 )
 
 var (
 	consoleBlock     = regexp.MustCompile("(?s)```console\n(.*?)```")
 	deadlockedThread = regexp.MustCompile(`(\d+) \(case-217\)`)
+	endedCases       = regexp.MustCompile(`"ended_thread_count": ?299\b`)
+	listingStep      = step{command: "allstop ps --json"}
 )
 
 // normalizations remove what differs between two runs.
@@ -129,5 +132,11 @@ func TestTutorial(t *testing.T) {
 			threadID = match[1]
 		}
 		require.True(t, step.matchesOutput(output), "$ %s\nexpected:\n%s\nactual:\n%s", step.command, step.expectedOutput, output)
+		if step.command == deadlockCommand {
+			// The build also has two threads for a moment while main spawns the cases.
+			harness.WaitUntil(t, "all other cases have ended", func() bool {
+				return endedCases.MatchString(listingStep.runCommand(t, checkout))
+			})
+		}
 	}
 }
