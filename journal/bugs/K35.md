@@ -10,5 +10,6 @@ Ids: K35. Tier 2. Status: partly fixed (the storm tests; the others can still fa
 
 Two later failures were races in the tests. `TestTutorial` took the moment at which `main` had spawned its first case for the end, which also has two threads; it now waits until 299 have ended.
 In `TestFileOperationsThatANodeLacksWork`, a test that ran on the client rightly kept another's update from being installed; those two now run in order. No assertion has changed.
+Two test pools also drew the same random loopback subnet once, and a daemon could not listen. `harness.ReserveSubnet` now reserves it.
 
 **Test.** Those of K31. What is left has no test of its own.

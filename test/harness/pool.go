@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -73,7 +72,7 @@ func startPool(t testing.TB, network *testnet.Network, controllerFlags []string,
 	directory := CreateSearchableDirectory(t)
 	p := &Pool{
 		Client: &Cluster{t: t, Directory: directory, ConfigPath: filepath.Join(directory, "operator.credentials")},
-		t:      t, subnet: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(256)), Network: network,
+		t:      t, subnet: ReserveSubnet(t) + ".", Network: network,
 	}
 	if network != nil {
 		p.Client.wrapCommand = p.addHost("client").WrapCommand

@@ -6,7 +6,6 @@ package operations_test
 import (
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
@@ -59,7 +58,7 @@ type daemon struct {
 func startPool(t *testing.T, options poolOptions) *pool {
 	p := &pool{
 		t: t, directory: harness.CreateSearchableDirectory(t), options: options,
-		subnet: fmt.Sprintf("127.%d.%d", 1+rand.IntN(250), rand.IntN(256)),
+		subnet: harness.ReserveSubnet(t),
 	}
 	harness.RunAllstop(t, "credentials", "create-authority", "--authority", p.getPath("authority")).RequireSuccess(t)
 	for index := range max(options.controllerCount, 1) {
