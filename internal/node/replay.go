@@ -158,13 +158,17 @@ func (t *threadRun) findRedoStep(operation pb.Operation) (*pb.RedoRecord, error)
 	return redo, t.checkStoreError(err)
 }
 
-// redoCall answers request as in an earlier attempt, or fails it if it differs from that attempt's call.
+// redoCall answers request as in an earlier attempt, or, if it differs from that attempt's call, undoes the rewind or fails it.
 func (t *threadRun) redoCall(request *pb.Request, redo *pb.RedoRecord) (*pb.Outcome, error) {
 	if err := t.passGate(pb.Activity_ACTIVITY_CODE); err != nil {
 		return nil, err
 	}
 	if shard.IsRepetition(request, redo.Step) && (request.GetWaitAny() == nil || t.waitSet.HasMember(ids.Thread(redo.Step.Outcome.Thread.Id))) {
 		return t.host.applyEffects(t.host.shard.RecordRedo(t.id, redo)), nil
+	}
+	if t.undoRewind() {
+		t.interpreter.AbortExecution()
+		return nil, errInterrupted
 	}
 	operation := shard.GetOperation(request)
 	divergence := t.describeDivergence(redo.Step, t.describeCall(operation, request))

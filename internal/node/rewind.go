@@ -131,3 +131,13 @@ func (t *thread) rewindHistory(rewind *pb.RewindRecord, failure string) error {
 	t.host.applyEffects(t.host.shard.RewindThread(t.id, rewind))
 	return nil
 }
+
+// undoRewind reverts a rewind after which the thread has diverged or failed, and reports whether there was one.
+// The caller must end the run. In the next one, the call that found the output lost reports or skips that loss.
+func (t *thread) undoRewind() bool {
+	if !shard.CanUndoRewind(t.image) {
+		return false
+	}
+	t.host.applyEffects(t.host.shard.UndoRewind(t.id))
+	return true
+}

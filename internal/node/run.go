@@ -78,6 +78,8 @@ func (t *threadRun) failAtReturn(exit interpreter.Exit, reason string) interpret
 func (t *threadRun) prepareResult(result *pb.Value) error {
 	if redo, err := t.findRedoStep(pb.Operation_OPERATION_UNSPECIFIED); err != nil {
 		return err
+	} else if redo != nil && t.undoRewind() {
+		return errInterrupted
 	} else if redo != nil {
 		return errors.New(t.describeDivergence(redo.Step, "ended"))
 	}

@@ -161,7 +161,7 @@ func (t *thread) runAttempt() *pb.ThreadResult {
 		return t.failWithoutRunning(fmt.Sprintf("%d nodes in a row failed while they ran this thread at the same point", image.CrashCount))
 	default:
 		exit = (&threadRun{thread: t}).runInterpreter()
-		isFatal := exit.Error != "" && image.RetriesLeft == 0
+		isFatal := exit.Error != "" && image.RetriesLeft == 0 && !shard.CanUndoRewind(image)
 		if isFatal && !t.isInterrupted() {
 			// After an error the recording has fewer messages, and the thread's own failure stays the cause of its end.
 			t.archivedMessages, _ = shard.ReadArchivedMessages(image, threadStore{t})
@@ -186,6 +186,8 @@ func (t *thread) runAttempt() *pb.ThreadResult {
 		return nil
 	case exit.Error == "":
 		return &pb.ThreadResult{Thread: t.image.Info.Id, Value: exit.Value}
+	case t.undoRewind():
+		return nil
 	case image.RetriesLeft > 0:
 		t.restartAttempt(exit.Error)
 		return nil

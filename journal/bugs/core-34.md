@@ -1,6 +1,6 @@
 # core-34: after one crash, save_checkpoint or continue_as fails a good build with a divergence, for an output that is never used again
 
-Ids: core-34. Tier 2. Status: partly fixed (`save_checkpoint` after a send of stdout, of more than 64 KiB of content, or of a value computed from it)
+Ids: core-34. Tier 2. Status: fixed
 
 **Found by** an independent model that tested the core.
 
@@ -13,9 +13,10 @@ the thread has sent the digest or the content (`rewindBeforeCheckpoint`). thread
 
 **Rejected on paper.** Never going back past a send. A thread that has sent an unrelated message would then lose an output that it uses after the checkpoint.
 
-**Remainder.** The history does not show whether another value depends on the command. That needs a rewind which can be undone when it diverges.
+The history does not show whether another sent value, such as stdout, depends on the command. The thread then goes back, and the rewind is undone if it diverges ([core-50](core-50.md)).
 
-**Test.** `TestLiveThreadLosesAnOutputAfterASend` (test/recovery). Three cases failed before the fix. The case "checkpoint after stdout" is an expected failure.
+**Test.** `TestLiveThreadLosesAnOutputAfterASend` (test/recovery). Three cases failed before the first fix, and "checkpoint after stdout" and three more before the second.
 
 **Cost.** A checkpoint reads the history once more for each output that is lost for good.
+It tries one rewind for each command with such an output, so n of them can cost n(n+1)/2 runs of commands.
 The test for sent content is a substring search, so very short content can match by chance. The output is then reported lost at its next use.

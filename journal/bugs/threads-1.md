@@ -12,4 +12,4 @@ Ids: threads-1. Tier 2. Status: fixed
 
 **Test.** `TestLiveThreadLosesAnOutputAfterASend` (test/recovery), case "checkpoint after derived content".
 
-**Cost.** If the derived output does differ, the thread diverges, as it did before the fix of core-34. That is part of that bug's remainder.
+**Cost.** If the derived output does differ, the rewind is undone (core-50).

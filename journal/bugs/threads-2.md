@@ -12,4 +12,4 @@ Ids: threads-2. Tier 2. Status: fixed
 
 **Test.** `TestLiveThreadLosesAnOutputAfterASend` (test/recovery), case "checkpoint after file and stdout".
 
-**Cost.** A use of that log after the checkpoint reports it lost. `read_artifact(check = False)` still goes back, and can diverge (core-50).
+**Cost.** A use of that log after the checkpoint reports it lost. `read_artifact(check = False)` still goes back, which is undone if it diverges (core-50).

@@ -14,4 +14,4 @@ The first version kept `inputCount` when sent content cleared the list of lost o
 
 **Test.** `TestLiveThreadLosesAnOutputAfterASend` (test/recovery), case "continue_as after a derived file", and for that mistake "continue_as after three commands".
 
-**Cost.** That earlier output need not be an input, so more commands may run again than necessary, and the rewind can diverge as in core-34.
+**Cost.** That earlier output need not be an input, so more commands may run again than necessary.

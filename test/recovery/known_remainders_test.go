@@ -1,38 +1,14 @@
 package recovery_test
 
 import (
-	"regexp"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"allstop/test/harness"
 	"allstop/test/harness/e2e"
 	"allstop/test/harness/knownbug"
 )
-
-func TestRetryPrintsALineWhoseTextAnEarlierAttemptHasPrintedElsewhere(t *testing.T) {
-	harness.SkipUnlessLong(t)
-	t.Parallel()
-	const source = attemptCountFunction + `
-def compile():
-    if count_attempts() == 1:
-        print("line_warning")
-        fail("transient failure")
-    save_checkpoint()
-    print("line_link")
-    print("line_warning")
-def main():
-    join_thread(spawn_thread(compile, retries = 1))
-`
-	cluster := harness.BorrowCluster(t)
-	build := cluster.SubmitProgram(source, "directory="+t.TempDir())
-	e2e.RequireResult(t, `null`, cluster.WaitForBuild(build))
-	lines := regexp.MustCompile(`line_\w+`).FindAllString(cluster.RunAllstop("logs", build).RequireSuccess(t), -1)
-	require.Subset(t, lines, []string{"line_warning", "line_link"})
-	knownbug.ExpectFailure(t, "storage-7", []string{"line_warning", "line_link", "line_warning"}, lines)
-}
 
 func TestDrainMovesAThreadThatNoLongerNeedsTheLargeNode(t *testing.T) {
 	p := startRelocationPool(t, 93)

@@ -185,7 +185,7 @@ func (x SpillRecord_Log) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SpillRecord_Log.Descriptor instead.
 func (SpillRecord_Log) EnumDescriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{15, 0}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type RegenerateRequest struct {
@@ -796,9 +796,11 @@ type ThreadImage struct {
 	// The offset in history up to which a debugger may have shown the outcomes.
 	ShownOffset uint64 `protobuf:"varint,90,opt,name=shown_offset,json=shownOffset" json:"shown_offset,omitempty"`
 	// The build clock when the thread began the sleep, or the receive with a timeout, that follows its last step.
-	WaitStartNs   *int64 `protobuf:"varint,100,opt,name=wait_start_ns,json=waitStartNs" json:"wait_start_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WaitStartNs *int64 `protobuf:"varint,100,opt,name=wait_start_ns,json=waitStartNs" json:"wait_start_ns,omitempty"`
+	// The lowest offset in history to which the thread may be rewound for a lost output.
+	MinRewindOffset uint64 `protobuf:"varint,110,opt,name=min_rewind_offset,json=minRewindOffset" json:"min_rewind_offset,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ThreadImage) Reset() {
@@ -1062,6 +1064,13 @@ func (x *ThreadImage) GetWaitStartNs() int64 {
 	return 0
 }
 
+func (x *ThreadImage) GetMinRewindOffset() uint64 {
+	if x != nil {
+		return x.MinRewindOffset
+	}
+	return 0
+}
+
 // BreakpointPass is the pass of one logpoint, or breakpoint with a hit condition, at one site.
 type BreakpointPass struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1212,6 +1221,8 @@ type Redo struct {
 	MessageCount uint64     `protobuf:"varint,4,opt,name=message_count,json=messageCount" json:"message_count,omitempty"`
 	// Set after a rewind within one attempt: steps then also marks where the thread slept.
 	HasSleepSteps bool `protobuf:"varint,20,opt,name=has_sleep_steps,json=hasSleepSteps" json:"has_sleep_steps,omitempty"`
+	// Set after a rewind within one attempt, until offset reaches effect_offset or the thread calls the client.
+	Undo          *RewindUndo `protobuf:"bytes,21,opt,name=undo" json:"undo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1281,6 +1292,117 @@ func (x *Redo) GetHasSleepSteps() bool {
 	return false
 }
 
+func (x *Redo) GetUndo() *RewindUndo {
+	if x != nil {
+		return x.Undo
+	}
+	return nil
+}
+
+// RewindUndo is the state that reverts a RewindRecord.
+type RewindUndo struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These fields of the ThreadImage before the rewind.
+	History          *TieredLog `protobuf:"bytes,1,opt,name=history" json:"history,omitempty"`
+	Redo             *Redo      `protobuf:"bytes,2,opt,name=redo" json:"redo,omitempty"`
+	Printed          []uint64   `protobuf:"fixed64,3,rep,packed,name=printed" json:"printed,omitempty"`
+	EffectOffset     uint64     `protobuf:"varint,4,opt,name=effect_offset,json=effectOffset" json:"effect_offset,omitempty"`
+	ShownOffset      uint64     `protobuf:"varint,5,opt,name=shown_offset,json=shownOffset" json:"shown_offset,omitempty"`
+	ClientCallOffset uint64     `protobuf:"varint,6,opt,name=client_call_offset,json=clientCallOffset" json:"client_call_offset,omitempty"`
+	// RewindRecord.offset.
+	RewindOffset uint64 `protobuf:"varint,7,opt,name=rewind_offset,json=rewindOffset" json:"rewind_offset,omitempty"`
+	// The number of messages at the front of the mailbox that history and redo also have.
+	ReturnedCount uint64 `protobuf:"varint,8,opt,name=returned_count,json=returnedCount" json:"returned_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RewindUndo) Reset() {
+	*x = RewindUndo{}
+	mi := &file_allstop_v1_shard_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RewindUndo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RewindUndo) ProtoMessage() {}
+
+func (x *RewindUndo) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_shard_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RewindUndo.ProtoReflect.Descriptor instead.
+func (*RewindUndo) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RewindUndo) GetHistory() *TieredLog {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *RewindUndo) GetRedo() *Redo {
+	if x != nil {
+		return x.Redo
+	}
+	return nil
+}
+
+func (x *RewindUndo) GetPrinted() []uint64 {
+	if x != nil {
+		return x.Printed
+	}
+	return nil
+}
+
+func (x *RewindUndo) GetEffectOffset() uint64 {
+	if x != nil {
+		return x.EffectOffset
+	}
+	return 0
+}
+
+func (x *RewindUndo) GetShownOffset() uint64 {
+	if x != nil {
+		return x.ShownOffset
+	}
+	return 0
+}
+
+func (x *RewindUndo) GetClientCallOffset() uint64 {
+	if x != nil {
+		return x.ClientCallOffset
+	}
+	return 0
+}
+
+func (x *RewindUndo) GetRewindOffset() uint64 {
+	if x != nil {
+		return x.RewindOffset
+	}
+	return 0
+}
+
+func (x *RewindUndo) GetReturnedCount() uint64 {
+	if x != nil {
+		return x.ReturnedCount
+	}
+	return 0
+}
+
 // Channel is a sender's state for one receiver.
 type Channel struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1292,7 +1414,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[10]
+	mi := &file_allstop_v1_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1426,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[10]
+	mi := &file_allstop_v1_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1439,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Channel) GetSequence() uint64 {
@@ -1351,7 +1473,7 @@ type HistoryStep struct {
 
 func (x *HistoryStep) Reset() {
 	*x = HistoryStep{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[11]
+	mi := &file_allstop_v1_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1485,7 @@ func (x *HistoryStep) String() string {
 func (*HistoryStep) ProtoMessage() {}
 
 func (x *HistoryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[11]
+	mi := &file_allstop_v1_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1498,7 @@ func (x *HistoryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryStep.ProtoReflect.Descriptor instead.
 func (*HistoryStep) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HistoryStep) GetOperation() Operation {
@@ -1439,6 +1561,7 @@ type Record struct {
 	//	*Record_Pass
 	//	*Record_Restart
 	//	*Record_WaitStartNs
+	//	*Record_UndoRewind
 	Kind isRecord_Kind `protobuf_oneof:"kind"`
 	// With trap: the new ThreadImage.unconsumed_hit.
 	Hit *Hit `protobuf:"bytes,63,opt,name=hit" json:"hit,omitempty"`
@@ -1456,7 +1579,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[12]
+	mi := &file_allstop_v1_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1591,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[12]
+	mi := &file_allstop_v1_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1604,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Record) GetThread() uint32 {
@@ -1669,6 +1792,15 @@ func (x *Record) GetWaitStartNs() int64 {
 	return 0
 }
 
+func (x *Record) GetUndoRewind() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_UndoRewind); ok {
+			return x.UndoRewind
+		}
+	}
+	return false
+}
+
 func (x *Record) GetHit() *Hit {
 	if x != nil {
 		return x.Hit
@@ -1796,6 +1928,11 @@ type Record_WaitStartNs struct {
 	WaitStartNs int64 `protobuf:"varint,100,opt,name=wait_start_ns,json=waitStartNs,oneof"`
 }
 
+type Record_UndoRewind struct {
+	// Applies the thread's Redo.undo.
+	UndoRewind bool `protobuf:"varint,110,opt,name=undo_rewind,json=undoRewind,oneof"`
+}
+
 func (*Record_Call) isRecord_Kind() {}
 
 func (*Record_Redo) isRecord_Kind() {}
@@ -1834,6 +1971,8 @@ func (*Record_Restart) isRecord_Kind() {}
 
 func (*Record_WaitStartNs) isRecord_Kind() {}
 
+func (*Record_UndoRewind) isRecord_Kind() {}
+
 type CallRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Operation Operation              `protobuf:"varint,1,opt,name=operation,enum=allstop.v1.Operation" json:"operation,omitempty"`
@@ -1855,13 +1994,15 @@ type CallRecord struct {
 	WarningHash uint64 `protobuf:"fixed64,9,opt,name=warning_hash,json=warningHash" json:"warning_hash,omitempty"`
 	// For a command that repeats a redo step: the offset in Redo.steps after that step.
 	NextRedoOffset uint64 `protobuf:"varint,20,opt,name=next_redo_offset,json=nextRedoOffset" json:"next_redo_offset,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a print: the hash of the call stack.
+	StackHash     uint64 `protobuf:"fixed64,21,opt,name=stack_hash,json=stackHash" json:"stack_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CallRecord) Reset() {
 	*x = CallRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[13]
+	mi := &file_allstop_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +2014,7 @@ func (x *CallRecord) String() string {
 func (*CallRecord) ProtoMessage() {}
 
 func (x *CallRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[13]
+	mi := &file_allstop_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +2027,7 @@ func (x *CallRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallRecord.ProtoReflect.Descriptor instead.
 func (*CallRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CallRecord) GetOperation() Operation {
@@ -1959,6 +2100,13 @@ func (x *CallRecord) GetNextRedoOffset() uint64 {
 	return 0
 }
 
+func (x *CallRecord) GetStackHash() uint64 {
+	if x != nil {
+		return x.StackHash
+	}
+	return 0
+}
+
 // RedoRecord moves a redo step back into the history.
 type RedoRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1971,7 +2119,7 @@ type RedoRecord struct {
 
 func (x *RedoRecord) Reset() {
 	*x = RedoRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[14]
+	mi := &file_allstop_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2131,7 @@ func (x *RedoRecord) String() string {
 func (*RedoRecord) ProtoMessage() {}
 
 func (x *RedoRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[14]
+	mi := &file_allstop_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2144,7 @@ func (x *RedoRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoRecord.ProtoReflect.Descriptor instead.
 func (*RedoRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RedoRecord) GetStep() *HistoryStep {
@@ -2025,7 +2173,7 @@ type SpillRecord struct {
 
 func (x *SpillRecord) Reset() {
 	*x = SpillRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[15]
+	mi := &file_allstop_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2185,7 @@ func (x *SpillRecord) String() string {
 func (*SpillRecord) ProtoMessage() {}
 
 func (x *SpillRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[15]
+	mi := &file_allstop_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2198,7 @@ func (x *SpillRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpillRecord.ProtoReflect.Descriptor instead.
 func (*SpillRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SpillRecord) GetLog() SpillRecord_Log {
@@ -2078,7 +2226,7 @@ type AcceptRecord struct {
 
 func (x *AcceptRecord) Reset() {
 	*x = AcceptRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[16]
+	mi := &file_allstop_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2238,7 @@ func (x *AcceptRecord) String() string {
 func (*AcceptRecord) ProtoMessage() {}
 
 func (x *AcceptRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[16]
+	mi := &file_allstop_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2251,7 @@ func (x *AcceptRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRecord.ProtoReflect.Descriptor instead.
 func (*AcceptRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AcceptRecord) GetFromShard() uint32 {
@@ -2130,7 +2278,7 @@ type AcknowledgeRecord struct {
 
 func (x *AcknowledgeRecord) Reset() {
 	*x = AcknowledgeRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[17]
+	mi := &file_allstop_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2290,7 @@ func (x *AcknowledgeRecord) String() string {
 func (*AcknowledgeRecord) ProtoMessage() {}
 
 func (x *AcknowledgeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[17]
+	mi := &file_allstop_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2303,7 @@ func (x *AcknowledgeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRecord.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AcknowledgeRecord) GetToShard() uint32 {
@@ -2191,7 +2339,7 @@ type RewindRecord struct {
 
 func (x *RewindRecord) Reset() {
 	*x = RewindRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[18]
+	mi := &file_allstop_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2351,7 @@ func (x *RewindRecord) String() string {
 func (*RewindRecord) ProtoMessage() {}
 
 func (x *RewindRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[18]
+	mi := &file_allstop_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2364,7 @@ func (x *RewindRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewindRecord.ProtoReflect.Descriptor instead.
 func (*RewindRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RewindRecord) GetOffset() uint64 {
@@ -2306,7 +2454,7 @@ type ShardImage struct {
 
 func (x *ShardImage) Reset() {
 	*x = ShardImage{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[19]
+	mi := &file_allstop_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2466,7 @@ func (x *ShardImage) String() string {
 func (*ShardImage) ProtoMessage() {}
 
 func (x *ShardImage) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[19]
+	mi := &file_allstop_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +2479,7 @@ func (x *ShardImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardImage.ProtoReflect.Descriptor instead.
 func (*ShardImage) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardImage) GetFormatVersion() uint32 {
@@ -2514,7 +2662,7 @@ type LinkImage struct {
 
 func (x *LinkImage) Reset() {
 	*x = LinkImage{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[20]
+	mi := &file_allstop_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2674,7 @@ func (x *LinkImage) String() string {
 func (*LinkImage) ProtoMessage() {}
 
 func (x *LinkImage) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[20]
+	mi := &file_allstop_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2687,7 @@ func (x *LinkImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkImage.ProtoReflect.Descriptor instead.
 func (*LinkImage) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LinkImage) GetAcknowledged() uint64 {
@@ -2575,7 +2723,7 @@ type LineageOffset struct {
 
 func (x *LineageOffset) Reset() {
 	*x = LineageOffset{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[21]
+	mi := &file_allstop_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2587,7 +2735,7 @@ func (x *LineageOffset) String() string {
 func (*LineageOffset) ProtoMessage() {}
 
 func (x *LineageOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[21]
+	mi := &file_allstop_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2600,7 +2748,7 @@ func (x *LineageOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageOffset.ProtoReflect.Descriptor instead.
 func (*LineageOffset) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LineageOffset) GetDigest() []byte {
@@ -2663,7 +2811,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"endClockNs\"8\n" +
 	"\x06Credit\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\rR\breceiver\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\x95\x0e\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xc1\x0e\n" +
 	"\vThreadImage\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12'\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.allstop.v1.EntryR\x05entry\x12#\n" +
@@ -2702,7 +2850,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x12accepted_sequences\x18P \x03(\v2..allstop.v1.ThreadImage.AcceptedSequencesEntryR\x11acceptedSequences\x12W\n" +
 	"\x10required_credits\x18Q \x03(\v2,.allstop.v1.ThreadImage.RequiredCreditsEntryR\x0frequiredCredits\x12!\n" +
 	"\fshown_offset\x18Z \x01(\x04R\vshownOffset\x12)\n" +
-	"\rwait_start_ns\x18d \x01(\x03B\x05\xaa\x01\x02\b\x01R\vwaitStartNs\x1aP\n" +
+	"\rwait_start_ns\x18d \x01(\x03B\x05\xaa\x01\x02\b\x01R\vwaitStartNs\x12*\n" +
+	"\x11min_rewind_offset\x18n \x01(\x04R\x0fminRewindOffset\x1aP\n" +
 	"\rChannelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.allstop.v1.ChannelR\x05value:\x028\x01\x1a=\n" +
@@ -2728,13 +2877,24 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"PassRecord\x12.\n" +
 	"\x04pass\x18\x01 \x01(\v2\x1a.allstop.v1.BreakpointPassR\x04pass\x12'\n" +
-	"\x04line\x18\x02 \x01(\v2\x13.allstop.v1.LogLineR\x04line\"\xbd\x01\n" +
+	"\x04line\x18\x02 \x01(\v2\x13.allstop.v1.LogLineR\x04line\"\xe9\x01\n" +
 	"\x04Redo\x12+\n" +
 	"\x05steps\x18\x01 \x01(\v2\x15.allstop.v1.TieredLogR\x05steps\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12#\n" +
 	"\reffect_offset\x18\x03 \x01(\x04R\feffectOffset\x12#\n" +
 	"\rmessage_count\x18\x04 \x01(\x04R\fmessageCount\x12&\n" +
-	"\x0fhas_sleep_steps\x18\x14 \x01(\bR\rhasSleepSteps\"P\n" +
+	"\x0fhas_sleep_steps\x18\x14 \x01(\bR\rhasSleepSteps\x12*\n" +
+	"\x04undo\x18\x15 \x01(\v2\x16.allstop.v1.RewindUndoR\x04undo\"\xbf\x02\n" +
+	"\n" +
+	"RewindUndo\x12/\n" +
+	"\ahistory\x18\x01 \x01(\v2\x15.allstop.v1.TieredLogR\ahistory\x12$\n" +
+	"\x04redo\x18\x02 \x01(\v2\x10.allstop.v1.RedoR\x04redo\x12\x18\n" +
+	"\aprinted\x18\x03 \x03(\x06R\aprinted\x12#\n" +
+	"\reffect_offset\x18\x04 \x01(\x04R\feffectOffset\x12!\n" +
+	"\fshown_offset\x18\x05 \x01(\x04R\vshownOffset\x12,\n" +
+	"\x12client_call_offset\x18\x06 \x01(\x04R\x10clientCallOffset\x12#\n" +
+	"\rrewind_offset\x18\a \x01(\x04R\frewindOffset\x12%\n" +
+	"\x0ereturned_count\x18\b \x01(\x04R\rreturnedCount\"P\n" +
 	"\aChannel\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12)\n" +
 	"\x10outstanding_size\x18\x02 \x01(\x04R\x0foutstandingSize\"\xf2\x01\n" +
@@ -2743,7 +2903,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x13.allstop.v1.RequestR\arequest\x12-\n" +
 	"\aoutcome\x18\x03 \x01(\v2\x13.allstop.v1.OutcomeR\aoutcome\x123\n" +
 	"\amessage\x18\x04 \x01(\v2\x19.allstop.v1.ThreadMessageR\amessage\x12\x1b\n" +
-	"\ttext_hash\x18\x05 \x01(\x06R\btextHash\"\x9e\b\n" +
+	"\ttext_hash\x18\x05 \x01(\x06R\btextHash\"\xc1\b\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x12,\n" +
 	"\x04call\x18\x02 \x01(\v2\x16.allstop.v1.CallRecordH\x00R\x04call\x12,\n" +
@@ -2767,12 +2927,14 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x04pass\x18= \x01(\v2\x16.allstop.v1.PassRecordH\x00R\x04pass\x12\x1a\n" +
 	"\arestart\x18> \x01(\bH\x00R\arestart\x12$\n" +
 	"\rwait_start_ns\x18d \x01(\x03H\x00R\vwaitStartNs\x12!\n" +
+	"\vundo_rewind\x18n \x01(\bH\x00R\n" +
+	"undoRewind\x12!\n" +
 	"\x03hit\x18? \x01(\v2\x0f.allstop.v1.HitR\x03hit\x12%\n" +
 	"\x0eformat_version\x18\x0f \x01(\rR\rformatVersion\x129\n" +
 	"\trecording\x18\x19 \x01(\v2\x1b.allstop.v1.ThreadRecordingR\trecording\x12+\n" +
 	"\x05spans\x18\x11 \x01(\v2\x15.allstop.v1.SpanBatchR\x05spans\x12(\n" +
 	"\x10saved_span_count\x18\x12 \x01(\x04R\x0esavedSpanCountB\x06\n" +
-	"\x04kind\"\xbb\x03\n" +
+	"\x04kind\"\xda\x03\n" +
 	"\n" +
 	"CallRecord\x123\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x15.allstop.v1.OperationR\toperation\x12-\n" +
@@ -2784,7 +2946,9 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x10collects_failure\x18\a \x01(\bR\x0fcollectsFailure\x12%\n" +
 	"\x0esynced_digests\x18\b \x03(\fR\rsyncedDigests\x12!\n" +
 	"\fwarning_hash\x18\t \x01(\x06R\vwarningHash\x12(\n" +
-	"\x10next_redo_offset\x18\x14 \x01(\x04R\x0enextRedoOffset\"Z\n" +
+	"\x10next_redo_offset\x18\x14 \x01(\x04R\x0enextRedoOffset\x12\x1d\n" +
+	"\n" +
+	"stack_hash\x18\x15 \x01(\x06R\tstackHash\"Z\n" +
 	"\n" +
 	"RedoRecord\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.allstop.v1.HistoryStepR\x04step\x12\x1f\n" +
@@ -2905,7 +3069,7 @@ func file_allstop_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_allstop_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_allstop_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_allstop_v1_shard_proto_goTypes = []any{
 	(Operation)(0),            // 0: allstop.v1.Operation
 	(SpillRecord_Log)(0),      // 1: allstop.v1.SpillRecord.Log
@@ -2919,119 +3083,123 @@ var file_allstop_v1_shard_proto_goTypes = []any{
 	(*BreakpointPass)(nil),    // 9: allstop.v1.BreakpointPass
 	(*PassRecord)(nil),        // 10: allstop.v1.PassRecord
 	(*Redo)(nil),              // 11: allstop.v1.Redo
-	(*Channel)(nil),           // 12: allstop.v1.Channel
-	(*HistoryStep)(nil),       // 13: allstop.v1.HistoryStep
-	(*Record)(nil),            // 14: allstop.v1.Record
-	(*CallRecord)(nil),        // 15: allstop.v1.CallRecord
-	(*RedoRecord)(nil),        // 16: allstop.v1.RedoRecord
-	(*SpillRecord)(nil),       // 17: allstop.v1.SpillRecord
-	(*AcceptRecord)(nil),      // 18: allstop.v1.AcceptRecord
-	(*AcknowledgeRecord)(nil), // 19: allstop.v1.AcknowledgeRecord
-	(*RewindRecord)(nil),      // 20: allstop.v1.RewindRecord
-	(*ShardImage)(nil),        // 21: allstop.v1.ShardImage
-	(*LinkImage)(nil),         // 22: allstop.v1.LinkImage
-	(*LineageOffset)(nil),     // 23: allstop.v1.LineageOffset
-	nil,                       // 24: allstop.v1.ThreadImage.ChannelsEntry
-	nil,                       // 25: allstop.v1.ThreadImage.UncreditedEntry
-	nil,                       // 26: allstop.v1.ThreadImage.AcceptedSequencesEntry
-	nil,                       // 27: allstop.v1.ThreadImage.RequiredCreditsEntry
-	nil,                       // 28: allstop.v1.ShardImage.ForwardsEntry
-	nil,                       // 29: allstop.v1.ShardImage.PassCountsEntry
-	nil,                       // 30: allstop.v1.ShardImage.AnsweredPassCountsEntry
-	nil,                       // 31: allstop.v1.ShardImage.SatisfiedPassCountsEntry
-	(*ArtifactRef)(nil),       // 32: allstop.v1.ArtifactRef
-	(*ThreadRef)(nil),         // 33: allstop.v1.ThreadRef
-	(*Value)(nil),             // 34: allstop.v1.Value
-	(*ThreadResult)(nil),      // 35: allstop.v1.ThreadResult
-	(*LogEntryRef)(nil),       // 36: allstop.v1.LogEntryRef
-	(*ThreadInfo)(nil),        // 37: allstop.v1.ThreadInfo
-	(*Entry)(nil),             // 38: allstop.v1.Entry
-	(*TieredLog)(nil),         // 39: allstop.v1.TieredLog
-	(*Hit)(nil),               // 40: allstop.v1.Hit
-	(*LogLine)(nil),           // 41: allstop.v1.LogLine
-	(*Request)(nil),           // 42: allstop.v1.Request
-	(*Outcome)(nil),           // 43: allstop.v1.Outcome
-	(*ThreadRecording)(nil),   // 44: allstop.v1.ThreadRecording
-	(*SpanBatch)(nil),         // 45: allstop.v1.SpanBatch
-	(*RecordingArchive)(nil),  // 46: allstop.v1.RecordingArchive
+	(*RewindUndo)(nil),        // 12: allstop.v1.RewindUndo
+	(*Channel)(nil),           // 13: allstop.v1.Channel
+	(*HistoryStep)(nil),       // 14: allstop.v1.HistoryStep
+	(*Record)(nil),            // 15: allstop.v1.Record
+	(*CallRecord)(nil),        // 16: allstop.v1.CallRecord
+	(*RedoRecord)(nil),        // 17: allstop.v1.RedoRecord
+	(*SpillRecord)(nil),       // 18: allstop.v1.SpillRecord
+	(*AcceptRecord)(nil),      // 19: allstop.v1.AcceptRecord
+	(*AcknowledgeRecord)(nil), // 20: allstop.v1.AcknowledgeRecord
+	(*RewindRecord)(nil),      // 21: allstop.v1.RewindRecord
+	(*ShardImage)(nil),        // 22: allstop.v1.ShardImage
+	(*LinkImage)(nil),         // 23: allstop.v1.LinkImage
+	(*LineageOffset)(nil),     // 24: allstop.v1.LineageOffset
+	nil,                       // 25: allstop.v1.ThreadImage.ChannelsEntry
+	nil,                       // 26: allstop.v1.ThreadImage.UncreditedEntry
+	nil,                       // 27: allstop.v1.ThreadImage.AcceptedSequencesEntry
+	nil,                       // 28: allstop.v1.ThreadImage.RequiredCreditsEntry
+	nil,                       // 29: allstop.v1.ShardImage.ForwardsEntry
+	nil,                       // 30: allstop.v1.ShardImage.PassCountsEntry
+	nil,                       // 31: allstop.v1.ShardImage.AnsweredPassCountsEntry
+	nil,                       // 32: allstop.v1.ShardImage.SatisfiedPassCountsEntry
+	(*ArtifactRef)(nil),       // 33: allstop.v1.ArtifactRef
+	(*ThreadRef)(nil),         // 34: allstop.v1.ThreadRef
+	(*Value)(nil),             // 35: allstop.v1.Value
+	(*ThreadResult)(nil),      // 36: allstop.v1.ThreadResult
+	(*LogEntryRef)(nil),       // 37: allstop.v1.LogEntryRef
+	(*ThreadInfo)(nil),        // 38: allstop.v1.ThreadInfo
+	(*Entry)(nil),             // 39: allstop.v1.Entry
+	(*TieredLog)(nil),         // 40: allstop.v1.TieredLog
+	(*Hit)(nil),               // 41: allstop.v1.Hit
+	(*LogLine)(nil),           // 42: allstop.v1.LogLine
+	(*Request)(nil),           // 43: allstop.v1.Request
+	(*Outcome)(nil),           // 44: allstop.v1.Outcome
+	(*ThreadRecording)(nil),   // 45: allstop.v1.ThreadRecording
+	(*SpanBatch)(nil),         // 46: allstop.v1.SpanBatch
+	(*RecordingArchive)(nil),  // 47: allstop.v1.RecordingArchive
 }
 var file_allstop_v1_shard_proto_depIdxs = []int32{
-	32, // 0: allstop.v1.RegenerateRequest.artifact:type_name -> allstop.v1.ArtifactRef
+	33, // 0: allstop.v1.RegenerateRequest.artifact:type_name -> allstop.v1.ArtifactRef
 	4,  // 1: allstop.v1.EnvelopeBatch.envelopes:type_name -> allstop.v1.Envelope
 	5,  // 2: allstop.v1.Envelope.message:type_name -> allstop.v1.ThreadMessage
 	8,  // 3: allstop.v1.Envelope.spawn:type_name -> allstop.v1.ThreadImage
 	6,  // 4: allstop.v1.Envelope.result:type_name -> allstop.v1.ResultEntry
 	7,  // 5: allstop.v1.Envelope.credit:type_name -> allstop.v1.Credit
-	33, // 6: allstop.v1.ThreadMessage.from:type_name -> allstop.v1.ThreadRef
-	34, // 7: allstop.v1.ThreadMessage.value:type_name -> allstop.v1.Value
-	35, // 8: allstop.v1.ResultEntry.result:type_name -> allstop.v1.ThreadResult
-	36, // 9: allstop.v1.ResultEntry.ref:type_name -> allstop.v1.LogEntryRef
-	37, // 10: allstop.v1.ThreadImage.info:type_name -> allstop.v1.ThreadInfo
-	38, // 11: allstop.v1.ThreadImage.entry:type_name -> allstop.v1.Entry
-	39, // 12: allstop.v1.ThreadImage.history:type_name -> allstop.v1.TieredLog
+	34, // 6: allstop.v1.ThreadMessage.from:type_name -> allstop.v1.ThreadRef
+	35, // 7: allstop.v1.ThreadMessage.value:type_name -> allstop.v1.Value
+	36, // 8: allstop.v1.ResultEntry.result:type_name -> allstop.v1.ThreadResult
+	37, // 9: allstop.v1.ResultEntry.ref:type_name -> allstop.v1.LogEntryRef
+	38, // 10: allstop.v1.ThreadImage.info:type_name -> allstop.v1.ThreadInfo
+	39, // 11: allstop.v1.ThreadImage.entry:type_name -> allstop.v1.Entry
+	40, // 12: allstop.v1.ThreadImage.history:type_name -> allstop.v1.TieredLog
 	11, // 13: allstop.v1.ThreadImage.redo:type_name -> allstop.v1.Redo
 	5,  // 14: allstop.v1.ThreadImage.mailbox:type_name -> allstop.v1.ThreadMessage
-	24, // 15: allstop.v1.ThreadImage.channels:type_name -> allstop.v1.ThreadImage.ChannelsEntry
-	25, // 16: allstop.v1.ThreadImage.uncredited:type_name -> allstop.v1.ThreadImage.UncreditedEntry
+	25, // 15: allstop.v1.ThreadImage.channels:type_name -> allstop.v1.ThreadImage.ChannelsEntry
+	26, // 16: allstop.v1.ThreadImage.uncredited:type_name -> allstop.v1.ThreadImage.UncreditedEntry
 	0,  // 17: allstop.v1.ThreadImage.open_client_call:type_name -> allstop.v1.Operation
-	40, // 18: allstop.v1.ThreadImage.unconsumed_hit:type_name -> allstop.v1.Hit
+	41, // 18: allstop.v1.ThreadImage.unconsumed_hit:type_name -> allstop.v1.Hit
 	9,  // 19: allstop.v1.ThreadImage.passes:type_name -> allstop.v1.BreakpointPass
-	26, // 20: allstop.v1.ThreadImage.accepted_sequences:type_name -> allstop.v1.ThreadImage.AcceptedSequencesEntry
-	27, // 21: allstop.v1.ThreadImage.required_credits:type_name -> allstop.v1.ThreadImage.RequiredCreditsEntry
+	27, // 20: allstop.v1.ThreadImage.accepted_sequences:type_name -> allstop.v1.ThreadImage.AcceptedSequencesEntry
+	28, // 21: allstop.v1.ThreadImage.required_credits:type_name -> allstop.v1.ThreadImage.RequiredCreditsEntry
 	9,  // 22: allstop.v1.PassRecord.pass:type_name -> allstop.v1.BreakpointPass
-	41, // 23: allstop.v1.PassRecord.line:type_name -> allstop.v1.LogLine
-	39, // 24: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
-	0,  // 25: allstop.v1.HistoryStep.operation:type_name -> allstop.v1.Operation
-	42, // 26: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
-	43, // 27: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
-	5,  // 28: allstop.v1.HistoryStep.message:type_name -> allstop.v1.ThreadMessage
-	15, // 29: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
-	16, // 30: allstop.v1.Record.redo:type_name -> allstop.v1.RedoRecord
-	18, // 31: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
-	19, // 32: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
-	35, // 33: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
-	20, // 34: allstop.v1.Record.rewind:type_name -> allstop.v1.RewindRecord
-	33, // 35: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
-	8,  // 36: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
-	17, // 37: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
-	0,  // 38: allstop.v1.Record.client_call:type_name -> allstop.v1.Operation
-	10, // 39: allstop.v1.Record.pass:type_name -> allstop.v1.PassRecord
-	40, // 40: allstop.v1.Record.hit:type_name -> allstop.v1.Hit
-	44, // 41: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
-	45, // 42: allstop.v1.Record.spans:type_name -> allstop.v1.SpanBatch
-	0,  // 43: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
-	42, // 44: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
-	43, // 45: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
-	8,  // 46: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
-	41, // 47: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
-	13, // 48: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
-	1,  // 49: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
-	39, // 50: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
-	4,  // 51: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
-	11, // 52: allstop.v1.RewindRecord.redo:type_name -> allstop.v1.Redo
-	5,  // 53: allstop.v1.RewindRecord.returned:type_name -> allstop.v1.ThreadMessage
-	8,  // 54: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
-	39, // 55: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
-	35, // 56: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
-	22, // 57: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
-	41, // 58: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
-	45, // 59: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
-	39, // 60: allstop.v1.ShardImage.lineage:type_name -> allstop.v1.TieredLog
-	23, // 61: allstop.v1.ShardImage.lineage_offsets:type_name -> allstop.v1.LineageOffset
-	46, // 62: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
-	28, // 63: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
-	29, // 64: allstop.v1.ShardImage.pass_counts:type_name -> allstop.v1.ShardImage.PassCountsEntry
-	30, // 65: allstop.v1.ShardImage.answered_pass_counts:type_name -> allstop.v1.ShardImage.AnsweredPassCountsEntry
-	31, // 66: allstop.v1.ShardImage.satisfied_pass_counts:type_name -> allstop.v1.ShardImage.SatisfiedPassCountsEntry
-	4,  // 67: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
-	12, // 68: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
-	2,  // 69: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
-	32, // 70: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
-	70, // [70:71] is the sub-list for method output_type
-	69, // [69:70] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	42, // 23: allstop.v1.PassRecord.line:type_name -> allstop.v1.LogLine
+	40, // 24: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
+	12, // 25: allstop.v1.Redo.undo:type_name -> allstop.v1.RewindUndo
+	40, // 26: allstop.v1.RewindUndo.history:type_name -> allstop.v1.TieredLog
+	11, // 27: allstop.v1.RewindUndo.redo:type_name -> allstop.v1.Redo
+	0,  // 28: allstop.v1.HistoryStep.operation:type_name -> allstop.v1.Operation
+	43, // 29: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
+	44, // 30: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
+	5,  // 31: allstop.v1.HistoryStep.message:type_name -> allstop.v1.ThreadMessage
+	16, // 32: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
+	17, // 33: allstop.v1.Record.redo:type_name -> allstop.v1.RedoRecord
+	19, // 34: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
+	20, // 35: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
+	36, // 36: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
+	21, // 37: allstop.v1.Record.rewind:type_name -> allstop.v1.RewindRecord
+	34, // 38: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
+	8,  // 39: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
+	18, // 40: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
+	0,  // 41: allstop.v1.Record.client_call:type_name -> allstop.v1.Operation
+	10, // 42: allstop.v1.Record.pass:type_name -> allstop.v1.PassRecord
+	41, // 43: allstop.v1.Record.hit:type_name -> allstop.v1.Hit
+	45, // 44: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
+	46, // 45: allstop.v1.Record.spans:type_name -> allstop.v1.SpanBatch
+	0,  // 46: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
+	43, // 47: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
+	44, // 48: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
+	8,  // 49: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
+	42, // 50: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
+	14, // 51: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
+	1,  // 52: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
+	40, // 53: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
+	4,  // 54: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
+	11, // 55: allstop.v1.RewindRecord.redo:type_name -> allstop.v1.Redo
+	5,  // 56: allstop.v1.RewindRecord.returned:type_name -> allstop.v1.ThreadMessage
+	8,  // 57: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
+	40, // 58: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
+	36, // 59: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
+	23, // 60: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
+	42, // 61: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
+	46, // 62: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
+	40, // 63: allstop.v1.ShardImage.lineage:type_name -> allstop.v1.TieredLog
+	24, // 64: allstop.v1.ShardImage.lineage_offsets:type_name -> allstop.v1.LineageOffset
+	47, // 65: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
+	29, // 66: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
+	30, // 67: allstop.v1.ShardImage.pass_counts:type_name -> allstop.v1.ShardImage.PassCountsEntry
+	31, // 68: allstop.v1.ShardImage.answered_pass_counts:type_name -> allstop.v1.ShardImage.AnsweredPassCountsEntry
+	32, // 69: allstop.v1.ShardImage.satisfied_pass_counts:type_name -> allstop.v1.ShardImage.SatisfiedPassCountsEntry
+	4,  // 70: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
+	13, // 71: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
+	2,  // 72: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
+	33, // 73: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
+	73, // [73:74] is the sub-list for method output_type
+	72, // [72:73] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_shard_proto_init() }
@@ -3055,7 +3223,7 @@ func file_allstop_v1_shard_proto_init() {
 		(*Envelope_Credit)(nil),
 		(*Envelope_WatchConfirmation)(nil),
 	}
-	file_allstop_v1_shard_proto_msgTypes[12].OneofWrappers = []any{
+	file_allstop_v1_shard_proto_msgTypes[13].OneofWrappers = []any{
 		(*Record_Call)(nil),
 		(*Record_Redo)(nil),
 		(*Record_Accept)(nil),
@@ -3075,6 +3243,7 @@ func file_allstop_v1_shard_proto_init() {
 		(*Record_Pass)(nil),
 		(*Record_Restart)(nil),
 		(*Record_WaitStartNs)(nil),
+		(*Record_UndoRewind)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3082,7 +3251,7 @@ func file_allstop_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_shard_proto_rawDesc), len(file_allstop_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

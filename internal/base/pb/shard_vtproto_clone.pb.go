@@ -219,6 +219,7 @@ func (m *ThreadImage) CloneVT() *ThreadImage {
 	r.IsRestartRequested = m.IsRestartRequested
 	r.HasHitSinceCommand = m.HasHitSinceCommand
 	r.ShownOffset = m.ShownOffset
+	r.MinRewindOffset = m.MinRewindOffset
 	if rhs := m.Printed; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -318,6 +319,7 @@ func (m *Redo) CloneVT() *Redo {
 	r.EffectOffset = m.EffectOffset
 	r.MessageCount = m.MessageCount
 	r.HasSleepSteps = m.HasSleepSteps
+	r.Undo = m.Undo.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -326,6 +328,34 @@ func (m *Redo) CloneVT() *Redo {
 }
 
 func (m *Redo) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *RewindUndo) CloneVT() *RewindUndo {
+	if m == nil {
+		return (*RewindUndo)(nil)
+	}
+	r := new(RewindUndo)
+	r.History = m.History.CloneVT()
+	r.Redo = m.Redo.CloneVT()
+	r.EffectOffset = m.EffectOffset
+	r.ShownOffset = m.ShownOffset
+	r.ClientCallOffset = m.ClientCallOffset
+	r.RewindOffset = m.RewindOffset
+	r.ReturnedCount = m.ReturnedCount
+	if rhs := m.Printed; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Printed = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *RewindUndo) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -857,6 +887,9 @@ func (this *ThreadImage) EqualVT(that *ThreadImage) bool {
 	if p, q := this.WaitStartNs, that.WaitStartNs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.MinRewindOffset != that.MinRewindOffset {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -922,11 +955,60 @@ func (this *Redo) EqualVT(that *Redo) bool {
 	if this.HasSleepSteps != that.HasSleepSteps {
 		return false
 	}
+	if !this.Undo.EqualVT(that.Undo) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Redo) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Redo)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *RewindUndo) EqualVT(that *RewindUndo) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !this.History.EqualVT(that.History) {
+		return false
+	}
+	if !this.Redo.EqualVT(that.Redo) {
+		return false
+	}
+	if len(this.Printed) != len(that.Printed) {
+		return false
+	}
+	for i, vx := range this.Printed {
+		vy := that.Printed[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.EffectOffset != that.EffectOffset {
+		return false
+	}
+	if this.ShownOffset != that.ShownOffset {
+		return false
+	}
+	if this.ClientCallOffset != that.ClientCallOffset {
+		return false
+	}
+	if this.RewindOffset != that.RewindOffset {
+		return false
+	}
+	if this.ReturnedCount != that.ReturnedCount {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RewindUndo) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RewindUndo)
 	if !ok {
 		return false
 	}

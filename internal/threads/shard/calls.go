@@ -1,9 +1,6 @@
 package shard
 
 import (
-	"hash/fnv"
-	"slices"
-
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 )
@@ -76,8 +73,9 @@ func (s *state) applyCall(thread *pb.ThreadImage, call *pb.CallRecord) {
 	case pb.Operation_OPERATION_CONTINUE_AS:
 		s.setCheckpoint(thread, call)
 		s.countLog(thread.History, -1)
+		clearPrintedStacks(thread)
 		thread.Entry, thread.History, thread.HasContinued = call.Request.GetContinueAs(), nil, true
-		thread.CheckpointOffset, thread.EffectOffset, thread.ClientCallOffset, thread.ShownOffset = 0, 0, 0, 0
+		thread.CheckpointOffset, thread.EffectOffset, thread.ClientCallOffset, thread.ShownOffset, thread.MinRewindOffset = 0, 0, 0, 0, 0
 	}
 }
 
@@ -102,7 +100,7 @@ func (s *state) applyEffect(thread *pb.ThreadImage, call *pb.CallRecord, step *p
 			s.collectFailure(ids.Thread(call.Request.GetJoin().Thread.Id))
 		}
 	case pb.Operation_OPERATION_PRINT:
-		step.TextHash = s.printLine(thread, call.Line)
+		step.TextHash = s.printLine(thread, call.Line, call.StackHash)
 	case pb.Operation_OPERATION_RUN_COMMAND, pb.Operation_OPERATION_WRITE_ARTIFACT:
 		if step.TextHash = call.WarningHash; step.TextHash != 0 {
 			removePrintedHash(thread, step.TextHash)
@@ -124,33 +122,9 @@ func (s *state) spawnThread(child *pb.ThreadImage, request *pb.SpawnRequest) {
 	s.getEvents().Spawned = []*pb.ThreadInfo{child.Info}
 }
 
-func hashText(text []byte) uint64 {
-	hasher := fnv.New64a()
-	hasher.Write(text)
-	return hasher.Sum64()
-}
-
-// HashWarning returns the CallRecord.warning_hash of text, which differs from the hash of a line with that text.
-// isRepeated is set if thread has shown the warning in steps that it now repeats.
-func HashWarning(thread *pb.ThreadImage, text []byte) (hash uint64, isRepeated bool) {
-	hash = ^hashText(text)
-	return hash, slices.Contains(thread.Printed, hash)
-}
-
-// removePrintedHash removes one occurrence of hash from thread.Printed, and reports whether there was one.
-func removePrintedHash(thread *pb.ThreadImage, hash uint64) bool {
-	index := slices.Index(thread.Printed, hash)
-	if index >= 0 {
-		// The order of the hashes does not matter, and an attempt usually matches the first.
-		thread.Printed[index] = thread.Printed[0]
-		thread.Printed = thread.Printed[1:]
-	}
-	return index >= 0
-}
-
-// printLine emits line, unless an earlier attempt of thread has. It returns the hash of the text.
-func (s *state) printLine(thread *pb.ThreadImage, line *pb.LogLine) uint64 {
-	hash := hashText(line.Text)
+// printLine emits line, unless an earlier attempt of thread has printed its text with stackHash. It returns the hash of both.
+func (s *state) printLine(thread *pb.ThreadImage, line *pb.LogLine, stackHash uint64) uint64 {
+	hash := combineHashes(hashText(line.Text), stackHash)
 	if removePrintedHash(thread, hash) {
 		return hash
 	}

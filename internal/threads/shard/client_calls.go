@@ -23,4 +23,8 @@ func openClientCall(thread *pb.ThreadImage, operation pb.Operation) {
 	thread.OpenClientCall, thread.ClientCallOffset = operation, GetHistorySize(thread)
 	// A recovered thread must not stop at a breakpoint before a call that the client is already serving.
 	thread.PassedBreakpoints = true
+	if CanUndoRewind(thread) {
+		// The client observes the new run.
+		thread.Redo.Undo = nil
+	}
 }

@@ -106,7 +106,7 @@ func ListSentArtifacts(request *pb.Request) []*pb.ArtifactRef {
 }
 
 // FindPrivateOutput returns the offset of the command since the checkpoint of thread that produced
-// ref. found is false if there is none, or if the thread has since called the client, or has passed to another
+// ref. found is false if there is none, if UndoRewind has excluded it, or if the thread has since called the client, or has passed to another
 // thread either ref, or an output of that command that repeatedOutputs does not show to be reproducible.
 func FindPrivateOutput(thread *pb.ThreadImage, ref *pb.ArtifactRef, repeatedOutputs []*pb.CommandFile, store tieredlog.Store) (offset uint64, found bool, err error) {
 	var outputs []*pb.CommandFile
@@ -123,7 +123,7 @@ func FindPrivateOutput(thread *pb.ThreadImage, ref *pb.ArtifactRef, repeatedOutp
 		})
 		return nil
 	})
-	return offset, err == nil && outputs != nil && !isSent && offset >= thread.ClientCallOffset, err
+	return offset, err == nil && outputs != nil && !isSent && offset >= max(thread.ClientCallOffset, thread.MinRewindOffset), err
 }
 
 // HasSentContent reports whether a message or spawn of thread since its checkpoint has the digest of ref, or the content that the

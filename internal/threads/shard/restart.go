@@ -144,5 +144,7 @@ func (s *state) advanceRedo(thread *pb.ThreadImage, offset uint64) {
 	if thread.Redo.Offset = offset; isRedoComplete(thread.Redo) {
 		s.countLog(thread.Redo.Steps, -1)
 		thread.Redo = nil
+	} else if offset >= thread.Redo.EffectOffset {
+		thread.Redo.Undo = nil
 	}
 }

@@ -58,6 +58,9 @@ func PlanRewind(thread *pb.ThreadImage, rewind *pb.RewindRecord, store tieredlog
 	if redo.Steps = tieredlog.TruncateLog(redo.Steps, end); !isRedoComplete(redo) {
 		rewind.Redo = redo
 	}
+	if err == nil && !rewind.NewAttempt && redo.EffectOffset > 0 {
+		redo.Undo, err = planUndo(thread, rewind, store)
+	}
 	return err
 }
 
@@ -90,13 +93,21 @@ func HasInputSince(thread *pb.ThreadImage, offset uint64, store tieredlog.Store)
 	return hasUnprintedNode, err
 }
 
+// spillLongTail spills log, which must not belong to a shard yet, if its tail has at least tailSize bytes. log may be nil.
+func spillLongTail(log *pb.TieredLog, tailSize int, store tieredlog.Store) error {
+	if len(log.GetTail()) < tailSize {
+		return nil
+	}
+	stored, err := tieredlog.SpillTails([]*pb.TieredLog{log}, store)
+	if err == nil {
+		tieredlog.ApplySpill(log, stored[0])
+	}
+	return err
+}
+
 func appendRedoStep(redo *pb.Redo, step *pb.HistoryStep, store tieredlog.Store) error {
-	if len(redo.Steps.Tail) >= spillSize {
-		stored, err := tieredlog.SpillTails([]*pb.TieredLog{redo.Steps}, store)
-		if err != nil {
-			return err
-		}
-		tieredlog.ApplySpill(redo.Steps, stored[0])
+	if err := spillLongTail(redo.Steps, spillSize, store); err != nil {
+		return err
 	}
 	tieredlog.AppendEntry(redo.Steps, step)
 	if step.Request != nil {
@@ -116,6 +127,7 @@ func (s *state) rewindThread(thread *pb.ThreadImage, rewind *pb.RewindRecord) {
 	thread.Mailbox = slices.Concat(rewind.Returned, thread.Mailbox)
 	thread.EffectOffset, thread.ShownOffset = min(thread.EffectOffset, rewind.Offset), min(thread.ShownOffset, rewind.Offset)
 	thread.ClientCallOffset, thread.OpenClientCall = min(thread.ClientCallOffset, rewind.Offset), pb.Operation_OPERATION_UNSPECIFIED
+	thread.MinRewindOffset = min(thread.MinRewindOffset, rewind.Offset)
 	clearBreakpointState(thread)
 	thread.HasHitSinceCommand, thread.WaitStartNs = false, nil
 	if rewind.NewAttempt {

@@ -89,3 +89,32 @@ func TestOutputStaysPrivateIfOnlyEqualContentIsSent(t *testing.T) {
 		require.Equal(t, expected, isPrivate)
 	}
 }
+
+func TestUndoneRewindsRestoreTheThread(t *testing.T) {
+	shard, thread := newShardWithHistory(pb.Operation_OPERATION_GET_TIME_MS, pb.Operation_OPERATION_GET_TIME_MS, pb.Operation_OPERATION_PRINT)
+	thread.Mailbox = []*pb.ThreadMessage{{Sequence: 1, Credited: true}, {Sequence: 2}}
+	shard.RecordCall(ids.MainThread, &pb.CallRecord{Operation: pb.Operation_OPERATION_RECEIVE_MESSAGE, TakesMessage: true})
+	expected := thread.CloneVT()
+	expected.MinRewindOffset = 1
+	for range 2 {
+		rewindToStart(t, shard)
+		require.Len(t, thread.Mailbox, 2)
+		shard.RecordRedo(ids.MainThread, requireRedoStep(t, thread, pb.Operation_OPERATION_GET_TIME_MS))
+	}
+	shard.UndoRewind(ids.MainThread)
+	require.True(t, expected.EqualVT(thread), "expected %v, got %v", expected, thread)
+}
+
+func TestObservedRewindCannotBeUndone(t *testing.T) {
+	for _, callsClient := range []bool{false, true} {
+		shard, thread := newShardWithHistory(pb.Operation_OPERATION_GET_TIME_MS, pb.Operation_OPERATION_PRINT)
+		rewindToStart(t, shard)
+		require.True(t, CanUndoRewind(thread))
+		if callsClient {
+			shard.BeginClientCall(ids.MainThread, pb.Operation_OPERATION_CALL_CLIENT)
+		} else {
+			shard.RecordRedo(ids.MainThread, requireRedoStep(t, thread, pb.Operation_OPERATION_GET_TIME_MS))
+		}
+		require.False(t, CanUndoRewind(thread))
+	}
+}

@@ -166,7 +166,8 @@ func (s *Shard) CanMove(thread *pb.ThreadImage) bool {
 // CanMoveAfterLogSave is CanMove, as it will be once the coordinator has saved the shard's log lines.
 // A saved line precedes all later ones, under any coordinator.
 func (s *Shard) CanMoveAfterLogSave(thread *pb.ThreadImage) bool {
-	return ids.Shard(thread.Info.Shard) == s.state.id && GetThreadID(thread) != ids.MainThread && len(thread.Channels) == 0
+	return ids.Shard(thread.Info.Shard) == s.state.id && GetThreadID(thread) != ids.MainThread && len(thread.Channels) == 0 &&
+		thread.Redo.GetUndo().GetReturnedCount() == 0 // A move may split the mailbox.
 }
 
 // MoveThread hands thread, which must have this shard's address, to another shard.

@@ -118,6 +118,8 @@ func (s *state) applyRecord(record *pb.Record) {
 		s.endThread(thread, kind.End)
 	case *pb.Record_Rewind:
 		s.rewindThread(thread, kind.Rewind)
+	case *pb.Record_UndoRewind:
+		s.undoRewind(thread)
 	case *pb.Record_Watch:
 		s.watched[ids.Thread(kind.Watch.Id)], s.unansweredWatches[ids.Thread(kind.Watch.Id)] = true, true
 		s.enqueueEnvelope(ids.Shard(kind.Watch.Shard), &pb.Envelope{Thread: kind.Watch.Id, Kind: &pb.Envelope_Watch{Watch: uint32(s.id)}})
