@@ -1,6 +1,6 @@
 # operator-32: one hung disk blocks `drain`
 
-Ids: operator-32. Tier 2. Status: partly fixed (the drain of the node with the hung disk can still wait)
+Ids: operator-32. Tier 2. Status: fixed
 
 **Found by** an independent model that tested the operator's tools.
 
@@ -11,9 +11,9 @@ On the frozen node, `IsDrained` waited for requests that their senders had cance
 
 **Fix.** A timeout counts as a refusal if the target has a `disk` or `network` impairment. A cancelled request confirms nothing and does not delay a drain. A request to the node itself ends with its context.
 
-**Open.** The append of a pin and the rename of a copy hold the lock of a partition of the index. If one of them hangs, `IsDrained` on that node blocks until the disk resumes.
-The lock keeps the index and the directory in agreement; moving the writes out of it was not attempted.
+The append of a pin, and the rename and deletion of a copy, also held the lock of a partition of the index, which `IsDrained`, repair and reads need.
+A second lock now orders those changes, and that of the index is released during them. A copy leaves the index before its file is deleted, and enters it after the rename.
 
-**Test.** `TestDrainDoesNotWaitForTheHungDiskOfAnotherNode`, `TestDrainWaitsOnlyForRequestsThatCanStillBeConfirmed` and `TestRequestToTheOwnHungDiskEndsWithItsContext` (internal/store/artifact). `TestDrainOfANodeWithAHungPinWrite` is expected to fail.
+**Test.** `TestDrainDoesNotWaitForTheHungDiskOfAnotherNode`, `TestDrainWaitsOnlyForRequestsThatCanStillBeConfirmed` and `TestRequestToTheOwnHungDiskEndsWithItsContext` (internal/store/artifact). `TestDrainOfANodeWithAHungPinWrite` covers the lock.
 
 **Cost.** Such a drain waits for one timeout of at least 10 s. With four nodes it leaves two copies, as it does with a full disk.

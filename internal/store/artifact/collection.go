@@ -25,7 +25,7 @@ func (s *store) collectGarbage(isExpired func(build ids.Build) bool, includeOrph
 		s.mutex.Unlock()
 	}
 	removeExpired := memoizeSets(func(builds buildSet) buildSet { return builds.removeBuilds(expired) })
-	s.visitObjects(func(name digest, o *object) {
+	s.changeObjects(func(name digest, o *object) {
 		isOrphan := len(o.pins) == 0
 		for index := range o.pins {
 			o.pins[index].replaceSets(removeExpired)

@@ -89,7 +89,7 @@ func (s *store) renewDirectoryEntry(id contentID, failureCount uint64) error {
 		return err
 	}
 	info, err := temporary.file.Stat()
-	s.visitObject(id.digest, func(o *object) {
+	s.changeObject(id.digest, func(o *object) {
 		if err == nil && o.copy == stale {
 			if err = s.renameCopyLocked(temporary, id, info, stale.source); err == nil {
 				o.copy = temporary.stored

@@ -53,7 +53,7 @@ func (e *evictor) evictCopies() {
 	for ; len(candidates) > 0 && !s.hasSpace(freeSpaceFactor*e.evictableSize, false); candidates = candidates[1:] {
 		oldest := candidates[0]
 		e.evictableSize -= oldest.size
-		s.store.visitObject(oldest.name, func(o *object) { s.store.evictIf(isEvictable, oldest.name, o) })
+		s.store.changeObject(oldest.name, func(o *object) { s.store.evictIf(isEvictable, oldest.name, o) })
 	}
 }
 
@@ -61,7 +61,7 @@ func (e *evictor) evictCopies() {
 // that were fetched from a node that is still alive. Their pins stay until they expire.
 func (s *Service) ReclaimSpace(hasEnded func(build ids.Build) bool) {
 	isEvictable := s.newEvictionFilter(s.store.selectBuilds(hasEnded), true)
-	s.store.visitObjects(func(name digest, o *object) { s.store.evictIf(isEvictable, name, o) })
+	s.store.changeObjects(func(name digest, o *object) { s.store.evictIf(isEvictable, name, o) })
 }
 
 // evictionFilter is called with the object locked.

@@ -5,6 +5,8 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -13,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/base/pb"
-	"allstop/test/harness/knownbug"
+	"allstop/internal/base/wakeup"
 )
 
 // blockReads replaces the file of ref with a FIFO, whose opening blocks until the test ends.
@@ -132,16 +134,22 @@ func TestSearchDoesNotWaitForTheFailedHolder(t *testing.T) {
 
 func TestDrainOfANodeWithAHungPinWrite(t *testing.T) {
 	t.Parallel()
-	hung := startCluster(t, 4).nodes[0]
-	hung.blockPinWrite([]byte("output"))
+	c := startCluster(t, 4)
+	hung, content := c.nodes[0], []byte("output")
+	// This unsynced copy is in the partition of the hung write, and must still be handed over.
+	_, err := hung.PutContent(testBuild+1, bytes.NewReader(content), false)
+	require.NoError(t, err)
+	hung.blockPinWrite(content)
 	hung.startDraining()
-	result, isDrained := make(chan bool, 1), false
-	go func() { result <- hung.IsDrained() }()
-	select {
-	case isDrained = <-result:
-	case <-time.After(waitReportDelay):
-	}
-	knownbug.ExpectFailure(t, "operator-32", true, isDrained)
+	var isDrained atomic.Bool
+	go func() {
+		for !isDrained.Load() && wakeup.SleepFor(t.Context(), 10*time.Millisecond) {
+			hung.repairer.repairReplicas(t.Context())
+			isDrained.Store(hung.IsDrained())
+		}
+	}()
+	c.waitUntil("the node is drained", isDrained.Load)
+	require.True(t, slices.ContainsFunc(c.nodes[1:], func(n *testNode) bool { return n.store.findCopy(computeID(content)) != nil }))
 }
 
 // A regeneration between two reads can itself wait for likelyHolderTimeout, on another node.

@@ -29,13 +29,6 @@ type storedCopy struct {
 	syncFailureCount uint64
 }
 
-// partition holds the objects with one first digest byte. Its lock also covers renaming and
-// deleting their files, so that the index and the directory agree.
-type partition struct {
-	mutex   sync.Mutex
-	objects map[digest]*object
-}
-
 // store is the local half of a Service: files and pins, without any network access.
 type store struct {
 	disk       *disk
@@ -127,6 +120,7 @@ func (s *store) loadCopy(entry fs.DirEntry) {
 		}
 		return
 	}
+	defer s.partitions[name[0]].lockForChange()()
 	o := s.ensureObjectLocked(contentID{name, info.Size()})
 	if isSubstitute {
 		if o.copy != nil {
@@ -165,42 +159,31 @@ func (o *object) attachCopy(stored *storedCopy) {
 }
 
 func (s *store) deleteCopyLocked(name digest, o *object) {
-	if err := removeFile(s.disk.getObjectPath(name)); err != nil {
-		slog.Error("cannot delete artifact", "error", err)
-	}
-	s.detachCopyLocked(name, o)
+	o.detachCopy()
+	s.runFileOperationLocked(name, func() {
+		if err := removeFile(s.disk.getObjectPath(name)); err != nil {
+			slog.Error("cannot delete artifact", "error", err)
+		}
+		s.substituteDamagedName(name)
+	})
 }
 
 // detachCopyLocked removes the copy from the index, and makes room for another if its file is still in the way.
 func (s *store) detachCopyLocked(name digest, o *object) {
+	o.detachCopy()
+	s.runFileOperationLocked(name, func() { s.substituteDamagedName(name) })
+}
+
+func (s *store) substituteDamagedName(name digest) {
 	if _, err := os.Lstat(s.disk.getObjectPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.disk.substituted.Store(name, true)
 	}
+}
+
+func (o *object) detachCopy() {
 	o.copy = nil
 	storedFiles.Dec()
 	storedBytes.Sub(float64(o.size))
-}
-
-// visitObject calls visit with the object locked, if it exists.
-func (s *store) visitObject(name digest, visit func(*object)) {
-	p := &s.partitions[name[0]]
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if o := p.objects[name]; o != nil {
-		visit(o)
-	}
-}
-
-// visitObjects calls visit for every object, with that object locked.
-func (s *store) visitObjects(visit func(digest, *object)) {
-	for index := range s.partitions {
-		p := &s.partitions[index]
-		p.mutex.Lock()
-		for name, o := range p.objects {
-			visit(name, o)
-		}
-		p.mutex.Unlock()
-	}
 }
 
 func (s *store) getPinLog(build ids.Build) *pinLog {
@@ -239,7 +222,7 @@ func (s *store) findCopy(id contentID) (stored *storedCopy) {
 // pinCopy pins an existing copy, without fsync. It returns errAbsent if there is none.
 func (s *store) pinCopy(id contentID, key pinKey, kind pinKind) error {
 	err := errAbsent
-	s.visitObject(id.digest, func(o *object) {
+	s.changeObject(id.digest, func(o *object) {
 		if o.size == id.size && o.copy != nil {
 			err = s.addPinLocked(id, o, key, kind)
 		}
@@ -249,9 +232,7 @@ func (s *store) pinCopy(id contentID, key pinKey, kind pinKind) error {
 
 // pinObject records that build may read id, whether or not the node has a copy.
 func (s *store) pinObject(id contentID, build ids.Build) error {
-	p := &s.partitions[id.digest[0]]
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	defer s.partitions[id.digest[0]].lockForChange()()
 	return s.addPinLocked(id, s.ensureVerifiedObjectLocked(id), pinKey{build: build}, pinFetched)
 }
 
@@ -268,7 +249,9 @@ func (s *store) addPinLocked(id contentID, o *object, key pinKey, kind pinKind) 
 	if pins := o.findPins(key.group); pins != nil && pins.getBuilds(kind).containsBuild(key.build) || kind == pinFetched && o.isPinnedBy(key.build) {
 		return nil
 	}
-	if err := s.getPinLog(key.build).appendRecords(pinRecord{id, key.group, kind}); err != nil {
+	var err error
+	s.runFileOperationLocked(id.digest, func() { err = s.getPinLog(key.build).appendRecords(pinRecord{id, key.group, kind}) })
+	if err != nil {
 		return err
 	}
 	o.ensurePins(key.group).raisePins(kind, newBuildSet(key.build).addBuilds)
@@ -336,9 +319,7 @@ func (s *store) commitCopy(temporary *temporaryFile, id contentID, source *membe
 	if err != nil {
 		return err
 	}
-	p := &s.partitions[id.digest[0]]
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	defer s.partitions[id.digest[0]].lockForChange()()
 	o := s.ensureVerifiedObjectLocked(id)
 	if err := s.addPinLocked(id, o, key, kind); err != nil || o.copy != nil {
 		return err
@@ -353,7 +334,9 @@ func (s *store) commitCopy(temporary *temporaryFile, id contentID, source *membe
 // renameCopyLocked gives temporary, whose metadata is info, the name of id, and completes temporary.stored.
 func (s *store) renameCopyLocked(temporary *temporaryFile, id contentID, info fs.FileInfo, source *member) error {
 	failureCount := s.disk.objectSyncs.failureCount.Load()
-	if err := temporary.renameFile(s.disk.getObjectPath(id.digest)); err != nil {
+	var err error
+	s.runFileOperationLocked(id.digest, func() { err = temporary.renameFile(s.disk.getObjectPath(id.digest)) })
+	if err != nil {
 		return err
 	}
 	*temporary.stored = storedCopy{modifiedTime: info.ModTime(), verifiedTime: time.Now(), source: source, syncFailureCount: failureCount}

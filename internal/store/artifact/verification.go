@@ -98,7 +98,7 @@ func (s *store) discardCopy(id contentID, stored *storedCopy, cause error) {
 
 // dropCopy calls removeLocked unless stored has been replaced.
 func (s *store) dropCopy(id contentID, stored *storedCopy, cause error, removeLocked func(digest, *object)) {
-	s.visitObject(id.digest, func(o *object) {
+	s.changeObject(id.digest, func(o *object) {
 		if o.copy == stored {
 			slog.Warn("discarding damaged artifact", "digest", id.digest, "error", cause)
 			corruptCopies.Inc()
