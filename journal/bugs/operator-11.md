@@ -28,6 +28,12 @@ A start without an intact `pool.json` reads the first bytes of synced artifacts 
 (`TestReleasedNodeDirectoryWithoutTracesThatIsReplacedDuringTheUpgradeIsRefused`). The same holds for one with a damaged `pool.json`.
 The controllers have no list of the artifacts that programs synced, and refusing all such directories would lose those artifacts.
 
+**Why no complete fix exists.** Take two histories under an earlier release. In one, build 1 of this pool syncs an artifact to `n1` and `n2`, and `n2` loses its disk during the upgrade.
+In the other, build 1 of another pool syncs it, and that pool's directory is put in the place of `n1`'s, while `n2` loses its disk as before.
+A pin record has only a digest, a size, a kind and a group that depends on node names, and the controllers record no digest that a program syncs without returning it. So every disk and message is the same in both.
+The first requires serving the artifact, since it was synced and only one node failed. The second forbids it.
+Asking the other nodes for the same pins would decide more cases, but would refuse exactly the directory that holds a last copy.
+
 **Wrong guess.** That the directories of earlier releases have nothing to compare with the controllers' state.
 
 **Rejected.** A random id in the bootstrap snapshot: controllers bootstrap concurrently and must store the same snapshot. A pool id alone: it does not tell a restored history from the lost one (operator-4).

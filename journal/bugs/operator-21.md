@@ -20,3 +20,7 @@ A client of restored controllers whose nodes kept running fails after 30 s inste
 **Left.** With that disk, those flags and no contact, the controller cannot tell itself from a pool of one. The manual therefore asks to update its flags when the pool grows. `TestFirstControllerWithAnOldDiskWaitsForItsPool` shows it.
 Its disk, flags and received messages then equal those of a pool of one that restarts, which must become ready. That argument was first made for any time without contact to other controllers, and overlooked the nodes.
 A node that has restarted does not count, because restarting the nodes is how an operator accepts a restore.
+
+**Why no complete fix exists.** In one history a pool of one is stopped, and its controller starts again while its nodes are down. In the other the pool grows after that stop, all members stop, and the controller starts with the disk and flags from the stop.
+The growth has written only to disks that the controller cannot read, so its inputs are the same. It must serve in the first history, or no pool of one could restart or be restored, and must not in the second.
+Waiting for the nodes only moves the case: nodes that were off during the growth confirm the old state in both histories.

@@ -18,4 +18,8 @@ A pool of one controller is refused by a client or new node that also lists addr
 **Left.** With only the revoked controller's address, a client has exactly the configuration and the answers of a client of a pool of one. `TestClientRefusesARevokedControllerAtItsOnlyAddress` shows it.
 Two revoked controllers also confirm each other, and so does a second controller whose state is from before the revocation.
 
+**Why no complete fix exists.** In one history `c1` is a valid pool of one. In the other it was revoked by controllers that it does not name, and has the same empty disk, certificate and flags.
+A revocation changes neither the client's file nor anything that `c1` holds, so the client's inputs are the same, and it must accept the first.
+Only a third party could tell them apart, such as an online authority or short-lived certificates. The authority is an offline directory, and an expiry would only bound the time.
+
 **Wrong guess.** The first fix gave up on the second answer after 1 s, because the others might have been replaced. Their replacements can answer instead, and a quorum of several controllers always has two.
