@@ -11,4 +11,4 @@ Ids: pool-6. Tier 2. Status: fixed
 
 **Test.** `TestQueuedBuildSurvivesAMoveOfTheDataDirectories` (test/operations).
 
-**Cost.** operator-44 is open again.
+**Cost.** operator-44 needed another fix, with evidence from the nodes.

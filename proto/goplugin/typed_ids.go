@@ -13,7 +13,7 @@ import (
 // idTypes maps the Go name of a uint64 or string field to its type. A key of the form Message.Field takes precedence.
 var idTypes = map[string]string{
 	"Build": "ids.Build", "Builds": "ids.Build", "LastBuild": "ids.Build", "BuildRecord.Id": "ids.Build",
-	"UnendedBuilds": "ids.Build", "RetainedBuilds": "ids.Build", "ExpiredBuilds": "ids.Build",
+	"UnendedBuilds": "ids.Build", "RetainedBuilds": "ids.Build", "ExpiredBuilds": "ids.Build", "LastCommonBuild": "ids.Build",
 	"Term": "ids.Term", "PreviousTerm": "ids.Term",
 	"Epoch": "ids.Epoch", "EpochLimit": "ids.Epoch", "ResumedEpoch": "ids.Epoch", "DebugEvent.Running": "ids.Epoch",
 	"Node": "ids.Node", "NodeName": "ids.Node", "AvoidedNodes": "ids.Node", "RemovedNodes": "ids.Node", "UnlistedNodes": "ids.Node", "SlowestNode": "ids.Node",

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 func TestSuspendedControllerRecoversAfterATemporaryReplacement(t *testing.T) {
@@ -107,6 +106,8 @@ func TestRestoreRunsNoBuildThatWasQueuedAtTheBackup(t *testing.T) {
 	p.releaseThreads()
 	startDaemons(slices.Concat(p.nodes, p.controllers)...)
 	p.waitUntilHealthy()
-	hasRun := p.waitForBuild(queued).State == "succeeded"
-	knownbug.ExpectFailure(t, "operator-44", false, hasRun)
+	build := p.waitForBuild(queued)
+	require.Equal(t, "failed", build.State)
+	require.Contains(t, build.Error, "restored to a state in which the build was queued")
+	p.requireResult(p.submitProgram("def main(): return 2"), "2")
 }

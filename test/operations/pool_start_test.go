@@ -86,3 +86,22 @@ func TestFileSystemRollbackWithoutAnyInformedNodeReusesNoID(t *testing.T) {
 	p.waitUntilHealthy()
 	knownbug.ExpectFailure(t, "pool-4", false, p.syncText("new") == lostBuild)
 }
+
+func TestFileSystemRollbackReusesNoIDWhileTheInformedNodesAreDown(t *testing.T) {
+	t.Parallel()
+	p := startPool(t, poolOptions{nodeCount: 5})
+	p.syncText("saved")
+	uninformed, informed, storagePath := p.nodes[:3], p.nodes[3:], p.controllers[0].getDataPath("raft.db")
+	stopDaemons(uninformed...)
+	p.controllers[0].waitForMetric(`allstop_nodes{health="dead"}`, 3)
+	// The pool is idle, and writing the content back keeps the inode, as the rollback of a file system does.
+	savedContent, err := os.ReadFile(storagePath)
+	require.NoError(t, err)
+	lostBuild := p.syncText("lost")
+
+	stopDaemons(slices.Concat(informed, p.controllers)...)
+	require.NoError(t, os.WriteFile(storagePath, savedContent, 0o600))
+	startDaemons(slices.Concat(uninformed, p.controllers)...)
+	p.waitUntilHealthy()
+	require.NotEqual(t, lostBuild, p.syncText("new"))
+}

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 func TestStoppedNodesDoNotBlockRestoredControllers(t *testing.T) {
@@ -49,9 +48,14 @@ func TestRestoredQuorumIsHealthyAndRefusesRequestsUntilNodesRestart(t *testing.T
 	}
 
 	stopDaemons(p.nodes...)
+	// The request precedes the nodes' start, while the refusals of their earlier agents are the last ones recorded.
+	results := make(chan harness.Result, 1)
+	go func() {
+		defer close(results)
+		results <- p.runAs("operator", "ps")
+	}()
+	p.controllers[0].waitForMetric(`allstop_nodes{health="dead"}`, 3)
 	startDaemons(p.nodes...)
-	stderr := p.runAs("operator", "ps").Stderr
-	t.Run("first request after the restart", func(t *testing.T) {
-		knownbug.AllowFailure(t, "final-6", false, strings.Contains(stderr, "the controllers have lost state"))
-	})
+	(<-results).RequireSuccess(t)
+	p.requireResult(p.submitProgram("def main(): return 1"), "1")
 }

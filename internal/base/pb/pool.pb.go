@@ -274,6 +274,8 @@ type NodeRecord struct {
 	LastBuild ids.Build `protobuf:"varint,13,opt,name=last_build,json=lastBuild" json:"last_build,omitempty"`
 	// The node's data directory records the pool's identity. Earlier releases stored none.
 	HasPoolIdentity bool `protobuf:"varint,14,opt,name=has_pool_identity,json=hasPoolIdentity" json:"has_pool_identity,omitempty"`
+	// If the node had seen commands that the controllers have lost: the highest build id from before those commands.
+	LastCommonBuild ids.Build `protobuf:"varint,15,opt,name=last_common_build,json=lastCommonBuild" json:"last_common_build,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -362,6 +364,13 @@ func (x *NodeRecord) GetHasPoolIdentity() bool {
 		return x.HasPoolIdentity
 	}
 	return false
+}
+
+func (x *NodeRecord) GetLastCommonBuild() ids.Build {
+	if x != nil {
+		return x.LastCommonBuild
+	}
+	return 0
 }
 
 // NodeLoad covers all builds on a node.
@@ -1615,7 +1624,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xe3\x02\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\x8f\x03\n" +
 	"\n" +
 	"NodeRecord\x12$\n" +
 	"\x04peer\x18\x01 \x01(\v2\x10.allstop.v1.PeerR\x04peer\x12:\n" +
@@ -1628,7 +1637,8 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x06router\x18\v \x01(\bR\x06router\x12\x1d\n" +
 	"\n" +
 	"last_build\x18\r \x01(\x04R\tlastBuild\x12*\n" +
-	"\x11has_pool_identity\x18\x0e \x01(\bR\x0fhasPoolIdentity\x1a9\n" +
+	"\x11has_pool_identity\x18\x0e \x01(\bR\x0fhasPoolIdentity\x12*\n" +
+	"\x11last_common_build\x18\x0f \x01(\x04R\x0flastCommonBuild\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\f\x10\r\"\xed\x02\n" +

@@ -47,9 +47,12 @@ type PoolCommand struct {
 	//	*PoolCommand_WithdrawAuditRecord
 	//	*PoolCommand_AddMarker
 	//	*PoolCommand_SetMaxRunningBuilds
+	//	*PoolCommand_ConfirmHistory
 	Kind isPoolCommand_Kind `protobuf_oneof:"kind"`
 	// With add_marker, only after a restore: the build ids up to this one count as allocated.
 	LastBuild ids.Build `protobuf:"varint,30,opt,name=last_build,json=lastBuild" json:"last_build,omitempty"`
+	// With add_marker: no other controller was ready when the proposer started.
+	IsGroupRestart bool `protobuf:"varint,31,opt,name=is_group_restart,json=isGroupRestart" json:"is_group_restart,omitempty"`
 	// Kept if the command succeeds. The state machine sets its build.
 	AuditRecord *AuditRecord `protobuf:"bytes,14,opt,name=audit_record,json=auditRecord" json:"audit_record,omitempty"`
 	// Absent if a late or repeated command is harmless, or has a precondition of its own.
@@ -237,11 +240,27 @@ func (x *PoolCommand) GetSetMaxRunningBuilds() uint32 {
 	return 0
 }
 
+func (x *PoolCommand) GetConfirmHistory() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*PoolCommand_ConfirmHistory); ok {
+			return x.ConfirmHistory
+		}
+	}
+	return false
+}
+
 func (x *PoolCommand) GetLastBuild() ids.Build {
 	if x != nil {
 		return x.LastBuild
 	}
 	return 0
+}
+
+func (x *PoolCommand) GetIsGroupRestart() bool {
+	if x != nil {
+		return x.IsGroupRestart
+	}
+	return false
 }
 
 func (x *PoolCommand) GetAuditRecord() *AuditRecord {
@@ -326,6 +345,11 @@ type PoolCommand_SetMaxRunningBuilds struct {
 	SetMaxRunningBuilds uint32 `protobuf:"varint,18,opt,name=set_max_running_builds,json=setMaxRunningBuilds,oneof"`
 }
 
+type PoolCommand_ConfirmHistory struct {
+	// Clears PoolSnapshot.is_history_unconfirmed. False means that some nodes have not answered, so build ids are skipped.
+	ConfirmHistory bool `protobuf:"varint,19,opt,name=confirm_history,json=confirmHistory,oneof"`
+}
+
 func (*PoolCommand_RegisterNode) isPoolCommand_Kind() {}
 
 func (*PoolCommand_DrainNode) isPoolCommand_Kind() {}
@@ -355,6 +379,8 @@ func (*PoolCommand_WithdrawAuditRecord) isPoolCommand_Kind() {}
 func (*PoolCommand_AddMarker) isPoolCommand_Kind() {}
 
 func (*PoolCommand_SetMaxRunningBuilds) isPoolCommand_Kind() {}
+
+func (*PoolCommand_ConfirmHistory) isPoolCommand_Kind() {}
 
 type StampedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -742,10 +768,12 @@ type PoolSnapshot struct {
 	// The Raft index of the last command.
 	CommandIndex uint64 `protobuf:"varint,11,opt,name=command_index,json=commandIndex" json:"command_index,omitempty"`
 	// The last of the request_count stamped requests that have been applied.
-	Requests      []*StampedRequest `protobuf:"bytes,12,rep,name=requests" json:"requests,omitempty"`
-	RequestCount  uint64            `protobuf:"varint,13,opt,name=request_count,json=requestCount" json:"request_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Requests     []*StampedRequest `protobuf:"bytes,12,rep,name=requests" json:"requests,omitempty"`
+	RequestCount uint64            `protobuf:"varint,13,opt,name=request_count,json=requestCount" json:"request_count,omitempty"`
+	// All controllers have restarted, possibly from old disks, and the nodes have yet to report what they have seen.
+	IsHistoryUnconfirmed bool `protobuf:"varint,14,opt,name=is_history_unconfirmed,json=isHistoryUnconfirmed" json:"is_history_unconfirmed,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PoolSnapshot) Reset() {
@@ -869,12 +897,19 @@ func (x *PoolSnapshot) GetRequestCount() uint64 {
 	return 0
 }
 
+func (x *PoolSnapshot) GetIsHistoryUnconfirmed() bool {
+	if x != nil {
+		return x.IsHistoryUnconfirmed
+	}
+	return false
+}
+
 var File_allstop_v1_pool_state_proto protoreflect.FileDescriptor
 
 const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1ballstop/v1/pool_state.proto\x12\n" +
-	"allstop.v1\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/pool_api.proto\"\x88\t\n" +
+	"allstop.v1\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/pool_api.proto\"\xdd\t\n" +
 	"\vPoolCommand\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12=\n" +
@@ -897,9 +932,11 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\x15withdraw_audit_record\x18\x0f \x01(\v2\x17.allstop.v1.AuditRecordH\x00R\x13withdrawAuditRecord\x12\x1f\n" +
 	"\n" +
 	"add_marker\x18\x10 \x01(\x06H\x00R\taddMarker\x125\n" +
-	"\x16set_max_running_builds\x18\x12 \x01(\rH\x00R\x13setMaxRunningBuilds\x12\x1d\n" +
+	"\x16set_max_running_builds\x18\x12 \x01(\rH\x00R\x13setMaxRunningBuilds\x12)\n" +
+	"\x0fconfirm_history\x18\x13 \x01(\bH\x00R\x0econfirmHistory\x12\x1d\n" +
 	"\n" +
-	"last_build\x18\x1e \x01(\x04R\tlastBuild\x12:\n" +
+	"last_build\x18\x1e \x01(\x04R\tlastBuild\x12(\n" +
+	"\x10is_group_restart\x18\x1f \x01(\bR\x0eisGroupRestart\x12:\n" +
 	"\faudit_record\x18\x0e \x01(\v2\x17.allstop.v1.AuditRecordR\vauditRecord\x124\n" +
 	"\arequest\x18\x11 \x01(\v2\x1a.allstop.v1.StampedRequestR\arequestB\x06\n" +
 	"\x04kind\"c\n" +
@@ -927,7 +964,7 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\x04user\x18\x02 \x01(\tR\x04user\"u\n" +
 	"\vBuildExpiry\x12/\n" +
 	"\x14ended_before_unix_ms\x18\x01 \x01(\x03R\x11endedBeforeUnixMs\x125\n" +
-	"\x17reserved_before_unix_ms\x18\x02 \x01(\x03R\x14reservedBeforeUnixMs\"\xf1\x04\n" +
+	"\x17reserved_before_unix_ms\x18\x02 \x01(\x03R\x14reservedBeforeUnixMs\"\xa7\x05\n" +
 	"\fPoolSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -944,7 +981,8 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	" \x03(\v2\x19.allstop.v1.HistoryMarkerR\amarkers\x12#\n" +
 	"\rcommand_index\x18\v \x01(\x04R\fcommandIndex\x126\n" +
 	"\brequests\x18\f \x03(\v2\x1a.allstop.v1.StampedRequestR\brequests\x12#\n" +
-	"\rrequest_count\x18\r \x01(\x04R\frequestCountB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\rrequest_count\x18\r \x01(\x04R\frequestCount\x124\n" +
+	"\x16is_history_unconfirmed\x18\x0e \x01(\bR\x14isHistoryUnconfirmedB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_pool_state_proto_rawDescOnce sync.Once
@@ -1037,6 +1075,7 @@ func file_allstop_v1_pool_state_proto_init() {
 		(*PoolCommand_WithdrawAuditRecord)(nil),
 		(*PoolCommand_AddMarker)(nil),
 		(*PoolCommand_SetMaxRunningBuilds)(nil),
+		(*PoolCommand_ConfirmHistory)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

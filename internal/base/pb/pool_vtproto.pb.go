@@ -103,6 +103,11 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastCommonBuild != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastCommonBuild))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.HasPoolIdentity {
 		i--
 		if m.HasPoolIdentity {
@@ -952,6 +957,9 @@ func (m *NodeRecord) SizeVT() (n int) {
 	if m.HasPoolIdentity {
 		n += 2
 	}
+	if m.LastCommonBuild != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastCommonBuild))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1678,6 +1686,25 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasPoolIdentity = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastCommonBuild", wireType)
+			}
+			m.LastCommonBuild = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastCommonBuild |= ids.Build(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -47,6 +47,7 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.Router = m.Router
 	r.LastBuild = m.LastBuild
 	r.HasPoolIdentity = m.HasPoolIdentity
+	r.LastCommonBuild = m.LastCommonBuild
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -239,6 +240,9 @@ func (this *NodeRecord) EqualVT(that *NodeRecord) bool {
 		return false
 	}
 	if this.HasPoolIdentity != that.HasPoolIdentity {
+		return false
+	}
+	if this.LastCommonBuild != that.LastCommonBuild {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

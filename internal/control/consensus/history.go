@@ -32,7 +32,8 @@ var errUnidentified = errors.New("only one of them has a pool identity")
 // History gives the state machine an identity; see package poolhistory.
 type History interface {
 	// EncodeMarkerCommand returns a command that adds a new marker. isRestored means that the group may have lost committed commands.
-	EncodeMarkerCommand(isRestored bool) ([]byte, error)
+	// isGroupRestart means that no other member is ready, so that a rollback of all disks would not be detected.
+	EncodeMarkerCommand(isRestored, isGroupRestart bool) ([]byte, error)
 	// DecodeMarkerCommand returns the id of the marker that command adds, if it adds one.
 	DecodeMarkerCommand(command []byte) (id uint64, isMarker bool)
 	// GetHistory describes the applied commands.
@@ -44,7 +45,7 @@ func (n *Node) proposeMarker(fencePeers []*pb.RaftStatus) error {
 	if n.config.History == nil {
 		return nil
 	}
-	command, err := n.config.History.EncodeMarkerCommand(n.isGroupRestored(fencePeers))
+	command, err := n.config.History.EncodeMarkerCommand(n.isGroupRestored(fencePeers), !slices.ContainsFunc(fencePeers, (*pb.RaftStatus).GetReady))
 	n.markerOutcome = make(chan outcome, 1)
 	n.proposals.waiting = slices.Insert(n.proposals.waiting, 0, proposal{ctx: context.Background(), command: command, done: n.markerOutcome})
 	return err

@@ -41,7 +41,7 @@ func (c *controller) runMaintenance(ctx context.Context) {
 		if !status.Ready {
 			continue
 		}
-		commands := c.planFailovers(status)
+		commands := append(c.planFailovers(status), c.planHistoryConfirmation()...)
 		// The stamp keeps a delayed registration from undoing the removal of its node.
 		stamp := c.state.NewRequestStamp()
 		for _, record := range c.registry.ListUnregistered() {
@@ -116,6 +116,19 @@ func (c *controller) planExpiry(status *consensus.Status) []*pb.PoolCommand {
 		return nil
 	}
 	return []*pb.PoolCommand{{Kind: &pb.PoolCommand_ExpireBuilds{ExpireBuilds: expiry}}}
+}
+
+// planHistoryConfirmation waits for missing nodes until a build is queued or submitted, since confirming without them skips build ids.
+func (c *controller) planHistoryConfirmation() []*pb.PoolCommand {
+	if !c.state.IsHistoryUnconfirmed() || c.registry.CheckBuildIDsConfirmed() != nil ||
+		!c.registry.HaveAllNodesReported() && !slices.ContainsFunc(c.state.ListUnendedBuilds(), (*pb.BuildRecord).GetQueued) {
+		return nil
+	}
+	return []*pb.PoolCommand{c.buildHistoryConfirmation()}
+}
+
+func (c *controller) buildHistoryConfirmation() *pb.PoolCommand {
+	return &pb.PoolCommand{Kind: &pb.PoolCommand_ConfirmHistory{ConfirmHistory: c.registry.HaveAllNodesReported()}}
 }
 
 // planAdmission applies the leader's limit of running builds to the queued ones, which need not wait for a submission.

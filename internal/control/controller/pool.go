@@ -96,9 +96,19 @@ func (c *controller) SynchronizeState(ctx context.Context) error {
 	err := c.registry.CheckStateCurrent()
 	if err != nil && !c.mayHaveSplitOff() {
 		// A quorum has the restored state, so no other controller would answer differently.
-		return status.Error(codes.FailedPrecondition, err.Error())
+		return c.convertRefusal(ctx, err)
 	}
 	return c.convertError(err)
+}
+
+// convertRefusal turns the reason for refusing a node into a gRPC status error, which clients retry unless such a node still runs.
+func (c *controller) convertRefusal(ctx context.Context, reason error) error {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	if c.registry.WaitForRefusal(ctx) {
+		return status.Error(codes.FailedPrecondition, reason.Error())
+	}
+	return c.convertError(reason)
 }
 
 func (c *controller) ListNodes() []*pb.NodeStatus {
@@ -130,7 +140,7 @@ func (c *controller) ReserveBuild(ctx context.Context, user identity.Identity, u
 	if build, found := c.state.FindReservation(user.Name, uploadID); found {
 		return build, nil
 	}
-	if err := c.checkBuildIDsConfirmed(); err != nil {
+	if err := c.checkBuildIDsConfirmed(ctx); err != nil {
 		return 0, err
 	}
 	reservation := &pb.BuildReservation{Owner: user.Name, UploadId: uploadID}
@@ -139,13 +149,17 @@ func (c *controller) ReserveBuild(ctx context.Context, user identity.Identity, u
 }
 
 // checkBuildIDsConfirmed precedes the allocation of a build id, so that restored controllers allocate none twice.
-func (c *controller) checkBuildIDsConfirmed() error {
+func (c *controller) checkBuildIDsConfirmed(ctx context.Context) error {
 	if err := c.checkReady(); err != nil {
 		return c.convertError(fmt.Errorf("%w: %w", consensus.ErrNotReady, err))
 	}
 	err := c.registry.CheckBuildIDsConfirmed()
 	if err != nil && !errors.Is(err, membership.ErrNoNodeSession) {
-		return status.Error(codes.FailedPrecondition, err.Error())
+		return c.convertRefusal(ctx, err)
+	}
+	if err == nil && c.state.IsHistoryUnconfirmed() {
+		_, err = c.applyClientCommand(ctx, c.buildHistoryConfirmation())
+		return err
 	}
 	return c.convertError(err)
 }

@@ -84,7 +84,7 @@ func (s *poolService) checkSubmission(ctx context.Context, user identity.Identit
 	case request.Program.Workspace == nil && found:
 		return nil
 	case request.Program.Workspace == nil:
-		return s.controller.checkBuildIDsConfirmed()
+		return s.controller.checkBuildIDsConfirmed(ctx)
 	case !found:
 		return status.Errorf(codes.FailedPrecondition, "upload %q of the workspace is unknown or has expired; run the build again", request.UploadId)
 	}

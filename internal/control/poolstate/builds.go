@@ -117,6 +117,9 @@ func (s *State) checkTotalProgramSize(request *pb.SubmitBuildRequest, limit uint
 
 // admitBuilds starts queued builds, in order of their ids, up to the limit of running builds.
 func (s *State) admitBuilds() {
+	if s.isHistoryUnconfirmed {
+		return
+	}
 	queued := slices.DeleteFunc(listValues(s.unended), func(record *pb.BuildRecord) bool { return !record.Queued })
 	freeCount := int(s.maxRunningBuilds) - (len(s.unended) - len(queued))
 	for _, record := range queued[:max(0, min(freeCount, len(queued)))] {

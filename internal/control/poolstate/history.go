@@ -15,8 +15,9 @@ import (
 // EncodeMarkerCommand returns a command that adds a new marker to the history.
 // With isRestored, an unknown number of builds may be lost, so build ids continue from the Unix time in seconds.
 // That exceeds every lost id, also after an earlier restore, unless the pool has averaged more than one build a second since.
-func (*State) EncodeMarkerCommand(isRestored bool) ([]byte, error) {
-	command := &pb.PoolCommand{Kind: &pb.PoolCommand_AddMarker{AddMarker: rand.Uint64()}}
+// With isGroupRestart, the history is unconfirmed until the next ConfirmHistory command.
+func (*State) EncodeMarkerCommand(isRestored, isGroupRestart bool) ([]byte, error) {
+	command := &pb.PoolCommand{Kind: &pb.PoolCommand_AddMarker{AddMarker: rand.Uint64()}, IsGroupRestart: isGroupRestart}
 	if isRestored {
 		command.LastBuild = ids.Build(time.Now().Unix())
 	}
@@ -42,6 +43,34 @@ func (s *State) GetHistory() *pb.PoolHistory {
 
 func (s *State) getHistory() *pb.PoolHistory {
 	return &pb.PoolHistory{Markers: s.markers, Index: s.commandIndex, LastBuild: s.lastBuild}
+}
+
+// IsHistoryUnconfirmed reports whether a node may still show that the state is old. No queued build starts meanwhile.
+func (s *State) IsHistoryUnconfirmed() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.isHistoryUnconfirmed
+}
+
+// confirmHistory skips build ids as after a restore unless hasAllNodes, because a missing node may know of lost builds.
+func (s *State) confirmHistory(hasAllNodes bool, timeUnixMs int64) {
+	if s.isHistoryUnconfirmed && !hasAllNodes {
+		s.lastBuild = max(s.lastBuild, ids.Build(time.UnixMilli(timeUnixMs).Unix()))
+	}
+	s.isHistoryUnconfirmed = false
+	s.admitBuilds()
+}
+
+// failRestoredQueuedBuilds ends the queued builds up to lastCommonBuild, which lost commands may have killed or started.
+func (s *State) failRestoredQueuedBuilds(lastCommonBuild ids.Build, timeUnixMs int64) {
+	for _, record := range listValues(s.unended) {
+		if record.Queued && record.Id <= lastCommonBuild {
+			s.endBuild(copyRecord(record), &pb.BuildEnd{
+				State: pb.BuildState_BUILD_STATE_FAILED,
+				Error: "the controllers were restored to a state in which the build was queued, and it may have run or been killed since; run it again if it is still needed",
+			}, timeUnixMs)
+		}
+	}
 }
 
 // CompareTraceSamples reports whether the record of its build lists any of samples, and whether any is from outside the time

@@ -29,10 +29,15 @@ func (s *State) listBuildsOnNode(node ids.Node) []ids.Build {
 	return builds
 }
 
-func (s *State) registerNode(record *pb.NodeRecord) {
+func (s *State) registerNode(record *pb.NodeRecord, timeUnixMs int64) {
 	previous := s.nodes[record.Peer.Name]
 	record.Draining = record.Router || previous.GetDraining() && !previous.GetRouter()
 	s.nodes[record.Peer.Name] = record
+	lastCommonBuild := record.LastCommonBuild
+	if s.isHistoryUnconfirmed && record.LastBuild > s.lastBuild {
+		lastCommonBuild = s.lastBuild // A backup of an earlier release has no marker from which the node could diverge.
+	}
+	s.failRestoredQueuedBuilds(lastCommonBuild, timeUnixMs)
 	// After a restore from a backup, the node knows of ids that this state does not. They must not be allocated again.
 	s.lastBuild = max(s.lastBuild, record.LastBuild)
 }

@@ -67,6 +67,8 @@ type State struct {
 	// requests has the last of the requestCount stamped requests.
 	requests     []*pb.StampedRequest
 	requestCount uint64
+	// isHistoryUnconfirmed is as in pb.PoolSnapshot.
+	isHistoryUnconfirmed bool
 }
 
 type uploadKey struct {
@@ -104,8 +106,11 @@ func (s *State) ApplyCommand(index uint64, data []byte) (any, error) {
 	case *pb.PoolCommand_AddMarker:
 		s.markers = poolhistory.AppendMarker(s.getHistory(), kind.AddMarker)
 		s.lastBuild = max(s.lastBuild, command.LastBuild)
+		s.isHistoryUnconfirmed = s.isHistoryUnconfirmed || command.IsGroupRestart && len(s.nodes) > 0
+	case *pb.PoolCommand_ConfirmHistory:
+		s.confirmHistory(kind.ConfirmHistory, command.TimeUnixMs)
 	case *pb.PoolCommand_RegisterNode:
-		s.registerNode(kind.RegisterNode)
+		s.registerNode(kind.RegisterNode, command.TimeUnixMs)
 	case *pb.PoolCommand_DrainNode:
 		result.Err = s.drainNode(kind.DrainNode)
 	case *pb.PoolCommand_RemoveNode:
@@ -239,6 +244,8 @@ func (s *State) EncodeSnapshot() ([]byte, error) {
 		CommandIndex:     s.commandIndex,
 		Requests:         s.requests,
 		RequestCount:     s.requestCount,
+
+		IsHistoryUnconfirmed: s.isHistoryUnconfirmed,
 	})
 }
 
@@ -261,7 +268,7 @@ func (s *State) loadSnapshot(snapshot *pb.PoolSnapshot) {
 	defer s.mu.Unlock()
 	s.viewIndex, s.lastBuild, s.maxRunningBuilds = snapshot.ViewIndex, snapshot.LastBuild, snapshot.MaxRunningBuilds
 	s.revocations, s.auditRecords = snapshot.Revocations, snapshot.AuditRecords
-	s.markers, s.commandIndex = snapshot.Markers, snapshot.CommandIndex
+	s.markers, s.commandIndex, s.isHistoryUnconfirmed = snapshot.Markers, snapshot.CommandIndex, snapshot.IsHistoryUnconfirmed
 	s.requests, s.requestCount = snapshot.Requests, snapshot.RequestCount
 	s.nodes = map[ids.Node]*pb.NodeRecord{}
 	for _, record := range snapshot.Nodes {

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -122,11 +123,27 @@ func (r *Registry) checkNodeHistoryLocked(node ids.Node, history *pb.PoolHistory
 			slog.Error("refused node session", "node", node, "error", err)
 		}
 		r.refusal = err
+		close(r.refused)
+		r.refused = make(chan struct{})
 	}
 	if _, hasDiverged := errors.AsType[*poolhistory.DivergenceError](err); hasDiverged {
 		r.divergences[node] = &nodeDivergence{reason: err}
 	}
 	return err
+}
+
+// WaitForRefusal reports whether the history of a node is refused before ctx ends. A running node retries its
+// session continuously, so false means that the earlier refusals may be those of agents that have exited.
+func (r *Registry) WaitForRefusal(ctx context.Context) bool {
+	r.mu.RLock()
+	refused := r.refused
+	r.mu.RUnlock()
+	select {
+	case <-refused:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // CheckStateCurrent returns an error while a running node has seen commands that this controller's state lacks,
@@ -172,26 +189,41 @@ func (r *Registry) CheckBuildIDsConfirmed() error {
 	return nil
 }
 
+// HaveAllNodesReported reports whether no registered node can know of a build id that the pool state lacks.
+func (r *Registry) HaveAllNodesReported() bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.hasInformedMajority && !slices.ContainsFunc(r.pool.Nodes, func(node *pb.NodeStatus) bool {
+		return !r.nodes[getNodeName(node)].hasReportedHistory
+	})
+}
+
 // confirmBuildIDsLocked waits for the nodes that may still be connecting, and for a majority, which overlaps the nodes of any lost build.
 // A node that was off, or has an empty disk, knows nothing of such a build.
 func (r *Registry) confirmBuildIDsLocked() {
-	if r.hasConfirmedBuildIDs || !r.ready {
+	if !r.ready {
 		return
 	}
-	connectedCount, informedCount := 0, 0
+	connectedCount, informedCount, isWaiting := 0, 0, false
 	for _, entry := range r.nodes {
 		switch session := entry.session; {
 		case entry.isAbsent && entry.health == pb.NodeHealth_NODE_HEALTH_ALIVE:
-			return
+			isWaiting = true
 		case session == nil || wakeup.IsClosed(session.closed):
-		case entry.announced.LastBuild > r.pool.LastBuild:
-			return // Its registration will raise the pool's last build id.
+		case entry.announced.LastBuild > r.pool.LastBuild, entry.announced.LastCommonBuild > 0 && !entry.announced.Peer.EqualVT(entry.registered.GetPeer()):
+			isWaiting = true // Its registration will raise the pool's last build id, or fail queued builds.
 		default:
+			entry.hasReportedHistory = true
 			connectedCount++
 			if !r.hadBuildsAtStart || max(entry.announced.LastBuild, session.history.GetLastBuild()) > 0 {
 				informedCount++
 			}
 		}
 	}
-	r.hasConfirmedBuildIDs = 2*informedCount > len(r.nodes) || connectedCount > r.countRefusingNodesLocked() && time.Since(r.firstReadyTime) > nodeMajorityTimeout
+	if isWaiting {
+		return
+	}
+	r.hasInformedMajority = r.hasInformedMajority || 2*informedCount > len(r.nodes)
+	r.hasConfirmedBuildIDs = r.hasConfirmedBuildIDs || r.hasInformedMajority ||
+		connectedCount > r.countRefusingNodesLocked() && time.Since(r.firstReadyTime) > nodeMajorityTimeout
 }

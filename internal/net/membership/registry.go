@@ -63,6 +63,10 @@ type Registry struct {
 	// refusal is why the history of a node was refused, if one was since the last session began.
 	refusal              error
 	hasConfirmedBuildIDs bool
+	// refused is closed and replaced whenever refusal is set.
+	refused chan struct{}
+	// hasInformedMajority is set once a majority of the nodes has connected with some knowledge of builds.
+	hasInformedMajority bool
 	// divergences has an entry for each node that was refused because it has seen a lost history, until it restarts.
 	divergences map[ids.Node]*nodeDivergence
 	// firstReadyTime is zero until the controller has had a quorum.
@@ -94,6 +98,8 @@ type nodeEntry struct {
 	wasDeadWithQuorum bool
 	// isAbsent is as in pb.NodeStatus.
 	isAbsent bool
+	// hasReportedHistory is set once the pool state includes what the node had seen before this controller's start.
+	hasReportedHistory bool
 	// instability is the time until the node's recent silences are forgotten.
 	instability time.Duration
 	// impairment is that of the node's last heartbeat.
@@ -114,7 +120,7 @@ func (e *nodeEntry) noteRestart(previous, next *pb.NodeRecord) {
 func NewRegistry(server *transport.Server, config RegistryConfig) *Registry {
 	r := &Registry{
 		config: config, viewChanged: wakeup.NewSignal(), nodes: map[ids.Node]*nodeEntry{},
-		divergences: map[ids.Node]*nodeDivergence{}, pool: &pb.PoolView{}, hasQuorum: make(chan struct{}),
+		divergences: map[ids.Node]*nodeDivergence{}, pool: &pb.PoolView{}, hasQuorum: make(chan struct{}), refused: make(chan struct{}),
 	}
 	r.pacer = newPacer()
 	roles := []identity.Role{identity.RoleNode}
@@ -152,6 +158,7 @@ func (r *Registry) SetPool(pool *pb.PoolView) {
 		}
 		if r.ready {
 			entry.noteRestart(entry.registered, node.Record)
+			entry.hasReportedHistory = entry.hasReportedHistory || !entry.registered.GetPeer().EqualVT(node.Record.Peer)
 		}
 		entry.registered, changed = node.Record, true
 	}
