@@ -1,6 +1,6 @@
 # core-29: regeneration runs another command that produced equal content
 
-Ids: core-29. Tier 2. Status: partly fixed (equal outputs in a value that has no room for their origins within 16 MiB share the first one's command)
+Ids: core-29. Tier 2. Status: fixed
 
 **Found by** an independent model that tested the core
 
@@ -14,4 +14,4 @@ Ids: core-29. Tier 2. Status: partly fixed (equal outputs in a value that has no
 
 **Cost** 9 bytes in each handle of an output, and one SHA-256 of each request that has outputs. A value carries, and a checkpoint or result syncs, one handle for each origin instead of one for each content. A lost output whose command is not reproducible no longer benefits from an equal, reproducible one earlier in its value.
 
-**What is left** Origins that would take a value beyond 16 MiB, at 69 bytes each, are left out, because the size limit must not depend on what a program cannot see. `TestEqualArtifactsKeepTheirOriginsAtTheSizeLimit` shows that as an expected failure.
+**At the size limit** The first fix left out origins that would take a value beyond 16 MiB. The handles now have a limit of their own, also 16 MiB, so an encoded value can have twice that size. A value with more than about 243,000 origins is refused with an error, like one with 262,000 different artifacts. `TestEqualArtifactsKeepTheirOriginsAtTheSizeLimit` and `TestValueWithTooManyOriginsIsRefused` failed before.

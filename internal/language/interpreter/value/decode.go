@@ -30,9 +30,11 @@ type decoder struct {
 	// elementBudget is the number of elements that further containers may declare. Every element
 	// takes a byte, so it bounds allocation by the size of the data.
 	elementBudget int
-	depth         int
-	isDataOnly    bool
-	err           error
+	// reservedEntryCount is the capacity of all dicts and sets so far.
+	reservedEntryCount int
+	depth              int
+	isDataOnly         bool
+	err                error
 }
 
 // DecodeValue returns a new, unfrozen copy of an encoded value. An absent value is None.
@@ -164,19 +166,24 @@ func (d *decoder) decodeContainer(tag byte) starlark.Value {
 	d.elementBudget -= count
 	d.depth++
 	defer func() { d.depth-- }()
+	// A table that grows is rehashed, which has no safe point.
+	tableSize := min(count, limits.ObjectSize/EntrySize-d.reservedEntryCount)
+	if tag == tagSet || tag == tagDict {
+		d.reservedEntryCount += tableSize
+	}
 	switch tag {
 	case tagList:
 		return starlark.NewList(d.decodeElements(count))
 	case tagTuple:
 		return d.decodeElements(count)
 	case tagSet:
-		set := new(starlark.Set)
+		set := starlark.NewSet(tableSize)
 		for index := 0; index < count && d.err == nil; index++ {
 			d.checkCondition(set.Insert(d.decodeValue()) == nil && set.Len() > index, "invalid set element")
 		}
 		return set
 	case tagDict:
-		dict := new(starlark.Dict)
+		dict := starlark.NewDict(tableSize)
 		for index := 0; index < count && d.err == nil; index++ {
 			d.checkCondition(dict.SetKey(d.decodeValue(), d.decodeValue()) == nil && dict.Len() > index, "invalid dict key")
 		}

@@ -117,8 +117,12 @@ func (c Codec) EncodeValue(v starlark.Value) (*pb.Value, error) {
 		return nil, err
 	}
 	encoded := &pb.Value{Data: e.data, Artifacts: e.artifacts}
-	// Whether a value is within limits.ValueSize must not depend on origins, which a program cannot see.
-	if len(e.variants.refs) > 0 && e.checkSize(e.variants.estimateSize()) == nil {
+	// A program cannot see origins, so they take no space from its data. The limit applies to the handles separately.
+	if len(e.variants.refs) > 0 {
+		if size := len(e.artifacts)*handleSize + e.variants.estimateSize(); size > limits.ValueSize {
+			return nil, fmt.Errorf("the %d artifact handles of the value take %d bytes, which exceeds the limit of %d; pass them in several values",
+				e.variants.handleCount, size, limits.ValueSize)
+		}
 		e.variants.appendToValue(encoded)
 	}
 	return encoded, nil

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/big"
 	"math/rand/v2"
+	"runtime"
 	"strconv"
 	"testing"
 
@@ -15,7 +16,6 @@ import (
 
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
-	"allstop/test/harness/knownbug"
 )
 
 // noFunctions is the FunctionTable of a program without functions.
@@ -124,7 +124,44 @@ func TestEqualArtifactsKeepTheirOriginsAtTheSizeLimit(t *testing.T) {
 	require.NoError(t, err)
 	decoded, err := testCodec.DecodeValue(encoded)
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "core-29", uint64(2), decoded.(starlark.Tuple)[1].(Artifact).Ref.CommandHash)
+	require.Equal(t, uint64(2), decoded.(starlark.Tuple)[1].(Artifact).Ref.CommandHash)
+}
+
+func TestValueWithTooManyOriginsIsRefused(t *testing.T) {
+	handles := make(starlark.Tuple, limits.ValueSize/handleSize)
+	for index := range handles {
+		handles[index] = Artifact{&pb.ArtifactRef{CommandHash: uint64(index)}}
+	}
+	_, err := testCodec.EncodeValue(handles)
+	require.ErrorContains(t, err, "262144 artifact handles")
+	_, err = testCodec.EncodeValue(handles[:243000])
+	require.NoError(t, err)
+}
+
+// A rehash has no safe point. All rehashes of a table together allocate about as much as its last one.
+func TestDecodedTablesAreNotRehashed(t *testing.T) {
+	const keyCount = 110000
+	measureAllocation := func(run func()) uint64 {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		run()
+		runtime.ReadMemStats(&after)
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	set, dict := new(starlark.Set), new(starlark.Dict)
+	for table, insertKey := range map[starlark.Value]func(starlark.Value) error{
+		set: set.Insert, dict: func(key starlark.Value) error { return dict.SetKey(key, starlark.None) },
+	} {
+		sizeWithRehashes := measureAllocation(func() {
+			for index := range keyCount {
+				require.NoError(t, insertKey(starlark.MakeInt(index)))
+			}
+		})
+		encoded, err := testCodec.EncodeValue(table)
+		require.NoError(t, err)
+		require.Less(t, measureAllocation(func() { _, err = testCodec.DecodeValue(encoded) }), sizeWithRehashes*3/4, table.Type())
+		require.NoError(t, err)
+	}
 }
 
 func TestEncodingLimits(t *testing.T) {
