@@ -20,8 +20,10 @@ buffer, nor a pending request. The sizes of formatted texts were guesses that ig
 **Rejected on paper.** Copying every part makes `text = text[1:]` in a loop quadratic. Copying when the length crosses a power of two is linear there, but a list of
 suffixes would take gigabytes. A hook on every subscript would change the instruction counts that dumps store; for the same reason, small operations charge the work that they did before.
 
-**Limits of the fix.** Single characters of strings below 1 KiB can still hide about 30 times their size.
+**Short strings.** Single characters of strings below 1 KiB could still hide about 30 times their size. `s[i]` now copies its result, through a hook that programs of earlier releases do not get.
+`elems`, `codepoints` and `json.decode` track their operand from 64 bytes, so a character, which is charged about 32 bytes, hides fewer than 64. The test for this also showed that an ended loop kept its iterable
+until the function returned, uncharged. The loop's hook now drops it. Six new cases of `TestChargeOfAThreadMatchesItsLiveHeap` failed before.
 
 **Test.** `internal/language/interpreter/memory_test.go` and `TestHiddenMemoryHarmsNoOtherBuild`. Each fails at d0559017.
 
-**Cost.** A copy of each short part, a weak pointer for each long string, and a second pass over the arguments of a long formatted text. Not timed.
+**Cost.** A copy of each short part, a weak pointer for each long or split string, three instructions for each subscript that is not a string literal, and a second pass over the arguments of a long formatted text. Not timed.

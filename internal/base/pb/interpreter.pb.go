@@ -151,7 +151,7 @@ type Program struct {
 	TargetMap *TargetMap `protobuf:"bytes,6,opt,name=target_map,json=targetMap" json:"target_map,omitempty"`
 	// What the processor-dependent math functions returned to the client's run of the top-level code, in order.
 	TopLevelNumbers []float64 `protobuf:"fixed64,14,rep,packed,name=top_level_numbers,json=topLevelNumbers" json:"top_level_numbers,omitempty"`
-	// Set if the loops have hooks for the heap scan. Those change the step counts, which the recordings of earlier releases store.
+	// Set if the loops and subscripts have hooks for the heap scan. Those change the step counts, which the recordings of earlier releases store.
 	HasLoopHooks  bool `protobuf:"varint,16,opt,name=has_loop_hooks,json=hasLoopHooks" json:"has_loop_hooks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -62,6 +62,11 @@ func (o *operand) Attr(hook string) (starlark.Value, error) {
 		return m.wrapSliceable(v), nil
 	case "allocated":
 		return copyShortPart(v), m.ChargeBytes(value.GetShallowSize(v))
+	case "indexed":
+		if text, _ := value.GetText(v); len(text) == 1 {
+			return copyShortPart(v), nil
+		}
+		return v, nil
 	case "expand":
 		return m.wrapIterable(v), m.reserveMemory(multiplySizes(starlark.Len(v), value.ElementSize))
 	case "begin":

@@ -71,6 +71,7 @@ func checkJSONDecoding(m *Meter, arguments starlark.Tuple, _ []starlark.Tuple) e
 	if err != nil {
 		return err
 	}
+	m.trackSplitText(text)
 	return m.reserveMemory(shape.elementCount*2*value.ElementSize + shape.objectCount*value.GetShallowSize(new(starlark.Dict)))
 }
 

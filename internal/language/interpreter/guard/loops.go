@@ -40,6 +40,8 @@ func (l *trackedLoop) Iterate() starlark.Iterator {
 // Done removes the innermost iterable. A return ends all loops of its function, so their order does not matter.
 func (l *trackedLoop) Done() {
 	l.Iterator.Done()
+	// The interpreter keeps l until its function returns or begins another loop.
+	l.Iterable, l.Iterator = nil, nil
 	audit := &l.meter.memory
 	last := len(audit.iterables) - 1
 	audit.iterables[last], audit.iterables = nil, audit.iterables[:last]

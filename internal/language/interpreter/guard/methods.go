@@ -209,6 +209,8 @@ func (m *Meter) checkStringMethod(text, name string, arguments starlark.Tuple, k
 		if err := m.reserveResult(size); err != nil {
 			return err
 		}
+	case "codepoints", "elems":
+		m.trackSplitText(text)
 	case "capitalize", "lower", "title", "upper":
 		if err := m.reserveResult(len(text)); err != nil {
 			return err

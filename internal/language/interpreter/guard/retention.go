@@ -13,7 +13,7 @@ import (
 )
 
 // In Go, a part of a string or tuple keeps the memory of the whole. Short parts are therefore copied. For the others,
-// and for the results of s[i], elems and json.decode, the Meter asks the garbage collector which strings are still in memory.
+// and for the results of elems, codepoints and json.decode, the Meter asks the garbage collector which strings are still in memory.
 
 const (
 	// trackedTextSize is the size from which TrackText follows a string.
@@ -54,6 +54,13 @@ func (t *arrayTracker[T]) listArrays() (arrays [][]T) {
 // TrackText makes ListRetainedArrays list v, if that is a long string or bytes, for as long as any part of it is in memory.
 func (m *Meter) TrackText(v starlark.Value) {
 	if text, _ := value.GetText(v); len(text) >= trackedTextSize {
+		m.memory.texts.addArray(value.GetTextBytes(text))
+	}
+}
+
+// trackSplitText is TrackText for the operand of a builtin that returns parts without copying them, which also matters for a short one.
+func (m *Meter) trackSplitText(text string) {
+	if len(text) >= sharedTextSize {
 		m.memory.texts.addArray(value.GetTextBytes(text))
 	}
 }

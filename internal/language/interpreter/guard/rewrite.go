@@ -177,6 +177,9 @@ func (r rewriter) rewriteExpression(expression syntax.Expr) syntax.Expr {
 		e.Cond, e.True, e.False = r.rewriteExpression(e.Cond), r.rewriteExpression(e.True), r.rewriteExpression(e.False)
 	case *syntax.IndexExpr:
 		e.X, e.Y = r.rewriteExpression(e.X), r.rewriteKey(e.Y, e.Lbrack)
+		if key, _ := e.Y.(*syntax.Literal); r.hasLoopHooks && (key == nil || isNumber(key)) {
+			return r.newHook("indexed", e, e.Lbrack)
+		}
 	case *syntax.SliceExpr:
 		e.X = r.newHook("sliced", r.rewriteExpression(e.X), e.Lbrack)
 		e.Lo, e.Hi, e.Step = r.rewriteExpression(e.Lo), r.rewriteExpression(e.Hi), r.rewriteExpression(e.Step)
