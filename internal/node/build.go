@@ -174,6 +174,8 @@ func (b *build) handleFrame(session *membership.Session, frame *pb.ControllerFra
 		b.link.dispatchResponse(kind.ClientAnswer.Id, frame)
 	case *pb.ControllerFrame_Move:
 		b.balancer.applyMove(kind.Move)
+	case *pb.ControllerFrame_RequirementRequest:
+		b.reportRequirement(ids.Shard(kind.RequirementRequest))
 	case *pb.ControllerFrame_Request:
 		b.answerRequest(kind.Request)
 	case *pb.ControllerFrame_LogAcknowledgement:

@@ -45,6 +45,7 @@ func newErrorOutcome(err error) *pb.Outcome {
 func (t *threadRun) performCall(request *pb.Request) (*pb.Outcome, error) {
 	t.replay.passedSiteCount = 0
 	t.endRecovery()
+	t.updateRequiredResources(request)
 	if t.prepareFailedJob(request) != nil {
 		return nil, errInterrupted
 	}

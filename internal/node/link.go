@@ -96,6 +96,14 @@ func (l *coordinatorLink) sendRequest(frame *pb.NodeFrame, id *uint64, handleRes
 	l.sendFrame(frame)
 }
 
+// cancelRequirements stops resending the requests of admitOnHost for shard id, which may later return with other needs.
+func (l *coordinatorLink) cancelRequirements(id ids.Shard) {
+	maps.DeleteFunc(l.requests, func(_ uint64, pending pendingRequest) bool {
+		request := pending.frame.GetLeaseRequest()
+		return request != nil && request.WaitingShard != nil && ids.Shard(*request.WaitingShard) == id
+	})
+}
+
 func (l *coordinatorLink) dispatchResponse(id uint64, response *pb.ControllerFrame) {
 	if request, isPending := l.requests[id]; isPending {
 		delete(l.requests, id)

@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 
+	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/node/executor"
 	"allstop/internal/threads/shard"
@@ -36,4 +37,42 @@ func (b *build) admitOnHost(host *shardHost, command *pb.CommandRequest) bool {
 // waitForRelocation returns errInterrupted once the shard has left this node, or the thread is interrupted otherwise.
 func (t *thread) waitForRelocation(activity pb.Activity) error {
 	return t.waitUntil(activity, condition{isMet: func() bool { return false }, needsBuild: true})
+}
+
+// resourceRequirement is what a thread needs of its node: the size of its last command, until it waits for something else.
+type resourceRequirement struct {
+	cpuCount, memoryMiB uint32
+	// isKnown is set from the thread's first command or wait on this node.
+	isKnown bool
+}
+
+func (t *thread) updateRequiredResources(request *pb.Request) {
+	switch kind := request.Kind.(type) {
+	case *pb.Request_Command:
+		// A thread that waits for a larger node can do so on any other.
+		if t.requiredResources = (resourceRequirement{isKnown: true}); executor.FitsNode(t.build.node.record, kind.Command) {
+			t.requiredResources.cpuCount, t.requiredResources.memoryMiB = kind.Command.Cpus, kind.Command.MemoryMib
+		}
+	case *pb.Request_Receive, *pb.Request_Join, *pb.Request_WaitAny, *pb.Request_SleepNs, *pb.Request_SleepUntilNs, *pb.Request_ClientCall:
+		t.requiredResources = resourceRequirement{isKnown: true}
+	}
+}
+
+// reportRequirement tells the coordinator what the threads of shard id need, if that is known. The coordinator repeats its request.
+func (b *build) reportRequirement(id ids.Shard) {
+	host, largest := b.shards.findRunningHost(id), &pb.CommandRequest{}
+	if host == nil {
+		return
+	}
+	for _, t := range host.threads {
+		required := t.requiredResources
+		if t.isBlocked {
+			continue
+		} else if !required.isKnown {
+			return
+		}
+		largest.Cpus, largest.MemoryMib = max(largest.Cpus, required.cpuCount), max(largest.MemoryMib, required.memoryMiB)
+	}
+	selector := shard.RequireResources(shard.RemoveResources(b.shards.table[id].GetSelector()), largest)
+	b.link.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_LeaseRequest{LeaseRequest: &pb.LeaseRequest{Selector: selector, DrainingShard: new(uint32(id))}}})
 }

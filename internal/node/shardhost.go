@@ -172,4 +172,5 @@ func (h *shardHost) close() {
 	for _, t := range h.threads {
 		t.close()
 	}
+	h.set.link.cancelRequirements(h.id)
 }

@@ -2,12 +2,8 @@ package recovery_test
 
 import (
 	"testing"
-	"time"
-
-	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness/e2e"
-	"allstop/test/harness/knownbug"
 )
 
 func TestRequirementOfAnEndedThreadBlocksNoDrain(t *testing.T) {
@@ -34,13 +30,7 @@ def main():
 	large := p.addWorker(4)
 	p.resumeProgram()
 	p.Client.WaitForLog(build, "linked")
-	drain, drained := p.Client.NewCommand("drain", large.Name), make(chan error, 1)
-	go func() { drained <- drain.Run() }()
-	// The bug is an endless wait, so only a duration can show it.
-	time.Sleep(10 * time.Second)
-	hasDrained := len(drained) > 0
+	p.Client.RunAllstop("drain", large.Name).RequireSuccess(t)
 	p.resumeProgram()
 	e2e.RequireResult(t, `null`, p.Client.WaitForBuild(build))
-	require.NoError(t, <-drained)
-	knownbug.ExpectFailure(t, "programs-31", true, hasDrained)
 }

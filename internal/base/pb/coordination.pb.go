@@ -396,6 +396,7 @@ type ControllerFrame struct {
 	//	*ControllerFrame_Move
 	//	*ControllerFrame_TakeCut
 	//	*ControllerFrame_LastLinesRequest
+	//	*ControllerFrame_RequirementRequest
 	//	*ControllerFrame_TunnelOffer
 	//	*ControllerFrame_ClientAnswer
 	//	*ControllerFrame_ClientRequest
@@ -555,6 +556,15 @@ func (x *ControllerFrame) GetLastLinesRequest() *LastLinesRequest {
 	return nil
 }
 
+func (x *ControllerFrame) GetRequirementRequest() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*ControllerFrame_RequirementRequest); ok {
+			return x.RequirementRequest
+		}
+	}
+	return 0
+}
+
 func (x *ControllerFrame) GetTunnelOffer() *TunnelOffer {
 	if x != nil {
 		if x, ok := x.Kind.(*ControllerFrame_TunnelOffer); ok {
@@ -643,6 +653,11 @@ type ControllerFrame_LastLinesRequest struct {
 	LastLinesRequest *LastLinesRequest `protobuf:"bytes,26,opt,name=last_lines_request,json=lastLinesRequest,oneof"`
 }
 
+type ControllerFrame_RequirementRequest struct {
+	// No node in service matches this shard of the draining node, which answers with LeaseRequest.draining_shard.
+	RequirementRequest uint32 `protobuf:"varint,27,opt,name=requirement_request,json=requirementRequest,oneof"`
+}
+
 type ControllerFrame_TunnelOffer struct {
 	// Belongs to no build.
 	TunnelOffer *TunnelOffer `protobuf:"bytes,30,opt,name=tunnel_offer,json=tunnelOffer,oneof"`
@@ -682,6 +697,8 @@ func (*ControllerFrame_Move) isControllerFrame_Kind() {}
 func (*ControllerFrame_TakeCut) isControllerFrame_Kind() {}
 
 func (*ControllerFrame_LastLinesRequest) isControllerFrame_Kind() {}
+
+func (*ControllerFrame_RequirementRequest) isControllerFrame_Kind() {}
 
 func (*ControllerFrame_TunnelOffer) isControllerFrame_Kind() {}
 
@@ -998,8 +1015,10 @@ type LeaseRequest struct {
 	WaitingShard *uint32 `protobuf:"varint,5,opt,name=waiting_shard,json=waitingShard" json:"waiting_shard,omitempty"`
 	// Instead of count: the answer lists the shards that have never had an owner.
 	ListsUnplacedShards bool `protobuf:"varint,6,opt,name=lists_unplaced_shards,json=listsUnplacedShards" json:"lists_unplaced_shards,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Instead of count: selector is what the threads of this shard of the sender need at present. There is no answer.
+	DrainingShard *uint32 `protobuf:"varint,7,opt,name=draining_shard,json=drainingShard" json:"draining_shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseRequest) Reset() {
@@ -1072,6 +1091,13 @@ func (x *LeaseRequest) GetListsUnplacedShards() bool {
 		return x.ListsUnplacedShards
 	}
 	return false
+}
+
+func (x *LeaseRequest) GetDrainingShard() uint32 {
+	if x != nil && x.DrainingShard != nil {
+		return *x.DrainingShard
+	}
+	return 0
 }
 
 // Lease places the thread with id first_thread_id + i on shards[i].
@@ -1817,7 +1843,7 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"last_lines\x18\x1a \x01(\v2\x15.allstop.v1.LastLinesH\x00R\tlastLines\x12B\n" +
 	"\x0eclient_request\x182 \x01(\v2\x19.allstop.v1.ClientRequestH\x00R\rclientRequest\x12?\n" +
 	"\rclient_answer\x183 \x01(\v2\x18.allstop.v1.ClientAnswerH\x00R\fclientAnswerB\x06\n" +
-	"\x04kind\"\x88\a\n" +
+	"\x04kind\"\xbb\a\n" +
 	"\x0fControllerFrame\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x125\n" +
@@ -1835,7 +1861,8 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x03end\x18\x0f \x01(\bH\x00R\x03end\x12+\n" +
 	"\x04move\x18\x10 \x01(\v2\x15.allstop.v1.MoveOrderH\x00R\x04move\x12\x1b\n" +
 	"\btake_cut\x18\x19 \x01(\bH\x00R\atakeCut\x12L\n" +
-	"\x12last_lines_request\x18\x1a \x01(\v2\x1c.allstop.v1.LastLinesRequestH\x00R\x10lastLinesRequest\x12<\n" +
+	"\x12last_lines_request\x18\x1a \x01(\v2\x1c.allstop.v1.LastLinesRequestH\x00R\x10lastLinesRequest\x121\n" +
+	"\x13requirement_request\x18\x1b \x01(\rH\x00R\x12requirementRequest\x12<\n" +
 	"\ftunnel_offer\x18\x1e \x01(\v2\x17.allstop.v1.TunnelOfferH\x00R\vtunnelOffer\x12?\n" +
 	"\rclient_answer\x182 \x01(\v2\x18.allstop.v1.ClientAnswerH\x00R\fclientAnswer\x12B\n" +
 	"\x0eclient_request\x183 \x01(\v2\x19.allstop.v1.ClientRequestH\x00R\rclientRequest\x12?\n" +
@@ -1859,14 +1886,15 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\aprogram\x18\x01 \x01(\v2\x13.allstop.v1.ProgramR\aprogram\x12)\n" +
 	"\x06shards\x18\x02 \x03(\v2\x11.allstop.v1.ShardR\x06shards\x12#\n" +
 	"\rrevoke_shards\x18\x03 \x01(\bR\frevokeShards\x12\x1b\n" +
-	"\tis_urgent\x18\x04 \x01(\bR\bisUrgent\"\xa9\x02\n" +
+	"\tis_urgent\x18\x04 \x01(\bR\bisUrgent\"\xd7\x02\n" +
 	"\fLeaseRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12B\n" +
 	"\bselector\x18\x02 \x03(\v2&.allstop.v1.LeaseRequest.SelectorEntryR\bselector\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x12\n" +
 	"\x04node\x18\x04 \x01(\tR\x04node\x12*\n" +
 	"\rwaiting_shard\x18\x05 \x01(\rB\x05\xaa\x01\x02\b\x01R\fwaitingShard\x122\n" +
-	"\x15lists_unplaced_shards\x18\x06 \x01(\bR\x13listsUnplacedShards\x1a;\n" +
+	"\x15lists_unplaced_shards\x18\x06 \x01(\bR\x13listsUnplacedShards\x12,\n" +
+	"\x0edraining_shard\x18\a \x01(\rB\x05\xaa\x01\x02\b\x01R\rdrainingShard\x1a;\n" +
 	"\rSelectorEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x87\x01\n" +
@@ -2095,6 +2123,7 @@ func file_allstop_v1_coordination_proto_init() {
 		(*ControllerFrame_Move)(nil),
 		(*ControllerFrame_TakeCut)(nil),
 		(*ControllerFrame_LastLinesRequest)(nil),
+		(*ControllerFrame_RequirementRequest)(nil),
 		(*ControllerFrame_TunnelOffer)(nil),
 		(*ControllerFrame_ClientAnswer)(nil),
 		(*ControllerFrame_ClientRequest)(nil),

@@ -617,6 +617,20 @@ func (m *ControllerFrame_LastLinesRequest) MarshalToSizedBufferVT(dAtA []byte) (
 	}
 	return len(dAtA) - i, nil
 }
+func (m *ControllerFrame_RequirementRequest) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ControllerFrame_RequirementRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequirementRequest))
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0xd8
+	return len(dAtA) - i, nil
+}
 func (m *ControllerFrame_TunnelOffer) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -1023,6 +1037,11 @@ func (m *LeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DrainingShard != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.DrainingShard))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.ListsUnplacedShards {
 		i--
@@ -2129,6 +2148,15 @@ func (m *ControllerFrame_LastLinesRequest) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *ControllerFrame_RequirementRequest) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.RequirementRequest))
+	return n
+}
 func (m *ControllerFrame_TunnelOffer) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2310,6 +2338,9 @@ func (m *LeaseRequest) SizeVT() (n int) {
 	}
 	if m.ListsUnplacedShards {
 		n += 2
+	}
+	if m.DrainingShard != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.DrainingShard))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3734,6 +3765,26 @@ func (m *ControllerFrame) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &ControllerFrame_LastLinesRequest{LastLinesRequest: v}
 			}
 			iNdEx = postIndex
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequirementRequest", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &ControllerFrame_RequirementRequest{RequirementRequest: v}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TunnelOffer", wireType)
@@ -4855,6 +4906,26 @@ func (m *LeaseRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ListsUnplacedShards = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainingShard", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DrainingShard = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

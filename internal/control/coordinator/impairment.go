@@ -78,7 +78,7 @@ func (p *plan) chooseSuccessor(record *pb.Shard, owner *pb.NodeStatus) *pb.NodeS
 	if owner.Record.Draining && p.emptyShards[record.Id] {
 		return cmp.Or(p.chooseReplacement(record), owner)
 	} else if owner.Record.Draining {
-		return cmp.Or(p.chooseOwner(selector), owner)
+		return cmp.Or(p.chooseDrainTarget(record), owner)
 	}
 	kind := owner.Impairment.GetKind()
 	key := evictionKey{ids.Shard(record.Id), kind}

@@ -108,6 +108,7 @@ func (p *placer) runRound(ctx context.Context) error {
 		for index, request := range requests {
 			c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_Lease{Lease: leases[index]}}, request.node)
 		}
+		c.requestRequirements(plan.undrainedShards)
 		c.waitingReason = plan.waitingReason
 	})
 	return nil

@@ -43,6 +43,10 @@ type plan struct {
 	rotations map[string][]uint32
 	// emptyShards holds the shards that must leave their owners, and have no known thread.
 	emptyShards map[uint32]bool
+	// currentRequirements holds the answers to requestRequirements that have arrived for this round.
+	currentRequirements map[ids.Shard]leaseRequest
+	// undrainedShards lists the shards whose drain needs such an answer.
+	undrainedShards []*pb.Shard
 	// recoveryErrors holds, by shard, the last failure of an owner to recover it.
 	recoveryErrors map[ids.Shard]recoveryError
 	// waitingReason explains why some shard cannot run, and fatalError why it never will.
@@ -64,6 +68,7 @@ func newPlanner(maxNodeCount int) *planner {
 
 func (p *planner) newPlan(shards []*pb.Shard, nodes []*pb.NodeStatus) *plan {
 	result := &plan{planner: p, nodes: newNodeIndex(nodes), shards: slices.Clone(shards), shardCounts: make(map[ids.Node]int, len(shards)), rotations: map[string][]uint32{}}
+	result.currentRequirements = map[ids.Shard]leaseRequest{}
 	for _, record := range shards {
 		if owner := record.Current.GetOwner(); owner != nil && result.nodes.findStatus(owner) != nil {
 			result.shardCounts[owner.Name]++

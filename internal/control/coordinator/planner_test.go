@@ -403,3 +403,17 @@ func TestRepairWaitsWhileManyNodesAreSilent(t *testing.T) {
 	pool.now = pool.now.Add(correlatedSilenceTimeout)
 	require.NotEmpty(t, pool.repairShards(false).changed)
 }
+
+func TestRecoveryStaysWithinMaxNodes(t *testing.T) {
+	pool, labels := newTestPool(6, 1), map[string]string{"os": "linux"}
+	for _, node := range pool.nodes {
+		node.Record.Labels = labels
+	}
+	pool.placeThreads(nil, 1)
+	pool.placeThreads(labels, 1)
+	owner := pool.shards[0].Current.Owner
+	pool.findNode(owner).Health = healthDead
+	pool.repairShards(false)
+	require.NotEqual(t, owner.Name, pool.shards[0].Current.Owner.Name)
+	require.Equal(t, pool.shards[0].Current.Owner.Name, pool.shards[1].Current.Owner.Name)
+}

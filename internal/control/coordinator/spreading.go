@@ -45,7 +45,7 @@ func (p *plan) listCandidates(selector map[string]string) []candidate {
 // of the most suitable nodes. All builds leave a failed node at the same time and see the same loads,
 // so the single best node would have to replay all their shards.
 func (p *plan) chooseOwner(selector map[string]string) *pb.NodeStatus {
-	candidates := p.listCandidates(selector)
+	candidates := p.applyNodeLimit(p.listCandidates(selector))
 	if len(candidates) == 0 {
 		return nil
 	}
@@ -62,6 +62,20 @@ func (p *plan) chooseOwner(selector map[string]string) *pb.NodeStatus {
 		return 4*lessLoadedCount < len(candidates)
 	})
 	return candidates[index].NodeStatus
+}
+
+// applyNodeLimit returns those of candidates that have a shard, if any has and the build has --max-nodes nodes that it will keep.
+func (p *plan) applyNodeLimit(candidates []candidate) []candidate {
+	if p.maxNodeCount == 0 || !slices.ContainsFunc(candidates, func(node candidate) bool { return node.shardCount > 0 }) {
+		return candidates
+	}
+	nodeCount := 0
+	for name := range p.shardCounts {
+		if node := p.nodes.byName[name]; !node.Record.Draining && !p.nodes.isDead(node.Record.Peer) && node.Impairment == nil {
+			nodeCount++
+		}
+	}
+	return slices.DeleteFunc(candidates, func(node candidate) bool { return node.shardCount == 0 && nodeCount >= p.maxNodeCount })
 }
 
 // placeThreads returns a shard for each of count new threads, or why no registered node can have them.
