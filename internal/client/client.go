@@ -9,8 +9,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"maps"
 
 	"google.golang.org/grpc"
@@ -121,9 +123,21 @@ func (c *Client) completeStatus(ctx context.Context, status *pb.BuildStatus) (*p
 }
 
 // ListBuilds returns the builds of all users, without their results.
-func (c *Client) ListBuilds(ctx context.Context) ([]*pb.BuildStatus, error) {
-	list, err := CallMethod(ctx, c, pb.NewPoolServiceClient, pb.PoolServiceClient.ListBuilds, &pb.Empty{})
-	return list.GetBuilds(), err
+func (c *Client) ListBuilds(ctx context.Context) (builds []*pb.BuildStatus, err error) {
+	err = c.CallPool(ctx, func(ctx context.Context, connection grpc.ClientConnInterface) error {
+		var received []*pb.BuildStatus
+		stream, err := pb.NewPoolServiceClient(connection).ListBuilds(ctx, &pb.Empty{})
+		for err == nil {
+			var page *pb.BuildList
+			page, err = stream.Recv()
+			received = append(received, page.GetBuilds()...)
+		}
+		if errors.Is(err, io.EOF) {
+			builds, err = received, nil
+		}
+		return err
+	})
+	return builds, err
 }
 
 // ListNodes returns all registered nodes.

@@ -1361,16 +1361,16 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\n" +
 	"WatchBuild\x12\x1d.allstop.v1.WatchBuildRequest\x1a\x19.allstop.v1.BuildProgress0\x01\x12>\n" +
 	"\tKillBuild\x12\x18.allstop.v1.BuildRequest\x1a\x17.allstop.v1.BuildStatus\x12@\n" +
-	"\bGetTrace\x12\x18.allstop.v1.BuildRequest\x1a\x18.allstop.v1.TraceSegment0\x012\xdb\x06\n" +
+	"\bGetTrace\x12\x18.allstop.v1.BuildRequest\x1a\x18.allstop.v1.TraceSegment0\x012\xe1\x06\n" +
 	"\fDebugService\x12=\n" +
 	"\x06Attach\x12\x19.allstop.v1.AttachRequest\x1a\x16.allstop.v1.DebugEvent0\x01\x126\n" +
 	"\x06Detach\x12\x19.allstop.v1.DetachRequest\x1a\x11.allstop.v1.Empty\x12W\n" +
 	"\x0eSetBreakpoints\x12!.allstop.v1.SetBreakpointsRequest\x1a\".allstop.v1.SetBreakpointsResponse\x126\n" +
-	"\x05Start\x12\x1a.allstop.v1.SessionRequest\x1a\x11.allstop.v1.Empty\x129\n" +
-	"\x05Pause\x12\x1a.allstop.v1.SessionRequest\x1a\x14.allstop.v1.Snapshot\x126\n" +
-	"\x06Resume\x12\x19.allstop.v1.ResumeRequest\x1a\x11.allstop.v1.Empty\x12=\n" +
-	"\vGetSnapshot\x12\x18.allstop.v1.BuildRequest\x1a\x14.allstop.v1.Snapshot\x129\n" +
-	"\aRefresh\x12\x18.allstop.v1.BuildRequest\x1a\x14.allstop.v1.Snapshot\x12J\n" +
+	"\x05Start\x12\x1a.allstop.v1.SessionRequest\x1a\x11.allstop.v1.Empty\x12;\n" +
+	"\x05Pause\x12\x1a.allstop.v1.SessionRequest\x1a\x14.allstop.v1.Snapshot0\x01\x126\n" +
+	"\x06Resume\x12\x19.allstop.v1.ResumeRequest\x1a\x11.allstop.v1.Empty\x12?\n" +
+	"\vGetSnapshot\x12\x18.allstop.v1.BuildRequest\x1a\x14.allstop.v1.Snapshot0\x01\x12;\n" +
+	"\aRefresh\x12\x18.allstop.v1.BuildRequest\x1a\x14.allstop.v1.Snapshot0\x01\x12J\n" +
 	"\fListMessages\x12\x1f.allstop.v1.ListMessagesRequest\x1a\x17.allstop.v1.MessageList0\x01\x12F\n" +
 	"\vQueryThread\x12\x1e.allstop.v1.QueryThreadRequest\x1a\x17.allstop.v1.QueryResult\x12D\n" +
 	"\rRestartThread\x12 .allstop.v1.RestartThreadRequest\x1a\x11.allstop.v1.Empty\x12?\n" +

@@ -239,12 +239,12 @@ type DebugServiceClient interface {
 	// Starts a build that waits for this session. Does nothing to one that has started.
 	Start(ctx context.Context, in *SessionRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Returns once the stop is published. Without a session, holds the build until a resume.
-	Pause(ctx context.Context, in *SessionRequest, opts ...grpc.CallOption) (*Snapshot, error)
+	Pause(ctx context.Context, in *SessionRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Snapshot], error)
 	// FAILED_PRECONDITION if the epoch is not the open one.
 	Resume(ctx context.Context, in *ResumeRequest, opts ...grpc.CallOption) (*Empty, error)
 	// FAILED_PRECONDITION, as for the following methods, if the build is not stopped.
-	GetSnapshot(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (*Snapshot, error)
-	Refresh(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (*Snapshot, error)
+	GetSnapshot(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Snapshot], error)
+	Refresh(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Snapshot], error)
 	// ABORTED if a newer revision has replaced the requested one.
 	ListMessages(ctx context.Context, in *ListMessagesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[MessageList], error)
 	QueryThread(ctx context.Context, in *QueryThreadRequest, opts ...grpc.CallOption) (*QueryResult, error)
@@ -312,15 +312,24 @@ func (c *debugServiceClient) Start(ctx context.Context, in *SessionRequest, opts
 	return out, nil
 }
 
-func (c *debugServiceClient) Pause(ctx context.Context, in *SessionRequest, opts ...grpc.CallOption) (*Snapshot, error) {
+func (c *debugServiceClient) Pause(ctx context.Context, in *SessionRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Snapshot], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Snapshot)
-	err := c.cc.Invoke(ctx, DebugService_Pause_FullMethodName, in, out, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &DebugService_ServiceDesc.Streams[1], DebugService_Pause_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	return out, nil
+	x := &grpc.GenericClientStream[SessionRequest, Snapshot]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type DebugService_PauseClient = grpc.ServerStreamingClient[Snapshot]
 
 func (c *debugServiceClient) Resume(ctx context.Context, in *ResumeRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -332,29 +341,47 @@ func (c *debugServiceClient) Resume(ctx context.Context, in *ResumeRequest, opts
 	return out, nil
 }
 
-func (c *debugServiceClient) GetSnapshot(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (*Snapshot, error) {
+func (c *debugServiceClient) GetSnapshot(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Snapshot], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Snapshot)
-	err := c.cc.Invoke(ctx, DebugService_GetSnapshot_FullMethodName, in, out, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &DebugService_ServiceDesc.Streams[2], DebugService_GetSnapshot_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	return out, nil
+	x := &grpc.GenericClientStream[BuildRequest, Snapshot]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
 }
 
-func (c *debugServiceClient) Refresh(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (*Snapshot, error) {
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type DebugService_GetSnapshotClient = grpc.ServerStreamingClient[Snapshot]
+
+func (c *debugServiceClient) Refresh(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Snapshot], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Snapshot)
-	err := c.cc.Invoke(ctx, DebugService_Refresh_FullMethodName, in, out, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &DebugService_ServiceDesc.Streams[3], DebugService_Refresh_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	return out, nil
+	x := &grpc.GenericClientStream[BuildRequest, Snapshot]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type DebugService_RefreshClient = grpc.ServerStreamingClient[Snapshot]
 
 func (c *debugServiceClient) ListMessages(ctx context.Context, in *ListMessagesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[MessageList], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &DebugService_ServiceDesc.Streams[1], DebugService_ListMessages_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &DebugService_ServiceDesc.Streams[4], DebugService_ListMessages_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -423,12 +450,12 @@ type DebugServiceServer interface {
 	// Starts a build that waits for this session. Does nothing to one that has started.
 	Start(context.Context, *SessionRequest) (*Empty, error)
 	// Returns once the stop is published. Without a session, holds the build until a resume.
-	Pause(context.Context, *SessionRequest) (*Snapshot, error)
+	Pause(*SessionRequest, grpc.ServerStreamingServer[Snapshot]) error
 	// FAILED_PRECONDITION if the epoch is not the open one.
 	Resume(context.Context, *ResumeRequest) (*Empty, error)
 	// FAILED_PRECONDITION, as for the following methods, if the build is not stopped.
-	GetSnapshot(context.Context, *BuildRequest) (*Snapshot, error)
-	Refresh(context.Context, *BuildRequest) (*Snapshot, error)
+	GetSnapshot(*BuildRequest, grpc.ServerStreamingServer[Snapshot]) error
+	Refresh(*BuildRequest, grpc.ServerStreamingServer[Snapshot]) error
 	// ABORTED if a newer revision has replaced the requested one.
 	ListMessages(*ListMessagesRequest, grpc.ServerStreamingServer[MessageList]) error
 	QueryThread(context.Context, *QueryThreadRequest) (*QueryResult, error)
@@ -459,17 +486,17 @@ func (UnimplementedDebugServiceServer) SetBreakpoints(context.Context, *SetBreak
 func (UnimplementedDebugServiceServer) Start(context.Context, *SessionRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Start not implemented")
 }
-func (UnimplementedDebugServiceServer) Pause(context.Context, *SessionRequest) (*Snapshot, error) {
-	return nil, status.Error(codes.Unimplemented, "method Pause not implemented")
+func (UnimplementedDebugServiceServer) Pause(*SessionRequest, grpc.ServerStreamingServer[Snapshot]) error {
+	return status.Error(codes.Unimplemented, "method Pause not implemented")
 }
 func (UnimplementedDebugServiceServer) Resume(context.Context, *ResumeRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Resume not implemented")
 }
-func (UnimplementedDebugServiceServer) GetSnapshot(context.Context, *BuildRequest) (*Snapshot, error) {
-	return nil, status.Error(codes.Unimplemented, "method GetSnapshot not implemented")
+func (UnimplementedDebugServiceServer) GetSnapshot(*BuildRequest, grpc.ServerStreamingServer[Snapshot]) error {
+	return status.Error(codes.Unimplemented, "method GetSnapshot not implemented")
 }
-func (UnimplementedDebugServiceServer) Refresh(context.Context, *BuildRequest) (*Snapshot, error) {
-	return nil, status.Error(codes.Unimplemented, "method Refresh not implemented")
+func (UnimplementedDebugServiceServer) Refresh(*BuildRequest, grpc.ServerStreamingServer[Snapshot]) error {
+	return status.Error(codes.Unimplemented, "method Refresh not implemented")
 }
 func (UnimplementedDebugServiceServer) ListMessages(*ListMessagesRequest, grpc.ServerStreamingServer[MessageList]) error {
 	return status.Error(codes.Unimplemented, "method ListMessages not implemented")
@@ -572,23 +599,16 @@ func _DebugService_Start_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
-func _DebugService_Pause_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(SessionRequest)
-	if err := dec(in); err != nil {
-		return nil, err
+func _DebugService_Pause_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(SessionRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
 	}
-	if interceptor == nil {
-		return srv.(DebugServiceServer).Pause(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: DebugService_Pause_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(DebugServiceServer).Pause(ctx, req.(*SessionRequest))
-	}
-	return interceptor(ctx, in, info, handler)
+	return srv.(DebugServiceServer).Pause(m, &grpc.GenericServerStream[SessionRequest, Snapshot]{ServerStream: stream})
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type DebugService_PauseServer = grpc.ServerStreamingServer[Snapshot]
 
 func _DebugService_Resume_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ResumeRequest)
@@ -608,41 +628,27 @@ func _DebugService_Resume_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
-func _DebugService_GetSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(BuildRequest)
-	if err := dec(in); err != nil {
-		return nil, err
+func _DebugService_GetSnapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(BuildRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
 	}
-	if interceptor == nil {
-		return srv.(DebugServiceServer).GetSnapshot(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: DebugService_GetSnapshot_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(DebugServiceServer).GetSnapshot(ctx, req.(*BuildRequest))
-	}
-	return interceptor(ctx, in, info, handler)
+	return srv.(DebugServiceServer).GetSnapshot(m, &grpc.GenericServerStream[BuildRequest, Snapshot]{ServerStream: stream})
 }
 
-func _DebugService_Refresh_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(BuildRequest)
-	if err := dec(in); err != nil {
-		return nil, err
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type DebugService_GetSnapshotServer = grpc.ServerStreamingServer[Snapshot]
+
+func _DebugService_Refresh_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(BuildRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
 	}
-	if interceptor == nil {
-		return srv.(DebugServiceServer).Refresh(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: DebugService_Refresh_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(DebugServiceServer).Refresh(ctx, req.(*BuildRequest))
-	}
-	return interceptor(ctx, in, info, handler)
+	return srv.(DebugServiceServer).Refresh(m, &grpc.GenericServerStream[BuildRequest, Snapshot]{ServerStream: stream})
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type DebugService_RefreshServer = grpc.ServerStreamingServer[Snapshot]
 
 func _DebugService_ListMessages_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ListMessagesRequest)
@@ -747,20 +753,8 @@ var DebugService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _DebugService_Start_Handler,
 		},
 		{
-			MethodName: "Pause",
-			Handler:    _DebugService_Pause_Handler,
-		},
-		{
 			MethodName: "Resume",
 			Handler:    _DebugService_Resume_Handler,
-		},
-		{
-			MethodName: "GetSnapshot",
-			Handler:    _DebugService_GetSnapshot_Handler,
-		},
-		{
-			MethodName: "Refresh",
-			Handler:    _DebugService_Refresh_Handler,
 		},
 		{
 			MethodName: "QueryThread",
@@ -783,6 +777,21 @@ var DebugService_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Attach",
 			Handler:       _DebugService_Attach_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "Pause",
+			Handler:       _DebugService_Pause_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "GetSnapshot",
+			Handler:       _DebugService_GetSnapshot_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "Refresh",
+			Handler:       _DebugService_Refresh_Handler,
 			ServerStreams: true,
 		},
 		{

@@ -45,7 +45,7 @@ type PoolServiceClient interface {
 	// For a running build it does not wait for Raft, so it may name a former coordinator, which refuses requests with UNAVAILABLE.
 	LocateBuild(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (*BuildStatus, error)
 	// Lists the builds of all users by id, without results, and with only the errors that the caller may read.
-	ListBuilds(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*BuildList, error)
+	ListBuilds(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BuildList], error)
 	ListNodes(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*NodeList, error)
 	ListControllers(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ControllerList, error)
 	// Does not wait for Raft. A client asks several controllers before it trusts any. An administrator gets all revocations.
@@ -99,15 +99,24 @@ func (c *poolServiceClient) LocateBuild(ctx context.Context, in *BuildRequest, o
 	return out, nil
 }
 
-func (c *poolServiceClient) ListBuilds(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*BuildList, error) {
+func (c *poolServiceClient) ListBuilds(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BuildList], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(BuildList)
-	err := c.cc.Invoke(ctx, PoolService_ListBuilds_FullMethodName, in, out, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &PoolService_ServiceDesc.Streams[0], PoolService_ListBuilds_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	return out, nil
+	x := &grpc.GenericClientStream[Empty, BuildList]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type PoolService_ListBuildsClient = grpc.ServerStreamingClient[BuildList]
 
 func (c *poolServiceClient) ListNodes(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*NodeList, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -141,7 +150,7 @@ func (c *poolServiceClient) ListRevokedControllers(ctx context.Context, in *Empt
 
 func (c *poolServiceClient) WatchController(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ControllerReport], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &PoolService_ServiceDesc.Streams[0], PoolService_WatchController_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &PoolService_ServiceDesc.Streams[1], PoolService_WatchController_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -199,7 +208,7 @@ type PoolServiceServer interface {
 	// For a running build it does not wait for Raft, so it may name a former coordinator, which refuses requests with UNAVAILABLE.
 	LocateBuild(context.Context, *BuildRequest) (*BuildStatus, error)
 	// Lists the builds of all users by id, without results, and with only the errors that the caller may read.
-	ListBuilds(context.Context, *Empty) (*BuildList, error)
+	ListBuilds(*Empty, grpc.ServerStreamingServer[BuildList]) error
 	ListNodes(context.Context, *Empty) (*NodeList, error)
 	ListControllers(context.Context, *Empty) (*ControllerList, error)
 	// Does not wait for Raft. A client asks several controllers before it trusts any. An administrator gets all revocations.
@@ -232,8 +241,8 @@ func (UnimplementedPoolServiceServer) GetBuild(context.Context, *BuildRequest) (
 func (UnimplementedPoolServiceServer) LocateBuild(context.Context, *BuildRequest) (*BuildStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method LocateBuild not implemented")
 }
-func (UnimplementedPoolServiceServer) ListBuilds(context.Context, *Empty) (*BuildList, error) {
-	return nil, status.Error(codes.Unimplemented, "method ListBuilds not implemented")
+func (UnimplementedPoolServiceServer) ListBuilds(*Empty, grpc.ServerStreamingServer[BuildList]) error {
+	return status.Error(codes.Unimplemented, "method ListBuilds not implemented")
 }
 func (UnimplementedPoolServiceServer) ListNodes(context.Context, *Empty) (*NodeList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListNodes not implemented")
@@ -331,23 +340,16 @@ func _PoolService_LocateBuild_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
-func _PoolService_ListBuilds_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Empty)
-	if err := dec(in); err != nil {
-		return nil, err
+func _PoolService_ListBuilds_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(Empty)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
 	}
-	if interceptor == nil {
-		return srv.(PoolServiceServer).ListBuilds(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: PoolService_ListBuilds_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PoolServiceServer).ListBuilds(ctx, req.(*Empty))
-	}
-	return interceptor(ctx, in, info, handler)
+	return srv.(PoolServiceServer).ListBuilds(m, &grpc.GenericServerStream[Empty, BuildList]{ServerStream: stream})
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type PoolService_ListBuildsServer = grpc.ServerStreamingServer[BuildList]
 
 func _PoolService_ListNodes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
@@ -488,10 +490,6 @@ var PoolService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _PoolService_LocateBuild_Handler,
 		},
 		{
-			MethodName: "ListBuilds",
-			Handler:    _PoolService_ListBuilds_Handler,
-		},
-		{
 			MethodName: "ListNodes",
 			Handler:    _PoolService_ListNodes_Handler,
 		},
@@ -517,6 +515,11 @@ var PoolService_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "ListBuilds",
+			Handler:       _PoolService_ListBuilds_Handler,
+			ServerStreams: true,
+		},
 		{
 			StreamName:    "WatchController",
 			Handler:       _PoolService_WatchController_Handler,

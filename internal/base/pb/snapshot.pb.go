@@ -57,6 +57,8 @@ type Snapshot struct {
 	RunDigest []byte `protobuf:"bytes,17,opt,name=run_digest,json=runDigest" json:"run_digest,omitempty"`
 	// The nodes whose threads may be missing, because they have not told a new coordinator of them yet.
 	UnlistedNodes []ids.Node `protobuf:"bytes,40,rep,name=unlisted_nodes,json=unlistedNodes" json:"unlisted_nodes,omitempty"`
+	// Only in a stream of DebugService: the next message continues this snapshot, and is to be merged into it.
+	HasNextPage   bool `protobuf:"varint,50,opt,name=has_next_page,json=hasNextPage" json:"has_next_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +217,13 @@ func (x *Snapshot) GetUnlistedNodes() []ids.Node {
 		return x.UnlistedNodes
 	}
 	return nil
+}
+
+func (x *Snapshot) GetHasNextPage() bool {
+	if x != nil {
+		return x.HasNextPage
+	}
+	return false
 }
 
 type SnapshotThread struct {
@@ -572,7 +581,7 @@ var File_allstop_v1_snapshot_proto protoreflect.FileDescriptor
 const file_allstop_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"\x19allstop/v1/snapshot.proto\x12\n" +
-	"allstop.v1\x1a\x16allstop/v1/epoch.proto\"\x8a\x05\n" +
+	"allstop.v1\x1a\x16allstop/v1/epoch.proto\"\xae\x05\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -594,7 +603,8 @@ const file_allstop_v1_snapshot_proto_rawDesc = "" +
 	"is_summary\x18\x10 \x01(\bR\tisSummary\x12\x1d\n" +
 	"\n" +
 	"run_digest\x18\x11 \x01(\fR\trunDigest\x12%\n" +
-	"\x0eunlisted_nodes\x18( \x03(\tR\runlistedNodes\"\xf5\x02\n" +
+	"\x0eunlisted_nodes\x18( \x03(\tR\runlistedNodes\x12\"\n" +
+	"\rhas_next_page\x182 \x01(\bR\vhasNextPage\"\xf5\x02\n" +
 	"\x0eSnapshotThread\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12-\n" +

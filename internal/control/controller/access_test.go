@@ -34,6 +34,13 @@ func callMethods(t *testing.T, c *testController, dialer *transport.Dialer, serv
 	return errorsByName
 }
 
+func receiveFirstPage[Page any](stream grpc.ServerStreamingClient[Page], err error) (*Page, error) {
+	if err != nil {
+		return nil, err
+	}
+	return stream.Recv()
+}
+
 func TestEveryMethodRefusesOtherRolesAndUsers(t *testing.T) {
 	t.Parallel()
 	pool := startPool(t, 1, Config{})
@@ -92,7 +99,7 @@ func TestSharingGrantsAndWithdrawsAccess(t *testing.T) {
 	}
 	requireCode(t, codes.PermissionDenied, err)
 	for client, expectedError := range map[testClient]string{owner: "killed by root", guest: ""} {
-		list, err := client.ListBuilds(ctx, &pb.Empty{})
+		list, err := receiveFirstPage(client.ListBuilds(ctx, &pb.Empty{}))
 		require.NoError(t, err)
 		require.Equal(t, expectedError, list.Builds[0].End.Error)
 	}
@@ -106,7 +113,7 @@ func TestAuditRecordsNameUsersAndSurviveRestart(t *testing.T) {
 	request := &pb.BuildRequest{Build: build}
 	_, err := owner.Resume(ctx, &pb.ResumeRequest{Build: build})
 	requireCode(t, codes.FailedPrecondition, err)
-	_, err = owner.Pause(ctx, &pb.SessionRequest{Build: build})
+	_, err = receiveFirstPage(owner.Pause(ctx, &pb.SessionRequest{Build: build}))
 	require.NoError(t, err)
 	_, err = administrator.Resume(ctx, &pb.ResumeRequest{Build: build})
 	require.NoError(t, err)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/base/ids"
+	"allstop/internal/base/pages"
 	"allstop/internal/base/pb"
 	"allstop/internal/control/debugserver"
 )
@@ -79,7 +80,7 @@ func (s *debugService) Attach(request *pb.AttachRequest, stream grpc.ServerStrea
 		if err := waitForRecord(); err != nil {
 			return err
 		}
-		return stream.Send(event)
+		return pages.SendEvent(event, stream.Send)
 	}))
 }
 
@@ -114,10 +115,11 @@ func (s *debugService) Start(ctx context.Context, request *pb.SessionRequest) (*
 	return &pb.Empty{}, access.server.Start(ctx, access.user.Name, request)
 }
 
-func (s *debugService) Pause(ctx context.Context, request *pb.SessionRequest) (*pb.Snapshot, error) {
+func (s *debugService) Pause(request *pb.SessionRequest, stream grpc.ServerStreamingServer[pb.Snapshot]) error {
+	ctx := stream.Context()
 	access, err := s.routeInspection(ctx, request.Build)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var snapshot *pb.Snapshot
 	err = s.controller.auditExecutionControl(ctx, access.buildAccess, request.Session, pauseAction, "", func() (err error) {
@@ -127,7 +129,10 @@ func (s *debugService) Pause(ctx context.Context, request *pb.SessionRequest) (*
 	if request.Session != "" {
 		snapshot = &pb.Snapshot{} // The session gets the stop as an event.
 	}
-	return snapshot, err
+	if err != nil {
+		return err
+	}
+	return pages.SendSnapshot(snapshot, stream.Send)
 }
 
 func (s *debugService) Resume(ctx context.Context, request *pb.ResumeRequest) (*pb.Empty, error) {
@@ -144,20 +149,26 @@ func (s *debugService) Resume(ctx context.Context, request *pb.ResumeRequest) (*
 	})
 }
 
-func (s *debugService) GetSnapshot(ctx context.Context, request *pb.BuildRequest) (*pb.Snapshot, error) {
-	access, err := s.routeInspection(ctx, request.Build)
-	if err != nil {
-		return nil, err
-	}
-	return access.server.GetSnapshot(ctx)
+func (s *debugService) GetSnapshot(request *pb.BuildRequest, stream grpc.ServerStreamingServer[pb.Snapshot]) error {
+	return s.serveSnapshot(request, stream, (*debugserver.Server).GetSnapshot)
 }
 
-func (s *debugService) Refresh(ctx context.Context, request *pb.BuildRequest) (*pb.Snapshot, error) {
-	access, err := s.routeInspection(ctx, request.Build)
+func (s *debugService) Refresh(request *pb.BuildRequest, stream grpc.ServerStreamingServer[pb.Snapshot]) error {
+	return s.serveSnapshot(request, stream, (*debugserver.Server).Refresh)
+}
+
+func (s *debugService) serveSnapshot(request *pb.BuildRequest, stream grpc.ServerStreamingServer[pb.Snapshot],
+	getSnapshot func(*debugserver.Server, context.Context) (*pb.Snapshot, error),
+) error {
+	access, err := s.routeInspection(stream.Context(), request.Build)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return access.server.Refresh(ctx)
+	snapshot, err := getSnapshot(access.server, stream.Context())
+	if err != nil {
+		return err
+	}
+	return pages.SendSnapshot(snapshot, stream.Send)
 }
 
 func (s *debugService) ListMessages(request *pb.ListMessagesRequest, stream grpc.ServerStreamingServer[pb.MessageList]) error {

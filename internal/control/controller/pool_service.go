@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/base/limits"
+	"allstop/internal/base/pages"
 	"allstop/internal/base/pb"
 	"allstop/internal/control/coordinator"
 	"allstop/internal/control/poolstate"
@@ -124,11 +125,11 @@ func (c *controller) setPoolIDTrailer(ctx context.Context) {
 	_ = grpc.SetTrailer(ctx, metadata.Pairs(transport.PoolIDKey, strconv.FormatUint(poolID, 16))) // It fails only if the call has ended.
 }
 
-func (s *poolService) ListBuilds(ctx context.Context, _ *pb.Empty) (*pb.BuildList, error) {
-	c := s.controller
+func (s *poolService) ListBuilds(_ *pb.Empty, stream grpc.ServerStreamingServer[pb.BuildList]) error {
+	c, ctx := s.controller, stream.Context()
 	user, err := c.synchronizeForUser(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	statuses := c.describeBuilds(ctx, c.state.ListBuilds()...)
 	for _, buildStatus := range statuses {
@@ -140,7 +141,12 @@ func (s *poolService) ListBuilds(ctx context.Context, _ *pb.Empty) (*pb.BuildLis
 			}
 		}
 	}
-	return &pb.BuildList{Builds: statuses}, nil
+	for _, page := range pages.SplitList(statuses) {
+		if err := stream.Send(&pb.BuildList{Builds: page}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *poolService) ListNodes(ctx context.Context, _ *pb.Empty) (*pb.NodeList, error) {

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/base/ids"
+	"allstop/internal/base/pages"
 	"allstop/internal/base/pb"
 )
 
@@ -102,8 +103,24 @@ func callMethod[Request, Response any](ctx context.Context, caller Caller, build
 	return response, err
 }
 
+// snapshotMethod is a method expression of pb.DebugServiceClient that streams the pages of a snapshot.
+type snapshotMethod[Request any] = unaryMethod[Request, grpc.ServerStreamingClient[pb.Snapshot]]
+
+func callSnapshotMethod[Request any](ctx context.Context, caller Caller, build ids.Build, method snapshotMethod[Request], request Request) (snapshot *pb.Snapshot, err error) {
+	err = caller.CallBuild(ctx, build, func(ctx context.Context, connection grpc.ClientConnInterface) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		stream, err := method(pb.NewDebugServiceClient(connection), ctx, request)
+		if err == nil {
+			snapshot, err = pages.ReceiveSnapshot(stream.Recv)
+		}
+		return err
+	})
+	return snapshot, err
+}
+
 func fetchSnapshot(ctx context.Context, caller Caller, build ids.Build) (*pb.Snapshot, error) {
-	return callMethod(ctx, caller, build, pb.DebugServiceClient.GetSnapshot, &pb.BuildRequest{Build: build})
+	return callSnapshotMethod(ctx, caller, build, pb.DebugServiceClient.GetSnapshot, &pb.BuildRequest{Build: build})
 }
 
 func fetchProgram(ctx context.Context, caller Caller, build ids.Build) (*pb.Program, error) {
@@ -114,8 +131,8 @@ func fetchProgram(ctx context.Context, caller Caller, build ids.Build) (*pb.Prog
 	return program, loadTargets(ctx, caller, build, program)
 }
 
-func fetchStop[Request any](ctx context.Context, caller Caller, build ids.Build, method unaryMethod[Request, *pb.Snapshot], request Request) (*Stop, error) {
-	snapshot, err := callMethod(ctx, caller, build, method, request)
+func fetchStop[Request any](ctx context.Context, caller Caller, build ids.Build, method snapshotMethod[Request], request Request) (*Stop, error) {
+	snapshot, err := callSnapshotMethod(ctx, caller, build, method, request)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/base/ids"
+	"allstop/internal/base/pages"
 	"allstop/internal/base/pb"
 	"allstop/internal/base/wakeup"
 	"allstop/internal/client"
@@ -148,6 +149,15 @@ func (e *eventStream) runStream(ctx context.Context) {
 	}
 }
 
+// mergedEventStream returns the pages of each snapshot as one event.
+type mergedEventStream struct {
+	grpc.ServerStreamingClient[pb.DebugEvent]
+}
+
+func (s mergedEventStream) Recv() (*pb.DebugEvent, error) {
+	return pages.ReceiveEvent(s.ServerStreamingClient.Recv)
+}
+
 // receiveEvents reads one connection's stream. It returns nil only if the build has ended.
 func (e *eventStream) receiveEvents(ctx context.Context, connection grpc.ClientConnInterface) error {
 	request := &pb.AttachRequest{Build: e.session.GetBuild(), Session: e.session.id, Logs: true}
@@ -155,6 +165,7 @@ func (e *eventStream) receiveEvents(ctx context.Context, connection grpc.ClientC
 	if err != nil {
 		return err
 	}
+	stream = mergedEventStream{stream}
 	event, err := stream.Recv()
 	if err != nil {
 		return err

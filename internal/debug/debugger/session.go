@@ -174,7 +174,7 @@ func (s *Session) PauseBuild(ctx context.Context) error {
 	if s.IsPostMortem() {
 		return nil
 	}
-	_, err := callMethod(ctx, s.pool, s.GetBuild(), pb.DebugServiceClient.Pause, &pb.SessionRequest{Build: s.GetBuild(), Session: s.id})
+	_, err := callSnapshotMethod(ctx, s.pool, s.GetBuild(), pb.DebugServiceClient.Pause, &pb.SessionRequest{Build: s.GetBuild(), Session: s.id})
 	return err
 }
 
@@ -230,7 +230,7 @@ func (s *Session) WaitForCoordinator(ctx context.Context) error {
 
 // RefreshStop admits the threads that confirmed late. It returns the resulting revision, which also arrives as an event.
 func (s *Session) RefreshStop(ctx context.Context) (*Stop, error) {
-	snapshot, err := callMethod(ctx, s.pool, s.GetBuild(), pb.DebugServiceClient.Refresh, &pb.BuildRequest{Build: s.GetBuild()})
+	snapshot, err := callSnapshotMethod(ctx, s.pool, s.GetBuild(), pb.DebugServiceClient.Refresh, &pb.BuildRequest{Build: s.GetBuild()})
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"allstop/internal/base/ids"
+	"allstop/internal/base/pages"
 	"allstop/internal/base/pb"
 	"allstop/internal/client"
 )
@@ -95,8 +96,8 @@ func (p *fakePool) QueryThread(context.Context, *pb.QueryThreadRequest) (*pb.Que
 	return nil, status.Error(codes.FailedPrecondition, "the thread is not stopped")
 }
 
-func (p *fakePool) GetSnapshot(context.Context, *pb.BuildRequest) (*pb.Snapshot, error) {
-	return p.newest, nil
+func (p *fakePool) GetSnapshot(_ *pb.BuildRequest, stream grpc.ServerStreamingServer[pb.Snapshot]) error {
+	return pages.SendSnapshot(p.newest, stream.Send)
 }
 
 func (p *fakePool) Resume(_ context.Context, request *pb.ResumeRequest) (*pb.Empty, error) {

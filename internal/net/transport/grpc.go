@@ -28,7 +28,7 @@ const (
 	// grpcClientProbeInterval is how long a server waits before it pings a silent client.
 	grpcClientProbeInterval = 30 * time.Second
 	grpcIdleTimeout         = 2 * time.Minute
-	// maxResponseSize is the largest that gRPC allows. A snapshot and the list of builds grow with what users run.
+	// maxResponseSize is the largest that gRPC allows. Package pages divides the responses that could exceed it.
 	maxResponseSize = math.MaxInt32
 	// grpcMaxStreamCount bounds the concurrent calls of one connection. More wait in the client.
 	grpcMaxStreamCount = 4096
