@@ -18,3 +18,5 @@ Ids: K5, K6. Tier 1. Status: partly fixed (K5 is fixed. Of K6, a user's change o
 That was considered and not built: fanotify gives an unprivileged listener no pid, a lease misses a rename, and seccomp or ptrace breaks `sudo`.
 
 A source that a later local command rewrote with equal content was accepted only if its two times were equal, so `sed -i` sometimes caused further builds on a loaded host. Both times must now lie within that command, which `TestSourceThatALaterCommandRewritesAndThenRenamesConverges` checks.
+
+**Why the rest has no fix** Let a later edge run a program that signs `app` unless it is signed. In one history the program writes `app`, and the change must stay ([files-1](files-1.md)). In the other the program only reads, and the user writes the same bytes at the same time, so `app` must be rebuilt. The manifest, the logs and the status of `app` are equal, and what a program does cannot be decided from its file. Another run of the program writes nothing in either history. Only a run after the producer separates them, and in the open cases that runs a target which the user has not asked for, such as `install`, or destroys the changes of earlier builds. The command's I/O counters are no evidence, since they name no file and miss a rename.

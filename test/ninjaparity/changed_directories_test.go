@@ -3,10 +3,9 @@
 package ninjaparity_test
 
 import (
-	"strings"
 	"testing"
 
-	"allstop/test/harness/knownbug"
+	"github.com/stretchr/testify/require"
 )
 
 func TestLaterEdgeRemovesATemporaryDirectory(t *testing.T) {
@@ -74,13 +73,13 @@ func TestListedDirectoryWithNewNamesInEachBuildConverges(t *testing.T) {
 		if c != (testCase{"../source", "."}) {
 			p.writeFile("out/"+c.directory+"/second", "")
 			p.requireBuild()
-			knownbug.ExpectFailure(t, "clients-8", true, strings.Contains(p.readFile("out/names"), "second"))
+			require.Contains(t, p.readFile("out/names"), "second")
 		}
 	})
 }
 
 func TestRemoteEdgeRunsAfterTheUserAddsAFileToAnOutOfSourceBuildDirectory(t *testing.T) {
-	runInModes(t, []mode{withRemoteScripts}, func(t *testing.T, p *project) {
+	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
 		p.writeFile("source", "")
 		p.writeFile("out/first.txt", "")
 		p.addEdge("names: ../source", "echo *.txt > names")
@@ -88,19 +87,19 @@ func TestRemoteEdgeRunsAfterTheUserAddsAFileToAnOutOfSourceBuildDirectory(t *tes
 		p.requireFile("out/names", "first.txt\n")
 		p.writeFile("out/second.txt", "")
 		p.requireBuild()
-		knownbug.ExpectFailure(t, "clients-8", "first.txt second.txt\n", p.readFile("out/names"))
+		p.requireFile("out/names", "first.txt second.txt\n")
 	})
 }
 
 func TestNinjaRemovesATemporaryDirectoryOfTheSources(t *testing.T) {
-	runInModes(t, []mode{withRemoteScripts}, func(t *testing.T, p *project) {
+	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
 		p.addStatements(formatEdge("prepared:", "mkdir -p ../work/nested && touch prepared"))
 		p.addEdge("table: prepared", "echo data > ../work/nested/table && mv ../work/nested/* table")
 		p.addStatements(formatEdge("cleaned: table", "rm -r ../work && touch cleaned"))
 		p.requireBuild("table")
 		waitForClockTick()
 		p.runNinja()
-		knownbug.ExpectFailure(t, "files-7", 0, p.runBuild().ExitCode)
+		p.requireNoWork()
 	})
 }
 
@@ -122,14 +121,14 @@ func TestLaterEdgeEmptiesAListedDirectory(t *testing.T) {
 }
 
 func TestLaterEdgeRemovesATemporaryFileThatWasRead(t *testing.T) {
-	runInModes(t, []mode{withRemoteScripts}, func(t *testing.T, p *project) {
+	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
 		p.buildStagedProject("stage", "cat stage/input > index")
-		knownbug.ExpectFailure(t, "final-2", 0, p.runBuild().ExitCode)
+		p.requireNoWork()
 	})
 }
 
 func TestUserRemovesAUsedDirectoryAfterATargetOfNinja(t *testing.T) {
-	runInModes(t, []mode{withRemoteScripts}, func(t *testing.T, p *project) {
+	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
 		p.writeFile("out/plugins/obsolete", "")
 		p.addEdge("index:", "(test -d plugins && echo present || echo absent) > index")
 		p.addStatements(formatEdge("check: index", "true"))
@@ -139,15 +138,14 @@ func TestUserRemovesAUsedDirectoryAfterATargetOfNinja(t *testing.T) {
 		p.runNinja()
 		p.runShell("rm -r out/plugins")
 		p.requireBuild("index")
-		// Whether the log has a time for such a target depends on the version of Ninja.
-		knownbug.AllowFailure(t, "final-4", "absent\n", p.readFile("out/index"))
+		p.requireFile("out/index", "absent\n")
 	})
 }
 
 func TestLaterEdgeEmptiesAListedDirectoryOfTheSources(t *testing.T) {
-	runInModes(t, []mode{withRemoteScripts}, func(t *testing.T, p *project) {
+	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
 		p.buildStagedProject("../stage", "ls ../stage > index")
 		p.requireBuild()
-		knownbug.ExpectFailure(t, "final-5", "input\n", p.readFile("out/index"))
+		p.requireFile("out/index", "input\n")
 	})
 }

@@ -24,10 +24,10 @@ func (s fileStatus) getIdentity() fileIdentity {
 	return fileIdentity{s.device, s.inode, s.size, s.time}
 }
 
-// remoteChanges has what the remote jobs of a plan have installed. The zero value is empty.
+// remoteChanges has what the remote jobs of a plan have installed, and their edges. The zero value is empty.
 type remoteChanges struct {
-	files        map[fileIdentity]bool
-	removedPaths map[string]bool
+	files        map[fileIdentity]*ninja.Edge
+	removedPaths map[string]*ninja.Edge
 }
 
 // listInstalledFiles returns the files among changes that are on disk as the command has left them.
@@ -42,23 +42,28 @@ func (d *directory) listInstalledFiles(changes []*pb.FileFact) (files []fileIden
 
 func (c *remoteChanges) addRun(run *jobRun) {
 	if c.files == nil {
-		c.files, c.removedPaths = map[fileIdentity]bool{}, map[string]bool{}
+		c.files, c.removedPaths = map[fileIdentity]*ninja.Edge{}, map[string]*ninja.Edge{}
 	}
 	for _, file := range run.installedFiles {
-		c.files[file] = true
+		c.files[file] = run.job.Edge
 	}
 	for _, change := range run.result.Changes {
 		if change.Kind == pb.FileKind_FILE_KIND_UNSPECIFIED {
-			c.removedPaths[change.Path] = true
+			c.removedPaths[change.Path] = run.job.Edge
 		}
 	}
 }
 
 // isChangedByRemoteJob reports whether a remote job has left the path name with status.
 func (s *scan) isChangedByRemoteJob(name string, status fileStatus) bool {
+	return s.findRemoteWriter(name, status) != nil
+}
+
+// findRemoteWriter returns the edge of the remote job that has left the path name with status, or nil.
+func (s *scan) findRemoteWriter(name string, status fileStatus) *ninja.Edge {
 	for name = ninja.ResolvePath(s.files.path, name); !status.exists() && name != "/"; name = path.Dir(name) {
-		if s.remoteChanges.removedPaths[name] {
-			return true
+		if edge := s.remoteChanges.removedPaths[name]; edge != nil {
+			return edge
 		}
 	}
 	return s.remoteChanges.files[status.getIdentity()]
@@ -76,9 +81,10 @@ func (s *scan) acceptChangesByJobs() error {
 		return nil
 	}
 	a := attribution{scan: s}
+	var commands []commandInterval
 	for _, t := range s.tasks {
 		if t.run != nil && !t.run.endTime.IsZero() && t.queue == LocalQueue {
-			a.localJobs = append(a.localJobs, t)
+			a.localJobs, commands = append(a.localJobs, t), append(commands, t.getInterval())
 		}
 	}
 	for _, t := range s.tasks {
@@ -90,13 +96,7 @@ func (s *scan) acceptChangesByJobs() error {
 	if err := s.saveAcceptedOutputs(); err != nil {
 		return err
 	}
-	if changes := a.listDirectoryChanges(); changes != nil {
-		for _, edge := range s.graph.Edges {
-			if run := s.findLastRun(edge); run != nil {
-				a.acceptDirectoryChanges(edge, run, changes)
-			}
-		}
-	}
+	a.acceptPathChanges(commands)
 	statuses := s.files.statNodes(s.graph.Nodes)
 	s.finalStatuses = statuses
 	getStatus := func(node *ninja.Node) fileStatus {
@@ -132,7 +132,7 @@ func (s *scan) findLastRun(edge *ninja.Edge) *pb.NinjaRun {
 }
 
 func (t *task) wasRunningAt(timeNs int64) bool {
-	return t.run.job.StartTime.UnixNano() <= timeNs && timeNs <= t.run.endTime.UnixNano()
+	return t.getInterval().containsTime(timeNs)
 }
 
 // acceptRecurringChanges ends a cycle: t has run because of a path that it uses, and a job has changed such a path again.
@@ -256,9 +256,11 @@ func (d *directory) findChangeTime(name string, status fileStatus) int64 {
 
 // mayChangeOutput reports whether edge names the output name of producer, or needs producer directly or not.
 func (s *scan) mayChangeOutput(edge, producer *ninja.Edge, name string) bool {
-	if edge == producer {
-		return false
-	}
+	return edge != producer && (s.needsEdge(edge, producer) || containsWord(edge.GetVariable("command"), path.Base(name)))
+}
+
+// needsEdge reports whether edge needs producer, directly or not.
+func (s *scan) needsEdge(edge, producer *ninja.Edge) bool {
 	if s.neededEdges == nil {
 		s.neededEdges = map[*ninja.Edge]map[*ninja.Edge]bool{}
 	}
@@ -266,7 +268,7 @@ func (s *scan) mayChangeOutput(edge, producer *ninja.Edge, name string) bool {
 		s.neededEdges[edge] = map[*ninja.Edge]bool{}
 		s.addNeededEdges(edge, s.neededEdges[edge])
 	}
-	return s.neededEdges[edge][producer] || containsWord(edge.GetVariable("command"), path.Base(name))
+	return s.neededEdges[edge][producer]
 }
 
 // writePattern matches the words of a command that name files which it changes: the arguments of a program that works in place,

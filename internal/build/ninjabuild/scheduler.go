@@ -86,6 +86,7 @@ func (b *build) runPlan(ctx context.Context, s *scan, isRegeneration bool) error
 		return &InputError{error: err}
 	}
 	defer clock.Close()
+	s.markEarlierChanges()
 	computePriorities(s.tasks)
 	drained := make(chan struct{})
 	if err := b.beginPlan(ctx, s, isRegeneration, clock, drained); ctx.Err() != nil && err != nil {
