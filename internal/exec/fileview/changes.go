@@ -19,6 +19,9 @@ import (
 	"allstop/internal/base/pb"
 )
 
+// errClosedSession prevents a result from the files that remain while Close, which does not hold the mutex for that, removes them.
+var errClosedSession = errors.New("the command was closed before its outputs were collected")
+
 // FileHandler receives a regular file that a command has written, and sets
 // change.Proof. In a session with a tree, the proof is the file's digest.
 type FileHandler func(change *pb.FileFact, file *os.File) error
@@ -40,6 +43,9 @@ type changeScanner struct {
 func (s *Session) ScanChanges(handleFile FileHandler) ([]*pb.FileFact, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.isClosed.Load() {
+		return nil, errClosedSession
+	}
 	upper, err := os.OpenRoot(s.getUpperLayer())
 	if err != nil {
 		return nil, err

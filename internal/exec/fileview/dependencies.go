@@ -81,6 +81,9 @@ func (s *Session) ListDependencies() (dependencies []*pb.Dependency, uncacheable
 	if s.sideEffect != "" {
 		return nil, s.sideEffect
 	}
+	if s.isClosed.Load() {
+		return nil, errClosedSession.Error()
+	}
 	for _, e := range s.listEntries() {
 		name := cmp.Or(e.path, "/")
 		dependency := &pb.Dependency{Path: []byte(name), HasContent: e.hasContent, State: []byte(e.hostState)}
