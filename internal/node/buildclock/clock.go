@@ -69,6 +69,12 @@ func (c *Clock) StartAt(readingNs int64) {
 	c.AdvanceTo(readingNs)
 }
 
+// SkipTo moves a stopped clock forward to the build's readingNs. As in StartAt, the skipped time counts against no timeout.
+func (c *Clock) SkipTo(readingNs int64) {
+	c.extendTimeouts(readingNs - c.ReadNs())
+	c.AdvanceTo(readingNs)
+}
+
 func (c *Clock) extendTimeouts(delayNs int64) {
 	if delayNs <= 0 {
 		return

@@ -30,3 +30,21 @@ func TestSleepsContinueAfterAMissedStop(t *testing.T) {
 		})
 	}
 }
+
+func TestClosedGateAdoptsTheBuildClock(t *testing.T) {
+	for _, mode := range []pb.Mode{pb.Mode_MODE_STOP, pb.Mode_MODE_STEP} {
+		runGateTest(t, func(t *testing.T, f *fixture) {
+			clock := f.gate.config.Clock
+			timeout := clock.SetAlarm(int64(time.Second), func() {})
+			f.gate.ApplyDirective(1, &pb.Directive{Sequence: f.sequence + 1, Mode: mode, Step: &pb.Step{Id: 1}, ClockNs: int64(time.Minute)}, true, time.Now())
+			f.passTime(time.Second)
+			require.EqualValues(t, time.Minute, clock.ReadNs())
+
+			f.gate.ApplyDirective(1, &pb.Directive{Sequence: f.sequence + 2, Mode: pb.Mode_MODE_RUN, ClockNs: int64(time.Minute)}, false, time.Now())
+			f.passTime(time.Second - 1)
+			require.False(t, timeout.HasFired())
+			f.passTime(1)
+			require.True(t, timeout.HasFired())
+		})
+	}
+}

@@ -69,7 +69,10 @@ func (g *Gate) ApplyDirective(term ids.Term, directive *pb.Directive, hostsStep 
 		if effects.ReportDue {
 			g.pendingReport = &pendingReport{receiveTime: receiveTime}
 		}
-		g.moveGate(directive)
+		if g.moveGate(directive); g.phase == Closed || g.phase == Stepping {
+			// A step or a replay reads the clock before the next resume, also on a node that has joined the build during this stop.
+			g.config.Clock.SkipTo(directive.ClockNs)
+		}
 		if effects.DeliveryRound != nil {
 			g.beginDeliveryRound(effects.DeliveryRound)
 		}
