@@ -32,6 +32,15 @@ func (c *buildClock) startAt(now time.Time) { *c = buildClock{c.readNs(now), now
 
 func (c *buildClock) stopAt(now time.Time) { *c = buildClock{baseNs: c.readNs(now)} }
 
+// limitHitClock returns the reading to which the nodes advance for a hit at hitClockNs. A lead above the error of the
+// coordinator's estimate is time that the hit's node has spent in a stop, which must not make timeouts fire on the others.
+func (c *Coordinator) limitHitClock(hitClockNs int64, now time.Time) int64 {
+	if readingNs := c.clock.readNs(now); hitClockNs-readingNs > int64(maxClockLag) {
+		return readingNs
+	}
+	return hitClockNs
+}
+
 // correctClock repeats a directive to run that has arrived late, since the node has started its clock from the reading in it.
 func (c *Coordinator) correctClock(m *member, status *pb.GateStatus, now time.Time) {
 	isRunning := m.mode == pb.Mode_MODE_RUN && status.Sequence >= m.modeSequence && !status.HasHits && !m.isClient()

@@ -275,7 +275,7 @@ func (c *Coordinator) newDirective(variant directiveVariant, now time.Time) *pb.
 	} else {
 		directive.Epoch = c.stop.epoch
 		if request := c.stop.coalescedRequest; request != nil {
-			directive.Coalesce, directive.ClockNs, directive.WakerShard = true, request.ClockNs, request.WakerShard
+			directive.Coalesce, directive.ClockNs, directive.WakerShard = true, c.limitHitClock(request.ClockNs, now), request.WakerShard
 		}
 	}
 	return directive
