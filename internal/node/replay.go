@@ -75,7 +75,13 @@ func (t *threadRun) endRecovery() {
 // is safe, because replay has no effects and no stop shows a recovering thread as stopped. A build that
 // is stopped most of the time thus recovers as fast as a running one.
 func (t *thread) mayReplayInStop() bool {
-	return t.isRecovering && t.build.participant.IsStopOrdered() && !t.isInterrupted() && t.image.StartError == "" && t.image.CrashCount < maxCrashCount
+	return t.needsRecoveryReplay() && t.build.participant.IsStopOrdered()
+}
+
+// needsRecoveryReplay is false for a recovered thread that will restart, move or end instead of replaying. That is
+// an effect, for which it waits at the gate, so a stop shows it as queued.
+func (t *thread) needsRecoveryReplay() bool {
+	return t.isRecovering && !t.isInterrupted() && t.image.StartError == "" && t.image.CrashCount < maxCrashCount
 }
 
 func (t *threadRun) IsReplaying() bool {
@@ -85,7 +91,7 @@ func (t *threadRun) IsReplaying() bool {
 // hasOutdatedStack reports whether a restarted, rewound or moved thread is replaying. It then has a stack from
 // its past, which a stop must not show, so reports list it as queued.
 func (t *thread) hasOutdatedStack() bool {
-	return t.replay.followsMove || t.replay.offset < t.replay.end && !t.isRecovering
+	return t.replay.followsMove || t.replay.offset < t.replay.end && !t.isRecovering || t.isRecovering && !t.needsRecoveryReplay()
 }
 
 // hasCurrentStack reports whether a debugger may see the interpreter.

@@ -69,7 +69,7 @@ func (t *thread) newReport() *pb.ThreadReport {
 // getState returns stopped only if the thread has finished any replay and is at a safe point, and its command cannot run.
 func (t *thread) getState() pb.ThreadState {
 	switch {
-	case t.isRecovering:
+	case t.needsRecoveryReplay():
 		return pb.ThreadState_THREAD_STATE_LOST
 	case t.task.GetStatus() == scheduler.Active, !t.build.gate.IsFrozen() && t.hasUnconfirmedCommand():
 		return pb.ThreadState_THREAD_STATE_UNCONFIRMED

@@ -136,7 +136,17 @@ type waker struct {
 
 func (b *build) HasThreads() bool { return len(b.threads) > 0 }
 
-func (b *build) IsRecovering() bool { return b.recoveringCount > 0 }
+func (b *build) IsRecovering() bool {
+	if b.recoveringCount == 0 {
+		return false
+	}
+	for _, t := range b.threads {
+		if t.needsRecoveryReplay() {
+			return true
+		}
+	}
+	return false
+}
 
 func (b *build) HostsShard(id ids.Shard) bool { return b.shards.findHost(id) != nil }
 
