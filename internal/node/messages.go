@@ -59,9 +59,17 @@ func (n *node) handleBatch(from mesh.Sender, frame []byte) {
 		b.runLocked(func() { b.gate.HandleMarker(batch.Marker) })
 	} else if b != nil {
 		b.runLocked(func() {
-			b.shards.receiveBatch(batch)
+			b.shards.receivePeerBatch(from.Name, batch)
 			b.gate.HandleEnvelopes()
 		})
+	}
+}
+
+// receivePeerBatch discards the batches of a shard's previous owner, whose clock keeps running during a stop once it has left the
+// build. The present owner retransmits their envelopes, because only committed ones are sent.
+func (s *shardSet) receivePeerBatch(sender ids.Node, batch *pb.EnvelopeBatch) {
+	if !s.previousOwners[shardOwner{ids.Shard(batch.FromShard), sender}] {
+		s.receiveBatch(batch)
 	}
 }
 

@@ -4,13 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/node/buildclock"
 	"allstop/internal/threads/shard"
-	"allstop/test/harness/knownbug"
 )
 
-// Shard 0 has moved to this node and does not run yet, so only its previous owner can have sent the batch.
 func TestBatchOfAPreviousOwnerDoesNotAdvanceTheClock(t *testing.T) {
 	lock, self := &buildLock{}, &pb.Peer{Name: "node-1"}
 	set := newShardSet(shardServices{
@@ -18,8 +19,19 @@ func TestBatchOfAPreviousOwnerDoesNotAdvanceTheClock(t *testing.T) {
 	})
 	host := &shardHost{set: set, id: 1, configuration: &pb.LogConfiguration{Owner: self}, writer: emptyLog{}, isRunning: true}
 	host.shard = shard.New(host.id, host.appendRecord)
-	set.hosts, set.table[0], set.followsPeerClocks = []*shardHost{host}, &pb.Shard{Current: host.configuration}, true
+	set.hosts, set.followsPeerClocks = []*shardHost{host}, true
+	moveShard := func(source, destination ids.Node) {
+		set.applyRecord(&pb.Shard{Active: &pb.LogConfiguration{Owner: &pb.Peer{Name: source}}, Current: &pb.LogConfiguration{Owner: &pb.Peer{Name: destination}}})
+	}
+	sendClock := func(sender ids.Node, reading time.Duration) time.Duration {
+		set.receivePeerBatch(sender, &pb.EnvelopeBatch{FromShard: 0, ToShard: 1, ClockNs: int64(reading)})
+		return time.Duration(set.clock.ReadNs())
+	}
 
-	set.receiveBatch(&pb.EnvelopeBatch{FromShard: 0, ToShard: 1, ClockNs: int64(200 * time.Millisecond)})
-	knownbug.ExpectFailure(t, "K23", int64(0), set.clock.ReadNs())
+	moveShard("node-0", "node-2")
+	require.Zero(t, sendClock("node-0", 200*time.Millisecond))
+	require.Equal(t, time.Millisecond, sendClock("node-2", time.Millisecond))
+	require.Equal(t, 2*time.Millisecond, sendClock("node-3", 2*time.Millisecond), "a later owner can overtake the table")
+	moveShard("node-2", "node-0")
+	require.Equal(t, 3*time.Millisecond, sendClock("node-0", 3*time.Millisecond))
 }

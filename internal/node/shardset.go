@@ -41,6 +41,8 @@ type shardSet struct {
 	// table is the coordinator's record of each shard of the build.
 	table map[ids.Shard]*pb.Shard
 	hosts []*shardHost
+	// previousOwners holds every ownership that the table has replaced.
+	previousOwners map[shardOwner]bool
 	// isOpen is set while the shards may accept and release envelopes.
 	isOpen bool
 	// followsPeerClocks is cleared once a stop begins, so that a batch cannot extend the time that the stop covers.
@@ -60,6 +62,11 @@ type shardSet struct {
 	isTickDue bool
 }
 
+type shardOwner struct {
+	shard ids.Shard
+	node  ids.Node
+}
+
 // retainedImage is the state of a shard that this node has lost. It holds every released effect until a
 // later generation is active, so the node can take the shard back even if its log has become unreadable.
 type retainedImage struct {
@@ -71,7 +78,7 @@ func newShardSet(services shardServices) *shardSet {
 	s := &shardSet{
 		shardServices: services,
 		table:         map[ids.Shard]*pb.Shard{}, hasOpened: map[ids.Shard]bool{}, retainedImages: map[ids.Shard]retainedImage{},
-		refusedThreads: map[ids.Thread]bool{},
+		refusedThreads: map[ids.Thread]bool{}, previousOwners: map[shardOwner]bool{},
 	}
 	s.scheduleTick = s.lock.newDelayedCall(shard.TickInterval, s.handleTick)
 	s.scheduleSpanFlush = s.lock.newDelayedCall(spanFlushDelay, s.flushSpans)
@@ -116,6 +123,9 @@ func (s *shardSet) applyRecord(record *pb.Shard) {
 	id, current, active := ids.Shard(record.Id), record.Current, record.Active
 	previousOwner := s.getOwner(id)
 	s.table[id] = record
+	s.previousOwners[shardOwner{id, previousOwner.GetName()}] = true
+	s.previousOwners[shardOwner{id, active.GetOwner().GetName()}] = true
+	delete(s.previousOwners, shardOwner{id, current.GetOwner().GetName()})
 
 	host := s.findHost(id)
 	isOwner := s.self.EqualVT(current.GetOwner())
