@@ -1,6 +1,6 @@
 # K14: a DAP stack had native frames or not, by the timing of requests
 
-Ids: K14. Tier 1. Status: partly fixed (a message is still dropped if its node fails before the coordinator has fetched it)
+Ids: K14. Tier 1. Status: fixed
 
 **Found by** the project's own notes on native stacks.
 
@@ -23,10 +23,12 @@ Ids: K14. Tier 1. Status: partly fixed (a message is still dropped if its node f
 **Fix.** As soon as a stop is published, the coordinator fetches the messages of each node without threads, up to 32 MiB in an epoch. The failure of that node then changes neither the snapshot nor its revision.
 A node with threads is different: its failure makes a revision in any case, which leaves out the messages that only it held, as documented.
 
-**What is left.** The node can fail between its report and its answer. Closing that interval means that no stop is announced before the values have left the node, and a backup has the events that led to them,
-since a value that has been shown must survive a failure. An outbox holds 16 MiB and a backup can be slow, so that wait has no bound below the 300 ms of a stop.
-In the interval no client has seen the message, only its count. Beyond 32 MiB the limit is the controller's memory. In both cases the next revision is partial, and `refresh` restores the message after the recovery.
+**A failure before the fetch.** The node can fail between its report and its answer, and the coordinator fetches at most 32 MiB. Such messages were dropped from the next revision.
+They now stay pending, with the sender, receiver and sequence from the report, and with `<unavailable: its node has failed>` in place of the value. That revision is partial, like one with an unreachable thread, which has no variables either.
+`refresh` shows the values after the recovery. A report only counts the mailbox of a thread that is moving, so those messages have the sender and sequence 0.
 
-**Test.** `TestMessageOfAnEndedSenderStaysPendingWhenItsNodeFails`. What is left: `TestMessageStaysPendingIfItsNodeFailsBeforeItIsFetched`, an expected failure.
+Keeping the values too was rejected. No stop could be announced before they had left the node and a backup had the events that led to them. An outbox holds 16 MiB, so that wait has no bound below the 300 ms of a stop.
+
+**Test.** `TestMessageOfAnEndedSenderStaysPendingWhenItsNodeFails` and `TestMessageStaysPendingIfItsNodeFailsBeforeItIsFetched`. `TestFailureOfNodeWithOnlyAMessageInFlightMakesARevision` required the loss of the message, and now requires that it stays.
 
 **Cost.** One request after each stop to each node that has a message in flight and no thread.

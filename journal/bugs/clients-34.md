@@ -1,6 +1,6 @@
 # clients-34: a step over the end of a build gave a stop without threads
 
-Ids: clients-34. Tier 3. Status: open
+Ids: clients-34. Tier 3. Status: fixed
 
 **Found by** an independent model that tested the clients.
 
@@ -8,8 +8,11 @@ Ids: clients-34. Tier 3. Status: open
 
 **Cause** The end of a stepping thread is a hit, whose stop raced with the end of the build.
 
-**Fix** One attempt made the end of `main` no hit. It hung builds whose other threads outlive `main` ([threads-5](threads-5.md)), and was undone. The coordinator would have to omit a stop without a live thread.
+**Fix** One attempt made the end of `main` no hit. It hung builds whose other threads outlive `main` ([threads-5](threads-5.md)), and was undone.
+Now the coordinator does not publish the stop of a step if it is complete and has no thread. The step continues to the end of the build. A partial stop is still published, since a late node may have threads, and so is one that a pause requires.
 
-**Test** `TestStepOverTheEndOfMainGivesNoStop` in `test/dap` allows the failure.
+**Test** `TestStepOverTheEndOfTheLastThreadResumesTheBuild` in `internal/stop/epoch`, and `TestStepOverTheEndOfMainGivesNoStop` in `test/dap`.
 
-**Variant** `main` can end before the stop for the end of another thread reaches it, as in 1 of 8 steps over the last edge of a Ninja build. `TestStopAfterTheLastEdgeHasAThread` allows that failure.
+**Variant** `main` can end before the stop for the end of another thread reaches it, as in 1 of 8 steps over the last edge of a Ninja build. `TestStopAfterTheLastEdgeHasAThread` covers that.
+
+**Cost** None.

@@ -8,9 +8,14 @@ import (
 	"github.com/google/go-dap"
 	"github.com/stretchr/testify/require"
 
+	"allstop/test/dapclient"
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
+
+// isCompleteStop is false for a partial stop, which a loaded host can cause. That must be announced, since a late node may have threads.
+func isCompleteStop(t *testing.T, event *dapclient.Message) bool {
+	return event.Event == "stopped" && harness.DecodeJSON[dapclient.Stopped](t, string(event.Body)).Complete
+}
 
 func TestStepOverTheEndOfMainGivesNoStop(t *testing.T) {
 	harness.SkipUnlessLong(t)
@@ -21,7 +26,7 @@ func TestStepOverTheEndOfMainGivesNoStop(t *testing.T) {
 		e.sendRequest("stepOut", object{"threadId": e.waitForStop().ThreadId})
 		event, err := e.WaitForEvent(e.ctx, "stopped", "terminated")
 		require.NoError(t, err)
-		knownbug.AllowFailure(t, "clients-34", "terminated", event.Event)
+		require.False(t, isCompleteStop(t, event))
 	}
 }
 
@@ -46,8 +51,8 @@ func TestStopAfterTheLastEdgeHasAThread(t *testing.T) {
 		event, err := e.WaitForEvent(e.ctx, "stopped", "terminated")
 		require.NoError(t, err)
 		var listing dap.ThreadsResponseBody
-		if event.Event == "stopped" && e.CallAdapter(e.ctx, "threads", nil, &listing) == nil {
-			knownbug.AllowFailure(t, "clients-34", true, len(listing.Threads) > 0)
+		if isCompleteStop(t, event) && e.CallAdapter(e.ctx, "threads", nil, &listing) == nil {
+			require.NotEmpty(t, listing.Threads)
 		}
 		e.finish()
 	}

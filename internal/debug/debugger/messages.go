@@ -14,6 +14,9 @@ import (
 	"allstop/internal/language/interpreter"
 )
 
+// UnavailableMessageValue is displayed for a pending message without a value.
+const UnavailableMessageValue = "<unavailable: its node has failed>"
+
 // Message is a message that was sent and not yet returned by receive_message.
 type Message struct {
 	From     uint32 `json:"from"`
@@ -21,7 +24,7 @@ type Message struct {
 	Sequence uint64 `json:"sequence"`
 	// Location is "mailbox" or "in_flight".
 	Location string `json:"location"`
-	// Value is the Starlark repr.
+	// Value is the Starlark repr, or UnavailableMessageValue.
 	Value string `json:"value"`
 }
 
@@ -34,7 +37,10 @@ func (s *Stop) ListMessages(ctx context.Context, thread uint32) ([]Message, erro
 	}
 	messages := make([]Message, len(pending))
 	for index, message := range pending {
-		value, err := interpreter.FormatValue(message.Value, s.program.Functions)
+		value := UnavailableMessageValue
+		if message.Value != nil {
+			value, err = interpreter.FormatValue(message.Value, s.program.Functions)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("format message %d from thread %d to thread %d: %w", message.Sequence, message.From, message.To, err)
 		}

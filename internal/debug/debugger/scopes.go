@@ -70,7 +70,7 @@ func (s *Stop) newMessageTree(thread *Thread, messages []*pb.PendingMessage) tre
 		if message.To == thread.ID {
 			peer = "from " + s.FormatThread(message.From)
 		}
-		return treeNode{name: fmt.Sprintf("%s #%d, %s", peer, message.Sequence, formatLocation(message)), content: message.Value}
+		return treeNode{name: fmt.Sprintf("%s #%d, %s", peer, message.Sequence, formatLocation(message)), content: message.Value, summary: UnavailableMessageValue}
 	})
 	tree.indexed = false
 	return tree

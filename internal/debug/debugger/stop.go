@@ -206,6 +206,9 @@ func (s *Stop) CountHits() int {
 
 // FormatThread returns a thread's id with its name, if it has not ended: "3 (src/a.c)".
 func (s *Stop) FormatThread(id uint32) string {
+	if id == 0 {
+		return "(unknown)"
+	}
 	thread, err := s.GetThread(id)
 	if err != nil {
 		return fmt.Sprintf("%d (ended)", id)

@@ -88,6 +88,9 @@ func (m *mailbox) addSenders(stop *debugger.Stop, lists [][]*pb.PendingMessage, 
 }
 
 func newMessage(pending *pb.PendingMessage, program *pb.Program) message {
+	if pending.Value == nil {
+		return message{pending.Sequence, pending.InFlight, debugger.UnavailableMessageValue}
+	}
 	result := interpreter.QueryValue(pending.Value, program.Functions, &pb.Query{})
 	text := cmp.Or(result.GetVariable().GetValue(), "<"+result.Error+">")
 	return message{pending.Sequence, pending.InFlight, safetext.EscapeLine(truncateText(text, valueWidth))}

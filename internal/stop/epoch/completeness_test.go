@@ -124,7 +124,7 @@ func TestFailureOfNodeWithOnlyAMessageInFlightMakesARevision(t *testing.T) {
 	f.nodes[1].Health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
 	f.applyTopology()
 	require.False(t, f.requireStop(1, 2, "s").Complete)
-	require.Zero(t, f.GetRevision().FindThread(1).PendingCount)
+	require.EqualValues(t, 1, f.GetRevision().FindThread(1).PendingCount)
 }
 
 // The report of the parent's node overtakes its event of the spawn, and the child's node has already acknowledged that.

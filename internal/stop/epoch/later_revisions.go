@@ -191,7 +191,7 @@ func (c *Coordinator) isNewlyListed(id ids.Shard, shard snapshot.Shard) bool {
 func (c *Coordinator) publishRevision(r *revision) {
 	previous := c.stop.revision
 	c.stop.revision, c.stop.lateNoticeSent = r, false
-	if needsNewRevision(r.Snapshot, previous.Snapshot) {
+	if needsNewRevision(r.Snapshot, previous.Snapshot) || r.CountUnavailableMessages() != previous.CountUnavailableMessages() {
 		c.emitStopped(r.Snapshot)
 	} else {
 		r.Snapshot = previous.Snapshot

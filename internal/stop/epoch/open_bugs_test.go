@@ -41,19 +41,6 @@ func TestStormBesideASilentNodeIsOneEpochWithoutARefresh(t *testing.T) {
 	knownbug.ExpectFailure(t, "K31", false, f.IsStopped())
 }
 
-func TestMessageStaysPendingIfItsNodeFailsBeforeItIsFetched(t *testing.T) {
-	f := newPausedFixture(t)
-	f.confirmSender(0, 0)
-	report := f.newReport(1)
-	report.Shards[0].Threads, report.Shards[0].Sent = nil, []uint64{1}
-	report.Shards[0].Unacknowledged = []*pb.EnvelopeHeader{{LinkSequence: 1, ToThread: 1, MessageSequence: 1}}
-	f.sendReport(1, report)
-	require.EqualValues(t, 1, f.GetRevision().FindThread(1).PendingCount)
-	f.nodes[1].Health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
-	f.applyTopology()
-	knownbug.ExpectFailure(t, "K14", uint32(1), f.GetRevision().FindThread(1).PendingCount)
-}
-
 func TestSuccessorListsAThreadWhoseNodeAndBackupsAreSilent(t *testing.T) {
 	f := newFixture(t, 2)
 	f.silentShards[1] = true

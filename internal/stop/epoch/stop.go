@@ -205,6 +205,12 @@ func (c *Coordinator) publishIfReady(now time.Time) {
 		return
 	}
 	r := c.buildFirstRevision()
+	if c.step != nil && !c.isStopRequired() && r.HasLastThreadEnded() {
+		// No thread is left to show, so the step continues to the end of the build.
+		c.step.blocked = true
+		c.abandonStop(r, now)
+		return
+	}
 	lacksCause := len(r.Snapshot.Hits) == 0 && !c.isStopRequired()
 	if m := s.requester; lacksCause && (m == nil || !m.awaited || c.membersByName[m.name] != m) {
 		c.abandonStop(r, now)

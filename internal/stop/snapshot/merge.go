@@ -58,6 +58,8 @@ type Revision struct {
 	sources   []threadSource
 	// holdsMessages records for each shard whether it holds a pending message.
 	holdsMessages []bool
+	// unavailableMessages holds the pending messages that have no value, in the order of CompareMessages.
+	unavailableMessages []*pb.PendingMessage
 }
 
 // NewRevision retains shards and hits, and fills the snapshot's cut and completeness. ListThreads fills its threads, stacks
@@ -146,18 +148,27 @@ func (r *Revision) countInFlight() (balance uint64) {
 
 // countPendingInFlight adds the messages in those envelopes to the pending counts of their receivers.
 func (r *Revision) countPendingInFlight() {
+	for from, envelope := range r.iteratePendingEnvelopes {
+		if r.Shards[from].canListMessages() {
+			r.FindThread(envelope.receiverID).PendingCount += envelope.messageCount
+			r.holdsMessages[from] = true
+		}
+	}
+	r.addUnavailableMessages()
+}
+
+// iteratePendingEnvelopes yields each reported envelope with messages in flight to a listed thread, and the shard that holds it.
+func (r *Revision) iteratePendingEnvelopes(yield func(ids.Shard, *reportedEnvelope) bool) {
 	for from := range r.Shards {
-		if !r.Shards[from].canListMessages() {
+		report := r.Shards[from].Report
+		if report == nil {
 			continue
 		}
-		for index := range r.Shards[from].Report.envelopes {
-			envelope := &r.Shards[from].Report.envelopes[index]
-			if envelope.messageCount == 0 || !r.isMessageInFlight(ids.Shard(from), envelope) {
-				continue
-			}
-			if receiver := r.FindThread(envelope.receiverID); receiver != nil {
-				receiver.PendingCount += envelope.messageCount
-				r.holdsMessages[from] = true
+		for index := range report.envelopes {
+			envelope := &report.envelopes[index]
+			isPending := envelope.messageCount > 0 && r.isMessageInFlight(ids.Shard(from), envelope) && r.FindThread(envelope.receiverID) != nil
+			if isPending && !yield(ids.Shard(from), envelope) {
+				return
 			}
 		}
 	}
@@ -189,6 +200,11 @@ func (r *Revision) unblockCreditedSenders() {
 }
 
 func hasEndedThread(hit *pb.Hit) bool { return hit.Reason == pb.HitReason_HIT_REASON_STEP_ENDED }
+
+// HasLastThreadEnded reports whether a thread has ended in a step, and the reports prove that no other exists.
+func (r *Revision) HasLastThreadEnded() bool {
+	return r.Snapshot.Complete && slices.ContainsFunc(r.Snapshot.Hits, hasEndedThread) && len(r.ListThreads().Snapshot.Threads) == 0
+}
 
 func (r *Revision) markHits() {
 	r.Snapshot.Hits = slices.DeleteFunc(r.Snapshot.Hits, func(hit *pb.Hit) bool { return !hasEndedThread(hit) && r.FindThread(ids.Thread(hit.Thread)) == nil })

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 
 	"allstop/internal/base/ids"
@@ -27,13 +29,19 @@ func (r *Revision) ListMessageHolders() []uint32 {
 
 // ListHoldersWithoutThreads returns the results of ListMessageHolders whose reports have no thread.
 func (r *Revision) ListHoldersWithoutThreads() []uint32 {
+	hasThreads := r.collectNodesWithThreads()
+	return slices.DeleteFunc(r.ListMessageHolders(), func(node uint32) bool { return hasThreads[node] })
+}
+
+// collectNodesWithThreads returns the set of the indexes of the nodes whose reports have a thread.
+func (r *Revision) collectNodesWithThreads() map[uint32]bool {
 	hasThreads := map[uint32]bool{}
 	for _, shard := range r.Shards {
 		if shard.Report != nil && len(shard.Report.threads) > 0 {
 			hasThreads[shard.Node] = true
 		}
 	}
-	return slices.DeleteFunc(r.ListMessageHolders(), func(node uint32) bool { return hasThreads[node] })
+	return hasThreads
 }
 
 // CompareMessages orders messages by receiver, sender and sequence.
@@ -61,6 +69,9 @@ type messageCursor struct {
 // MergeMessages emits, in order, the pending ones among the messages that each holder gives for the filter
 // thread. It holds one page of each holder at a time. At the end it fails if they contradict the pending counts.
 func (r *Revision) MergeMessages(readers map[uint32]PageReader, thread ids.Thread, emit func(*pb.PendingMessage) error) error {
+	const reportHeaders = math.MaxUint32 // The index of no node.
+	readers = maps.Collect(maps.All(readers))
+	readers[reportHeaders] = r.newUnavailableMessageReader(thread)
 	// cursors is sorted by first message, the least last.
 	var cursors []messageCursor
 	insertCursor := func(cursor messageCursor) (err error) {
@@ -82,7 +93,7 @@ func (r *Revision) MergeMessages(readers map[uint32]PageReader, thread ids.Threa
 	for len(cursors) > 0 {
 		least := cursors[len(cursors)-1]
 		cursors = cursors[:len(cursors)-1]
-		if message := least.page[0]; r.isPending(least.node, message) {
+		if message := least.page[0]; least.node == reportHeaders || r.isPending(least.node, message) {
 			counts[ids.Thread(message.To)]++
 			if err := emit(message); err != nil {
 				return err
