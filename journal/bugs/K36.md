@@ -1,6 +1,6 @@
 # K36: checks with exemptions that hide bugs
 
-Ids: K36. Tier 1. Status: partly fixed (the simulation does not time the detection of a silent node around a controller's fault, and about 15 tests refresh a partial stop)
+Ids: K36. Tier 1. Status: fixed
 
 **Found by** the project's own journal.
 
@@ -19,8 +19,11 @@ A pause had no bound beside a controller's fault, two mutants were not found, an
 | Steps | The next stop completes or cancels each confirmed step. |
 | The cut | It includes numbered messages to threads that move. |
 | A pause beside a controller's fault | The simulation allows 5 s from the end of the time that it grants for a failover. The fault suite allows 15 s: 5 s each for the failover, the thread lists and the stop. |
+| The log after a partial stop | It may gain only lines of threads that the earlier revision did not show as stopped, also if a failover has renumbered the epoch. |
+| A silent node beside a controller's fault | It is checked every 250 ms. No thread may be shown as stopped on it 5 s after its last contact and the last start or end of that fault. |
+| Stops without a refresh | Each seed ends with 20 pauses of a healthy pool, some beside a stalled disk. Each must be complete when it is announced, within 300 ms, unless a thread computes for 150 ms without a safe point. |
 
-They showed [stops-5](stops-5.md), [stops-6](stops-6.md) and [stops-7](stops-7.md). With those fixed, 12,000 schedules passed, with 782 drains, 13,412 passes and 8,231 steps.
+The first six showed [stops-5](stops-5.md), [stops-6](stops-6.md) and [stops-7](stops-7.md). With those fixed, 12,000 schedules passed, with 782 drains, 13,412 passes and 8,231 steps.
 
 One of 200 seeds with a failure in every second schedule failed its build with "cannot be proved complete". A node had lost power while the coordinator was cut off from some members for 45 s.
 Probably one of those was the owner of a log that this node backed up, which makes two failed nodes. It was not traced further.
@@ -28,11 +31,12 @@ Probably one of those was the owner of a log that this node backed up, which mak
 The simulation still finds neither mutant in 2,400 schedules with a failure each. Unit tests do: `TestSuccessorWaitsForThreadsOfLiveNode` and two others fail with `stop-before-shard-state`,
 and `TestMainIsListedBeforeItsShardOpensInEveryTerm` with `main-listed-in-first-term`.
 
-The tests that refresh stay, because a loaded host can make any stop partial. `TestStopIsCompleteDuringAStalledWrite`, whose subject is completeness, no longer refreshes to get it.
+The last three were added after an independent check, and showed no bug in 140 seeds of 40 schedules with a failure in every second one.
+Two first versions of the last check were wrong: a command cannot freeze while it waits for a stalled disk, and a hit can open the epoch before the pause.
 
-An independent check found two more exemptions. After any new revision of a partial stop, the simulation lets the log gain lines of any thread, where the fault checker allows only those of threads that were not stopped.
-`TestStopIsCompleteDuringAStalledWrite` pauses up to 20 more times, so its first stop may be partial.
+Tests on real processes still refresh or repeat a partial stop, `TestStopIsCompleteDuringAStalledWrite` among them, because a loaded host can make any stop partial.
+The strict check is in virtual time instead. It finds the mutant `report-after-deadline`, which delays one report in four.
 
-**Test.** `hit_checks.go` and `stop_checks.go` in the simulation.
+**Test.** `hit_checks.go`, `stop_checks.go`, `inspections.go` and `fault_free_stops.go` in the simulation.
 
 **Cost.** None.

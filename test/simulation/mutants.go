@@ -21,6 +21,7 @@ func listMutants() map[string][]patch {
 		"stop-before-main-is-placed":   {replaceText(epoch, "c.phase == PhaseStopping && len(c.shards) > 0", "c.phase == PhaseStopping")},
 		"stop-before-shard-state":      {replaceText(epoch, "len(c.unlistedShards) > 0 && ", "false && ")},
 		"refresh-beside-added-shard":   {replaceText(epoch, " && !r.usesAddedShard(m.report)", "")},
+		"report-after-deadline":        {replaceText("allstop/internal/node/gate", "case !isStopped && now.Before(deadline):", "case report.receiveTime.UnixMilli()%4 == 0 && now.Before(deadline):"), replaceText(epoch, "ReportTimeout = 170", "ReportTimeout = 270")},
 		"clock-runs-during-stop":       {replaceText("allstop/internal/node/gate", "g.config.Clock.StopClock()", "")},
 		"revision-before-save":         {replaceText("allstop/internal/control/debugserver", "stopped.Revision > 1", "false")},
 		"client-reports-before-freeze": {replaceText(agent, "case <-pendingStop.frozen:", "case <-time.After(0):")},

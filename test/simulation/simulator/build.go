@@ -27,6 +27,8 @@ type build struct {
 
 	threads    map[string]*threadTruth
 	callCounts map[string]int
+	// computationEndTime is when all calls of compute_for_ms so far have returned.
+	computationEndTime time.Time
 	// agent is nil unless the workload has local threads.
 	agent *agentObservations
 	hits  hitObservations

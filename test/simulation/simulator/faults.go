@@ -35,7 +35,8 @@ type fault struct {
 	duration time.Duration
 	endTime  time.Time
 	// repairDuration is the time that the pool needs once all members are ready again.
-	repairDuration time.Duration
+	repairDuration     time.Duration
+	affectsControllers bool
 }
 
 type faultKind struct {
@@ -108,7 +109,9 @@ func (p *pool) injectFault(kind faultKind, target *member, duration time.Duratio
 		}
 	}
 	kind.inject(f)
-	time.Sleep(time.Until(f.endTime))
+	if time.Sleep(time.Until(f.endTime)); f.affectsControllers {
+		p.controlChangeTime = time.Now()
+	}
 	return f.repairDuration
 }
 
@@ -117,6 +120,7 @@ func (f *fault) getRecoveryTime() time.Time { return f.endTime.Add(f.duration) }
 
 // recordControlFault allows failureDetectionTimeout for a failover.
 func (f *fault) recordControlFault() {
+	f.affectsControllers, f.pool.controlChangeTime = true, time.Now()
 	extendTime(&f.pool.controlRecoveryTime, f.getRecoveryTime().Add(failureDetectionTimeout))
 }
 

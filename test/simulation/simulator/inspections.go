@@ -82,12 +82,13 @@ func (b *build) inspectVariables(ctx context.Context) error {
 func (b *build) inspectLog(ctx context.Context) error {
 	s := b.stop
 	var lines, printedKeys []string
-	var snapshot *pb.Snapshot
+	var revision *debugger.Stop
 	if s != nil {
-		printedKeys, snapshot = s.printedKeys, s.revision.GetSnapshot()
+		printedKeys, revision = s.printedKeys, s.revision
 	}
+	var entries []*pb.LogLine
 	_, err := b.pool.client.WatchBuild(ctx, &pb.WatchBuildRequest{Build: b.id, Logs: true}, func(progress *pb.BuildProgress) {
-		lines = appendTexts(lines, progress.Lines)
+		lines, entries = appendTexts(lines, progress.Lines), append(entries, progress.Lines...)
 	})
 	if err != nil {
 		return err
@@ -98,14 +99,10 @@ func (b *build) inspectLog(ctx context.Context) error {
 	if b.savedLines = lines; s == nil || s != b.stop || b.hasEnded() {
 		return nil
 	}
-	if earlier := s.linesSnapshot; earlier != nil && !slices.Equal(s.lines, lines) {
-		// After a failover, a new epoch may have replaced a partial stop. A refresh of one adds the lines of the late nodes.
-		present, err := debugger.GetStop(ctx, b.pool.client, b.id)
-		if err == nil && present.GetSnapshot().Epoch == earlier.Epoch && (earlier.Complete || present.GetSnapshot().Revision == earlier.Revision) {
-			reportViolation("P1 log changed", "during epoch %d the log was %q, and then %q", earlier.Epoch, s.lines, lines)
-		}
+	if s.logRevision != nil && len(entries) > s.logLineCount {
+		b.checkAddedLines(ctx, s.logRevision, entries[s.logLineCount:])
 	}
-	s.lines, s.linesSnapshot = lines, snapshot
+	s.logLineCount, s.logRevision = len(entries), revision
 	keys := listLineKeys(lines)
 	for _, key := range printedKeys {
 		if !slices.Contains(keys, key) {
@@ -113,6 +110,24 @@ func (b *build) inspectLog(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// checkAddedLines takes the lines that the log has gained since it was read in the revision earlier, without a resume or step.
+// Only a later revision or epoch may add lines, and only those of threads that earlier did not show as stopped.
+func (b *build) checkAddedLines(ctx context.Context, earlier *debugger.Stop, added []*pb.LogLine) {
+	snapshot := earlier.GetSnapshot()
+	for _, thread := range earlier.ListThreads(debugger.Filter{}) {
+		for _, line := range added {
+			if thread.IsStopped() && line.Thread == thread.ID {
+				reportViolation("P1 log changed", "revision %d of epoch %d showed %s as stopped, and the log then gained its line %q", snapshot.Revision, snapshot.Epoch, thread.Name, line.Text)
+			}
+		}
+	}
+	present, err := debugger.GetStop(ctx, b.pool.client, b.id)
+	if snapshot.Complete || err == nil && present.GetSnapshot().Epoch == snapshot.Epoch && present.GetSnapshot().Revision == snapshot.Revision {
+		reportViolation("P1 log changed", "after revision %d of epoch %d the log gained %q", snapshot.Revision, snapshot.Epoch, appendTexts(nil, added))
+	}
+	counts["check: log line added to a partial stop"] += len(added)
 }
 
 // listLineKeys returns the sorted first words of lines.

@@ -40,6 +40,7 @@ func main() {
 		d.runSchedule()
 	}
 	d.finishBuild()
+	d.checkStopsWithoutFaults()
 	exitWithReport("")
 }
 

@@ -104,6 +104,8 @@ type pool struct {
 	agentHost *member
 	// controlRecoveryTime is when the controllers and their links to the client have recovered from all faults so far.
 	controlRecoveryTime time.Time
+	// controlChangeTime is the last start or end of a fault of a controller. Either can cause a failover.
+	controlChangeTime time.Time
 	// clockStepEndTime is when all wall clocks are right again.
 	clockStepEndTime time.Time
 	diskFailureTime  time.Time

@@ -171,11 +171,13 @@ func (d *driver) enterPhase(entered phase) {
 			if d.repairDuration > 0 && rand.N(3) == 0 {
 				time.Sleep(rand.N(failureDetectionTimeout)) // The fault may coincide with another's failover or recovery.
 			}
-			defer time.AfterFunc(failureDetectionTimeout, func() {
-				if d.build != nil {
+			var detectionTimer *time.Timer
+			detectionTimer = time.AfterFunc(failureDetectionTimeout, func() {
+				if detectionTimer.Reset(pollInterval); d.build != nil {
 					d.build.checkFailureDetection(planned.target)
 				}
-			}).Stop()
+			})
+			defer detectionTimer.Stop()
 			repairDuration := d.pool.injectFault(planned.kind, planned.target, planned.duration)
 			d.repairDuration = max(d.repairDuration, repairDuration)
 		})

@@ -27,10 +27,11 @@ type reportedStop struct {
 	printedKeys []string
 	// completionTime is when the first revision arrived, if that was complete.
 	completionTime time.Time
-	// inspection is the first result of an inspection of revision, and lines the log as it was read in linesSnapshot.
-	inspection    []byte
-	lines         []string
-	linesSnapshot *pb.Snapshot
+	// inspection is the first result of an inspection of revision.
+	inspection []byte
+	// logLineCount is the length of the log as it was last read, in logRevision.
+	logLineCount int
+	logRevision  *debugger.Stop
 }
 
 type stoppedThread struct {
@@ -137,12 +138,15 @@ func (b *build) checkConfirmation(thread *debugger.Thread, snapshot *pb.Snapshot
 }
 
 // checkFailureDetection requires that no thread is shown as stopped on a node that nobody has heard for failureDetectionTimeout.
+// If a fault of a controller begins or ends meanwhile, the failover and the detection together get that timeout from then.
 func (b *build) checkFailureDetection(node *member) {
 	lastContactTime := node.LastContactTime
-	if !b.isStopped() || time.Since(lastContactTime) < failureDetectionTimeout || b.pool.controlRecoveryTime.After(lastContactTime) {
+	if !b.isStopped() || min(time.Since(lastContactTime), time.Since(b.pool.controlChangeTime)) < failureDetectionTimeout {
 		return
 	}
-	counts["check: detection of a silent node"]++
+	if counts["check: detection of a silent node"]++; !node.isController && b.pool.controlRecoveryTime.After(lastContactTime) {
+		counts["check: detection beside a controller's fault"]++
+	}
 	for _, thread := range b.stop.stoppedThreads {
 		if thread.Node == ids.Node(node.Name) {
 			reportViolation("P3 late failure detection", "%s is shown as stopped, but %s has been silent for %v", thread.Name, node.Name, time.Since(lastContactTime))

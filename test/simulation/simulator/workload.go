@@ -49,8 +49,10 @@ func installWorkload() {
 			return arguments[len(arguments)-1]
 		},
 		// compute_for_ms stands for a computation without a safe point.
-		"compute_for_ms": func(_ *starlark.Thread, arguments starlark.Tuple) starlark.Value {
-			time.Sleep(time.Duration(requireValue(starlark.AsInt32(arguments[0]))) * time.Millisecond)
+		"compute_for_ms": func(thread *starlark.Thread, arguments starlark.Tuple) starlark.Value {
+			duration := time.Duration(requireValue(starlark.AsInt32(arguments[0]))) * time.Millisecond
+			extendTime(&thread.Local(runKey).(*threadRun).build.computationEndTime, time.Now().Add(duration))
+			time.Sleep(duration)
 			return starlark.None
 		},
 		"is_first_call": func(thread *starlark.Thread, arguments starlark.Tuple) starlark.Value {
