@@ -1,6 +1,6 @@
 # K15: an old copy of a thread publishes artifacts during a complete stop
 
-Ids: K15. Tier 1. Status: fixed
+Ids: K15. Tier 1. Status: partly fixed (a sync that began before the seal can still store its copies)
 
 **Found by** the project's own network tests; an independent model reproduced it on real processes
 
@@ -8,8 +8,11 @@ Ids: K15. Tier 1. Status: fixed
 
 **Cause** Only the coordinator told a node that its shard had moved. Sealed backups ignored its writes without an answer, and a sync does not depend on the event log.
 
-**Fix** A backup tells the writer when its log is sealed, and answers each later write in the same way; the node then releases the shard, which kills its commands. In case no notice arrives, a thread commits a new record before each sync, which a sealed log cannot do. A sync that began before the seal may still finish, like any transfer.
+**Fix** A backup tells the writer when its log is sealed, and answers each later write in the same way; the node then releases the shard, which kills its commands. In case no notice arrives, a thread commits a new record before each sync, which a sealed log cannot do.
 
-**Test** `TestOldCopyOfAThreadEndsOnceItIsRecovered` in `test/network`, and `TestWriterHearsOfItsFence` in `internal/store/eventlog`. No test isolates the commit before a sync.
+**What is left** A sync that began before the seal can still store its copies, also after the node has cancelled it. No thread gets its result. A replica would have to check the writer's generation atomically with the seal, which happens on other nodes;
+any check before the write leaves the same interval. That needs a fence on every node that can hold a replica before each recovery, so one silent node would block recoveries. It was not built.
+
+**Test** `TestOldCopyOfAThreadEndsOnceItIsRecovered` in `test/network`, and `TestWriterHearsOfItsFence` in `internal/store/eventlog`. No test isolates the commit before a sync. What is left: `TestCancelledSyncStoresNoCopy` in `internal/store/artifact`, an expected failure.
 
 **Cost** One round trip to a backup before each sync; not measured. Wire format: `EventLogFrame.fenced_writer_id`.

@@ -10,6 +10,9 @@ Ids: K32. Tier 2. Status: partly fixed (such a stop is still announced as partia
 
 **Fix.** Since K19, `refresh` also completes a stop during which the shard moved. A shorter replay needs a prepared owner, which was not built. Packet loss was not measured again.
 
+No fix can make every such stop complete within 300 ms. A thread may be shown as stopped only after its node has said so, and packet loss can delay that answer without bound.
+A replay takes as long as the computation since the last `continue_as`. Freezing it and listing the thread as queued would complete the stop, but a complete stop is never refreshed, so the variables that recovery must bring back would stay hidden.
+
 **Test.** `TestStopIsCompleteBesideAReplay`, an expected failure.
 
 **Cost.** None.

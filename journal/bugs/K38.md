@@ -10,6 +10,7 @@ Ids: K38. Tier 2. Status: open
 
 **Fix.** None. It was not reproduced on six cores: with 50 nodes at 10% of a core, 2 of 149 stops were partial at d0559017, 1 of 150 at 0962a31, and 0 to 8 of about 150 now. With 32 nodes at 15%, none was, now or at 0962a31.
 A move without a `lost` interval needs a prepared owner, as [K32](K32.md) does.
+Showing such a thread as `unconfirmed` was rejected: the stop would be as partial, and the guarantees define `lost` to include a replay on a new node.
 
 **Test.** `TestThreadThatLeavesALateNodeIsNotLost`, an expected failure. It shows the `lost` state, not the share of partial stops.
 

@@ -12,6 +12,6 @@ Ids: core-44. Tier 1. Status: partly fixed (no stack during a long replay)
 
 Refusing to move a thread that has computed much was rejected: it would wait for a slot beside idle nodes, and a move to a larger node is not optional.
 
-**Test.** `TestMovedThreadStopsWithoutShowingEarlierValues` in `test/stops`.
+**Test.** `TestMovedThreadStopsWithoutShowingEarlierValues` in `test/stops`. Its expected failure first required the missing stack that it reported, so it could not observe a fix. It now checks the values of every thread that has frames, and ends without the failure if no replay hides a stack in 30 threads.
 
 **Cost.** A stop during a longer replay has no stack or variables for that thread. The first reproduction assumed that every stopped thread has a frame, and had to be changed to skip one that has none. An independent check found that assumption right, so the missing stack stays open, as an expected failure in that test.

@@ -12,6 +12,8 @@ from the start of that round, or by 400 ms from its acknowledgement. On an overl
 **Fix.** One attempt was withdrawn: a single deadline of 230 ms for the stop and all its rounds. On two overloaded cores, `TestStormThatATreeWakesIsOneEpoch` then failed in 2 of 8 runs,
 against 0 of 8 for the unchanged code on the same cores at the same time. Storms without a tree split in neither (0 of 250). A late stop is right, and a split one is not, so the delay stays.
 
-Both can hold only if a partial stop goes on with its rounds among the nodes that it shows as `unconfirmed`. That was not built.
+Both can hold only if a partial stop goes on with its rounds among the nodes that it shows as `unconfirmed`. That was not built, and it would not suffice:
+at 230 ms the coordinator cannot tell a silent node from a slow one that is about to report more hits. If it publishes, and the user resumes without a `refresh`, the slow node's hits need a second epoch ([K31](K31.md)). If it waits, a silent node makes the stop late.
+Without a bound on the delay of a live node, no rule keeps both promises in every run.
 
 **Test.** `TestNodeThatFallsSilentInADeliveryRoundDoesNotDelayTheStop`, an expected failure.

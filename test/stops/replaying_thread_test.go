@@ -13,7 +13,7 @@ import (
 	"allstop/test/harness/knownbug"
 )
 
-// Threads compute and move until several stops have found one of them during its replay.
+// Threads compute and move until several stops have found one of them without a stack during its replay, or 30 have kept theirs.
 func TestMovedThreadStopsWithoutShowingEarlierValues(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	t.Parallel()
@@ -41,18 +41,16 @@ def main():
 			s := e2e.LaunchProgram(t, pool.Client, fmt.Sprintf(source, statement), nil)
 			s.RequireStop()
 			lastValues, queuedCounts := map[int]int{}, map[int]int{}
-			var replayingThread dapclient.Thread
-			for maxQueuedCount := 0; maxQueuedCount < 3; {
+			maxQueuedCount := 0
+			for maxQueuedCount < 3 && len(lastValues) < 30 {
 				s.ResumeBuild(1)
 				time.Sleep(20 * time.Millisecond) // The sampling interval.
 				s.TakeEvents("stopped")
 				require.NoError(t, s.CallAdapter(s.Context, "pause", dapclient.Object{"threadId": 1}, nil))
 				s.RequireStop()
 				for _, thread := range s.RequireCompleteSnapshot(pool.Client).Threads {
-					require.Less(t, len(lastValues), 30, "threads that have run without a stop during a replay")
-					if thread.Activity == "queued" && lastValues[thread.ID] > 0 {
-						require.Empty(t, thread.Frames, "frames need the check of their values below")
-						replayingThread = thread
+					if len(thread.Frames) == 0 && lastValues[thread.ID] > 0 {
+						require.Equal(t, "queued", thread.Activity)
 						queuedCounts[thread.ID]++
 						maxQueuedCount = max(maxQueuedCount, queuedCounts[thread.ID])
 					} else if thread.Name == "run_worker" && len(thread.Frames) > 0 && thread.Frames[0].Line > dapclient.FindLine(source, "count = 0") {
@@ -66,7 +64,7 @@ def main():
 					}
 				}
 			}
-			t.Run("stack during the replay", func(t *testing.T) { knownbug.ExpectFailure(t, "core-44", true, len(replayingThread.Frames) > 0) })
+			t.Run("stack during the replay", func(t *testing.T) { knownbug.ExpectFailure(t, "core-44", true, maxQueuedCount < 3) })
 		})
 	}
 }
