@@ -143,9 +143,11 @@ type RaftStatus struct {
 	// The member's file is a copy, as after a restore from a backup, and it has committed no marker since.
 	HasCopiedFile bool `protobuf:"varint,12,opt,name=has_copied_file,json=hasCopiedFile" json:"has_copied_file,omitempty"`
 	// The wall clock of the member.
-	TimeUnixMs    int64 `protobuf:"varint,15,opt,name=time_unix_ms,json=timeUnixMs" json:"time_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeUnixMs int64 `protobuf:"varint,15,opt,name=time_unix_ms,json=timeUnixMs" json:"time_unix_ms,omitempty"`
+	// The index of the configuration in the snapshot on the member's disk.
+	SyncedConfigurationIndex uint64 `protobuf:"varint,16,opt,name=synced_configuration_index,json=syncedConfigurationIndex" json:"synced_configuration_index,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *RaftStatus) Reset() {
@@ -248,12 +250,21 @@ func (x *RaftStatus) GetTimeUnixMs() int64 {
 	return 0
 }
 
+func (x *RaftStatus) GetSyncedConfigurationIndex() uint64 {
+	if x != nil {
+		return x.SyncedConfigurationIndex
+	}
+	return 0
+}
+
 type RaftConfiguration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index of the entry that made this configuration; 0 on an empty disk.
 	Index uint64 `protobuf:"varint,1,opt,name=index" json:"index,omitempty"`
 	// Sorted by name.
-	Members       []*RaftMember `protobuf:"bytes,2,rep,name=members" json:"members,omitempty"`
+	Members []*RaftMember `protobuf:"bytes,2,rep,name=members" json:"members,omitempty"`
+	// The term of the entry at index; 0 in the first configuration, and in those of earlier releases.
+	Term          uint64 `protobuf:"varint,3,opt,name=term" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +311,13 @@ func (x *RaftConfiguration) GetMembers() []*RaftMember {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *RaftConfiguration) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 type RaftMember struct {
@@ -603,7 +621,7 @@ const file_allstop_v1_consensus_proto_rawDesc = "" +
 	"\n" +
 	"fence_term\x18\x02 \x01(\x04H\x00R\tfenceTerm\x120\n" +
 	"\x06sender\x18\x03 \x01(\v2\x16.allstop.v1.RaftMemberH\x00R\x06senderB\x06\n" +
-	"\x04kind\"\xf8\x02\n" +
+	"\x04kind\"\xb6\x03\n" +
 	"\n" +
 	"RaftStatus\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\"\n" +
@@ -616,10 +634,12 @@ const file_allstop_v1_consensus_proto_rawDesc = "" +
 	"\x06fenced\x18\b \x01(\bR\x06fenced\x12&\n" +
 	"\x0fhas_copied_file\x18\f \x01(\bR\rhasCopiedFile\x12 \n" +
 	"\ftime_unix_ms\x18\x0f \x01(\x03R\n" +
-	"timeUnixMs\"[\n" +
+	"timeUnixMs\x12<\n" +
+	"\x1asynced_configuration_index\x18\x10 \x01(\x04R\x18syncedConfigurationIndex\"o\n" +
 	"\x11RaftConfiguration\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
-	"\amembers\x18\x02 \x03(\v2\x16.allstop.v1.RaftMemberR\amembers\"T\n" +
+	"\amembers\x18\x02 \x03(\v2\x16.allstop.v1.RaftMemberR\amembers\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"T\n" +
 	"\n" +
 	"RaftMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +

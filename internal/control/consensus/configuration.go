@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
 )
 
 // ErrUnsafeChange means that a change of the members would leave the group without a quorum.
@@ -42,9 +43,9 @@ func (n *Node) AddMember(ctx context.Context, name, address string) error {
 	})
 }
 
-// RemoveMember removes a member, if there is one of that name.
+// RemoveMember removes a member, if there is one of that name. It returns once the others can restart without that member.
 func (n *Node) RemoveMember(ctx context.Context, name string) error {
-	return n.changeMembers(ctx, func(status *Status) (*memberChange, bool, error) {
+	err := n.changeMembers(ctx, func(status *Status) (*memberChange, bool, error) {
 		if _, found := status.FindMember(name); !found {
 			return nil, true, nil
 		}
@@ -67,6 +68,49 @@ func (n *Node) RemoveMember(ctx context.Context, name string) error {
 		}
 		return &memberChange{raftpb.ConfChangeRemoveNode, &pb.RaftMember{Name: name}}, false, nil
 	})
+	if err != nil {
+		return err
+	}
+	for {
+		isDurable, err := n.callAction(ctx, func(done chan<- outcome) { done <- outcome{result: n.isConfigurationDurable()} })
+		if err != nil || isDurable.(bool) {
+			return err
+		}
+		wakeup.SleepFor(ctx, tickInterval)
+	}
+}
+
+// isConfigurationDurable reports whether a majority of the voters in the newest configuration has it on disk.
+func (n *Node) isConfigurationDurable() bool {
+	configuration := n.getNewestConfiguration()
+	voters, durableCount := listVoters(configuration.GetMembers()), 0
+	for _, name := range voters {
+		var syncedIndex uint64
+		if name == n.config.Name {
+			syncedIndex = n.writes.syncedConfigurationIndex
+		} else if peer := n.network.peers[name]; peer != nil {
+			syncedIndex = peer.status.GetSyncedConfigurationIndex()
+		}
+		if syncedIndex >= configuration.GetIndex() {
+			durableCount++
+		}
+	}
+	return 2*durableCount > len(voters)
+}
+
+// commitNewestConfiguration raises the commit index to a configuration that a peer has applied, if the log has its entry.
+// A leader that has removed itself does not repeat the commit index, and the previous configuration may need its vote.
+func (n *Node) commitNewestConfiguration() {
+	configuration := n.network.newestConfiguration
+	// The storage equals Raft's log only while there is no Ready.
+	if configuration.GetIndex() <= n.applied.index || !n.recovery.complete || n.raft.HasReady() {
+		return
+	}
+	status := n.raft.BasicStatus()
+	if term, err := n.storage.Term(configuration.Index); err == nil && term == configuration.Term && configuration.Index > status.GetCommit() {
+		// A heartbeat from the present leader, if any, in the present term changes neither. It cannot fail.
+		_ = n.raft.Step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &status.Lead, Term: new(status.GetTerm()), Commit: new(configuration.Index)})
+	}
 }
 
 // changeMembers proposes the changes that plan derives from the status, until plan is done or fails.
@@ -134,7 +178,7 @@ func (n *Node) applyConfigurationChange(entry *raftpb.Entry) error {
 		return nil
 	}
 	n.applied.confState = n.raft.ApplyConfChange(confChange)
-	n.applied.configuration = &pb.RaftConfiguration{Index: entry.GetIndex(), Members: change.Members}
+	n.applied.configuration = &pb.RaftConfiguration{Index: entry.GetIndex(), Term: entry.GetTerm(), Members: change.Members}
 	slog.Info("controllers changed", "voters", listVoters(change.Members), "member_count", len(change.Members))
 	return nil
 }

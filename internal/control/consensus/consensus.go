@@ -148,6 +148,7 @@ func OpenNode(config Config) (*Node, error) {
 		storage.close()
 		return nil, err
 	}
+	n.writes.syncedConfigurationIndex = n.applied.configuration.GetIndex()
 	return n, nil
 }
 
@@ -248,6 +249,7 @@ func (n *Node) advanceRaft(ctx context.Context) error {
 	for {
 		n.sendProposals()
 		n.sendRead()
+		n.commitNewestConfiguration()
 		if !n.raft.HasReady() {
 			break
 		}

@@ -115,6 +115,8 @@ func (n *Node) buildPeerStatus(isReady bool) *pb.RaftStatus {
 		Fenced:        n.recovery.complete,
 		HasCopiedFile: n.storage.isCopy.Load(),
 		TimeUnixMs:    n.config.GetWallTime().UnixMilli(),
+
+		SyncedConfigurationIndex: n.writes.syncedConfigurationIndex,
 	}
 }
 

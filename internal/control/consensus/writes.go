@@ -31,6 +31,8 @@ type writeQueue struct {
 	// results receives the error of the transaction in flight, whose success makes inFlightState the synced one.
 	results               chan error
 	synced, inFlightState storageState
+	// The same for the index of the applied configuration, each change of which writes a snapshot.
+	syncedConfigurationIndex, inFlightConfigurationIndex uint64
 }
 
 func (n *Node) enqueueWrite(update fileUpdate, responses []*raftpb.Message) error {
@@ -54,6 +56,7 @@ func (n *Node) startTransaction() {
 		return
 	}
 	queue.inFlight, queue.waiting, queue.inFlightState = queue.waiting, nil, n.storage.getState()
+	queue.inFlightConfigurationIndex = n.applied.configuration.GetIndex()
 	var updates []fileUpdate
 	for _, write := range queue.inFlight {
 		if write.update != nil {
@@ -70,7 +73,7 @@ func (n *Node) completeTransaction(err error) error {
 	}
 	queue := &n.writes
 	completed := queue.inFlight
-	queue.inFlight, queue.synced = nil, queue.inFlightState
+	queue.inFlight, queue.synced, queue.syncedConfigurationIndex = nil, queue.inFlightState, queue.inFlightConfigurationIndex
 	for _, write := range completed {
 		if err := n.sendMessages(write.responses); err != nil {
 			return err
