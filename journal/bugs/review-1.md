@@ -1,6 +1,6 @@
 # review-1: a failing test passed without its variables
 
-Ids: review-1, reports/sanitizer_options_variable, reports/ctest_custom_environment. Tier 1. Status: partly fixed (a compiled program that walks the third argument of `main`, is static or written in Go and lists its environment, or takes the name from its input; an installed program that does so)
+Ids: review-1, reports/sanitizer_options_variable, reports/ctest_custom_environment. Tier 1. Status: partly fixed (a compiled program that decodes the name of a variable; an installed program that lists its environment; the third argument of `main` on ARM64, or passed unchanged to a shared library)
 
 **Found by** an independent model that read the code against its dependencies, and an independent model that wrote inputs after public bug reports.
 
@@ -23,5 +23,10 @@ More tests now run twice, the second time on the client, such as all that load O
 **Third fix** `remotesuite/computed_names.go` looks for the means instead of the name. A test runs on the client if its command or one of its own scripts lists the environment or reads a variable without a constant name, or if one of its own programs refers to `environ`. For a program that calls `getenv`, the parts of a name count in any case. `TestVariableWithAComputedNameChangesNoOutcome` and `TestVariableThatACompiledProgramSelectsChangesNoOutcome` show it.
 Such tests no longer use nodes while any variable is withheld. That includes programs whose runtime refers to `environ`. Their share has not been measured.
 
-**What is left** Which names a program computes is undecidable, and shells and interpreters copy the whole environment at their start, so a watchpoint cannot tell either. An exact rule must send every variable, with the secrets, or run every test on the client.
-`TestVariableThatAProgramFindsInTheThirdArgumentOfMainChangesNoOutcome` shows it, as an expected failure.
+**Fourth fix** A test also runs on the client if one of its own programs is a static C program, contains Go's `syscall.Environ`, or reads the third argument of `main`. `remotesuite/main_arguments.go` follows that register through the x86-64 code, also in a stripped program.
+`TestVariableThatAProgramFindsInTheThirdArgumentOfMainChangesNoOutcome` in `test/suites`, and the tests in `remotesuite/computed_names_linux_amd64_test.go` show it.
+Static test programs no longer use nodes while any variable is withheld.
+
+**What is left, and why no complete fix exists** A node must learn nothing about a withheld value, so its run is the same for all values, and the client must decide whether the outcome depends on one. That is undecidable from the code.
+A run does not show it either: an absent variable is absent for every kind of lookup, and with a placeholder in its place, each `getenv` reads all names, and each shell copies all values. A rule without errors must therefore send every variable, with the secrets, or run every test on the client.
+`TestVariableWhoseNameAProgramDecodesChangesNoOutcome` shows it, as an expected failure.

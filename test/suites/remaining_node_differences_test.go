@@ -85,7 +85,15 @@ func TestVariableThatAProgramFindsInTheThirdArgumentOfMainChangesNoOutcome(t *te
 	c := newComparison(t)
 	c.variables = append(c.variables, "STRICT_MODE=1")
 	const setupScript = `echo 'int main(int n, char **a, char **e) { for (; *e; e++) if (!strncasecmp(*e, "stri", 4)) return 1; }' | cc -include strings.h -xc -o ../program -`
-	c.expectStatusMismatch("review-1", setupScript, "../program", "failed")
+	c.requireResultsOfCTest("", setupScript, scriptTest{name: "unit", script: "../program"})
+}
+
+func TestVariableWhoseNameAProgramDecodesChangesNoOutcome(t *testing.T) {
+	harness.SkipWithoutPrograms(t, "cc")
+	c := newComparison(t)
+	c.variables = append(c.variables, "STRICT=1")
+	const setupScript = `echo 'int main(int n, char **a) { for (char *c = a[1]; *c; c++) --*c; return !!getenv(a[1]); }' | cc -include stdlib.h -xc -o ../program -`
+	c.expectStatusMismatch("review-1", setupScript, "../program TUSJDU", "failed")
 }
 
 func TestExecutableInputHasOneLink(t *testing.T) {

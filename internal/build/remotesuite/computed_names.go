@@ -35,11 +35,16 @@ func hasComputedAccess(script []byte) bool {
 	return computedAccessPattern.Match(script) && computedAccessPattern.Match(constantAccessPattern.ReplaceAll(script, []byte("_;")))
 }
 
-// listComputableNames returns those of names that program may read without having them among its constants: all if it refers to
-// environ, and if it calls a function like getenv, those whose parts are words of constants in any case, or that hasOptimizedLiteral finds.
+// listComputableNames returns those of names that program may read without having them among its constants: all if it can list
+// its environment, and if it calls a function like getenv, those whose parts are words of constants in any case, or that hasOptimizedLiteral finds.
 func listComputableNames(program *elf.File, constants []byte, names []string) []string {
 	symbols, _ := program.DynamicSymbols() // A static program has none, and always contains getenv.
-	if slices.ContainsFunc(symbols, func(symbol elf.Symbol) bool { return strings.TrimLeft(symbol.Name, "_") == "environ" }) {
+	var code machineCode
+	if section := program.Section(".text"); section != nil {
+		code.startAddress = section.Addr
+		code.content, _ = section.Data() // A truncated program does not run.
+	}
+	if canListEnvironment(program, symbols) || usesEnvironmentArgument(program, code, symbols) {
 		return names
 	}
 	if len(symbols) > 0 && !slices.ContainsFunc(symbols, func(symbol elf.Symbol) bool { return strings.Contains(strings.ToLower(symbol.Name), "getenv") }) {
@@ -50,13 +55,28 @@ func listComputableNames(program *elf.File, constants []byte, names []string) []
 	for word := range strings.FieldsFuncSeq(string(bytes.ToLower(constants)), isSeparator) {
 		isWord[word] = true
 	}
-	var code []byte
-	if section := program.Section(".text"); section != nil {
-		code, _ = section.Data() // A truncated program does not run.
-	}
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
 		lacksPart := slices.ContainsFunc(strings.FieldsFunc(strings.ToLower(name), isSeparator), func(part string) bool { return !isWord[part] })
-		return (len(name) < minFragmentSize || lacksPart) && !hasOptimizedLiteral(code, constants, name)
+		return (len(name) < minFragmentSize || lacksPart) && !hasOptimizedLiteral(code.content, constants, name)
+	})
+}
+
+// canListEnvironment reports whether program refers to environ or to Go's syscall.Environ. A static C program always refers to environ, and
+// does not show whether only its C library uses it.
+func canListEnvironment(program *elf.File, dynamicSymbols []elf.Symbol) bool {
+	if slices.ContainsFunc(dynamicSymbols, func(symbol elf.Symbol) bool { return strings.TrimLeft(symbol.Name, "_") == "environ" }) {
+		return true
+	}
+	if program.Section(".go.buildinfo") == nil {
+		return program.Entry != 0 && len(dynamicSymbols) == 0
+	}
+	// Go's linker removes unused functions, and lists the others in one of these sections even in a stripped program.
+	return slices.ContainsFunc(program.Sections, func(section *elf.Section) bool {
+		if !strings.HasSuffix(section.Name, ".gopclntab") && section.Name != ".data.rel.ro" {
+			return false
+		}
+		content, _ := section.Data() // A truncated program does not run.
+		return bytes.Contains(content, []byte("syscall.Environ\x00"))
 	})
 }
 
