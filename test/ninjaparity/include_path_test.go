@@ -64,14 +64,49 @@ func TestCopyOfAnIncludeDirectoryCausesNoWork(t *testing.T) {
 
 func TestNewHeaderHidesAnotherOnAComputedIncludePath(t *testing.T) {
 	harness.SkipUnlessLong(t)
-	runInModes(t, []mode{withoutPool}, func(t *testing.T, p *project) {
-		p.writeFile("first/other.h", "")
-		p.writeFile("second/settings.h", "#define VALUE \"old\"\n")
-		p.writeFile("print_flags.sh", "echo -I../first -I../second\n")
-		p.addProgram("#include <settings.h>", "VALUE", "$$(sh ../print_flags.sh)")
+	type testCase struct{ compiler, edit string }
+	const copyHeader = "cp staged/lib/settings.h first/lib"
+	runCases(t, []mode{withoutPool}, map[string]testCase{
+		"substitution":   {"cc $$(echo .. | sed 's|.*|-I&/first|')", copyHeader},
+		"wrapper":        {"sh ../tools/gcc", copyHeader},
+		"compilerName":   {"../tools/gcc", copyHeader},
+		"movedDirectory": {"../tools/gcc", "rm -r first; mv staged first"},
+	}, func(_ *testing.T, p *project, c testCase) {
+		p.writeFile("first/lib/other.h", "")
+		p.writeFile("second/lib/settings.h", "#define VALUE \"old\"\n")
+		p.writeFile("staged/lib/settings.h", "#define VALUE \"new\"\n")
+		p.writeFile("tools/gcc", "#!/bin/sh\nexec cc -I../first \"$@\"\n")
+		p.runShell("chmod +x tools/gcc")
+		p.addProgramWithCompiler(c.compiler + " -I../second")
 		p.requireBuild()
 		p.requireProgramOutput("old")
-		p.writeFile("first/settings.h", "#define VALUE \"new\"\n")
+		p.requireNoWork()
+
+		// None of these can change the result: a copy, a header in another subdirectory, and an edit of one that the compiler has passed over.
+		p.runShell("cp -r second installed; echo >first/settings.h; echo >>staged/lib/settings.h")
+		p.requireNoWork()
+		p.runShell(c.edit)
+		p.requireBuild()
+		p.requireProgramOutput("new")
+		p.requireNoWork()
+	})
+}
+
+func (p *project) addProgramWithCompiler(compiler string) {
+	p.writeFile("main.c", "#include <stdio.h>\n#include <lib/settings.h>\nint main(void) { fputs(VALUE, stdout); }\n")
+	p.addStatements("rule compile_program\n  command = " + compiler + " -MD -MF app.d $in -o $out\n  depfile = app.d\n  deps = gcc\nbuild app: compile_program ../main.c\n")
+}
+
+func TestNewHeaderOutsideTheProjectHidesAnotherOnAComputedIncludePath(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	runInModes(t, []mode{withoutPool}, func(t *testing.T, p *project) {
+		externalDirectory := t.TempDir()
+		p.writeFile("second/lib/settings.h", "#define VALUE \"old\"\n")
+		p.writeFile("flags", "-I"+externalDirectory)
+		p.addProgramWithCompiler("cc $$(cat ../flags) -I../second")
+		p.requireBuild()
+		p.requireProgramOutput("old")
+		p.runShell("mkdir " + externalDirectory + "/lib; sed s/old/new/ second/lib/settings.h >" + externalDirectory + "/lib/settings.h")
 		p.requireBuild()
 		knownbug.ExpectFailure(t, "clients-9", "new", p.runShell("out/app"))
 	})

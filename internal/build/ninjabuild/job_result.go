@@ -51,6 +51,7 @@ func (r *scheduler) examineResult(run *jobRun) {
 	}
 	run.versions, run.installedFiles = r.versions.listVersions(r.files, run), r.files.listInstalledFiles(result.Changes)
 	if !result.IsRemote {
+		run.versions = append(run.versions, r.versions.projects.listProjectVersions(r.files, r.environment, run)...)
 		r.files.findEditedInputs(run)
 	}
 }

@@ -116,7 +116,9 @@ type searchedFile struct {
 // hasSourcesSince reports whether the searched directory of a version may have gained a source since timeNs, and
 // adds its sources to searchedFiles. timeNs is 1 for a directory that has been replaced.
 func (s *scan) hasSourcesSince(directory string, state *versionState, timeNs int64) bool {
-	if state.status.changeTime < timeNs {
+	if strings.HasSuffix(directory, projectSuffix) {
+		return true
+	} else if state.status.changeTime < timeNs {
 		return false
 	}
 	if !state.isListed {
@@ -137,6 +139,9 @@ func getSearchTime(run *pb.NinjaRun) int64 { return cmp.Or(run.InputTimeNs, run.
 // findShadowingHeader returns a reason if one of searchedFiles is newer than run or in one of replacedDirectories, and lies where the
 // compiler has searched without a match.
 func (s *scan) findShadowingHeader(edge *ninja.Edge, run *pb.NinjaRun, replacedDirectories map[string]bool) (reason string) {
+	if reason = s.findNewProjectHeader(edge, run); reason != "" {
+		return reason
+	}
 	discovered := s.edges[edge.Index].discovered
 	var candidates []string
 	for _, input := range discovered {

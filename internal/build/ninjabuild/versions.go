@@ -26,6 +26,7 @@ type versionCache struct {
 	contentHashes filestamp.Cache[uint64]
 	// reliableDevices maps a device to the result of filestamp.HasReliableTimes.
 	reliableDevices sync.Map
+	projects        projectCache
 }
 
 func (c *versionCache) hasReliableTimes(files *directory, name string, status fileStatus) bool {

@@ -15,6 +15,7 @@ import (
 	"allstop/internal/build/commandclassifier"
 	"allstop/internal/build/ninjabuild"
 	"allstop/internal/build/poolsession"
+	"allstop/internal/build/projectroots"
 	"allstop/internal/client"
 )
 
@@ -115,7 +116,7 @@ type ninjaBuild struct {
 }
 
 func (b *ninjaBuild) BeginPlan(ctx context.Context, plan *ninjabuild.Plan) error {
-	roots, err := poolsession.FindRoots(plan.Directory, listInputDirectories(plan.Graph), b.Config.Workspaces)
+	roots, err := projectroots.FindRoots(plan.Directory, listInputDirectories(plan.Graph), b.Config.Workspaces)
 	if err == nil {
 		err = b.createClassifier(roots)
 	}
@@ -145,7 +146,7 @@ func (b *ninjaBuild) BeginPlan(ctx context.Context, plan *ninjabuild.Plan) error
 }
 
 func (b *ninjaBuild) createClassifier(roots []string) error {
-	patterns, err := poolsession.ReadPatterns(roots)
+	patterns, err := projectroots.ReadPatterns(roots)
 	if err != nil {
 		return err
 	}

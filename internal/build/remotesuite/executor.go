@@ -25,6 +25,7 @@ import (
 	"allstop/internal/base/keyvalue"
 	"allstop/internal/base/pb"
 	"allstop/internal/build/poolsession"
+	"allstop/internal/build/projectroots"
 	"allstop/internal/build/testsuite"
 	"allstop/internal/client"
 	"allstop/internal/client/userfiles"
@@ -85,7 +86,7 @@ func (e *Executor) BeginSuite(ctx context.Context, suite *testsuite.Suite) error
 	if source := suite.SourceDirectory; source != "" {
 		directories[source] = true
 	}
-	roots, err := poolsession.FindRoots(suite.Directory, directories, e.config.Workspaces)
+	roots, err := projectroots.FindRoots(suite.Directory, directories, e.config.Workspaces)
 	if err != nil {
 		return &client.ProgramError{Err: err}
 	}

@@ -1,4 +1,5 @@
-package poolsession
+// Package projectroots finds the directories that belong to the project of a build directory.
+package projectroots
 
 import (
 	"fmt"

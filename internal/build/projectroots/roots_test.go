@@ -1,6 +1,6 @@
 //go:build unix
 
-package poolsession
+package projectroots
 
 import (
 	"os"
