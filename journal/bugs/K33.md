@@ -10,4 +10,6 @@ Ids: K33. Tier 3. Status: open
 
 **Fix** None was attempted. A marker in the environment would differ from Ninja, and a match by time could show the crash of another command.
 
+No exact match exists for an unobserved command: a core file has the ids of its process, parent, group and session, but no ancestry. Another session for each command would take away the terminal that Ninja leaves it. Of two crashes with one file name the kernel keeps one file, and it refuses the user's signals to a process of root.
+
 **Test** `TestLocalCrashUnderTimeoutHasStack` in `test/native`, as an expected failure.

@@ -10,4 +10,7 @@ Ids: clients-30. Tier 2. Status: partly fixed (a mapping of an input does not sh
 
 **Fix** A test that links into or out of `TMPDIR` runs on the client. The others were not attempted: a node sees neither mappings nor the use of a field of `stat`.
 
+**What is left** Both are properties of overlayfs, from reading: it reports one link for a directory that is in two layers, so creating all subdirectories would not suffice, and it does not move a mapping to the copy.
+Sending every test that examines a directory, or writes a file that it has read, to the client would send most tests there. A fix needs another file system for the view.
+
 **Test** `TestHardLinkIntoTheTemporaryDirectoryWorks` in `test/suites`. `TestDirectoryHasTheLinkCountOfTheClient` shows the link count, as an expected failure.

@@ -1,6 +1,6 @@
 # debugger-9: a native frame showed the text of another file
 
-Ids: debugger-9. Tier 1. Status: partly fixed (a source that was changed between its compilation and the link or copy of a program, if neither a Ninja log nor an object file records the compilation)
+Ids: debugger-9. Tier 1. Status: partly fixed (a source that was changed, without moving its code, between its compilation and the link or copy of a program, if neither a Ninja log nor an object file records the compilation)
 
 **Found by** an independent model that tested the debugger's clients.
 
@@ -21,5 +21,8 @@ In Ninja builds and tests, a file that is newer than the program gives no text, 
 **Third fix** The client compares a source with the start of each Ninja edge from which the program was built (`build/sourcecheck`), by the manifest, the logs and its own state. For any other program it compares it with the object files in the project that name it. A node asks for each source, and shows no text without an answer. In a Starlark command that builds its own program, a source that is newer than that program has no text, nor has one that an input object had with other content.
 `TestSourceThatWasEditedDuringANinjaBuildIsNotShown`, `TestSourceThatWasEditedBetweenCompilationAndLinkIsNotShown` and `TestSourceOfAProgramThatTheFailedCommandHasBuilt` show these.
 It costs a request for each source, a parse of the manifest, and for a program that Ninja has not built one walk of the project. Wire format: `FileQuery.source_candidate`.
+
+**Fourth fix** Without a Ninja edge or an object file, each row of the program's line table must be the start of a token in the text (`sourcecheck/line_table.go`). In two projects built with GCC and Clang at `-O0` and `-O2`, it refused 110 of 123 files after a line was inserted at their start; files with another extension than those of C and C++, such as `.tcc`, are not checked. `TestSourceWhoseCodeHasMovedIsNotShownWithoutAnObjectFile` shows it.
+It loads the debug information of a program of up to 64 MiB once for each source. It also refused 6 of those 123 unchanged, all headers of libstdc++ under Clang 14. Accepting a text whose MD5 is in the line table did not change that, and was removed.
 
 **What is left** GCC records neither a digest nor a time of a source. Once the object file is gone, "edit a comment, compile, link" and "compile, edit the comment, link" leave the same files, so only showing no text for any such program would be safe. An object file also does not show an edit during its own compilation. `TestEditedSourceWithoutAnyRecordOfItsCompilationIsNotShown` shows it, as an expected failure.

@@ -66,6 +66,13 @@ func TestSourceThatWasEditedBetweenCompilationAndLinkIsNotShown(t *testing.T) {
 	require.NotContains(t, inspectHungTest(t, harness.BorrowCluster(t), "", "touch -d '1 minute ago' main.o && sed -i s/original/edited/ main.c && cc main.o -o program"), "// edited")
 }
 
+func TestSourceWhoseCodeHasMovedIsNotShownWithoutAnObjectFile(t *testing.T) {
+	t.Parallel()
+	cluster := harness.BorrowCluster(t)
+	require.Contains(t, inspectHungTest(t, cluster, "", "rm main.o"), "// original")
+	require.NotContains(t, inspectHungTest(t, cluster, "", "sed -i '2i // edited' main.c && cc main.o -o program && rm main.o"), "// edited")
+}
+
 func TestEditedSourceWithoutAnyRecordOfItsCompilationIsNotShown(t *testing.T) {
 	t.Parallel()
 	report := inspectHungTest(t, harness.BorrowCluster(t), "", "sed -i s/original/edited/ main.c && cc main.o -o program && rm main.o")

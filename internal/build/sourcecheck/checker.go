@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -63,5 +64,12 @@ func (c *Checker) MatchesModule(ctx context.Context, candidate *pb.SourceCandida
 			return !records.hasOutdatedAncestor(producer, source) && (isUnlogged || !records.isOutdated(producer, source))
 		}
 	}
-	return !hasOutdatedObject(ctx, c.listObjects(), source)
+	if hasOutdatedObject(ctx, c.listObjects(), source) {
+		return false
+	}
+	// An object file is the better evidence, because a separate preprocessor run, as under distcc, changes columns.
+	return !contradictsLineTable(candidate.Module, source, content) ||
+		slices.ContainsFunc(c.listObjects(), func(object objectFile) bool {
+			return ctx.Err() == nil && getModificationTime(object.path) <= candidate.ModuleModifiedNs && namesSource(object.path, source)
+		})
 }
