@@ -1,6 +1,6 @@
 # ninja-14: a lost client is taken for a suspended one, and the reverse
 
-Ids: ninja-14, K21, K22, K30. Tier 2. Status: partly fixed (K30, for an end that the pool decides)
+Ids: ninja-14, K21, K22, K30. Tier 2. Status: fixed
 
 **Found by** an independent model that tested Ninja builds, and the project's own simulation and audits.
 
@@ -14,6 +14,8 @@ Ids: ninja-14, K21, K22, K30. Tier 2. Status: partly fixed (K30, for an end that
 
 **Cost** A client whose machine sleeps, or whose cgroup is frozen, now counts as cut off. Each dial of a dead controller costs a handshake with the others. `kill` takes one more round trip to the client. The wire protocol has a new call and a new lane.
 
-**Wrong guesses and failed attempts** The simulation still accepts the end of a build whose coordinator accepts no connection from anybody for 30 s, which no tunnel helps. An end that the pool itself decides, such as the loss of all nodes, is still recorded first: a deposed coordinator must not end the client of a build that goes on.
+**Wrong guesses and failed attempts** The simulation still accepts the end of a build whose coordinator accepts no connection from anybody for 30 s, which no tunnel helps.
 
-**What is left** `TestClientKillsItsCommandsBeforeAFailureIsRecorded` in `test/clientagent` shows that order, as an expected failure.
+**Second fix** A failure was still recorded first, because a deposed coordinator must not end the client of a build that goes on. The coordinator now records it as `decided_end`, which no client sees, waits for the client, and then records the end.
+A successor that finds `decided_end` runs nothing and does the last two steps. A client that connects after the order to end gets it again.
+`TestClientKillsItsCommandsBeforeAFailureIsRecorded` in `test/clientagent` and `TestSuccessorRecordsADecidedEndAfterTheClientHasEnded` in `internal/control/coordinator` show it. A failed Ninja or test build costs one more Raft write, and the pool state has a new field.

@@ -21,7 +21,6 @@ import (
 	"allstop/internal/client"
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
-	"allstop/test/harness/knownbug"
 )
 
 // Once the end is recorded, a controller other than the coordinator may report it, and none of them can ask the client.
@@ -36,7 +35,7 @@ func TestClientKillsItsCommandsBeforeACancellationIsRecorded(t *testing.T) {
 func TestClientKillsItsCommandsBeforeAFailureIsRecorded(t *testing.T) {
 	t.Parallel()
 	duration := fmt.Sprint("4317.", os.Getpid())
-	knownbug.AllowFailure(t, "K30", false, isEndRecordedBeforeClientEnds(t, "run_command(['sleep', '"+duration+"'])", func(ctx context.Context, _ *client.Client, _ ids.Build) error {
+	require.False(t, isEndRecordedBeforeClientEnds(t, "run_command(['sleep', '"+duration+"'])", func(ctx context.Context, _ *client.Client, _ ids.Build) error {
 		for wakeup.SleepFor(ctx, 10*time.Millisecond) {
 			if pids := e2e.ListProcesses("sleep", duration); len(pids) > 0 {
 				return syscall.Kill(pids[0], syscall.SIGKILL)

@@ -840,7 +840,9 @@ type BuildRecord struct {
 	// Synced artifacts, each an encoded TraceSegment, in order.
 	TraceSegments []*ArtifactRef `protobuf:"bytes,18,rep,name=trace_segments,json=traceSegments" json:"trace_segments,omitempty"`
 	// The names of the nodes that have lost a shard while they counted as dead. Dropped when the build ends.
-	FencedOwners  []string `protobuf:"bytes,32,rep,name=fenced_owners,json=fencedOwners" json:"fenced_owners,omitempty"`
+	FencedOwners []string `protobuf:"bytes,32,rep,name=fenced_owners,json=fencedOwners" json:"fenced_owners,omitempty"`
+	// Becomes end once the client agent has killed its commands, in this term or a later one. Dropped when the build ends.
+	DecidedEnd    *BuildEnd `protobuf:"bytes,40,opt,name=decided_end,json=decidedEnd" json:"decided_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1018,6 +1020,13 @@ func (x *BuildRecord) GetTraceSegments() []*ArtifactRef {
 func (x *BuildRecord) GetFencedOwners() []string {
 	if x != nil {
 		return x.FencedOwners
+	}
+	return nil
+}
+
+func (x *BuildRecord) GetDecidedEnd() *BuildEnd {
+	if x != nil {
+		return x.DecidedEnd
 	}
 	return nil
 }
@@ -1319,6 +1328,7 @@ type BuildUpdate struct {
 	// Truncates trace_segments to trace_segment_index, then appends trace_segment.
 	TraceSegment      *ArtifactRef `protobuf:"bytes,11,opt,name=trace_segment,json=traceSegment" json:"trace_segment,omitempty"`
 	TraceSegmentIndex uint32       `protobuf:"varint,12,opt,name=trace_segment_index,json=traceSegmentIndex" json:"trace_segment_index,omitempty"`
+	DecidedEnd        *BuildEnd    `protobuf:"bytes,40,opt,name=decided_end,json=decidedEnd" json:"decided_end,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1449,6 +1459,13 @@ func (x *BuildUpdate) GetTraceSegmentIndex() uint32 {
 		return x.TraceSegmentIndex
 	}
 	return 0
+}
+
+func (x *BuildUpdate) GetDecidedEnd() *BuildEnd {
+	if x != nil {
+		return x.DecidedEnd
+	}
+	return nil
 }
 
 // LogLine is one call of print. Shard and sequence identify it.
@@ -1688,7 +1705,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"generation\x12&\n" +
 	"\x05owner\x18\x02 \x01(\v2\x10.allstop.v1.PeerR\x05owner\x12*\n" +
 	"\abackups\x18\x03 \x03(\v2\x10.allstop.v1.PeerR\abackups\x12#\n" +
-	"\rfollows_crash\x18\x04 \x01(\bR\ffollowsCrash\"\xaa\a\n" +
+	"\rfollows_crash\x18\x04 \x01(\bR\ffollowsCrash\"\xe1\a\n" +
 	"\vBuildRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1f\n" +
@@ -1714,7 +1731,9 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x03end\x18\x10 \x01(\v2\x14.allstop.v1.BuildEndR\x03end\x12\x16\n" +
 	"\x06queued\x18\x11 \x01(\bR\x06queued\x12>\n" +
 	"\x0etrace_segments\x18\x12 \x03(\v2\x17.allstop.v1.ArtifactRefR\rtraceSegments\x12#\n" +
-	"\rfenced_owners\x18  \x03(\tR\ffencedOwners\x1aB\n" +
+	"\rfenced_owners\x18  \x03(\tR\ffencedOwners\x125\n" +
+	"\vdecided_end\x18( \x01(\v2\x14.allstop.v1.BuildEndR\n" +
+	"decidedEnd\x1aB\n" +
 	"\x14SavedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xef\x01\n" +
@@ -1741,7 +1760,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\rStoredOutcome\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
 	"\x06result\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x06result\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\"\xd3\x05\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"\x8a\x06\n" +
 	"\vBuildUpdate\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
@@ -1760,7 +1779,9 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x03end\x18\n" +
 	" \x01(\v2\x14.allstop.v1.BuildEndR\x03end\x12<\n" +
 	"\rtrace_segment\x18\v \x01(\v2\x17.allstop.v1.ArtifactRefR\ftraceSegment\x12.\n" +
-	"\x13trace_segment_index\x18\f \x01(\rR\x11traceSegmentIndex\x1aB\n" +
+	"\x13trace_segment_index\x18\f \x01(\rR\x11traceSegmentIndex\x125\n" +
+	"\vdecided_end\x18( \x01(\v2\x14.allstop.v1.BuildEndR\n" +
+	"decidedEnd\x1aB\n" +
 	"\x14SavedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8b\x02\n" +
@@ -1869,24 +1890,26 @@ var file_allstop_v1_pool_proto_depIdxs = []int32{
 	21, // 20: allstop.v1.BuildRecord.saved_line_counts:type_name -> allstop.v1.BuildRecord.SavedLineCountsEntry
 	13, // 21: allstop.v1.BuildRecord.end:type_name -> allstop.v1.BuildEnd
 	24, // 22: allstop.v1.BuildRecord.trace_segments:type_name -> allstop.v1.ArtifactRef
-	2,  // 23: allstop.v1.BuildEnd.state:type_name -> allstop.v1.BuildState
-	25, // 24: allstop.v1.BuildEnd.result:type_name -> allstop.v1.Value
-	24, // 25: allstop.v1.BuildEnd.stored_outcome:type_name -> allstop.v1.ArtifactRef
-	24, // 26: allstop.v1.BuildEnd.failure_cut:type_name -> allstop.v1.ArtifactRef
-	25, // 27: allstop.v1.StoredOutcome.result:type_name -> allstop.v1.Value
-	9,  // 28: allstop.v1.BuildUpdate.shards:type_name -> allstop.v1.Shard
-	24, // 29: allstop.v1.BuildUpdate.log_segment:type_name -> allstop.v1.ArtifactRef
-	17, // 30: allstop.v1.BuildUpdate.log_tail:type_name -> allstop.v1.LogSegment
-	22, // 31: allstop.v1.BuildUpdate.saved_line_counts:type_name -> allstop.v1.BuildUpdate.SavedLineCountsEntry
-	13, // 32: allstop.v1.BuildUpdate.end:type_name -> allstop.v1.BuildEnd
-	24, // 33: allstop.v1.BuildUpdate.trace_segment:type_name -> allstop.v1.ArtifactRef
-	25, // 34: allstop.v1.LogLine.attachment:type_name -> allstop.v1.Value
-	16, // 35: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	13, // 23: allstop.v1.BuildRecord.decided_end:type_name -> allstop.v1.BuildEnd
+	2,  // 24: allstop.v1.BuildEnd.state:type_name -> allstop.v1.BuildState
+	25, // 25: allstop.v1.BuildEnd.result:type_name -> allstop.v1.Value
+	24, // 26: allstop.v1.BuildEnd.stored_outcome:type_name -> allstop.v1.ArtifactRef
+	24, // 27: allstop.v1.BuildEnd.failure_cut:type_name -> allstop.v1.ArtifactRef
+	25, // 28: allstop.v1.StoredOutcome.result:type_name -> allstop.v1.Value
+	9,  // 29: allstop.v1.BuildUpdate.shards:type_name -> allstop.v1.Shard
+	24, // 30: allstop.v1.BuildUpdate.log_segment:type_name -> allstop.v1.ArtifactRef
+	17, // 31: allstop.v1.BuildUpdate.log_tail:type_name -> allstop.v1.LogSegment
+	22, // 32: allstop.v1.BuildUpdate.saved_line_counts:type_name -> allstop.v1.BuildUpdate.SavedLineCountsEntry
+	13, // 33: allstop.v1.BuildUpdate.end:type_name -> allstop.v1.BuildEnd
+	24, // 34: allstop.v1.BuildUpdate.trace_segment:type_name -> allstop.v1.ArtifactRef
+	13, // 35: allstop.v1.BuildUpdate.decided_end:type_name -> allstop.v1.BuildEnd
+	25, // 36: allstop.v1.LogLine.attachment:type_name -> allstop.v1.Value
+	16, // 37: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_pool_proto_init() }

@@ -44,6 +44,8 @@ type clientLink struct {
 	// The event loop owns the following fields.
 	member
 	health pb.NodeHealth
+	// isEndOrdered is set by endClient.
+	isEndOrdered bool
 }
 
 // relayedRequest is a request that the client has not answered.

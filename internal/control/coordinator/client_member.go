@@ -86,6 +86,9 @@ func (c *Coordinator) resendClientState(isControl bool) {
 		c.announceEndedThreads(c.threads.ListEndedThreads())
 	} else {
 		c.requestMissingCutPart(ids.ClientNode, &c.client.member)
+		if c.client.isEndOrdered {
+			c.endClient()
+		}
 	}
 	c.debug.HandleSessionStart(ids.ClientNode, time.Now())
 }
@@ -129,6 +132,7 @@ func (c *Coordinator) endClient() (pending []*member) {
 	if c.client == nil {
 		return nil
 	}
+	c.client.isEndOrdered = true
 	c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_End{End: true}}, ids.ClientNode)
 	if c.client.isSilent() || c.client.isDisconnected.Load() {
 		return nil
@@ -136,8 +140,8 @@ func (c *Coordinator) endClient() (pending []*member) {
 	return []*member{&c.client.member}
 }
 
-// waitForClientEnd has the client kill its commands before a cancellation is recorded. No other controller could wait for that
-// afterwards. If the record is not written, the client repeats the cancellation.
+// waitForClientEnd has the client kill its commands before the end is recorded. No other controller could wait for that
+// afterwards. If the record of a cancellation is not written, the client repeats the cancellation.
 func (c *Coordinator) waitForClientEnd() {
 	var pending []*member
 	c.loop.RunEvent(func() { pending = c.endClient() })

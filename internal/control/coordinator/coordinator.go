@@ -161,6 +161,9 @@ func (c *Coordinator) RunBuild(ctx context.Context) {
 	if c.record.Term > 1 {
 		c.revokeShardsOfOtherNodes()
 	}
+	if c.record.DecidedEnd != nil {
+		c.decideEnd(c.record.DecidedEnd)
+	}
 	group.Go(func() { c.debug.RunStateCopier(c.done, c.debugCopies) })
 	group.Go(func() { c.loop.ServeEvents(c.done, c) })
 	group.Go(func() {
@@ -175,7 +178,11 @@ func (c *Coordinator) RunBuild(ctx context.Context) {
 	workers.Go(func() { c.runTraceSaver(c.running) })
 	workers.Go(func() { c.monitorSessionAccess(c.running) })
 	workers.Wait()
-	if c.done.Err() == nil {
+	switch {
+	case c.done.Err() != nil:
+	case c.record.DecidedEnd != nil:
+		c.finishDecidedBuild()
+	default:
 		c.finishBuild()
 	}
 }

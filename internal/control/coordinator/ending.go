@@ -122,6 +122,34 @@ func (c *Coordinator) finishBuild() {
 		slog.Warn("the outcome of a build stays in its record, because no node has stored it", "build", c.record.Id, "error", err)
 		update.End = pendingEnd
 	}
+	if pendingEnd.State == pb.BuildState_BUILD_STATE_FAILED && c.client != nil {
+		// The client cannot repeat a failure as it does a cancellation, so it may end only once no successor can continue the build.
+		storedEnd := update.End
+		if update.End, update.DecidedEnd = nil, storedEnd; c.updateBuild(c.done, update) != nil {
+			return
+		}
+		c.waitForClientEnd()
+		update = &pb.BuildUpdate{End: storedEnd}
+	}
+	c.recordEnd(update, pendingEnd)
+}
+
+// finishDecidedBuild replaces finishBuild if an earlier term has recorded c.record.DecidedEnd, and so has saved the log and the cut.
+func (c *Coordinator) finishDecidedBuild() {
+	c.loop.RunEvent(c.debug.EndBuild)
+	c.waitForClientEnd()
+	ctx, cancel := context.WithTimeout(c.done, failedLogTimeout)
+	defer cancel()
+	end, err := c.store.loadOutcome(ctx, c.record.DecidedEnd)
+	if err != nil {
+		slog.Warn("the error of a build is reported in part, because no node has its stored outcome", "build", c.record.Id, "error", err)
+		end = c.record.DecidedEnd
+	}
+	c.recordEnd(&pb.BuildUpdate{End: c.record.DecidedEnd}, end)
+}
+
+// recordEnd writes update, whose End is the stored form of pendingEnd, and then ends the members and informs the watchers.
+func (c *Coordinator) recordEnd(update *pb.BuildUpdate, pendingEnd *pb.BuildEnd) {
 	if err := c.updateBuild(c.done, update); err != nil {
 		return
 	}

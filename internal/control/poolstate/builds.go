@@ -193,6 +193,7 @@ func (s *State) updateBuild(update *pb.BuildUpdate, timeUnixMs int64) (*pb.Build
 	if update.DebugState != nil {
 		record.DebugState = update.DebugState
 	}
+	record.DecidedEnd = cmp.Or(update.DecidedEnd, record.DecidedEnd)
 	if update.End != nil {
 		s.endBuild(record, update.End, timeUnixMs)
 	} else {
@@ -255,7 +256,7 @@ func mergeShards(table, changed []*pb.Shard) ([]*pb.Shard, error) {
 func (s *State) endBuild(record *pb.BuildRecord, end *pb.BuildEnd, timeUnixMs int64) {
 	end.EndTimeUnixMs = cmp.Or(end.EndTimeUnixMs, timeUnixMs)
 	s.renewReservation(record.Id, timeUnixMs)
-	record.End, record.Queued = end, false
+	record.End, record.DecidedEnd, record.Queued = end, nil, false
 	record.Program, record.Shards, record.DebugState, record.SavedLineCounts, record.FencedOwners = nil, nil, nil, nil, nil
 	s.storeBuild(record)
 	s.admitBuilds()
