@@ -12,4 +12,4 @@ Ids: core-27. Tier 1. Status: fixed
 
 **Test.** `TestLostOutputChangesNoPrintedInput` and `TestEveryRewindKeepsAnInspectedInput`.
 
-**Cost.** Such a command that is not deterministic runs three times instead of twice. If its new output makes the thread receive differently before that line, the thread fails with a divergence error. Removing the immediate rewind altogether was tried first; `TestLostArtifacts` then counted a needless run.
+**Cost.** Such a command that is not deterministic runs three times instead of twice. If its new output makes the thread receive differently before that line, the rewind is undone (core-50). Removing the immediate rewind altogether was tried first; `TestLostArtifacts` then counted a needless run.

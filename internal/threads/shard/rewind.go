@@ -68,7 +68,7 @@ var errInputFound = errors.New("the history has an input")
 
 // HasInputSince reports whether the history of thread has, from offset on, a step whose outcome a second run need not repeat by itself.
 // A get_node before a print does not count: PlanRewind keeps it, and a run that omits it does not diverge.
-// The result of a command counts once a sync, a print or a debugger may have exposed it.
+// The result of a command counts once a sync, a print or a debugger may have exposed it. write_tree syncs, and is recorded as a write_artifact.
 func HasInputSince(thread *pb.ThreadImage, offset uint64, store tieredlog.Store) (bool, error) {
 	if thread.ShownOffset >= offset {
 		return true, nil
@@ -78,7 +78,8 @@ func HasInputSince(thread *pb.ThreadImage, offset uint64, store tieredlog.Store)
 		switch operation := step.Operation; {
 		case operation == pb.Operation_OPERATION_RUN_COMMAND:
 			hasCommand = true
-		case operation == pb.Operation_OPERATION_SYNC_ARTIFACT, operation == pb.Operation_OPERATION_PRINT && hasCommand:
+		case operation == pb.Operation_OPERATION_SYNC_ARTIFACT, operation == pb.Operation_OPERATION_WRITE_ARTIFACT,
+			operation == pb.Operation_OPERATION_PRINT && hasCommand:
 			return errInputFound
 		case operation == pb.Operation_OPERATION_GET_NODE || operation == pb.Operation_OPERATION_PRINT:
 			hasUnprintedNode = operation == pb.Operation_OPERATION_GET_NODE

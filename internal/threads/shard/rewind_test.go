@@ -65,6 +65,7 @@ func TestRewoundThreadGetsNoStaleTime(t *testing.T) {
 func TestExposedCommandResultIsAnInput(t *testing.T) {
 	for operation, expected := range map[pb.Operation]bool{
 		pb.Operation_OPERATION_PRINT: true, pb.Operation_OPERATION_SYNC_ARTIFACT: true, pb.Operation_OPERATION_SLEEP_MS: false,
+		pb.Operation_OPERATION_WRITE_ARTIFACT: true,
 	} {
 		shard, thread := newShardWithHistory(pb.Operation_OPERATION_RUN_COMMAND)
 		offset := GetHistorySize(thread)
