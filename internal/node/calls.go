@@ -31,6 +31,9 @@ func (t *threadRun) CallBuiltin(request *pb.Request) *pb.Outcome {
 	}
 	outcome, err := answerCall(request)
 	t.updateTimeReading(request, outcome)
+	if failure := outcome.GetThreadError(); failure != "" {
+		t.joinedFailures.AddFailure(failure)
+	}
 	if err != nil {
 		return newErrorOutcome(err)
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"allstop/internal/base/ids"
@@ -89,6 +90,8 @@ type thread struct {
 	// lastWakeup is zero once the trace has it.
 	lastWakeup tracedWakeup
 	client     clientCallState
+	// joinedFailures has the errors that join_thread has returned.
+	joinedFailures interpreter.FailureIndex
 	// archivedMessages is the spilled start of the mailbox of a thread that is about to end with a failure.
 	archivedMessages []*pb.PendingMessage
 }
@@ -241,14 +244,15 @@ func (t *thread) describeThread() string {
 
 // recordFailure returns the result of the thread, and adds reason to the trace unless it quotes the failure of another thread.
 func (t *thread) recordFailure(reason string) *pb.ThreadResult {
-	if len(interpreter.ListFailedThreads(reason)) == 0 {
-		t.recordDiagnostic(pb.SpanKind_SPAN_KIND_FAILURE, reason)
-	}
 	attempt := ""
 	if t.image.Attempt > 1 {
 		attempt = fmt.Sprintf(" in attempt %d", t.image.Attempt)
 	}
-	return &pb.ThreadResult{Thread: t.image.Info.Id, Error: fmt.Sprintf("%s failed%s: %s", t.describeThread(), attempt, reason)}
+	text := fmt.Sprintf("%s failed%s: %s", t.describeThread(), attempt, reason)
+	if !slices.ContainsFunc(t.joinedFailures.ListFailedThreads(text), func(id string) bool { return id != fmt.Sprint(t.id) }) {
+		t.recordDiagnostic(pb.SpanKind_SPAN_KIND_FAILURE, reason)
+	}
+	return &pb.ThreadResult{Thread: t.image.Info.Id, Error: text}
 }
 
 func (t *thread) endArrival() {

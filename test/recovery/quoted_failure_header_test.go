@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 func TestFailuresThatQuoteAFailureHeaderAreShown(t *testing.T) {
@@ -46,7 +45,6 @@ def main():
 		return strings.Count(cluster.RunAllstop("run", program, "--param", "prefix="+prefix).Stderr, prefix+" case-")
 	}
 	require.Equal(t, 3, countShownFailures("error:"))
-	shownCount := countShownFailures("thread 1 (main) on node-0 failed:")
-	require.Positive(t, shownCount)
-	knownbug.ExpectFailure(t, "threads-4", 3, shownCount)
+	require.Equal(t, 3, countShownFailures("thread 1 (main) on node-0 failed:"))
+	require.Equal(t, 3, countShownFailures("thread 1 (main) on node-0 failed: join_thread: thread 2 (run_case) on node-1 failed:"))
 }

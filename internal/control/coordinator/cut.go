@@ -91,7 +91,7 @@ func (c *Coordinator) rankFailedThreads() (threads []uint32) {
 			threads = append(threads, thread)
 		}
 	}
-	for _, text := range slices.Backward(interpreter.ListFailedThreads(c.pendingEnd.Error)) {
+	for _, text := range slices.Backward(newFailureIndex(c.termination.failures.results).ListFailedThreads(c.pendingEnd.Error)) {
 		if thread, err := strconv.ParseUint(text, 10, 32); err == nil {
 			addThread(uint32(thread))
 		}

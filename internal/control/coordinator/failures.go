@@ -16,22 +16,30 @@ const (
 	failureLineWidth    = 300
 )
 
+func newFailureIndex(failures []*pb.ThreadResult) *interpreter.FailureIndex {
+	index := &interpreter.FailureIndex{}
+	for _, failure := range failures {
+		index.AddFailure(failure.Error)
+	}
+	return index
+}
+
 // selectIndependentFailures returns one text for each cause among failures that shownText does not quote.
 // A failure that quotes another has that one's cause, and stands for it only if that one is not in failures.
 // derivedCount is the number of the remaining failures that no text quotes.
 func selectIndependentFailures(shownText string, failures []*pb.ThreadResult) (texts []string, derivedCount int) {
-	isShown := map[string]bool{}
+	isShown, known := map[string]bool{}, newFailureIndex(failures)
 	markShown := func(threads []string) {
 		for _, thread := range threads {
 			isShown[thread] = true
 		}
 	}
-	markShown(interpreter.ListFailedThreads(shownText))
+	markShown(known.ListFailedThreads(shownText))
 	chains := make([][]string, len(failures))
 	for index, failure := range failures {
 		// The failure's own header does not match if the name of its thread has several lines.
 		own := fmt.Sprint(failure.Thread)
-		if chains[index] = interpreter.ListFailedThreads(failure.Error); len(chains[index]) == 0 || chains[index][0] != own {
+		if chains[index] = known.ListFailedThreads(failure.Error); len(chains[index]) == 0 || chains[index][0] != own {
 			chains[index] = append([]string{own}, chains[index]...)
 		}
 		if firstLine, _, _ := strings.Cut(failure.Error, "\n"); strings.Contains(shownText, firstLine) {

@@ -3,7 +3,6 @@ package interpreter
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -81,18 +80,4 @@ func ShortenText(text string, sizeLimit int) string {
 		text = fmt.Sprintf("%s\n[%d bytes omitted]\n%s", text[:half], len(text)-2*half, text[len(text)-half:])
 	}
 	return strings.ToValidUTF8(text, "\uFFFD")
-}
-
-// failureHeaderPattern matches the start of a thread's failure, which join_thread passes on unchanged, and captures the id.
-var failureHeaderPattern = regexp.MustCompile(`thread (\d+) \(.*?\) on \S+ failed(?: in attempt \d+)?: `)
-
-// ListFailedThreads returns the ids of the threads whose failures the first line of text quotes, the outermost first.
-// The other lines may be the output of a command.
-func ListFailedThreads(text string) []string {
-	var threads []string
-	text, _, _ = strings.Cut(text, "\n")
-	for _, match := range failureHeaderPattern.FindAllStringSubmatch(text, -1) {
-		threads = append(threads, match[1])
-	}
-	return threads
 }
