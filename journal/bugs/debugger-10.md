@@ -8,7 +8,7 @@ Ids: debugger-10. Tier 1. Status: fixed
 
 **Cause** The scope ran from bracket to bracket, but the first iterable belongs to the enclosing scope.
 
-**Fix** The scope excludes the first clause.
+**Fix** The scope excludes the first iterable ([operator-47](operator-47.md)).
 
 **Test** `TestComprehensionVariableShadowsLocalOnlyInItsScope` in `internal/language/interpreter`.
 

@@ -71,7 +71,7 @@ func (o *operand) Attr(hook string) (starlark.Value, error) {
 		return m.wrapIterable(v), m.reserveMemory(multiplySizes(starlark.Len(v), value.ElementSize))
 	case "begin":
 		m.memory.beginComprehension()
-		return v, nil
+		return v, checkIterable(v)
 	case "element":
 		return v, m.memory.addElements(v)
 	case "end":
@@ -79,12 +79,20 @@ func (o *operand) Attr(hook string) (starlark.Value, error) {
 		return v, nil
 	case "begin_dict":
 		m.beginDictComprehension()
-		return v, nil
+		return v, checkIterable(v)
 	case "end_dict":
 		return m.endDictComprehension(), nil
 	}
 	o.hook = hook
 	return o, nil
+}
+
+// checkIterable returns the error that the interpreter would report for a loop over v.
+func checkIterable(v starlark.Value) error {
+	if _, isIterable := v.(starlark.Iterable); !isIterable {
+		return fmt.Errorf("%s value is not iterable", v.Type())
+	}
+	return nil
 }
 
 // Binary applies the selected hook to left and the operand.

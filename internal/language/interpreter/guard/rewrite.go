@@ -245,7 +245,8 @@ func (r rewriter) rewriteComprehension(e *syntax.Comprehension) syntax.Expr {
 		case *syntax.ForClause:
 			c.X = r.guardUnpacking(r.rewriteExpression(c.X), r.rewriteTarget(c.Vars), 1, c.For)
 			if index == 0 {
-				c.X = r.newHook(beginHook, c.X, c.For)
+				// The hook fails for an operand that is not iterable. Its position is outside the scope of c.Vars.
+				c.X = r.newHook(beginHook, c.X, c.In)
 			}
 			c.X = r.newLoopHook(c.X, c.For)
 		}

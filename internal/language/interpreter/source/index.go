@@ -51,13 +51,14 @@ type Index struct {
 	comprehensions map[syntax.Position]comprehensionScope
 }
 
-// comprehensionScope is a comprehension without its first clause, whose iterable is evaluated in the enclosing scope.
+// comprehensionScope is a comprehension without `in ITERABLE` of its first clause, which is evaluated in the enclosing scope.
+// It includes the keyword for, which is the position of a thread between two iterations.
 type comprehensionScope struct {
-	start, firstClauseStart, firstClauseEnd, end syntax.Position
+	start, iterableStart, iterableEnd, end syntax.Position
 }
 
 func (s comprehensionScope) containsPosition(position syntax.Position) bool {
-	return isBefore(s.start, position) && isBefore(position, s.firstClauseStart) || !isBefore(position, s.firstClauseEnd) && isBefore(position, s.end)
+	return isBefore(s.start, position) && isBefore(position, s.iterableStart) || !isBefore(position, s.iterableEnd) && isBefore(position, s.end)
 }
 
 // NewIndex parses and instruments modules.
@@ -148,7 +149,8 @@ func (x *Index) addFile(file *syntax.File) {
 
 func (x *Index) addComprehension(comprehension *syntax.Comprehension) {
 	scope := comprehensionScope{start: comprehension.Lbrack, end: comprehension.Rbrack}
-	scope.firstClauseStart, scope.firstClauseEnd = comprehension.Clauses[0].Span()
+	firstClause := comprehension.Clauses[0].(*syntax.ForClause)
+	scope.iterableStart, scope.iterableEnd = firstClause.In, syntax.End(firstClause.X)
 	for _, clause := range comprehension.Clauses {
 		if loop, isLoop := clause.(*syntax.ForClause); isLoop {
 			syntax.Walk(loop.Vars, func(node syntax.Node) bool {
