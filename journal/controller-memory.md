@@ -63,10 +63,10 @@ An ordinary listing, of 4,000 threads with one message each, is still one reques
 With 200,000 messages in one mailbox it was 1.14, 1.28 and 1.17 s, against 1.24, 1.03 and 1.10 s. Large listings need more requests, and no longer share pages. On 150 nodes one alone took 2.7, 2.9 and 2.9 s before and 3.7, 2.9 and 3.3 s after,
 and concurrent ones take 33 to 57% longer at the median.
 
-**What is left.** A page has at least one message, so messages of many megabytes on many nodes still exceed the budget. Bounding that needs a merge of headers, with the values fetched afterwards.
+**Large messages** on many nodes still exceeded the budget. Their values are now fetched one at a time ([K26](bugs/K26.md)).
 The smallest pages and the cache add up over listings and builds. A node of an earlier version ignores the page size.
 
 ## The bound on lists of messages
 
 The number of pending messages that a debugger lists has no limit, because the coordinator streams them in pages. All lists on one controller share 32 MiB for their pages.
-Beyond that, each list takes 1 MiB, and two pages for each node. Such a page holds 8 KiB, or one message if that is larger. The coordinator also caches up to 8 MiB of answers for each stop.
+Beyond that, each list takes 1 MiB, and two pages for each node. Such a page holds 8 KiB, and a larger value is fetched when it is due. The coordinator also caches up to 8 MiB of answers for each stop.

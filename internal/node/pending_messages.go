@@ -74,6 +74,7 @@ func (p *pendingMessages) readPage(filter *pb.MessageFilter) *pb.NodeResponse {
 	merged := slices.Concat(page, spilled)
 	slices.SortFunc(merged, snapshot.CompareMessages)
 	page, isTruncated := snapshot.SelectPage(merged, filter)
+	snapshot.OmitLargeValues(page, filter)
 	return &pb.NodeResponse{Messages: page, More: hasMore || hasMoreSpilled || isTruncated}
 }
 

@@ -1,11 +1,24 @@
 # K26: some state has no bound
 
-Ids: K26. Tier 2. Status: open
+Ids: K26. Tier 2. Status: partly fixed (listed messages have a bound)
 
 **Found by** the project's own journal ([flat-memory.md](../flat-memory.md), [controller-memory.md](../controller-memory.md), [fair-shares.md](../fair-shares.md)).
 
 **Symptom.** There is no bound on the artifact index, entries of ended threads, a large shard's log, listed messages on a controller, or slots lent by stopped builds. A command's memory is only sampled.
 
-**Fix.** None. Nobody has attempted one yet.
+**Cause** for listed messages. A page had at least one whole message, and a listing held two pages of each node: up to 32 MiB for each node.
 
-**Test.** `TestEntriesOfEndedThreadsLeaveMemory` (internal/threads/shard) shows the entries of ended threads, as an expected failure. The other parts have no test.
+**Fix.** A node omits the value of a message that exceeds its page. The coordinator merges the headers, and fetches each such value just before it passes the message on.
+
+**Test.** `TestListingHoldsOneLargeValueAtATime` (internal/control/debugserver) and `TestValuesOfLargePendingMessagesAreListed` (test/operations).
+
+**Cost.** One more round trip to a node for each message that exceeds its page, which has 8 KiB to 1 MiB. Such a value is not cached.
+
+**Left.** These were examined by reading only.
+
+| Part | State |
+|---|---|
+| Entries of ended threads | A node charges them to their build, which fails at the heap limit. Any thread may join any other, so they need an index on disk. `TestEntriesOfEndedThreadsLeaveMemory` is expected to fail. |
+| Slots lent by stopped builds | Only `--max-running-builds` bounds them. Lending none would let one stop block other builds, so waiting commands would have to move to other nodes first. `TestStoppedBuildsLendNoSlotsWithoutFreeMemory` is expected to fail. |
+| A command's memory | `ru_maxrss` would show a peak, but counts mapped files, which the limit excludes. `memory.max` needs a delegated cgroup controller. No test. |
+| The artifact index, a large shard's log | Not attempted, and no test. |

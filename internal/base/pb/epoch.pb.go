@@ -1507,11 +1507,13 @@ type PendingMessage struct {
 	InFlight bool                   `protobuf:"varint,4,opt,name=in_flight,json=inFlight" json:"in_flight,omitempty"`
 	Value    *Value                 `protobuf:"bytes,5,opt,name=value" json:"value,omitempty"`
 	// For an unacknowledged envelope, as in EnvelopeHeader.
-	FromShard     uint32 `protobuf:"varint,6,opt,name=from_shard,json=fromShard" json:"from_shard,omitempty"`
-	ToShard       uint32 `protobuf:"varint,7,opt,name=to_shard,json=toShard" json:"to_shard,omitempty"`
-	LinkSequence  uint64 `protobuf:"varint,8,opt,name=link_sequence,json=linkSequence" json:"link_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FromShard    uint32 `protobuf:"varint,6,opt,name=from_shard,json=fromShard" json:"from_shard,omitempty"`
+	ToShard      uint32 `protobuf:"varint,7,opt,name=to_shard,json=toShard" json:"to_shard,omitempty"`
+	LinkSequence uint64 `protobuf:"varint,8,opt,name=link_sequence,json=linkSequence" json:"link_sequence,omitempty"`
+	// See MessageFilter.omits_large_values.
+	IsValueOmitted bool `protobuf:"varint,50,opt,name=is_value_omitted,json=isValueOmitted" json:"is_value_omitted,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PendingMessage) Reset() {
@@ -1598,6 +1600,13 @@ func (x *PendingMessage) GetLinkSequence() uint64 {
 		return x.LinkSequence
 	}
 	return 0
+}
+
+func (x *PendingMessage) GetIsValueOmitted() bool {
+	if x != nil {
+		return x.IsValueOmitted
+	}
+	return false
 }
 
 // NodeRequest is a debugger's request to a node. The node refuses it if run_count is not its own.
@@ -1840,8 +1849,10 @@ type MessageFilter struct {
 	After *PendingMessage `protobuf:"bytes,2,opt,name=after" json:"after,omitempty"`
 	// If not 0, the page also ends once its messages take this many bytes of the receiver's memory.
 	PageMemorySize uint32 `protobuf:"varint,3,opt,name=page_memory_size,json=pageMemorySize" json:"page_memory_size,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A message that alone exceeds page_memory_size has no value. The receiver requests it once it can pass it on.
+	OmitsLargeValues bool `protobuf:"varint,4,opt,name=omits_large_values,json=omitsLargeValues" json:"omits_large_values,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MessageFilter) Reset() {
@@ -1893,6 +1904,13 @@ func (x *MessageFilter) GetPageMemorySize() uint32 {
 		return x.PageMemorySize
 	}
 	return 0
+}
+
+func (x *MessageFilter) GetOmitsLargeValues() bool {
+	if x != nil {
+		return x.OmitsLargeValues
+	}
+	return false
 }
 
 type NodeResponse struct {
@@ -2224,7 +2242,7 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\tfreeze_ns\x18\t \x01(\x03R\bfreezeNs\x12\x19\n" +
 	"\btotal_ns\x18\n" +
 	" \x01(\x03R\atotalNs\x12/\n" +
-	"\x13unconfirmed_threads\x18\x14 \x03(\rR\x12unconfirmedThreadsJ\x04\b\a\x10\b\"\xf5\x01\n" +
+	"\x13unconfirmed_threads\x18\x14 \x03(\rR\x12unconfirmedThreadsJ\x04\b\a\x10\b\"\x9f\x02\n" +
 	"\x0ePendingMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12\x1a\n" +
@@ -2234,7 +2252,8 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\n" +
 	"from_shard\x18\x06 \x01(\rR\tfromShard\x12\x19\n" +
 	"\bto_shard\x18\a \x01(\rR\atoShard\x12#\n" +
-	"\rlink_sequence\x18\b \x01(\x04R\flinkSequence\"\xfe\x01\n" +
+	"\rlink_sequence\x18\b \x01(\x04R\flinkSequence\x12(\n" +
+	"\x10is_value_omitted\x182 \x01(\bR\x0eisValueOmitted\"\xfe\x01\n" +
 	"\vNodeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\trun_count\x18\x02 \x01(\x04R\brunCount\x12)\n" +
@@ -2248,11 +2267,12 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\n" +
 	"StoredPart\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x123\n" +
-	"\bartifact\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\"\x83\x01\n" +
+	"\bartifact\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\"\xb1\x01\n" +
 	"\rMessageFilter\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x120\n" +
 	"\x05after\x18\x02 \x01(\v2\x1a.allstop.v1.PendingMessageR\x05after\x12(\n" +
-	"\x10page_memory_size\x18\x03 \x01(\rR\x0epageMemorySize\"\xdb\x01\n" +
+	"\x10page_memory_size\x18\x03 \x01(\rR\x0epageMemorySize\x12,\n" +
+	"\x12omits_large_values\x18\x04 \x01(\bR\x10omitsLargeValues\"\xdb\x01\n" +
 	"\fNodeResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12-\n" +

@@ -1138,6 +1138,18 @@ func (m *PendingMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsValueOmitted {
+		i--
+		if m.IsValueOmitted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.LinkSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkSequence))
 		i--
@@ -1431,6 +1443,16 @@ func (m *MessageFilter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OmitsLargeValues {
+		i--
+		if m.OmitsLargeValues {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.PageMemorySize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PageMemorySize))
@@ -2118,6 +2140,9 @@ func (m *PendingMessage) SizeVT() (n int) {
 	if m.LinkSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LinkSequence))
 	}
+	if m.IsValueOmitted {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2232,6 +2257,9 @@ func (m *MessageFilter) SizeVT() (n int) {
 	}
 	if m.PageMemorySize != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PageMemorySize))
+	}
+	if m.OmitsLargeValues {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5449,6 +5477,26 @@ func (m *PendingMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsValueOmitted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsValueOmitted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5997,6 +6045,26 @@ func (m *MessageFilter) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsLargeValues", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsLargeValues = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -34,6 +34,7 @@ type fakeNode struct {
 	messageCount uint64
 	// pageMemorySize is that of the last request for messages.
 	pageMemorySize uint32
+	valueSize      int
 	// hasEndedSender replaces the thread with one message in flight to thread 1.
 	hasEndedSender bool
 }
@@ -204,10 +205,11 @@ func (h *harness) answerRequest(index int, request *pb.NodeRequest) {
 		first := filter.After.GetSequence() + 1
 		last := min(node.messageCount, first+uint64(cmp.Or(filter.PageMemorySize, 2<<20)/256))
 		for sequence := first; sequence <= last; sequence++ {
-			message := &pb.PendingMessage{From: 9, To: uint32(index + 1), Sequence: sequence, Value: &pb.Value{Data: make([]byte, 8)}}
+			message := &pb.PendingMessage{From: 9, To: uint32(index + 1), Sequence: sequence, Value: &pb.Value{Data: make([]byte, cmp.Or(node.valueSize, 8))}}
 			response.Messages = append(response.Messages, message)
 		}
 		response.More = last < node.messageCount
+		snapshot.OmitLargeValues(response.Messages, filter)
 	}
 	h.sendToServer(index, &pb.NodeFrame{Kind: &pb.NodeFrame_Response{Response: response}})
 }

@@ -3,6 +3,7 @@ package debugserver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
@@ -49,8 +50,18 @@ func (s *Server) ListMessages(ctx context.Context, user string, request *pb.List
 		return err
 	})
 	readers := map[uint32]snapshot.PageReader{}
+	// valueHolders has the pager of each message without a value that has not been emitted.
+	valueHolders := map[*pb.PendingMessage]*messagePager{}
 	for _, pager := range pagers {
-		readers[pager.nodeIndex] = func() ([]*pb.PendingMessage, error) { return pager.readPage(ctx) }
+		readers[pager.nodeIndex] = func() ([]*pb.PendingMessage, error) {
+			page, err := pager.readPage(ctx)
+			for _, message := range page {
+				if message.IsValueOmitted {
+					valueHolders[message] = pager
+				}
+			}
+			return page, err
+		}
 		defer pager.reserveMemory(0)
 	}
 	if err != nil {
@@ -58,6 +69,14 @@ func (s *Server) ListMessages(ctx context.Context, user string, request *pb.List
 	}
 	batch, size := &pb.MessageList{}, 0
 	err = revision.MergeMessages(readers, ids.Thread(request.Thread), func(message *pb.PendingMessage) error {
+		if message.IsValueOmitted {
+			value, err := valueHolders[message].fetchValue(ctx, message)
+			if err != nil {
+				return err
+			}
+			delete(valueHolders, message)
+			message = snapshot.CopyWithValue(message, value)
+		}
 		batch.Messages = append(batch.Messages, message)
 		if size += snapshot.EstimateMessageMemory(message); size < transport.BatchSize {
 			return nil
@@ -113,18 +132,39 @@ func (p *messagePager) reserveMemory(size int) {
 }
 
 func (p *messagePager) requestPage(after *pb.PendingMessage, pageSize int) (err error) {
-	if p.server.requests.shown != p.shown {
-		return errRevisionEnded
-	}
 	p.reserveMemory(p.reservedSize + pageSize)
-	filter := &pb.MessageFilter{Thread: uint32(p.thread), After: after}
+	p.nextPage, err = p.requestMessages(&pb.MessageFilter{Thread: uint32(p.thread), After: after, OmitsLargeValues: true}, pageSize)
+	return err
+}
+
+func (p *messagePager) requestMessages(filter *pb.MessageFilter, pageSize int) (*nodeRequest, error) {
+	if p.server.requests.shown != p.shown {
+		return nil, errRevisionEnded
+	}
 	if retained := p.server.GetRetainedMessages(p.nodeIndex); retained != nil {
 		page, hasMore := snapshot.SelectPage(retained, filter)
-		p.nextPage = &nodeRequest{response: &pb.NodeResponse{Messages: page, More: hasMore}}
-		return nil
+		return &nodeRequest{response: &pb.NodeResponse{Messages: page, More: hasMore}}, nil
 	}
-	p.nextPage, err = p.server.inspectNode(p.nodeIndex, &pb.NodeRequest{Kind: &pb.NodeRequest_Messages{Messages: filter}}, pageSize)
-	return err
+	return p.server.inspectNode(p.nodeIndex, &pb.NodeRequest{Kind: &pb.NodeRequest_Messages{Messages: filter}}, pageSize)
+}
+
+// fetchValue returns the omitted value of header, from the smallest page that starts with that message.
+func (p *messagePager) fetchValue(ctx context.Context, header *pb.PendingMessage) (*pb.Value, error) {
+	filter := &pb.MessageFilter{After: &pb.PendingMessage{To: header.To, From: header.From, Sequence: header.Sequence - 1}}
+	var request *nodeRequest
+	var err error
+	p.server.loop.RunEvent(func() { request, err = p.requestMessages(filter, 1) })
+	if err != nil {
+		return nil, err
+	}
+	response, err := p.server.waitForAnswer(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if len(response.Messages) == 0 || snapshot.CompareMessages(response.Messages[0], header) != 0 {
+		return nil, fmt.Errorf("%w: node %s no longer has message %d from thread %d to thread %d", snapshot.ErrMessageCount, request.node, header.Sequence, header.From, header.To)
+	}
+	return response.Messages[0].Value, nil
 }
 
 func (p *messagePager) readPage(ctx context.Context) ([]*pb.PendingMessage, error) {

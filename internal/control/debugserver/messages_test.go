@@ -62,3 +62,20 @@ func TestStalledListingsShareAPageBudgetAndBlockNoOther(t *testing.T) {
 		require.Equal(t, initialPageSize, measurePageSize())
 	})
 }
+
+func TestListingHoldsOneLargeValueAtATime(t *testing.T) {
+	runTest(t, nil, func(t *testing.T, h *harness) {
+		const messageCount, valueSize = 4, 4 << 20
+		h.modifyState(func() { h.nodes[0].valueSize, h.nodes[1].valueSize = valueSize, valueSize })
+		h.pauseWithBacklog(messageCount)
+		heapSize, listedSize := measureLiveHeap(), 0
+		require.NoError(t, h.server.ListMessages(t.Context(), "user", &pb.ListMessagesRequest{}, func(list *pb.MessageList) error {
+			require.Less(t, measureLiveHeap()-heapSize, 3*valueSize)
+			for _, message := range list.Messages {
+				listedSize += len(message.Value.Data)
+			}
+			return nil
+		}))
+		require.Equal(t, 2*messageCount*valueSize, listedSize)
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/exec/command/kernel"
+	"allstop/test/harness/knownbug"
 )
 
 func isGranted(request *slotRequest) bool {
@@ -209,4 +210,14 @@ func TestStopNeitherMakesAHeavyUserLightNorTakesTheExtraSlots(t *testing.T) {
 
 	advanceTime(demandDelay)
 	require.True(t, scheduler.isLight(stopped), "the controllers know its demand by now")
+}
+
+// Each slot stands for a share of the node's memory, which a frozen command keeps.
+func TestStoppedBuildsLendNoSlotsWithoutFreeMemory(t *testing.T) {
+	scheduler := newSlotScheduler(1)
+	var stopped, running slotAccount
+	require.True(t, isGranted(scheduler.requestSlots(&stopped, 1, 0)))
+	scheduler.setFrozen(&stopped, true)
+	require.Zero(t, scheduler.extraSlotCount)
+	knownbug.ExpectFailure(t, "K26", false, isGranted(scheduler.requestSlots(&running, 1, 0)))
 }

@@ -55,3 +55,22 @@ func SelectPage(messages []*pb.PendingMessage, filter *pb.MessageFilter) (select
 	}
 	return page.Messages, false
 }
+
+// OmitLargeValues applies filter.OmitsLargeValues to page, by replacing its elements.
+func OmitLargeValues(page []*pb.PendingMessage, filter *pb.MessageFilter) {
+	for index, message := range page {
+		if filter.OmitsLargeValues && EstimateMessageMemory(message) > int(filter.PageMemorySize) {
+			page[index] = CopyWithValue(message, nil)
+		}
+	}
+}
+
+// CopyWithValue returns a shallow copy of message with value, which is nil if it is omitted.
+func CopyWithValue(message *pb.PendingMessage, value *pb.Value) *pb.PendingMessage {
+	copied := &pb.PendingMessage{}
+	for field, fieldValue := range message.ProtoReflect().Range {
+		copied.ProtoReflect().Set(field, fieldValue)
+	}
+	copied.Value, copied.IsValueOmitted = value, value == nil
+	return copied
+}
