@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 
 	"allstop/internal/base/ids"
@@ -69,7 +68,7 @@ type messageCursor struct {
 // MergeMessages emits, in order, the pending ones among the messages that each holder gives for the filter
 // thread. It holds one page of each holder at a time. At the end it fails if they contradict the pending counts.
 func (r *Revision) MergeMessages(readers map[uint32]PageReader, thread ids.Thread, emit func(*pb.PendingMessage) error) error {
-	const reportHeaders = math.MaxUint32 // The index of no node.
+	const reportHeaders = ^uint32(0) // The index of no node.
 	readers = maps.Collect(maps.All(readers))
 	readers[reportHeaders] = r.newUnavailableMessageReader(thread)
 	// cursors is sorted by first message, the least last.
