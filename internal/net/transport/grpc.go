@@ -30,8 +30,6 @@ const (
 	grpcIdleTimeout         = 2 * time.Minute
 	// maxResponseSize is the largest that gRPC allows. Package pages divides the responses that could exceed it.
 	maxResponseSize = math.MaxInt32
-	// grpcMaxStreamCount bounds the concurrent calls of one connection. More wait in the client.
-	grpcMaxStreamCount = 4096
 	// Fixed flow control windows need no bandwidth probe, which costs a ping for each response.
 	// They fill 3 Gbit/s at a round trip of 10 ms.
 	grpcStreamWindowSize     = 4 << 20
@@ -62,13 +60,14 @@ func GetServerIdentity(server *peer.Peer) identity.Identity {
 	return server.AuthInfo.(callerInfo).identity
 }
 
+// newGRPCServer sets no limit on the concurrent calls of a connection. A handler such as Regenerate waits for nested
+// calls and pings on the same connection, so any limit would deadlock once the waiting calls reach it.
 func newGRPCServer() *grpc.Server {
 	return grpc.NewServer(
 		grpc.Creds(admittedCredentials{insecure.NewCredentials()}),
 		grpc.ForceServerCodecV2(messageCodec{}),
 		grpc.MaxRecvMsgSize(MaxFrameSize),
 		grpc.MaxSendMsgSize(maxResponseSize),
-		grpc.MaxConcurrentStreams(grpcMaxStreamCount),
 		grpc.StaticStreamWindowSize(grpcStreamWindowSize),
 		grpc.StaticConnWindowSize(grpcConnectionWindowSize),
 		grpc.ReadBufferSize(0), // A tls.Conn buffers already.

@@ -219,3 +219,17 @@ func TestGRPCAuthorizesAndRevokesCallers(t *testing.T) {
 		return err != nil && bytes.Contains([]byte(err.Error()), []byte("has been revoked"))
 	})
 }
+
+func TestOpenCallsDoNotBlockAnotherCallOnTheirConnection(t *testing.T) {
+	const openCallCount = 5000
+	pool := transporttest.NewPool(t)
+	connection, err := pool.NewDialer(identity.RoleUser, "ada").GetConnection(startController(pool, nil).Target)
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*testTimeout)
+	defer cancel()
+	for index := range openCallCount {
+		_, err := connection.NewStream(ctx, &echoService.Streams[0], "/test.Echo/Stream")
+		require.NoError(t, err, "call %d", index)
+	}
+	require.NoError(t, connection.Invoke(ctx, "/test.Echo/Call", &pb.LogLine{}, &pb.LogLine{}))
+}
