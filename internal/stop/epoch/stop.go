@@ -232,6 +232,7 @@ func (c *Coordinator) publishIfReady(now time.Time) {
 	c.describeStop(r.Snapshot)
 	if s.record != nil {
 		restoreRevision(r, s.record)
+		c.clock.baseNs = r.Snapshot.ClockNs
 	}
 	c.nextEpoch++
 	c.phase, c.step, s.revision = PhaseStopped, nil, r

@@ -18,7 +18,12 @@ type takeover struct {
 	deadline time.Time
 	statuses []*pb.GateStatus
 	// clocks holds the build clock of each node that has ever run.
-	clocks []buildClock
+	clocks []probedClock
+}
+
+type probedClock struct {
+	buildClock
+	status *pb.GateStatus
 }
 
 func (t *takeover) addStatus(m *member, status *pb.GateStatus, now time.Time) {
@@ -30,7 +35,7 @@ func (t *takeover) addStatus(m *member, status *pb.GateStatus, now time.Time) {
 	if status.Mode == pb.Mode_MODE_RUN && !status.HasHits {
 		clock.startAt(now)
 	}
-	t.clocks = append(t.clocks, clock)
+	t.clocks = append(t.clocks, probedClock{clock, status})
 }
 
 // HandleGateStatus takes the answer to a probe, or the acknowledgement of a directive.
@@ -106,7 +111,6 @@ func (c *Coordinator) finishProbingIfAnswered(now time.Time) {
 // A node that has not answered stays as it is until it does.
 func (c *Coordinator) finishProbing(now time.Time) {
 	statuses, record := c.takeover.statuses, c.config.State.Stop
-	c.clock, c.takeover = buildClock{baseNs: c.estimateInheritedClock(now)}, nil
 	endedEpoch := c.resumedEpoch
 	for _, status := range statuses {
 		c.started = c.started || status.RunCount > 0
@@ -123,6 +127,7 @@ func (c *Coordinator) finishProbing(now time.Time) {
 		maps.Copy(c.shownHits, record.ShownHitIds)
 		record = nil
 	}
+	c.clock, c.takeover = buildClock{baseNs: c.estimateInheritedClock(record, now)}, nil
 
 	s := &stop{inherited: true, record: record, stepID: record.GetStepId(), pausedBy: c.heldBy}
 	interrupted := record != nil || c.heldBy != ""
@@ -139,17 +144,28 @@ func (c *Coordinator) finishProbing(now time.Time) {
 	c.runAll(now)
 }
 
-// estimateInheritedClock takes the median of the nodes' clocks, which ignores those that stopped
-// late. Without any, it extrapolates the saved clock.
-func (c *Coordinator) estimateInheritedClock(now time.Time) int64 {
+// estimateInheritedClock takes the saved reading if no node has gone beyond the open stop of record, which may be nil. Otherwise it takes
+// the lower median of the nodes' clocks, which ignores those that stopped late. A node that has missed a resume or waits at a hit
+// lags, and counts only if all do. Without any clock, it extrapolates the saved one.
+func (c *Coordinator) estimateInheritedClock(record *pb.StopRecord, now time.Time) int64 {
 	saved := buildClock{baseNs: c.config.State.ClockNs}
-	var clocks []int64
+	if record != nil && !slices.ContainsFunc(c.takeover.statuses, func(status *pb.GateStatus) bool { return status.Epoch > record.Epoch }) {
+		return saved.baseNs
+	}
+	var clocks, laggingClocks []int64
 	for _, clock := range c.takeover.clocks {
-		clocks = append(clocks, clock.readNs(now))
+		if status := clock.status; status.Mode == pb.Mode_MODE_RUN && !status.HasHits || status.Epoch > c.resumedEpoch {
+			clocks = append(clocks, clock.readNs(now))
+		} else {
+			laggingClocks = append(laggingClocks, clock.readNs(now))
+		}
 	}
 	if len(clocks) > 0 {
 		slices.Sort(clocks)
-		return max(saved.baseNs, clocks[len(clocks)/2])
+		return max(saved.baseNs, clocks[(len(clocks)-1)/2])
+	}
+	if len(laggingClocks) > 0 {
+		return max(saved.baseNs, slices.Max(laggingClocks))
 	}
 	if c.config.State.ClockUnixNs != 0 {
 		saved.startTime = time.Unix(0, c.config.State.ClockUnixNs)
