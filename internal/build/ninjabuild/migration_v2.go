@@ -1,9 +1,16 @@
 package ninjabuild
 
-import "os"
+import (
+	"os"
+	"time"
 
-// The writer of format version 2 could log an edge as up to date although its output was partial or stale, and left no
-// trace of that. Its migration therefore makes each edge but the generators run once more.
+	"allstop/internal/base/filestamp"
+	"allstop/internal/language/ninja"
+)
+
+// The writer of format version 2 could log an edge as up to date although its output was partial or stale. Its migration
+// makes the edges that may be affected run once more. It leaves other local commands alone, because a second run of one that
+// unpacks or patches sources can fail or destroy edits.
 
 // markStateV2 creates the state of a directory in which the writer of version 2 has finished no edge. It has left a lock, and no holder.
 func (b *build) markStateV2() error {
@@ -19,9 +26,21 @@ func (b *build) migrateStateV2() error {
 		// Each build would repeat the migration.
 		return nil
 	}
+	// The log may have edges of other manifests. The outputs of an edge share their CommandHash.
+	isSuspect, hasEditedSource := map[uint64]bool{}, map[uint64]bool{}
 	for output, entry := range b.logs.build.Entries {
-		entry.CommandHash = 0
-		b.logs.build.Entries[output] = entry
+		isNewer := b.isNewerThanEntry(output, entry)
+		if isNewer && !b.files.containsPath(output) {
+			hasEditedSource[entry.CommandHash] = true
+		} else if isNewer || b.logs.deps.FindRecord(output) != nil || b.state.hasSuspectRunV2(output, entry) {
+			isSuspect[entry.CommandHash] = true
+		}
+	}
+	for output, entry := range b.logs.build.Entries {
+		if isSuspect[entry.CommandHash] && !hasEditedSource[entry.CommandHash] {
+			entry.CommandHash = 0
+			b.logs.build.Entries[output] = entry
+		}
 	}
 	if b.state.hasVersion2 = false; len(b.logs.build.Entries) > 0 {
 		if err := b.logs.buildFile.replaceContent(b.logs.build.EncodeLog()); err != nil {
@@ -29,4 +48,26 @@ func (b *build) migrateStateV2() error {
 		}
 	}
 	return b.state.rewriteState(b.logs.build)
+}
+
+// isNewerThanEntry reports whether output was written after the run of entry, as by the command of a killed build.
+func (b *build) isNewerThanEntry(output string, entry ninja.LogEntry) bool {
+	endTime := entry.TimeNs
+	if b.logs.build.Version > ninja.OldestLogVersion {
+		// These versions log the start of the command.
+		endTime += int64(time.Duration(entry.EndMs-entry.StartMs)*time.Millisecond + filestamp.FineResolution)
+	}
+	status := b.files.statLink(output)
+	return status.kind == kindRegular && status.time > endTime
+}
+
+// hasSuspectRunV2 reports whether the run of entry used the pool, or followed an edit during the run before, after which a second edit was ignored.
+func (s *state) hasSuspectRunV2(output string, entry ninja.LogEntry) bool {
+	run := s.runs[output]
+	if run == nil || !matchesEntry(run, entry) {
+		return false
+	}
+	// The migration of version 1 sets IsObserved and no InputTimeNs for every edge, and logs its own time.
+	isMigrated := run.InputTimeNs == 0 && run.StartMs == 0 && run.LogTimeNs > run.OutputTimeNs
+	return !isMigrated && (run.IsObserved || run.InputTimeNs == 0)
 }
