@@ -134,16 +134,12 @@ func (e *LocalExecutor) runInBackground(ctx context.Context, argv []string, onSt
 	return process.Wait()
 }
 
+// runOnConsole waits for the command after an interrupt too, as Ninja does. The command is in the process group of this process, so it
+// gets the signals of the terminal. A signal to its shell alone would leave the children of that shell running.
 func (e *LocalExecutor) runOnConsole(ctx context.Context, argv []string, onStart func(), _ *Result) (*os.ProcessState, error) {
 	command := exec.CommandContext(ctx, argv[0], argv[1:]...)
 	command.Dir, command.Env, command.Stdin, command.Stdout, command.Stderr = e.plan.Directory, e.plan.Environment, e.Stdin, e.Stdout, e.Stderr
-	command.Cancel = func() error {
-		// The command is in the process group of this process, so the terminal has sent it a SIGINT too.
-		if signal := GetInterruptSignal(ctx); signal != syscall.SIGINT {
-			return command.Process.Signal(signal)
-		}
-		return nil
-	}
+	command.Cancel = nil
 	err := command.Start()
 	if onStart(); err == nil {
 		err = command.Wait()
