@@ -155,12 +155,14 @@ func (s *Session) StartBuild(ctx context.Context, description BuildDescription) 
 	}
 	var submission *client.PreparedBuild
 	var preparation errgroup.Group
+	var stagingErr error
 	preparation.Go(func() (err error) {
 		s.openFiles(description)
 		if submission, err = s.prepareSubmission(description); err != nil {
 			return err
 		}
-		return s.Staging.CreateDirectory()
+		stagingErr = s.Staging.CreateDirectory()
+		return stagingErr
 	})
 	err = s.Capacity.measurePool(ctx, s.pool)
 	if preparationErr := preparation.Wait(); preparationErr != nil {
@@ -173,7 +175,8 @@ func (s *Session) StartBuild(ctx context.Context, description BuildDescription) 
 		return nil
 	}
 	runner.Close()
-	if status.Code(err) == codes.Unavailable && s.Config.Options.GetDebugSession() == "" {
+	// The state directory may belong to another user, as after `sudo allstop ninja install`.
+	if (status.Code(err) == codes.Unavailable || errors.Is(stagingErr, os.ErrPermission)) && s.Config.Options.GetDebugSession() == "" {
 		err = fmt.Errorf("%w: %w", ninjabuild.ErrUnavailable, err)
 	}
 	return errors.Join(err, s.closeFiles())
