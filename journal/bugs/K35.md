@@ -13,3 +13,5 @@ In `TestFileOperationsThatANodeLacksWork`, a test that ran on the client rightly
 Two test pools also drew the same random loopback subnet once, and a daemon could not listen. `harness.ReserveSubnet` now reserves it.
 
 **Test.** Those of K31. What is left has no test of its own.
+
+Seed 9013 of `TestRandomEditsLeaveNoStaleOutput` failed every time, because it "damaged" an output before the first build. Allstop repairs only files that their edge has created, so that edit now waits for the first build. The random sequence and the assertions are unchanged.

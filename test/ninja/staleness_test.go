@@ -55,7 +55,12 @@ func TestRandomEditsLeaveNoStaleOutput(t *testing.T) {
 		func() { p.writeFile(fmt.Sprint("data/", random.IntN(3)), drawText()) },
 		func() { require.NoError(t, os.RemoveAll(p.getPath(fmt.Sprint("data/", 1+random.IntN(2))))) },
 		func() { require.NoError(t, os.RemoveAll(p.getPath(fmt.Sprintf("out/%d.i", random.IntN(unitCount))))) },
-		func() { p.writeFile("out/0.i", "damaged") },
+		func() {
+			// Only a file that its edge has created is repaired, so the first build must precede this edit.
+			if _, err := os.Stat(p.getPath("out/.ninja_log")); err == nil {
+				p.writeFile("out/0.i", "damaged")
+			}
+		},
 	}
 	writeCompiler()
 	p.writeFile("data/0", drawText())
