@@ -1095,9 +1095,11 @@ type FileReport struct {
 	// The result's stdout has this many bytes of the command's stdout, and then its stderr, unless the two were merged.
 	StdoutSize uint32 `protobuf:"varint,30,opt,name=stdout_size,json=stdoutSize" json:"stdout_size,omitempty"`
 	// Set if the command has left a process, or a file in its TMPDIR. The node has discarded both.
-	HasLeftState  bool `protobuf:"varint,31,opt,name=has_left_state,json=hasLeftState" json:"has_left_state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasLeftState bool `protobuf:"varint,31,opt,name=has_left_state,json=hasLeftState" json:"has_left_state,omitempty"`
+	// The entries of its TMPDIR that a test has looked up or created.
+	TemporaryNames [][]byte `protobuf:"bytes,32,rep,name=temporary_names,json=temporaryNames" json:"temporary_names,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FileReport) Reset() {
@@ -1198,6 +1200,13 @@ func (x *FileReport) GetHasLeftState() bool {
 		return x.HasLeftState
 	}
 	return false
+}
+
+func (x *FileReport) GetTemporaryNames() [][]byte {
+	if x != nil {
+		return x.TemporaryNames
+	}
+	return nil
 }
 
 // FileState is what a client keeps about its files between builds. The file holds it as one Zstandard frame.
@@ -1457,7 +1466,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\aanswers\x18\x01 \x03(\fR\aanswers\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12\x1d\n" +
 	"\n" +
-	"log_length\x18\x03 \x01(\rR\tlogLength\"\xfd\x02\n" +
+	"log_length\x18\x03 \x01(\rR\tlogLength\"\xa6\x03\n" +
 	"\n" +
 	"FileReport\x12'\n" +
 	"\x0ffallback_reason\x18\x01 \x01(\tR\x0efallbackReason\x12\x1b\n" +
@@ -1471,7 +1480,8 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\fused_network\x18\x15 \x01(\bR\vusedNetwork\x12\x1f\n" +
 	"\vstdout_size\x18\x1e \x01(\rR\n" +
 	"stdoutSize\x12$\n" +
-	"\x0ehas_left_state\x18\x1f \x01(\bR\fhasLeftState\"\x99\x01\n" +
+	"\x0ehas_left_state\x18\x1f \x01(\bR\fhasLeftState\x12'\n" +
+	"\x0ftemporary_names\x18  \x03(\fR\x0etemporaryNames\"\x99\x01\n" +
 	"\tFileState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12,\n" +

@@ -899,6 +899,17 @@ func (m *FileReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.TemporaryNames) > 0 {
+		for iNdEx := len(m.TemporaryNames) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.TemporaryNames[iNdEx])
+			copy(dAtA[i:], m.TemporaryNames[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TemporaryNames[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.HasLeftState {
 		i--
 		if m.HasLeftState {
@@ -1560,6 +1571,12 @@ func (m *FileReport) SizeVT() (n int) {
 	}
 	if m.HasLeftState {
 		n += 3
+	}
+	if len(m.TemporaryNames) > 0 {
+		for _, b := range m.TemporaryNames {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4201,6 +4218,38 @@ func (m *FileReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLeftState = bool(v != 0)
+		case 32:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TemporaryNames", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TemporaryNames = append(m.TemporaryNames, make([]byte, postIndex-iNdEx))
+			copy(m.TemporaryNames[len(m.TemporaryNames)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -325,7 +325,8 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 	run := decodeRun(call)
 	run.IsSignaled, run.Stdout = verification.IsSignaled, run.Output[:min(verification.StdoutSize, len(run.Output))]
 	hasFailedWithNetwork := verification.UsedNetwork && r.hasFailed(run)
-	if reason := cmp.Or(r.findWithheldVariable(verification.UsedPaths), r.findHardLink(verification.UsedPaths)); reason != "" && !hasFailedWithNetwork {
+	reason := cmp.Or(r.findWithheldVariable(verification.UsedPaths), r.findHardLink(verification.UsedPaths), findTemporaryFile(verification.TemporaryNames))
+	if reason != "" && !hasFailedWithNetwork {
 		return nil, poolsession.NewFallbackError("%s", reason)
 	}
 	switch {
@@ -338,6 +339,8 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 		err = poolsession.NewFallbackError("it failed on %s, whose network it used", call.Node)
 	case r.dependsOnLocalTest() && r.hasFailed(run):
 		err = poolsession.NewFallbackError("it failed on %s, which may lack what a fixture or an earlier test has left here", call.Node)
+	case verification.HasLeftState && !verification.UsedNetwork && !r.hasFailed(run):
+		err = poolsession.NewFallbackError("it left a process or a temporary file on %s, which a command after the tests may need", call.Node)
 	default:
 		if _, err = attempts.AcceptChanges(verification, false); err == nil {
 			err = attempts.InstallAcceptedChanges(ctx, nil, proceed)
@@ -372,6 +375,17 @@ func (r *testRun) findHardLink(paths []string) string {
 		}
 		if info, err := os.Lstat(name); err == nil && info.Mode().IsRegular() && filestamp.CountLinks(info) > 1 {
 			return fmt.Sprintf("it uses %s, which has %d hard links", name, filestamp.CountLinks(info))
+		}
+	}
+	return ""
+}
+
+// findTemporaryFile returns the reason to run on the client if the user's TMPDIR has one of names, which were absent from that of the node.
+func findTemporaryFile(names [][]byte) string {
+	for _, name := range names {
+		clientPath := filepath.Join(os.TempDir(), string(name))
+		if _, err := os.Lstat(clientPath); !errors.Is(err, os.ErrNotExist) {
+			return fmt.Sprintf("it uses %q, which the TMPDIR of a node lacks", clientPath)
 		}
 	}
 	return ""

@@ -191,9 +191,10 @@ type Verification struct {
 	UsedPaths, UsedDirectories, MissedPaths []string
 	// Listings are the facts of the directories that it listed.
 	Listings []*pb.FileFact
-	// The next four are as in pb.FileReport.
+	// The next five are as in pb.FileReport.
 	IsSignaled, UsedNetwork, HasLeftState bool
 	StdoutSize                            int
+	TemporaryNames                        [][]byte
 
 	server *Server
 	// factIDs is sorted.
@@ -238,7 +239,7 @@ func (j *Job) VerifyReport(encoded []byte) (*Verification, error) {
 		}
 	}
 	v.Time, v.IsSignaled, v.UsedNetwork = time.Unix(0, j.outputTimeNs), report.IsSignaled, report.UsedNetwork
-	v.HasLeftState, v.StdoutSize = report.HasLeftState, int(report.StdoutSize)
+	v.HasLeftState, v.StdoutSize, v.TemporaryNames = report.HasLeftState, int(report.StdoutSize), report.TemporaryNames
 	v.server, v.factIDs = j.server, report.FactIds
 	slices.Sort(v.factIDs)
 	return v, nil

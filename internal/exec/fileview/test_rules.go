@@ -19,6 +19,12 @@ import (
 // A test's failure on a node is its outcome. A test that is about to do what differs there from its client is therefore ended, before
 // that has any effect, and starts again on the client.
 
+const (
+	temporaryPath = command.SandboxPath + "/tmp"
+	// maxTemporaryNameCount bounds pb.FileReport.TemporaryNames.
+	maxTemporaryNameCount = 10_000
+)
+
 // getTestOptions returns nil unless the command is a test.
 func (s *Session) getTestOptions() *pb.TestOptions {
 	if s.userFiles == nil {
@@ -57,13 +63,27 @@ func (s *Session) checkRename(e *entry, effect intercept.Effect) error {
 // checkTemporaryPath returns an error if e, which may be nil, is in TMPDIR, and a test's call with effect on it may differ on the client.
 func (s *Session) checkTemporaryPath(e *entry, effect intercept.Effect) error {
 	switch options := s.getTestOptions(); {
-	case options == nil || e == nil || !filetree.IsWithin(e.path, command.SandboxPath+"/tmp"):
+	case options == nil || e == nil || !filetree.IsWithin(e.path, temporaryPath):
 	case options.ForbidsTemporaryDirectory:
 		return errors.New("it uses TMPDIR, in which a fixture or an earlier test may have left files on the client")
+	case e.path == temporaryPath && effect&intercept.Lists != 0:
+		return errors.New("it lists TMPDIR, which has other files on the client")
+	case e.parent.path == temporaryPath && len(e.parent.children) > maxTemporaryNameCount:
+		return fmt.Errorf("it uses more than %d entries of TMPDIR", maxTemporaryNameCount)
 	case effect&intercept.AddsHardLink != 0:
 		return fmt.Errorf("it creates a hard link with %s, which is on another file system of a node", e.path)
 	}
 	return nil
+}
+
+// listTemporaryNames returns pb.FileReport.TemporaryNames.
+func (s *Session) listTemporaryNames() (names [][]byte) {
+	if directory := s.findEntry(temporaryPath); directory != nil && s.getTestOptions() != nil {
+		for name := range directory.children {
+			names = append(names, []byte(name))
+		}
+	}
+	return names
 }
 
 // checkDirectoryMode returns an error if a test examines e, which may be nil, and that is a directory of its project whose mode a node cannot show.

@@ -1,0 +1,15 @@
+# clients-37: a test on a node neither saw nor wrote the user's TMPDIR
+
+Ids: clients-37. Tier 1. Status: partly fixed (a test that fails on a node, or uses its network under `--label`, leaves its temporary files there)
+
+**Found by** an independent model that tested the clients.
+
+**Symptom** A report that a test left in `TMPDIR` was dropped, so `CTEST_CUSTOM_POST_TEST` found none and the suite passed. A test did not see the file that `CTEST_CUSTOM_PRE_TEST` or the user had put there.
+
+**Cause** A test's `TMPDIR` is private to its node, and the client considered only other tests as readers and writers of it.
+
+**Fix** The node reports the names that the test has used in `TMPDIR`, and the test runs on the client if one exists there. It also does if it lists `TMPDIR`, or leaves a file or a process without failing. That covers hooks and any other command around the suite. A failed run is not repeated, since a second one could hide the failure, nor is one that has sent requests.
+
+**Test** `TestTestsShareTheTemporaryDirectoryOfTheUser`, and the expected failure `TestTemporaryFileOfAFailedTestReachesTheClient`, in `test/suites`.
+
+**Cost** A passing test that leaves a temporary file or a process runs a second time, on the client. `FileReport` has a new field.

@@ -1,0 +1,42 @@
+//go:build linux
+
+package suites_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness/knownbug"
+)
+
+func TestTestsShareTheTemporaryDirectoryOfTheUser(t *testing.T) {
+	c := newComparison(t)
+	temporaryDirectory := c.createProject(map[string]string{"data": "1"}, "mkdir lock nested; touch nested/file")
+	c.variables = append(c.variables, "TMPDIR="+temporaryDirectory)
+	tests := []scriptTest{
+		{name: "reader", script: `cat "$TMPDIR/data"`},
+		{name: "nested", script: `cat "$TMPDIR/nested/file"`},
+		{name: "lock", script: `! mkdir "$TMPDIR/lock" || ! rmdir "$TMPDIR/lock"`},
+		{name: "listing", script: `echo "$TMPDIR"/* | grep -q nested`},
+		{name: "writer", script: `echo leak >"$TMPDIR/report"`},
+		{name: "private", script: `d=$(mktemp -d); echo 1 >"$d/file"; rm -r "$d"`},
+	}
+	statuses, log := c.runOnPool(c.createCMakeProject("", "", tests...))
+	for _, test := range tests {
+		require.Equal(t, "passed", statuses[test.name], "%s\n%s", test.name, log)
+	}
+	require.FileExists(t, temporaryDirectory+"/report", log)
+	require.Contains(t, log, "private: it ran on node-")
+}
+
+func TestTemporaryFileOfAFailedTestReachesTheClient(t *testing.T) {
+	c := newComparison(t)
+	temporaryDirectory := c.createProject(nil, "true")
+	c.variables = append(c.variables, "TMPDIR="+temporaryDirectory)
+	statuses, log := c.runOnPool(c.createCMakeProject("", "", scriptTest{name: "unit", script: `! echo leak >"$TMPDIR/report"`}))
+	require.Equal(t, map[string]string{"unit": "failed"}, statuses, log)
+	_, err := os.Stat(temporaryDirectory + "/report")
+	knownbug.ExpectFailure(t, "clients-37", true, err == nil)
+}
