@@ -658,11 +658,12 @@ type TestOptions struct {
 	// If set, the node ends the test before it opens a network socket.
 	ForbidsNetwork bool `protobuf:"varint,1,opt,name=forbids_network,json=forbidsNetwork" json:"forbids_network,omitempty"`
 	// As in command.Process.
-	SplitsOutput      bool   `protobuf:"varint,2,opt,name=splits_output,json=splitsOutput" json:"splits_output,omitempty"`
-	ProcessIdSeed     uint32 `protobuf:"varint,3,opt,name=process_id_seed,json=processIdSeed" json:"process_id_seed,omitempty"`
-	StackLimit        uint64 `protobuf:"varint,4,opt,name=stack_limit,json=stackLimit" json:"stack_limit,omitempty"`
-	OpenFileLimit     uint64 `protobuf:"varint,5,opt,name=open_file_limit,json=openFileLimit" json:"open_file_limit,omitempty"`
-	OpenFileHardLimit uint64 `protobuf:"varint,6,opt,name=open_file_hard_limit,json=openFileHardLimit" json:"open_file_hard_limit,omitempty"`
+	SplitsOutput           bool   `protobuf:"varint,2,opt,name=splits_output,json=splitsOutput" json:"splits_output,omitempty"`
+	ProcessIdSeed          uint32 `protobuf:"varint,3,opt,name=process_id_seed,json=processIdSeed" json:"process_id_seed,omitempty"`
+	StackLimit             uint64 `protobuf:"varint,4,opt,name=stack_limit,json=stackLimit" json:"stack_limit,omitempty"`
+	OpenFileLimit          uint64 `protobuf:"varint,5,opt,name=open_file_limit,json=openFileLimit" json:"open_file_limit,omitempty"`
+	OpenFileHardLimit      uint64 `protobuf:"varint,6,opt,name=open_file_hard_limit,json=openFileHardLimit" json:"open_file_hard_limit,omitempty"`
+	HasSeparateGroupLeader bool   `protobuf:"varint,8,opt,name=has_separate_group_leader,json=hasSeparateGroupLeader" json:"has_separate_group_leader,omitempty"`
 	// If set, the node ends the test before it uses its TMPDIR, which lacks the files of earlier tests on the client.
 	ForbidsTemporaryDirectory bool `protobuf:"varint,7,opt,name=forbids_temporary_directory,json=forbidsTemporaryDirectory" json:"forbids_temporary_directory,omitempty"`
 	unknownFields             protoimpl.UnknownFields
@@ -739,6 +740,13 @@ func (x *TestOptions) GetOpenFileHardLimit() uint64 {
 		return x.OpenFileHardLimit
 	}
 	return 0
+}
+
+func (x *TestOptions) GetHasSeparateGroupLeader() bool {
+	if x != nil {
+		return x.HasSeparateGroupLeader
+	}
+	return false
 }
 
 func (x *TestOptions) GetForbidsTemporaryDirectory() bool {
@@ -1428,7 +1436,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x0fhas_client_slot\x18\x16 \x01(\bR\rhasClientSlot\x12:\n" +
 	"\ftest_options\x18\x1e \x01(\v2\x17.allstop.v1.TestOptionsR\vtestOptions\x120\n" +
 	"\afilters\x18\v \x03(\v2\x16.allstop.v1.NameFilterR\afilters\x12-\n" +
-	"\x12output_directories\x18\f \x03(\tR\x11outputDirectories\"\xbd\x02\n" +
+	"\x12output_directories\x18\f \x03(\tR\x11outputDirectories\"\xf8\x02\n" +
 	"\vTestOptions\x12'\n" +
 	"\x0fforbids_network\x18\x01 \x01(\bR\x0eforbidsNetwork\x12#\n" +
 	"\rsplits_output\x18\x02 \x01(\bR\fsplitsOutput\x12&\n" +
@@ -1436,7 +1444,8 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\vstack_limit\x18\x04 \x01(\x04R\n" +
 	"stackLimit\x12&\n" +
 	"\x0fopen_file_limit\x18\x05 \x01(\x04R\ropenFileLimit\x12/\n" +
-	"\x14open_file_hard_limit\x18\x06 \x01(\x04R\x11openFileHardLimit\x12>\n" +
+	"\x14open_file_hard_limit\x18\x06 \x01(\x04R\x11openFileHardLimit\x129\n" +
+	"\x19has_separate_group_leader\x18\b \x01(\bR\x16hasSeparateGroupLeader\x12>\n" +
 	"\x1bforbids_temporary_directory\x18\a \x01(\bR\x19forbidsTemporaryDirectory\"\x98\x03\n" +
 	"\tFileQuery\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.allstop.v1.FileQueryKindR\x04kind\x12\x12\n" +

@@ -529,6 +529,16 @@ func (m *TestOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasSeparateGroupLeader {
+		i--
+		if m.HasSeparateGroupLeader {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.ForbidsTemporaryDirectory {
 		i--
 		if m.ForbidsTemporaryDirectory {
@@ -1395,6 +1405,9 @@ func (m *TestOptions) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OpenFileHardLimit))
 	}
 	if m.ForbidsTemporaryDirectory {
+		n += 2
+	}
+	if m.HasSeparateGroupLeader {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3075,6 +3088,26 @@ func (m *TestOptions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ForbidsTemporaryDirectory = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSeparateGroupLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSeparateGroupLeader = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

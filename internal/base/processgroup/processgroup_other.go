@@ -10,5 +10,8 @@ import (
 // NewAttributes returns nil, because this system has no process groups.
 func NewAttributes() *syscall.SysProcAttr { return nil }
 
+// NewMemberAttributes returns nil.
+func NewMemberAttributes(int) *syscall.SysProcAttr { return nil }
+
 // SendSignal fails.
 func SendSignal(int, syscall.Signal) error { return errors.ErrUnsupported }

@@ -8,5 +8,10 @@ import "syscall"
 // NewAttributes returns the attributes of such a process.
 func NewAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
+// NewMemberAttributes returns the attributes of a process that joins the group of leader.
+func NewMemberAttributes(leader int) *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Setpgid: true, Pgid: leader}
+}
+
 // SendSignal signals every process in the group of leader.
 func SendSignal(leader int, signal syscall.Signal) error { return syscall.Kill(-leader, signal) }

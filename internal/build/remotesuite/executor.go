@@ -295,6 +295,7 @@ func (r *testRun) newNodeRun() *poolsession.NodeRun {
 		TestOptions: &pb.TestOptions{
 			ForbidsNetwork: len(r.Config.Labels) == 0, SplitsOutput: test.SplitsOutput, ProcessIdSeed: r.executor.lastProcessIDSeed.Add(1), StackLimit: readStackLimit(),
 			OpenFileLimit: r.executor.openFileLimit, OpenFileHardLimit: r.executor.openFileHardLimit, ForbidsTemporaryDirectory: r.dependsOnLocalTest(),
+			HasSeparateGroupLeader: test.HasSeparateGroupLeader,
 		},
 		Env: slices.DeleteFunc(environment, func(entry string) bool {
 			name, _, _ := strings.Cut(entry, "=")
@@ -415,6 +416,7 @@ func (r *testRun) runLocally(ctx context.Context, recordsCrashes bool, timeout t
 		r.ExplainRun(ctx, "it runs on this machine, because %s", r.localReason)
 	}
 	process := command.Process{Argv: test.Argv, Env: test.ApplyEnvironment(os.Environ()), WorkPath: test.Directory, RecordsCrashes: recordsCrashes, SplitsOutput: test.SplitsOutput}
+	process.HasSeparateGroupLeader = test.HasSeparateGroupLeader
 	result, err := r.RunOnClient(ctx, process, timeout, func() {})
 	if failure, isStartError := errors.AsType[*poolsession.StartError](err); isStartError {
 		return &testsuite.Run{StartError: failure.Cause.Error(), Thread: uint32(r.GetThreadID())}, nil

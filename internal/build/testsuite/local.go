@@ -44,12 +44,34 @@ func (LocalExecutor) RunTest(ctx context.Context, test *Test, decide func(*Run) 
 	}
 }
 
+// startGroupLeader starts an idle process in a new process group. It exits at the call of release, or with the calling process.
+func startGroupLeader() (pid int, release func(), err error) {
+	leader := exec.Command("/bin/sh", "-c", "read line")
+	leader.Env, leader.SysProcAttr = []string{}, processgroup.NewAttributes()
+	if _, err := leader.StdinPipe(); err != nil {
+		return 0, nil, err
+	}
+	if err := leader.Start(); err != nil {
+		return 0, nil, err
+	}
+	return leader.Process.Pid, func() { _, _ = leader.Process.Kill(), leader.Wait() }, nil
+}
+
 // runProcess lasts until the process has exited and no descendant has its output open, as under ctest and meson test.
 func runProcess(ctx context.Context, test *Test) *Run {
 	if test.Timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, test.Timeout)
 		defer cancel()
+	}
+	attributes, groupIDs := processgroup.NewAttributes(), []int(nil)
+	if test.HasSeparateGroupLeader {
+		leaderPID, releaseLeader, err := startGroupLeader()
+		if err != nil {
+			return &Run{StartError: err.Error()}
+		}
+		defer releaseLeader()
+		attributes, groupIDs = processgroup.NewMemberAttributes(leaderPID), []int{leaderPID}
 	}
 	reader, writer, err := os.Pipe()
 	if err != nil {
@@ -62,7 +84,7 @@ func runProcess(ctx context.Context, test *Test) *Run {
 	}
 	defer stderrReader.Close()
 	command, run, start := exec.Command(test.Argv[0], test.Argv[1:]...), &Run{}, time.Now()
-	command.Dir, command.Env, command.SysProcAttr = test.Directory, test.ApplyEnvironment(os.Environ()), processgroup.NewAttributes()
+	command.Dir, command.Env, command.SysProcAttr = test.Directory, test.ApplyEnvironment(os.Environ()), attributes
 	if command.Stdout, command.Stderr = writer, writer; test.SplitsOutput {
 		command.Stderr = stderrWriter
 	}
@@ -70,7 +92,9 @@ func runProcess(ctx context.Context, test *Test) *Run {
 		return &Run{StartError: err.Error()}
 	}
 	cancelKill := context.AfterFunc(ctx, func() {
-		_ = processgroup.SendSignal(command.Process.Pid, syscall.SIGKILL) // The group may have ended.
+		for _, groupID := range append(groupIDs, command.Process.Pid) {
+			_ = processgroup.SendSignal(groupID, syscall.SIGKILL) // The group may not exist.
+		}
 		time.AfterFunc(outputTimeout, func() { _ = errors.Join(reader.Close(), stderrReader.Close()) })
 	})
 	var stderr []byte

@@ -63,6 +63,8 @@ type Test struct {
 	LocalReason string
 	// SplitsOutput is set if the outcome depends on stdout alone, which Run.Stdout must then have.
 	SplitsOutput bool
+	// HasSeparateGroupLeader is set if the test must not lead its process group, as under ctest.
+	HasSeparateGroupLeader bool
 	// HasDependents is set if a later test may rely on the processes or temporary files that this one leaves.
 	HasDependents bool
 

@@ -36,6 +36,8 @@ type Process struct {
 	StackLimit uint64
 	// OpenFileLimit, unless 0, and OpenFileHardLimit are the RLIMIT_NOFILE of such a command.
 	OpenFileLimit, OpenFileHardLimit uint64
+	// HasSeparateGroupLeader makes the first process a member of its new process group instead of the leader, so that it can call setsid.
+	HasSeparateGroupLeader bool
 	// IsConsole gives an in-place command the stdin, stdout, stderr and process group of the
 	// calling process. The command ends when its first process exits.
 	IsConsole bool

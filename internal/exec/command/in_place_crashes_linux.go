@@ -56,7 +56,7 @@ func (p *linuxPlatform) saveInPlaceCrashes(c *Command) (saved []inspector.SavedP
 			continue
 		}
 		image := p.readCore(root, path)
-		if image == nil || image.ProcessGroupID != tree.processGroupID || len(saved) == inspector.MaxCoreCount {
+		if image == nil || image.ProcessGroupID != tree.processGroupID && image.ProcessGroupID != tree.firstPID || len(saved) == inspector.MaxCoreCount {
 			continue
 		}
 		// The next crash in that directory may replace the file.

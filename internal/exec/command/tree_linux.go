@@ -35,9 +35,9 @@ type supervisedTree struct {
 	// pendingPreparation and pendingStreams accompany the start of an in-place command.
 	pendingPreparation *supervisor.PrepareRequest
 	pendingStreams     []*os.File
-	// processGroupID and startTime identify the core files of an in-place command.
-	processGroupID int
-	startTime      time.Time
+	// processGroupID, firstPID and startTime identify the core files of an in-place command.
+	processGroupID, firstPID int
+	startTime                time.Time
 	// server is nil unless the command has a watcher.
 	server *intercept.Server
 	// crashes is nil if the kernel writes the core files, or if none are written.
@@ -127,7 +127,7 @@ func (t *supervisedTree) prepareSandboxed(process Process) error {
 		Argv: process.Argv, Env: view.BuildEnvironment(process.Env), Directory: t.directory, WorkPath: process.WorkPath,
 		Account: t.platform.account, MemoryLimit: cmp.Or(process.MemoryLimit, math.MaxInt64), Session: process.session,
 		Priority: process.priority, ProcessIDSeed: process.ProcessIDSeed, StackLimit: process.StackLimit,
-		OpenFileLimit: process.OpenFileLimit, OpenFileHardLimit: process.OpenFileHardLimit,
+		OpenFileLimit: process.OpenFileLimit, OpenFileHardLimit: process.OpenFileHardLimit, HasSeparateGroupLeader: process.HasSeparateGroupLeader,
 		Overlay: process.Overlay, IsObserved: process.Observer != nil, ThreadLimits: t.platform.computeThreadLimits(process.slotCount),
 		CorePattern: kernel.ReadCorePattern(),
 	}
@@ -211,12 +211,13 @@ func (t *supervisedTree) receiveReplies(started chan<- error) {
 		started <- err
 		return
 	}
-	t.processGroupID = cmp.Or(t.processGroupID, reply.PID)
+	t.processGroupID, t.firstPID = cmp.Or(t.processGroupID, reply.GroupLeaderPID, reply.PID), reply.PID
 	started <- nil
-	if firstPID := reply.PID; !reply.HasEnded && t.supervisor.socket.ReceiveMessage(&reply) != nil {
+	if leaderPID := reply.GroupLeaderPID; !reply.HasEnded && t.supervisor.socket.ReceiveMessage(&reply) != nil {
 		// A PID namespace ends with its init. Without one, only the process group and the cgroup identify the tree.
 		if !t.platform.isIsolated() {
-			_ = unix.Kill(-firstPID, unix.SIGKILL)
+			_ = unix.Kill(-cmp.Or(leaderPID, t.firstPID), unix.SIGKILL)
+			_ = unix.Kill(-t.firstPID, unix.SIGKILL)
 		}
 		reply = supervisor.Reply{Exit: Exit{Code: KilledExitCode, IsSupervisorLost: true}, IsUnusable: true, Notice: "its supervisor process ended"}
 	}

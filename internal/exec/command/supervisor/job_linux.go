@@ -38,6 +38,8 @@ type job struct {
 	finished chan Reply
 	// firstPID is 0 until the first process has executed its program.
 	firstPID atomic.Int64
+	// groupLeaderPID is as in Reply.
+	groupLeaderPID atomic.Int64
 	// isFirstReaped is set once another process may get firstPID.
 	isFirstReaped atomic.Bool
 	// hasKernelThreadLimit is set once the kernel refuses forks just above the command's limit.
@@ -98,7 +100,7 @@ func (j *job) superviseCommand() {
 			return
 		}
 		j.firstPID.Store(int64(pid))
-		j.sendReply(Reply{PID: pid})
+		j.sendReply(Reply{PID: pid, GroupLeaderPID: int(j.groupLeaderPID.Load())})
 		kernel.CloseFiles(j.streams)
 		exit := reapUntilExit(pid)
 		j.isFirstReaped.Store(true)
@@ -153,6 +155,9 @@ func (j *job) awaitOutputEnd() {
 }
 
 func (j *job) signalProcessGroup(signal unix.Signal) {
+	if groupID := int(j.groupLeaderPID.Load()); groupID != 0 && !wakeup.IsClosed(j.done) && hasDescendantInGroup(groupID) {
+		_ = unix.Kill(-groupID, signal) // The group may have ended.
+	}
 	if pid := int(j.firstPID.Load()); pid != 0 && !wakeup.IsClosed(j.done) && (!j.isFirstReaped.Load() || !isProcessIDUsed(pid) && hasDescendantInGroup(pid)) {
 		_ = unix.Kill(-pid, signal) // A console command has no group of its own.
 	}

@@ -44,6 +44,13 @@ func (j *job) startProcess() (pid int, err error) {
 	if err != nil {
 		return 0, err
 	}
+	if request.HasSeparateGroupLeader {
+		if attributes.Sys.Pgid, err = createGroupLeader(); err != nil {
+			return 0, fmt.Errorf("create a process group: %w", err)
+		}
+		j.groupLeaderPID.Store(int64(attributes.Sys.Pgid))
+		defer waitForChild(attributes.Sys.Pgid, 0)
+	}
 	if !j.IsInPlace {
 		if err := errors.Join(kernel.LowerPriority(unix.Gettid(), request.Priority), j.limitCoreSize(), j.limitStackSize(), j.limitThreads(), j.limitOpenFiles()); err != nil {
 			return 0, err

@@ -49,6 +49,8 @@ type PrepareRequest struct {
 	StackLimit    uint64
 	// OpenFileLimit and OpenFileHardLimit are as in command.Process.
 	OpenFileLimit, OpenFileHardLimit uint64
+	// HasSeparateGroupLeader is as in command.Process.
+	HasSeparateGroupLeader bool
 	// IsObserved requests the interception of all calls that name a path.
 	IsObserved bool
 	// Session is nil for a command of a build.
@@ -65,6 +67,8 @@ type Reply struct {
 	// to trace that thread. With HasListener, the last descriptor of the reply is a seccomp listener.
 	LauncherTID                     int
 	HasListener, NeedsCrashRecorder bool
+	// GroupLeaderPID is the id of the process group if PrepareRequest.HasSeparateGroupLeader is set, and otherwise 0.
+	GroupLeaderPID int
 	// PID is that of the first process, in the supervisor's PID namespace.
 	PID      int
 	HasEnded bool
