@@ -664,6 +664,7 @@ type TestOptions struct {
 	OpenFileLimit          uint64 `protobuf:"varint,5,opt,name=open_file_limit,json=openFileLimit" json:"open_file_limit,omitempty"`
 	OpenFileHardLimit      uint64 `protobuf:"varint,6,opt,name=open_file_hard_limit,json=openFileHardLimit" json:"open_file_hard_limit,omitempty"`
 	HasSeparateGroupLeader bool   `protobuf:"varint,8,opt,name=has_separate_group_leader,json=hasSeparateGroupLeader" json:"has_separate_group_leader,omitempty"`
+	DropsCapabilities      bool   `protobuf:"varint,9,opt,name=drops_capabilities,json=dropsCapabilities" json:"drops_capabilities,omitempty"`
 	// If set, the node ends the test before it uses its TMPDIR, which lacks the files of earlier tests on the client.
 	ForbidsTemporaryDirectory bool `protobuf:"varint,7,opt,name=forbids_temporary_directory,json=forbidsTemporaryDirectory" json:"forbids_temporary_directory,omitempty"`
 	unknownFields             protoimpl.UnknownFields
@@ -745,6 +746,13 @@ func (x *TestOptions) GetOpenFileHardLimit() uint64 {
 func (x *TestOptions) GetHasSeparateGroupLeader() bool {
 	if x != nil {
 		return x.HasSeparateGroupLeader
+	}
+	return false
+}
+
+func (x *TestOptions) GetDropsCapabilities() bool {
+	if x != nil {
+		return x.DropsCapabilities
 	}
 	return false
 }
@@ -1106,8 +1114,11 @@ type FileReport struct {
 	HasLeftState bool `protobuf:"varint,31,opt,name=has_left_state,json=hasLeftState" json:"has_left_state,omitempty"`
 	// The entries of its TMPDIR that a test has looked up or created.
 	TemporaryNames [][]byte `protobuf:"bytes,32,rep,name=temporary_names,json=temporaryNames" json:"temporary_names,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The account under which the command has run.
+	UserId        uint32 `protobuf:"varint,33,opt,name=user_id,json=userId" json:"user_id,omitempty"`
+	GroupId       uint32 `protobuf:"varint,34,opt,name=group_id,json=groupId" json:"group_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileReport) Reset() {
@@ -1215,6 +1226,20 @@ func (x *FileReport) GetTemporaryNames() [][]byte {
 		return x.TemporaryNames
 	}
 	return nil
+}
+
+func (x *FileReport) GetUserId() uint32 {
+	if x != nil {
+		return x.UserId
+	}
+	return 0
+}
+
+func (x *FileReport) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
 }
 
 // FileState is what a client keeps about its files between builds. The file holds it as one Zstandard frame.
@@ -1436,7 +1461,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x0fhas_client_slot\x18\x16 \x01(\bR\rhasClientSlot\x12:\n" +
 	"\ftest_options\x18\x1e \x01(\v2\x17.allstop.v1.TestOptionsR\vtestOptions\x120\n" +
 	"\afilters\x18\v \x03(\v2\x16.allstop.v1.NameFilterR\afilters\x12-\n" +
-	"\x12output_directories\x18\f \x03(\tR\x11outputDirectories\"\xf8\x02\n" +
+	"\x12output_directories\x18\f \x03(\tR\x11outputDirectories\"\xa7\x03\n" +
 	"\vTestOptions\x12'\n" +
 	"\x0fforbids_network\x18\x01 \x01(\bR\x0eforbidsNetwork\x12#\n" +
 	"\rsplits_output\x18\x02 \x01(\bR\fsplitsOutput\x12&\n" +
@@ -1445,7 +1470,8 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"stackLimit\x12&\n" +
 	"\x0fopen_file_limit\x18\x05 \x01(\x04R\ropenFileLimit\x12/\n" +
 	"\x14open_file_hard_limit\x18\x06 \x01(\x04R\x11openFileHardLimit\x129\n" +
-	"\x19has_separate_group_leader\x18\b \x01(\bR\x16hasSeparateGroupLeader\x12>\n" +
+	"\x19has_separate_group_leader\x18\b \x01(\bR\x16hasSeparateGroupLeader\x12-\n" +
+	"\x12drops_capabilities\x18\t \x01(\bR\x11dropsCapabilities\x12>\n" +
 	"\x1bforbids_temporary_directory\x18\a \x01(\bR\x19forbidsTemporaryDirectory\"\x98\x03\n" +
 	"\tFileQuery\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.allstop.v1.FileQueryKindR\x04kind\x12\x12\n" +
@@ -1475,7 +1501,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\aanswers\x18\x01 \x03(\fR\aanswers\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12\x1d\n" +
 	"\n" +
-	"log_length\x18\x03 \x01(\rR\tlogLength\"\xa6\x03\n" +
+	"log_length\x18\x03 \x01(\rR\tlogLength\"\xda\x03\n" +
 	"\n" +
 	"FileReport\x12'\n" +
 	"\x0ffallback_reason\x18\x01 \x01(\tR\x0efallbackReason\x12\x1b\n" +
@@ -1490,7 +1516,9 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\vstdout_size\x18\x1e \x01(\rR\n" +
 	"stdoutSize\x12$\n" +
 	"\x0ehas_left_state\x18\x1f \x01(\bR\fhasLeftState\x12'\n" +
-	"\x0ftemporary_names\x18  \x03(\fR\x0etemporaryNames\"\x99\x01\n" +
+	"\x0ftemporary_names\x18  \x03(\fR\x0etemporaryNames\x12\x17\n" +
+	"\auser_id\x18! \x01(\rR\x06userId\x12\x19\n" +
+	"\bgroup_id\x18\" \x01(\rR\agroupId\"\x99\x01\n" +
 	"\tFileState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12,\n" +

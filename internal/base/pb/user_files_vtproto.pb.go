@@ -529,6 +529,16 @@ func (m *TestOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DropsCapabilities {
+		i--
+		if m.DropsCapabilities {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.HasSeparateGroupLeader {
 		i--
 		if m.HasSeparateGroupLeader {
@@ -908,6 +918,20 @@ func (m *FileReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GroupId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GroupId))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.UserId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UserId))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.TemporaryNames) > 0 {
 		for iNdEx := len(m.TemporaryNames) - 1; iNdEx >= 0; iNdEx-- {
@@ -1410,6 +1434,9 @@ func (m *TestOptions) SizeVT() (n int) {
 	if m.HasSeparateGroupLeader {
 		n += 2
 	}
+	if m.DropsCapabilities {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1590,6 +1617,12 @@ func (m *FileReport) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.UserId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UserId))
+	}
+	if m.GroupId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GroupId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3108,6 +3141,26 @@ func (m *TestOptions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasSeparateGroupLeader = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DropsCapabilities", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DropsCapabilities = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4283,6 +4336,44 @@ func (m *FileReport) UnmarshalVT(dAtA []byte) error {
 			m.TemporaryNames = append(m.TemporaryNames, make([]byte, postIndex-iNdEx))
 			copy(m.TemporaryNames[len(m.TemporaryNames)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UserId", wireType)
+			}
+			m.UserId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UserId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GroupId", wireType)
+			}
+			m.GroupId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GroupId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

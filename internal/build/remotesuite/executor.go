@@ -50,6 +50,8 @@ type Executor struct {
 	// nodeEnvironment is the part of the client's that reaches nodes. The caller has added Config.Variables to the latter.
 	nodeEnvironment []string
 	withheld        *withheldVariables
+	// identityQueries caches scanIdentityQueries.
+	identityQueries filestamp.Cache[identityQueries]
 	// environmentProblem, if set, keeps all tests on the client.
 	environmentProblem string
 	// openFileLimit and openFileHardLimit are the user's RLIMIT_NOFILE.
@@ -295,7 +297,7 @@ func (r *testRun) newNodeRun() *poolsession.NodeRun {
 		TestOptions: &pb.TestOptions{
 			ForbidsNetwork: len(r.Config.Labels) == 0, SplitsOutput: test.SplitsOutput, ProcessIdSeed: r.executor.lastProcessIDSeed.Add(1), StackLimit: readStackLimit(),
 			OpenFileLimit: r.executor.openFileLimit, OpenFileHardLimit: r.executor.openFileHardLimit, ForbidsTemporaryDirectory: r.dependsOnLocalTest(),
-			HasSeparateGroupLeader: test.HasSeparateGroupLeader,
+			HasSeparateGroupLeader: test.HasSeparateGroupLeader, DropsCapabilities: os.Geteuid() != 0,
 		},
 		Env: slices.DeleteFunc(environment, func(entry string) bool {
 			name, _, _ := strings.Cut(entry, "=")
@@ -326,7 +328,8 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 	run := decodeRun(call)
 	run.IsSignaled, run.Stdout = verification.IsSignaled, run.Output[:min(verification.StdoutSize, len(run.Output))]
 	hasFailedWithNetwork := verification.UsedNetwork && r.hasFailed(run)
-	reason := cmp.Or(r.findWithheldVariable(verification.UsedPaths), r.findHardLink(verification.UsedPaths), findTemporaryFile(verification.TemporaryNames))
+	reason := cmp.Or(r.findWithheldVariable(verification.UsedPaths), r.findHardLink(verification.UsedPaths), findTemporaryFile(verification.TemporaryNames),
+		r.findIdentityDependency(run, verification))
 	if reason != "" && !hasFailedWithNetwork {
 		return nil, poolsession.NewFallbackError("%s", reason)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/fnv"
+	"os"
 	"path"
 	"runtime"
 	"slices"
@@ -195,6 +196,8 @@ type Verification struct {
 	IsSignaled, UsedNetwork, HasLeftState bool
 	StdoutSize                            int
 	TemporaryNames                        [][]byte
+	// HasOtherAccount is set if the command's uid or gid was not that of the client.
+	HasOtherAccount bool
 
 	server *Server
 	// factIDs is sorted.
@@ -240,6 +243,7 @@ func (j *Job) VerifyReport(encoded []byte) (*Verification, error) {
 	}
 	v.Time, v.IsSignaled, v.UsedNetwork = time.Unix(0, j.outputTimeNs), report.IsSignaled, report.UsedNetwork
 	v.HasLeftState, v.StdoutSize, v.TemporaryNames = report.HasLeftState, int(report.StdoutSize), report.TemporaryNames
+	v.HasOtherAccount = report.UserId != uint32(os.Geteuid()) || report.GroupId != uint32(os.Getegid())
 	v.server, v.factIDs = j.server, report.FactIds
 	slices.Sort(v.factIDs)
 	return v, nil

@@ -38,6 +38,8 @@ type Process struct {
 	OpenFileLimit, OpenFileHardLimit uint64
 	// HasSeparateGroupLeader makes the first process a member of its new process group instead of the leader, so that it can call setsid.
 	HasSeparateGroupLeader bool
+	// DropsCapabilities leaves an isolated command without any capability, even if it runs as root.
+	DropsCapabilities bool
 	// IsConsole gives an in-place command the stdin, stdout, stderr and process group of the
 	// calling process. The command ends when its first process exits.
 	IsConsole bool

@@ -86,6 +86,14 @@ func (s *Session) listTemporaryNames() (names [][]byte) {
 	return names
 }
 
+// getAccountIDs returns the effective uid and gid of the command.
+func (s *Session) getAccountIDs() (uid, gid uint32) {
+	if sandbox := s.store.Sandbox; sandbox.HasOwnAccount {
+		return uint32(sandbox.UID), uint32(sandbox.GID)
+	}
+	return uint32(os.Geteuid()), uint32(os.Getegid())
+}
+
 // checkDirectoryMode returns an error if a test examines e, which may be nil, and that is a directory of its project whose mode a node cannot show.
 func (s *Session) checkDirectoryMode(e *entry) error {
 	if s.getTestOptions() == nil || e == nil || e.fact.GetKind() != pb.FileKind_FILE_KIND_DIRECTORY || uint32(getPermissions(e.fact)) == e.fact.Permissions ||

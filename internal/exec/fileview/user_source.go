@@ -174,6 +174,7 @@ func (s *Session) ListUses() *pb.FileReport {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	report := &pb.FileReport{FactIds: make([]uint32, 0, len(s.entries)), UsedNetwork: s.usedNetwork, TemporaryNames: s.listTemporaryNames()}
+	report.UserId, report.GroupId = s.getAccountIDs()
 	s.addUses(report)
 	return report
 }

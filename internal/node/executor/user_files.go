@@ -109,7 +109,7 @@ func (r *userRun) startSession(ctx context.Context, process *command.Command, de
 	options := r.files.Hints.TestOptions
 	description.SplitsOutput, description.ProcessIDSeed, description.StackLimit = options.GetSplitsOutput(), options.GetProcessIdSeed(), options.GetStackLimit()
 	description.OpenFileLimit, description.OpenFileHardLimit = options.GetOpenFileLimit(), options.GetOpenFileHardLimit()
-	description.HasSeparateGroupLeader = options.GetHasSeparateGroupLeader()
+	description.HasSeparateGroupLeader, description.DropsCapabilities = options.GetHasSeparateGroupLeader(), options.GetDropsCapabilities()
 	r.session, err = r.files.StartSession(ctx, description, process.KillProcesses)
 	return r.session, err
 }

@@ -51,6 +51,11 @@ func (j *job) startProcess() (pid int, err error) {
 		j.groupLeaderPID.Store(int64(attributes.Sys.Pgid))
 		defer waitForChild(attributes.Sys.Pgid, 0)
 	}
+	if j.IsIsolated && request.DropsCapabilities {
+		if err := dropFileCapabilities(); err != nil {
+			return 0, err
+		}
+	}
 	if !j.IsInPlace {
 		if err := errors.Join(kernel.LowerPriority(unix.Gettid(), request.Priority), j.limitCoreSize(), j.limitStackSize(), j.limitThreads(), j.limitOpenFiles()); err != nil {
 			return 0, err

@@ -49,8 +49,8 @@ type PrepareRequest struct {
 	StackLimit    uint64
 	// OpenFileLimit and OpenFileHardLimit are as in command.Process.
 	OpenFileLimit, OpenFileHardLimit uint64
-	// HasSeparateGroupLeader is as in command.Process.
-	HasSeparateGroupLeader bool
+	// These flags are as in command.Process.
+	HasSeparateGroupLeader, DropsCapabilities bool
 	// IsObserved requests the interception of all calls that name a path.
 	IsObserved bool
 	// Session is nil for a command of a build.
