@@ -171,6 +171,8 @@ const (
 	// RetainedCommandCount and RetainedSize bound the commands of failed threads whose files one node keeps.
 	RetainedCommandCount = 16
 	RetainedSize         = 4 << 30
+	// RetainedStackSize bounds the stacks and sources that one node keeps of the commands beyond those limits.
+	RetainedStackSize = 64 << 20
 	// RetainedTreeCount bounds the builds among them that have source trees, whose indexes stay in memory.
 	RetainedTreeCount = 2
 	// CommandSessionCount bounds the shells, GDB sessions and exports on one node.

@@ -29,6 +29,8 @@ type retainedCommand struct {
 	size       int64
 	expiryTime time.Time
 	release    func()
+	// saveReport, unless nil, precedes the release of a command that exceeds the limits.
+	saveReport func()
 }
 
 // RetainSubject keeps an added subject and its files after the Close of its command, within the node's limits.
@@ -43,13 +45,15 @@ func (s *Service) RetainSubject(subject *Subject) {
 		releaseDirectory()
 	}
 	go func() {
-		s.retention.addCommand(retainedCommand{subject.Build, subject.HasTree, subject.Command.MeasureDiskUsage(), time.Now().Add(RetentionDuration), release})
+		expiryTime := time.Now().Add(RetentionDuration)
+		s.retention.addCommand(retainedCommand{subject.Build, subject.HasTree, subject.Command.MeasureDiskUsage(), expiryTime, release, func() { s.saveReport(subject, expiryTime) }})
 	}()
 }
 
 // ExpireSubjects releases retained subjects when they expire or the disk is full, and all of them when ctx ends.
 func (s *Service) ExpireSubjects(ctx context.Context) {
 	for wakeup.SleepFor(ctx, retentionCheckInterval) {
+		s.savedReports.removeReports(func(saved savedReport) bool { return time.Now().After(saved.expiryTime) })
 		isDiskFull := sync.OnceValue(s.IsDiskFull)
 		s.retention.removeCommands(func(commands []retainedCommand) int {
 			return slices.IndexFunc(commands, func(c retainedCommand) bool { return isDiskFull() || time.Now().After(c.expiryTime) })
@@ -62,21 +66,30 @@ func (r *retention) addCommand(added retainedCommand) {
 	r.mutex.Lock()
 	r.commands = append(r.commands, added)
 	r.mutex.Unlock()
-	r.removeCommands(findExcessCommand)
+	for _, command := range r.takeCommands(findExcessCommand) {
+		if command.saveReport != nil {
+			command.saveReport()
+		}
+		command.release()
+	}
 }
 
 // removeCommands releases the command at the index that selectCommand returns, until that is negative.
 func (r *retention) removeCommands(selectCommand func([]retainedCommand) int) {
-	var removed []retainedCommand
+	for _, command := range r.takeCommands(selectCommand) {
+		command.release()
+	}
+}
+
+// takeCommands is removeCommands, but returns the commands instead of releasing them.
+func (r *retention) takeCommands(selectCommand func([]retainedCommand) int) (removed []retainedCommand) {
 	r.mutex.Lock()
 	for index := selectCommand(r.commands); index >= 0; index = selectCommand(r.commands) {
 		removed = append(removed, r.commands[index])
 		r.commands = slices.Delete(r.commands, index, index+1)
 	}
 	r.mutex.Unlock()
-	for _, command := range removed {
-		command.release()
-	}
+	return removed
 }
 
 // findExcessCommand returns -1 if commands are within the limits. Otherwise it selects the oldest command of the build

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/limits"
@@ -85,6 +86,7 @@ type Service struct {
 	subjects                        sync.Map
 	unwinderPermits, sessionPermits *semaphore.Weighted
 	retention                       retention
+	savedReports                    savedReports
 }
 
 // NewService returns a service without subjects.
@@ -93,7 +95,10 @@ func NewService(config Config) *Service {
 }
 
 // AddSubject replaces any earlier command of the subject's thread.
-func (s *Service) AddSubject(subject *Subject) { s.subjects.Store(subject.getKey(), subject) }
+func (s *Service) AddSubject(subject *Subject) {
+	s.subjects.Store(subject.getKey(), subject)
+	s.savedReports.removeReports(func(saved savedReport) bool { return saved.key == subject.getKey() })
+}
 
 // RemoveSubject does not end the subject's sessions.
 func (s *Service) RemoveSubject(subject *Subject) {
@@ -112,6 +117,11 @@ func (s *Service) ListThreads(build ids.Build) (threads []uint32) {
 	for key := range s.subjects.Range {
 		if key := key.(threadKey); key.build == build {
 			threads = append(threads, key.thread)
+		}
+	}
+	for _, saved := range s.savedReports.listReports(build) {
+		if !slices.Contains(threads, saved.Thread) {
+			threads = append(threads, saved.Thread)
 		}
 	}
 	return threads
@@ -149,6 +159,21 @@ func (s *Service) InspectThreads(ctx context.Context, build ids.Build, threads [
 			subjects = append(subjects, subject)
 		}
 	}
+	reports := s.inspectSubjects(ctx, subjects, detail)
+	// A request without detail asks for the commands that still have their files.
+	if detail == pb.NativeDetail_NATIVE_DETAIL_UNSPECIFIED {
+		return reports
+	}
+	for _, saved := range s.savedReports.listReports(build) {
+		if slices.Contains(threads, saved.Thread) {
+			// A subject may have been released during its inspection.
+			reports = append(slices.DeleteFunc(reports, func(report *pb.NativeCommand) bool { return report.Thread == saved.Thread }), proto.CloneOf(saved))
+		}
+	}
+	return reports
+}
+
+func (s *Service) inspectSubjects(ctx context.Context, subjects []*Subject, detail pb.NativeDetail) []*pb.NativeCommand {
 	if len(subjects) == 0 {
 		return nil
 	}
