@@ -30,9 +30,11 @@ foreach(name IN LISTS names)
 endforeach()
 `
 	// testRecordingScript precedes the project's scripts in a listing, and records each call of the command %[1]s.
+	// The script %[2]s may set values to further arguments, which precede those of the call in its record.
 	testRecordingScript = `function(%[1]s)
   set(values "")
   set(references "")
+  %[2]s
   math(EXPR last_index "${ARGC} - 1")
   foreach(index RANGE ${last_index})
     string(APPEND values " [=========[\n${ARGV${index}}]=========]")
@@ -42,6 +44,10 @@ endforeach()
   cmake_language(EVAL CODE "_%[1]s(${references})")
 endfunction()
 `
+	// discoveryDirectoryScript makes a recorded call of discover_tests run its command in the directory of the original call.
+	discoveryDirectoryScript = `execute_process(COMMAND pwd -P OUTPUT_VARIABLE directory)
+  string(REGEX REPLACE "\n$" "" directory "${directory}")
+  set(values " DISCOVERY_PROPERTIES WORKING_DIRECTORY [=========[\n${directory}]=========]")`
 	// settingsRecordingScript follows the project's scripts in a listing.
 	settingsRecordingScript = environmentScript + `file(WRITE "${ALLSTOP_RECORDS}/resource_file" "${CTEST_RESOURCE_SPEC_FILE}")
 `
@@ -155,7 +161,8 @@ func (d *ctestDirectory) listTests(ctx context.Context, arguments ...string) ([]
 	if err := d.evaluateCustomFile(ctx); err != nil {
 		return nil, err
 	}
-	script := fmt.Sprintf(testRecordingScript, "add_test") + fmt.Sprintf(testRecordingScript, "set_tests_properties")
+	script := fmt.Sprintf(testRecordingScript, "add_test", "") + fmt.Sprintf(testRecordingScript, "set_tests_properties", "") +
+		"if(COMMAND discover_tests)\n" + fmt.Sprintf(testRecordingScript, "discover_tests", discoveryDirectoryScript) + "endif()\n"
 	if err := d.writeScripts("", fmt.Sprintf("%ssubdirs(%s)\n%s", script, quoteCMakeArgument(d.buildDirectory), settingsRecordingScript)); err != nil {
 		return nil, err
 	}
