@@ -26,7 +26,7 @@ var (
 )
 
 // identityQueries says which ids of its process some code may read.
-type identityQueries struct{ readsAccount bool }
+type identityQueries struct{ readsAccount, readsParent bool }
 
 // parseIdentityQueries takes a script or a table of symbol names.
 func parseIdentityQueries(code []byte) identityQueries {
@@ -34,6 +34,7 @@ func parseIdentityQueries(code []byte) identityQueries {
 	hasName := func(name string) bool { return bytes.Contains(lowercase, []byte(name)) }
 	return identityQueries{
 		readsAccount: slices.ContainsFunc(accountFunctionNames, hasName) || hasName("uid") && accountVariablePattern.Match(code),
+		readsParent:  hasName("getppid"),
 	}
 }
 
@@ -59,7 +60,9 @@ func (r *testRun) findIdentityDependency(run *testsuite.Run, verification *userf
 	if verification.UsedNetwork {
 		return ""
 	}
-	differs := func(queries identityQueries) bool { return queries.readsAccount && verification.HasOtherAccount }
+	differs := func(queries identityQueries) bool {
+		return queries.readsParent || queries.readsAccount && verification.HasOtherAccount
+	}
 	const explanation = " may read an id of its process that differs on a node"
 	if differs(parseIdentityQueries([]byte(strings.Join(r.test.Argv, " ")))) {
 		return "its command" + explanation
