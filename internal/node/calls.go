@@ -173,14 +173,11 @@ func (t *threadRun) printLine(request *pb.Request, call *pb.CallRecord) error {
 		return err
 	}
 	call.Line = &pb.LogLine{Node: t.build.node.record.Peer.Name, ClockNs: t.build.clock.ReadNs(), Text: request.GetPrint(), Attachment: request.Attachment}
-	call.StackHash = t.hashStack()
 	if size := t.image.LogSize + uint64(shard.GetLineSize(call.Line)); size > limits.ThreadLogSize {
 		return fmt.Errorf("the thread's log would have %d bytes; the limit is %d", size, limits.ThreadLogSize)
 	}
 	return nil
 }
-
-func (t *thread) hashStack() uint64 { return shard.HashStack(t.interpreter.AppendFrames(nil)) }
 
 // YieldProcessor implements interpreter.Host.
 func (t *threadRun) YieldProcessor() {

@@ -64,7 +64,7 @@ func (t *thread) recordWarning(request *pb.CommandRequest, result *pb.CommandRes
 	if !request.ReportsStderr || !hasSucceeded || len(bytes.TrimSpace(result.GetStderr())) == 0 {
 		return 0
 	}
-	hash, isRepeated := shard.HashWarning(t.image, result.Stderr, t.hashStack())
+	hash, isRepeated := shard.HashWarning(t.image, result.Stderr)
 	if !isRepeated {
 		t.recordDiagnostic(pb.SpanKind_SPAN_KIND_WARNING, string(result.Stderr))
 	}

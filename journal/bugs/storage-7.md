@@ -1,6 +1,6 @@
 # storage-7: a retry prints lines twice
 
-Ids: storage-7. Tier 1. Status: partly fixed (a line with the text and the call stack of one that only an earlier attempt has printed; no exact fix exists)
+Ids: storage-7. Tier 1. Status: partly fixed (a line with the text of one that only an earlier attempt has printed)
 
 **Found by** an independent model that tested artifacts and recovery
 
@@ -10,12 +10,14 @@ Ids: storage-7. Tier 1. Status: partly fixed (a line with the text and the call 
 
 **Fix** The hashes stay until the thread prints those lines. Counting lines to detect that an attempt has caught up was rejected, since attempts can print different numbers of lines.
 
-That fix dropped a later line with the same text from anywhere in the program. The hash of a line or warning now includes its call stack (internal/threads/shard/printed.go). A `continue_as` clears the stacks, because a retry that calls it earlier reaches the same lines from another entry function.
+**Test** `TestRetryWithEarlierCheckpointsPrintsEachLineOnce` and `TestRetryWithAnEarlierContinueAsPrintsEachLineOnce` in `test/recovery`.
 
-**Test** `TestRetryWithEarlierCheckpointsPrintsEachLineOnce`, `TestRetryPrintsALineWhoseTextAnEarlierAttemptHasPrintedElsewhere` and `TestRetryWithAnEarlierContinueAsPrintsEachLineOnce` in `test/recovery`.
+**Cost** 8 bytes for each line that no later attempt repeats, until the thread ends. Such a line stands for one later line with the same text, also after a checkpoint.
 
-**Cost** 8 bytes for each line that no later attempt repeats, until the thread ends: 48 bits for the text and 16 for the stack. One stack walk for each line, not timed. If two attempts print one text through different calls, the log has both.
+**What is left** That later line is missing from the log. No text is absent, and each appears as often as in the attempt that printed it most often. `TestRetryPrintsALineWhoseTextAnEarlierAttemptHasPrintedElsewhere` and `TestRetryPrintsALineThatAnEarlierAttemptHasPrintedInAnotherIteration` show it, as expected failures.
 
-**What is left** If an attempt prints a text in one iteration of a loop, and its retry only in another one, the log has the text once. `TestRetryPrintsALineThatAnEarlierAttemptHasPrintedInAnotherIteration` shows that, as an expected failure.
+**Failed attempt** The hash included the call stack. A retry that reached one `print` through another caller then logged its lines twice ([threads-7](threads-7.md)), so that was reverted.
 
-No rule is right for all such programs. Take `for index in range(9): if run_check(index): print("x")`, where the check holds for index 1 in the first attempt and for index 2 in the second. If the loop polls one service, the second line is a repetition, which the guarantee forbids. If it checks nine files, it is a new line. The runtime sees the same calls and results in both cases. Adding the loop variables to the hash was rejected on paper for that reason. The log always has each text at least as often as the last attempt printed it.
+**Rejected on paper** Hashing only the innermost frame repeats the lines of a program that has two `print` statements for one batch, and still omits those of a program that prints through one helper. Using the stack only after a checkpoint repeats the lines of a retry that saves a checkpoint before it prints its batch, as in `TestRetryPrintsNoLineAgainFromAnotherCaller`.
+
+Whether two equal texts report one event depends on what the program means. That test and the first expected failure have the same structure: the first attempt prints a text and fails, and the second saves a checkpoint and prints the text from another call stack. One line is right in the former, and two in the latter. Texts, stacks and checkpoints therefore do not tell which is meant. That does not rule out a rule that also tracks the data from which each text was computed, which was not tried.

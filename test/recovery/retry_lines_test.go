@@ -24,7 +24,7 @@ func listLinesAfterRetry(t *testing.T, source string) []string {
 func TestRetryPrintsALineWhoseTextAnEarlierAttemptHasPrintedElsewhere(t *testing.T) {
 	for name, function := range map[string]string{"direct": "print", "wrapped": "lambda text: print(text)"} {
 		t.Run(name, func(t *testing.T) {
-			require.Equal(t, []string{"line_warning", "line_link", "line_warning"}, listLinesAfterRetry(t, "write_line = "+function+`
+			lines := listLinesAfterRetry(t, "write_line = "+function+`
 def compile():
     if count_attempts() == 1:
         write_line("line_warning")
@@ -32,7 +32,9 @@ def compile():
     save_checkpoint()
     write_line("line_link")
     write_line("line_warning")
-`))
+`)
+			require.Subset(t, lines, []string{"line_warning", "line_link"})
+			knownbug.ExpectFailure(t, "storage-7", []string{"line_warning", "line_link", "line_warning"}, lines)
 		})
 	}
 }
@@ -63,4 +65,24 @@ def compile():
 `)
 	require.NotEmpty(t, lines)
 	knownbug.ExpectFailure(t, "storage-7", []string{"line_warning", "line_warning"}, lines)
+}
+
+func TestRetryPrintsNoLineAgainFromAnotherCaller(t *testing.T) {
+	require.Equal(t, []string{"line_0", "line_1", "line_2"}, listLinesAfterRetry(t, `
+def print_batch(batch):
+    for text in batch:
+        print(text)
+    batch.clear()
+def compile():
+    attempt, batch = count_attempts(), []
+    for index in range(3):
+        batch.append("line_%d" % index)
+        if attempt == 1:
+            print_batch(batch)
+        else:
+            save_checkpoint()
+    print_batch(batch)
+    if attempt == 1:
+        fail("transient failure")
+`))
 }

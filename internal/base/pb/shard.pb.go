@@ -1994,10 +1994,8 @@ type CallRecord struct {
 	WarningHash uint64 `protobuf:"fixed64,9,opt,name=warning_hash,json=warningHash" json:"warning_hash,omitempty"`
 	// For a command that repeats a redo step: the offset in Redo.steps after that step.
 	NextRedoOffset uint64 `protobuf:"varint,20,opt,name=next_redo_offset,json=nextRedoOffset" json:"next_redo_offset,omitempty"`
-	// For a print: the hash of the call stack.
-	StackHash     uint64 `protobuf:"fixed64,21,opt,name=stack_hash,json=stackHash" json:"stack_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CallRecord) Reset() {
@@ -2096,13 +2094,6 @@ func (x *CallRecord) GetWarningHash() uint64 {
 func (x *CallRecord) GetNextRedoOffset() uint64 {
 	if x != nil {
 		return x.NextRedoOffset
-	}
-	return 0
-}
-
-func (x *CallRecord) GetStackHash() uint64 {
-	if x != nil {
-		return x.StackHash
 	}
 	return 0
 }
@@ -2934,7 +2925,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\trecording\x18\x19 \x01(\v2\x1b.allstop.v1.ThreadRecordingR\trecording\x12+\n" +
 	"\x05spans\x18\x11 \x01(\v2\x15.allstop.v1.SpanBatchR\x05spans\x12(\n" +
 	"\x10saved_span_count\x18\x12 \x01(\x04R\x0esavedSpanCountB\x06\n" +
-	"\x04kind\"\xda\x03\n" +
+	"\x04kind\"\xbb\x03\n" +
 	"\n" +
 	"CallRecord\x123\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x15.allstop.v1.OperationR\toperation\x12-\n" +
@@ -2946,9 +2937,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x10collects_failure\x18\a \x01(\bR\x0fcollectsFailure\x12%\n" +
 	"\x0esynced_digests\x18\b \x03(\fR\rsyncedDigests\x12!\n" +
 	"\fwarning_hash\x18\t \x01(\x06R\vwarningHash\x12(\n" +
-	"\x10next_redo_offset\x18\x14 \x01(\x04R\x0enextRedoOffset\x12\x1d\n" +
-	"\n" +
-	"stack_hash\x18\x15 \x01(\x06R\tstackHash\"Z\n" +
+	"\x10next_redo_offset\x18\x14 \x01(\x04R\x0enextRedoOffset\"Z\n" +
 	"\n" +
 	"RedoRecord\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.allstop.v1.HistoryStepR\x04step\x12\x1f\n" +

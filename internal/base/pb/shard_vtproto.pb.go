@@ -1725,14 +1725,6 @@ func (m *CallRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.StackHash != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StackHash))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa9
-	}
 	if m.NextRedoOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextRedoOffset))
 		i--
@@ -3369,9 +3361,6 @@ func (m *CallRecord) SizeVT() (n int) {
 	}
 	if m.NextRedoOffset != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextRedoOffset))
-	}
-	if m.StackHash != 0 {
-		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8069,16 +8058,6 @@ func (m *CallRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 21:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StackHash", wireType)
-			}
-			m.StackHash = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.StackHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

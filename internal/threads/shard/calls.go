@@ -73,7 +73,6 @@ func (s *state) applyCall(thread *pb.ThreadImage, call *pb.CallRecord) {
 	case pb.Operation_OPERATION_CONTINUE_AS:
 		s.setCheckpoint(thread, call)
 		s.countLog(thread.History, -1)
-		clearPrintedStacks(thread)
 		thread.Entry, thread.History, thread.HasContinued = call.Request.GetContinueAs(), nil, true
 		thread.CheckpointOffset, thread.EffectOffset, thread.ClientCallOffset, thread.ShownOffset, thread.MinRewindOffset = 0, 0, 0, 0, 0
 	}
@@ -100,7 +99,7 @@ func (s *state) applyEffect(thread *pb.ThreadImage, call *pb.CallRecord, step *p
 			s.collectFailure(ids.Thread(call.Request.GetJoin().Thread.Id))
 		}
 	case pb.Operation_OPERATION_PRINT:
-		step.TextHash = s.printLine(thread, call.Line, call.StackHash)
+		step.TextHash = s.printLine(thread, call.Line)
 	case pb.Operation_OPERATION_RUN_COMMAND, pb.Operation_OPERATION_WRITE_ARTIFACT:
 		if step.TextHash = call.WarningHash; step.TextHash != 0 {
 			removePrintedHash(thread, step.TextHash)
@@ -122,9 +121,9 @@ func (s *state) spawnThread(child *pb.ThreadImage, request *pb.SpawnRequest) {
 	s.getEvents().Spawned = []*pb.ThreadInfo{child.Info}
 }
 
-// printLine emits line, unless an earlier attempt of thread has printed its text with stackHash. It returns the hash of both.
-func (s *state) printLine(thread *pb.ThreadImage, line *pb.LogLine, stackHash uint64) uint64 {
-	hash := combineHashes(hashText(line.Text), stackHash)
+// printLine emits line, unless an earlier attempt of thread has printed its text. It returns the hash of the text.
+func (s *state) printLine(thread *pb.ThreadImage, line *pb.LogLine) uint64 {
+	hash := hashText(line.Text)
 	if removePrintedHash(thread, hash) {
 		return hash
 	}

@@ -119,3 +119,11 @@ func TestObservedRewindCannotBeUndone(t *testing.T) {
 		require.False(t, CanUndoRewind(thread))
 	}
 }
+
+// Event logs store the hashes, which a node of another commit reads during a rolling upgrade.
+func TestStoredLineHashIsFNVOfTheText(t *testing.T) {
+	shard, thread := newShardWithHistory()
+	shard.RecordCall(ids.MainThread, &pb.CallRecord{Operation: pb.Operation_OPERATION_PRINT, Line: &pb.LogLine{Text: []byte("a")}})
+	rewindToStart(t, shard)
+	require.Equal(t, []uint64{0xaf63dc4c8601ec8c}, thread.Printed)
+}
