@@ -1313,8 +1313,10 @@ type RewindUndo struct {
 	RewindOffset uint64 `protobuf:"varint,7,opt,name=rewind_offset,json=rewindOffset" json:"rewind_offset,omitempty"`
 	// The number of messages at the front of the mailbox that history and redo also have.
 	ReturnedCount uint64 `protobuf:"varint,8,opt,name=returned_count,json=returnedCount" json:"returned_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The failed threads that the thread has joined since the rewind. They count as collected once it cannot be undone.
+	JoinedFailures []uint32 `protobuf:"varint,9,rep,packed,name=joined_failures,json=joinedFailures" json:"joined_failures,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RewindUndo) Reset() {
@@ -1401,6 +1403,13 @@ func (x *RewindUndo) GetReturnedCount() uint64 {
 		return x.ReturnedCount
 	}
 	return 0
+}
+
+func (x *RewindUndo) GetJoinedFailures() []uint32 {
+	if x != nil {
+		return x.JoinedFailures
+	}
+	return nil
 }
 
 // Channel is a sender's state for one receiver.
@@ -2875,7 +2884,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\reffect_offset\x18\x03 \x01(\x04R\feffectOffset\x12#\n" +
 	"\rmessage_count\x18\x04 \x01(\x04R\fmessageCount\x12&\n" +
 	"\x0fhas_sleep_steps\x18\x14 \x01(\bR\rhasSleepSteps\x12*\n" +
-	"\x04undo\x18\x15 \x01(\v2\x16.allstop.v1.RewindUndoR\x04undo\"\xbf\x02\n" +
+	"\x04undo\x18\x15 \x01(\v2\x16.allstop.v1.RewindUndoR\x04undo\"\xe8\x02\n" +
 	"\n" +
 	"RewindUndo\x12/\n" +
 	"\ahistory\x18\x01 \x01(\v2\x15.allstop.v1.TieredLogR\ahistory\x12$\n" +
@@ -2885,7 +2894,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\fshown_offset\x18\x05 \x01(\x04R\vshownOffset\x12,\n" +
 	"\x12client_call_offset\x18\x06 \x01(\x04R\x10clientCallOffset\x12#\n" +
 	"\rrewind_offset\x18\a \x01(\x04R\frewindOffset\x12%\n" +
-	"\x0ereturned_count\x18\b \x01(\x04R\rreturnedCount\"P\n" +
+	"\x0ereturned_count\x18\b \x01(\x04R\rreturnedCount\x12'\n" +
+	"\x0fjoined_failures\x18\t \x03(\rR\x0ejoinedFailures\"P\n" +
 	"\aChannel\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12)\n" +
 	"\x10outstanding_size\x18\x02 \x01(\x04R\x0foutstandingSize\"\xf2\x01\n" +

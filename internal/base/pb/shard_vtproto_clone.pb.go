@@ -348,6 +348,11 @@ func (m *RewindUndo) CloneVT() *RewindUndo {
 		copy(tmpContainer, rhs)
 		r.Printed = tmpContainer
 	}
+	if rhs := m.JoinedFailures; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.JoinedFailures = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1003,6 +1008,15 @@ func (this *RewindUndo) EqualVT(that *RewindUndo) bool {
 	}
 	if this.ReturnedCount != that.ReturnedCount {
 		return false
+	}
+	if len(this.JoinedFailures) != len(that.JoinedFailures) {
+		return false
+	}
+	for i, vx := range this.JoinedFailures {
+		vy := that.JoinedFailures[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }

@@ -95,7 +95,9 @@ func (s *state) applyEffect(thread *pb.ThreadImage, call *pb.CallRecord, step *p
 			step.Message = s.takeMessage(thread)
 		}
 	case pb.Operation_OPERATION_JOIN_THREAD:
-		if call.CollectsFailure {
+		if undo := thread.Redo.GetUndo(); call.CollectsFailure && undo != nil {
+			undo.JoinedFailures = append(undo.JoinedFailures, call.Request.GetJoin().Thread.Id)
+		} else if call.CollectsFailure {
 			s.collectFailure(ids.Thread(call.Request.GetJoin().Thread.Id))
 		}
 	case pb.Operation_OPERATION_PRINT:

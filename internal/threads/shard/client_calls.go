@@ -18,13 +18,11 @@ func (s *Shard) BeginClientCall(thread ids.Thread, operation pb.Operation) Effec
 	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_ClientCall{ClientCall: operation}})
 }
 
-func openClientCall(thread *pb.ThreadImage, operation pb.Operation) {
+func (s *state) openClientCall(thread *pb.ThreadImage, operation pb.Operation) {
 	thread.ClientCallCount++
 	thread.OpenClientCall, thread.ClientCallOffset = operation, GetHistorySize(thread)
 	// A recovered thread must not stop at a breakpoint before a call that the client is already serving.
 	thread.PassedBreakpoints = true
-	if CanUndoRewind(thread) {
-		// The client observes the new run.
-		thread.Redo.Undo = nil
-	}
+	// The client observes the new run.
+	s.commitRewind(thread)
 }

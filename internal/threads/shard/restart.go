@@ -141,10 +141,11 @@ func (s *state) applyRedo(thread *pb.ThreadImage, record *pb.RedoRecord) {
 
 // advanceRedo discards the redo steps of thread before offset.
 func (s *state) advanceRedo(thread *pb.ThreadImage, offset uint64) {
+	if offset >= thread.Redo.EffectOffset {
+		s.commitRewind(thread)
+	}
 	if thread.Redo.Offset = offset; isRedoComplete(thread.Redo) {
 		s.countLog(thread.Redo.Steps, -1)
 		thread.Redo = nil
-	} else if offset >= thread.Redo.EffectOffset {
-		thread.Redo.Undo = nil
 	}
 }

@@ -73,7 +73,8 @@ func (s *Shard) PrepareJoin(call *pb.CallRecord, request *pb.Request, store tier
 func (s *state) collectFailure(thread ids.Thread) {
 	if !s.collected[thread] {
 		s.collected[thread] = true
-		s.getEvents().Collected = []uint32{uint32(thread)}
+		events := s.getEvents()
+		events.Collected = append(events.Collected, uint32(thread))
 	}
 }
 

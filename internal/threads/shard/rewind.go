@@ -120,6 +120,9 @@ func appendRedoStep(redo *pb.Redo, step *pb.HistoryStep, store tieredlog.Store) 
 }
 
 func (s *state) rewindThread(thread *pb.ThreadImage, rewind *pb.RewindRecord) {
+	if rewind.Redo.GetUndo() == nil {
+		s.commitRewind(thread)
+	}
 	s.countThreadLogs(thread, -1)
 	thread.History = tieredlog.TruncateLog(thread.History, rewind.Offset)
 	thread.Redo = rewind.Redo

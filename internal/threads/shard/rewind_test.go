@@ -127,3 +127,27 @@ func TestStoredLineHashIsFNVOfTheText(t *testing.T) {
 	rewindToStart(t, shard)
 	require.Equal(t, []uint64{0xaf63dc4c8601ec8c}, thread.Printed)
 }
+
+func TestJoinsCollectFailuresOnceARewindCannotBeUndone(t *testing.T) {
+	for name, commitRewind := range map[string]func(*Shard, *pb.ThreadImage){
+		"last effect": func(shard *Shard, thread *pb.ThreadImage) {
+			shard.RecordRedo(ids.MainThread, requireRedoStep(t, thread, pb.Operation_OPERATION_GET_TIME_MS))
+		},
+		"client call": func(shard *Shard, _ *pb.ThreadImage) {
+			shard.BeginClientCall(ids.MainThread, pb.Operation_OPERATION_CALL_CLIENT)
+		},
+		"restart": func(shard *Shard, _ *pb.ThreadImage) {
+			shard.RewindThread(ids.MainThread, &pb.RewindRecord{NewAttempt: true})
+		},
+	} {
+		shard, thread := newShardWithHistory(pb.Operation_OPERATION_GET_TIME_MS, pb.Operation_OPERATION_PRINT)
+		for _, failed := range []uint32{2, 3} {
+			rewindToStart(t, shard)
+			request := &pb.Request{Kind: &pb.Request_Join{Join: &pb.JoinRequest{Thread: &pb.ThreadRef{Id: failed}}}}
+			shard.RecordCall(ids.MainThread, &pb.CallRecord{Operation: pb.Operation_OPERATION_JOIN_THREAD, Request: request, CollectsFailure: true})
+		}
+		require.Empty(t, shard.state.collected, name)
+		commitRewind(shard, thread)
+		require.Len(t, shard.state.collected, 2, name)
+	}
+}

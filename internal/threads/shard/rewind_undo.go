@@ -53,3 +53,14 @@ func (s *state) undoRewind(thread *pb.ThreadImage) {
 	clearBreakpointState(thread)
 	thread.HasHitSinceCommand, thread.WaitStartNs = false, nil
 }
+
+// commitRewind discards the state that reverts the rewind of thread, if it has any, and applies the effects that were deferred.
+func (s *state) commitRewind(thread *pb.ThreadImage) {
+	if !CanUndoRewind(thread) {
+		return
+	}
+	for _, failed := range thread.Redo.Undo.JoinedFailures {
+		s.collectFailure(ids.Thread(failed))
+	}
+	thread.Redo.Undo = nil
+}

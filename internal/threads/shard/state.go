@@ -145,7 +145,7 @@ func (s *state) applyRecord(record *pb.Record) {
 	case *pb.Record_Restart:
 		thread.IsRestartRequested = true
 	case *pb.Record_ClientCall:
-		openClientCall(thread, kind.ClientCall)
+		s.openClientCall(thread, kind.ClientCall)
 	case *pb.Record_Move:
 		s.moveThread(thread, ids.Shard(kind.Move))
 	case *pb.Record_Spill:
@@ -161,6 +161,7 @@ func (s *state) startThread(thread *pb.ThreadImage) {
 }
 
 func (s *state) endThread(thread *pb.ThreadImage, result *pb.ThreadResult) {
+	s.commitRewind(thread)
 	id := GetThreadID(thread)
 	delete(s.threads, id)
 	s.countThreadLogs(thread, -1)

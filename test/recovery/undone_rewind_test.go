@@ -1,0 +1,44 @@
+package recovery_test
+
+import (
+	"testing"
+
+	"allstop/test/harness"
+	"allstop/test/harness/e2e"
+)
+
+// A thread that goes back to the command of produce_log omits its send, but diverges only at its next ordered call or its return.
+const undoneRewindPrelude = artifactLossPrelude + attemptCountFunction + `
+def produce_log():
+    log = produce_random()
+    if count_attempts() == 1:
+        send_message(get_current_thread(), "downloaded")
+    wait_for_loss()
+    return log
+def consume():
+    return join_thread(spawn_thread(work, labels = PRODUCER, retries = RETRY_COUNT))
+`
+
+// runWithLostOutputs starts the function work of source, and wipes its node while it is in wait_for_loss.
+func runWithLostOutputs(t *testing.T, source string) (cluster *harness.Cluster, build string) {
+	harness.SkipUnlessLong(t)
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, 4), t.TempDir()
+	build = cluster.SubmitProgram(undoneRewindPrelude+source, "directory="+directory)
+	cluster.WaitForLog(build, "ready")
+	wipeProducer(t, cluster, directory)
+	return cluster, build
+}
+
+func TestJoinOfAnUndoneRunCollectsNoFailure(t *testing.T) {
+	cluster, build := runWithLostOutputs(t, `
+RETRY_COUNT = 0
+def run_tests():
+    fail("a test has failed")
+def work():
+    tests = spawn_thread(run_tests, labels = CONSUMER)
+    if read_artifact(produce_log(), check = False) != None:
+        join_thread(tests, check = False)
+`)
+	e2e.RequireFailure(t, cluster.WaitForBuild(build), "a test has failed")
+}
