@@ -1,7 +1,10 @@
 package recovery_test
 
 import (
+	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
@@ -41,4 +44,16 @@ def work():
         join_thread(tests, check = False)
 `)
 	e2e.RequireFailure(t, cluster.WaitForBuild(build), "a test has failed")
+}
+
+func TestLineOfAnUndoneRunIsNotPrintedAgain(t *testing.T) {
+	cluster, build := runWithLostOutputs(t, `
+RETRY_COUNT = 0
+def work():
+    read_artifact(produce_log(), check = False)
+    print("uploaded")
+    print("uploaded")
+`)
+	e2e.RequireResult(t, `null`, cluster.WaitForBuild(build))
+	require.Equal(t, 2, strings.Count(cluster.RunAllstop("logs", build).RequireSuccess(t), "uploaded"))
 }

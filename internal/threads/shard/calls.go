@@ -104,7 +104,7 @@ func (s *state) applyEffect(thread *pb.ThreadImage, call *pb.CallRecord, step *p
 		step.TextHash = s.printLine(thread, call.Line)
 	case pb.Operation_OPERATION_RUN_COMMAND, pb.Operation_OPERATION_WRITE_ARTIFACT:
 		if step.TextHash = call.WarningHash; step.TextHash != 0 {
-			removePrintedHash(thread, step.TextHash)
+			recordPrintedHash(thread, step.TextHash)
 		}
 		if call.Request != nil {
 			s.addLineage(listArtifacts(step), call.Request)
@@ -126,7 +126,7 @@ func (s *state) spawnThread(child *pb.ThreadImage, request *pb.SpawnRequest) {
 // printLine emits line, unless an earlier attempt of thread has printed its text. It returns the hash of the text.
 func (s *state) printLine(thread *pb.ThreadImage, line *pb.LogLine) uint64 {
 	hash := hashText(line.Text)
-	if removePrintedHash(thread, hash) {
+	if recordPrintedHash(thread, hash) {
 		return hash
 	}
 	s.appendLine(thread, line)

@@ -22,6 +22,15 @@ func HashWarning(thread *pb.ThreadImage, text []byte) (hash uint64, isRepeated b
 	return hash, slices.Contains(thread.Printed, hash)
 }
 
+// recordPrintedHash notes that thread prints the line or warning with hash, and reports whether an earlier run has emitted it.
+func recordPrintedHash(thread *pb.ThreadImage, hash uint64) (isRepeated bool) {
+	if isRepeated = removePrintedHash(thread, hash); !isRepeated && CanUndoRewind(thread) {
+		// The text stays in the log after an undo.
+		thread.Redo.Undo.Printed = append(thread.Redo.Undo.Printed, hash)
+	}
+	return isRepeated
+}
+
 // removePrintedHash removes one occurrence of hash from thread.Printed, and reports whether there was one.
 func removePrintedHash(thread *pb.ThreadImage, hash uint64) bool {
 	index := slices.Index(thread.Printed, hash)
