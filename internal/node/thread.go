@@ -190,10 +190,10 @@ func (t *thread) runAttempt() *pb.ThreadResult {
 		return nil
 	case exit.Error == "":
 		return &pb.ThreadResult{Thread: t.image.Info.Id, Value: exit.Value}
-	case t.undoRewind():
-		return nil
 	case image.RetriesLeft > 0:
 		t.restartAttempt(exit.Error)
+		return nil
+	case t.undoRewind():
 		return nil
 	}
 	return t.recordFailure(exit.Error)

@@ -57,3 +57,34 @@ def work():
 	e2e.RequireResult(t, `null`, cluster.WaitForBuild(build))
 	require.Equal(t, 2, strings.Count(cluster.RunAllstop("logs", build).RequireSuccess(t), "uploaded"))
 }
+
+func TestFailureAfterARewindUsesARetry(t *testing.T) {
+	cluster, build := runWithLostOutputs(t, `
+RETRY_COUNT = 1
+def work():
+    package = produce_random()
+    if count_attempts() == 2:
+        fail("transient failure")
+    send_message(get_current_thread(), "checked")
+    wait_for_loss()
+    return read_artifact(package, check = False) != None
+`)
+	e2e.RequireResult(t, `true`, cluster.WaitForBuild(build))
+}
+
+func TestRewindIsUndoneAfterItsLastRetry(t *testing.T) {
+	cluster, build := runWithLostOutputs(t, `
+RETRY_COUNT = 2
+def work():
+    send_message(get_current_thread(), 0)
+    log = produce_random()
+    if count_attempts() > 1:
+        fail("permanent failure")
+    for number in [1, 2]:
+        send_message(get_current_thread(), number)
+    first = receive_message()
+    wait_for_loss()
+    return [first, receive_message(), read_artifact(log, check = False), receive_message(), receive_message(timeout_ms = 0), count_attempts()]
+`)
+	e2e.RequireResult(t, `[0, 1, null, 2, null, 5]`, cluster.WaitForBuild(build))
+}

@@ -58,7 +58,7 @@ func PlanRewind(thread *pb.ThreadImage, rewind *pb.RewindRecord, store tieredlog
 	if redo.Steps = tieredlog.TruncateLog(redo.Steps, end); !isRedoComplete(redo) {
 		rewind.Redo = redo
 	}
-	if err == nil && !rewind.NewAttempt && redo.EffectOffset > 0 {
+	if err == nil && (!rewind.NewAttempt || rewind.UsesRetry && CanUndoRewind(thread)) && redo.EffectOffset > 0 {
 		redo.Undo, err = planUndo(thread, rewind, store)
 	}
 	return err

@@ -12,7 +12,7 @@ import (
 // thread observes it. If it cannot repeat them, it can therefore continue from the history that the rewind has truncated.
 
 // planUndo returns the state that reverts rewind, which must be complete otherwise.
-// A rewind during another one that can be undone shares that one's state.
+// A rewind or retry during another rewind that can be undone shares that one's state.
 func planUndo(thread *pb.ThreadImage, rewind *pb.RewindRecord, store tieredlog.Store) (*pb.RewindUndo, error) {
 	if CanUndoRewind(thread) {
 		undo := thread.Redo.Undo.CloneVT()
