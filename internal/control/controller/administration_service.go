@@ -127,7 +127,7 @@ func (s *administrationService) AddController(ctx context.Context, request *pb.A
 		err := c.raft.AddMember(ctx, request.Name, request.Address)
 		if errors.Is(err, context.DeadlineExceeded) {
 			// The controller stays a learner, so this is no refusal.
-			return false, status.Errorf(codes.FailedPrecondition, "controller %s at %s has not caught up within %v, and does not vote; check its log, then add it again or remove it",
+			return false, status.Errorf(codes.DeadlineExceeded, "controller %s at %s has not caught up within %v, and does not vote; check its log, then add it again or remove it",
 				request.Name, request.Address, memberChangeTimeout)
 		}
 		return false, c.convertError(err)

@@ -87,7 +87,7 @@ func (s *Server) RestartThread(ctx context.Context, user string, request *pb.Res
 	case err == nil:
 		return restart.getError()
 	case status.Code(err) == codes.DeadlineExceeded && ctx.Err() == nil:
-		return status.Errorf(codes.FailedPrecondition, "node %s did not confirm the restart of thread %d within %v", restart.node, request.Thread, restartTimeout)
+		return status.Errorf(codes.DeadlineExceeded, "node %s did not confirm the restart of thread %d within %v", restart.node, request.Thread, restartTimeout)
 	default:
 		return err
 	}

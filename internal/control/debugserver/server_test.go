@@ -276,7 +276,9 @@ func TestRestartThreadReachesOwner(t *testing.T) {
 		require.NoError(t, h.server.RestartThread(t.Context(), "ada", &pb.RestartThreadRequest{Thread: 2}))
 		require.Equal(t, 1, h.nodes[1].requestCount)
 		h.modifyState(func() { h.nodes[1].silent = true })
-		require.ErrorContains(t, h.server.RestartThread(t.Context(), "ada", &pb.RestartThreadRequest{Thread: 2}), "node-1 did not confirm")
+		err := h.server.RestartThread(t.Context(), "ada", &pb.RestartThreadRequest{Thread: 2})
+		require.ErrorContains(t, err, "node-1 did not confirm")
+		requireCode(t, codes.DeadlineExceeded, err)
 	})
 }
 
