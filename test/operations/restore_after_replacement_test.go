@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -47,4 +48,37 @@ func TestRestoreAfterTheReplacementOfAController(t *testing.T) {
 	}
 	replaceController()
 	p.requireResult(build, `"saved"`)
+}
+
+func TestRestoreIntoAControllerThatWasAddedAfterTheBackup(t *testing.T) {
+	t.Parallel()
+	for _, controllerCount := range []int{1, 3} {
+		t.Run(strconv.Itoa(controllerCount), func(t *testing.T) {
+			p := startPool(t, poolOptions{controllerCount: controllerCount, nodeCount: 2})
+			build := p.syncText("saved")
+			backedUp := p.controllers[controllerCount-1]
+			backedUp.waitForHealth(http.StatusOK)
+			restoreDirectory := p.backUpDirectories(backedUp)
+			backedUp.startProcess()
+			p.waitUntilHealthy()
+			added := p.addController("added")
+			added.startProcess()
+			p.runClient("controllers", "add", added.name, added.address)
+
+			stopDaemons(slices.Concat(p.nodes, p.controllers)...)
+			for _, controller := range p.controllers {
+				require.NoError(t, os.RemoveAll(controller.getDataPath()))
+			}
+			restoreDirectory()
+			require.NoError(t, os.Rename(backedUp.getDataPath(), added.getDataPath()))
+			startDaemons(slices.Concat(p.nodes, p.controllers)...)
+			for _, controller := range p.controllers[:controllerCount] {
+				controller.waitForHealth(http.StatusOK)
+			}
+			p.runClient("controllers", "add", added.name, added.address)
+			p.waitUntilHealthy()
+			p.requireResult(build, `"saved"`)
+			require.Regexp(t, `^b-\d{10}$`, p.syncText("later"), "ids continue from the Unix time after a restore")
+		})
+	}
 }

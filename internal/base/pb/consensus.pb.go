@@ -31,6 +31,7 @@ type RaftRequest struct {
 	//	*RaftRequest_Message
 	//	*RaftRequest_FenceTerm
 	//	*RaftRequest_Sender
+	//	*RaftRequest_Backup
 	Kind          isRaftRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -100,6 +101,15 @@ func (x *RaftRequest) GetSender() *RaftMember {
 	return nil
 }
 
+func (x *RaftRequest) GetBackup() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*RaftRequest_Backup); ok {
+			return x.Backup
+		}
+	}
+	return nil
+}
+
 type isRaftRequest_Kind interface {
 	isRaftRequest_Kind()
 }
@@ -119,11 +129,18 @@ type RaftRequest_Sender struct {
 	Sender *RaftMember `protobuf:"bytes,3,opt,name=sender,oneof"`
 }
 
+type RaftRequest_Backup struct {
+	// An encoded raftpb.Message with the term, commit index, snapshot and entries of a backup in which the sender is no voter.
+	Backup []byte `protobuf:"bytes,4,opt,name=backup,oneof"`
+}
+
 func (*RaftRequest_Message) isRaftRequest_Kind() {}
 
 func (*RaftRequest_FenceTerm) isRaftRequest_Kind() {}
 
 func (*RaftRequest_Sender) isRaftRequest_Kind() {}
+
+func (*RaftRequest_Backup) isRaftRequest_Kind() {}
 
 // RaftStatus goes from the accepting member to the dialling one, periodically. It describes synced state.
 type RaftStatus struct {
@@ -615,12 +632,13 @@ var File_allstop_v1_consensus_proto protoreflect.FileDescriptor
 const file_allstop_v1_consensus_proto_rawDesc = "" +
 	"\n" +
 	"\x1aallstop/v1/consensus.proto\x12\n" +
-	"allstop.v1\x1a\x1ballstop/v1/membership.proto\"\x84\x01\n" +
+	"allstop.v1\x1a\x1ballstop/v1/membership.proto\"\x9e\x01\n" +
 	"\vRaftRequest\x12\x1a\n" +
 	"\amessage\x18\x01 \x01(\fH\x00R\amessage\x12\x1f\n" +
 	"\n" +
 	"fence_term\x18\x02 \x01(\x04H\x00R\tfenceTerm\x120\n" +
-	"\x06sender\x18\x03 \x01(\v2\x16.allstop.v1.RaftMemberH\x00R\x06senderB\x06\n" +
+	"\x06sender\x18\x03 \x01(\v2\x16.allstop.v1.RaftMemberH\x00R\x06sender\x12\x18\n" +
+	"\x06backup\x18\x04 \x01(\fH\x00R\x06backupB\x06\n" +
 	"\x04kind\"\xb6\x03\n" +
 	"\n" +
 	"RaftStatus\x12\x12\n" +
@@ -716,6 +734,7 @@ func file_allstop_v1_consensus_proto_init() {
 		(*RaftRequest_Message)(nil),
 		(*RaftRequest_FenceTerm)(nil),
 		(*RaftRequest_Sender)(nil),
+		(*RaftRequest_Backup)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

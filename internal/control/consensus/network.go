@@ -236,6 +236,12 @@ func (n *Node) serveStream(ctx context.Context, stream net.Conn) {
 			return n.submitAction(ctx, func() { n.raiseTerm(term) })
 		}
 		message := &raftpb.Message{}
+		if backup := request.GetBackup(); backup != nil {
+			if err := proto.Unmarshal(backup, message); err != nil {
+				return err
+			}
+			return n.submitAction(ctx, func() { n.recovery.receivedBackup = message })
+		}
 		if err := proto.Unmarshal(request.GetMessage(), message); err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -47,6 +48,10 @@ type recovery struct {
 	waitingReason string
 	// isSuperseded is set once isAddressedToLaterProcess has been true, which voids this recovery.
 	isSuperseded bool
+	// receivedBackup is the input of the next call of installBackup, or nil.
+	receivedBackup *raftpb.Message
+	// nextBackupTick is the first tick at which sendBackup may send again.
+	nextBackupTick uint64
 }
 
 // logPosition identifies a log entry.
@@ -61,6 +66,9 @@ func compareLogPositions(first, second logPosition) int {
 
 // advanceRecovery completes the steps that the statuses of the peers allow.
 func (n *Node) advanceRecovery() error {
+	if err := errors.Join(n.sendBackup(), n.installBackup()); err != nil {
+		return err
+	}
 	r := &n.recovery
 	if r.complete {
 		return n.checkSupersession()
@@ -138,6 +146,9 @@ func (n *Node) findFencePeers() (fencePeers []*pb.RaftStatus, reason string) {
 		return nil, "the data directory is empty; waiting for an answer from " + strings.Join(missing, ", ")
 	case isNewGroup && !n.config.Bootstrap:
 		return nil, "no controller has any state; restore the data directory, or create a new pool with --bootstrap"
+	case n.areAllVotersEmpty():
+		return nil, fmt.Sprintf("only a controller that does not vote has any state; unless that is a backup, which it passes on, "+
+			"restore the data directory of one of %s", strings.Join(voters, ", "))
 	case len(missing) == 0, recoveredCount > len(voters)-quorumSize:
 		return fencePeers, ""
 	case isDiskTrusted && len(fencePeers)+1 >= quorumSize:
@@ -168,8 +179,13 @@ func (n *Node) bootstrapGroup() error {
 	}
 	slog.Info("creating a new pool", "controllers", listVoters(configuration.Members))
 	metadata := &raftpb.SnapshotMetadata{Index: new(uint64(1)), Term: new(uint64(1)), ConfState: confState}
-	term := max(n.raft.BasicStatus().GetTerm(), n.recovery.fenceTerm)
-	update, err := n.storage.saveState(&raftpb.Snapshot{Data: data, Metadata: metadata}, &raftpb.HardState{Term: &term, Commit: metadata.Index}, nil, true)
+	return n.initializeLog(&raftpb.Snapshot{Data: data, Metadata: metadata}, nil, n.recovery.fenceTerm, metadata.GetIndex())
+}
+
+// initializeLog fills an empty storage, and restarts Raft from it in minimumTerm or the present term, whichever is higher.
+func (n *Node) initializeLog(snapshot *raftpb.Snapshot, entries []*raftpb.Entry, minimumTerm, commitIndex uint64) error {
+	term := max(n.raft.BasicStatus().GetTerm(), minimumTerm)
+	update, err := n.storage.saveState(snapshot, &raftpb.HardState{Term: &term, Commit: &commitIndex}, entries, true)
 	if err != nil {
 		return err
 	}

@@ -142,15 +142,9 @@ func (s *storage) replaceFile() error {
 		return err
 	}
 	s.fileID = readFileID(newPath)
-	snapshot, err := s.Snapshot()
+	snapshot, entries, err := s.getLog()
 	if err != nil {
 		return err
-	}
-	var entries []*raftpb.Entry
-	if previousIndex, lastIndex := snapshot.GetMetadata().GetIndex(), s.getLastPosition().index; lastIndex > previousIndex {
-		if entries, err = s.Entries(previousIndex+1, lastIndex+1, math.MaxUint64); err != nil {
-			return err
-		}
 	}
 	if err := s.updateFile(s.getHardState(), newLogUpdate(snapshot, entries)); err != nil {
 		return err
@@ -259,6 +253,17 @@ func (s *storage) compactLog(index uint64, confState *raftpb.ConfState, data []b
 	return func(snapshots, log *bbolt.Bucket) error {
 		return errors.Join(putSnapshot(snapshots, snapshot, snapshotPartSize), deleteEntries(log, 0, index))
 	}, nil
+}
+
+// getLog returns the snapshot and all entries after it.
+func (s *storage) getLog() (*raftpb.Snapshot, []*raftpb.Entry, error) {
+	snapshot, err := s.Snapshot()
+	previousIndex, lastIndex := snapshot.GetMetadata().GetIndex(), s.getLastPosition().index
+	if err != nil || lastIndex <= previousIndex {
+		return snapshot, nil, err
+	}
+	entries, err := s.Entries(previousIndex+1, lastIndex+1, math.MaxUint64)
+	return snapshot, entries, err
 }
 
 func (s *storage) getHardState() *raftpb.HardState {
