@@ -21,6 +21,7 @@ def keep_parts(take_part):
     return len([take_part(read_artifact(library)) for _ in range(200)])
 def keep_slices(): return keep_parts(lambda text: text[:4])
 def keep_bytes(): return keep_parts(lambda text: text[0])
+def keep_long_slices(): return keep_parts(lambda text: text[:5000])
 def join_lines(): return len("".join(LINES))
 def wait_for_slot(): run_command(["sleep", "100"], inputs = HEADERS)
 def keep_capacity():
@@ -35,7 +36,8 @@ def main(): return `
 	sharedCluster.WaitForLog(neighbor, "started")
 	for name, test := range map[string]struct{ expression, result, failure string }{
 		"short slices":     {expression: "run(1, keep_slices)", result: "[200]"},
-		"single bytes":     {expression: "run(1, keep_bytes)", failure: "its process holds more than"},
+		"single bytes":     {expression: "run(1, keep_bytes)", result: "[200]"},
+		"long slices":      {expression: "run(1, keep_long_slices)", failure: "its process holds more than"},
 		"unused capacity":  {expression: "run(1, keep_capacity)", failure: "its process holds more than"},
 		"concurrent joins": {expression: "run(40, join_lines)", result: "[20000000]"},
 		"waiting commands": {expression: "run(400, wait_for_slot)", failure: "the most of any build"},
