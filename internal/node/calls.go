@@ -22,6 +22,7 @@ func (t *threadRun) CallBuiltin(request *pb.Request) *pb.Outcome {
 	defer t.build.Unlock()
 	t.isPinned = t.isPinned || isPinning(request)
 	t.maxCPUCount, t.maxMemoryMiB = max(t.maxCPUCount, request.GetCommand().GetCpus()), max(t.maxMemoryMiB, request.GetCommand().GetMemoryMib())
+	t.updateRequiredResources(request)
 	if waitAny := request.GetWaitAny(); waitAny != nil {
 		t.updateWaitSet(waitAny)
 	}
@@ -48,7 +49,6 @@ func newErrorOutcome(err error) *pb.Outcome {
 func (t *threadRun) performCall(request *pb.Request) (*pb.Outcome, error) {
 	t.replay.passedSiteCount = 0
 	t.endRecovery()
-	t.updateRequiredResources(request)
 	if t.prepareFailedJob(request) != nil {
 		return nil, errInterrupted
 	}
