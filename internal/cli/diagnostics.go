@@ -8,6 +8,7 @@ import (
 
 	"allstop/internal/base/pb"
 	"allstop/internal/base/safetext"
+	"allstop/internal/language/interpreter"
 	"allstop/internal/threads/trace"
 )
 
@@ -21,6 +22,8 @@ const (
 // diagnosticQueue formats the warnings, failures and retries of a running build.
 type diagnosticQueue struct {
 	failures []queuedFailure
+	// knownFailures has all failures that have arrived. A node knows only those that the failing thread has joined.
+	knownFailures interpreter.FailureIndex
 	// counts holds how often each diagnostic has occurred.
 	counts map[diagnosticKey]int
 }
@@ -40,15 +43,18 @@ func (q *diagnosticQueue) addDiagnostic(diagnostic trace.Diagnostic, now time.Ti
 	if diagnostic.Kind != pb.SpanKind_SPAN_KIND_FAILURE {
 		return q.formatDiagnostic(diagnostic)
 	}
+	q.knownFailures.AddFailure(formatThreadError(diagnostic))
 	q.failures = append(q.failures, queuedFailure{diagnostic, now})
 	return ""
 }
 
-// takeFailures returns the text of the failures that arrived until deadline.
+// takeFailures returns the text of the failures that arrived until deadline, except those that pass on another.
 func (q *diagnosticQueue) takeFailures(deadline time.Time) string {
 	var text strings.Builder
 	for ; len(q.failures) > 0 && !q.failures[0].arrivalTime.After(deadline); q.failures = q.failures[1:] {
-		text.WriteString(q.formatDiagnostic(q.failures[0].Diagnostic))
+		if failure := q.failures[0].Diagnostic; !q.knownFailures.QuotesOtherFailure(failure.Thread, formatThreadError(failure)) {
+			text.WriteString(q.formatDiagnostic(failure))
+		}
 	}
 	return text.String()
 }
@@ -61,8 +67,16 @@ func (q *diagnosticQueue) takeRemainingFailures(status *pb.BuildStatus) string {
 	return q.takeFailures(q.failures[len(q.failures)-1].arrivalTime)
 }
 
+func describeDiagnosticThread(diagnostic trace.Diagnostic) string {
+	return fmt.Sprintf("thread %d (%s) on %s", diagnostic.Thread, diagnostic.Name, diagnostic.Node)
+}
+
+func formatThreadError(failure trace.Diagnostic) string {
+	return interpreter.FormatFailure(describeDiagnosticThread(failure), failure.Attempt, failure.Detail)
+}
+
 func (q *diagnosticQueue) formatDiagnostic(diagnostic trace.Diagnostic) string {
-	thread := safetext.EscapeLine(fmt.Sprintf("thread %d (%s) on %s", diagnostic.Thread, diagnostic.Name, diagnostic.Node))
+	thread := safetext.EscapeLine(describeDiagnosticThread(diagnostic))
 	header := "FAILED: " + thread + ": "
 	switch diagnostic.Kind {
 	case pb.SpanKind_SPAN_KIND_WARNING:

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 
 	"allstop/internal/base/ids"
@@ -244,12 +243,8 @@ func (t *thread) describeThread() string {
 
 // recordFailure returns the result of the thread, and adds reason to the trace unless it quotes the failure of another thread.
 func (t *thread) recordFailure(reason string) *pb.ThreadResult {
-	attempt := ""
-	if t.image.Attempt > 1 {
-		attempt = fmt.Sprintf(" in attempt %d", t.image.Attempt)
-	}
-	text := fmt.Sprintf("%s failed%s: %s", t.describeThread(), attempt, reason)
-	if !slices.ContainsFunc(t.joinedFailures.ListFailedThreads(text), func(id string) bool { return id != fmt.Sprint(t.id) }) {
+	text := interpreter.FormatFailure(t.describeThread(), t.image.Attempt, reason)
+	if !t.joinedFailures.QuotesOtherFailure(t.image.Info.Id, text) {
 		t.recordDiagnostic(pb.SpanKind_SPAN_KIND_FAILURE, reason)
 	}
 	return &pb.ThreadResult{Thread: t.image.Info.Id, Error: text}

@@ -15,5 +15,4 @@ The coordinator knows all failures of the build, and a node those that the faili
 
 **Test.** `TestFailuresThatBeginWithAFailureHeaderAreShown` (test/recovery), which was an expected failure, and `TestOnlyFailuresOfTheBuildCountAsQuoted`.
 
-**Cost.** A thread keeps the header and those characters of each failure that it has joined. If it passes on a failure that it got in a message or result, the output shows that as a failure of its own too.
-The build's error lists each unjoined thread that passes on one collected failure with `fail`, where it listed only the first.
+**Cost.** A thread keeps the header and those characters of each failure that it has joined. The fix caused [threads-10](threads-10.md).

@@ -48,3 +48,18 @@ def main():
 	require.Equal(t, 3, countShownFailures("thread 1 (main) on node-0 failed:"))
 	require.Equal(t, 3, countShownFailures("thread 1 (main) on node-0 failed: join_thread: thread 2 (run_case) on node-1 failed:"))
 }
+
+func TestCollectedFailureThatManyThreadsPassOnIsListedOnce(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	ended := harness.BorrowCluster(t).RunProgram(`
+def compile():
+    fail("root cause")
+def link(library):
+    fail("cannot link: " + join_thread(library, check = False).error)
+def main():
+    library = spawn_thread(compile)
+    for _ in range(10):
+        spawn_thread(link, library)
+`)
+	require.Equal(t, 1, strings.Count(ended.Error, "root cause"), ended.Error)
+}

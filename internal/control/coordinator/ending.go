@@ -45,7 +45,7 @@ func (c *Coordinator) checkTermination(isStopped bool) {
 	switch {
 	case blockedCount > 0 && (isStopped || len(failures) == 0):
 	case len(failures) > 0:
-		c.decideEnd(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: describeFailures(failures)})
+		c.decideEnd(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: describeFailures(failures, c.termination.failures.results)})
 	default:
 		c.decideEnd(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_SUCCEEDED, Result: main.GetValue()})
 	}

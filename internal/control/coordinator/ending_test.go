@@ -71,13 +71,13 @@ func TestSummaryGivesEachCauseOnce(t *testing.T) {
 	failures := []*pb.ThreadResult{newJoiner(10, first), newJoiner(11, second), newJoiner(12, unreported), newJoiner(13, unreported), first, second}
 	expected := "\n\n2 other threads failed:\n" + second.Error + "\n\n" + failures[2].Error + "\n\n2 further threads only passed on a failure above."
 	require.Equal(t, expected, describeOtherFailures(newJoiner(1, failures[0]).Error, failures))
-	require.Equal(t, first.Error+"\n\n"+second.Error+"\n\n"+failures[2].Error, describeFailures(failures))
+	require.Equal(t, first.Error+"\n\n"+second.Error+"\n\n"+failures[2].Error, describeFailures(failures, failures))
 
 	failures = nil
 	for thread := range uint32(maxListedFailures + 8) {
 		failures = append(failures, newFailure(thread+2, "cause\nstack"))
 	}
-	cause := describeFailures(failures)
+	cause := describeFailures(failures, failures)
 	summary := cause + describeOtherFailures(cause, failures)
 	require.Contains(t, summary, fmt.Sprintf("\n%d other threads failed:", maxListedFailures+7))
 	require.Equal(t, []int{maxListedFailures + 1, maxDetailedFailures + 1}, []int{strings.Count(summary, "cause"), strings.Count(summary, "stack")})

@@ -27,8 +27,8 @@ func newFailureIndex(failures []*pb.ThreadResult) *interpreter.FailureIndex {
 // selectIndependentFailures returns one text for each cause among failures that shownText does not quote.
 // A failure that quotes another has that one's cause, and stands for it only if that one is not in failures.
 // derivedCount is the number of the remaining failures that no text quotes.
-func selectIndependentFailures(shownText string, failures []*pb.ThreadResult) (texts []string, derivedCount int) {
-	isShown, known := map[string]bool{}, newFailureIndex(failures)
+func selectIndependentFailures(shownText string, failures []*pb.ThreadResult, known *interpreter.FailureIndex) (texts []string, derivedCount int) {
+	isShown := map[string]bool{}
 	markShown := func(threads []string) {
 		for _, thread := range threads {
 			isShown[thread] = true
@@ -62,9 +62,9 @@ func selectIndependentFailures(shownText string, failures []*pb.ThreadResult) (t
 	return texts, derivedCount
 }
 
-// describeFailures returns the independent ones among failures, which no thread has collected.
-func describeFailures(failures []*pb.ThreadResult) string {
-	texts, _ := selectIndependentFailures("", failures)
+// describeFailures returns the independent ones among failures, which no thread has collected. allFailures includes the collected ones.
+func describeFailures(failures, allFailures []*pb.ThreadResult) string {
+	texts, _ := selectIndependentFailures("", failures, newFailureIndex(allFailures))
 	if len(texts) > maxDetailedFailures {
 		// describeOtherFailures lists and counts the rest.
 		texts = texts[:1]
@@ -75,7 +75,7 @@ func describeFailures(failures []*pb.ThreadResult) string {
 // describeOtherFailures returns a suffix for buildError with the independent failures that it does not
 // quote, such as those collected with check=False. One of them is often the root cause.
 func describeOtherFailures(buildError string, failures []*pb.ThreadResult) string {
-	texts, derivedCount := selectIndependentFailures(buildError, failures)
+	texts, derivedCount := selectIndependentFailures(buildError, failures, newFailureIndex(failures))
 	var suffix strings.Builder
 	if len(texts) > 0 {
 		fmt.Fprintf(&suffix, "\n\n%s failed:", formatThreadCount(len(texts), "other"))

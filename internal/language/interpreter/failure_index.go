@@ -3,6 +3,7 @@ package interpreter
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"go.starlark.net/syntax"
@@ -10,6 +11,14 @@ import (
 
 // failureHeaderPattern matches the start of a thread's failure, which join_thread passes on unchanged, and captures the id.
 var failureHeaderPattern = regexp.MustCompile(`thread (\d+) \(.*?\) on \S+ failed(?: in attempt \d+)?: `)
+
+// FormatFailure returns the error of a thread. threadDescription has the form "thread ID (NAME) on NODE".
+func FormatFailure(threadDescription string, attempt uint32, reason string) string {
+	if attempt > 1 {
+		return fmt.Sprintf("%s failed in attempt %d: %s", threadDescription, attempt, reason)
+	}
+	return threadDescription + " failed: " + reason
+}
 
 // indexedReasonWidth is the number of characters after its header that identify a failure.
 const indexedReasonWidth = 100
@@ -45,6 +54,11 @@ func (x *FailureIndex) ListFailedThreads(text string) []string {
 		}
 	}
 	return threads
+}
+
+// QuotesOtherFailure reports whether text, the error of thread, quotes the failure of another thread.
+func (x *FailureIndex) QuotesOtherFailure(thread uint32, text string) bool {
+	return slices.ContainsFunc(x.ListFailedThreads(text), func(id string) bool { return id != fmt.Sprint(thread) })
 }
 
 // hasFailure reports whether rest begins with the reason of the failure with header, also as repr escapes it.
