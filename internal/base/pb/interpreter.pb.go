@@ -151,8 +151,10 @@ type Program struct {
 	TargetMap *TargetMap `protobuf:"bytes,6,opt,name=target_map,json=targetMap" json:"target_map,omitempty"`
 	// What the processor-dependent math functions returned to the client's run of the top-level code, in order.
 	TopLevelNumbers []float64 `protobuf:"fixed64,14,rep,packed,name=top_level_numbers,json=topLevelNumbers" json:"top_level_numbers,omitempty"`
-	// Set if the loops and subscripts have hooks for the heap scan. Those change the step counts, which the recordings of earlier releases store.
-	HasLoopHooks  bool `protobuf:"varint,16,opt,name=has_loop_hooks,json=hasLoopHooks" json:"has_loop_hooks,omitempty"`
+	// Set if the loops have hooks for the heap scan. Those change the step counts, which the recordings of earlier releases store.
+	HasLoopHooks bool `protobuf:"varint,16,opt,name=has_loop_hooks,json=hasLoopHooks" json:"has_loop_hooks,omitempty"`
+	// As has_loop_hooks, for subscripts. Each further hook needs a field of its own.
+	HasIndexHooks bool `protobuf:"varint,17,opt,name=has_index_hooks,json=hasIndexHooks" json:"has_index_hooks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +248,13 @@ func (x *Program) GetTopLevelNumbers() []float64 {
 func (x *Program) GetHasLoopHooks() bool {
 	if x != nil {
 		return x.HasLoopHooks
+	}
+	return false
+}
+
+func (x *Program) GetHasIndexHooks() bool {
+	if x != nil {
+		return x.HasIndexHooks
 	}
 	return false
 }
@@ -3159,7 +3168,7 @@ var File_allstop_v1_interpreter_proto protoreflect.FileDescriptor
 const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\n" +
 	"\x1callstop/v1/interpreter.proto\x12\n" +
-	"allstop.v1\"\xd1\x03\n" +
+	"allstop.v1\"\xf9\x03\n" +
 	"\aProgram\x12\x1b\n" +
 	"\tmain_file\x18\x01 \x01(\tR\bmainFile\x12\x14\n" +
 	"\x05owner\x18\x0f \x01(\tR\x05owner\x12,\n" +
@@ -3170,7 +3179,8 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\n" +
 	"target_map\x18\x06 \x01(\v2\x15.allstop.v1.TargetMapR\ttargetMap\x12*\n" +
 	"\x11top_level_numbers\x18\x0e \x03(\x01R\x0ftopLevelNumbers\x12$\n" +
-	"\x0ehas_loop_hooks\x18\x10 \x01(\bR\fhasLoopHooks\x1a9\n" +
+	"\x0ehas_loop_hooks\x18\x10 \x01(\bR\fhasLoopHooks\x12&\n" +
+	"\x0fhas_index_hooks\x18\x11 \x01(\bR\rhasIndexHooks\x1a9\n" +
 	"\vParamsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x86\x02\n" +

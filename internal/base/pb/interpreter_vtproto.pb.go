@@ -51,6 +51,18 @@ func (m *Program) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasIndexHooks {
+		i--
+		if m.HasIndexHooks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.HasLoopHooks {
 		i--
 		if m.HasLoopHooks {
@@ -3016,6 +3028,9 @@ func (m *Program) SizeVT() (n int) {
 	if m.HasLoopHooks {
 		n += 3
 	}
+	if m.HasIndexHooks {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4680,6 +4695,26 @@ func (m *Program) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLoopHooks = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasIndexHooks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasIndexHooks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -120,7 +120,7 @@ func (p *Program) compileExpression(text string, frame guard.Frame) (*expression
 		definition.Params = append(definition.Params, &syntax.Ident{Name: v.name})
 	}
 	file := &syntax.File{Path: source.ExpressionFile, Stmts: []syntax.Stmt{definition}, Options: source.Options}
-	guard.RewriteFile(file, true)
+	guard.RewriteFile(file, guard.RewriteOptions{HasLoopHooks: true, HasIndexHooks: true})
 	scope := p.getModule(frame).scope
 	compiled, err := starlark.FileProgram(file, scope.Has)
 	if err != nil {

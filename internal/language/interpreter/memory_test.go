@@ -119,7 +119,7 @@ def main():
         for text in ["a" * (index % 100), "b"]:
             (lambda: {key: [text + other for other in (key, "c")] for key in ["d"]})()`)
 	var err error
-	f.compiled.HasLoopHooks = false
+	f.compiled.HasLoopHooks, f.compiled.HasIndexHooks = false, false
 	f.program, err = LoadProgram(t.Context(), f.compiled, fakeWorkspace{})
 	require.NoError(t, err)
 	f.resetThread(f.program.GetMainEntry())
@@ -164,4 +164,16 @@ func TestReplayIgnoresTheMemoryLimitOfAThread(t *testing.T) {
 	f := newFixture(t, "def main(): return len([str(index % 10) * (8 << 20) for index in range(170)])")
 	f.isReplaying = true
 	require.Equal(t, "170", f.runToResult())
+}
+
+// The expected count is that of 482894e7, whose programs have hooks for loops but none for subscripts.
+func TestProgramWithOnlyLoopHooksKeepsItsStepCounts(t *testing.T) {
+	f := newFixture(t, `def main(): return [(lambda: "abc"[index % 3])() + "abc"[1] for index in range(100)]`)
+	stored := &pb.Program{MainFile: f.compiled.MainFile, Modules: f.compiled.Modules, Functions: f.compiled.Functions, HasLoopHooks: true}
+	var err error
+	f.program, err = LoadProgram(t.Context(), stored, fakeWorkspace{})
+	require.NoError(t, err)
+	f.resetThread(f.program.GetMainEntry())
+	f.runToResult()
+	require.EqualValues(t, 4268, f.thread.meter.GetStepCount())
 }

@@ -80,7 +80,7 @@ func (t functionTable) GetFunctionIndex(function *starlark.Function) (uint32, bo
 func (t functionTable) GetFunction(index uint32) starlark.Value { return t.functions[index] }
 
 // CompileProgram parses and resolves mainFile and all that it loads. Paths are relative to the workspace.
-// It fills the fields main_file, modules, functions and has_loop_hooks. Errors begin with file:line:column.
+// It fills the fields main_file, modules, functions, has_loop_hooks and has_index_hooks. Errors begin with file:line:column.
 func CompileProgram(mainFile string, readFile func(path string) ([]byte, error)) (*pb.Program, error) {
 	mainFile, err := source.CleanPath(mainFile)
 	if err != nil {
@@ -94,7 +94,7 @@ func CompileProgram(mainFile string, readFile func(path string) ([]byte, error))
 	if err != nil {
 		return nil, err
 	}
-	return &pb.Program{MainFile: mainFile, Modules: modules, Functions: index.ListFunctions(), HasLoopHooks: true}, nil
+	return &pb.Program{MainFile: mainFile, Modules: modules, Functions: index.ListFunctions(), HasLoopHooks: true, HasIndexHooks: true}, nil
 }
 
 // LoadProgram compiles a program, runs and freezes its top-level code, and checks its main function.
@@ -118,7 +118,8 @@ func LoadProgram(ctx context.Context, program *pb.Program, workspace Workspace) 
 		operationPermits: guard.NewOperationPermits(),
 		siteBreakpoints:  make([]atomic.Pointer[[]*breakpoint], len(index.Sites)),
 	}
-	l := &loader{program: p, ctx: ctx, hasLoopHooks: program.GetHasLoopHooks()}
+	l := &loader{program: p, ctx: ctx}
+	l.rewriteOptions = guard.RewriteOptions{HasLoopHooks: program.GetHasLoopHooks(), HasIndexHooks: program.GetHasIndexHooks()}
 	l.meter = guard.NewMeter(l)
 	p.loaderMeter = l.meter
 	l.meter.Thread.Load = func(_ *starlark.Thread, name string) (starlark.StringDict, error) {
@@ -157,9 +158,8 @@ type loader struct {
 	ctx     context.Context
 	meter   *guard.Meter
 	// numberCount is the number of calls of recordNumber.
-	numberCount int
-	// hasLoopHooks is as in pb.Program.
-	hasLoopHooks bool
+	numberCount    int
+	rewriteOptions guard.RewriteOptions
 }
 
 func (l *loader) getProgram() *Program { return l.program }
@@ -204,7 +204,7 @@ func (l *loader) loadModule(path string) (*module, error) {
 	}
 	predeclared := maps.Clone(getBuiltins())
 	predeclared[guard.MeterName] = l.meter
-	guard.RewriteFile(file, l.hasLoopHooks)
+	guard.RewriteFile(file, l.rewriteOptions)
 	_, err := l.meter.RunMetered(func() (starlark.Value, error) {
 		compiled, err := starlark.FileProgram(file, predeclared.Has)
 		if err != nil {

@@ -27,7 +27,7 @@ func executeSource(text string, m *Meter) (string, error) {
 	if m != nil {
 		thread, predeclared, m.OperationPermits = &m.Thread, NewBuiltins(), NewOperationPermits()
 		predeclared[MeterName] = m
-		RewriteFile(file, true)
+		RewriteFile(file, RewriteOptions{HasLoopHooks: true, HasIndexHooks: true})
 	}
 	predeclared["struct"] = starlark.NewBuiltin("struct", starlarkstruct.Make)
 	predeclared["measure"] = starlark.NewBuiltin("measure", func(*starlark.Thread, *starlark.Builtin, starlark.Tuple, []starlark.Tuple) (starlark.Value, error) {

@@ -10,7 +10,7 @@ import (
 
 // newLoopHook returns `iterable ^ $meter`. position is that of the keyword for.
 func (r rewriter) newLoopHook(iterable syntax.Expr, position syntax.Position) syntax.Expr {
-	if !r.hasLoopHooks {
+	if !r.options.HasLoopHooks {
 		return iterable
 	}
 	return &syntax.BinaryExpr{X: iterable, Op: syntax.CIRCUMFLEX, OpPos: position, Y: r.newMeterReference(position)}

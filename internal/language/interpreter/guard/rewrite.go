@@ -31,13 +31,19 @@ var operatorHooks = map[syntax.Token]string{
 // rewriter rewrites the code of one function.
 type rewriter struct {
 	// noPosition is a position without a line, so that a hook adds no entry to the line table.
-	noPosition             syntax.Position
-	isLambda, hasLoopHooks bool
+	noPosition syntax.Position
+	isLambda   bool
+	options    RewriteOptions
 }
 
-// RewriteFile adds the hooks to a file that has not been resolved. hasLoopHooks is as in pb.Program.
-func RewriteFile(file *syntax.File, hasLoopHooks bool) {
-	rewriter{noPosition: syntax.MakePosition(&file.Path, 0, 0), hasLoopHooks: hasLoopHooks}.rewriteStatements(file.Stmts)
+// RewriteOptions selects the hooks that stored programs may lack. The fields are as in pb.Program.
+type RewriteOptions struct {
+	HasLoopHooks, HasIndexHooks bool
+}
+
+// RewriteFile adds the hooks to a file that has not been resolved.
+func RewriteFile(file *syntax.File, options RewriteOptions) {
+	rewriter{noPosition: syntax.MakePosition(&file.Path, 0, 0), options: options}.rewriteStatements(file.Stmts)
 }
 
 // NewSiteHook returns an expression that calls Observer.ReachSite and is true. It is valid inside a def.
@@ -177,7 +183,7 @@ func (r rewriter) rewriteExpression(expression syntax.Expr) syntax.Expr {
 		e.Cond, e.True, e.False = r.rewriteExpression(e.Cond), r.rewriteExpression(e.True), r.rewriteExpression(e.False)
 	case *syntax.IndexExpr:
 		e.X, e.Y = r.rewriteExpression(e.X), r.rewriteKey(e.Y, e.Lbrack)
-		if key, _ := e.Y.(*syntax.Literal); r.hasLoopHooks && (key == nil || isNumber(key)) {
+		if key, _ := e.Y.(*syntax.Literal); r.options.HasIndexHooks && (key == nil || isNumber(key)) {
 			return r.newHook("indexed", e, e.Lbrack)
 		}
 	case *syntax.SliceExpr:
@@ -200,7 +206,7 @@ func (r rewriter) rewriteExpression(expression syntax.Expr) syntax.Expr {
 		}
 	case *syntax.LambdaExpr:
 		r.rewriteArguments(e.Params, false)
-		body := rewriter{noPosition: r.noPosition, isLambda: true, hasLoopHooks: r.hasLoopHooks}.rewriteExpression(e.Body)
+		body := rewriter{noPosition: r.noPosition, isLambda: true, options: r.options}.rewriteExpression(e.Body)
 		e.Body = &syntax.BinaryExpr{X: newCall(enterName, e.Lambda), Op: syntax.AND, Y: body}
 	case *syntax.Comprehension:
 		return r.rewriteComprehension(e)
