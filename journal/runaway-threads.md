@@ -148,7 +148,7 @@ quadratic, so its iterator ends once the operation is abandoned.
 
 ## What remains
 
-- A rehash still has no safe point if a function's `**` parameter or an iterable of unknown length causes it.
+- A rehash still has no safe point if a function's `**` parameter or a set method with an argument of over 16 million elements causes it.
 - Builtins that grow their own buffers (`json.decode`, `join`, a comprehension) still copy in one
   `memmove`. That is the probable cause of the 350 ms beside JSON, and of its one incomplete stop.
 - An aborted thread's operation runs to its end, and a query of a stopped thread waits for it.

@@ -88,7 +88,7 @@ func checkHashTableConstructor(m *Meter, arguments starlark.Tuple, keywords []st
 	if len(arguments) == 0 {
 		return m.prepareKeys(nil, 0, len(keywords))
 	}
-	keyCount := min(starlark.Len(arguments[0]), maximumLength) + len(keywords)
+	keyCount := min(max(starlark.Len(arguments[0]), 0), maximumLength) + len(keywords)
 	if err := m.reserveMemory(multiplySizes(keyCount, value.EntrySize)); err != nil {
 		return err
 	}

@@ -3,11 +3,15 @@ package guard
 import (
 	"go.starlark.net/starlark"
 
+	"allstop/internal/base/limits"
 	"allstop/internal/language/interpreter/value"
 )
 
 // shortLength is the length up to which a builtin may iterate without polling.
 const shortLength = 1024
+
+// maximumElementCount is the length of the longest list.
+const maximumElementCount = limits.ObjectSize / value.ElementSize
 
 // meteredIterable lets a builtin of the interpreter reach safe points, and checks the elements
 // before the builtin sees them. After an error the iteration ends early and the execution is cancelled.
@@ -57,6 +61,19 @@ func (i *meteredIterator) Next(element *starlark.Value) bool {
 	}
 	m.cancelOnError(err)
 	return err == nil
+}
+
+// countElements returns the length of iterable, but at most maximumElementCount+1.
+func (m *Meter) countElements(iterable starlark.Iterable) (count int, err error) {
+	iterator := iterable.Iterate()
+	defer iterator.Done()
+	var element starlark.Value
+	for err == nil && count <= maximumElementCount && iterator.Next(&element) {
+		if count++; count%shortLength == 0 {
+			err = m.ChargeBytes(shortLength * value.ElementSize)
+		}
+	}
+	return count, err
 }
 
 // wrapIterable returns a substitute for v that polls, if v is a long iterable.

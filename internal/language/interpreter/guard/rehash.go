@@ -105,11 +105,24 @@ func (m *Meter) endDictComprehension() *starlark.Dict {
 
 // prepareKeys replaces the arguments of a builtin that adds up to addedCount keys to a table of length
 // entries. If that may rehash, it checks all keys now, so that the builtin can be a long operation.
+// addedCount excludes the arguments of unknown length, which prepareKeys counts itself.
 func (m *Meter) prepareKeys(arguments starlark.Tuple, length, addedCount int) error {
+	largestCount := 0
+	for _, argument := range arguments {
+		count := starlark.Len(argument)
+		if iterable, isIterable := argument.(starlark.Iterable); isIterable && count < 0 {
+			var err error
+			if count, err = m.countElements(iterable); err != nil {
+				return err
+			}
+			addedCount += count
+		}
+		largestCount = max(largestCount, count)
+	}
 	isLong := m.OperationPermits != nil && mayRehash(length, addedCount)
 	for index, argument := range arguments {
 		arguments[index] = m.wrapKeys(argument)
-		if keys, isMetered := arguments[index].(meteredIterable); isMetered && isLong && keys.Len() >= 0 && keys.Len() <= maximumKeyCount {
+		if keys, isMetered := arguments[index].(meteredIterable); isMetered && isLong && largestCount <= maximumElementCount {
 			if err := keys.checkAllElements(); err != nil {
 				return err
 			}
