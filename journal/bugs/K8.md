@@ -6,10 +6,10 @@ Ids: K8. Tier 2. Status: partly fixed (the race of the signal freezer)
 
 **Symptom** LeakSanitizer had a fatal error. A traced `restart` also failed a sanitizer program.
 
-**Cause** From reading, not reproduced: the freezer checks `hasSanitizer` and then seizes the thread. If it is descheduled in between, the process can exec a sanitizer program and reach its leak check, whose tracer then cannot attach.
+**Cause** The freezer checks `hasSanitizer` and then seizes the thread. If it is descheduled in between, the process can exec a sanitizer program and reach its leak check, whose tracer then cannot attach. A test that forces this order gets the same fatal error; whether the one failure under load had this cause is not known.
 
 **Fix** A traced local run now has the seccomp filter of the nodes, so the client releases a process that the command attaches to. The race is left: Linux has no seize that is conditional on the process being unchanged, and a second check after the seize comes too late for a tracer that is already attaching. `SIGSTOP` before the seize would close the window, but parents can observe it. The cgroup freezer is not affected.
 
-**Test** `TestCommandThatRecordsCrashesCanUseLeakSanitizer` in `internal/exec/command` shows the traced restart. The race did not show in ten runs (200 programs) of `TestInPlaceFreezesDoNotDisturbTracers/cc/signal` on four cores, at a load average of about 135.
+**Test** `TestCommandThatRecordsCrashesCanUseLeakSanitizer` in `internal/exec/command` shows the traced restart. `TestDelayedSeizeDoesNotFailLeakSanitizer` is expected to fail: it delays the freezer after its check, and blocks the `PTRACE_ATTACH` of a real LeakSanitizer with a seccomp listener until the seize is done. The program failed in 60 of 60 runs, and in 0 of 5 with the delay before the check. Unforced, the race did not show in ten runs (200 programs) of `TestInPlaceFreezesDoNotDisturbTracers/cc/signal` on four cores, at a load average of about 135.
 
 **Cost** A daemon that a traced run leaves keeps the filter, and can neither attach a tracer nor gain privileges.

@@ -70,6 +70,8 @@ func (f *cgroupFreezer) thawProcesses(*tracing.Tracer) error {
 // SIGSTOP and SIGCONT, which its process and its parent can observe.
 type signalFreezer struct {
 	supervisorPID int
+	// isExcluded reports whether thread tid must not be seized while it runs.
+	isExcluded func(tid int) bool
 	// batchDone is nil unless the tracer is asking threads to stop.
 	batchDone <-chan struct{}
 	// signalled holds the processes that need SIGCONT, parents first. It excludes processes that had stopped
@@ -161,7 +163,7 @@ func (f *signalFreezer) holdSignalledThreads(t *tracing.Tracer, threads []kernel
 // interruptThreads asks tids to stop, unless an earlier batch is unfinished.
 func (f *signalFreezer) interruptThreads(t *tracing.Tracer, tids []int) {
 	if f.batchDone == nil && len(tids) > 0 {
-		f.batchDone = t.InterruptThreads(tids, hasSanitizer)
+		f.batchDone = t.InterruptThreads(tids, f.isExcluded)
 	}
 	if f.batchDone != nil {
 		select {

@@ -41,7 +41,7 @@ func (p *linuxPlatform) startSupervisor() (*supervisorHandle, error) {
 	if cgroups != nil {
 		s.freezer = &cgroupFreezer{cgroup: s.cgroup}
 	} else {
-		s.freezer = &signalFreezer{supervisorPID: s.process.Process.Pid, signalledPIDs: map[int]bool{}}
+		s.freezer = &signalFreezer{supervisorPID: s.process.Process.Pid, isExcluded: hasSanitizer, signalledPIDs: map[int]bool{}}
 	}
 	config := supervisor.Config{Cgroup: s.cgroup, IsIsolated: view != nil, IsInPlace: p.isInPlace}
 	if view != nil {
