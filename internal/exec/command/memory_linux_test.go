@@ -1,6 +1,8 @@
 package command
 
 import (
+	"os"
+	"path/filepath"
 	"strconv"
 	"syscall"
 	"testing"
@@ -8,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"allstop/test/harness/knownbug"
 )
 
 // runAllocator keeps sizeText mebibytes resident for a second.
@@ -60,4 +64,27 @@ func TestKillIsNotOutOfMemory(t *testing.T) {
 	command.KillProcesses()
 	waitForClose(t, command.Done(), "the exit")
 	require.Equal(t, Exit{Code: KilledExitCode, Signal: 9, IsKilledOnRequest: true}, command.GetExit())
+}
+
+// The supervisor is stopped during the peak, which therefore lies between two samples.
+func TestMemoryLimitAppliesBetweenSamples(t *testing.T) {
+	command := newTestCommand(t, newTestGroup(t))
+	require.NoError(t, command.StartProcess(t.Context(), Process{
+		Argv: []string{"sh", "-c", `until [ -e start ]; do sleep 0.01; done; "$SELF" 128; echo $?`},
+		Env:  []string{"SELF=" + getExecutable(t), roleVariable + "=allocator"}, MemoryLimit: 64 << 20,
+	}))
+	supervisorProcess := command.tree.(*supervisedTree).supervisor.process.Process
+	func() {
+		require.NoError(t, supervisorProcess.Signal(unix.SIGSTOP))
+		defer func() { require.NoError(t, supervisorProcess.Signal(unix.SIGCONT)) }()
+		waitUntil(t, "the stop of all threads of the supervisor", func() bool {
+			var info unix.Siginfo
+			return unix.Waitid(unix.P_PID, supervisorProcess.Pid, &info, unix.WSTOPPED|unix.WNOHANG|unix.WNOWAIT, nil) == nil && info.Signo != 0
+		})
+		require.NoError(t, os.WriteFile(filepath.Join(command.GetDirectory(), "start"), nil, 0o644))
+		waitUntil(t, "the exit code of the allocator", func() bool { return readStdout(command) != "" })
+	}()
+	waitForClose(t, command.Done(), "the exit")
+	require.Contains(t, []string{"0\n", "137\n"}, readStdout(command))
+	knownbug.ExpectFailure(t, "K26", true, command.GetExit().IsOutOfMemory)
 }
