@@ -11,8 +11,8 @@ Ids: K32. Tier 2. Status: partly fixed (such a stop is still announced as partia
 **Fix.** Since K19, `refresh` also completes a stop during which the shard moved. A shorter replay needs a prepared owner, which was not built. Packet loss was not measured again.
 
 No fix can make every such stop complete within 300 ms. A thread may be shown as stopped only after its node has said so, and packet loss can delay that answer without bound.
-A replay takes as long as the computation since the last `continue_as`. Freezing it and listing the thread as queued would complete the stop, but a complete stop is never refreshed, so the variables that recovery must bring back would stay hidden.
+A replay takes as long as the computation since the last `continue_as`. Freezing it and listing the thread as queued would complete the stop, if a later revision then brought back its variables. An independent check found that possible; it was not built.
 
-**Test.** `TestStopIsCompleteBesideAReplay`, an expected failure.
+**Test.** `TestStopIsCompleteDuringReplayToACheckpoint` shows the replay on real processes. An earlier unit test fed the coordinator a `lost` thread and expected a complete stop. The same check found that no correct fix could pass it, so it was removed.
 
 **Cost.** None.

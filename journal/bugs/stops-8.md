@@ -14,6 +14,6 @@ against 0 of 8 for the unchanged code on the same cores at the same time. Storms
 
 Both can hold only if a partial stop goes on with its rounds among the nodes that it shows as `unconfirmed`. That was not built, and it would not suffice:
 at 230 ms the coordinator cannot tell a silent node from a slow one that is about to report more hits. If it publishes, and the user resumes without a `refresh`, the slow node's hits need a second epoch ([K31](K31.md)). If it waits, a silent node makes the stop late.
-Without a bound on the delay of a live node, no rule keeps both promises in every run.
+Without a bound on the delay of a live node, no rule keeps both promises in every run. An independent check found this a failed attempt, not an impossibility: the promise of one epoch already excepts a stalled node, and the deadline has no exception.
 
 **Test.** `TestNodeThatFallsSilentInADeliveryRoundDoesNotDelayTheStop`, an expected failure.

@@ -84,5 +84,5 @@ def main():
 	cluster.WaitForLog(build, "saved")
 	cluster.RunAllstop("restart", build, "1").RequireSuccess(t)
 	// On a loaded host the pause may miss the replay.
-	knownbug.AllowFailure(t, "core-40", true, harness.DecodeJSON[dapclient.Snapshot](t, cluster.RunAllstop("pause", build, "--json").RequireSuccess(t)).Complete)
+	knownbug.AllowFailure(t, "core-40 and K32", true, harness.DecodeJSON[dapclient.Snapshot](t, cluster.RunAllstop("pause", build, "--json").RequireSuccess(t)).Complete)
 }

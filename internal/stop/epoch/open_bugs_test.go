@@ -10,17 +10,6 @@ import (
 	"allstop/test/harness/knownbug"
 )
 
-func TestStopIsCompleteBesideAReplay(t *testing.T) {
-	f := newFixture(t, 1)
-	f.pauseBuild()
-	report := f.newReport(0)
-	report.Shards[0].Threads[0].State = pb.ThreadState_THREAD_STATE_LOST
-	f.sendReport(0, report)
-	f.advanceTime(epoch.StopTimeout)
-	require.True(t, f.IsStopped())
-	knownbug.ExpectFailure(t, "K32", true, f.GetRevision().Snapshot.Complete)
-}
-
 func TestNodeThatFallsSilentInADeliveryRoundDoesNotDelayTheStop(t *testing.T) {
 	f := stopWithMessageInFlight(t, 0)
 	require.NotNil(t, f.getDirective(1).DeliveryRound)
