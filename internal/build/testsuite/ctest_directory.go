@@ -30,24 +30,37 @@ foreach(name IN LISTS names)
 endforeach()
 `
 	// testRecordingScript precedes the project's scripts in a listing, and records each call of the command %[1]s.
-	// The script %[2]s may set values to further arguments, which precede those of the call in its record.
+	// The script %[2]s may append further arguments to values, the record of the call.
 	testRecordingScript = `function(%[1]s)
   set(values "")
   set(references "")
-  %[2]s
   math(EXPR last_index "${ARGC} - 1")
   foreach(index RANGE ${last_index})
     string(APPEND values " [=========[\n${ARGV${index}}]=========]")
     string(APPEND references " \"\${ARGV${index}}\"")
   endforeach()
+  %[2]s
   file(APPEND "${ALLSTOP_RECORDS}/tests.cmake" "%[1]s(${values})\n")
   cmake_language(EVAL CODE "_%[1]s(${references})")
 endfunction()
 `
 	// discoveryDirectoryScript makes a recorded call of discover_tests run its command in the directory of the original call.
+	// It appends that directory as an absolute path, since the last WORKING_DIRECTORY in DISCOVERY_PROPERTIES takes effect.
 	discoveryDirectoryScript = `execute_process(COMMAND pwd -P OUTPUT_VARIABLE directory)
   string(REGEX REPLACE "\n$" "" directory "${directory}")
-  set(values " DISCOVERY_PROPERTIES WORKING_DIRECTORY [=========[\n${directory}]=========]")`
+  set(keyword "")
+  set(previous_argument "")
+  set(working_directory "")
+  foreach(index RANGE ${last_index})
+    if(ARGV${index} MATCHES "^(COMMAND|CONFIGURATIONS|DISCOVERY_(ARGS|MATCH|PROPERTIES)|TEST_(NAME|ARGS|PROPERTIES))$")
+      set(keyword "${ARGV${index}}")
+    elseif(keyword MATCHES "^DISCOVERY_PROPERTIES$" AND previous_argument MATCHES "^WORKING_DIRECTORY$")
+      set(working_directory "${ARGV${index}}")
+    endif()
+    set(previous_argument "${ARGV${index}}")
+  endforeach()
+  cmake_path(APPEND directory "${working_directory}")
+  string(APPEND values " DISCOVERY_PROPERTIES WORKING_DIRECTORY [=========[\n${directory}]=========]")`
 	// settingsRecordingScript follows the project's scripts in a listing.
 	settingsRecordingScript = environmentScript + `file(WRITE "${ALLSTOP_RECORDS}/resource_file" "${CTEST_RESOURCE_SPEC_FILE}")
 `
