@@ -77,6 +77,9 @@ func isTokenStart(line []byte, column int) bool {
 		return true
 	case column > len(line), line[column-1] <= ' ':
 		return false
+	case bytes.HasSuffix(line[:column], []byte("default")):
+		// Clang locates the body of a defaulted function at the last character of the keyword.
+		return true
 	}
 	return column == 1 || !wordInteriorPattern.Match(line[column-2:column])
 }
