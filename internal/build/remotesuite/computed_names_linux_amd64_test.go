@@ -59,3 +59,12 @@ func TestGoProgramThatListsItsEnvironmentIsFound(t *testing.T) {
 	require.True(t, mayReadWithheldVariable(t, withheld, compileCommand, prefix+"func main() { os.Exit(len(os.Environ())) }"))
 	require.False(t, mayReadWithheldVariable(t, withheld, compileCommand, prefix+"func main() { os.Exit(len(os.Args)) }"))
 }
+
+func TestProfiledProgramMayUseTheThirdArgumentOfMain(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	harness.SkipWithoutPrograms(t, "cc")
+	withheld := withholdOneVariable(t)
+	for _, flags := range []string{"-pg", "-pg -O2 -s", "-pg -mfentry", "-pg -fno-pie -no-pie"} {
+		assert.True(t, mayReadWithheldVariable(t, withheld, "cc -xc -o program - "+flags, "int main(int n, char **a, char **e) { return **e; }"), flags)
+	}
+}

@@ -17,6 +17,9 @@ var branchMarker = []byte{0xf3, 0x0f, 0x1e, 0xfa}
 // assignmentOperations write their first operand without reading it.
 var assignmentOperations = []x86asm.Op{x86asm.MOV, x86asm.MOVQ, x86asm.MOVSX, x86asm.MOVSXD, x86asm.MOVZX, x86asm.LEA, x86asm.POP, x86asm.CVTTSD2SI}
 
+// profilingFunctionNames are called at the start of each function under -pg. Unlike other library functions, they preserve RDX.
+var profilingFunctionNames = []string{"mcount", "_mcount", "__fentry__"}
+
 // machineCode is the section .text of an x86-64 program, which begins at the virtual address startAddress.
 type machineCode struct {
 	content      []byte
@@ -28,6 +31,9 @@ func usesEnvironmentArgument(program *elf.File, code machineCode, dynamicSymbols
 	if program.Machine != elf.EM_X86_64 {
 		return false
 	}
+	if slices.ContainsFunc(dynamicSymbols, isProfilingImport) && hasInterpreter(program) {
+		return true
+	}
 	symbols, _ := program.Symbols() // A stripped program has none.
 	for _, table := range [][]elf.Symbol{dynamicSymbols, symbols} {
 		if index := slices.IndexFunc(table, func(symbol elf.Symbol) bool { return symbol.Name == "main" }); index >= 0 {
@@ -35,6 +41,10 @@ func usesEnvironmentArgument(program *elf.File, code machineCode, dynamicSymbols
 		}
 	}
 	return hasInterpreter(program) && code.readsThirdArgument(code.findMainAddress(program.Entry))
+}
+
+func isProfilingImport(symbol elf.Symbol) bool {
+	return symbol.Section == elf.SHN_UNDEF && slices.Contains(profilingFunctionNames, symbol.Name)
 }
 
 func hasInterpreter(program *elf.File) bool {
