@@ -39,3 +39,32 @@ func TestUnprivilegedUserHasNoFileCapabilitiesOnANode(t *testing.T) {
 func TestFileOwnerOnANodeChangesNoOutcome(t *testing.T) {
 	newAccountComparison(t).expectStatusMismatch("clients-38", "", "test $(stat -c %u .) = 0", "failed")
 }
+
+func TestUserIDVariableOnANodeChangesNoOutcome(t *testing.T) {
+	harness.SkipWithoutPrograms(t, "perl")
+	log := newAccountComparison(t).requireResultsOfCTest("", "",
+		scriptTest{name: "arithmetic", script: `bash -c '((UID == 0))'`},
+		scriptTest{name: "perl", script: `perl -e 'exit($> != 0)'`},
+		scriptTest{name: "substitution", script: `test "$(echo 1)" = 1`})
+	require.Contains(t, log, "substitution: it ran on node-")
+}
+
+// newRootClientComparison returns a comparison whose client runs as root, unlike its nodes.
+func newRootClientComparison(t *testing.T) *comparison {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can run the client and the nodes under two accounts")
+	}
+	harness.SkipWithoutPrograms(t, "cmake", "ninja")
+	t.Parallel()
+	return &comparison{t: t, configPath: harness.StartWrappedCluster(t, harness.UnprivilegedID, harness.GetAccountChange()...).ConfigPath}
+}
+
+func TestFileModeChangeOfARootUserChangesNoOutcome(t *testing.T) {
+	log := newRootClientComparison(t).requireResultsOfCTest("", "",
+		scriptTest{name: "unit", script: "echo 1 >file; chmod 444 file; ! echo 2 >file"}, scriptTest{name: "ordinary", script: "true"})
+	require.Contains(t, log, "ordinary: it ran on node-")
+}
+
+func TestRootUserCanWriteAReadOnlyFileOnANode(t *testing.T) {
+	newRootClientComparison(t).expectStatusMismatch("recheck-10", "echo 1 >template; chmod 444 template", "rm -f file; cp template file; ! echo 2 >file", "failed")
+}

@@ -21,20 +21,28 @@ import (
 var (
 	accountFunctionNames = []string{"getuid", "geteuid", "getresuid", "getgid", "getegid", "getresgid", "process.uid", "process.euid"}
 	accountProgramNames  = []string{"id", "whoami", "groups"}
-	// accountVariablePattern matches the variables in which Bash has the uid.
-	accountVariablePattern = regexp.MustCompile(`\$\{?UID\b|\bEUID\b`)
+	// accountVariablePattern matches the variables in which Bash, or Perl with the module English, has the uid.
+	accountVariablePattern = regexp.MustCompile(`\bE?UID\b|\$(REAL|EFFECTIVE)_USER_ID\b`)
+	// perlAccountVariables have other meanings in other languages, so they count only for a test that runs Perl.
+	perlAccountVariables = []string{"$<", "$>", "$(", "$)"}
 )
 
 // identityQueries says which ids of its process some code may read.
-type identityQueries struct{ readsAccount, readsParent bool }
+type identityQueries struct {
+	readsAccount, readsAccountInPerl, readsParent bool
+	// changesFileMode is set if the code may rely on a permission error, which root does not get.
+	changesFileMode bool
+}
 
 // parseIdentityQueries takes a script or a table of symbol names.
 func parseIdentityQueries(code []byte) identityQueries {
 	lowercase := bytes.ToLower(code)
 	hasName := func(name string) bool { return bytes.Contains(lowercase, []byte(name)) }
 	return identityQueries{
-		readsAccount: slices.ContainsFunc(accountFunctionNames, hasName) || hasName("uid") && accountVariablePattern.Match(code),
-		readsParent:  hasName("getppid"),
+		readsAccount:       slices.ContainsFunc(accountFunctionNames, hasName) || (hasName("uid") || hasName("_user_id")) && accountVariablePattern.Match(code),
+		readsParent:        hasName("getppid"),
+		readsAccountInPerl: slices.ContainsFunc(perlAccountVariables, hasName),
+		changesFileMode:    hasName("chmod"),
 	}
 }
 
@@ -60,8 +68,10 @@ func (r *testRun) findIdentityDependency(run *testsuite.Run, verification *userf
 	if verification.UsedNetwork {
 		return ""
 	}
+	usesPerl := slices.ContainsFunc(verification.UsedPaths, func(name string) bool { return strings.HasPrefix(path.Base(name), "perl") })
 	differs := func(queries identityQueries) bool {
-		return queries.readsParent || queries.readsAccount && verification.HasOtherAccount
+		dependsOnAccount := queries.readsAccount || queries.readsAccountInPerl && usesPerl || queries.changesFileMode && os.Geteuid() == 0
+		return queries.readsParent || dependsOnAccount && verification.HasOtherAccount
 	}
 	const explanation = " may read an id of its process that differs on a node"
 	if differs(parseIdentityQueries([]byte(strings.Join(r.test.Argv, " ")))) {
