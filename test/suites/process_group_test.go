@@ -25,3 +25,9 @@ func TestCTestTestIsNotAProcessGroupLeader(t *testing.T) {
 	result := harness.RunCommand(t, c.newCommand(directory, harness.GetBinary(), "test", "-C", "build", "--json"))
 	require.Equal(t, expected, harness.DecodeJSON[summary](t, result.Stdout).getStatuses(), result.Stderr)
 }
+
+func TestCTestTestCanReturnToItsProcessGroup(t *testing.T) {
+	harness.SkipWithoutPrograms(t, "cc")
+	const setupScript = `echo 'int main(void) { int group_id = getpgrp(); return setpgid(0, 0) || setpgid(0, group_id); }' | cc -include unistd.h -xc -o ../program -`
+	newComparison(t).expectStatusMismatch("recheck-5", setupScript, "exec ../program", "passed")
+}

@@ -40,3 +40,13 @@ func TestTemporaryFileOfAFailedTestReachesTheClient(t *testing.T) {
 	_, err := os.Stat(temporaryDirectory + "/report")
 	knownbug.ExpectFailure(t, "clients-37", true, err == nil)
 }
+
+func TestLabelledTestWithASocketPassesBesideAnExistingTemporaryDirectory(t *testing.T) {
+	c := newComparison(t)
+	c.variables = append(c.variables, "TMPDIR="+c.createProject(nil, "mkdir suite"))
+	readNumber, requestCount := startCountingServer(t)
+	directory := c.createCMakeProject("", "", scriptTest{name: "unit", script: "echo " + readNumber + `; mkdir -p "$TMPDIR/suite"`})
+	statuses, log := c.runOnPool(directory, "--label", "os=linux")
+	require.EqualValues(t, 1, requestCount.Load(), log)
+	knownbug.ExpectFailure(t, "recheck-7", map[string]string{"unit": "passed"}, statuses)
+}
