@@ -8,7 +8,7 @@ Ids: core-15. Tier 2. Status: partly fixed (for a thread that read the clock dur
 
 **Cause.** A clock that was ahead waited for the others.
 
-**Fix.** At the resume the node sets its clock back. Sleeps and timeouts that began during the lead count from the build's reading, and deadlines stay. A thread's `get_time_ms` never decreases, also after a move or recovery.
+**Fix.** When it learns of the stop or the resume, the node sets its clock back. Sleeps and timeouts that began during the lead count from the build's reading, and deadlines stay. A thread's `get_time_ms` never decreases, also after a move or recovery.
 
 **What is left, and why.** The thread has read a time that is ahead of the build clock. Its readings cannot both never decrease, advance at the full rate, and agree with those of other threads again, unless all other clocks jump forward.
 A reduced rate would only trade equal readings for a longer disagreement. It was not attempted.

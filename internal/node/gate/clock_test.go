@@ -48,3 +48,28 @@ func TestClosedGateAdoptsTheBuildClock(t *testing.T) {
 		})
 	}
 }
+
+func TestLateStopDropsTheClockLead(t *testing.T) {
+	for name, directive := range map[string]*pb.Directive{
+		"pause":                     {Mode: pb.Mode_MODE_STOP},
+		"hit on another node":       {Mode: pb.Mode_MODE_STOP, Coalesce: true},
+		"step":                      {Mode: pb.Mode_MODE_STEP, Step: &pb.Step{Id: 1}},
+		"resume with a pending hit": {Mode: pb.Mode_MODE_RUN},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runGateTest(t, func(t *testing.T, f *fixture) {
+				f.hasThreads = true
+				f.passTime(30 * time.Second)
+				if directive.Mode == pb.Mode_MODE_RUN {
+					f.gate.AddHit(&pb.Hit{Thread: 1}, nil)
+					f.gate.AdvanceStop()
+					f.passTime(time.Second)
+				}
+				directive.Sequence, directive.Epoch, directive.ClockNs = f.sequence+1, 1, int64(time.Second)
+				f.gate.ApplyDirective(1, directive, true, time.Now())
+				f.passTime(time.Second)
+				require.InDelta(t, directive.ClockNs, f.gate.config.Clock.ReadNs(), float64(coalescingWindow))
+			})
+		})
+	}
+}

@@ -163,8 +163,8 @@ func TestNodeThatMissedAStopReturnsToTheBuildClockUnlessAThreadCouldSeeThat(t *t
 			clock := f.gate.config.Clock
 			f.hasThreads = true
 			f.passTime(missedDuration)
-			f.sendDirective(mode, nil)
-			require.EqualValues(t, missedDuration, clock.ReadNs())
+			f.sendDirective(pb.Mode_MODE_RUN, nil)
+			require.EqualValues(t, missedDuration, clock.ReadNs(), "a repeated directive to run may have a stale reading")
 
 			f.hasThreads = false
 			alarm := clock.SetAlarm(int64(time.Second), func() {})

@@ -61,8 +61,9 @@ func (g *Gate) ApplyDirective(term ids.Term, directive *pb.Directive, hostsStep 
 	}
 	g.config.Host.AcceptDirective(directive, effects.Consumed)
 	if directive.Mode != pb.Mode_MODE_PROBE {
-		if !g.config.Host.HasThreads() {
-			// A node without a shard gets no directives, so its clock runs through the stops until it joins again.
+		if directive.Mode != pb.Mode_MODE_RUN || directive.Epoch != g.resumedEpoch || !g.config.Host.HasThreads() {
+			// The clock has run during a stop if the node learns of that late, or had no shard and so got no directives.
+			// A step, a replay or a probe reads it before the gate opens.
 			g.config.Clock.DropLead(directive.ClockNs)
 		}
 		g.pendingReport = nil
@@ -90,8 +91,8 @@ func (g *Gate) ApplyDirective(term ids.Term, directive *pb.Directive, hostsStep 
 func (g *Gate) moveGate(directive *pb.Directive) {
 	switch g.config.Participant.GetGate() {
 	case epoch.GateOpen:
-		if g.phase != Open || g.resumedEpoch != directive.Epoch {
-			// The node may have run through a stop, which it has learned of late or not at all.
+		if g.phase != Open {
+			// The clock may have gained a lead between the directive to stop and the end of Coalescing.
 			g.config.Clock.DropLead(directive.ClockNs)
 		}
 		g.resumedEpoch = directive.Epoch

@@ -9,6 +9,8 @@ import (
 const (
 	// maxClockLag is the lag of a node's clock, as it appears after a round trip, above which the node gets a new reading.
 	maxClockLag = 50 * time.Millisecond
+	// maxHitClockLag bounds how far the reading in a directive is behind the estimate. It is well below the lead that a node drops.
+	maxHitClockLag = 2 * maxClockLag
 	// maxClockCorrectionCount ends the corrections on a link whose round trip is longer than that.
 	maxClockCorrectionCount = 5
 )
@@ -34,8 +36,9 @@ func (c *buildClock) stopAt(now time.Time) { *c = buildClock{baseNs: c.readNs(no
 
 // limitHitClock returns the reading to which the nodes advance for a hit at hitClockNs. A lead above the error of the
 // coordinator's estimate is time that the hit's node has spent in a stop, which must not make timeouts fire on the others.
+// A lag above maxHitClockLag is the delay of the request or of a resume, which must not set their clocks back.
 func (c *Coordinator) limitHitClock(hitClockNs int64, now time.Time) int64 {
-	if readingNs := c.clock.readNs(now); hitClockNs-readingNs > int64(maxClockLag) {
+	if readingNs := c.clock.readNs(now); hitClockNs-readingNs > int64(maxClockLag) || readingNs-hitClockNs > int64(maxHitClockLag) {
 		return readingNs
 	}
 	return hitClockNs

@@ -23,3 +23,14 @@ func TestHitAfterAMissedStopDoesNotAdvanceOtherClocks(t *testing.T) {
 		}
 	}
 }
+
+func TestDelayedStopRequestDoesNotSetBackOtherClocks(t *testing.T) {
+	f := newFixture(t, 2)
+	f.advanceTime(5 * time.Second)
+	f.HandleStopRequest("node-0", &pb.StopRequest{Sequence: f.getDirective(0).Sequence, ClockNs: int64(time.Second)}, f.now)
+	directives := f.TakeEffects().Directives
+	require.NotEmpty(t, directives)
+	for _, broadcast := range directives {
+		require.EqualValues(t, 5*time.Second, broadcast.Directive.ClockNs)
+	}
+}
