@@ -25,6 +25,12 @@ func TestSuccessorIgnoresTheClocksOfLateNodes(t *testing.T) {
 		"the last stop is not saved": {saved, []*pb.GateStatus{newStatus(stop, 2, expected), newStatus(stop, 2, late)}},
 		"a node missed the resume":   {saved, []*pb.GateStatus{newStatus(run, 1, expected), newStatus(stop, 1, saved)}},
 		"a node waits at a hit":      {saved, []*pb.GateStatus{newStatus(run, 1, expected), {Mode: run, Epoch: 1, RunCount: 1, ClockNs: int64(saved), HasHits: true}}},
+
+		"a node resumed late":                     {saved, []*pb.GateStatus{newStatus(run, 1, expected), newStatus(run, 1, saved)}},
+		"a node resumed late and missed a stop":   {saved, []*pb.GateStatus{newStatus(stop, 2, expected), newStatus(run, 1, saved)}},
+		"a node resumed late and another has hit": {saved, []*pb.GateStatus{newStatus(run, 1, saved), {Mode: run, Epoch: 1, RunCount: 1, ClockNs: int64(expected), HasHits: true}}},
+		"a node missed the stop and the resume":   {saved, []*pb.GateStatus{newStatus(run, 1, expected), newStatus(run, 0, late)}},
+		"a node missed an unsaved stop":           {saved, []*pb.GateStatus{newStatus(stop, 2, expected), newStatus(run, 1, late)}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 2)

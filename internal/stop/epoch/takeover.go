@@ -146,7 +146,7 @@ func (c *Coordinator) finishProbing(now time.Time) {
 
 // estimateInheritedClock takes the saved reading if no node has gone beyond the open stop of record, which may be nil. Otherwise it takes
 // the lower median of the nodes' clocks, which ignores those that stopped late. A node that has missed a resume or waits at a hit
-// lags, and counts only if all do. Without any clock, it extrapolates the saved one.
+// lags, and counts only if all do. The median is raised to computeClockLowerBound. Without any clock, it extrapolates the saved one.
 func (c *Coordinator) estimateInheritedClock(record *pb.StopRecord, now time.Time) int64 {
 	saved := buildClock{baseNs: c.config.State.ClockNs}
 	if record != nil && !slices.ContainsFunc(c.takeover.statuses, func(status *pb.GateStatus) bool { return status.Epoch > record.Epoch }) {
@@ -162,7 +162,7 @@ func (c *Coordinator) estimateInheritedClock(record *pb.StopRecord, now time.Tim
 	}
 	if len(clocks) > 0 {
 		slices.Sort(clocks)
-		return max(saved.baseNs, clocks[(len(clocks)-1)/2])
+		return max(saved.baseNs, clocks[(len(clocks)-1)/2], c.computeClockLowerBound(now))
 	}
 	if len(laggingClocks) > 0 {
 		return max(saved.baseNs, slices.Max(laggingClocks))
@@ -171,6 +171,29 @@ func (c *Coordinator) estimateInheritedClock(record *pb.StopRecord, now time.Tim
 		saved.startTime = time.Unix(0, c.config.State.ClockUnixNs)
 	}
 	return saved.readNs(now)
+}
+
+// computeClockLowerBound returns a reading that the build clock has reached, or 0. It uses the nodes that know the latest epoch:
+// they have missed no stop, so their clocks can lag, after a late resume, but cannot lead.
+func (c *Coordinator) computeClockLowerBound(now time.Time) int64 {
+	latestEpoch := c.resumedEpoch
+	for _, status := range c.takeover.statuses {
+		latestEpoch = max(latestEpoch, status.Epoch)
+	}
+	var readings []int64
+	for _, clock := range c.takeover.clocks {
+		if clock.status.Epoch == latestEpoch {
+			readings = append(readings, clock.readNs(now))
+		}
+	}
+	switch {
+	case len(readings) == 0:
+		return 0
+	case latestEpoch > c.resumedEpoch:
+		// Each node in an open stop has at least the reading of that stop's directive.
+		return slices.Min(readings)
+	}
+	return slices.Max(readings)
 }
 
 // ExportState returns a function that computes the present state for a successor. The function
