@@ -12,7 +12,7 @@ import (
 func TestStepOverTheEndOfTheLastThreadResumesTheBuild(t *testing.T) {
 	for name, expectedPhase := range map[string]epoch.Phase{
 		"no thread": epoch.PhaseRunning, "other thread": epoch.PhaseStopped, "spawn in flight": epoch.PhaseStopped,
-		"late node": epoch.PhaseStopped, "pause": epoch.PhaseStopped,
+		"late node": epoch.PhaseStopped, "pause": epoch.PhaseStopped, "earlier hold": epoch.PhaseRunning,
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 2)
@@ -26,6 +26,9 @@ func TestStepOverTheEndOfTheLastThreadResumesTheBuild(t *testing.T) {
 				f.sendReport(1, otherReport)
 			}
 			f.advanceTime(epoch.StopTimeout)
+			if name == "earlier hold" {
+				f.HoldStop("alice")
+			}
 			step := f.stepThread(1)
 			if f.requestStop(0); name == "pause" {
 				f.pauseBuild()

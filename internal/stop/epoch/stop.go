@@ -205,8 +205,8 @@ func (c *Coordinator) publishIfReady(now time.Time) {
 		return
 	}
 	r := c.buildFirstRevision()
-	if c.step != nil && !c.isStopRequired() && r.HasLastThreadEnded() {
-		// No thread is left to show, so the step continues to the end of the build.
+	if c.step != nil && !s.required && !s.inherited && r.HasLastThreadEnded() {
+		// No thread is left to show, so the step continues to the end of the build. A hold from before the step has had its stop.
 		c.step.blocked = true
 		c.abandonStop(r, now)
 		return
