@@ -13,6 +13,9 @@ Ids: core-15. Tier 2. Status: partly fixed (for a thread that read the clock dur
 **What is left, and why.** The thread has read a time that is ahead of the build clock. Its readings cannot both never decrease, advance at the full rate, and agree with those of other threads again, unless all other clocks jump forward.
 A reduced rate would only trade equal readings for a longer disagreement. It was not attempted.
 
+A node also misses a stop if the coordinator fails while it sends the directives. If at least half of the nodes have stopped, the successor takes their reading and sets back the others; with exactly half, it took that of the running nodes before the fix of core-56.
+It cannot tell this from a partial stop that was published but not yet saved, in which the clock must not advance. The case "a node missed an unsaved stop" of `TestSuccessorIgnoresTheClocksOfLateNodes` shows the choice. It has not been reproduced on real processes.
+
 **Test.** `TestSleepsContinueAfterAMissedStop`. What is left: `TestTimeAdvancesForAThreadThatRanThroughAStop`.
 
 **Cost.** The times of that node's log lines can go back. Advancing all other clocks instead was rejected, since every thread would see the time of the stop.
