@@ -1,6 +1,6 @@
 # clients-43: good tests failed only on a node
 
-Ids: clients-43. Tier 2. Status: partly fixed (a test on a node does not see the user's other processes, and `d_ino` can differ from `st_ino`)
+Ids: clients-43. Tier 2. Status: partly fixed (a test on a node finds the core files of its children despite `ulimit -c 0`, it does not see the user's other processes, and `d_ino` can differ from `st_ino`)
 
 **Found by** an independent model that tested the clients.
 
@@ -8,8 +8,8 @@ Ids: clients-43. Tier 2. Status: partly fixed (a test on a node does not see the
 
 **Cause** A node raises `RLIMIT_CORE`, and starts the test as the child of pid 1 in a PID namespace, on an overlay.
 
-**Fix** If the user's `RLIMIT_CORE` is 0, the agent writes the core files outside the test's directories, as it does on hosts whose `core_pattern` is a pipe. A test whose command or own files name `getppid` runs on the client. The rest was not attempted.
+**Fix** A test whose command or own files name `getppid` runs on the client. Letting the agent write the core files outside the directories of the test was undone, because it caused [recheck-6](recheck-6.md) and [recheck-8](recheck-8.md). The rest was not attempted.
 
-**Test** `TestCrashedChildLeavesNoCoreFileInItsDirectory`, `TestParentProcessIDOnANodeChangesNoOutcome`, and the expected failure `TestProcessOfTheClientIsVisibleToATest`, in `test/suites`.
+**Test** `TestParentProcessIDOnANodeChangesNoOutcome`, and the expected failures `TestCrashedChildLeavesNoCoreFileInItsDirectory` and `TestProcessOfTheClientIsVisibleToATest`, in `test/suites`.
 
-**Cost** A test with `getppid` runs a second time, on the client. A process that the test itself traces has no stack when it crashes. `TestOptions` has a new field.
+**Cost** A test with `getppid` runs a second time, on the client.

@@ -529,16 +529,6 @@ func (m *TestOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HidesCoreFiles {
-		i--
-		if m.HidesCoreFiles {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x50
-	}
 	if m.DropsCapabilities {
 		i--
 		if m.DropsCapabilities {
@@ -1445,9 +1435,6 @@ func (m *TestOptions) SizeVT() (n int) {
 		n += 2
 	}
 	if m.DropsCapabilities {
-		n += 2
-	}
-	if m.HidesCoreFiles {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3174,26 +3161,6 @@ func (m *TestOptions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DropsCapabilities = bool(v != 0)
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HidesCoreFiles", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HidesCoreFiles = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -297,7 +297,7 @@ func (r *testRun) newNodeRun() *poolsession.NodeRun {
 		TestOptions: &pb.TestOptions{
 			ForbidsNetwork: len(r.Config.Labels) == 0, SplitsOutput: test.SplitsOutput, ProcessIdSeed: r.executor.lastProcessIDSeed.Add(1), StackLimit: readStackLimit(),
 			OpenFileLimit: r.executor.openFileLimit, OpenFileHardLimit: r.executor.openFileHardLimit, ForbidsTemporaryDirectory: r.dependsOnLocalTest(),
-			HasSeparateGroupLeader: test.HasSeparateGroupLeader, DropsCapabilities: os.Geteuid() != 0, HidesCoreFiles: readCoreLimit() == 0,
+			HasSeparateGroupLeader: test.HasSeparateGroupLeader, DropsCapabilities: os.Geteuid() != 0,
 		},
 		Env: slices.DeleteFunc(environment, func(entry string) bool {
 			name, _, _ := strings.Cut(entry, "=")

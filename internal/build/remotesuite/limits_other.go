@@ -4,6 +4,4 @@ package remotesuite
 
 func readStackLimit() uint64 { return 0 }
 
-func readCoreLimit() uint64 { return 0 }
-
 func findLimitProblem() string { return "" }

@@ -40,8 +40,6 @@ type Process struct {
 	HasSeparateGroupLeader bool
 	// DropsCapabilities leaves an isolated command without any capability, even if it runs as root.
 	DropsCapabilities bool
-	// HidesCoreFiles makes the agent write the core files of an isolated command instead of the kernel, outside its working directory.
-	HidesCoreFiles bool
 	// IsConsole gives an in-place command the stdin, stdout, stderr and process group of the
 	// calling process. The command ends when its first process exits.
 	IsConsole bool

@@ -129,7 +129,7 @@ func (t *supervisedTree) prepareSandboxed(process Process) error {
 		Priority: process.priority, ProcessIDSeed: process.ProcessIDSeed, StackLimit: process.StackLimit,
 		OpenFileLimit: process.OpenFileLimit, OpenFileHardLimit: process.OpenFileHardLimit, HasSeparateGroupLeader: process.HasSeparateGroupLeader,
 		Overlay: process.Overlay, IsObserved: process.Observer != nil, ThreadLimits: t.platform.computeThreadLimits(process.slotCount),
-		CorePattern: kernel.ReadCorePattern(), DropsCapabilities: process.DropsCapabilities, HidesCoreFiles: process.HidesCoreFiles,
+		CorePattern: kernel.ReadCorePattern(), DropsCapabilities: process.DropsCapabilities,
 	}
 	if !filepath.IsAbs(request.WorkPath) {
 		request.WorkPath = filepath.Join(view.WorkPath, request.WorkPath)

@@ -153,7 +153,7 @@ func getShellExitCode(startError error) int {
 // canKernelWriteCore reports whether the kernel would write a core file into the command's
 // directory without replacing an input. It must run on the launcher thread.
 func (j *job) canKernelWriteCore() bool {
-	if j.request.HidesCoreFiles || !j.request.CorePattern.IsPrivate(j.IsIsolated) {
+	if !j.request.CorePattern.IsPrivate(j.IsIsolated) {
 		return false
 	}
 	_, err := os.Lstat(j.request.CorePattern.GetPath(j.request.WorkPath))

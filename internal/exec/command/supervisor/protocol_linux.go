@@ -50,7 +50,7 @@ type PrepareRequest struct {
 	// OpenFileLimit and OpenFileHardLimit are as in command.Process.
 	OpenFileLimit, OpenFileHardLimit uint64
 	// These flags are as in command.Process.
-	HasSeparateGroupLeader, DropsCapabilities, HidesCoreFiles bool
+	HasSeparateGroupLeader, DropsCapabilities bool
 	// IsObserved requests the interception of all calls that name a path.
 	IsObserved bool
 	// Session is nil for a command of a build.
