@@ -1,6 +1,6 @@
 # clients-8: A remote edge is not run again after three changes of directories that it has used or listed
 
-Ids: clients-8. Tier 1. Status: partly fixed (open for a change in the build directory that a command may have made)
+Ids: clients-8. Tier 1. Status: partly fixed (open for listings in the build directory)
 
 **Found by** an independent model that tested the clients.
 
@@ -18,10 +18,6 @@ Ids: clients-8. Tier 1. Status: partly fixed (open for a change in the build dir
 
 The first version counted the outputs of dyndep files as new entries (`TestOutputOfADyndepFileDoesNotChangeAListing`). It also counted the listings of an edge's own output directory, which a local run inherited, as seed 17 of `TestManyRandomGraphs` showed. The fix also caused files-7, files-8 and files-12.
 
-**Second fix.** Listings in the build directory were dropped for [final-1](final-1.md), and are recorded again, without the outputs of edges. The end of a plan accepts what has changed during it, and a scan what Ninja or a killed build may have changed, unless a new file was born outside all commands (`ninjabuild/changed_paths.go`). An edge that then runs gets its temporary files back by the fix of [final-5](final-5.md). `TestRemoteEdgeRunsAfterTheUserAddsAFileToAnOutOfSourceBuildDirectory` and `temporary_paths_test.go` show it. The cost is that a file which another tool leaves in a listed build directory, as `ctest` does, runs the edge once.
+**What is left.** A file that the user adds in the build directory does not run an edge that has listed its directory, as under Ninja. That part of the fix was undone, at the top level for files-8 and then wholly for [final-1](final-1.md). `TestRemoteEdgeRunsAfterTheUserAddsAFileToAnOutOfSourceBuildDirectory` is expected to fail. The costs of files-7 and files-8 name the cases in which a change by the user is taken for that of an edge.
 
-**What is left.** As under Ninja, these changes of a listed directory in the build directory are missed:
-
-- A file that the user adds during a local command. Had the command created it, all evidence would be equal, and the edge must then not run ([files-8](files-8.md), [final-3](final-3.md)). The case `local` of `TestFileAddedToTheBuildDirectoryDuringALaterCommand` is expected to fail.
-- A removal, a rename or a new directory during a build, or between two builds between which Ninja has run an edge or a build was killed. Nothing records the time of a removal.
-- Any change, if the edge's command itself removes a file. Another run would lack that file, and its creator is unknown.
+**Failed attempt.** With that of [final-5](final-5.md), listings in the build directory were recorded again, and a file that was born outside all commands ran the edge. The edge then read the outputs of later ones ([files-19](files-19.md)), and a killed build still hid new files ([files-18](files-18.md)). It was reverted.

@@ -16,4 +16,4 @@ Recurrence does not suffice at the top level, where most commands leave their un
 
 **Cost.** A part of clients-8 is open again. If the user changes a listed directory in the build directory during jobs of two consecutive builds, the second change is taken for the build's own.
 
-[final-1](final-1.md) undid this fix, and the second fix of [clients-8](clients-8.md) has replaced it.
+[final-1](final-1.md) has replaced this fix: no listing in the build directory is recorded.

@@ -8,6 +8,6 @@ Ids: final-1. Tier 1. Status: fixed
 
 **Cause.** The fix of [clients-8](clients-8.md), which was never released, recorded listings in the build directory, where local commands change entries unobserved.
 
-**Fix.** That part is undone, since a rule for attributing such changes had already failed once ([files-8](files-8.md)). The second fix of clients-8 records those listings again, and accepts what commands do to them.
+**Fix.** That part is undone, since a rule for attributing such changes had already failed once ([files-8](files-8.md)). Its cost is that this part of clients-8 is open again.
 
 **Test.** `TestLaterEdgeEmptiesAListedDirectory` in `test/ninjaparity`. Only the reproduction was run without the fix.

@@ -1,6 +1,6 @@
 # final-4: a removal by the user is taken for that of a target of Ninja
 
-Ids: final-4. Tier 1. Status: fixed
+Ids: final-4. Tier 1. Status: open
 
 **Found by** an independent model that tested the fixes of Ninja builds.
 
@@ -8,8 +8,6 @@ Ids: final-4. Tier 1. Status: fixed
 
 **Cause.** `acceptRemovalsByNinja` cannot date a removal, so any dependent edge that Ninja has run explains it. d0559017 misses the removal too.
 
-**Fix.** The review of [final-5](final-5.md) replaces that function. An edge that Ninja has run explains a removal only if its command spells the removal out, or if the build has created the directory and its removal recurs.
+**Failed attempt.** In that of [final-5](final-5.md), an edge of Ninja explained a removal only if its command spelled it out, or if it recurred after another run of its creator. Those rules caused [files-15](files-15.md) and [files-13](files-13.md), and were reverted. Counting every removal would bring back [files-7](files-7.md).
 
-**Test.** `TestUserRemovesAUsedDirectoryAfterATargetOfNinja` in `test/ninjaparity`.
-
-**Cost.** If a script under Ninja removes a directory in the build directory that no edge has created, the edge now runs without it ([files-7](files-7.md)). Ninja 1.11 leaves the same evidence in both cases, and a stale output is worse than a failure.
+**Test.** `TestUserRemovesAUsedDirectoryAfterATargetOfNinja` in `test/ninjaparity` allows the failure.

@@ -1,6 +1,6 @@
 # final-5: the second build empties a correct output, for a directory outside the build directory
 
-Ids: final-5. Tier 1. Status: partly fixed (open if no edge has created the entries and only a script removes them)
+Ids: final-5. Tier 1. Status: open
 
 **Found by** an independent model that tested the fixes of final-1 and pool-10.
 
@@ -8,17 +8,11 @@ Ids: final-5. Tier 1. Status: partly fixed (open if no edge has created the entr
 
 **Cause.** As in [final-1](final-1.md), the unobserved removal counts as the user's. d0559017 has the bug too.
 
-**Fix.** A run records which of its paths and listed entries appeared during its own command or that of a prerequisite (`ninjabuild/temporary_paths.go`). Each scan and the end of each plan review the changed paths of all edges (`changed_paths.go`):
+**Failed attempt.** A run recorded which of its paths and listed entries had appeared during its own command or that of a prerequisite. A removal that a node reported, or that a later command spelled out, left the edge up to date. After any other, the creators ran again before the edge, and a removal that recurred was accepted. That passed the tests of this bug, [final-2](final-2.md), [final-4](final-4.md) and [files-7](files-7.md), but was reverted as worse than they are:
 
-- A removal that a node has reported, or that a later command spells out, leaves the edge up to date.
-- After any other removal of a temporary path, its creators run again and then the edge. That is right whether the user, a script, a killed build or a failed command of Ninja has removed it. A removal that recurs is accepted.
-- An overwritten temporary file is treated likewise, if the write lies within a later command. Its content must recur.
-- The creators of such paths also run before an edge that is out of date for any other reason that Ninja lacks, unless the user has edited a file of theirs that the edge has used.
+- A repeated creator destroyed edits of the user ([files-13](files-13.md)), or failed ([files-14](files-14.md)).
+- The text of a command does not show that it has removed a file ([files-15](files-15.md)).
 
-**Test.** `TestLaterEdgeEmptiesAListedDirectoryOfTheSources` and `temporary_paths_test.go` in `test/ninjaparity`. `TestScriptRemovesAPathThatNoEdgeHasCreated` is expected to fail.
+A removal by a script and one by the user during that script leave equal logs and file statuses. Only the observation of local commands could separate them, which is not built ([K5](K5.md)).
 
-**Cost.** One further build if a script removes the files. A creator runs where Ninja would not run it, and so does a prerequisite that merely ran while the user created a file that is later removed. The state has the names in each listing, and each listed entry costs an `lstat`; not measured.
-
-**Wrong guesses.** The first version required a logged command for every removal, but Ninja logs none that fails. Running all local prerequisites again was rejected: it would repeat downloads and patches that have nothing to do with the path.
-
-**Why the rest has no fix.** Let the user create `queue/input`, and let a later edge run `sh clean.sh`. In one history the script removes the file, and the edge must not run. In the other the user removes it while the script runs, and the edge must run. The logs and the status of all files are equal, and what a script does cannot be decided from its text. No edge can recreate the file, so no repetition separates the two. Only the observation of local commands could, which [K5](K5.md) rules out. Allstop assumes the user, so the output agrees with the files on disk.
+**Test.** `TestLaterEdgeEmptiesAListedDirectoryOfTheSources` in `test/ninjaparity` is expected to fail.

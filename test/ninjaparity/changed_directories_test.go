@@ -3,9 +3,10 @@
 package ninjaparity_test
 
 import (
+	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/require"
+	"allstop/test/harness/knownbug"
 )
 
 func TestLaterEdgeRemovesATemporaryDirectory(t *testing.T) {
@@ -73,13 +74,13 @@ func TestListedDirectoryWithNewNamesInEachBuildConverges(t *testing.T) {
 		if c != (testCase{"../source", "."}) {
 			p.writeFile("out/"+c.directory+"/second", "")
 			p.requireBuild()
-			require.Contains(t, p.readFile("out/names"), "second")
+			knownbug.ExpectFailure(t, "clients-8", true, strings.Contains(p.readFile("out/names"), "second"))
 		}
 	})
 }
 
 func TestRemoteEdgeRunsAfterTheUserAddsAFileToAnOutOfSourceBuildDirectory(t *testing.T) {
-	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
+	runInModes(t, []mode{withRemoteScripts}, func(t *testing.T, p *project) {
 		p.writeFile("source", "")
 		p.writeFile("out/first.txt", "")
 		p.addEdge("names: ../source", "echo *.txt > names")
@@ -87,19 +88,19 @@ func TestRemoteEdgeRunsAfterTheUserAddsAFileToAnOutOfSourceBuildDirectory(t *tes
 		p.requireFile("out/names", "first.txt\n")
 		p.writeFile("out/second.txt", "")
 		p.requireBuild()
-		p.requireFile("out/names", "first.txt second.txt\n")
+		knownbug.ExpectFailure(t, "clients-8", "first.txt second.txt\n", p.readFile("out/names"))
 	})
 }
 
 func TestNinjaRemovesATemporaryDirectoryOfTheSources(t *testing.T) {
-	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
+	runInModes(t, []mode{withRemoteScripts}, func(t *testing.T, p *project) {
 		p.addStatements(formatEdge("prepared:", "mkdir -p ../work/nested && touch prepared"))
 		p.addEdge("table: prepared", "echo data > ../work/nested/table && mv ../work/nested/* table")
 		p.addStatements(formatEdge("cleaned: table", "rm -r ../work && touch cleaned"))
 		p.requireBuild("table")
 		waitForClockTick()
 		p.runNinja()
-		p.requireNoWork()
+		knownbug.ExpectFailure(t, "files-7", 0, p.runBuild().ExitCode)
 	})
 }
 
@@ -121,14 +122,14 @@ func TestLaterEdgeEmptiesAListedDirectory(t *testing.T) {
 }
 
 func TestLaterEdgeRemovesATemporaryFileThatWasRead(t *testing.T) {
-	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
+	runInModes(t, []mode{withRemoteScripts}, func(t *testing.T, p *project) {
 		p.buildStagedProject("stage", "cat stage/input > index")
-		p.requireNoWork()
+		knownbug.ExpectFailure(t, "final-2", 0, p.runBuild().ExitCode)
 	})
 }
 
 func TestUserRemovesAUsedDirectoryAfterATargetOfNinja(t *testing.T) {
-	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
+	runInModes(t, []mode{withRemoteScripts}, func(t *testing.T, p *project) {
 		p.writeFile("out/plugins/obsolete", "")
 		p.addEdge("index:", "(test -d plugins && echo present || echo absent) > index")
 		p.addStatements(formatEdge("check: index", "true"))
@@ -138,14 +139,15 @@ func TestUserRemovesAUsedDirectoryAfterATargetOfNinja(t *testing.T) {
 		p.runNinja()
 		p.runShell("rm -r out/plugins")
 		p.requireBuild("index")
-		p.requireFile("out/index", "absent\n")
+		// Whether the log has a time for such a target depends on the version of Ninja.
+		knownbug.AllowFailure(t, "final-4", "absent\n", p.readFile("out/index"))
 	})
 }
 
 func TestLaterEdgeEmptiesAListedDirectoryOfTheSources(t *testing.T) {
-	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
+	runInModes(t, []mode{withRemoteScripts}, func(t *testing.T, p *project) {
 		p.buildStagedProject("../stage", "ls ../stage > index")
 		p.requireBuild()
-		p.requireFile("out/index", "input\n")
+		knownbug.ExpectFailure(t, "final-5", "input\n", p.readFile("out/index"))
 	})
 }

@@ -74,12 +74,11 @@ func (c *comparison) buildTargetsOnly() {
 }
 
 // finishBuildAfterOmission removes the old targets of the edges of the kind symlink, which an omitted run has not left.
-// The barrier has listed their directory, so only Allstop would run it after that. Touching its input makes both tools run it.
 func (c *comparison) finishBuildAfterOmission() {
 	for _, p := range c.listProjects() {
 		p.requireBuild()
 	}
-	c.runShell(`cd out; for name in $(find . -name 'symlink*.target?'); do test "./$(readlink ${name%.*})" = $name || rm $name; done; touch ../trigger`)
+	c.runShell(`cd out; for name in $(find . -name 'symlink*.target?'); do test "./$(readlink ${name%.*})" = $name || rm $name; done`)
 	c.finishBuild(false)
 }
 

@@ -122,12 +122,8 @@ type NinjaRun struct {
 	IncludePath []byte `protobuf:"bytes,18,opt,name=include_path,json=includePath" json:"include_path,omitempty"`
 	// Set until a change of the content of an output is accepted, which another run of the edge would destroy.
 	HasOriginalOutputs bool `protobuf:"varint,19,opt,name=has_original_outputs,json=hasOriginalOutputs" json:"has_original_outputs,omitempty"`
-	// When all files of the command were on disk, or 0 if that is unknown.
-	EndTimeNs int64 `protobuf:"fixed64,20,opt,name=end_time_ns,json=endTimeNs" json:"end_time_ns,omitempty"`
-	// Set if the previous run of the edge had a version with is_consumed. A removal that then recurs is that of a later command.
-	FollowsConsumedPaths bool `protobuf:"varint,21,opt,name=follows_consumed_paths,json=followsConsumedPaths" json:"follows_consumed_paths,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NinjaRun) Reset() {
@@ -293,20 +289,6 @@ func (x *NinjaRun) GetHasOriginalOutputs() bool {
 	return false
 }
 
-func (x *NinjaRun) GetEndTimeNs() int64 {
-	if x != nil {
-		return x.EndTimeNs
-	}
-	return 0
-}
-
-func (x *NinjaRun) GetFollowsConsumedPaths() bool {
-	if x != nil {
-		return x.FollowsConsumedPaths
-	}
-	return false
-}
-
 // NinjaOutput is a declared output, a file in one that is a directory, or a discovered input that the command has written.
 type NinjaOutput struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -398,16 +380,7 @@ type NinjaPathVersion struct {
 	// For a searched directory it is the inode, or 0 if that is unknown.
 	Signature uint64 `protobuf:"fixed64,3,opt,name=signature" json:"signature,omitempty"`
 	// XXH64, or 0 for a file that was not read.
-	ContentHash uint64 `protobuf:"fixed64,4,opt,name=content_hash,json=contentHash" json:"content_hash,omitempty"`
-	// The first outputs of the edges that were running when the path, or one of created_entries, was created, with a NUL between them.
-	// Only the edge of the run and its prerequisites count.
-	CreatorEdges []byte `protobuf:"bytes,5,opt,name=creator_edges,json=creatorEdges" json:"creator_edges,omitempty"`
-	// The entries of a listing that creator_edges have created, and outside the build directory the others, with a NUL between them.
-	// Each is a byte for the type (1 regular, 2 directory, 3 link, 4 other) and the name.
-	CreatedEntries []byte `protobuf:"bytes,6,opt,name=created_entries,json=createdEntries" json:"created_entries,omitempty"`
-	OtherEntries   []byte `protobuf:"bytes,7,opt,name=other_entries,json=otherEntries" json:"other_entries,omitempty"`
-	// Set if a later command may have removed or overwritten what creator_edges have created.
-	IsConsumed    bool `protobuf:"varint,8,opt,name=is_consumed,json=isConsumed" json:"is_consumed,omitempty"`
+	ContentHash   uint64 `protobuf:"fixed64,4,opt,name=content_hash,json=contentHash" json:"content_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,34 +441,6 @@ func (x *NinjaPathVersion) GetContentHash() uint64 {
 		return x.ContentHash
 	}
 	return 0
-}
-
-func (x *NinjaPathVersion) GetCreatorEdges() []byte {
-	if x != nil {
-		return x.CreatorEdges
-	}
-	return nil
-}
-
-func (x *NinjaPathVersion) GetCreatedEntries() []byte {
-	if x != nil {
-		return x.CreatedEntries
-	}
-	return nil
-}
-
-func (x *NinjaPathVersion) GetOtherEntries() []byte {
-	if x != nil {
-		return x.OtherEntries
-	}
-	return nil
-}
-
-func (x *NinjaPathVersion) GetIsConsumed() bool {
-	if x != nil {
-		return x.IsConsumed
-	}
-	return false
 }
 
 // NinjaStateV1 has the fields of format version 1 that its migration reads.
@@ -746,7 +691,7 @@ var File_allstop_v1_ninja_proto protoreflect.FileDescriptor
 const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/ninja.proto\x12\n" +
-	"allstop.v1\"\xa7\x06\n" +
+	"allstop.v1\"\xd1\x05\n" +
 	"\bNinjaRun\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x19\n" +
 	"\bstart_ms\x18\x02 \x01(\x05R\astartMs\x12\x15\n" +
@@ -768,25 +713,18 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\x0erepeated_edges\x18\x10 \x03(\fR\rrepeatedEdges\x12!\n" +
 	"\ftargets_hash\x18\x11 \x01(\x06R\vtargetsHash\x12!\n" +
 	"\finclude_path\x18\x12 \x01(\fR\vincludePath\x120\n" +
-	"\x14has_original_outputs\x18\x13 \x01(\bR\x12hasOriginalOutputs\x12\x1e\n" +
-	"\vend_time_ns\x18\x14 \x01(\x10R\tendTimeNs\x124\n" +
-	"\x16follows_consumed_paths\x18\x15 \x01(\bR\x14followsConsumedPaths\"\x97\x01\n" +
+	"\x14has_original_outputs\x18\x13 \x01(\bR\x12hasOriginalOutputs\"\x97\x01\n" +
 	"\vNinjaOutput\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x17\n" +
 	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\x12!\n" +
 	"\fcontent_hash\x18\x04 \x01(\x06R\vcontentHash\x12$\n" +
-	"\x0echange_time_ns\x18\x05 \x01(\x10R\fchangeTimeNs\"\x9d\x02\n" +
+	"\x0echange_time_ns\x18\x05 \x01(\x10R\fchangeTimeNs\"\x89\x01\n" +
 	"\x10NinjaPathVersion\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\x06R\tsignature\x12!\n" +
-	"\fcontent_hash\x18\x04 \x01(\x06R\vcontentHash\x12#\n" +
-	"\rcreator_edges\x18\x05 \x01(\fR\fcreatorEdges\x12'\n" +
-	"\x0fcreated_entries\x18\x06 \x01(\fR\x0ecreatedEntries\x12#\n" +
-	"\rother_entries\x18\a \x01(\fR\fotherEntries\x12\x1f\n" +
-	"\vis_consumed\x18\b \x01(\bR\n" +
-	"isConsumed\"\xfc\x01\n" +
+	"\fcontent_hash\x18\x04 \x01(\x06R\vcontentHash\"\xfc\x01\n" +
 	"\fNinjaStateV1\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12-\n" +
 	"\x05files\x18\x03 \x03(\v2\x17.allstop.v1.NinjaFileV1R\x05files\x12?\n" +

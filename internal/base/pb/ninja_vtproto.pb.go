@@ -49,26 +49,6 @@ func (m *NinjaRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.FollowsConsumedPaths {
-		i--
-		if m.FollowsConsumedPaths {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa8
-	}
-	if m.EndTimeNs != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EndTimeNs))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa1
-	}
 	if m.HasOriginalOutputs {
 		i--
 		if m.HasOriginalOutputs {
@@ -328,37 +308,6 @@ func (m *NinjaPathVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsConsumed {
-		i--
-		if m.IsConsumed {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x40
-	}
-	if len(m.OtherEntries) > 0 {
-		i -= len(m.OtherEntries)
-		copy(dAtA[i:], m.OtherEntries)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OtherEntries)))
-		i--
-		dAtA[i] = 0x3a
-	}
-	if len(m.CreatedEntries) > 0 {
-		i -= len(m.CreatedEntries)
-		copy(dAtA[i:], m.CreatedEntries)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CreatedEntries)))
-		i--
-		dAtA[i] = 0x32
-	}
-	if len(m.CreatorEdges) > 0 {
-		i -= len(m.CreatorEdges)
-		copy(dAtA[i:], m.CreatorEdges)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CreatorEdges)))
-		i--
-		dAtA[i] = 0x2a
-	}
 	if m.ContentHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ContentHash))
@@ -469,12 +418,6 @@ func (m *NinjaRun) SizeVT() (n int) {
 	if m.HasOriginalOutputs {
 		n += 3
 	}
-	if m.EndTimeNs != 0 {
-		n += 10
-	}
-	if m.FollowsConsumedPaths {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -523,21 +466,6 @@ func (m *NinjaPathVersion) SizeVT() (n int) {
 	}
 	if m.ContentHash != 0 {
 		n += 9
-	}
-	l = len(m.CreatorEdges)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.CreatedEntries)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.OtherEntries)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.IsConsumed {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1030,36 +958,6 @@ func (m *NinjaRun) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasOriginalOutputs = bool(v != 0)
-		case 20:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EndTimeNs", wireType)
-			}
-			m.EndTimeNs = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.EndTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 21:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FollowsConsumedPaths", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.FollowsConsumedPaths = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1309,128 +1207,6 @@ func (m *NinjaPathVersion) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ContentHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CreatorEdges", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.CreatorEdges = append(m.CreatorEdges[:0], dAtA[iNdEx:postIndex]...)
-			if m.CreatorEdges == nil {
-				m.CreatorEdges = []byte{}
-			}
-			iNdEx = postIndex
-		case 6:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CreatedEntries", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.CreatedEntries = append(m.CreatedEntries[:0], dAtA[iNdEx:postIndex]...)
-			if m.CreatedEntries == nil {
-				m.CreatedEntries = []byte{}
-			}
-			iNdEx = postIndex
-		case 7:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OtherEntries", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.OtherEntries = append(m.OtherEntries[:0], dAtA[iNdEx:postIndex]...)
-			if m.OtherEntries == nil {
-				m.OtherEntries = []byte{}
-			}
-			iNdEx = postIndex
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsConsumed", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsConsumed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

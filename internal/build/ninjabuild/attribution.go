@@ -24,10 +24,10 @@ func (s fileStatus) getIdentity() fileIdentity {
 	return fileIdentity{s.device, s.inode, s.size, s.time}
 }
 
-// remoteChanges has what the remote jobs of a plan have installed, and their edges. The zero value is empty.
+// remoteChanges has what the remote jobs of a plan have installed. The zero value is empty.
 type remoteChanges struct {
-	files        map[fileIdentity]*ninja.Edge
-	removedPaths map[string]*ninja.Edge
+	files        map[fileIdentity]bool
+	removedPaths map[string]bool
 }
 
 // listInstalledFiles returns the files among changes that are on disk as the command has left them.
@@ -42,28 +42,23 @@ func (d *directory) listInstalledFiles(changes []*pb.FileFact) (files []fileIden
 
 func (c *remoteChanges) addRun(run *jobRun) {
 	if c.files == nil {
-		c.files, c.removedPaths = map[fileIdentity]*ninja.Edge{}, map[string]*ninja.Edge{}
+		c.files, c.removedPaths = map[fileIdentity]bool{}, map[string]bool{}
 	}
 	for _, file := range run.installedFiles {
-		c.files[file] = run.job.Edge
+		c.files[file] = true
 	}
 	for _, change := range run.result.Changes {
 		if change.Kind == pb.FileKind_FILE_KIND_UNSPECIFIED {
-			c.removedPaths[change.Path] = run.job.Edge
+			c.removedPaths[change.Path] = true
 		}
 	}
 }
 
 // isChangedByRemoteJob reports whether a remote job has left the path name with status.
 func (s *scan) isChangedByRemoteJob(name string, status fileStatus) bool {
-	return s.findRemoteWriter(name, status) != nil
-}
-
-// findRemoteWriter returns the edge of the remote job that has left the path name with status, or nil.
-func (s *scan) findRemoteWriter(name string, status fileStatus) *ninja.Edge {
 	for name = ninja.ResolvePath(s.files.path, name); !status.exists() && name != "/"; name = path.Dir(name) {
-		if edge := s.remoteChanges.removedPaths[name]; edge != nil {
-			return edge
+		if s.remoteChanges.removedPaths[name] {
+			return true
 		}
 	}
 	return s.remoteChanges.files[status.getIdentity()]
@@ -81,10 +76,9 @@ func (s *scan) acceptChangesByJobs() error {
 		return nil
 	}
 	a := attribution{scan: s}
-	var commands []commandInterval
 	for _, t := range s.tasks {
 		if t.run != nil && !t.run.endTime.IsZero() && t.queue == LocalQueue {
-			a.localJobs, commands = append(a.localJobs, t), append(commands, t.getInterval())
+			a.localJobs = append(a.localJobs, t)
 		}
 	}
 	for _, t := range s.tasks {
@@ -96,7 +90,13 @@ func (s *scan) acceptChangesByJobs() error {
 	if err := s.saveAcceptedOutputs(); err != nil {
 		return err
 	}
-	a.acceptPathChanges(commands)
+	if changes := a.listDirectoryChanges(); changes != nil {
+		for _, edge := range s.graph.Edges {
+			if run := s.findLastRun(edge); run != nil {
+				a.acceptDirectoryChanges(edge, run, changes)
+			}
+		}
+	}
 	statuses := s.files.statNodes(s.graph.Nodes)
 	s.finalStatuses = statuses
 	getStatus := func(node *ninja.Node) fileStatus {
@@ -132,7 +132,7 @@ func (s *scan) findLastRun(edge *ninja.Edge) *pb.NinjaRun {
 }
 
 func (t *task) wasRunningAt(timeNs int64) bool {
-	return t.getInterval().containsTime(timeNs)
+	return t.run.job.StartTime.UnixNano() <= timeNs && timeNs <= t.run.endTime.UnixNano()
 }
 
 // acceptRecurringChanges ends a cycle: t has run because of a path that it uses, and a job has changed such a path again.
@@ -256,11 +256,9 @@ func (d *directory) findChangeTime(name string, status fileStatus) int64 {
 
 // mayChangeOutput reports whether edge names the output name of producer, or needs producer directly or not.
 func (s *scan) mayChangeOutput(edge, producer *ninja.Edge, name string) bool {
-	return edge != producer && (s.needsEdge(edge, producer) || containsWord(edge.GetVariable("command"), path.Base(name)))
-}
-
-// needsEdge reports whether edge needs producer, directly or not.
-func (s *scan) needsEdge(edge, producer *ninja.Edge) bool {
+	if edge == producer {
+		return false
+	}
 	if s.neededEdges == nil {
 		s.neededEdges = map[*ninja.Edge]map[*ninja.Edge]bool{}
 	}
@@ -268,7 +266,7 @@ func (s *scan) needsEdge(edge, producer *ninja.Edge) bool {
 		s.neededEdges[edge] = map[*ninja.Edge]bool{}
 		s.addNeededEdges(edge, s.neededEdges[edge])
 	}
-	return s.neededEdges[edge][producer]
+	return s.neededEdges[edge][producer] || containsWord(edge.GetVariable("command"), path.Base(name))
 }
 
 // writePattern matches the words of a command that name files which it changes: the arguments of a program that works in place,

@@ -158,7 +158,7 @@ func (b *build) buildTargets(ctx context.Context) error {
 	targets, err := b.graph.ResolveTargets(b.Targets, b.logs.deps)
 	if err == nil {
 		b.targetsHash = xxhash.Sum64String(strings.Join(ninja.ListPaths(targets), "\x00"))
-		s, err = s.planTargets(targets)
+		err = s.addTargets(targets)
 	}
 	if err != nil {
 		return &InputError{error: err}
@@ -205,9 +205,8 @@ func (b *build) updateManifest(ctx context.Context) (*scan, error) {
 		if err := b.loadGraph(); err != nil {
 			return nil, &InputError{error: err}
 		}
-		targets := b.listManifestTargets()
-		s, err := b.newScan().planTargets(targets)
-		if err != nil {
+		s, targets := b.newScan(), b.listManifestTargets()
+		if err := s.addTargets(targets); err != nil {
 			return nil, &InputError{error: fmt.Errorf("rebuilding '%s': %w", b.File, err)}
 		}
 		if s.commandCount == 0 {

@@ -16,7 +16,7 @@ import (
 )
 
 // The version of a listed directory covers the names and kinds of its entries. It leaves out depfiles and response files,
-// whose presence depends on the order of edges, and in the build directory the outputs of edges.
+// whose presence depends on the order of edges.
 
 // listing maps the name of each entry to its kind. It is nil for a path that is no directory.
 type listing map[string]fileKind
@@ -66,51 +66,17 @@ func (b *build) listDeclaredPaths() map[string]bool {
 	return isDeclared
 }
 
-// containsListing reports whether name is the listing of the build directory, or of a directory below it.
-func (d *directory) containsListing(name string) bool { return strings.HasPrefix(name, d.path+"/") }
-
-// isCountedEntry reports whether the version of the listing name covers entry.
-func (b *build) isCountedEntry(name, entry string) bool {
-	if b.declaredPaths == nil {
-		b.declaredPaths = b.listDeclaredPaths()
-	}
-	if relativePath, isInside := strings.CutPrefix(name+entry, b.files.path+"/"); isInside {
-		// The log also has the outputs of dyndep files that are not loaded yet.
-		_, hasRelativeEntry := b.logs.build.Entries[relativePath]
-		if _, hasAbsoluteEntry := b.logs.build.Entries[name+entry]; hasRelativeEntry || hasAbsoluteEntry || b.isGenerated(relativePath) {
-			return false
-		}
-	}
-	return !b.declaredPaths[name+entry] && entry != stateDirectory && !strings.HasPrefix(entry, ".ninja_")
-}
-
-// encodeListing returns the format of the entries in pb.NinjaPathVersion.
-func encodeListing(kinds listing) string {
-	entries := make([]string, 0, len(kinds))
-	for name, kind := range kinds {
-		entries = append(entries, string(rune(kind))+name)
-	}
-	return joinNames(entries)
-}
-
-func decodeListing(encoded string) listing {
-	kinds := listing{}
-	for _, entry := range splitNames(encoded) {
-		if entry != "" {
-			kinds[entry[1:]] = fileKind(entry[0])
-		}
-	}
-	return kinds
-}
-
 // hashListing returns the fingerprint of the absolute path name, which is a listing with kinds.
 func (b *build) hashListing(name string, kinds listing) uint64 {
 	if kinds == nil {
 		return uint64(kindMissing)
 	}
+	if b.declaredPaths == nil {
+		b.declaredPaths = b.listDeclaredPaths()
+	}
 	fingerprint := uint64(kindDirectory)
 	for _, entry := range slices.Sorted(maps.Keys(kinds)) {
-		if b.isCountedEntry(name, entry) {
+		if !b.declaredPaths[name+entry] && entry != stateDirectory && !strings.HasPrefix(entry, ".ninja_") {
 			fingerprint = mixHash(fingerprint, xxhash.Sum64String(entry), uint64(kinds[entry]))
 		}
 	}
@@ -118,21 +84,19 @@ func (b *build) hashListing(name string, kinds listing) uint64 {
 }
 
 // listListingVersions returns a version for each directory that run has listed: what the command has seen, with the changes that a node has reported.
-func (f *creatorFinder) listListingVersions(run *jobRun) (versions []pathVersion) {
+func (s *scan) listListingVersions(run *jobRun) (versions []pathVersion) {
 	listings := run.inheritedListings
 	if run.result.IsRemote {
 		listings = applyChanges(run.result.Listings, run.result.Changes)
 	}
-	// Another run of a command that removes files would lack them, and their creators are unknown.
-	removesFiles := slices.ContainsFunc(run.result.Changes, func(change *pb.FileFact) bool { return change.Kind == pb.FileKind_FILE_KIND_UNSPECIFIED })
 	for name, kinds := range listings {
-		if removesFiles && f.files.containsListing(name) {
+		// Unobserved commands add and remove entries in the build directory. Another run would see what later edges have left there.
+		if strings.HasPrefix(name, s.files.path+"/") {
 			continue
 		}
 		// The command itself fills a directory among its outputs, and no node reports that for a local run.
-		if !slices.ContainsFunc(run.job.Outputs, func(output string) bool { return strings.HasPrefix(name, ninja.ResolvePath(f.files.path, output)+"/") }) {
-			maps.DeleteFunc(kinds, func(entry string, _ fileKind) bool { return !f.isCountedEntry(name, entry) })
-			versions = append(versions, pathVersion{path: name, fingerprint: f.hashListing(name, kinds), pathOrigin: f.findListingOrigin(name, kinds)})
+		if !slices.ContainsFunc(run.job.Outputs, func(output string) bool { return strings.HasPrefix(name, ninja.ResolvePath(s.files.path, output)+"/") }) {
+			versions = append(versions, pathVersion{path: name, fingerprint: s.hashListing(name, kinds)})
 		}
 	}
 	return versions

@@ -2,7 +2,9 @@ package ninjabuild
 
 import (
 	"slices"
+	"time"
 
+	"allstop/internal/base/filestamp"
 	"allstop/internal/language/ninja"
 )
 
@@ -16,24 +18,20 @@ func (s *scan) isChangedByNinja(producer *ninja.Edge, name string, status fileSt
 		return false
 	}
 	return slices.ContainsFunc(s.graph.Edges, func(edge *ninja.Edge) bool {
-		if !s.isLastRunByNinja(edge) {
+		history := &s.edges[edge.Index].history
+		if !history.isLogged || history.run != nil || history.firstEntry.CommandHash == 0 {
 			return false
 		}
-		if s.hasLoggedTime(edge) {
-			return changeTime <= s.findLastInterval(edge).endTime && s.mayChangeOutput(edge, producer, name)
+		// The logged time is that of the start or of an output. It is 0 without an output, and that of an input after restat in version 5.
+		entry := history.firstEntry
+		isTimeKnown := entry.TimeNs != 0 && (s.logs.build.Version > ninja.OldestLogVersion || !edge.IsRestat())
+		endTime := entry.TimeNs + int64(time.Duration(entry.EndMs-entry.StartMs)*time.Millisecond+filestamp.FineResolution)
+		if isTimeKnown {
+			return changeTime <= endTime && s.mayChangeOutput(edge, producer, name)
 		}
 		// Nothing distinguishes the user's change from that of edge, which may use a glob. A rebuild would destroy the latter.
 		return changeTime > s.state.file.status.time && s.mayChangeOutput(edge, producer, name)
 	})
-}
-
-// acceptUnreviewedChanges begins a scan. It covers all edges, because the next write of the state ends the evidence.
-func (s *scan) acceptUnreviewedChanges() {
-	(&attribution{scan: s}).acceptPathChanges(s.listUnreviewedCommands())
-	// neededEdges lacks the discovered inputs so far.
-	if s.neededEdges = nil; len(s.acceptedRuns) > 0 {
-		s.examineVersions()
-	}
 }
 
 // invalidateUntimedEntry keeps a past run of edge by Ninja from explaining later changes. An edge without an output file is out of date anyway.

@@ -25,8 +25,6 @@ type versionState struct {
 	status fileStatus
 	// isUsed is set once the scan depends on status, and isChanged is then valid.
 	isUsed, isChanged bool
-	// isChangedBeforePlan is the result of hasReviewableChange before the first job.
-	isChangedBeforePlan bool
 	// contents lists the files below a path that was missing and is now a directory: their relative paths, by their names.
 	contents map[string][]string
 	// linkedDirectories are the relative paths in contents that are links to directories.
@@ -49,10 +47,6 @@ type reasonState struct {
 	// repeatedEdges has the edges that must run again after a producer whose output was altered, and isRepeated all of those.
 	repeatedEdges map[*ninja.Edge][]*ninja.Edge
 	isRepeated    map[*ninja.Edge]bool
-	// stateTime is the modification time of the state when the scan began.
-	stateTime int64
-	// requiredCreators maps the name of each edge that must create its temporary paths again to that of an edge that uses them.
-	requiredCreators map[string]string
 }
 
 // computeFingerprint returns a hash of the kind, permissions, size and modification time in status.
@@ -104,6 +98,9 @@ func (s *scan) findAdditionalReason(edge *ninja.Edge, newestInputTime int64) str
 			}
 			mayBeShadowed = s.hasSourcesSince(version.path, state, timeNs) || mayBeShadowed
 		} else if reason := s.findVersionReason(index, edge, run); reason != "" {
+			if s.acceptRemovalsByNinja(edge, run) {
+				return s.findAdditionalReason(edge, newestInputTime)
+			}
 			return reason
 		}
 	}
@@ -224,11 +221,10 @@ func (b *build) isGenerated(name string) bool {
 // recordRun adds a successful job, whose line in .ninja_log is entry, to the state.
 func (r *scheduler) recordRun(t *task, entry ninja.LogEntry) error {
 	editedSource := r.selectEditedSource(t.run)
-	run := r.newRun(t.Edge, entry, t.run.statuses[0], t.run.outputs, r.listRunVersions(t))
-	run.IsObserved, run.IncludePath = t.run.isObserved(), t.run.encodedIncludePath
+	run := r.newRun(t.Edge, entry, t.run.statuses[0], t.run.outputs, append(t.run.versions, r.listListingVersions(t.run)...))
+	run.IsObserved, run.IncludePath = t.run.result.IsRemote || len(t.run.inheritedPaths) > 0, t.run.encodedIncludePath
 	run.InputTimeNs, run.SourceTimeNs, run.ChangedPath = t.run.getInputTime(), t.run.sourceTime, []byte(editedSource)
-	run.HasOriginalOutputs, run.EndTimeNs = true, t.run.endTime.UnixNano()
-	run.FollowsConsumedPaths = r.state.hasConsumedPaths(r.edges[t.Index].history.run)
+	run.HasOriginalOutputs = true
 	r.remoteChanges.addRun(t.run)
 	return r.state.appendRuns(run)
 }

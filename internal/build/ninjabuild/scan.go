@@ -52,10 +52,6 @@ type edgeState struct {
 	history                  edgeHistory
 	reason                   string
 	discovered               []*ninja.Node
-	// hasAdditionalReason is set if reason, or that of the dirty input which it names, is not one of Ninja's.
-	hasAdditionalReason bool
-	// earliestStart is 0, or the result of findEarliestStart.
-	earliestStart int64
 	// task is set for an edge of the plan.
 	task *task
 }
@@ -84,7 +80,6 @@ type scan struct {
 func (b *build) newScan() *scan {
 	b.logs.addDepsNodes(b.graph)
 	s := &scan{build: b, nodes: make([]nodeState, len(b.graph.Nodes)), edges: make([]edgeState, len(b.graph.Edges))}
-	s.requiredCreators, s.stateTime = map[string]string{}, b.state.file.status.time
 	s.examineVersions()
 	for index, status := range append(b.finalStatuses, b.files.statNodes(b.graph.Nodes[len(b.finalStatuses):])...) {
 		s.nodes[index].status, s.nodes[index].hasStatus = status, true
@@ -97,7 +92,6 @@ func (b *build) newScan() *scan {
 			}
 		}
 	})
-	s.acceptUnreviewedChanges()
 	return s
 }
 
@@ -210,7 +204,6 @@ func (s *scan) visitEdge(edge *ninja.Edge, state *edgeState) error {
 	case state.reason != "":
 	case dirtyInput != nil:
 		state.reason = dirtyInput.Path + " is dirty"
-		state.hasAdditionalReason = dirtyInput.Producer != nil && s.edges[dirtyInput.Producer.Index].hasAdditionalReason
 	default:
 		state.reason = s.findOutputReason(edge)
 	}
@@ -344,14 +337,10 @@ func (s *scan) findOutputReason(edge *ninja.Edge) string {
 			return fmt.Sprintf("recorded mtime of %s older than most recent input %s (%d vs %d)", output.Path, newest.Path, entry.TimeNs, inputTime)
 		}
 	}
-	reason := ""
 	if s.isRepeated[edge] {
-		reason = edge.GetName() + " may have altered an earlier output"
-	} else if user := s.requiredCreators[edge.GetName()]; user != "" {
-		reason = edge.GetName() + " creates temporary files of " + user
-	} else if !isGenerator {
-		reason = s.findAdditionalReason(edge, inputTime)
+		return edge.GetName() + " may have altered an earlier output"
+	} else if isGenerator {
+		return ""
 	}
-	s.edges[edge.Index].hasAdditionalReason = reason != ""
-	return reason
+	return s.findAdditionalReason(edge, inputTime)
 }

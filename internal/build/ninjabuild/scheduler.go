@@ -86,7 +86,6 @@ func (b *build) runPlan(ctx context.Context, s *scan, isRegeneration bool) error
 		return &InputError{error: err}
 	}
 	defer clock.Close()
-	s.markEarlierChanges()
 	computePriorities(s.tasks)
 	drained := make(chan struct{})
 	if err := b.beginPlan(ctx, s, isRegeneration, clock, drained); ctx.Err() != nil && err != nil {

@@ -45,7 +45,6 @@ type pathVersion struct {
 	fingerprint uint64
 	signature   uint64
 	contentHash uint64
-	pathOrigin
 }
 
 // state is the content of .allstop/state. Losing it, or its end, leaves only Ninja's own rule for the edges concerned.
@@ -138,8 +137,7 @@ func (s *state) addDecodedRun(run *pb.NinjaRun) bool {
 		return false
 	}
 	for _, version := range run.NewVersions {
-		origin := pathOrigin{convertToString(version.CreatorEdges), convertToString(version.CreatedEntries), convertToString(version.OtherEntries), version.IsConsumed}
-		s.versions = append(s.versions, pathVersion{convertToString(version.Path), version.Fingerprint, version.Signature, version.ContentHash, origin})
+		s.versions = append(s.versions, pathVersion{convertToString(version.Path), version.Fingerprint, version.Signature, version.ContentHash})
 	}
 	run.NewVersions, s.runs[convertToString(run.Name)] = nil, run
 	s.recordCount++
@@ -178,7 +176,6 @@ func (s *state) setVersions(run *pb.NinjaRun, versions []pathVersion) {
 			s.versionIndexes[version], s.versions = index, append(s.versions, version)
 			run.NewVersions = append(run.NewVersions, &pb.NinjaPathVersion{
 				Path: []byte(version.path), Fingerprint: version.fingerprint, Signature: version.signature, ContentHash: version.contentHash,
-				CreatorEdges: []byte(version.creatorEdges), CreatedEntries: []byte(version.createdEntries), OtherEntries: []byte(version.otherEntries), IsConsumed: version.isConsumed,
 			})
 		}
 		indexes[position] = index
