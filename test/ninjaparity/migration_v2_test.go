@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness/knownbug"
 )
 
 // Version 2 of the state has the same records as version 3.
@@ -45,5 +47,28 @@ func TestMigrationRepeatsCompilations(t *testing.T) {
 		p.requireBuild()
 		require.True(t, p.getModificationTime("out/main.o").After(previousTime))
 		p.requireNoWork()
+	})
+}
+
+func TestMigrationDoesNotRepeatAnEdgeWhoseOutputALaterEdgeHasPatched(t *testing.T) {
+	runInModes(t, []mode{withoutPool}, func(_ *testing.T, p *project) {
+		p.addEdge("external/file:", "rm -rf external && mkdir external && echo original > external/file")
+		p.addEdge("patch: external/file", "sleep 0.05 && echo patched > external/file && touch patch")
+		p.requireBuild()
+		p.writeFile("out/external/notes", "edited\n")
+		p.runShell(setStateVersion2)
+		p.requireBuild()
+		p.requireFile("out/external/notes", "edited\n")
+	})
+}
+
+// The files are those that a killed build of version 2's writer leaves.
+func TestMigrationRepairsAPartialOutputInTheSourceDirectory(t *testing.T) {
+	runInModes(t, []mode{withoutPool}, func(t *testing.T, p *project) {
+		p.addEdge("../table:", "seq 2 > ../table")
+		p.requireBuild()
+		p.runShell("seq 1 > table; touch -d '1 minute' table; " + setStateVersion2)
+		p.requireBuild()
+		knownbug.ExpectFailure(t, "files-16", "1\n2\n", p.readFile("table"))
 	})
 }

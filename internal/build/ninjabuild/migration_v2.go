@@ -2,6 +2,7 @@ package ninjabuild
 
 import (
 	"os"
+	"slices"
 	"time"
 
 	"allstop/internal/base/filestamp"
@@ -26,13 +27,14 @@ func (b *build) migrateStateV2() error {
 		// Each build would repeat the migration.
 		return nil
 	}
+	s := &scan{build: b, edges: make([]edgeState, len(b.graph.Edges))}
 	// The log may have edges of other manifests. The outputs of an edge share their CommandHash.
 	isSuspect, hasEditedSource := map[uint64]bool{}, map[uint64]bool{}
 	for output, entry := range b.logs.build.Entries {
 		isNewer := b.isNewerThanEntry(output, entry)
 		if isNewer && !b.files.containsPath(output) {
 			hasEditedSource[entry.CommandHash] = true
-		} else if isNewer || b.logs.deps.FindRecord(output) != nil || b.state.hasSuspectRunV2(output, entry) {
+		} else if isNewer && !s.isChangedByLoggedEdge(output) || b.logs.deps.FindRecord(output) != nil || b.state.hasSuspectRunV2(output, entry) {
 			isSuspect[entry.CommandHash] = true
 		}
 	}
@@ -55,10 +57,24 @@ func (b *build) isNewerThanEntry(output string, entry ninja.LogEntry) bool {
 	endTime := entry.TimeNs
 	if b.logs.build.Version > ninja.OldestLogVersion {
 		// These versions log the start of the command.
-		endTime += int64(time.Duration(entry.EndMs-entry.StartMs)*time.Millisecond + filestamp.FineResolution)
+		endTime += getMaxDurationNs(entry)
 	}
 	status := b.files.statLink(output)
 	return status.kind == kindRegular && status.time > endTime
+}
+
+func getMaxDurationNs(entry ninja.LogEntry) int64 {
+	return int64(time.Duration(entry.EndMs-entry.StartMs)*time.Millisecond + filestamp.FineResolution)
+}
+
+// isChangedByLoggedEdge reports whether output was written during the logged run of another edge that may change it, such as a patch step.
+func (s *scan) isChangedByLoggedEdge(output string) bool {
+	node, timeNs := s.graph.FindNode(output), s.files.statLink(output).time
+	return node != nil && node.Producer != nil && slices.ContainsFunc(s.graph.Edges, func(edge *ninja.Edge) bool {
+		// The logged time lies anywhere in the run.
+		entry := s.logs.build.Entries[edge.GetName()]
+		return max(timeNs-entry.TimeNs, entry.TimeNs-timeNs) <= getMaxDurationNs(entry) && s.mayChangeOutput(edge, node.Producer, output)
+	})
 }
 
 // hasSuspectRunV2 reports whether the run of entry used the pool, or followed an edit during the run before, after which a second edit was ignored.

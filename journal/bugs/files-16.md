@@ -1,0 +1,14 @@
+# files-16: a partial output of d0559017 outside the build directory survives the upgrade
+
+Ids: files-16. Tier 1. Status: open
+
+**Found by** an independent model that tested the fix of [clients-39](clients-39.md).
+
+**Symptom** d0559017 was killed while an edge wrote `../table`. After the upgrade there is no work to do, as under Ninja, and the table has one of two rows.
+
+**Cause** `migrateStateV2` does not repeat an edge whose output outside the build directory is newer than its line in `.ninja_log`.
+
+**Fix** None. A killed command and the user's edit of a generated source leave the same files, logs and state. Repeating every edge repaired the first and destroyed the second, which was worse.
+A copy in `.allstop/preserved` would keep the edit's bytes, but the build would still use a file that Ninja would not have replaced.
+
+**Test** `TestMigrationRepairsAPartialOutputInTheSourceDirectory` in `test/ninjaparity`, an expected failure.
