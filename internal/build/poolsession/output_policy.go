@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
+	"sync/atomic"
 
 	"allstop/internal/language/ninja"
 	"allstop/internal/store/workspace"
@@ -19,9 +19,15 @@ type outputPolicy struct {
 }
 
 func newOutputPolicy(directory string, roots []string) outputPolicy {
-	return outputPolicy{directory, sync.OnceValue(func() bool {
-		return slices.ContainsFunc(roots, workspace.HasIgnoreFileAbove) || slices.ContainsFunc(roots, workspace.HasIgnoreFileBelow)
-	})}
+	scanner := workspace.NewIgnoreScanner(roots...)
+	// isFound stays set, since a running command may have read an excluded file before the removal of its rules.
+	var isFound atomic.Bool
+	return outputPolicy{directory, func() bool {
+		if !isFound.Load() && (slices.ContainsFunc(roots, workspace.HasIgnoreFileAbove) || scanner.ScanRoots().ReachesIgnoreFile()) {
+			isFound.Store(true)
+		}
+		return isFound.Load()
+	}}
 }
 
 // canSendOutput implements clientagent.Config.CanSendOutput.

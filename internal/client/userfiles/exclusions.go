@@ -2,7 +2,6 @@ package userfiles
 
 import (
 	"cmp"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -52,12 +51,15 @@ func (n *pathNode) listAliases() []spelling {
 	return nil
 }
 
-// addAlias does nothing if n has an alias with the same path.
+// addAlias replaces the alias of n with the same path, if its rules differ.
 func (n *pathNode) addAlias(alias spelling) {
 	for {
 		previous, aliases := n.aliases.Load(), n.listAliases()
-		if slices.ContainsFunc(aliases, func(other spelling) bool { return other.path == alias.path }) ||
-			n.aliases.CompareAndSwap(previous, new(append(slices.Clip(aliases), alias))) {
+		hasSamePath := func(other spelling) bool { return other.path == alias.path }
+		if index := slices.IndexFunc(aliases, hasSamePath); index >= 0 && aliases[index].reason == alias.reason && aliases[index].exclusions.HasSameRules(alias.exclusions) {
+			return
+		}
+		if n.aliases.CompareAndSwap(previous, new(append(slices.DeleteFunc(slices.Clone(aliases), hasSamePath), alias))) {
 			return
 		}
 	}
@@ -104,22 +106,6 @@ func (s *Server) addLinkAliases(link *pathNode, parent *directoryAccess) {
 		}
 		if alias.reason != "" || !alias.exclusions.IsEmpty() {
 			target.addAlias(alias)
-		}
-	}
-}
-
-// scanLinks calls addLinkAliases for the links below directory, unless no rule applies there. A command may name a target without its link.
-func (s *Server) scanLinks(directory *pathNode, notBefore monotonicTime) {
-	s.observeNode(directory, notBefore)
-	access := directory.getAccess()
-	if access == nil || !access.hasRules() || access.spellings[0].reason != "" {
-		return
-	}
-	for _, entry := range directory.readNames().entries {
-		if entry.IsDir() {
-			s.scanLinks(directory.getChild(entry.Name()), notBefore)
-		} else if entry.Type() == fs.ModeSymlink {
-			s.addLinkAliases(directory.getChild(entry.Name()), access)
 		}
 	}
 }

@@ -57,6 +57,14 @@ func TestExclusionsApplyByEveryPath(t *testing.T) {
 			files:    map[string]string{"project/sub/.allstopignore": "vendor/inner/key.h\n", "project/sub/vendor": "-> ../../sdk", "sdk/inner": "-> deep"},
 			linkPath: "project/sub/vendor/inner/a.h", withheld: []string{"sdk/deep/key.h"}, shown: []string{"sdk/deep/a.h"},
 		},
+		"link with rules only in a subdirectory": {
+			files:    map[string]string{"project/a/b/.allstopignore": "secret.h\n", "project/a/b/secret.h": "-> ../../key.h"},
+			withheld: []string{"project/key.h"}, shown: []string{"project/a.h"},
+		},
+		"link in a linked directory": {
+			files:    map[string]string{"project/z/.allstopignore": "vendor/secret.h\n", "project/z/vendor": "-> ../a", "project/a/secret.h": "-> ../key.h"},
+			withheld: []string{"project/key.h"}, shown: []string{"project/a.h"},
+		},
 		"repository": {
 			files:    map[string]string{"project/.git": "-> ../sdk/data", "sdk/data/objects/a": "", "sdk/data/refs/a": "", "sdk/data/HEAD": ""},
 			withheld: []string{"sdk/data/config"},

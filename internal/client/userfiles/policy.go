@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	"allstop/internal/base/filestamp"
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/command"
 	"allstop/internal/exec/userfilecache"
@@ -165,21 +166,29 @@ type directoryAccess struct {
 	// spellings is as the result of listSpellings, with the rules of the directory's own .allstopignore.
 	spellings     []spelling
 	isPrivateName func(name string) bool
-	// parent and aliasCount are the inputs from which spellings was computed.
-	parent     *directoryAccess
-	aliasCount int
+	// inputs determine spellings, unless isRacy is set: the .allstopignore could then still change without a change of its stamp.
+	inputs spellingInputs
+	isRacy bool
+}
+
+// spellingInputs holds the values from which the spellings of a directory are computed.
+type spellingInputs struct {
+	parent      *directoryAccess
+	aliases     *[]spelling
+	ignoreStamp filestamp.Stamp
 }
 
 // computeAccess needs the lock of the directory node. parent is nil for "/".
 func (s *Server) computeAccess(node *pathNode, parent *directoryAccess) *directoryAccess {
 	isRevealed := parent != nil && parent.isRevealed || s.policy.isRevealed(node.getSystemPath())
 	isPublic := parent != nil && (parent.isPublic || node.parent == s.top && userfilecache.IsSystemPath(node.path)) && node.stamp.Mode&0o005 == 0o005
-	previous, aliasCount := node.getAccess(), len(node.listAliases())
-	if previous != nil && previous.isRevealed == isRevealed && previous.isPublic == isPublic && previous.parent == parent && previous.aliasCount == aliasCount {
+	previous, inputs := node.getAccess(), spellingInputs{parent, node.aliases.Load(), workspace.ReadIgnoreStamp(node.getSystemPath())}
+	if previous != nil && previous.isRevealed == isRevealed && previous.isPublic == isPublic && previous.inputs == inputs && !previous.isRacy {
 		return previous
 	}
 	access := &directoryAccess{
-		isRevealed: isRevealed, isPublic: isPublic, isPrivateName: workspace.NewPrivateNameFilter(node.getSystemPath()), parent: parent, aliasCount: aliasCount,
+		isRevealed: isRevealed, isPublic: isPublic, isPrivateName: workspace.NewPrivateNameFilter(node.getSystemPath()),
+		inputs: inputs, isRacy: inputs.ignoreStamp.IsRacy(),
 	}
 	if parent == nil {
 		access.spellings = append([]spelling{{}}, node.listAliases()...)

@@ -20,6 +20,7 @@ import (
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/userfilecache"
 	"allstop/internal/store/artifact"
+	"allstop/internal/store/workspace"
 )
 
 // recentInvalidationCount is how many invalidations a node may miss before it forgets all facts.
@@ -48,7 +49,8 @@ type Server struct {
 	policy         *policy
 	state          *stateFiles
 	// top is the node of "/".
-	top *pathNode
+	top      *pathNode
+	linkScan linkScan
 
 	mutex sync.RWMutex
 	// records is indexed by the id of a fact.
@@ -82,8 +84,9 @@ func NewServer(config Config) *Server {
 	}
 	s.state = newStateFiles(config, s.roots)
 	for _, root := range s.roots {
-		s.scanLinks(s.findNode(root), readClock())
+		s.linkScan.scanners = append(s.linkScan.scanners, workspace.NewIgnoreScanner(root))
 	}
+	s.refreshAliases(readClock())
 	return s
 }
 

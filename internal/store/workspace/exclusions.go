@@ -6,9 +6,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"syscall"
+
+	"allstop/internal/base/filestamp"
 )
 
 // Exclusions holds the rules of the .allstopignore files in one directory and above it. The zero value has none.
@@ -28,8 +31,26 @@ func (e Exclusions) EnterDirectory(directory string) (Exclusions, error) {
 	return Exclusions{slices.Concat(e.rules, rules)}, err
 }
 
+// ReadIgnoreStamp returns the stamp of the .allstopignore in directory, or that of its target if it is a link that has one.
+func ReadIgnoreStamp(directory string) filestamp.Stamp {
+	path := strings.TrimSuffix(directory, "/") + "/" + allstopIgnoreName
+	info, err := os.Lstat(path)
+	if err != nil {
+		return filestamp.Stamp{}
+	}
+	if targetInfo, err := os.Stat(path); err == nil {
+		info = targetInfo
+	}
+	return filestamp.NewStamp(info)
+}
+
 // IsEmpty reports whether there is no rule.
 func (e Exclusions) IsEmpty() bool { return len(e.rules) == 0 }
+
+// HasSameRules reports whether e and other have equal rules from the same directories.
+func (e Exclusions) HasSameRules(other Exclusions) bool {
+	return reflect.DeepEqual(e.rules, other.rules)
+}
 
 // ExcludesPath reports whether a rule excludes an entry of the directory.
 func (e Exclusions) ExcludesPath(entryPath string, isDirectory bool) bool {

@@ -1,0 +1,21 @@
+package poolsession
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOutputIsWithheldAfterAnIgnoreFileAppears(t *testing.T) {
+	directory := t.TempDir()
+	ignorePath := filepath.Join(directory, "vendor", ".allstopignore")
+	require.NoError(t, os.Mkdir(filepath.Dir(ignorePath), 0o755))
+	policy := newOutputPolicy(directory, []string{directory})
+	require.True(t, policy.canSendOutput(nil, []byte("text")))
+	require.NoError(t, os.WriteFile(ignorePath, []byte("key.h\n"), 0o644))
+	require.False(t, policy.canSendOutput(nil, []byte("text")))
+	require.NoError(t, os.Remove(ignorePath))
+	require.False(t, policy.canSendOutput(nil, []byte("text")))
+}
