@@ -53,6 +53,9 @@ func describeDraining(response *pb.DrainNodeResponse) string {
 	if response.Drained {
 		return "drained"
 	}
+	if response.IsDead && len(response.Builds) == 0 {
+		return "draining, but it does not answer and may have the last copy of an artifact; if it is permanently lost, use `allstop nodes remove`"
+	}
 	if len(response.Builds) == 0 {
 		return "draining, copying its artifacts, which needs two other nodes in service"
 	}

@@ -954,8 +954,10 @@ type DrainNodeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The unended builds that have a shard or a backup on the node.
 	Builds []ids.Build `protobuf:"varint,1,rep,packed,name=builds" json:"builds,omitempty"`
-	// No build uses the node, and it is dead or has since confirmed that other nodes have copies of all its artifacts.
-	Drained       bool `protobuf:"varint,2,opt,name=drained" json:"drained,omitempty"`
+	// No build uses the node, and it has since confirmed that other nodes have copies of all its artifacts.
+	Drained bool `protobuf:"varint,2,opt,name=drained" json:"drained,omitempty"`
+	// The node counts as dead, so it cannot confirm that.
+	IsDead        bool `protobuf:"varint,3,opt,name=is_dead,json=isDead" json:"is_dead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1000,6 +1002,13 @@ func (x *DrainNodeResponse) GetBuilds() []ids.Build {
 func (x *DrainNodeResponse) GetDrained() bool {
 	if x != nil {
 		return x.Drained
+	}
+	return false
+}
+
+func (x *DrainNodeResponse) GetIsDead() bool {
+	if x != nil {
+		return x.IsDead
 	}
 	return false
 }
@@ -1211,10 +1220,11 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"*\n" +
 	"\x14DrainProgressRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"E\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"^\n" +
 	"\x11DrainNodeResponse\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\x04R\x06builds\x12\x18\n" +
-	"\adrained\x18\x02 \x01(\bR\adrained\"'\n" +
+	"\adrained\x18\x02 \x01(\bR\adrained\x12\x17\n" +
+	"\ais_dead\x18\x03 \x01(\bR\x06isDead\"'\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"D\n" +
 	"\x14AddControllerRequest\x12\x12\n" +

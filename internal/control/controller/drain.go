@@ -3,7 +3,6 @@ package controller
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -29,6 +28,7 @@ func (s *administrationService) GetDrainProgress(ctx context.Context, request *p
 }
 
 // checkDrainProgress asks the node itself, and only after its last shard has left, so that the answer covers every output that a build has accepted.
+// A dead node is never drained: it may be alive behind a partition, and have the last copy of an artifact.
 func (c *controller) checkDrainProgress(ctx context.Context, name ids.Node) *pb.DrainNodeResponse {
 	if builds := c.state.ListBuildsOnNode(name); len(builds) > 0 {
 		return &pb.DrainNodeResponse{Builds: builds}
@@ -36,11 +36,6 @@ func (c *controller) checkDrainProgress(ctx context.Context, name ids.Node) *pb.
 	ctx, cancel := context.WithTimeout(ctx, drainCheckTimeout)
 	defer cancel()
 	isDrained, err := c.artifacts.CheckDrained(ctx, name)
-	if errors.Is(err, transport.ErrNodeDead) {
-		isDrained = slices.ContainsFunc(c.describeNodes(ctx), func(node *pb.NodeStatus) bool {
-			return node.Record.Peer.Name == name && node.Health == pb.NodeHealth_NODE_HEALTH_DEAD
-		})
-	}
 	builds := c.state.ListBuildsOnNode(name)
-	return &pb.DrainNodeResponse{Builds: builds, Drained: isDrained && len(builds) == 0}
+	return &pb.DrainNodeResponse{Builds: builds, Drained: isDrained && len(builds) == 0, IsDead: errors.Is(err, transport.ErrNodeDead)}
 }
