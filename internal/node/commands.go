@@ -46,7 +46,7 @@ func (t *threadRun) runCommand(request *pb.CommandRequest) (result *pb.CommandRe
 		b.balancer.addThread(t.thread)
 	}
 	err = t.runOperation(pb.Activity_ACTIVITY_COMMAND, func(ctx context.Context) (err error) {
-		if result, err = b.executor.RunJob(ctx, job); err == nil && result.ExitCode != 0 {
+		if result, err = b.executor.RunJob(ctx, job); err == nil && job.HasFailed(result) {
 			b.waitForEviction(ctx)
 		}
 		return err

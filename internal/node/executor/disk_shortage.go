@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"syscall"
 
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/command"
@@ -20,11 +21,30 @@ func (e *Executor) executeWithDiskSpace(ctx context.Context, job *Job) (result *
 			e.ReleaseJob(ctx, job, false)
 			job.subject = nil
 		}
+		job.mayBeTruncated = false
 		result, err = e.executeWithIntactInputs(ctx, job)
-		hasFailed = !job.hasExceededDiskLimit && (err != nil || describeFailure(job.Request, result) != "")
+		hasFailed = !job.hasExceededDiskLimit && (err != nil || job.mayBeTruncated || job.HasFailed(result))
 		return hasFailed, hasFailed && hasNoSpaceMessage(result, err)
 	})
 	return result, err
+}
+
+// HasFailed reports whether result has a non-zero exit code or lacks a declared output of j.
+func (j *Job) HasFailed(result *pb.CommandResult) bool {
+	return describeFailure(j.Request, result) != ""
+}
+
+// checkIgnoredWriteErrors returns ENOSPC for a command that has exited with code 0 on a full disk, since it may have ignored
+// a failed write. If only its output indicates one, it sets job.mayBeTruncated.
+func (e *Executor) checkIgnoredWriteErrors(job *Job, result *pb.CommandResult) error {
+	if result.ExitCode != 0 {
+		return nil
+	}
+	job.mayBeTruncated = hasNoSpaceMessage(result, nil)
+	if e.Shared.Health.IsDiskExhausted() || job.mayBeTruncated && e.Shared.Health.CheckDisk() {
+		return fmt.Errorf("the command exited with code 0, but its outputs on node %s may be truncated: %w", e.Node.Peer.Name, syscall.ENOSPC)
+	}
+	return nil
 }
 
 // hasNoSpaceMessage reports whether err, or the output of a command that has not timed out, has the text of ENOSPC.

@@ -56,6 +56,8 @@ type Job struct {
 	startTime time.Time
 	// hasExceededDiskLimit is set if the node has removed the files of the command.
 	hasExceededDiskLimit bool
+	// mayBeTruncated is set if the command has exited with code 0 and printed the text of ENOSPC. Its result is not cached.
+	mayBeTruncated bool
 	// subject is nil unless debuggers can examine the command.
 	subject *commanddebug.Subject
 
@@ -188,7 +190,7 @@ func (e *Executor) executeInSlot(ctx context.Context, job *Job) (result *pb.Comm
 		err = cmp.Or(session.EndTransfers(), err)
 	}
 	if err == nil {
-		err = process.MoveCoreFiles(job.Request.Outputs)
+		err = cmp.Or(e.checkIgnoredWriteErrors(job, result), process.MoveCoreFiles(job.Request.Outputs))
 	}
 	switch {
 	case err != nil:
@@ -205,7 +207,9 @@ func (e *Executor) executeInSlot(ctx context.Context, job *Job) (result *pb.Comm
 	if err != nil {
 		return nil, err
 	}
-	job.action.AddResult(ctx, session, result)
+	if !job.mayBeTruncated {
+		job.action.AddResult(ctx, session, result)
+	}
 	return result, nil
 }
 

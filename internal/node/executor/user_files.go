@@ -135,7 +135,7 @@ func (e *Executor) storeUserChanges(ctx context.Context, job *Job, process *comm
 		return err
 	}
 	// A command whose files the node has removed has not succeeded.
-	if run.outputs, err = run.action.StoreOutputs(run.session, result.Stdout, e.storeFile); err == nil && !run.files.Hints.IsTest && process.GetDiskNotice() == "" {
+	if run.outputs, err = run.action.StoreOutputs(run.session, result.Stdout, e.storeFile); err == nil && !run.files.Hints.IsTest && process.GetDiskNotice() == "" && !job.mayBeTruncated {
 		run.action.AddResult(ctx, run.session, run.outputs, result)
 	}
 	return cmp.Or(err, ctx.Err())

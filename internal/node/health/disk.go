@@ -86,6 +86,16 @@ func (m *Monitor) HasSpace(size int64, keepsReserve bool) bool {
 	return (space.capacity == 0 || space.free >= neededSize) && inodes.free >= neededInodeCount
 }
 
+// IsDiskExhausted reports whether so little of the reserve is left that a small write may have failed.
+func (m *Monitor) IsDiskExhausted() bool {
+	const maxExhaustedSize, maxExhaustedInodeCount = 256 << 10, 16
+	if m.probe.isBlocked.Load() {
+		return false // statfs may block too.
+	}
+	space, inodes, _ := measureDisk(m.directory)
+	return space.isShort(maxExhaustedSize, false) || inodes.isShort(maxExhaustedInodeCount, false)
+}
+
 func (m *Monitor) mayFillDisk() bool {
 	space, _, _ := measureDisk(m.directory)
 	return space.free < watchedFreeSize && !m.isImpaired(pb.ImpairmentKind_IMPAIRMENT_KIND_DISK)

@@ -1,0 +1,16 @@
+# operator-52: one full disk gave a successful build with a truncated output
+Ids: operator-52. Tier 1. Status: partly fixed (not if the command hides the error and the disk has room when it ends)
+
+**Found by** an independent model that tested disks, drains and access.
+
+**Symptom.** `seq 5000 >table; echo generated` on a node whose disk had just filled produced an empty output.
+
+**Cause.** The node checked its disk only after a command had failed.
+
+**Fix.** Before it stores or caches any output of a command with exit code 0, the node checks whether its disk is exhausted, or is short while the command has printed the text of ENOSPC. The command then ends with ENOSPC, so its thread moves and repeats it, and a Ninja edge or test runs on the client. With that text on a disk that has room, the command is repeated once and not cached.
+
+**Open.** If a command discards the error message, and the disk has room again at its end, the node has no evidence, and accepts and may cache the result. It would have to trace the result of every write, which was not attempted.
+
+**Test.** `TestCommandThatIgnoresAFullDiskYieldsNoTruncatedOutput`, `TestCommandThatReportsNoSpaceAndSucceedsIsRepeatedAndNotCached`, and the expected failure `TestSilentWriteErrorThatLeavesFreeSpaceIsNoticed` (test/operations).
+
+**Cost.** One `statfs` for each command. A successful command that prints that text runs twice. One that ends with under 256 KiB or 16 inodes free fails if no other node can take it.

@@ -1,0 +1,85 @@
+package operations_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"allstop/test/harness"
+	"allstop/test/harness/knownbug"
+)
+
+func TestCommandThatIgnoresAFullDiskYieldsNoTruncatedOutput(t *testing.T) {
+	checkIgnoredWriteError(t, (*daemon).fillDisk, (*daemon).removeBallast)
+}
+
+func TestCommandThatIgnoresALackOfInodesIsADiskFailure(t *testing.T) {
+	limitInodes := func(node *daemon, freeCount uint64) {
+		harness.WaitUntil(t, "the remount succeeds", func() bool {
+			var status unix.Statfs_t
+			require.NoError(t, unix.Statfs(node.getDataPath(), &status))
+			return unix.Mount("", node.getDataPath(), "", unix.MS_REMOUNT, fmt.Sprint("nr_inodes=", status.Files-status.Ffree+freeCount)) == nil
+		})
+	}
+	checkIgnoredWriteError(t, func(node *daemon) {
+		limitInodes(node, 1000)
+		var err error
+		for index := 0; err == nil; index++ {
+			err = os.WriteFile(node.getDataPath(fmt.Sprint("ballast-", index)), nil, 0o600)
+		}
+		require.ErrorIs(t, err, unix.ENOSPC)
+	}, func(node *daemon) { limitInodes(node, 100_000) })
+}
+
+// checkIgnoredWriteError calls beginFault while a command that ignores write errors waits on the only node with its labels.
+func checkIgnoredWriteError(t *testing.T, beginFault, endFault func(*daemon)) {
+	p := startPool(t, poolOptions{nodeCount: 3})
+	p.nodes[2].moveToSmallDisk()
+	fifoPath := filepath.Join(p.directory, "fifo")
+	require.NoError(t, unix.Mkfifo(fifoPath, 0o644))
+	program := fmt.Sprintf(`
+SCRIPT = "[ ! -e $0 ] || cat $0; seq 5000 >table 2>/dev/null; true"
+def generate(): return run_command(["sh", "-c", SCRIPT, %q], outputs = ["table"], cache = True).outputs["table"].size
+def main(): return join_thread(spawn_thread(generate, labels = {"name": "n2"}))
+`, fifoPath)
+	build := p.submitProgram(program)
+	var fifo *os.File
+	harness.WaitUntil(t, "the command reads the FIFO", func() bool {
+		fifo, _ = os.OpenFile(fifoPath, os.O_WRONLY|unix.O_NONBLOCK, 0) // It fails with ENXIO while there is no reader.
+		return fifo != nil
+	})
+	require.NoError(t, os.Remove(fifoPath))
+	beginFault(p.nodes[2])
+	require.NoError(t, fifo.Close())
+	require.Contains(t, p.waitForBuild(build).Error, "may be truncated")
+
+	endFault(p.nodes[2])
+	p.requireResult(p.submitProgram(program), "23893")
+}
+
+func TestSilentWriteErrorThatLeavesFreeSpaceIsNoticed(t *testing.T) {
+	p := startPool(t, poolOptions{nodeCount: 3})
+	p.nodes[2].moveToSmallDisk()
+	const program = `
+def generate(): return run_command(["sh", "-c", "fallocate -l 32M table 2>/dev/null; true"], outputs = ["table"]).outputs["table"].size
+def main(): return join_thread(spawn_thread(generate, labels = {"name": %q}))
+`
+	p.requireResult(p.submitProgram(fmt.Sprintf(program, "n0")), "33554432")
+	knownbug.ExpectFailure(t, "operator-52", "failed", p.waitForBuild(p.submitProgram(fmt.Sprintf(program, "n2"))).State)
+}
+
+// Writes to /dev/full fail as they do in a shortage that ends before the command does.
+func TestCommandThatReportsNoSpaceAndSucceedsIsRepeatedAndNotCached(t *testing.T) {
+	t.Parallel()
+	p := startPool(t, poolOptions{nodeCount: 2})
+	p.requireResult(p.submitProgram(`
+def main():
+    argv = ["sh", "-c", "echo >> $0; cat $0 > /dev/full; wc -l < $0", get_param("directory") + "/runs"]
+    results = [run_command(["sh", "-c", "seq 9 > /dev/full; true"], cache = True) for _ in range(3)]
+    return [int(run_command(argv).stdout.strip()), len([result for result in results if result.cached])]
+`), "[2, 0]")
+}
