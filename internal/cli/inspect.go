@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -123,7 +122,7 @@ func explainMissingStop(ctx context.Context, pool *client.Client, build ids.Buil
 }
 
 func (app *application) writePage(path string, page []byte) error {
-	if err := os.WriteFile(path, page, 0o666); err != nil {
+	if err := writeOutputFile(path, page); err != nil {
 		return newUsageError("write the report: %w", err)
 	}
 	return writeText(app.Stderr, "Wrote the report to "+path+".")

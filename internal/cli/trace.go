@@ -1,9 +1,9 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -35,11 +35,14 @@ format. Perfetto (https://ui.perfetto.dev) opens it, with a process for each nod
 		if outputPath == "" {
 			return trace.WriteTimeline(app.Stdout, title, batches, endTime)
 		}
-		file, err := os.Create(outputPath)
-		if err != nil {
+		var timeline bytes.Buffer
+		if err := trace.WriteTimeline(&timeline, title, batches, endTime); err != nil {
+			return err
+		}
+		if err := writeOutputFile(outputPath, timeline.Bytes()); err != nil {
 			return withExitCode(exitUsage, err)
 		}
-		return cmp.Or(trace.WriteTimeline(file, title, batches, endTime), file.Close())
+		return nil
 	})
 	command.Flags().StringVarP(&outputPath, "output", "o", "", "write to `FILE` instead of stdout")
 	return command
