@@ -37,7 +37,9 @@ type Client struct {
 
 // New returns a client for config. It connects on first use.
 func New(config *Config) (*Client, error) {
-	credentials, err := identity.ParseCredentials([]byte(config.Credentials))
+	credentials, err := identity.ParseRenewableCredentials([]byte(config.Credentials), config.Path, func(path string) []byte {
+		return []byte(reloadConfig(path).Credentials)
+	})
 	if err != nil {
 		return nil, fmt.Errorf("credentials of the client configuration: %w", err)
 	}

@@ -59,15 +59,18 @@ func LoadConfig(path string) (*Config, error) {
 }
 
 // reloadControllers returns the addresses that the file of c has now, or nil if it cannot be read again.
-func (c *Config) reloadControllers() []string {
-	if info, err := os.Stat(c.Path); err != nil || !info.Mode().IsRegular() {
-		return nil
+func (c *Config) reloadControllers() []string { return reloadConfig(c.Path).Controllers }
+
+// reloadConfig returns an empty configuration unless path is a regular file with a valid one.
+func reloadConfig(path string) *Config {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return &Config{}
 	}
-	reloaded, err := LoadConfig(c.Path)
+	reloaded, err := LoadConfig(path)
 	if err != nil {
-		return nil
+		return &Config{}
 	}
-	return reloaded.Controllers
+	return reloaded
 }
 
 // WriteConfig atomically replaces path with config in the present format version, with mode 0600.

@@ -21,6 +21,8 @@ type Credentials struct {
 	isRevoked atomic.Pointer[func(Identity) bool]
 
 	path string // Empty unless loaded from a file.
+	// readBundle returns the bundle in the file at path.
+	readBundle func(path string) ([]byte, error)
 
 	reloadMutex sync.Mutex
 	reloadTime  time.Time
@@ -55,8 +57,37 @@ func LoadCredentials(path string) (*Credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	credentials.path, credentials.content = path, bundle
+	credentials.path, credentials.content, credentials.readBundle = path, bundle, readPrivateFile
 	return credentials, nil
+}
+
+// ParseRenewableCredentials is ParseCredentials for a bundle that readBundle has extracted from the file at path.
+// The credentials follow that file whenever it has a bundle of the same holder and authority, and otherwise ignore it.
+func ParseRenewableCredentials(bundle []byte, path string, readBundle func(path string) []byte) (*Credentials, error) {
+	readRenewal := func() []byte {
+		if candidate := readBundle(path); !bytes.Equal(candidate, bundle) && isRenewalOf(candidate, bundle) {
+			bundle = candidate
+		}
+		return bundle
+	}
+	credentials, err := ParseCredentials(readRenewal())
+	if err != nil {
+		return nil, err
+	}
+	credentials.path, credentials.content = path, bundle
+	credentials.readBundle = func(string) ([]byte, error) { return readRenewal(), nil }
+	return credentials, nil
+}
+
+// isRenewalOf reports whether candidate is a valid bundle with the holder and authority of previous, which may have expired.
+func isRenewalOf(candidate, previous []byte) bool {
+	renewed, err := parseBundle(candidate)
+	pair, previousErr := tls.X509KeyPair(previous, previous)
+	if err != nil || previousErr != nil {
+		return false
+	}
+	_, err = pair.Leaf.Verify(x509.VerifyOptions{Roots: renewed.roots, CurrentTime: pair.Leaf.NotAfter})
+	return err == nil && bytes.Equal(pair.Leaf.RawSubject, renewed.certificate.Leaf.RawSubject)
 }
 
 func parseBundle(bundle []byte) (*parsedBundle, error) {
@@ -125,7 +156,7 @@ func (c *Credentials) reloadFile() error {
 		return nil
 	}
 	c.reloadTime = time.Now()
-	content, err := readPrivateFile(c.path)
+	content, err := c.readBundle(c.path)
 	if err != nil || bytes.Equal(content, c.content) {
 		return err
 	}
