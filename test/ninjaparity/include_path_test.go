@@ -111,3 +111,45 @@ func TestNewHeaderOutsideTheProjectHidesAnotherOnAComputedIncludePath(t *testing
 		knownbug.ExpectFailure(t, "clients-9", "new", p.runShell("out/app"))
 	})
 }
+
+func TestRetargetedLinkOnAComputedIncludePathHidesAHeader(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	runCases(t, []mode{withoutPool}, map[string]string{
+		"direct": "true",
+		"nested": "mv board2/lib shared; ln -s ../shared board2/lib",
+		"cyclic": "ln -s . board2/self; ln -s .. board2/lib/parent",
+	}, func(_ *testing.T, p *project, setupScript string) {
+		p.writeFile("common/lib/settings.h", "#define VALUE \"old\"\n")
+		p.writeFile("board2/lib/settings.h", "#define VALUE \"new\"\n")
+		p.writeFile("flags", "-I../selected")
+		p.runShell("mkdir board1; ln -s board1 selected; " + setupScript)
+		p.addProgramWithCompiler("cc $$(cat ../flags) -I../common")
+		p.requireBuild()
+		p.requireProgramOutput("old")
+		p.requireNoWork()
+		p.runShell("ln -sfn board2 selected")
+		p.requireBuild()
+		p.requireProgramOutput("new")
+		p.requireNoWork()
+	})
+}
+
+func TestUnrelatedHeaderThatEveryBuildRewritesCausesNoCompilation(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	runCases(t, []mode{withoutPool}, map[string]string{
+		"overwritten": "echo > ../tool/lib/settings.h",
+		"replaced":    "echo > temporary && mv temporary ../tool/lib/settings.h",
+	}, func(_ *testing.T, p *project, rewriteScript string) {
+		p.writeFile("common/lib/settings.h", "#define VALUE \"old\"\n")
+		p.writeFile("tool/lib/settings.h", "\n")
+		p.writeFile("launcher.sh", rewriteScript+"\nexec \"$@\"\n")
+		p.addProgramWithCompiler("sh ../launcher.sh cc -I../common")
+		p.requireBuild()
+		p.requireBuild()
+		p.requireNoWork()
+		p.writeFile("common/lib/settings.h", "#define VALUE \"new\"\n")
+		p.requireBuild()
+		p.requireProgramOutput("new")
+		p.requireNoWork()
+	})
+}

@@ -39,6 +39,8 @@ type reasonState struct {
 	versions []versionState
 	// searchedFiles is keyed by the last element of the path.
 	searchedFiles map[string][]searchedFile
+	// projectIndexes is keyed by the root.
+	projectIndexes map[string]*fileIndex
 	// acceptedRuns have outputs with a new status, and have yet to be saved.
 	acceptedRuns []*pb.NinjaRun
 	// neededEdges caches, for an edge, those that it needs directly or not.

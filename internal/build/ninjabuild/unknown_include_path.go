@@ -31,19 +31,51 @@ var preprocessedExtensions = []string{".c", ".C", ".cc", ".cpp", ".cxx", ".c++",
 // headerNamePattern matches the operand of a directive that includes a file.
 var headerNamePattern = regexp.MustCompile(`#\s*(?:include|include_next|import)\s*[<"]([^>"\n]+)`)
 
-// fileIndex has the paths of the files below one directory, by their base names.
-type fileIndex map[string][]string
+// fileIndex has the files below one directory. It is immutable once indexProject has returned it.
+type fileIndex struct {
+	// paths is keyed by the base name, and has each directory under one of its paths only.
+	paths map[string][]string
+	// aliases maps that path of a directory to its other paths.
+	aliases map[string][]string
+}
+
+// listPaths returns the paths of the files with baseName, and for each file one path through every alias that leads to it. i may be nil.
+func (i *fileIndex) listPaths(baseName string) (names []string) {
+	if i == nil {
+		return nil
+	} else if len(i.aliases) == 0 {
+		return i.paths[baseName]
+	}
+	for _, firstName := range i.paths[baseName] {
+		next, isFollowed := len(names), map[string]bool{}
+		for names = append(names, firstName); next < len(names); next++ {
+			name := names[next]
+			for end := strings.LastIndexByte(name, '/'); end > 0; end = strings.LastIndexByte(name[:end], '/') {
+				for _, alias := range i.aliases[name[:end]] {
+					if !isFollowed[alias] {
+						isFollowed[alias], names = true, append(names, alias+name[end:])
+					}
+				}
+			}
+		}
+	}
+	return names
+}
 
 // indexProject leaves out hidden files and build directories below root. It records the directories in sources, which may be nil.
-func (d *directory) indexProject(root string, sources *observations) fileIndex {
-	index, isVisited := fileIndex{}, map[fileIdentity]bool{}
-	isVisited[d.statFile(".").getIdentity()] = root != d.path
+func (d *directory) indexProject(root string, sources *observations) *fileIndex {
+	index := &fileIndex{paths: map[string][]string{}, aliases: map[string][]string{}}
+	firstPaths, buildIdentity := map[fileIdentity]string{}, d.statFile(".").getIdentity()
 	for pending := []string{root}; len(pending) > 0; pending = pending[1:] {
 		parent, status := pending[0], d.statFile(pending[0])
-		if isVisited[status.getIdentity()] || parent != root && d.statLink(parent+"/.ninja_log").exists() {
+		if root != d.path && status.getIdentity() == buildIdentity || parent != root && d.statLink(parent+"/.ninja_log").exists() {
 			continue
 		}
-		if isVisited[status.getIdentity()] = true; sources != nil {
+		if firstPath, isVisited := firstPaths[status.getIdentity()]; isVisited {
+			index.aliases[firstPath] = append(index.aliases[firstPath], parent)
+			continue
+		}
+		if firstPaths[status.getIdentity()] = parent; sources != nil {
 			sources.addContent(parent, status)
 		}
 		entries, _ := os.ReadDir(parent) // An unreadable directory hides nothing.
@@ -53,7 +85,7 @@ func (d *directory) indexProject(root string, sources *observations) fileIndex {
 			case entry.IsDir(), entry.Type() == fs.ModeSymlink && d.statFile(name).kind == kindDirectory && !isLinkToAncestor(name, root):
 				pending = append(pending, name)
 			default:
-				index[entry.Name()] = append(index[entry.Name()], name)
+				index.paths[entry.Name()] = append(index.paths[entry.Name()], name)
 			}
 		}
 	}
@@ -70,8 +102,11 @@ type projectCache struct {
 	classifierOnce sync.Once
 	classifier     *commandclassifier.Classifier
 
+	// initialIndexes has the roots of earlier runs as they were before the first job. It is immutable.
+	initialIndexes map[string]*fileIndex
+
 	mutex   sync.Mutex
-	indexes map[string]fileIndex
+	indexes map[string]*fileIndex
 }
 
 func (c *projectCache) hasUnknownIncludePath(files *directory, environment []string, run *jobRun) bool {
@@ -84,11 +119,11 @@ func (c *projectCache) hasUnknownIncludePath(files *directory, environment []str
 	return c.classifier.MayHaveHiddenFlags(run.job.Command)
 }
 
-func (c *projectCache) getIndex(files *directory, root string) fileIndex {
+func (c *projectCache) getIndex(files *directory, root string) *fileIndex {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.indexes == nil {
-		c.indexes = map[string]fileIndex{}
+		c.indexes = map[string]*fileIndex{}
 	}
 	if c.indexes[root] == nil {
 		c.indexes[root] = files.indexProject(root, nil)
@@ -111,9 +146,13 @@ func (c *projectCache) listProjectVersions(files *directory, environment []strin
 		versions = append(versions, newProjectVersion(root, 0))
 		index := c.getIndex(files, root)
 		for _, header := range run.discovered[1:] {
-			for _, name := range index[path.Base(header)] {
-				// The compiler may have missed a later file.
-				if status := files.statFile(name); status.exists() && max(status.changeTime, files.statLink(name).changeTime) < run.getInputTime() {
+			initialNames := c.initialIndexes[root].listPaths(path.Base(header))
+			names := slices.Concat(initialNames, index.listPaths(path.Base(header)))
+			slices.Sort(names)
+			for _, name := range slices.Compact(names) {
+				// The compiler may have missed a later file, but not one that has only been rewritten.
+				if status := files.statFile(name); status.exists() &&
+					(max(status.changeTime, files.statLink(name).changeTime) < run.getInputTime() || slices.Contains(initialNames, name)) {
 					versions = append(versions, newProjectFileVersion(name))
 				}
 			}
@@ -130,24 +169,42 @@ func newProjectFileVersion(name string) pathVersion {
 	return newProjectVersion(path.Dir(name), xxhash.Sum64String(path.Base(name)))
 }
 
+func (s *scan) getProjectIndex(root string) *fileIndex {
+	if s.projectIndexes == nil {
+		s.projectIndexes = map[string]*fileIndex{}
+	}
+	if s.projectIndexes[root] == nil {
+		s.projectIndexes[root] = s.files.indexProject(root, &s.sources)
+	}
+	return s.projectIndexes[root]
+}
+
+// indexRecordedProjects returns the index of each root in the state.
+func (s *scan) indexRecordedProjects() map[string]*fileIndex {
+	indexes := map[string]*fileIndex{}
+	for _, version := range s.state.versions {
+		if root, isInProject := strings.CutSuffix(version.path, projectSuffix); isInProject && version.contentHash == 0 {
+			indexes[root] = s.getProjectIndex(root)
+		}
+	}
+	return indexes
+}
+
 // findNewProjectHeader returns a reason if one of the roots of run has gained a file that may hide a header.
 func (s *scan) findNewProjectHeader(edge *ninja.Edge, run *pb.NinjaRun) string {
-	var indexes []fileIndex
+	var indexes []*fileIndex
 	isRecorded, discovered := map[pathVersion]bool{}, s.edges[edge.Index].discovered
 	for versionIndex := range listVersionIndexes(run) {
-		version, state := s.state.versions[versionIndex], &s.versions[versionIndex]
+		version := s.state.versions[versionIndex]
 		if root, isInProject := strings.CutSuffix(version.path, projectSuffix); isInProject && version.contentHash != 0 {
 			isRecorded[version] = true
 		} else if isInProject {
-			if state.contents == nil {
-				state.contents = s.files.indexProject(root, &s.sources)
-			}
-			indexes = append(indexes, state.contents)
+			indexes = append(indexes, s.getProjectIndex(root))
 		}
 	}
 	for _, index := range indexes {
 		for _, header := range discovered[min(1, len(discovered)):] {
-			for _, name := range index[path.Base(header.Path)] {
+			for _, name := range index.listPaths(path.Base(header.Path)) {
 				if !isRecorded[newProjectFileVersion(name)] && !s.isGenerated(name) && s.mayHideHeader(name, ninja.ListPaths(discovered)) {
 					return name + wasAdded
 				}
