@@ -33,7 +33,7 @@ def compile():
     write_line("line_link")
     write_line("line_warning")
 `)
-			require.Subset(t, lines, []string{"line_warning", "line_link"})
+			require.Contains(t, [][]string{{"line_warning", "line_link"}, {"line_warning", "line_link", "line_warning"}}, lines)
 			knownbug.ExpectFailure(t, "storage-7", []string{"line_warning", "line_link", "line_warning"}, lines)
 		})
 	}
