@@ -132,10 +132,10 @@ func (t *thread) rewindHistory(rewind *pb.RewindRecord, failure string) error {
 	return nil
 }
 
-// undoRewind reverts a rewind after which the thread has diverged or failed, and reports whether there was one.
+// undoRewind reverts a rewind after which the thread has diverged or failed with no retry left, and reports whether it did so.
 // The caller must end the run. In the next one, the call that found the output lost reports or skips that loss.
 func (t *thread) undoRewind() bool {
-	if !shard.CanUndoRewind(t.image) {
+	if t.image.RetriesLeft > 0 || !shard.CanUndoRewind(t.image) {
 		return false
 	}
 	t.host.applyEffects(t.host.shard.UndoRewind(t.id))

@@ -12,4 +12,4 @@ Ids: threads-9. Tier 2. Status: fixed
 
 **Test.** `TestFailureAfterARewindUsesARetry` and `TestRewindIsUndoneAfterItsLastRetry` (test/recovery).
 
-**Cost.** A command that fails whenever it is repeated uses up the retries. If the thread has nothing to repeat, it then fails, as it did before core-50 was fixed.
+**Cost.** A command that fails whenever it is repeated uses up the retries. The fix left [threads-17](threads-17.md) and caused [threads-15](threads-15.md).

@@ -88,3 +88,46 @@ def work():
 `)
 	e2e.RequireResult(t, `[0, 1, null, 2, null, 5]`, cluster.WaitForBuild(build))
 }
+
+func TestDivergenceAfterARewindUsesARetry(t *testing.T) {
+	for name, statement := range map[string]string{"call": `send_message(get_current_thread(), "failed")`, "return": "return None"} {
+		t.Run(name, func(t *testing.T) {
+			cluster, build := runWithLostOutputs(t, `
+RETRY_COUNT = 1
+def work():
+    package = produce_random()
+    if count_attempts() == 2:
+        `+statement+`
+    send_message(get_current_thread(), "passed")
+    wait_for_loss()
+    return read_artifact(package, check = False) != None
+`)
+			e2e.RequireResult(t, `true`, cluster.WaitForBuild(build))
+		})
+	}
+}
+
+func TestRetryKeepsTheUndoUntilANewEffect(t *testing.T) {
+	for name, statement := range map[string]string{"no effect": "pass", "repeated effect": "spawn_thread(do_nothing, labels = CONSUMER)"} {
+		t.Run(name, func(t *testing.T) {
+			cluster, build := runWithLostOutputs(t, `
+RETRY_COUNT = 2
+def do_nothing():
+    pass
+def work():
+    for number in range(3):
+        send_message(get_current_thread(), number)
+    save_checkpoint()
+    log = produce_random()
+    `+statement+`
+    first = receive_message()
+    if count_attempts() > 1:
+        fail("permanent failure")
+    second = receive_message()
+    wait_for_loss()
+    return [first, second, read_artifact(log, check = False), receive_message(), receive_message(timeout_ms = 0), count_attempts()]
+`)
+			e2e.RequireResult(t, `[0, 1, null, 2, null, 5]`, cluster.WaitForBuild(build))
+		})
+	}
+}

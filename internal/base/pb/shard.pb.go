@@ -1221,7 +1221,7 @@ type Redo struct {
 	MessageCount uint64     `protobuf:"varint,4,opt,name=message_count,json=messageCount" json:"message_count,omitempty"`
 	// Set after a rewind within one attempt: steps then also marks where the thread slept.
 	HasSleepSteps bool `protobuf:"varint,20,opt,name=has_sleep_steps,json=hasSleepSteps" json:"has_sleep_steps,omitempty"`
-	// Set after a rewind within one attempt, until offset reaches effect_offset or the thread calls the client. A retry with effects to repeat keeps it.
+	// Set after a rewind within one attempt, until offset reaches effect_offset or the thread calls the client. A retry keeps it until a new effect.
 	Undo          *RewindUndo `protobuf:"bytes,21,opt,name=undo" json:"undo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

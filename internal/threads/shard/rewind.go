@@ -55,11 +55,11 @@ func PlanRewind(thread *pb.ThreadImage, rewind *pb.RewindRecord, store tieredlog
 		}
 		return nil
 	})
+	if err == nil && (!rewind.NewAttempt && redo.EffectOffset > 0 || rewind.UsesRetry && CanUndoRewind(thread)) {
+		redo.Undo, err = planUndo(thread, rewind, store)
+	}
 	if redo.Steps = tieredlog.TruncateLog(redo.Steps, end); !isRedoComplete(redo) {
 		rewind.Redo = redo
-	}
-	if err == nil && (!rewind.NewAttempt || rewind.UsesRetry && CanUndoRewind(thread)) && redo.EffectOffset > 0 {
-		redo.Undo, err = planUndo(thread, rewind, store)
 	}
 	return err
 }

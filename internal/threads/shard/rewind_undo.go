@@ -10,6 +10,7 @@ import (
 
 // Until a rewound thread has repeated its effects, it takes no message from its mailbox and saves no checkpoint, and no other
 // thread observes it. If it cannot repeat them, it can therefore continue from the history that the rewind has truncated.
+// So can its retries, until one has a new effect or takes a message that this history lacks.
 
 // planUndo returns the state that reverts rewind, which must be complete otherwise.
 // A rewind or retry during another rewind that can be undone shares that one's state.
@@ -63,4 +64,17 @@ func (s *state) commitRewind(thread *pb.ThreadImage) {
 		s.collectFailure(ids.Thread(failed))
 	}
 	thread.Redo.Undo = nil
+	s.dropCompleteRedo(thread)
+}
+
+// updateUndo commits the rewind of thread if an undo could not revert call, which has succeeded and repeats no redo step.
+func (s *state) updateUndo(thread *pb.ThreadImage, call *pb.CallRecord) {
+	switch undo := thread.Redo.GetUndo(); {
+	case undo == nil, call.Operation == pb.Operation_OPERATION_WAIT_ANY_THREAD:
+	case call.Operation == pb.Operation_OPERATION_RECEIVE_MESSAGE && !call.TakesMessage:
+	case call.TakesMessage && undo.ReturnedCount > 0:
+		undo.ReturnedCount--
+	case isOrderedInRedo(call.Operation):
+		s.commitRewind(thread)
+	}
 }
