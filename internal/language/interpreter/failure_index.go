@@ -9,8 +9,8 @@ import (
 	"go.starlark.net/syntax"
 )
 
-// failureHeaderPattern matches the start of a thread's failure, which join_thread passes on unchanged, and captures the id.
-var failureHeaderPattern = regexp.MustCompile(`thread (\d+) \(.*?\) on \S+ failed(?: in attempt \d+)?: `)
+// failureHeaderPattern matches the start of a thread's failure, which join_thread passes on unchanged, and captures the id, the name, and the node with the attempt.
+var failureHeaderPattern = regexp.MustCompile(`thread (\d+) \((.*?)\) on (\S+ failed(?: in attempt \d+)?): `)
 
 // FormatFailure returns the error of a thread. threadDescription has the form "thread ID (NAME) on NODE".
 func FormatFailure(threadDescription string, attempt uint32, reason string) string {
@@ -22,6 +22,15 @@ func FormatFailure(threadDescription string, attempt uint32, reason string) stri
 
 // indexedReasonWidth is the number of characters after its header that identify a failure.
 const indexedReasonWidth = 100
+
+// indexedNameWidth is the number of characters of a thread's name that fit into the 200 bytes to which a span truncates it.
+const indexedNameWidth = 50
+
+// newHeaderKey returns the key of header, which must match failureHeaderPattern.
+func newHeaderKey(header string) string {
+	match := failureHeaderPattern.FindStringSubmatch(header)
+	return fmt.Sprintf("%s (%.*s) %s", match[1], indexedNameWidth, match[2], match[3])
+}
 
 // FailureIndex tells the failures of a build from other texts with their header, such as the output of a nested build. The zero value is empty.
 type FailureIndex struct {
@@ -36,7 +45,7 @@ func (x *FailureIndex) AddFailure(text string) {
 		if x.reasonsByHeader == nil {
 			x.reasonsByHeader = map[string]string{}
 		}
-		x.reasonsByHeader[strings.Clone(header)] = fmt.Sprintf("%.*s", indexedReasonWidth, reason)
+		x.reasonsByHeader[newHeaderKey(header)] = fmt.Sprintf("%.*s", indexedReasonWidth, reason)
 	}
 }
 
@@ -63,7 +72,7 @@ func (x *FailureIndex) QuotesOtherFailure(thread uint32, text string) bool {
 
 // hasFailure reports whether rest begins with the reason of the failure with header, also as repr escapes it.
 func (x *FailureIndex) hasFailure(header, rest string) bool {
-	reason, found := x.reasonsByHeader[header]
+	reason, found := x.reasonsByHeader[newHeaderKey(header)]
 	quoted := syntax.Quote(reason, false)
 	return found && (strings.HasPrefix(rest, reason) || strings.HasPrefix(rest, quoted[1:len(quoted)-1]))
 }
