@@ -12,4 +12,4 @@ Ids: threads-11. Tier 1. Status: fixed
 
 **Test.** `TestProgramWithOnlyLoopHooksKeepsItsStepCounts`.
 
-**Cost.** Dumps of the unreleased commits that had this bug cannot be told from those of 482894e7, and are now replayed without their hook. Nodes of 482894e7 ignore the field, so they must be upgraded before their clients.
+**Cost.** Dumps of the unreleased commits that had this bug cannot be told from those of 482894e7, and are now replayed without their hook. Nodes of 482894e7 ignore the field, which caused [threads-16](threads-16.md).

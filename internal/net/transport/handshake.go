@@ -22,7 +22,7 @@ import (
 )
 
 // ProtocolVersion is the version of everything sent over a connection. Both ends must have the same.
-const ProtocolVersion = 5
+const ProtocolVersion = 6
 
 const (
 	protocolPrefix = "allstop/"

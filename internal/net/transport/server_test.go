@@ -142,6 +142,7 @@ func TestDialIsRefused(t *testing.T) {
 		`expected role node`:                           dial(node, transport.Target{Address: target.Address, Role: identity.RoleNode}, transport.LaneControl),
 		`expected name "other"`:                        dial(node, transport.Target{Address: target.Address, Role: target.Role, Name: "other"}, transport.LaneControl),
 		fmt.Sprintf(`client has protocol version "1", server has version %d`, transport.ProtocolVersion): node.DialVersion(t.Context(), target, 1),
+		fmt.Sprintf(`client has protocol version "5", server has version %d`, transport.ProtocolVersion): node.DialVersion(t.Context(), target, 5),
 	} {
 		require.ErrorIs(t, err, transport.ErrRefused, expected)
 		require.ErrorContains(t, err, expected)
