@@ -93,13 +93,13 @@ func (f *historyFile) findLastCommonBuild(pool *pb.PoolHistory, lastBuild ids.Bu
 	return lastBuild, nil
 }
 
-// saveHistory writes the file if history has a new marker or build, or controllerCount has changed. A failure must not
+// saveHistory writes the file if history has a new marker, command or build, or controllerCount has changed. A failure must not
 // keep a node with a full disk from serving its artifacts, and the next call repeats the write.
 func (f *historyFile) saveHistory(history *pb.PoolHistory, controllerCount int) {
 	previous := f.saved.GetHistory()
 	history.LastBuild = max(history.LastBuild, previous.GetLastBuild())
 	stored := &pb.StoredPoolHistory{FormatVersion: historyFormatVersion, History: history, ControllerCount: uint32(controllerCount)}
-	if previous != nil && stored.ControllerCount == f.saved.ControllerCount &&
+	if previous != nil && stored.ControllerCount == f.saved.ControllerCount && history.Index <= previous.Index &&
 		history.LastBuild == previous.LastBuild && poolhistory.HasSameMarkers(history.Markers, previous.Markers) {
 		return
 	}

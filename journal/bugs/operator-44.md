@@ -11,7 +11,7 @@ Ids: operator-44. Tier 3. Status: fixed
 so a move lost its queued builds ([pool-6](pool-6.md)). That was worse, and the change was undone.
 
 **Fix.** A node whose history has diverged registers with the last build from before the fork, and that command fails the queued builds up to it. A moved directory has no fork.
-No queued build starts while the history is unconfirmed ([pool-4](pool-4.md)), so the nodes are heard first.
+No queued build starts while the history is unconfirmed ([pool-4](pool-4.md)), so the nodes are heard first. [pool-11](pool-11.md) adds forks without a new marker or build.
 
 **Test.** `TestRestoreRunsNoBuildThatWasQueuedAtTheBackup` (test/operations) and `TestQueuedBuildSurvivesAMoveOfTheDataDirectories`.
 
