@@ -145,6 +145,7 @@ func (n *node) acceptHistory(file *historyFile, frame *pb.ControllerSessionFrame
 	if divergence, hasDiverged := errors.AsType[*poolhistory.DivergenceError](poolhistory.CheckCompatible(file.saved.GetHistory(), pool)); hasDiverged {
 		n.record.LastCommonBuild = divergence.LastCommonBuild
 	}
+	n.record.LacksSavedHistory = file.saved == nil
 	file.saveHistory(&pb.PoolHistory{Markers: pool.Markers, Index: pool.Index, LastBuild: lastBuild}, len(frame.ControllerAddresses))
 	n.record.HasPoolIdentity = file.saved != nil
 	return nil

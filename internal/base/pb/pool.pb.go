@@ -276,8 +276,10 @@ type NodeRecord struct {
 	HasPoolIdentity bool `protobuf:"varint,14,opt,name=has_pool_identity,json=hasPoolIdentity" json:"has_pool_identity,omitempty"`
 	// If the node had seen commands that the controllers have lost: the highest build id from before those commands.
 	LastCommonBuild ids.Build `protobuf:"varint,15,opt,name=last_common_build,json=lastCommonBuild" json:"last_common_build,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The data directory had no intact record of the pool's history at the node's start.
+	LacksSavedHistory bool `protobuf:"varint,16,opt,name=lacks_saved_history,json=lacksSavedHistory" json:"lacks_saved_history,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -371,6 +373,13 @@ func (x *NodeRecord) GetLastCommonBuild() ids.Build {
 		return x.LastCommonBuild
 	}
 	return 0
+}
+
+func (x *NodeRecord) GetLacksSavedHistory() bool {
+	if x != nil {
+		return x.LacksSavedHistory
+	}
+	return false
 }
 
 // NodeLoad covers all builds on a node.
@@ -1641,7 +1650,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\x8f\x03\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xbf\x03\n" +
 	"\n" +
 	"NodeRecord\x12$\n" +
 	"\x04peer\x18\x01 \x01(\v2\x10.allstop.v1.PeerR\x04peer\x12:\n" +
@@ -1655,7 +1664,8 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\n" +
 	"last_build\x18\r \x01(\x04R\tlastBuild\x12*\n" +
 	"\x11has_pool_identity\x18\x0e \x01(\bR\x0fhasPoolIdentity\x12*\n" +
-	"\x11last_common_build\x18\x0f \x01(\x04R\x0flastCommonBuild\x1a9\n" +
+	"\x11last_common_build\x18\x0f \x01(\x04R\x0flastCommonBuild\x12.\n" +
+	"\x13lacks_saved_history\x18\x10 \x01(\bR\x11lacksSavedHistory\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\f\x10\r\"\xed\x02\n" +

@@ -772,8 +772,10 @@ type PoolSnapshot struct {
 	RequestCount uint64            `protobuf:"varint,13,opt,name=request_count,json=requestCount" json:"request_count,omitempty"`
 	// All controllers have restarted, possibly from old disks, and the nodes have yet to report what they have seen.
 	IsHistoryUnconfirmed bool `protobuf:"varint,14,opt,name=is_history_unconfirmed,json=isHistoryUnconfirmed" json:"is_history_unconfirmed,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// While the history was unconfirmed, a node was removed or returned without its saved history, so the confirmation skips build ids.
+	HasLostNodeHistory bool `protobuf:"varint,15,opt,name=has_lost_node_history,json=hasLostNodeHistory" json:"has_lost_node_history,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PoolSnapshot) Reset() {
@@ -904,6 +906,13 @@ func (x *PoolSnapshot) GetIsHistoryUnconfirmed() bool {
 	return false
 }
 
+func (x *PoolSnapshot) GetHasLostNodeHistory() bool {
+	if x != nil {
+		return x.HasLostNodeHistory
+	}
+	return false
+}
+
 var File_allstop_v1_pool_state_proto protoreflect.FileDescriptor
 
 const file_allstop_v1_pool_state_proto_rawDesc = "" +
@@ -964,7 +973,7 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\x04user\x18\x02 \x01(\tR\x04user\"u\n" +
 	"\vBuildExpiry\x12/\n" +
 	"\x14ended_before_unix_ms\x18\x01 \x01(\x03R\x11endedBeforeUnixMs\x125\n" +
-	"\x17reserved_before_unix_ms\x18\x02 \x01(\x03R\x14reservedBeforeUnixMs\"\xa7\x05\n" +
+	"\x17reserved_before_unix_ms\x18\x02 \x01(\x03R\x14reservedBeforeUnixMs\"\xda\x05\n" +
 	"\fPoolSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -982,7 +991,8 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\rcommand_index\x18\v \x01(\x04R\fcommandIndex\x126\n" +
 	"\brequests\x18\f \x03(\v2\x1a.allstop.v1.StampedRequestR\brequests\x12#\n" +
 	"\rrequest_count\x18\r \x01(\x04R\frequestCount\x124\n" +
-	"\x16is_history_unconfirmed\x18\x0e \x01(\bR\x14isHistoryUnconfirmedB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x16is_history_unconfirmed\x18\x0e \x01(\bR\x14isHistoryUnconfirmed\x121\n" +
+	"\x15has_lost_node_history\x18\x0f \x01(\bR\x12hasLostNodeHistoryB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_pool_state_proto_rawDescOnce sync.Once

@@ -103,6 +103,18 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksSavedHistory {
+		i--
+		if m.LacksSavedHistory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.LastCommonBuild != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastCommonBuild))
 		i--
@@ -960,6 +972,9 @@ func (m *NodeRecord) SizeVT() (n int) {
 	if m.LastCommonBuild != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastCommonBuild))
 	}
+	if m.LacksSavedHistory {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1705,6 +1720,26 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksSavedHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksSavedHistory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

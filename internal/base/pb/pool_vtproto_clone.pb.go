@@ -48,6 +48,7 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.LastBuild = m.LastBuild
 	r.HasPoolIdentity = m.HasPoolIdentity
 	r.LastCommonBuild = m.LastCommonBuild
+	r.LacksSavedHistory = m.LacksSavedHistory
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -243,6 +244,9 @@ func (this *NodeRecord) EqualVT(that *NodeRecord) bool {
 		return false
 	}
 	if this.LastCommonBuild != that.LastCommonBuild {
+		return false
+	}
+	if this.LacksSavedHistory != that.LacksSavedHistory {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

@@ -79,3 +79,8 @@ func listMissingMarkers(history, other *pb.PoolHistory) (missing []*pb.HistoryMa
 func HasSameMarkers(first, second []*pb.HistoryMarker) bool {
 	return len(first) == len(second) && (len(first) == 0 || first[len(first)-1].Id == second[len(second)-1].Id)
 }
+
+// HasLostHistory reports whether next is the record of a node that has restarted without the history that it saved as previous.
+func HasLostHistory(previous, next *pb.NodeRecord) bool {
+	return previous.GetHasPoolIdentity() && next.LacksSavedHistory && previous.Peer.Incarnation != next.Peer.Incarnation
+}

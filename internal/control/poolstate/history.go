@@ -52,12 +52,16 @@ func (s *State) IsHistoryUnconfirmed() bool {
 	return s.isHistoryUnconfirmed
 }
 
-// confirmHistory skips build ids as after a restore unless hasAllNodes, because a missing node may know of lost builds.
+// recordLostNodeHistory makes a pending confirmation skip build ids.
+func (s *State) recordLostNodeHistory() { s.hasLostNodeHistory = s.isHistoryUnconfirmed }
+
+// confirmHistory skips build ids as after a restore unless hasAllNodes and no node's history was lost,
+// because such a node may have been the only one that knew of lost builds.
 func (s *State) confirmHistory(hasAllNodes bool, timeUnixMs int64) {
-	if s.isHistoryUnconfirmed && !hasAllNodes {
+	if s.isHistoryUnconfirmed && (!hasAllNodes || s.hasLostNodeHistory) {
 		s.lastBuild = max(s.lastBuild, ids.Build(time.UnixMilli(timeUnixMs).Unix()))
 	}
-	s.isHistoryUnconfirmed = false
+	s.isHistoryUnconfirmed, s.hasLostNodeHistory = false, false
 	s.admitBuilds()
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
+	"allstop/internal/base/poolhistory"
 )
 
 // ListBuildsOnNode returns the unended builds that have a shard or a backup on the node, by id.
@@ -33,6 +34,9 @@ func (s *State) registerNode(record *pb.NodeRecord, timeUnixMs int64) {
 	previous := s.nodes[record.Peer.Name]
 	record.Draining = record.Router || previous.GetDraining() && !previous.GetRouter()
 	s.nodes[record.Peer.Name] = record
+	if poolhistory.HasLostHistory(previous, record) {
+		s.recordLostNodeHistory()
+	}
 	lastCommonBuild := record.LastCommonBuild
 	if s.isHistoryUnconfirmed && record.LastBuild > s.lastBuild {
 		lastCommonBuild = s.lastBuild // A backup of an earlier release has no marker from which the node could diverge.
@@ -60,5 +64,6 @@ func (s *State) removeNode(node ids.Node) error {
 		return fmt.Errorf("%w: builds %v have shards or backups on node %q; drain it first", ErrConflict, builds, node)
 	}
 	delete(s.nodes, node)
+	s.recordLostNodeHistory()
 	return nil
 }

@@ -67,8 +67,8 @@ type State struct {
 	// requests has the last of the requestCount stamped requests.
 	requests     []*pb.StampedRequest
 	requestCount uint64
-	// isHistoryUnconfirmed is as in pb.PoolSnapshot.
-	isHistoryUnconfirmed bool
+	// isHistoryUnconfirmed and hasLostNodeHistory are as in pb.PoolSnapshot.
+	isHistoryUnconfirmed, hasLostNodeHistory bool
 }
 
 type uploadKey struct {
@@ -246,6 +246,7 @@ func (s *State) EncodeSnapshot() ([]byte, error) {
 		RequestCount:     s.requestCount,
 
 		IsHistoryUnconfirmed: s.isHistoryUnconfirmed,
+		HasLostNodeHistory:   s.hasLostNodeHistory,
 	})
 }
 
@@ -269,6 +270,7 @@ func (s *State) loadSnapshot(snapshot *pb.PoolSnapshot) {
 	s.viewIndex, s.lastBuild, s.maxRunningBuilds = snapshot.ViewIndex, snapshot.LastBuild, snapshot.MaxRunningBuilds
 	s.revocations, s.auditRecords = snapshot.Revocations, snapshot.AuditRecords
 	s.markers, s.commandIndex, s.isHistoryUnconfirmed = snapshot.Markers, snapshot.CommandIndex, snapshot.IsHistoryUnconfirmed
+	s.hasLostNodeHistory = snapshot.HasLostNodeHistory
 	s.requests, s.requestCount = snapshot.Requests, snapshot.RequestCount
 	s.nodes = map[ids.Node]*pb.NodeRecord{}
 	for _, record := range snapshot.Nodes {

@@ -212,6 +212,8 @@ func (r *Registry) confirmBuildIDsLocked() {
 		case session == nil || wakeup.IsClosed(session.closed):
 		case entry.announced.LastBuild > r.pool.LastBuild, entry.announced.LastCommonBuild > 0 && !entry.announced.Peer.EqualVT(entry.registered.GetPeer()):
 			isWaiting = true // Its registration will raise the pool's last build id, or fail queued builds.
+		case poolhistory.HasLostHistory(entry.registered, entry.announced):
+			isWaiting = true // Its registration will make the confirmation skip build ids.
 		default:
 			entry.hasReportedHistory = true
 			connectedCount++

@@ -118,7 +118,7 @@ func checkRecord(holder identity.Identity, record *pb.NodeRecord) error {
 // CheckRecordSize omits the fields that depend on the data directory, so a node that has joined once can do so again.
 func CheckRecordSize(record *pb.NodeRecord) error {
 	record = record.CloneVT()
-	record.LastBuild, record.LastCommonBuild, record.HasPoolIdentity, record.Peer.Incarnation = 0, 0, false, 0
+	record.LastBuild, record.LastCommonBuild, record.HasPoolIdentity, record.LacksSavedHistory, record.Peer.Incarnation = 0, 0, false, false, 0
 	if size := record.SizeVT(); size > limits.NodeRecordSize {
 		return fmt.Errorf("the name, address and labels of the node have %d bytes, and the limit is %d", size, limits.NodeRecordSize)
 	}
