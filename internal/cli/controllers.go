@@ -51,6 +51,10 @@ controller is in contact with a quorum and has caught up.`,
 		if !slices.ContainsFunc(members.Controllers, func(member *pb.ControllerStatus) bool { return member.Name == arguments[0] }) {
 			return nil, newUsageError("controller %q not found", arguments[0])
 		}
+		// A removed controller closes its clients' connections, and the configuration may list no other.
+		for _, member := range members.Controllers {
+			pool.AddControllerAddress(member.Address)
+		}
 		request := &pb.RemoveControllerRequest{Name: arguments[0]}
 		return client.CallChange(ctx, pool, pb.NewAdministrationServiceClient, pb.AdministrationServiceClient.RemoveController, request)
 	})

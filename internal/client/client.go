@@ -53,6 +53,9 @@ func New(config *Config) (*Client, error) {
 	return &Client{config: config, dialer: dialer, router: router, user: credentials.GetIdentity()}, nil
 }
 
+// AddControllerAddress lets later requests fail over to address. It has no effect before a controller has answered.
+func (c *Client) AddControllerAddress(address string) { c.router.addControllers(address) }
+
 // Clone returns a client with its own connections, on which the transfers of c cause no delay.
 // If c has reached the pool, the clone takes a failure to connect for an outage, and not for a wrong address.
 func (c *Client) Clone() (*Client, error) {

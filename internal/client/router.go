@@ -115,12 +115,17 @@ func (r *router) listControllers() []string {
 }
 
 // addReloadedControllers lets a client outlast the replacement of all controllers of its start.
-// It requires a pool id, without which the new addresses cannot be verified.
 func (r *router) addReloadedControllers() {
-	if r.reloadControllers == nil || r.poolIdentity.id.Load() == 0 {
+	if r.reloadControllers != nil {
+		r.addControllers(r.reloadControllers()...)
+	}
+}
+
+// addControllers does nothing without a pool id, since addresses cannot then be verified.
+func (r *router) addControllers(addresses ...string) {
+	if r.poolIdentity.id.Load() == 0 {
 		return
 	}
-	addresses := r.reloadControllers()
 	r.controllersMutex.Lock()
 	defer r.controllersMutex.Unlock()
 	for _, address := range addresses {
