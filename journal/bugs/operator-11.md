@@ -34,6 +34,8 @@ A pin record has only a digest, a size, a kind and a group that depends on node 
 The first requires serving the artifact, since it was synced and only one node failed. The second forbids it.
 Asking the other nodes for the same pins would decide more cases, but would refuse exactly the directory that holds a last copy.
 
+**Independent check.** Another model read this argument. It holds only if the two pools' builds ran at the same time. Otherwise the times of the directory's files differ between the two histories, and could decide further cases. That has not been tried.
+
 **Wrong guess.** That the directories of earlier releases have nothing to compare with the controllers' state.
 
 **Rejected.** A random id in the bootstrap snapshot: controllers bootstrap concurrently and must store the same snapshot. A pool id alone: it does not tell a restored history from the lost one (operator-4).

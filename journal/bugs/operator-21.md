@@ -24,3 +24,5 @@ A node that has restarted does not count, because restarting the nodes is how an
 **Why no complete fix exists.** In one history a pool of one is stopped, and its controller starts again while its nodes are down. In the other the pool grows after that stop, all members stop, and the controller starts with the disk and flags from the stop.
 The growth has written only to disks that the controller cannot read, so its inputs are the same. It must serve in the first history, or no pool of one could restart or be restored, and must not in the second.
 Waiting for the nodes only moves the case: nodes that were off during the growth confirm the old state in both histories.
+
+**Independent check.** Another model read this argument, and found that it holds.

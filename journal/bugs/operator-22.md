@@ -22,4 +22,7 @@ Two revoked controllers also confirm each other, and so does a second controller
 A revocation changes neither the client's file nor anything that `c1` holds, so the client's inputs are the same, and it must accept the first.
 Only a third party could tell them apart, such as an online authority or short-lived certificates. The authority is an offline directory, and an expiry would only bound the time.
 
+**Independent check.** Another model read this argument. It holds only at a client's first contact: a client could store the pool id, and refuse another one later. That has not been tried.
+The argument also does not cover two revoked controllers, or a second controller whose state is from before the revocation.
+
 **Wrong guess.** The first fix gave up on the second answer after 1 s, because the others might have been replaced. Their replacements can answer instead, and a quorum of several controllers always has two.
