@@ -1,6 +1,6 @@
 # stops-15: a partial stop in a healthy pool after a step over `spawn_thread`
 
-Ids: stops-15. Tier 3. Status: open
+Ids: stops-15. Tier 3. Status: fixed
 
 **Found by** an independent model that tested the build clock.
 
@@ -8,6 +8,8 @@ Ids: stops-15. Tier 3. Status: open
 
 **Cause.** The node joined during the step and got a directive to stop then. `openEpoch` awaited only the nodes whose mode changed, and so treated this one like a node that had missed the previous deadline.
 
-**Fix.** None.
+**Fix.** The stop after a step also awaits each node in contact whose directive to stop dates from that step, unless it has already reported.
 
-**Test.** `TestStopAwaitsANodeThatJoinedDuringTheStep` in `internal/stop/epoch`, expected to fail.
+**Test.** `TestStopAwaitsANodeThatJoinedDuringTheStep` in `internal/stop/epoch`. On real processes, 7 of 20 steps gave such a stop before the fix, and 0 of 100 after it.
+
+**Cost.** If the node that has joined is silent, that one stop takes 230 ms longer.

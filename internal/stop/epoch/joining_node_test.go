@@ -7,7 +7,6 @@ import (
 
 	"allstop/internal/base/pb"
 	"allstop/internal/stop/epoch"
-	"allstop/test/harness/knownbug"
 )
 
 // finishStep reports the end of step on node 0.
@@ -31,7 +30,7 @@ func addNodeDuringStep(t *testing.T) (*fixture, *pb.Step) {
 func TestStopAwaitsANodeThatJoinedDuringTheStep(t *testing.T) {
 	f, step := addNodeDuringStep(t)
 	f.finishStep(step, 1)
-	knownbug.ExpectFailure(t, "stops-15", false, f.IsStopped())
+	require.False(t, f.IsStopped())
 	f.confirmNodes(1)
 	require.True(t, f.IsStopped())
 	require.True(t, f.GetRevision().Snapshot.Complete)

@@ -14,6 +14,8 @@ type step struct {
 	request   *pb.Step
 	shard     ids.Shard
 	ownership shardOwnership
+	// sequence precedes those of all directives that this term has sent during the step.
+	sequence uint64
 	// blocked is set once the whole build runs for the step.
 	blocked bool
 }
@@ -58,7 +60,8 @@ func (c *Coordinator) StepThread(thread ids.Thread, kind pb.StepKind, now time.T
 	c.endEpoch()
 	c.sequence++
 	id := uint64(c.config.Term)<<40 | c.sequence
-	c.phase, c.step = PhaseStepping, &step{request: &pb.Step{Id: id, Thread: uint32(thread), Kind: kind}, shard: shard, ownership: r.ownerships[shard]}
+	request := &pb.Step{Id: id, Thread: uint32(thread), Kind: kind}
+	c.phase, c.step = PhaseStepping, &step{request: request, shard: shard, ownership: r.ownerships[shard], sequence: c.sequence}
 	c.directChangedMembers(now)
 	return nil
 }

@@ -101,12 +101,13 @@ func (c *Coordinator) openEpoch(s *stop, now time.Time) {
 	if c.step != nil {
 		s.stepID = c.step.request.Id
 	}
+	wasStepping := c.phase == PhaseStepping && c.step != nil
 	c.phase, c.stop = PhaseStopping, s
 	c.clock.stopAt(now)
-	// After a step, only the stepping node gets a directive and is awaited. The others have not run, so their
-	// reports still hold, and those that missed the previous deadline are not awaited again.
+	// After a step, only the stepping node gets a directive. The others have not run, so their reports still hold.
+	// A node that has joined during the step is awaited too, but not one that missed the previous deadline.
 	for _, m := range c.members {
-		m.awaited = false
+		m.awaited = wasStepping && m.modeSequence > c.step.sequence && m.isAlive() && m.report == nil
 	}
 	c.directChangedMembers(now)
 	s.coalescedRequest = nil
