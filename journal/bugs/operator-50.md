@@ -11,4 +11,4 @@ Ids: operator-50. Tier 1. Status: fixed
 
 **Test.** `TestRulesThatChangeDuringABuildApplyToLaterJobs` (internal/client/userfiles), `TestOutputIsWithheldAfterAnIgnoreFileAppears` (internal/build/poolsession).
 
-**Cost.** One more `lstat` for each observation of a directory. In a tree of 1,030 directories and 10,000 files without links, a repeated search takes 2 ms, or 6 ms if the root has rules. It delays each command on the pool; the effect on a whole build was not measured.
+**Cost.** One more `lstat` for each observation of a directory. In a tree of 1,030 directories and 10,000 files without links, a repeated search takes 2 ms, or 6 ms if the root has rules. It delays each command on the pool. A build of 1,000 edges with 15,000 directories and 300 links, on 4 cores of a host with a load of about 60, one run each, before and after the fix: without rules 20.0 and 23.7 s (repeated: 19.6 and 24.2 s; client CPU time 4.4 and 18.7 s); with a rule in the root 23.5 and 29.3 s (release d0559017: 17.8 s); with only cache hits 1.0 and 2.0 s.

@@ -51,15 +51,20 @@ func (n *pathNode) listAliases() []spelling {
 	return nil
 }
 
-// addAlias replaces the alias of n with the same path, if its rules differ.
+// addAlias merges alias into the one of n with the same path, so that no exclusion is lost.
 func (n *pathNode) addAlias(alias spelling) {
 	for {
-		previous, aliases := n.aliases.Load(), n.listAliases()
+		previous, aliases, merged := n.aliases.Load(), n.listAliases(), alias
 		hasSamePath := func(other spelling) bool { return other.path == alias.path }
-		if index := slices.IndexFunc(aliases, hasSamePath); index >= 0 && aliases[index].reason == alias.reason && aliases[index].exclusions.HasSameRules(alias.exclusions) {
-			return
+		if index := slices.IndexFunc(aliases, hasSamePath); index >= 0 {
+			existing := aliases[index]
+			exclusions, isChanged := existing.exclusions.MergeRules(alias.exclusions)
+			merged.exclusions, merged.reason = exclusions, cmp.Or(existing.reason, alias.reason)
+			if !isChanged && merged.reason == existing.reason {
+				return
+			}
 		}
-		if n.aliases.CompareAndSwap(previous, new(append(slices.DeleteFunc(slices.Clone(aliases), hasSamePath), alias))) {
+		if n.aliases.CompareAndSwap(previous, new(append(slices.DeleteFunc(slices.Clone(aliases), hasSamePath), merged))) {
 			return
 		}
 	}

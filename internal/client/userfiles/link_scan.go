@@ -55,6 +55,10 @@ func (s *Server) scanNestedLinks(scan workspace.IgnoreScan) {
 	if !scan.HasIgnoreFile {
 		return
 	}
+	// The observation records the rules before a command can rewrite them.
+	for _, directory := range scan.RuleDirectories {
+		s.observeNode(s.findNode(directory), s.linkScan.startTime)
+	}
 	// An alias may give rules to the directory of a link that an earlier pass has skipped.
 	for paths, previousCount := slices.Clone(scan.LinkPaths), 0; len(paths) != previousCount; {
 		previousCount = len(paths)

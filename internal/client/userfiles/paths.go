@@ -15,6 +15,7 @@ import (
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
+	"allstop/internal/store/workspace"
 )
 
 const (
@@ -62,6 +63,8 @@ type pathNode struct {
 	stamp           filestamp.Stamp
 	isRacy          bool
 	observationTime monotonicTime
+	// exclusions holds all rules that have applied in the directory during the build.
+	exclusions workspace.Exclusions
 	// isPending is set while fact describes an output that is not on the disk yet.
 	isPending bool
 	// hidingChanges maps each pending change that replaces what is below the path to the paths of the pending outputs that were there.

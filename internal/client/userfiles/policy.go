@@ -201,6 +201,9 @@ func (s *Server) computeAccess(node *pathNode, parent *directoryAccess) *directo
 	if own.exclusions, err = own.exclusions.EnterDirectory(node.getSystemPath()); err != nil {
 		own.reason = err.Error()
 	}
+	// Earlier rules stay in effect, since an .allstopignore is empty or absent while it is being rewritten.
+	own.exclusions, _ = own.exclusions.MergeRules(node.exclusions)
+	node.exclusions = own.exclusions
 	return access
 }
 

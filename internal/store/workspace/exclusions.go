@@ -16,7 +16,11 @@ import (
 
 // Exclusions holds the rules of the .allstopignore files in one directory and above it. The zero value has none.
 // Its paths are absolute and clean.
-type Exclusions struct{ rules []ignoreRule }
+type Exclusions struct {
+	rules []ignoreRule
+	// mergedRules holds further rule lists. A negation affects only its own list.
+	mergedRules [][]ignoreRule
+}
 
 // EnterDirectory returns the exclusions of directory, given those of its parent.
 func (e Exclusions) EnterDirectory(directory string) (Exclusions, error) {
@@ -28,7 +32,15 @@ func (e Exclusions) EnterDirectory(directory string) (Exclusions, error) {
 			return e, nil //nolint:nilerr // The directory has no such file.
 		}
 	}
-	return Exclusions{slices.Concat(e.rules, rules)}, err
+	return e.mapRuleLists(func(outerRules []ignoreRule) []ignoreRule { return slices.Concat(outerRules, rules) }), err
+}
+
+func (e Exclusions) mapRuleLists(convert func([]ignoreRule) []ignoreRule) Exclusions {
+	result := Exclusions{rules: convert(e.rules)}
+	for _, rules := range e.mergedRules {
+		result, _ = result.MergeRules(Exclusions{rules: convert(rules)})
+	}
+	return result
 }
 
 // ReadIgnoreStamp returns the stamp of the .allstopignore in directory, or that of its target if it is a link that has one.
@@ -45,17 +57,26 @@ func ReadIgnoreStamp(directory string) filestamp.Stamp {
 }
 
 // IsEmpty reports whether there is no rule.
-func (e Exclusions) IsEmpty() bool { return len(e.rules) == 0 }
+func (e Exclusions) IsEmpty() bool { return len(e.rules) == 0 && len(e.mergedRules) == 0 }
 
-// HasSameRules reports whether e and other have equal rules from the same directories.
-func (e Exclusions) HasSameRules(other Exclusions) bool {
-	return reflect.DeepEqual(e.rules, other.rules)
+// MergeRules returns exclusions of all that e or other excludes, and whether other has a rule list that e lacks.
+func (e Exclusions) MergeRules(other Exclusions) (merged Exclusions, isChanged bool) {
+	for _, rules := range append(slices.Clip(other.mergedRules), other.rules) {
+		isEqual := func(existing []ignoreRule) bool { return reflect.DeepEqual(existing, rules) }
+		if len(rules) > 0 && !isEqual(e.rules) && !slices.ContainsFunc(e.mergedRules, isEqual) {
+			e.mergedRules, isChanged = append(slices.Clip(e.mergedRules), rules), true
+		}
+	}
+	return e, isChanged
 }
 
 // ExcludesPath reports whether a rule excludes an entry of the directory.
 func (e Exclusions) ExcludesPath(entryPath string, isDirectory bool) bool {
-	rule, _ := findRules(e.rules, entryPath, isDirectory)
-	return rule != nil && !rule.isNegated
+	isExcluded := func(rules []ignoreRule) bool {
+		rule, _ := findRules(rules, entryPath, isDirectory)
+		return rule != nil && !rule.isNegated
+	}
+	return isExcluded(e.rules) || slices.ContainsFunc(e.mergedRules, isExcluded)
 }
 
 // readAncestorExclusions returns the rules of the .allstopignore files above the absolute path directory. It fails if they exclude it.

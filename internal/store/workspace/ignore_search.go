@@ -23,6 +23,8 @@ func HasIgnoreFileAbove(path string) bool {
 type IgnoreScan struct {
 	HasIgnoreFile bool
 	LinkPaths     []string
+	// RuleDirectories are the directories with an .allstopignore.
+	RuleDirectories []string
 }
 
 // ReachesIgnoreFile reports whether the scan has found an .allstopignore, or a link into a directory to which one applies.
@@ -80,6 +82,9 @@ func (d *scannedDirectory) collectEntries(scan *IgnoreScan) {
 		d.readEntries(stamp)
 	}
 	scan.HasIgnoreFile, scan.LinkPaths = scan.HasIgnoreFile || d.HasIgnoreFile, append(scan.LinkPaths, d.LinkPaths...)
+	if d.HasIgnoreFile {
+		scan.RuleDirectories = append(scan.RuleDirectories, d.path)
+	}
 	for _, child := range d.children {
 		child.collectEntries(scan)
 	}
