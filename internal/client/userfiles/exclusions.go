@@ -106,7 +106,12 @@ func (s *Server) addLinkAliases(link *pathNode, parent *directoryAccess) {
 			alias.reason += ", as the target of the link " + strconv.Quote(link.path)
 		}
 		target := s.findNode(targetPath)
-		if index > 0 && len(target.listAliases()) >= maxAliasCount {
+		var hasAnchoredRule bool
+		if alias.exclusions, hasAnchoredRule = alias.exclusions.RestrictRules(alias.path); !hasAnchoredRule {
+			// The remaining rules match only base names, so all such aliases can be merged into one.
+			alias.path, alias.links = target.path, nil
+		}
+		if index > 0 && hasAnchoredRule && len(target.listAliases()) >= maxAliasCount {
 			alias = spelling{reason: "too many links lead to it for an .allstopignore to be applied"}
 		}
 		if alias.reason != "" || !alias.exclusions.IsEmpty() {

@@ -70,6 +70,22 @@ func (e Exclusions) MergeRules(other Exclusions) (merged Exclusions, isChanged b
 	return e, isChanged
 }
 
+// RestrictRules omits anchored rules that cannot match below directory, and reports whether an anchored rule remains.
+func (e Exclusions) RestrictRules(directory string) (restricted Exclusions, hasAnchoredRule bool) {
+	restricted = e.mapRuleLists(func(rules []ignoreRule) []ignoreRule {
+		return slices.DeleteFunc(slices.Clone(rules), func(rule ignoreRule) bool {
+			if !rule.isAnchored {
+				return false
+			}
+			subject := strings.TrimPrefix(directory+"/", rule.prefix)
+			canMatch := strings.HasPrefix(subject, rule.literalPrefix) || strings.HasPrefix(rule.literalPrefix, subject)
+			hasAnchoredRule = hasAnchoredRule || canMatch
+			return !canMatch
+		})
+	})
+	return restricted, hasAnchoredRule
+}
+
 // ExcludesPath reports whether a rule excludes an entry of the directory.
 func (e Exclusions) ExcludesPath(entryPath string, isDirectory bool) bool {
 	isExcluded := func(rules []ignoreRule) bool {

@@ -1,0 +1,34 @@
+package userfiles
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness/knownbug"
+)
+
+func canSendLinkedPackage(t *testing.T, rules string) bool {
+	const packageCount = 12
+	directory, files := t.TempDir(), map[string]string{".allstopignore": rules, "p0/a.c": ""}
+	for index := range packageCount {
+		for dependency := range index {
+			files[fmt.Sprintf("p%d/deps/p%d", index, dependency)] = fmt.Sprintf("-> ../../p%d", dependency)
+		}
+	}
+	writeTree(t, directory, files)
+	server := NewServer(Config{Roots: []string{directory}})
+	for range packageCount {
+		server.refreshAliases(readClock())
+	}
+	return server.CanSendFile(directory + "/p0/a.c")
+}
+
+func TestLinkedPackagesStayBelowTheAliasLimit(t *testing.T) {
+	require.True(t, canSendLinkedPackage(t, "unrelated\n/secrets\np3/key.h\n"))
+}
+
+func TestLinkedPackagesStayBelowTheAliasLimitWithALeadingWildcard(t *testing.T) {
+	knownbug.ExpectFailure(t, "operator-57", true, canSendLinkedPackage(t, "**/secrets/key.h\n"))
+}
