@@ -2,9 +2,12 @@ package userfiles
 
 import (
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 
+	"allstop/internal/base/filetree"
 	"allstop/internal/store/workspace"
 )
 
@@ -28,8 +31,25 @@ func (s *Server) refreshAliases(notBefore monotonicTime) {
 	for index, root := range s.roots {
 		node := s.findNode(root)
 		s.scanLinks(node, s.linkScan.startTime)
+		scan := s.linkScan.scanners[index].ScanRoots()
+		s.scanLinkTargets(root, scan.LinkPaths)
 		if access := node.getAccess(); access != nil && !access.hasRules() {
-			s.scanNestedLinks(s.linkScan.scanners[index].ScanRoots())
+			s.scanNestedLinks(scan)
+		}
+	}
+}
+
+// scanLinkTargets calls scanLinks for the directories outside root to which linkPaths lead.
+func (s *Server) scanLinkTargets(root string, linkPaths []string) {
+	isScanned := map[string]bool{}
+	for _, path := range linkPaths {
+		if info, err := os.Stat(path); err != nil || !info.IsDir() {
+			continue
+		}
+		if target, err := filepath.EvalSymlinks(path); err == nil && !filetree.IsWithin(target, root) && !isScanned[target] {
+			if isScanned[target] = true; workspace.HasIgnoreFileAbove(target) {
+				s.scanLinks(s.findNode(target), s.linkScan.startTime)
+			}
 		}
 	}
 }
