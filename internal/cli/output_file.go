@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -28,8 +29,13 @@ func writeOutputFile(path string, content []byte) error {
 	if err := errors.Join(statErr, err, file.Close()); err != nil {
 		return err
 	}
-	err = durablefile.ReplaceFile(targetPath, content, info.Mode().Perm())
-	// The directory may be read-only, or the file a mount point.
+	err = durablefile.ReplaceFileWith(targetPath, info.Mode().Perm(), func(temporaryFile io.Writer) error {
+		if _, err := temporaryFile.Write(content); err != nil {
+			return err
+		}
+		return copyOwner(temporaryFile, info)
+	})
+	// The directory may be read-only, or the file a mount point or another user's.
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EBUSY) {
 		err = os.WriteFile(path, content, 0o666)
 	}
