@@ -1,6 +1,6 @@
 # K14: a DAP stack had native frames or not, by the timing of requests
 
-Ids: K14. Tier 1. Status: fixed
+Ids: K14. Tier 1. Status: partly fixed (the value of a message that only a failed node has is unavailable until the recovery)
 
 **Found by** the project's own notes on native stacks.
 
@@ -30,5 +30,6 @@ They now stay pending, with the sender, receiver and sequence from the report, a
 Keeping the values too was rejected. No stop could be announced before they had left the node and a backup had the events that led to them. An outbox holds 16 MiB, so that wait has no bound below the 300 ms of a stop.
 
 **Test.** `TestMessageOfAnEndedSenderStaysPendingWhenItsNodeFails` and `TestMessageStaysPendingIfItsNodeFailsBeforeItIsFetched`. `TestFailureOfNodeWithOnlyAMessageInFlightMakesARevision` required the loss of the message, and now requires that it stays.
+`TestMessageKeepsItsValueIfItsNodeFailsBeforeItIsFetched` is expected to fail.
 
 **Cost.** One request after each stop to each node that has a message in flight and no thread.

@@ -7,9 +7,12 @@ import (
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
+	"allstop/test/harness/knownbug"
 )
 
-func TestMessageStaysPendingIfItsNodeFailsBeforeItIsFetched(t *testing.T) {
+// failNodeBeforeFetch returns a stop whose node 1 has failed after its report of three messages in flight, and that report.
+func failNodeBeforeFetch(t *testing.T) (*fixture, *pb.Report) {
+	t.Helper()
 	f := newPausedFixture(t)
 	f.confirmSender(0, 0)
 	report := f.newReport(1)
@@ -22,7 +25,16 @@ func TestMessageStaysPendingIfItsNodeFailsBeforeItIsFetched(t *testing.T) {
 	require.EqualValues(t, 1, f.GetRevision().FindThread(1).PendingCount)
 	f.nodes[1].Health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
 	f.applyTopology()
+	return f, report
+}
 
+func TestMessageKeepsItsValueIfItsNodeFailsBeforeItIsFetched(t *testing.T) {
+	f, _ := failNodeBeforeFetch(t)
+	knownbug.ExpectFailure(t, "K14", 0, f.GetRevision().CountUnavailableMessages())
+}
+
+func TestMessageStaysPendingIfItsNodeFailsBeforeItIsFetched(t *testing.T) {
+	f, report := failNodeBeforeFetch(t)
 	revision := f.GetRevision()
 	require.EqualValues(t, 1, revision.FindThread(1).PendingCount)
 	require.EqualValues(t, 2, revision.FindThread(9).PendingCount)
