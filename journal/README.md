@@ -2,7 +2,7 @@
 
 One entry for each design decision: the problem, the options with their numbers, and what failed.
 Figures here date from their entry; [Performance](../docs/performance.md) has the current ones. Read [Architecture](../docs/architecture.md) first.
-[bugs](bugs) has one file for each bug: how it showed, its cause, its fix and its test.
+[bugs](bugs) has one file for each bug: how it showed, its cause, its fix and its test. Bugs with one cause or one fix share a file, to which their other ids are symbolic links.
 
 ## Start here
 

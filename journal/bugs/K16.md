@@ -1,0 +1,1 @@
+K13.md

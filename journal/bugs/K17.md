@@ -1,0 +1,1 @@
+core-8.md

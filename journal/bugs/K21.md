@@ -1,0 +1,1 @@
+ninja-14.md

@@ -1,0 +1,1 @@
+storage-22.md

@@ -1,0 +1,1 @@
+cache-9.md

@@ -1,0 +1,1 @@
+cache-13.md

@@ -1,0 +1,1 @@
+cache-21.md

@@ -1,0 +1,1 @@
+cache-3.md

@@ -1,0 +1,1 @@
+review-3.md

@@ -1,0 +1,1 @@
+suites-4.md

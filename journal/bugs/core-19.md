@@ -1,0 +1,1 @@
+core-17.md

@@ -1,0 +1,1 @@
+partitions-2.md

@@ -1,0 +1,1 @@
+core-5.md

@@ -1,0 +1,1 @@
+debugger-11.md

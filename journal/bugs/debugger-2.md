@@ -1,0 +1,1 @@
+ninja-8.md

@@ -1,0 +1,1 @@
+core-7.md

@@ -1,0 +1,1 @@
+debugger-20.md

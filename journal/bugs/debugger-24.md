@@ -1,0 +1,1 @@
+debugger-6.md

@@ -1,0 +1,1 @@
+debugger-16.md

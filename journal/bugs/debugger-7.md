@@ -1,0 +1,1 @@
+core-6.md

@@ -1,0 +1,1 @@
+files-1.md

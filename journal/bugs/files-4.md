@@ -1,0 +1,1 @@
+suites-1.md

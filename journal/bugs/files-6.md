@@ -1,0 +1,1 @@
+files-5.md

@@ -1,0 +1,1 @@
+html-2.md

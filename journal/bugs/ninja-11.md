@@ -1,0 +1,1 @@
+ninja-6.md

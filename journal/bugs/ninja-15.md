@@ -1,0 +1,1 @@
+ninja-7.md

@@ -1,0 +1,1 @@
+ninja-10.md

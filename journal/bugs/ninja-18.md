@@ -1,0 +1,1 @@
+ninja-19.md

@@ -1,0 +1,1 @@
+ninja-2.md

@@ -1,0 +1,1 @@
+operator-3.md

@@ -1,0 +1,1 @@
+operator-17.md

@@ -1,0 +1,1 @@
+operator-5.md

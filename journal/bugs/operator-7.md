@@ -1,0 +1,1 @@
+operator-11.md

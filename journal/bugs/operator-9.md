@@ -1,0 +1,1 @@
+storage-11.md

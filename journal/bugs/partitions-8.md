@@ -1,0 +1,1 @@
+partitions-13.md

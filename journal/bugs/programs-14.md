@@ -1,0 +1,1 @@
+programs-12.md

@@ -1,0 +1,1 @@
+storage-13.md

@@ -1,0 +1,1 @@
+programs-8.md

@@ -1,0 +1,1 @@
+programs-1.md

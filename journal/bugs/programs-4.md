@@ -1,0 +1,1 @@
+core-2.md

@@ -1,0 +1,1 @@
+storage-5.md

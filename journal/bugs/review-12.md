@@ -1,0 +1,1 @@
+review-4.md

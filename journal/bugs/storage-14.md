@@ -1,0 +1,1 @@
+review-7.md

@@ -1,0 +1,1 @@
+storage-3.md

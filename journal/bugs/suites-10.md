@@ -1,0 +1,1 @@
+cache-14.md

@@ -1,0 +1,1 @@
+suites-16.md

@@ -1,0 +1,1 @@
+suites-8.md

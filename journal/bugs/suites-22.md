@@ -1,0 +1,1 @@
+suites-12.md

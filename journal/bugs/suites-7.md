@@ -1,0 +1,1 @@
+ninja-13.md
