@@ -1,5 +1,5 @@
 # operator-57: edges of linked packages ran on the client if the project had any rule
-Ids: operator-57. Tier 3. Status: partly fixed (open for an anchored rule with a leading wildcard)
+Ids: operator-57. Tier 3. Status: fixed
 
 **Found by** an independent model that tested the fixes of operator-50 to operator-55.
 
@@ -7,8 +7,8 @@ Ids: operator-57. Tier 3. Status: partly fixed (open for an anchored rule with a
 
 **Cause.** Each repeated search for links extended the aliases of the previous one, until their number reached `maxAliasCount`.
 
-**Fix.** An alias drops the anchored rules whose literal prefix cannot match below it, and aliases without anchored rules are merged into one. A rule such as `**/secrets/key.h` still needs an alias for each path, and reaches the limit.
+**Fix.** A link passes to its target only the suffixes of each anchored pattern that remain after the path of the link. The rules then do not depend on that path, so each target has one alias, in which equal rule lists are merged. A first fix, which compared literal prefixes, missed rules such as `**/secrets/key.h`.
 
-**Test.** `TestLinkedPackagesStayBelowTheAliasLimit`; `TestLinkedPackagesStayBelowTheAliasLimitWithALeadingWildcard` is expected to fail (internal/client/userfiles).
+**Test.** `TestLinkedPackagesStayBelowTheAliasLimit`, `TestLinkedPackagesStayBelowTheAliasLimitWithALeadingWildcard` (internal/client/userfiles); `TestRebasedRulesExcludeTheSameEntries` (internal/store/workspace).
 
-**Cost.** Not measured.
+**Cost.** It is part of the measurement in [operator-59](operator-59.md).

@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"allstop/test/harness/knownbug"
 )
 
 func canSendLinkedPackage(t *testing.T, rules string) bool {
@@ -30,5 +28,6 @@ func TestLinkedPackagesStayBelowTheAliasLimit(t *testing.T) {
 }
 
 func TestLinkedPackagesStayBelowTheAliasLimitWithALeadingWildcard(t *testing.T) {
-	knownbug.ExpectFailure(t, "operator-57", true, canSendLinkedPackage(t, "**/secrets/key.h\n"))
+	require.True(t, canSendLinkedPackage(t, "**/secrets/key.h\n*/deps/**/p3/**/key.h\n"))
+	require.False(t, canSendLinkedPackage(t, "**/p9/deps/p5/**/p2/*/p0/a.c\n"))
 }

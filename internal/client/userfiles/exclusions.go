@@ -18,26 +18,23 @@ import (
 const (
 	privateReason = "it holds credentials, version control data or a cluster's data"
 	ignoredReason = "an .allstopignore excludes it"
-	// maxAliasCount bounds the spellings through several links, whose number can be the factorial of that of the links.
+	// maxAliasCount bounds the distinct rule lists of an alias, whose number can be exponential in that of the rules.
 	maxAliasCount = 256
 )
 
-// spelling is one path of a file or directory, with the rules that apply along it. It is immutable.
+// spelling holds the rules that apply to a file or directory along its own path, or along all paths through the links to one of its
+// ancestors or to itself. In both cases they match the path without links. It is immutable.
 type spelling struct {
-	path       string
 	exclusions workspace.Exclusions
 	// reason is empty unless the path or one of its ancestors is excluded.
 	reason string
-	// links are those that path passes through.
-	links []*pathNode
 }
 
 // listSpellings returns those of node, which is an entry of the directory with the access parent. The first has no link.
 func (n *pathNode) listSpellings(isDirectory bool, parent *directoryAccess) []spelling {
 	spellings := slices.Clone(parent.spellings)
 	for index := range spellings {
-		s := &spellings[index]
-		if s.path += n.path[len(n.parent.path):]; s.reason == "" && s.exclusions.ExcludesPath(s.path, isDirectory) {
+		if s := &spellings[index]; s.reason == "" && s.exclusions.ExcludesPath(n.path, isDirectory) {
 			s.reason = ignoredReason
 		}
 	}
@@ -45,29 +42,26 @@ func (n *pathNode) listSpellings(isDirectory bool, parent *directoryAccess) []sp
 }
 
 func (n *pathNode) listAliases() []spelling {
-	if aliases := n.aliases.Load(); aliases != nil {
-		return *aliases
+	if alias := n.alias.Load(); alias != nil {
+		return []spelling{*alias}
 	}
 	return nil
 }
 
-// addAlias merges alias into the one of n with the same path, so that no exclusion is lost.
-func (n *pathNode) addAlias(alias spelling) {
-	for {
-		previous, aliases, merged := n.aliases.Load(), n.listAliases(), alias
-		hasSamePath := func(other spelling) bool { return other.path == alias.path }
-		if index := slices.IndexFunc(aliases, hasSamePath); index >= 0 {
-			existing := aliases[index]
-			exclusions, isChanged := existing.exclusions.MergeRules(alias.exclusions)
-			merged.exclusions, merged.reason = exclusions, cmp.Or(existing.reason, alias.reason)
-			if !isChanged && merged.reason == existing.reason {
-				return
-			}
-		}
-		if n.aliases.CompareAndSwap(previous, new(append(slices.DeleteFunc(slices.Clone(aliases), hasSamePath), merged))) {
-			return
-		}
+// addAlias merges alias into that of node, so that no exclusion is lost. isBounded makes maxAliasCount apply.
+func (s *Server) addAlias(node *pathNode, alias spelling, isBounded bool) {
+	s.linkScan.aliasMutex.Lock()
+	defer s.linkScan.aliasMutex.Unlock()
+	existing := cmp.Or(node.alias.Load(), &spelling{})
+	exclusions, isChanged := existing.exclusions.MergeRules(alias.exclusions)
+	if existing.reason != "" || !isChanged && alias.reason == "" {
+		return
 	}
+	if isBounded && exclusions.CountRuleLists() > maxAliasCount {
+		alias.reason = cmp.Or(alias.reason, "too many links lead to it for an .allstopignore to be applied")
+	}
+	node.alias.Store(&spelling{exclusions, alias.reason})
+	s.linkScan.aliasVersion++
 }
 
 // hasRules reports whether anything below the directory may be excluded by the rules that are known so far.
@@ -96,10 +90,10 @@ func (s *Server) addLinkAliases(link *pathNode, parent *directoryAccess) {
 	info, err := os.Stat(targetPath)
 	for index, alias := range link.listSpellings(err != nil || info.IsDir(), parent)[:len(parent.spellings)] {
 		// A link in an excluded directory is withheld, and says nothing about its target.
-		if parent.spellings[index].reason != "" || slices.Contains(alias.links, link) {
+		if parent.spellings[index].reason != "" {
 			continue
 		}
-		if alias.links = append(slices.Clip(alias.links), link); isPrivate {
+		if isPrivate {
 			alias.reason = privateReason
 		}
 		if alias.reason != "" {
@@ -107,27 +101,21 @@ func (s *Server) addLinkAliases(link *pathNode, parent *directoryAccess) {
 		}
 		target := s.findNode(targetPath)
 		var hasAnchoredRule bool
-		if alias.exclusions, hasAnchoredRule = alias.exclusions.RestrictRules(alias.path); !hasAnchoredRule {
-			// The remaining rules match only base names, so all such aliases can be merged into one.
-			alias.path, alias.links = target.path, nil
-		}
-		if index > 0 && hasAnchoredRule && len(target.listAliases()) >= maxAliasCount {
-			alias = spelling{reason: "too many links lead to it for an .allstopignore to be applied"}
-		}
-		if alias.reason != "" || !alias.exclusions.IsEmpty() {
-			target.addAlias(alias)
-		}
+		alias.exclusions, hasAnchoredRule = alias.exclusions.RebaseRules(link.path, target.path)
+		s.addAlias(target, alias, index > 0 && hasAnchoredRule)
 	}
 }
 
 // findExclusion returns why node may not be sent, or "". An excluded directory that leads to the build directory or to an output
 // can be entered, and passes its exclusion on to its entries.
 func (s *Server) findExclusion(node *pathNode, isDirectory bool, parent *directoryAccess) (reason string) {
-	switch {
+	switch scanErr := s.linkScan.getError(); {
 	case parent.isPrivateName(node.getName()):
 		return privateReason
 	case isDirectory && (node.isExpected.Load() || node.isOutput.Load() || filetree.IsWithin(s.buildDirectory, node.path)):
 		return ""
+	case !isDirectory && scanErr != nil:
+		return scanErr.Error()
 	case !parent.hasRules() && node.listAliases() == nil:
 		return ""
 	}

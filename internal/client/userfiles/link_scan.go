@@ -1,13 +1,13 @@
 package userfiles
 
 import (
-	"io/fs"
-	"os"
-	"path/filepath"
+	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"allstop/internal/base/filetree"
+	"allstop/internal/base/pb"
 	"allstop/internal/store/workspace"
 )
 
@@ -16,8 +16,46 @@ type linkScan struct {
 	mutex sync.Mutex
 	// startTime is that of the last scan.
 	startTime monotonicTime
-	// scanners has one element for each of Server.roots.
-	scanners []*workspace.IgnoreScanner
+	scanner   *workspace.IgnoreScanner
+	// err is nil unless the last scan was incomplete. Any file may then be the target of an excluded link.
+	err atomic.Pointer[error]
+
+	// aliasMutex serializes the changes of pathNode.alias, which aliasVersion counts. No other lock is taken after it.
+	aliasMutex   sync.Mutex
+	aliasVersion int
+}
+
+func (l *linkScan) getError() error {
+	if err := l.err.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (l *linkScan) getAliasVersion() int {
+	l.aliasMutex.Lock()
+	defer l.aliasMutex.Unlock()
+	return l.aliasVersion
+}
+
+// addNamedPath extends later scans to the path name, which a command names, if it is outside the project and has rules.
+func (s *Server) addNamedPath(name string) {
+	if !slices.ContainsFunc(s.roots, func(root string) bool { return filetree.IsWithin(name, root) }) && workspace.HasIgnoreFileAbove(name) {
+		s.linkScan.scanner.AddExternalPath(name)
+	}
+}
+
+// excludesTree implements workspace.IgnoreScanner.ExcludesTree. It needs linkScan.mutex.
+func (s *Server) excludesTree(path string, isLink bool) bool {
+	node := s.findNode(path)
+	if !isLink {
+		return s.observeNode(node, s.linkScan.startTime).Kind != pb.FileKind_FILE_KIND_DIRECTORY
+	}
+	s.observeNode(node.parent, s.linkScan.startTime)
+	parent := node.parent.getAccess()
+	// A link in an excluded directory does not exclude its target.
+	return parent != nil && !slices.ContainsFunc(parent.spellings, func(s spelling) bool { return s.reason != "" }) &&
+		s.findExclusion(node, true, parent) == ignoredReason
 }
 
 // refreshAliases applies the rules and links that the project has had at some time since notBefore. Concurrent calls share one scan.
@@ -28,70 +66,33 @@ func (s *Server) refreshAliases(notBefore monotonicTime) {
 		return
 	}
 	s.linkScan.startTime = readClock()
-	for index, root := range s.roots {
-		node := s.findNode(root)
-		s.scanLinks(node, s.linkScan.startTime)
-		scan := s.linkScan.scanners[index].ScanRoots()
-		s.scanLinkTargets(root, scan.LinkPaths)
-		if access := node.getAccess(); access != nil && !access.hasRules() {
-			s.scanNestedLinks(scan)
-		}
-	}
-}
-
-// scanLinkTargets calls scanLinks for the directories outside root to which linkPaths lead.
-func (s *Server) scanLinkTargets(root string, linkPaths []string) {
-	isScanned := map[string]bool{}
-	for _, path := range linkPaths {
-		if info, err := os.Stat(path); err != nil || !info.IsDir() {
-			continue
-		}
-		if target, err := filepath.EvalSymlinks(path); err == nil && !filetree.IsWithin(target, root) && !isScanned[target] {
-			if isScanned[target] = true; workspace.HasIgnoreFileAbove(target) {
-				s.scanLinks(s.findNode(target), s.linkScan.startTime)
-			}
-		}
-	}
-}
-
-// scanLinks calls addLinkAliases for the links below directory, unless no rule applies there. A command may name a target without its link.
-func (s *Server) scanLinks(directory *pathNode, notBefore monotonicTime) {
-	s.observeNode(directory, notBefore)
-	access := directory.getAccess()
-	if access == nil || !access.hasRules() || access.spellings[0].reason != "" {
-		return
-	}
-	for _, entry := range directory.readNames().entries {
-		if entry.IsDir() {
-			s.scanLinks(directory.getChild(entry.Name()), notBefore)
-		} else if entry.Type() == fs.ModeSymlink {
-			s.addLinkAliases(directory.getChild(entry.Name()), access)
-		}
-	}
-}
-
-// scanNestedLinks is scanLinks for a root without rules, whose subdirectories may have some.
-func (s *Server) scanNestedLinks(scan workspace.IgnoreScan) {
-	if !scan.HasIgnoreFile {
-		return
-	}
+	scan := s.linkScan.scanner.ScanRoots()
 	// The observation records the rules before a command can rewrite them.
-	for _, directory := range scan.RuleDirectories {
+	for _, directory := range slices.Concat(s.roots, scan.RuleDirectories) {
 		s.observeNode(s.findNode(directory), s.linkScan.startTime)
 	}
-	// An alias may give rules to the directory of a link that an earlier pass has skipped.
-	for paths, previousCount := slices.Clone(scan.LinkPaths), 0; len(paths) != previousCount; {
-		previousCount = len(paths)
+	if scan.Err != nil {
+		s.linkScan.err.Store(new(fmt.Errorf("the search for links that an .allstopignore excludes is incomplete: %w", scan.Err)))
+		return
+	}
+	if len(scan.RuleDirectories) > 0 {
+		s.scanLinks(scan.LinkPaths)
+	}
+	s.linkScan.err.Store(nil)
+}
+
+// scanLinks calls addLinkAliases for each of linkPaths to which a rule applies. A command may name a target without its link.
+func (s *Server) scanLinks(linkPaths []string) {
+	// An alias may give rules to the directory of a link that the pass has already visited.
+	for previousVersion := -1; previousVersion != s.linkScan.getAliasVersion(); {
+		previousVersion = s.linkScan.getAliasVersion()
 		notBefore := readClock()
-		paths = slices.DeleteFunc(paths, func(path string) bool {
+		for _, path := range linkPaths {
 			link := s.findNode(path)
 			s.observeNode(link.parent, notBefore)
-			access := link.parent.getAccess()
-			if access == nil || !access.hasRules() {
-				return false
+			if access := link.parent.getAccess(); access != nil && access.hasRules() {
+				s.addLinkAliases(link, access)
 			}
-			s.addLinkAliases(link, access)
-			return true
-		})
+		}
 	}
 }

@@ -51,8 +51,8 @@ type pathNode struct {
 	hasCachedFilter atomic.Bool
 	// access is nil unless the path was a directory at the last observation.
 	access atomic.Pointer[directoryAccess]
-	// aliases is nil or holds the spellings of the path that end with a link.
-	aliases atomic.Pointer[[]spelling]
+	// alias is nil or merges the spellings of the path that end with a link.
+	alias atomic.Pointer[spelling]
 
 	// uploadMutex serializes the uploads of a file, or of the groups in a directory.
 	uploadMutex sync.Mutex

@@ -28,6 +28,8 @@ type policy struct {
 	revealedPaths sync.Map
 	// examinedWords is the set of the words and programs, each with its context, whose paths have been revealed.
 	examinedWords sync.Map
+	// handleNamedPath is called with each path that revealNamedPath adds to revealedPaths, before it does.
+	handleNamedPath func(name string)
 
 	mutex sync.Mutex
 	// firstDirectories are the first ones that jobs have named, as they have spelled them.
@@ -66,6 +68,9 @@ func (p *policy) revealNamedPath(name string, isProgram bool) {
 		if name = directory; isProgram && path.Base(directory) == "bin" && !p.isTooBroad(path.Dir(directory)) {
 			name = path.Dir(directory)
 		}
+	}
+	if p.handleNamedPath != nil && !p.isRevealed(name) {
+		p.handleNamedPath(name)
 	}
 	p.revealPath(name)
 }
@@ -174,7 +179,7 @@ type directoryAccess struct {
 // spellingInputs holds the values from which the spellings of a directory are computed.
 type spellingInputs struct {
 	parent      *directoryAccess
-	aliases     *[]spelling
+	alias       *spelling
 	ignoreStamp filestamp.Stamp
 }
 
@@ -182,7 +187,7 @@ type spellingInputs struct {
 func (s *Server) computeAccess(node *pathNode, parent *directoryAccess) *directoryAccess {
 	isRevealed := parent != nil && parent.isRevealed || s.policy.isRevealed(node.getSystemPath())
 	isPublic := parent != nil && (parent.isPublic || node.parent == s.top && userfilecache.IsSystemPath(node.path)) && node.stamp.Mode&0o005 == 0o005
-	previous, inputs := node.getAccess(), spellingInputs{parent, node.aliases.Load(), workspace.ReadIgnoreStamp(node.getSystemPath())}
+	previous, inputs := node.getAccess(), spellingInputs{parent, node.alias.Load(), workspace.ReadIgnoreStamp(node.getSystemPath())}
 	if previous != nil && previous.isRevealed == isRevealed && previous.isPublic == isPublic && previous.inputs == inputs && !previous.isRacy {
 		return previous
 	}

@@ -83,9 +83,8 @@ func NewServer(config Config) *Server {
 		}
 	}
 	s.state = newStateFiles(config, s.roots)
-	for _, root := range s.roots {
-		s.linkScan.scanners = append(s.linkScan.scanners, workspace.NewIgnoreScanner(root))
-	}
+	s.linkScan.scanner, s.policy.handleNamedPath = workspace.NewIgnoreScanner(s.roots...), s.addNamedPath
+	s.linkScan.scanner.ExcludesTree = s.excludesTree
 	s.refreshAliases(readClock())
 	return s
 }

@@ -70,20 +70,32 @@ func (e Exclusions) MergeRules(other Exclusions) (merged Exclusions, isChanged b
 	return e, isChanged
 }
 
-// RestrictRules omits anchored rules that cannot match below directory, and reports whether an anchored rule remains.
-func (e Exclusions) RestrictRules(directory string) (restricted Exclusions, hasAnchoredRule bool) {
-	restricted = e.mapRuleLists(func(rules []ignoreRule) []ignoreRule {
-		return slices.DeleteFunc(slices.Clone(rules), func(rule ignoreRule) bool {
-			if !rule.isAnchored {
-				return false
+// CountRuleLists returns the number of rule lists that MergeRules has added.
+func (e Exclusions) CountRuleLists() int { return len(e.mergedRules) }
+
+// RebaseRules returns rules that exclude below targetPath what e excludes below linkPath, and reports whether one of them is anchored.
+// The result does not depend on the parts of linkPath that no rule distinguishes. targetPath is empty for "/".
+func (e Exclusions) RebaseRules(linkPath, targetPath string) (rebased Exclusions, hasAnchoredRule bool) {
+	origin := &ignoreFile{prefix: targetPath + "/", isAllstop: true}
+	rebased = e.mapRuleLists(func(rules []ignoreRule) (rebasedRules []ignoreRule) {
+		for _, rule := range rules {
+			linkPrefix := rule.prefix
+			if rule.ignoreFile = origin; !rule.isAnchored {
+				rebasedRules = append(rebasedRules, rule)
+				continue
 			}
-			subject := strings.TrimPrefix(directory+"/", rule.prefix)
-			canMatch := strings.HasPrefix(subject, rule.literalPrefix) || strings.HasPrefix(rule.literalPrefix, subject)
-			hasAnchoredRule = hasAnchoredRule || canMatch
-			return !canMatch
-		})
+			for _, suffix := range rule.pattern.listSuffixes((linkPath + "/")[len(linkPrefix):]) {
+				// The last matching rule decides, so an earlier duplicate has no effect. A cycle of links would add them without bound.
+				rebasedRules = slices.DeleteFunc(rebasedRules, func(other ignoreRule) bool {
+					return other.isAnchored && other.isDirectoryOnly == rule.isDirectoryOnly && slices.Equal(other.pattern, suffix)
+				})
+				rule.pattern = suffix
+				rebasedRules, hasAnchoredRule = append(rebasedRules, rule), true
+			}
+		}
+		return rebasedRules
 	})
-	return restricted, hasAnchoredRule
+	return rebased, hasAnchoredRule
 }
 
 // ExcludesPath reports whether a rule excludes an entry of the directory.

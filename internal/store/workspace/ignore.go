@@ -38,8 +38,6 @@ type ignoreRule struct {
 	isAnchored      bool
 	isNegated       bool
 	isDirectoryOnly bool
-	// literalPrefix is the part of the pattern before its first wildcard or escape.
-	literalPrefix string
 	// admitsCredential is true for a negation in .allstopignore that has no wildcard.
 	admitsCredential bool
 }
@@ -103,7 +101,6 @@ func parseIgnoreFile(origin ignoreFile, content string) []ignoreRule {
 		text, rule.isDirectoryOnly = strings.CutSuffix(text, "/")
 		rule.isAnchored = strings.Contains(text, "/")
 		rule.admitsCredential = rule.isNegated && origin.isAllstop && !strings.ContainsAny(text, "*?[")
-		rule.literalPrefix = strings.TrimPrefix(text[:strings.IndexAny(text+"*", `*?[\`)], "/")
 		if rule.pattern = compilePattern(strings.TrimPrefix(text, "/")); rule.pattern != nil {
 			rules = append(rules, rule)
 		}

@@ -1,14 +1,21 @@
 package workspace
 
 import (
+	"errors"
+	"fmt"
 	"io/fs"
+	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"allstop/internal/base/filestamp"
+	"allstop/internal/base/filetree"
 )
 
 // HasIgnoreFileAbove reports whether the absolute path or one of its ancestors is a directory with an .allstopignore.
@@ -19,93 +26,236 @@ func HasIgnoreFileAbove(path string) bool {
 	return path != filepath.Dir(path) && HasIgnoreFileAbove(filepath.Dir(path))
 }
 
-// IgnoreScan describes the directories below the roots of an IgnoreScanner, except .git. It is immutable.
+// maxLinkedEntryCount bounds the directories and links that a scan visits outside its roots.
+const maxLinkedEntryCount = 100_000
+
+// IgnoreScan describes the directories below the roots of an IgnoreScanner and all to which their links lead, except .git. It is immutable.
 type IgnoreScan struct {
-	HasIgnoreFile bool
-	LinkPaths     []string
-	// RuleDirectories are the directories with an .allstopignore.
+	// LinkPaths also has the links through which another one resolves. No path has a link among its ancestors.
+	LinkPaths []string
+	// RuleDirectories are the directories with an .allstopignore, including those above a root, a link or its target.
 	RuleDirectories []string
+	// Err is set if the scan may have missed a rule or a link.
+	Err error
 }
 
-// ReachesIgnoreFile reports whether the scan has found an .allstopignore, or a link into a directory to which one applies.
-func (s IgnoreScan) ReachesIgnoreFile() bool {
-	return s.HasIgnoreFile || slices.ContainsFunc(s.LinkPaths, func(path string) bool {
-		target, err := filepath.EvalSymlinks(path)
-		return err == nil && HasIgnoreFileAbove(target)
-	})
-}
+// ReachesIgnoreFile reports whether the scan has found an .allstopignore, or may have missed one.
+func (s IgnoreScan) ReachesIgnoreFile() bool { return len(s.RuleDirectories) > 0 || s.Err != nil }
 
 // IgnoreScanner finds .allstopignore files and links. It reads a directory again only if its stamp has changed.
 // It is safe for concurrent use.
 type IgnoreScanner struct {
-	mutex    sync.Mutex
-	roots    []*scannedDirectory
-	scan     IgnoreScan
-	scanTime time.Time
+	// LinkedEntryLimit defaults to maxLinkedEntryCount. It must not change during a scan.
+	LinkedEntryLimit int
+	// ExcludesTree, unless nil, reports whether all below a directory, or below the target of a link, is excluded.
+	// A scan does not follow such a link, and need not be able to list such a directory.
+	ExcludesTree func(path string, isLink bool) bool
+
+	// externalPaths is a set.
+	externalPaths sync.Map
+
+	mutex       sync.Mutex
+	roots       []string
+	directories map[string]*scannedDirectory
+	// hasExceededLimit makes scan final, since each further one would visit as many entries.
+	hasExceededLimit bool
+
+	// The remaining fields belong to the last scan.
+	scan          IgnoreScan
+	scanTime      time.Time
+	scanID        int
+	entryCount    int
+	pendingLinks  []scannedLink
+	resolvedPaths map[string]resolvedPath
 }
 
-// scannedDirectory holds the relevant entries that the directory path has while it has stamp.
+// scannedDirectory holds the relevant entries that a directory has while it has stamp.
 type scannedDirectory struct {
-	IgnoreScan
-	path string
 	// stamp is zero if the next scan must read the directory.
-	stamp    filestamp.Stamp
-	children map[string]*scannedDirectory
+	stamp         filestamp.Stamp
+	scanID        int
+	hasIgnoreFile bool
+	links         []scannedLink
+	childPaths    []string
 }
 
-// NewIgnoreScanner returns a scanner of the directories roots, which may be links.
-func NewIgnoreScanner(roots ...string) *IgnoreScanner {
-	scanner := &IgnoreScanner{}
-	for _, root := range roots {
-		scanner.roots = append(scanner.roots, &scannedDirectory{path: root + "/"})
-	}
-	return scanner
+type scannedLink struct{ path, text string }
+
+// resolvedPath is the result of a lookup. path has no link, and is empty if the lookup fails.
+type resolvedPath struct {
+	path        string
+	isDirectory bool
 }
+
+// NewIgnoreScanner returns a scanner of the directories roots, which are absolute and may be links.
+func NewIgnoreScanner(roots ...string) *IgnoreScanner {
+	return &IgnoreScanner{
+		LinkedEntryLimit: maxLinkedEntryCount, roots: roots, directories: map[string]*scannedDirectory{}, resolvedPaths: map[string]resolvedPath{},
+	}
+}
+
+// AddExternalPath makes later scans treat the absolute path as the target of a link.
+func (s *IgnoreScanner) AddExternalPath(path string) { s.externalPaths.Store(path, nil) }
 
 // ScanRoots returns the result of a scan that has started after the call. Concurrent calls share one.
 func (s *IgnoreScanner) ScanRoots() IgnoreScan {
 	callTime := time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.scanTime.After(callTime) {
-		s.scan, s.scanTime = IgnoreScan{}, time.Now()
-		for _, root := range s.roots {
-			root.collectEntries(&s.scan)
-		}
-		slices.Sort(s.scan.LinkPaths)
+	if s.scanTime.After(callTime) || s.hasExceededLimit {
+		return s.scan
 	}
+	s.scan, s.scanTime, s.scanID, s.entryCount, s.pendingLinks = IgnoreScan{}, time.Now(), s.scanID+1, 0, s.pendingLinks[:0]
+	clear(s.resolvedPaths)
+	for _, root := range s.roots {
+		s.scanTree(root, s.resolvePath("", root), math.MaxInt)
+	}
+	entryLimit := s.entryCount + s.LinkedEntryLimit
+	for path := range s.externalPaths.Range {
+		s.scanTree(path.(string), s.resolvePath("", path.(string)), entryLimit)
+	}
+	for index := 0; index < len(s.pendingLinks) && !s.hasExceededLimit; index++ {
+		link := s.pendingLinks[index]
+		if target := s.resolveLink(link); target.isDirectory && !s.isScanned(target.path) && !s.excludesTree(link.path, true) {
+			s.scanTree(link.path, target, entryLimit)
+		}
+	}
+	maps.DeleteFunc(s.directories, func(_ string, directory *scannedDirectory) bool { return directory.scanID != s.scanID })
 	return s.scan
 }
 
-func (d *scannedDirectory) collectEntries(scan *IgnoreScan) {
-	if stamp := filestamp.ReadStamp(d.path); stamp != d.stamp || !stamp.Exists() {
-		d.readEntries(stamp)
+func (s *IgnoreScanner) isScanned(path string) bool {
+	directory := s.directories[path]
+	return directory != nil && directory.scanID == s.scanID
+}
+
+func (s *IgnoreScanner) excludesTree(path string, isLink bool) bool {
+	return s.ExcludesTree != nil && s.ExcludesTree(path, isLink)
+}
+
+// scanTree scans target, to which path resolves, until entryCount exceeds entryLimit.
+func (s *IgnoreScanner) scanTree(path string, target resolvedPath, entryLimit int) {
+	if !target.isDirectory || s.hasExceededLimit {
+		return
 	}
-	scan.HasIgnoreFile, scan.LinkPaths = scan.HasIgnoreFile || d.HasIgnoreFile, append(scan.LinkPaths, d.LinkPaths...)
-	if d.HasIgnoreFile {
-		scan.RuleDirectories = append(scan.RuleDirectories, d.path)
-	}
-	for _, child := range d.children {
-		child.collectEntries(scan)
+	s.collectEntries(target.path, entryLimit)
+	if s.hasExceededLimit = s.entryCount > entryLimit; s.hasExceededLimit {
+		s.scan.Err = fmt.Errorf("%q exceeds the limit of %d directories and links outside the project", path, s.LinkedEntryLimit)
 	}
 }
 
-func (d *scannedDirectory) readEntries(stamp filestamp.Stamp) {
-	previousChildren, isRacy := d.children, stamp.IsRacy()
-	entries, err := os.ReadDir(d.path)
-	if *d = (scannedDirectory{path: d.path, children: map[string]*scannedDirectory{}}); err == nil && !isRacy {
-		d.stamp = stamp
+func (s *IgnoreScanner) collectEntries(path string, entryLimit int) {
+	// The kernel's file systems cannot hold an .allstopignore.
+	if s.entryCount > entryLimit || s.isScanned(path) || filetree.IsWithin(path, "/proc") || filetree.IsWithin(path, "/sys") {
+		return
+	}
+	directory := s.directories[path]
+	if stamp := filestamp.ReadStamp(path); directory == nil || stamp != directory.stamp || !stamp.Exists() {
+		directory = s.readEntries(path, stamp)
+		s.directories[path] = directory
+	}
+	directory.scanID, s.entryCount, s.pendingLinks = s.scanID, s.entryCount+1+len(directory.links), append(s.pendingLinks, directory.links...)
+	if directory.hasIgnoreFile {
+		s.scan.RuleDirectories = append(s.scan.RuleDirectories, path)
+	}
+	for _, childPath := range directory.childPaths {
+		s.collectEntries(childPath, entryLimit)
+	}
+}
+
+func (s *IgnoreScanner) readEntries(path string, stamp filestamp.Stamp) *scannedDirectory {
+	directory, isRacy := &scannedDirectory{}, stamp.IsRacy()
+	entries, err := os.ReadDir(path)
+	if err == nil && !isRacy {
+		directory.stamp = stamp
+	}
+	if !errors.Is(err, fs.ErrPermission) {
+		s.recordLookupError(err)
+	} else if _, lookupErr := os.Lstat(path + "/."); lookupErr == nil && !s.excludesTree(path, false) {
+		// With search permission, commands can use the entries that the scan cannot list.
+		s.scan.Err = err
 	}
 	for _, entry := range entries {
-		switch name := entry.Name(); {
+		name := entry.Name()
+		switch {
 		case name == allstopIgnoreName:
-			d.HasIgnoreFile = true
+			directory.hasIgnoreFile = true
 		case entry.Type() == fs.ModeSymlink:
-			d.LinkPaths = append(d.LinkPaths, filepath.Join(d.path, name))
+			link, isRead := s.readLink(filepath.Join(path, name))
+			if isRead {
+				directory.links = append(directory.links, link)
+			} else {
+				directory.stamp = filestamp.Stamp{}
+			}
 		case entry.IsDir() && name != ".git":
-			if d.children[name] = previousChildren[name]; d.children[name] == nil {
-				d.children[name] = &scannedDirectory{path: filepath.Join(d.path, name)}
+			directory.childPaths = append(directory.childPaths, filepath.Join(path, name))
+		}
+	}
+	return directory
+}
+
+// recordLookupError sets scan.Err, unless err is nil or shows that no command of the user can resolve the path either.
+func (s *IgnoreScanner) recordLookupError(err error) {
+	// EINVAL is from a link that has just been replaced.
+	definiteErrors := []error{nil, fs.ErrNotExist, fs.ErrPermission, syscall.ENOTDIR, syscall.ENAMETOOLONG, syscall.ELOOP, syscall.EINVAL}
+	if !slices.ContainsFunc(definiteErrors, func(target error) bool { return errors.Is(err, target) }) {
+		s.scan.Err = err
+	}
+}
+
+func (s *IgnoreScanner) readLink(path string) (link scannedLink, isRead bool) {
+	text, err := os.Readlink(path)
+	s.recordLookupError(err)
+	return scannedLink{path, text}, err == nil
+}
+
+// resolvePath is filepath.EvalSymlinks from directory, which has no link. It records the links and rules that it passes.
+func (s *IgnoreScanner) resolvePath(directory, path string) resolvedPath {
+	if volume := filepath.VolumeName(path); filepath.IsAbs(path) {
+		directory, path = volume+string(filepath.Separator), path[len(volume):]
+	}
+	resolved := resolvedPath{directory, true}
+	for name := range strings.SplitSeq(filepath.ToSlash(path), "/") {
+		if !resolved.isDirectory {
+			return resolvedPath{}
+		}
+		resolved = s.resolveEntry(filepath.Join(resolved.path, name))
+	}
+	return resolved
+}
+
+// resolveEntry is resolvePath for a path without a link among its ancestors.
+func (s *IgnoreScanner) resolveEntry(path string) resolvedPath {
+	resolved, isKnown := s.resolvedPaths[path]
+	if isKnown {
+		return resolved
+	}
+	switch info, err := os.Lstat(path); {
+	case err != nil:
+		s.recordLookupError(err)
+	case info.Mode().Type() == fs.ModeSymlink:
+		if link, isRead := s.readLink(path); isRead {
+			return s.resolveLink(link)
+		}
+	default:
+		if resolved = (resolvedPath{path, info.IsDir()}); info.IsDir() {
+			_, err := os.Lstat(filepath.Join(path, allstopIgnoreName))
+			if s.recordLookupError(err); err == nil {
+				s.scan.RuleDirectories = append(s.scan.RuleDirectories, path)
 			}
 		}
 	}
+	s.resolvedPaths[path] = resolved
+	return resolved
+}
+
+func (s *IgnoreScanner) resolveLink(link scannedLink) resolvedPath {
+	resolved, isKnown := s.resolvedPaths[link.path]
+	if !isKnown {
+		// A cycle of links finds this failed lookup.
+		s.resolvedPaths[link.path], s.scan.LinkPaths = resolvedPath{}, append(s.scan.LinkPaths, link.path)
+		resolved = s.resolvePath(filepath.Dir(link.path), link.text)
+		s.resolvedPaths[link.path] = resolved
+	}
+	return resolved
 }

@@ -163,6 +163,21 @@ func (p pattern) matchText(text string) bool {
 	return matches[len(text)]
 }
 
+// listSuffixes returns the suffixes of p of which one matches a non-empty text exactly if p matches prefix+text. prefix ends in a slash.
+func (p pattern) listSuffixes(prefix string) (suffixes []pattern) {
+	matches := make([]bool, len(prefix)+1)
+	matches[0] = true
+	for index := range p {
+		startsAfterPrefix := matches[len(prefix)]
+		p[index].extendMatches(matches, prefix)
+		spansDirectories := p[index].kind == tokenAnyText || p[index].kind == tokenDirectories
+		if startsAfterPrefix || spansDirectories && matches[len(prefix)] {
+			suffixes = append(suffixes, p[index:])
+		}
+	}
+	return suffixes
+}
+
 func (t *token) extendMatches(matches []bool, text string) {
 	if t.kind == tokenByte {
 		for size := len(text); size > 0; size-- {
