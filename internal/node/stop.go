@@ -10,6 +10,7 @@ import (
 	"allstop/internal/language/interpreter"
 	"allstop/internal/net/mesh"
 	"allstop/internal/node/gate"
+	"allstop/internal/stop/epoch"
 )
 
 // This file connects the threads and shards of a build to its gate. With report.go, it implements gate.Host.
@@ -91,7 +92,7 @@ func (b *build) applyDirective(term ids.Term, directive *pb.Directive, receiveTi
 	}
 }
 
-// AcceptDirective installs the directive's breakpoints, and clears the hits whose epoch has ended.
+// AcceptDirective installs the directive's breakpoints, and clears the hits whose epoch has ended and an abandoned step.
 func (b *build) AcceptDirective(directive *pb.Directive, consumed []*pb.Hit) {
 	if directive.Breakpoints != nil {
 		b.breakpoints = directive.Breakpoints
@@ -104,17 +105,17 @@ func (b *build) AcceptDirective(directive *pb.Directive, consumed []*pb.Hit) {
 			}
 		}
 	}
+	if b.participant.GetGate() != epoch.GateClosed && b.stepper != nil && b.stepper.stepID != b.participant.GetStep().GetId() {
+		// The debugger has abandoned that step.
+		b.stepper.interpreter.ClearStep()
+		b.stepper = nil
+	}
 }
 
 // ApplyPhase tells the interpreter whether threads must stop at their next statement, and opens or closes the shards.
 func (b *build) ApplyPhase(phase gate.Phase) {
 	b.pendingMessages = nil
 	b.configureProgram()
-	if isResumed := phase == gate.Open || phase == gate.Stepping; isResumed && b.stepper != nil && b.stepper.stepID != b.participant.GetStep().GetId() {
-		// The debugger has abandoned that step.
-		b.stepper.interpreter.ClearStep()
-		b.stepper = nil
-	}
 	if b.shards.followsPeerClocks = phase == gate.Open; phase == gate.Open {
 		b.commandClock.StartAt(b.commandClock.ReadNs())
 	} else {
@@ -132,6 +133,10 @@ func (b *build) updateShardAdmission() {
 type waker struct {
 	shard ids.Shard
 	isSet bool
+}
+
+func (b *build) EstimateDelay(directive *pb.Directive) time.Duration {
+	return b.link.session.EstimateDelay(directive.SendTimeNs)
 }
 
 func (b *build) HasThreads() bool { return len(b.threads) > 0 }

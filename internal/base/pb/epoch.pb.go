@@ -295,6 +295,8 @@ type Directive struct {
 	WakerShard *uint32 `protobuf:"varint,10,opt,name=waker_shard,json=wakerShard" json:"waker_shard,omitempty"`
 	// MODE_STOP: the coordinator has discarded the node's report of this unpublished epoch, and asks for another after this round.
 	DeliveryRound *DeliveryRound `protobuf:"bytes,11,opt,name=delivery_round,json=deliveryRound" json:"delivery_round,omitempty"`
+	// MODE_RUN: the controller's monotonic clock when the build clock read clock_ns.
+	SendTimeNs    int64 `protobuf:"fixed64,12,opt,name=send_time_ns,json=sendTimeNs" json:"send_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,6 +399,13 @@ func (x *Directive) GetDeliveryRound() *DeliveryRound {
 		return x.DeliveryRound
 	}
 	return nil
+}
+
+func (x *Directive) GetSendTimeNs() int64 {
+	if x != nil {
+		return x.SendTimeNs
+	}
+	return 0
 }
 
 // DeliveryRound lets a node that has reported exchange envelopes and run its threads once more, while its
@@ -648,12 +657,14 @@ type GateStatus struct {
 	Mode  Mode      `protobuf:"varint,2,opt,name=mode,enum=allstop.v1.Mode" json:"mode,omitempty"`
 	Epoch ids.Epoch `protobuf:"varint,3,opt,name=epoch" json:"epoch,omitempty"`
 	// The number of times that the gate has opened, for all threads or for one.
-	RunCount      uint64 `protobuf:"varint,4,opt,name=run_count,json=runCount" json:"run_count,omitempty"`
-	ClockNs       int64  `protobuf:"varint,5,opt,name=clock_ns,json=clockNs" json:"clock_ns,omitempty"`
-	HasHits       bool   `protobuf:"varint,6,opt,name=has_hits,json=hasHits" json:"has_hits,omitempty"`
-	HasStep       bool   `protobuf:"varint,7,opt,name=has_step,json=hasStep" json:"has_step,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RunCount uint64 `protobuf:"varint,4,opt,name=run_count,json=runCount" json:"run_count,omitempty"`
+	ClockNs  int64  `protobuf:"varint,5,opt,name=clock_ns,json=clockNs" json:"clock_ns,omitempty"`
+	HasHits  bool   `protobuf:"varint,6,opt,name=has_hits,json=hasHits" json:"has_hits,omitempty"`
+	HasStep  bool   `protobuf:"varint,7,opt,name=has_step,json=hasStep" json:"has_step,omitempty"`
+	// The directive to run has arrived late, and the gate stays closed until the coordinator repeats it.
+	NeedsClockReading bool `protobuf:"varint,8,opt,name=needs_clock_reading,json=needsClockReading" json:"needs_clock_reading,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GateStatus) Reset() {
@@ -731,6 +742,13 @@ func (x *GateStatus) GetHasHits() bool {
 func (x *GateStatus) GetHasStep() bool {
 	if x != nil {
 		return x.HasStep
+	}
+	return false
+}
+
+func (x *GateStatus) GetNeedsClockReading() bool {
+	if x != nil {
+		return x.NeedsClockReading
 	}
 	return false
 }
@@ -2125,7 +2143,7 @@ var File_allstop_v1_epoch_proto protoreflect.FileDescriptor
 const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/epoch.proto\x12\n" +
-	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\x95\x03\n" +
+	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\xb7\x03\n" +
 	"\tDirective\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12$\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x10.allstop.v1.ModeR\x04mode\x12\x14\n" +
@@ -2138,7 +2156,9 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\vwaker_shard\x18\n" +
 	" \x01(\rB\x05\xaa\x01\x02\b\x01R\n" +
 	"wakerShard\x12@\n" +
-	"\x0edelivery_round\x18\v \x01(\v2\x19.allstop.v1.DeliveryRoundR\rdeliveryRoundJ\x04\b\t\x10\n" +
+	"\x0edelivery_round\x18\v \x01(\v2\x19.allstop.v1.DeliveryRoundR\rdeliveryRound\x12 \n" +
+	"\fsend_time_ns\x18\f \x01(\x10R\n" +
+	"sendTimeNsJ\x04\b\t\x10\n" +
 	"\"C\n" +
 	"\rDeliveryRound\x122\n" +
 	"\aawaited\x18\x01 \x03(\v2\x18.allstop.v1.LinkPositionR\aawaited\"m\n" +
@@ -2157,7 +2177,7 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05depth\x18\x02 \x01(\rR\x05depth\x12\x1d\n" +
 	"\n" +
-	"site_count\x18\x03 \x01(\x04R\tsiteCount\"\xd2\x01\n" +
+	"site_count\x18\x03 \x01(\x04R\tsiteCount\"\x82\x02\n" +
 	"\n" +
 	"GateStatus\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12$\n" +
@@ -2166,7 +2186,8 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\trun_count\x18\x04 \x01(\x04R\brunCount\x12\x19\n" +
 	"\bclock_ns\x18\x05 \x01(\x03R\aclockNs\x12\x19\n" +
 	"\bhas_hits\x18\x06 \x01(\bR\ahasHits\x12\x19\n" +
-	"\bhas_step\x18\a \x01(\bR\ahasStep\"\x88\x01\n" +
+	"\bhas_step\x18\a \x01(\bR\ahasStep\x12.\n" +
+	"\x13needs_clock_reading\x18\b \x01(\bR\x11needsClockReading\"\x88\x01\n" +
 	"\vStopRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +

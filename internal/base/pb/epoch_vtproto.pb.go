@@ -6,6 +6,7 @@ package pb
 
 import (
 	ids "allstop/internal/base/ids"
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -48,6 +49,12 @@ func (m *Directive) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SendTimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SendTimeNs))
+		i--
+		dAtA[i] = 0x61
 	}
 	if m.DeliveryRound != nil {
 		size, err := m.DeliveryRound.MarshalToSizedBufferVT(dAtA[:i])
@@ -350,6 +357,16 @@ func (m *GateStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeedsClockReading {
+		i--
+		if m.NeedsClockReading {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.HasStep {
 		i--
@@ -1706,6 +1723,9 @@ func (m *Directive) SizeVT() (n int) {
 		l = m.DeliveryRound.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SendTimeNs != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1812,6 +1832,9 @@ func (m *GateStatus) SizeVT() (n int) {
 		n += 2
 	}
 	if m.HasStep {
+		n += 2
+	}
+	if m.NeedsClockReading {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2609,6 +2632,16 @@ func (m *Directive) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendTimeNs", wireType)
+			}
+			m.SendTimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SendTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3240,6 +3273,26 @@ func (m *GateStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasStep = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsClockReading", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsClockReading = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

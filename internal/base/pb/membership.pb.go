@@ -34,7 +34,9 @@ type NodeSessionFrame struct {
 	//	*NodeSessionFrame_Subscription
 	//	*NodeSessionFrame_Build
 	//	*NodeSessionFrame_HistoryRequest
-	Kind          isNodeSessionFrame_Kind `protobuf_oneof:"kind"`
+	Kind isNodeSessionFrame_Kind `protobuf_oneof:"kind"`
+	// With heartbeat: the node's monotonic clock.
+	SendTimeNs    int64 `protobuf:"fixed64,6,opt,name=send_time_ns,json=sendTimeNs" json:"send_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +121,13 @@ func (x *NodeSessionFrame) GetHistoryRequest() *HistoryRequest {
 		}
 	}
 	return nil
+}
+
+func (x *NodeSessionFrame) GetSendTimeNs() int64 {
+	if x != nil {
+		return x.SendTimeNs
+	}
+	return 0
 }
 
 type isNodeSessionFrame_Kind interface {
@@ -517,7 +526,11 @@ type ControllerHeartbeat struct {
 	// The controller is in contact with a quorum, so its view is current.
 	Ready bool `protobuf:"varint,1,opt,name=ready" json:"ready,omitempty"`
 	// Absent unless some user has a demand.
-	Shares        *PoolShares `protobuf:"bytes,2,opt,name=shares" json:"shares,omitempty"`
+	Shares *PoolShares `protobuf:"bytes,2,opt,name=shares" json:"shares,omitempty"`
+	// The controller's monotonic clock.
+	SendTimeNs int64 `protobuf:"fixed64,3,opt,name=send_time_ns,json=sendTimeNs" json:"send_time_ns,omitempty"`
+	// The send_time_ns of the node's heartbeat that this one answers, or 0.
+	RequestTimeNs int64 `protobuf:"fixed64,4,opt,name=request_time_ns,json=requestTimeNs" json:"request_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,6 +577,20 @@ func (x *ControllerHeartbeat) GetShares() *PoolShares {
 		return x.Shares
 	}
 	return nil
+}
+
+func (x *ControllerHeartbeat) GetSendTimeNs() int64 {
+	if x != nil {
+		return x.SendTimeNs
+	}
+	return 0
+}
+
+func (x *ControllerHeartbeat) GetRequestTimeNs() int64 {
+	if x != nil {
+		return x.RequestTimeNs
+	}
+	return 0
 }
 
 // PoolShares divides users into light and heavy ones, by the sum of NodeLoad.user_demands over the pool.
@@ -1089,13 +1116,15 @@ var File_allstop_v1_membership_proto protoreflect.FileDescriptor
 const file_allstop_v1_membership_proto_rawDesc = "" +
 	"\n" +
 	"\x1ballstop/v1/membership.proto\x12\n" +
-	"allstop.v1\x1a\x1dallstop/v1/coordination.proto\x1a\x15allstop/v1/pool.proto\"\xbc\x02\n" +
+	"allstop.v1\x1a\x1dallstop/v1/coordination.proto\x1a\x15allstop/v1/pool.proto\"\xde\x02\n" +
 	"\x10NodeSessionFrame\x120\n" +
 	"\x05hello\x18\x01 \x01(\v2\x18.allstop.v1.SessionHelloH\x00R\x05hello\x124\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x14.allstop.v1.NodeLoadH\x00R\theartbeat\x12B\n" +
 	"\fsubscription\x18\x03 \x01(\v2\x1c.allstop.v1.ViewSubscriptionH\x00R\fsubscription\x12-\n" +
 	"\x05build\x18\x04 \x01(\v2\x15.allstop.v1.NodeFrameH\x00R\x05build\x12E\n" +
-	"\x0fhistory_request\x18\x05 \x01(\v2\x1a.allstop.v1.HistoryRequestH\x00R\x0ehistoryRequestB\x06\n" +
+	"\x0fhistory_request\x18\x05 \x01(\v2\x1a.allstop.v1.HistoryRequestH\x00R\x0ehistoryRequest\x12 \n" +
+	"\fsend_time_ns\x18\x06 \x01(\x10R\n" +
+	"sendTimeNsB\x06\n" +
 	"\x04kind\"z\n" +
 	"\x0eHistoryRequest\x12<\n" +
 	"\rtrace_samples\x18\x01 \x03(\v2\x17.allstop.v1.TraceSampleR\ftraceSamples\x12*\n" +
@@ -1120,10 +1149,13 @@ const file_allstop_v1_membership_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.allstop.v1.NodeRecordR\x06record\x121\n" +
 	"\ahistory\x18\x03 \x01(\v2\x17.allstop.v1.PoolHistoryR\ahistory\x12+\n" +
-	"\x12start_time_unix_ns\x18\x04 \x01(\x03R\x0fstartTimeUnixNs\"[\n" +
+	"\x12start_time_unix_ns\x18\x04 \x01(\x03R\x0fstartTimeUnixNs\"\xa5\x01\n" +
 	"\x13ControllerHeartbeat\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12.\n" +
-	"\x06shares\x18\x02 \x01(\v2\x16.allstop.v1.PoolSharesR\x06shares\"[\n" +
+	"\x06shares\x18\x02 \x01(\v2\x16.allstop.v1.PoolSharesR\x06shares\x12 \n" +
+	"\fsend_time_ns\x18\x03 \x01(\x10R\n" +
+	"sendTimeNs\x12&\n" +
+	"\x0frequest_time_ns\x18\x04 \x01(\x10R\rrequestTimeNs\"[\n" +
 	"\n" +
 	"PoolShares\x12,\n" +
 	"\x12light_demand_limit\x18\x01 \x01(\x02R\x10lightDemandLimit\x12\x1f\n" +

@@ -60,6 +60,12 @@ func (m *NodeSessionFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.SendTimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SendTimeNs))
+		i--
+		dAtA[i] = 0x31
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -523,6 +529,18 @@ func (m *ControllerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequestTimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RequestTimeNs))
+		i--
+		dAtA[i] = 0x21
+	}
+	if m.SendTimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SendTimeNs))
+		i--
+		dAtA[i] = 0x19
 	}
 	if m.Shares != nil {
 		size, err := m.Shares.MarshalToSizedBufferVT(dAtA[:i])
@@ -991,6 +1009,9 @@ func (m *NodeSessionFrame) SizeVT() (n int) {
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.SendTimeNs != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1219,6 +1240,12 @@ func (m *ControllerHeartbeat) SizeVT() (n int) {
 	if m.Shares != nil {
 		l = m.Shares.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SendTimeNs != 0 {
+		n += 9
+	}
+	if m.RequestTimeNs != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1632,6 +1659,16 @@ func (m *NodeSessionFrame) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &NodeSessionFrame_HistoryRequest{HistoryRequest: v}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendTimeNs", wireType)
+			}
+			m.SendTimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SendTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2480,6 +2517,26 @@ func (m *ControllerHeartbeat) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendTimeNs", wireType)
+			}
+			m.SendTimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SendTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestTimeNs", wireType)
+			}
+			m.RequestTimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/base/ids"
+	"allstop/internal/base/monotonic"
 	"allstop/internal/base/pb"
 	"allstop/internal/base/wakeup"
 	"allstop/internal/control/eventloop"
@@ -118,7 +119,7 @@ func (s *Server) restoreState(state *pb.DebugState) {
 	s.saver.epochLimit = max(record.EpochLimit, state.EpochLimit)
 	s.Coordinator = epoch.NewCoordinator(epoch.Config{
 		Build: record.Id, Term: record.Term, EpochLimit: s.saver.epochLimit, State: state.Epoch,
-		Breakpoints: s.mergeBreakpoints(), MaxStopDuration: s.config.MaxStopDuration, Threads: s.threads,
+		Breakpoints: s.mergeBreakpoints(), MaxStopDuration: s.config.MaxStopDuration, Threads: s.threads, TimestampOrigin: monotonic.GetOrigin(),
 	}, time.Now())
 }
 

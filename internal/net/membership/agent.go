@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"allstop/internal/base/ids"
+	"allstop/internal/base/monotonic"
 	"allstop/internal/base/pb"
 	"allstop/internal/base/wakeup"
 	"allstop/internal/net/identity"
@@ -150,7 +151,7 @@ func (a *Agent) removeSession(session *Session) {
 }
 
 func (a *Agent) buildHeartbeat() *pb.NodeSessionFrame {
-	return &pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Heartbeat{Heartbeat: a.config.GetLoad()}}
+	return &pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Heartbeat{Heartbeat: a.config.GetLoad()}, SendTimeNs: monotonic.GetTimestampNs(time.Now())}
 }
 
 func (a *Agent) tickSessions(elapsed time.Duration) {

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"allstop/internal/base/monotonic"
 	"allstop/internal/base/pb"
 	"allstop/internal/net/identity"
 	"allstop/internal/net/transport"
@@ -29,6 +30,8 @@ type Session struct {
 	controlSilence, bulkSilence silenceTimer
 	// hasSent and hasReceived cover the frames of builds on the control link since the last tick.
 	hasSent, hasReceived atomic.Bool
+	// delayEstimator has a sample of each heartbeat, the first of which precedes all frames of builds.
+	delayEstimator monotonic.DelayEstimator
 
 	// Agent.mu guards the following fields.
 	ready                 bool
@@ -51,6 +54,11 @@ func (s *Session) SendFrame(frame *pb.NodeFrame) {
 		}
 	}
 	send(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Build{Build: frame}})
+}
+
+// EstimateDelay returns the time since the controller's monotonic clock read sendTimeNs, less the lowest latency of the control link.
+func (s *Session) EstimateDelay(sendTimeNs int64) time.Duration {
+	return s.delayEstimator.EstimateDelay(sendTimeNs, time.Now())
 }
 
 // isProgressOnly reports whether no thread, stop or successful end of a build waits for frame.
@@ -189,6 +197,7 @@ func (a *Agent) handleSessionFrame(session *Session, link *transport.Link, frame
 		}
 		a.config.HandleFrame(session, kind.Build)
 	case *pb.ControllerSessionFrame_Heartbeat:
+		session.delayEstimator.AddSample(kind.Heartbeat.GetRequestTimeNs(), kind.Heartbeat.GetSendTimeNs(), time.Now())
 		a.setReady(session, kind.Heartbeat.GetReady())
 		if kind.Heartbeat.GetReady() && a.config.HandleShares != nil {
 			a.config.HandleShares(kind.Heartbeat.Shares)

@@ -14,6 +14,7 @@ import (
 	"allstop/internal/base/ids"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/metrics"
+	"allstop/internal/base/monotonic"
 	"allstop/internal/base/pb"
 	"allstop/internal/base/wakeup"
 	"allstop/internal/net/identity"
@@ -216,7 +217,9 @@ func (r *Registry) handleSessionFrame(name ids.Node, session *nodeSession, frame
 		}
 		// An answer carries TCP's acknowledgement, and the answers are spread over time as the nodes'
 		// heartbeats are. A burst to all nodes would delay any stop that met it.
-		session.control.SendMessage(r.buildHeartbeatLocked())
+		answer := r.buildHeartbeatLocked()
+		answer.GetHeartbeat().RequestTimeNs = frame.SendTimeNs
+		session.control.SendMessage(answer)
 	case *pb.NodeSessionFrame_Subscription:
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -236,7 +239,8 @@ func (s *nodeSession) waitUntilStarted() bool {
 }
 
 func (r *Registry) buildHeartbeatLocked() *pb.ControllerSessionFrame {
-	return &pb.ControllerSessionFrame{Kind: &pb.ControllerSessionFrame_Heartbeat{Heartbeat: &pb.ControllerHeartbeat{Ready: r.ready, Shares: r.shares}}}
+	heartbeat := &pb.ControllerHeartbeat{Ready: r.ready, Shares: r.shares, SendTimeNs: monotonic.GetTimestampNs(time.Now())}
+	return &pb.ControllerSessionFrame{Kind: &pb.ControllerSessionFrame_Heartbeat{Heartbeat: heartbeat}}
 }
 
 // tickSessions updates the users' shares, sends the bulk heartbeats that are due, and closes the sessions whose bulk link is silent.

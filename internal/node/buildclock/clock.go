@@ -23,6 +23,8 @@ type Clock struct {
 	// baseNs is the reading until startTime, which is zero while the clock is stopped.
 	baseNs    int64
 	startTime time.Time
+	// droppedNs is the lead that DropLead has removed since the last StartAt.
+	droppedNs int64
 	// alarms is in order of deadline, and then of Alarm.sequence.
 	alarms       *btree.BTreeG[*Alarm]
 	lastSequence uint64
@@ -34,10 +36,12 @@ type Clock struct {
 type Alarm struct {
 	deadlineNs int64
 	// startNs is the reading from which the alarm's delay counts; 0 for an absolute deadline.
-	startNs  int64
-	fire     func()
-	sequence uint64
-	hasFired bool
+	startNs int64
+	// droppedNs is how far DropLead has set startNs back. The reading of DropLead may have been stale, so skipped time restores that.
+	droppedNs int64
+	fire      func()
+	sequence  uint64
+	hasFired  bool
 	// isTimeout is set for an alarm of SetAlarm.
 	isTimeout bool
 }
@@ -62,6 +66,7 @@ func (c *Clock) ReadNs() int64 {
 // counts against no timeout.
 func (c *Clock) StartAt(readingNs int64) {
 	c.extendTimeouts(readingNs - c.ReadNs())
+	c.droppedNs = 0
 	if c.startTime.IsZero() {
 		c.startTime = time.Now().Add(time.Duration(max(c.baseNs-readingNs, 0)))
 		c.FireAlarms()
@@ -82,7 +87,10 @@ func (c *Clock) extendTimeouts(delayNs int64) {
 	c.updateAlarms(func(a *Alarm) {
 		if a.isTimeout {
 			a.deadlineNs = AddDelayNs(a.deadlineNs, delayNs)
+			return
 		}
+		restoredNs := min(delayNs, a.droppedNs)
+		a.deadlineNs, a.startNs, a.droppedNs = AddDelayNs(a.deadlineNs, restoredNs), a.startNs+restoredNs, a.droppedNs-restoredNs
 	})
 }
 
@@ -116,17 +124,21 @@ func (c *Clock) AdvanceTo(readingNs int64) {
 
 // DropLead sets the clock back to the build's readingNs, if it is ahead by maxClockSkew or more.
 // The delay of an alarm that was set during the lead counts from readingNs.
-func (c *Clock) DropLead(readingNs int64) {
-	if c.ReadNs()-readingNs < int64(maxClockSkew) {
-		return
+func (c *Clock) DropLead(readingNs int64) (hasDropped bool) {
+	leadNs := c.ReadNs() - readingNs
+	if leadNs < int64(maxClockSkew) {
+		return false
 	}
+	c.droppedNs += leadNs
 	c.updateAlarms(func(a *Alarm) {
-		a.deadlineNs, a.startNs = a.deadlineNs-max(a.startNs-readingNs, 0), min(a.startNs, readingNs)
+		droppedNs := max(a.startNs-readingNs, 0)
+		a.deadlineNs, a.startNs, a.droppedNs = a.deadlineNs-droppedNs, a.startNs-droppedNs, a.droppedNs+droppedNs
 	})
 	if c.baseNs = readingNs; !c.startTime.IsZero() {
 		c.startTime = time.Now()
 		c.FireAlarms()
 	}
+	return true
 }
 
 // FollowPeer advances the clock to the reading of another node, unless that is ahead by maxClockSkew or more.
@@ -151,7 +163,9 @@ func (c *Clock) SetAlarm(delayNs int64, fire func()) *Alarm {
 // SetAlarmAfter calls fire delayNs after the reading startNs.
 func (c *Clock) SetAlarmAfter(startNs, delayNs int64, fire func()) *Alarm {
 	a := c.SetAlarmAt(AddDelayNs(startNs, delayNs), fire)
-	a.startNs = startNs
+	if a.startNs = startNs; startNs != 0 {
+		a.droppedNs = c.droppedNs
+	}
 	return a
 }
 

@@ -39,6 +39,8 @@ type Host interface {
 	AcceptDirective(directive *pb.Directive, consumed []*pb.Hit)
 	// ApplyPhase is called whenever the phase is set, before the threads that waited for the gate are woken.
 	ApplyPhase(phase Phase)
+	// EstimateDelay returns how late a directive to run is, compared with one that has the lowest latency of its link.
+	EstimateDelay(directive *pb.Directive) time.Duration
 	// HasThreads reports whether any thread is on this node.
 	HasThreads() bool
 	// IsRecovering reports whether any thread has yet to replay its history, which it does also behind a closed gate.
@@ -89,6 +91,7 @@ type Gate struct {
 
 	phase      Phase
 	coalescing coalescing
+	deferral   runDeferral
 	// resumedEpoch is the last epoch that had ended when the gate last opened.
 	resumedEpoch ids.Epoch
 	// timer calls AdvanceStop at timerDeadline.

@@ -21,10 +21,12 @@ type fixture struct {
 	scheduler *scheduler.Scheduler
 	sequence  uint64
 	// confirmation belongs to the last freeze.
-	confirmation  chan struct{}
-	hasHeldOutput bool
-	hasThreads    bool
-	reportCount   int
+	confirmation   chan struct{}
+	hasHeldOutput  bool
+	hasThreads     bool
+	reportCount    int
+	lastStatus     *pb.GateStatus
+	directiveDelay time.Duration
 	// The node hosts shard 0.
 	hasUnreleasedEnvelopes bool
 	isEnvelopePending      bool
@@ -41,6 +43,8 @@ func (f *fixture) CanReport() bool                          { return !f.hasHeldO
 func (f *fixture) DescribeState(*pb.Report)                 {}
 func (f *fixture) ThawCommands()                            {}
 
+func (f *fixture) EstimateDelay(*pb.Directive) time.Duration { return f.directiveDelay }
+
 func (f *fixture) FreezeCommands() <-chan struct{} {
 	f.confirmation = make(chan struct{})
 	return f.confirmation
@@ -48,6 +52,14 @@ func (f *fixture) FreezeCommands() <-chan struct{} {
 
 // runGateTest runs test in virtual time. It holds the build's lock except in passTime.
 func runGateTest(t *testing.T, test func(*testing.T, *fixture)) {
+	runClosedGateTest(t, func(t *testing.T, f *fixture) {
+		f.sendDirective(pb.Mode_MODE_RUN, nil)
+		test(t, f)
+	})
+}
+
+// runClosedGateTest is runGateTest for a gate that has had no directive.
+func runClosedGateTest(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{}
 		runLocked := func(function func()) {
@@ -59,15 +71,15 @@ func runGateTest(t *testing.T, test func(*testing.T, *fixture)) {
 		f.gate = New(t.Context(), Config{
 			Participant: epoch.NewParticipant(0), Host: f, Freezer: f, Clock: buildclock.New(runLocked), Scheduler: f.scheduler, RunLocked: runLocked,
 			SendFrame: func(frame *pb.NodeFrame) {
+				if status := frame.GetGateStatus(); status != nil {
+					f.lastStatus = status
+				}
 				if frame.GetReport() != nil {
 					f.reportCount++
 				}
 			},
 		})
-		runLocked(func() {
-			f.sendDirective(pb.Mode_MODE_RUN, nil)
-			test(t, f)
-		})
+		runLocked(func() { test(t, f) })
 	})
 }
 

@@ -9,14 +9,15 @@ import (
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/node/buildclock"
-	"allstop/test/harness/knownbug"
 )
+
+const directiveAge = 2 * time.Second
 
 // measureSleepAcrossCorrection returns the duration of a sleep of 1 s that begins as soon as the gate is open.
 // The last directive to run, in epochNumber, was 2 s old on arrival, and its correction arrives 10 ms later.
 func (f *fixture) measureSleepAcrossCorrection(t *testing.T, epochNumber ids.Epoch) (duration time.Duration) {
 	t.Helper()
-	const directiveAge, roundTripTime = 2 * time.Second, 10 * time.Millisecond
+	const roundTripTime = 10 * time.Millisecond
 	clock := f.gate.config.Clock
 	var alarm *buildclock.Alarm
 	beginSleepIfOpen := func() {
@@ -29,6 +30,7 @@ func (f *fixture) measureSleepAcrossCorrection(t *testing.T, epochNumber ids.Epo
 	beginSleepIfOpen()
 	f.passTime(roundTripTime)
 	correction := &pb.Directive{Sequence: f.sequence + 1, Mode: pb.Mode_MODE_RUN, Epoch: epochNumber, ClockNs: int64(directiveAge + roundTripTime)}
+	f.directiveDelay = 0
 	f.gate.ApplyDirective(1, correction, false, time.Now())
 	beginSleepIfOpen()
 	require.NotNil(t, alarm)
@@ -37,20 +39,89 @@ func (f *fixture) measureSleepAcrossCorrection(t *testing.T, epochNumber ids.Epo
 	return duration
 }
 
+// sendLateDirectives sends one directive for each of modes, with the reading 0 and the delay directiveAge.
+func (f *fixture) sendLateDirectives(epochNumber ids.Epoch, modes ...pb.Mode) {
+	f.directiveDelay = directiveAge
+	for _, mode := range modes {
+		f.sequence++
+		f.gate.ApplyDirective(1, &pb.Directive{Sequence: f.sequence, Mode: mode, Epoch: epochNumber}, false, time.Now())
+	}
+}
+
 func TestSleepAfterALateResumeHasItsFullDuration(t *testing.T) {
-	var duration time.Duration
 	runGateTest(t, func(t *testing.T, f *fixture) {
-		for _, mode := range []pb.Mode{pb.Mode_MODE_STOP, pb.Mode_MODE_RUN} {
-			f.sequence++
-			f.gate.ApplyDirective(1, &pb.Directive{Sequence: f.sequence, Mode: mode, Epoch: 1}, false, time.Now())
-		}
-		duration = f.measureSleepAcrossCorrection(t, 1)
+		f.sendLateDirectives(1, pb.Mode_MODE_STOP, pb.Mode_MODE_RUN)
+		require.Equal(t, time.Second, f.measureSleepAcrossCorrection(t, 1))
 	})
-	knownbug.ExpectFailure(t, "stops-13", time.Second, min(duration, time.Second))
 }
 
 func TestSleepAfterALateFirstDirectiveHasItsFullDuration(t *testing.T) {
-	var duration time.Duration
-	runGateTest(t, func(t *testing.T, f *fixture) { duration = f.measureSleepAcrossCorrection(t, 0) })
-	knownbug.ExpectFailure(t, "stops-14", time.Second, min(duration, time.Second))
+	runClosedGateTest(t, func(t *testing.T, f *fixture) {
+		f.sendLateDirectives(0, pb.Mode_MODE_RUN)
+		require.True(t, f.lastStatus.NeedsClockReading)
+		require.Equal(t, time.Second, f.measureSleepAcrossCorrection(t, 0))
+		require.False(t, f.lastStatus.NeedsClockReading)
+	})
+}
+
+func TestSleepAfterALateDirectiveHasSetTheClockBackHasItsFullDuration(t *testing.T) {
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		f.passTime(directiveAge)
+		f.sendLateDirectives(0, pb.Mode_MODE_RUN)
+		require.Equal(t, time.Second, f.measureSleepAcrossCorrection(t, 0))
+	})
+}
+
+func TestSleepsAroundAStopThatHasAlreadyEndedHaveTheirFullDuration(t *testing.T) {
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		clock, firedCount := f.gate.config.Clock, 0
+		f.passTime(directiveAge)
+		for _, mode := range []pb.Mode{pb.Mode_MODE_STOP, pb.Mode_MODE_RUN} {
+			clock.SetAlarmAfter(clock.ReadNs(), int64(time.Second), func() { firedCount++ })
+			f.sequence, f.directiveDelay = f.sequence+1, directiveAge
+			f.gate.ApplyDirective(1, &pb.Directive{Sequence: f.sequence, Mode: mode, Epoch: 1, ClockNs: 1}, false, time.Now())
+		}
+		f.directiveDelay = 0
+		f.gate.ApplyDirective(1, &pb.Directive{Sequence: f.sequence + 1, Mode: pb.Mode_MODE_RUN, Epoch: 1, ClockNs: int64(directiveAge)}, false, time.Now())
+		f.passTime(time.Second - 1)
+		require.Zero(t, firedCount)
+		f.passTime(1)
+		require.Equal(t, 2, firedCount)
+	})
+}
+
+func TestLateRepeatedDirectiveLeavesTheGateOpen(t *testing.T) {
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		f.hasThreads = true
+		f.passTime(directiveAge)
+		f.sendLateDirectives(0, pb.Mode_MODE_RUN)
+		require.Equal(t, Open, f.gate.phase)
+	})
+}
+
+func TestGateOpensOnALinkThatDelaysEveryDirective(t *testing.T) {
+	runClosedGateTest(t, func(t *testing.T, f *fixture) {
+		for range 20 {
+			f.sendLateDirectives(0, pb.Mode_MODE_RUN)
+		}
+		for range 7 {
+			require.Equal(t, Closed, f.gate.phase)
+			f.passTime(directiveAge)
+			f.sendLateDirectives(0, pb.Mode_MODE_RUN)
+		}
+		require.Equal(t, Open, f.gate.phase)
+	})
+}
+
+func TestStopForAHitCoalescesAfterALateResume(t *testing.T) {
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		alarm := f.gate.config.Clock.SetAlarmAt(int64(time.Second), func() {})
+		f.sendLateDirectives(1, pb.Mode_MODE_STOP, pb.Mode_MODE_RUN)
+		close(f.confirmation)
+		f.gate.ApplyDirective(1, &pb.Directive{Sequence: f.sequence + 1, Mode: pb.Mode_MODE_STOP, Epoch: 2, Coalesce: true, ClockNs: int64(time.Second)}, false, time.Now())
+		require.Equal(t, Coalescing, f.gate.phase)
+		f.passTime(coalescingWindow)
+		require.True(t, alarm.HasFired())
+		require.Equal(t, 1, f.reportCount)
+	})
 }

@@ -61,11 +61,16 @@ func (g *Gate) ApplyDirective(term ids.Term, directive *pb.Directive, hostsStep 
 	}
 	g.config.Host.AcceptDirective(directive, effects.Consumed)
 	if directive.Mode != pb.Mode_MODE_PROBE {
+		hasDroppedLead := false
 		if directive.Mode != pb.Mode_MODE_RUN || directive.Epoch != g.resumedEpoch || !g.config.Host.HasThreads() {
 			// The clock has run during a stop if the node learns of that late, or had no shard and so got no directives.
 			// A step, a replay or a probe reads it before the gate opens.
-			g.config.Clock.DropLead(directive.ClockNs)
+			hasDroppedLead = g.config.Clock.DropLead(directive.ClockNs)
 		}
+		if g.deferral.isPending && directive.Coalesce {
+			g.coalesceDeferredRun(directive.ClockNs)
+		}
+		g.deferStaleRun(directive, hasDroppedLead)
 		g.pendingReport = nil
 		if effects.ReportDue {
 			g.pendingReport = &pendingReport{receiveTime: receiveTime}
@@ -79,7 +84,7 @@ func (g *Gate) ApplyDirective(term ids.Term, directive *pb.Directive, hostsStep 
 		}
 	}
 	if effects.GateStatus != nil {
-		effects.GateStatus.ClockNs = g.config.Clock.ReadNs()
+		effects.GateStatus.ClockNs, effects.GateStatus.NeedsClockReading = g.config.Clock.ReadNs(), g.deferral.isPending
 		g.config.SendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_GateStatus{GateStatus: effects.GateStatus}})
 	}
 	g.sendStopRequest(effects.StopRequest)

@@ -44,10 +44,12 @@ func (c *Coordinator) limitHitClock(hitClockNs int64, now time.Time) int64 {
 	return hitClockNs
 }
 
-// correctClock repeats a directive to run that has arrived late, since the node has started its clock from the reading in it.
+// correctClock repeats a directive to run that has arrived late. The node waits for a new reading, or has started its clock from the stale one.
 func (c *Coordinator) correctClock(m *member, status *pb.GateStatus, now time.Time) {
 	isRunning := m.mode == pb.Mode_MODE_RUN && status.Sequence >= m.modeSequence && !status.HasHits && !m.isClient()
-	if isRunning && c.clock.readNs(now)-status.ClockNs > int64(maxClockLag) && m.clockCorrectionCount < maxClockCorrectionCount {
+	if isRunning && status.NeedsClockReading {
+		c.directMembers([]*member{m}, now)
+	} else if isRunning && c.clock.readNs(now)-status.ClockNs > int64(maxClockLag) && m.clockCorrectionCount < maxClockCorrectionCount {
 		m.clockCorrectionCount++
 		c.directMembers([]*member{m}, now)
 	}

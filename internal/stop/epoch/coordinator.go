@@ -80,6 +80,8 @@ type Config struct {
 	MaxStopDuration time.Duration
 	// Threads is only read, to display the threads of a shard without a report.
 	Threads *snapshot.ThreadTable
+	// TimestampOrigin is the time from which Directive.SendTimeNs counts.
+	TimestampOrigin time.Time
 }
 
 // Broadcast is one directive for several nodes.

@@ -266,6 +266,9 @@ func (c *Coordinator) newDirective(variant directiveVariant, now time.Time) *pb.
 	if variant.needsBreakpoints {
 		directive.Breakpoints = c.breakpoints
 	}
+	if variant.mode == pb.Mode_MODE_RUN {
+		directive.SendTimeNs = int64(now.Sub(c.config.TimestampOrigin))
+	}
 	if variant.mode != pb.Mode_MODE_STOP {
 		return directive
 	}
