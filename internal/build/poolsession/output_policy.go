@@ -18,12 +18,13 @@ type outputPolicy struct {
 	hasIgnoreFile func() bool
 }
 
-func newOutputPolicy(directory string, roots []string) outputPolicy {
+// newOutputPolicy takes userfiles.Server.HasFoundRules as hasFoundRules.
+func newOutputPolicy(directory string, roots []string, hasFoundRules func() bool) outputPolicy {
 	scanner := workspace.NewIgnoreScanner(roots...)
 	// isFound stays set, since a running command may have read an excluded file before the removal of its rules.
 	var isFound atomic.Bool
 	return outputPolicy{directory, func() bool {
-		if !isFound.Load() && (slices.ContainsFunc(roots, workspace.HasIgnoreFileAbove) || scanner.ScanRoots().ReachesIgnoreFile()) {
+		if !isFound.Load() && (hasFoundRules() || slices.ContainsFunc(roots, workspace.HasIgnoreFileAbove) || scanner.ScanRoots().ReachesIgnoreFile()) {
 			isFound.Store(true)
 		}
 		return isFound.Load()

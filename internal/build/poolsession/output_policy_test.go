@@ -12,7 +12,7 @@ func TestOutputIsWithheldAfterAnIgnoreFileAppears(t *testing.T) {
 	directory := t.TempDir()
 	ignorePath := filepath.Join(directory, "vendor", ".allstopignore")
 	require.NoError(t, os.Mkdir(filepath.Dir(ignorePath), 0o755))
-	policy := newOutputPolicy(directory, []string{directory})
+	policy := newOutputPolicy(directory, []string{directory}, func() bool { return false })
 	require.True(t, policy.canSendOutput(nil, []byte("text")))
 	require.NoError(t, os.WriteFile(ignorePath, []byte("key.h\n"), 0o644))
 	require.False(t, policy.canSendOutput(nil, []byte("text")))

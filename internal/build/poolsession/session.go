@@ -107,6 +107,8 @@ type Session struct {
 type BuildDescription struct {
 	// Roots are as in userfiles.Config, and Outputs as for userfiles.Server.ExpectOutputs.
 	Roots, Outputs []string
+	// ExclusionHistory is as in userfiles.Config.
+	ExclusionHistory userfiles.ExclusionHistory
 	// Manifest is as in sourcecheck.Config.
 	Manifest string
 	// Variables is the environment of a remote step that has none of its own.
@@ -220,7 +222,7 @@ func (s *Session) prepareSubmission(description BuildDescription) (*client.Prepa
 
 func (s *Session) openFiles(description BuildDescription) {
 	config := userfiles.Config{
-		User: s.pool.GetIdentity().Name, Roots: description.Roots, StatePath: s.getStatePath("files"),
+		User: s.pool.GetIdentity().Name, Roots: description.Roots, ExclusionHistory: description.ExclusionHistory, StatePath: s.getStatePath("files"),
 		Upload: func(ctx context.Context, sources []artifact.Source) ([]*pb.ArtifactRef, error) {
 			return s.pool.UploadInputs(ctx, s.id, sources)
 		},
@@ -247,7 +249,8 @@ func (s *Session) submitBuild(ctx context.Context, description BuildDescription,
 		Pool: s.pool, Commands: runner.NewGroup(s.Directory),
 		HandleCall: s.dispatcher.handleCall, HandleThreadEnd: s.dispatcher.handleThreadEnd,
 		HandleQuery: userfilecache.HandleSourceQueries(sources.MatchesModule, s.Files.AnswerQuery),
-		CanSendFile: s.Files.CanSendFile, CanSendOutput: newOutputPolicy(s.Directory, description.Roots).canSendOutput, MatchesModule: sources.MatchesModule,
+		CanSendFile: s.Files.CanSendFile, CanSendOutput: newOutputPolicy(s.Directory, description.Roots, s.Files.HasFoundRules).canSendOutput,
+		MatchesModule: sources.MatchesModule,
 	})
 	if err != nil {
 		return err

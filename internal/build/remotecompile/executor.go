@@ -17,6 +17,7 @@ import (
 	"allstop/internal/build/poolsession"
 	"allstop/internal/build/projectroots"
 	"allstop/internal/client"
+	"allstop/internal/client/userfiles"
 )
 
 // Config adds to Config what only a Ninja build has.
@@ -45,6 +46,8 @@ type Executor struct {
 	failureLimit int
 	// local runs the regeneration of the manifest, and whatever is left after the loss of the pool.
 	local *ninjabuild.LocalExecutor
+	// exclusionHistory spans the regenerations of the manifest.
+	exclusionHistory userfiles.ExclusionHistory
 	// build is nil until the plan of the targets has begun on the pool.
 	build *ninjaBuild
 }
@@ -59,6 +62,17 @@ func NewExecutor(options ninjabuild.Options, config Config) *Executor {
 
 // BeginPlan submits a build, unless plan only regenerates the manifest.
 func (e *Executor) BeginPlan(ctx context.Context, plan *ninjabuild.Plan) error {
+	roots, err := projectroots.FindRoots(plan.Directory, listInputDirectories(plan.Graph), e.config.Workspaces)
+	// The regeneration may create a missing workspace.
+	if err != nil && plan.IsRegeneration {
+		roots, err = projectroots.FindRoots(plan.Directory, listInputDirectories(plan.Graph), listExistingPaths(e.config.Workspaces))
+	}
+	if err != nil {
+		return &client.ProgramError{Err: err}
+	}
+	if e.exclusionHistory.FindExternalRules(roots, listCommandWords(plan, e.config.Variables)); plan.IsRegeneration {
+		e.exclusionHistory.RecordRules(roots)
+	}
 	if err := e.local.BeginPlan(ctx, plan); err != nil || plan.IsRegeneration {
 		e.Executor = e.local
 		return err
@@ -67,6 +81,7 @@ func (e *Executor) BeginPlan(ctx context.Context, plan *ninjabuild.Plan) error {
 		Session: poolsession.New(e.config.Config, plan.Directory), options: e.config, local: e.local, plan: plan, targets: newTargetTable(plan),
 		stragglers: newStragglers(), statistics: newStatistics(), failures: newFailureCounter(e.failureLimit), ruleHistory: ruleHistory{},
 		shortChains: newShortChains(), prefersClient: len(e.config.Labels) == 0 && isSmallRebuild(plan), runs: map[*ninjabuild.Job]*jobRun{},
+		roots: roots, exclusionHistory: e.exclusionHistory,
 	}
 	if err := b.BeginPlan(ctx, plan); err != nil {
 		return errors.Join(err, e.local.EndPlan(ctx, err))
@@ -94,6 +109,9 @@ type ninjaBuild struct {
 	plan       *ninjabuild.Plan
 	targets    *targetTable
 	classifier *commandclassifier.Classifier
+	// roots and exclusionHistory are as in userfiles.Config.
+	roots            []string
+	exclusionHistory userfiles.ExclusionHistory
 	// environment is that of remote commands, as NAME=value.
 	environment []string
 	stragglers  *stragglers
@@ -116,15 +134,11 @@ type ninjaBuild struct {
 }
 
 func (b *ninjaBuild) BeginPlan(ctx context.Context, plan *ninjabuild.Plan) error {
-	roots, err := projectroots.FindRoots(plan.Directory, listInputDirectories(plan.Graph), b.Config.Workspaces)
-	if err == nil {
-		err = b.createClassifier(roots)
-	}
-	if err != nil {
+	if err := b.createClassifier(b.roots); err != nil {
 		return &client.ProgramError{Err: err}
 	}
 	description := poolsession.BuildDescription{
-		Roots: roots, Manifest: plan.Graph.Files[0], Variables: b.classifier.GetVariables(), EntryFunction: "run_edge",
+		Roots: b.roots, ExclusionHistory: b.exclusionHistory, Manifest: plan.Graph.Files[0], Variables: b.classifier.GetVariables(), EntryFunction: "run_edge",
 		DescribeTargets: func(workspace *poolsession.Upload) (*pb.TargetTable, error) {
 			return b.targets.describeTargets(plan, workspace)
 		},

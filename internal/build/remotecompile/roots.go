@@ -4,6 +4,7 @@ import (
 	"path"
 	"slices"
 
+	"allstop/internal/base/filetree"
 	"allstop/internal/language/ninja"
 )
 
@@ -23,4 +24,11 @@ func listInputDirectories(graph *ninja.Graph) map[string]bool {
 		}
 	}
 	return directories
+}
+
+func listExistingPaths(paths []string) []string {
+	return slices.DeleteFunc(slices.Clone(paths), func(name string) bool {
+		_, err := filetree.ResolveRealPath(name)
+		return err != nil
+	})
 }

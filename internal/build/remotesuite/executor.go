@@ -102,7 +102,7 @@ func (e *Executor) BeginSuite(ctx context.Context, suite *testsuite.Suite) error
 	e.lastProcessIDSeed.Store(1 + rand.Uint32N(1<<31))
 	s := poolsession.New(e.config, suite.Directory)
 	if err := s.StartBuild(ctx, poolsession.BuildDescription{
-		Roots: roots, Variables: map[string]string{}, EntryFunction: "run_test",
+		Roots: roots, ExclusionHistory: e.findExternalRules(suite, roots), Variables: map[string]string{}, EntryFunction: "run_test",
 		DescribeTargets: func(workspace *poolsession.Upload) (*pb.TargetTable, error) {
 			return describeTests(suite, workspace), nil
 		},
@@ -111,6 +111,21 @@ func (e *Executor) BeginSuite(ctx context.Context, suite *testsuite.Suite) error
 	}
 	e.Session = s
 	return nil
+}
+
+func (e *Executor) findExternalRules(suite *testsuite.Suite, roots []string) (history userfiles.ExclusionHistory) {
+	jobs := []userfiles.JobConfig{{Directory: suite.Directory, Env: slices.DeleteFunc(slices.Clone(e.nodeEnvironment), isUserDirectoryVariable)}}
+	for _, test := range suite.Tests {
+		jobs = append(jobs, userfiles.JobConfig{Directory: test.Directory, Arguments: test.Argv, Env: test.Env})
+	}
+	history.FindExternalRules(roots, jobs...)
+	return history
+}
+
+// isUserDirectoryVariable reports whether entry, as NAME=value, names a directory that is unrelated to a test unless the test sets it.
+func isUserDirectoryVariable(entry string) bool {
+	name, _, _ := strings.Cut(entry, "=")
+	return slices.Contains([]string{"HOME", "PWD", "OLDPWD"}, name)
 }
 
 // describeTests gives all tests the rule "test".
@@ -300,8 +315,7 @@ func (r *testRun) newNodeRun() *poolsession.NodeRun {
 			HasSeparateGroupLeader: test.HasSeparateGroupLeader, DropsCapabilities: os.Geteuid() != 0,
 		},
 		Env: slices.DeleteFunc(environment, func(entry string) bool {
-			name, _, _ := strings.Cut(entry, "=")
-			return slices.Contains([]string{"HOME", "PWD", "OLDPWD"}, name) && !slices.Contains(test.Env, entry)
+			return isUserDirectoryVariable(entry) && !slices.Contains(test.Env, entry)
 		}),
 	}
 	return &poolsession.NodeRun{

@@ -116,6 +116,8 @@ func (s *Server) findExclusion(node *pathNode, isDirectory bool, parent *directo
 		return ""
 	case !isDirectory && scanErr != nil:
 		return scanErr.Error()
+	case !isDirectory && slices.ContainsFunc(parent.externalRuleDirectories, func(directory *pathNode) bool { return !directory.isLinkScanned.Load() }):
+		return "an .allstopignore above it has not been applied to links yet"
 	case !parent.hasRules() && node.listAliases() == nil:
 		return ""
 	}

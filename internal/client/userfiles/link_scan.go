@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
 	"allstop/internal/store/workspace"
 )
@@ -40,7 +39,7 @@ func (l *linkScan) getAliasVersion() int {
 
 // addNamedPath extends later scans to the path name, which a command names, if it is outside the project and has rules.
 func (s *Server) addNamedPath(name string) {
-	if !slices.ContainsFunc(s.roots, func(root string) bool { return filetree.IsWithin(name, root) }) && workspace.HasIgnoreFileAbove(name) {
+	if !isWithinRoots(name, s.roots) && workspace.HasIgnoreFileAbove(name) {
 		s.linkScan.scanner.AddExternalPath(name)
 	}
 }
@@ -67,6 +66,9 @@ func (s *Server) refreshAliases(notBefore monotonicTime) {
 	}
 	s.linkScan.startTime = readClock()
 	scan := s.linkScan.scanner.ScanRoots()
+	if scan.ReachesIgnoreFile() {
+		s.hasFoundRules.Store(true)
+	}
 	// The observation records the rules before a command can rewrite them.
 	for _, directory := range slices.Concat(s.roots, scan.RuleDirectories) {
 		s.observeNode(s.findNode(directory), s.linkScan.startTime)
@@ -75,8 +77,11 @@ func (s *Server) refreshAliases(notBefore monotonicTime) {
 		s.linkScan.err.Store(new(fmt.Errorf("the search for links that an .allstopignore excludes is incomplete: %w", scan.Err)))
 		return
 	}
-	if len(scan.RuleDirectories) > 0 {
+	if s.HasFoundRules() {
 		s.scanLinks(scan.LinkPaths)
+	}
+	for _, directory := range scan.SearchedRuleDirectories {
+		s.findNode(directory).isLinkScanned.Store(true)
 	}
 	s.linkScan.err.Store(nil)
 }

@@ -1,9 +1,12 @@
 package userfiles
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness/knownbug"
 )
 
 func TestRulesOutsideTheProjectApplyToLinkTargets(t *testing.T) {
@@ -55,4 +58,62 @@ func TestIncompleteLinkScanWithholdsAllFiles(t *testing.T) {
 	_, err = job.EncodeHints()
 	require.ErrorContains(t, err, `project/module" exceeds the limit of 2 directories and links`)
 	require.False(t, server.CanSendFile(directory+"/project/a/b/c/a.h"))
+}
+
+func TestRulesThatALookupFindsApplyToLinkTargets(t *testing.T) {
+	directory := t.TempDir()
+	writeTree(t, directory, map[string]string{
+		"project/a.c": "", "sdk/a/.allstopignore": "link.h\n", "sdk/a/b/link.h": "-> ../key.h", "sdk/a/key.h": "", "sdk/a/public.h": "",
+	})
+	server := NewServer(Config{Roots: []string{directory + "/project"}})
+	job := server.BeginJob(JobConfig{Directory: directory + "/project", Arguments: []string{"-I../sdk"}})
+	for range 2 {
+		_, err := job.EncodeHints()
+		require.NoError(t, err)
+		require.False(t, server.CanSendFile(directory+"/sdk/a/key.h"))
+	}
+	require.True(t, server.CanSendFile(directory+"/sdk/a/public.h"))
+}
+
+func TestRemovedRuleAppliesToALaterLink(t *testing.T) {
+	directory := t.TempDir()
+	writeTree(t, directory, map[string]string{".allstopignore": "link.h\n", "key.h": ""})
+	server := NewServer(Config{Roots: []string{directory}})
+	require.NoError(t, os.Remove(directory+"/.allstopignore"))
+	writeTree(t, directory, map[string]string{"link.h": "-> key.h"})
+	server.refreshAliases(readClock())
+	require.False(t, server.CanSendFile(directory+"/key.h"))
+}
+
+func TestExcludedLinkFromALinkedRepositoryDoesNotExcludeTheProject(t *testing.T) {
+	directory := t.TempDir()
+	writeTree(t, directory, map[string]string{
+		"project/a.c": "", "project/library": "-> ../library", "library/.allstopignore": "app\n", "library/app": "-> ../project",
+	})
+	knownbug.ExpectFailure(t, "files-31", true, NewServer(Config{Roots: []string{directory + "/project"}}).CanSendFile(directory+"/project/a.c"))
+}
+
+// startWithUnsearchedDirectory returns a server whose start has not covered directory/sdk, and a function that begins a job which names it.
+func startWithUnsearchedDirectory(t *testing.T, directory string) (server *Server, beginJob func()) {
+	writeTree(t, directory, map[string]string{"project/key.h": "", "sdk/a/.allstopignore": "*.h\n", "sdk/a/link.h": "-> ../../project/key.h", "sdk/a/key.h": ""})
+	server = NewServer(Config{Roots: []string{directory + "/project"}})
+	return server, func() {
+		_, err := server.BeginJob(JobConfig{Directory: directory + "/project", Arguments: []string{"-I../sdk"}}).EncodeHints()
+		require.NoError(t, err)
+	}
+}
+
+func TestNestedRuleOfAnUnsearchedDirectoryAppliesToALinkTargetOutsideIt(t *testing.T) {
+	directory := t.TempDir()
+	server, beginJob := startWithUnsearchedDirectory(t, directory)
+	beginJob()
+	knownbug.ExpectFailure(t, "files-23", false, server.CanSendFile(directory+"/project/key.h"))
+}
+
+func TestRemovedRuleOfAnUnsearchedDirectoryStillApplies(t *testing.T) {
+	directory := t.TempDir()
+	server, beginJob := startWithUnsearchedDirectory(t, directory)
+	require.NoError(t, os.Remove(directory+"/sdk/a/.allstopignore"))
+	beginJob()
+	knownbug.ExpectFailure(t, "files-25", false, server.CanSendFile(directory+"/sdk/a/key.h"))
 }

@@ -53,6 +53,8 @@ type pathNode struct {
 	access atomic.Pointer[directoryAccess]
 	// alias is nil or merges the spellings of the path that end with a link.
 	alias atomic.Pointer[spelling]
+	// isLinkScanned is set once the rules of this directory have been applied to the links below it.
+	isLinkScanned atomic.Bool
 
 	// uploadMutex serializes the uploads of a file, or of the groups in a directory.
 	uploadMutex sync.Mutex

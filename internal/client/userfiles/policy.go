@@ -171,6 +171,8 @@ type directoryAccess struct {
 	// spellings is as the result of listSpellings, with the rules of the directory's own .allstopignore.
 	spellings     []spelling
 	isPrivateName func(name string) bool
+	// externalRuleDirectories are those among the directory and its ancestors that may be sent, are outside the project, and have an .allstopignore.
+	externalRuleDirectories []*pathNode
 	// inputs determine spellings, unless isRacy is set: the .allstopignore could then still change without a change of its stamp.
 	inputs spellingInputs
 	isRacy bool
@@ -198,7 +200,13 @@ func (s *Server) computeAccess(node *pathNode, parent *directoryAccess) *directo
 	if parent == nil {
 		access.spellings = append([]spelling{{}}, node.listAliases()...)
 	} else {
-		access.spellings = node.listSpellings(true, parent)
+		access.spellings, access.externalRuleDirectories = node.listSpellings(true, parent), parent.externalRuleDirectories
+	}
+	if inputs.ignoreStamp.Exists() {
+		if s.hasFoundRules.Store(true); (isRevealed || isPublic) && !isWithinRoots(node.path, s.roots) {
+			s.linkScan.scanner.AddExternalPath(node.getSystemPath())
+			access.externalRuleDirectories = append(slices.Clip(access.externalRuleDirectories), node)
+		}
 	}
 	// An .allstopignore that cannot be read excludes everything.
 	var err error

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"allstop/internal/base/filestamp"
 	"allstop/internal/base/filetree"
@@ -32,6 +33,8 @@ type Config struct {
 	User string
 	// Roots are the directories of the project: the build directory first, then those of the sources.
 	Roots []string
+	// ExclusionHistory may be empty.
+	ExclusionHistory ExclusionHistory
 	// StatePath is the file that keeps the digests of files below Roots between builds, and SharedStatePath the one for
 	// all other files, which build directories can share. Nothing is kept for an empty path.
 	StatePath, SharedStatePath string
@@ -49,8 +52,9 @@ type Server struct {
 	policy         *policy
 	state          *stateFiles
 	// top is the node of "/".
-	top      *pathNode
-	linkScan linkScan
+	top           *pathNode
+	linkScan      linkScan
+	hasFoundRules atomic.Bool
 
 	mutex sync.RWMutex
 	// records is indexed by the id of a fact.
@@ -85,6 +89,7 @@ func NewServer(config Config) *Server {
 	s.state = newStateFiles(config, s.roots)
 	s.linkScan.scanner, s.policy.handleNamedPath = workspace.NewIgnoreScanner(s.roots...), s.addNamedPath
 	s.linkScan.scanner.ExcludesTree = s.excludesTree
+	s.applyExclusionHistory(config.ExclusionHistory)
 	s.refreshAliases(readClock())
 	return s
 }

@@ -35,6 +35,8 @@ type IgnoreScan struct {
 	LinkPaths []string
 	// RuleDirectories are the directories with an .allstopignore, including those above a root, a link or its target.
 	RuleDirectories []string
+	// SearchedRuleDirectories are those of RuleDirectories below which LinkPaths has all links.
+	SearchedRuleDirectories []string
 	// Err is set if the scan may have missed a rule or a link.
 	Err error
 }
@@ -156,6 +158,7 @@ func (s *IgnoreScanner) collectEntries(path string, entryLimit int) {
 	}
 	directory.scanID, s.entryCount, s.pendingLinks = s.scanID, s.entryCount+1+len(directory.links), append(s.pendingLinks, directory.links...)
 	if directory.hasIgnoreFile {
+		s.scan.SearchedRuleDirectories = append(s.scan.SearchedRuleDirectories, path)
 		s.scan.RuleDirectories = append(s.scan.RuleDirectories, path)
 	}
 	for _, childPath := range directory.childPaths {
