@@ -3,44 +3,43 @@ package cli
 import (
 	"errors"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
-
-	"allstop/internal/base/durablefile"
 )
 
-// writeOutputFile is os.WriteFile, but a failed write leaves a regular file at path unchanged.
-// What a rename cannot replace, such as a device, a FIFO or /dev/stdout, is written in place.
+// writeOutputFile is os.WriteFile, but a regular file at path stays unchanged if content does not fit on its disk.
+// It writes in place, since a rename would drop the file's owner, ACL, hard links and open descriptors.
 func writeOutputFile(path string, content []byte) error {
 	info, err := os.Stat(path)
-	isNew, directory := err != nil, filepath.Dir(path)
-	if !isNew && (!info.Mode().IsRegular() || directory == "/dev" || directory == "/dev/fd" || directory == "/proc/self/fd") {
+	isNew := err != nil
+	if !isNew && !info.Mode().IsRegular() {
 		return os.WriteFile(path, content, 0o666)
 	}
-	// This checks the permission, applies the umask, and creates the target of a dangling link.
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o666)
 	if err != nil {
 		return err
 	}
-	info, statErr := file.Stat()
-	targetPath, err := filepath.EvalSymlinks(path)
-	if err := errors.Join(statErr, err, file.Close()); err != nil {
-		return err
-	}
-	err = durablefile.ReplaceFileWith(targetPath, info.Mode().Perm(), func(temporaryFile io.Writer) error {
-		if _, err := temporaryFile.Write(content); err != nil {
-			return err
-		}
-		return copyOwner(temporaryFile, info)
-	})
-	// The directory may be read-only, or the file a mount point or another user's.
-	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EBUSY) {
-		err = os.WriteFile(path, content, 0o666)
-	}
-	if err != nil && isNew {
-		return errors.Join(err, os.Remove(targetPath))
+	if err = errors.Join(overwriteFile(file, content), file.Close()); err != nil && isNew {
+		// The new file may be the target of a link that was dangling.
+		targetPath, linkErr := filepath.EvalSymlinks(path)
+		return errors.Join(err, linkErr, os.Remove(targetPath))
 	}
 	return err
+}
+
+// overwriteFile first appends content, which allocates its space and can be undone.
+func overwriteFile(file *os.File, content []byte) error {
+	previousSize, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err = errors.Join(err, file.Sync()); err != nil {
+		return errors.Join(err, file.Truncate(previousSize))
+	}
+	if err := file.Truncate(int64(len(content))); err != nil {
+		return err
+	}
+	_, err = file.WriteAt(content, 0)
+	return errors.Join(err, file.Sync())
 }

@@ -7,8 +7,8 @@ Ids: operator-55. Tier 3. Status: fixed
 
 **Cause.** Both opened the file with `O_TRUNC`.
 
-**Fix.** `writeOutputFile` renames a temporary file over a regular file or the target of a link, and keeps its mode. What a rename cannot replace is still written in place. `--junit` is unchanged, since it empties its file at the start on purpose.
+**Fix.** `writeOutputFile` allocates the space before it overwrites the file. Its first version renamed a temporary file, which caused [operator-58](operator-58.md) and [operator-60](operator-60.md) to -62. `--junit` is unchanged, since it empties its file at the start on purpose.
 
 **Test.** `TestReportThatDoesNotFitKeepsThePreviousFile` (internal/cli).
 
-**Cost.** The disk needs room for both versions, and other hard links keep the previous one. `trace -o` holds the timeline in memory.
+**Cost.** The disk needs room for both versions. `trace -o` holds the timeline in memory.

@@ -7,8 +7,8 @@ Ids: operator-58. Tier 3. Status: fixed
 
 **Cause.** The fix of operator-55 renamed a temporary file over it, and kept only the mode.
 
-**Fix.** The temporary file gets the owner and group. If that fails, the file is written in place.
+**Fix.** The first fix copied the owner and group. That of [operator-60](operator-60.md) replaces it, and writes in place.
 
 **Test.** `TestOutputFileKeepsItsOwner` (internal/cli).
 
-**Cost.** The replacement of another user's file is not atomic.
+**Cost.** That of operator-60.
