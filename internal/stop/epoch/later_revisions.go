@@ -88,7 +88,19 @@ func rejectViolators(r, previous *revision, nodes []revisionNode) (rejected bool
 // isImprovedBy reports whether a refresh should show the member's report for node.
 func (r *revision) isImprovedBy(node *revisionNode, m *member) bool {
 	return m.nodeIncarnation == node.nodeIncarnation && m.report != nil &&
-		(node.state != stateStopped || m.report.UnconfirmedCount < node.report.UnconfirmedCount) && !r.usesAddedShard(m.report)
+		(node.state != stateStopped || m.report.UnconfirmedCount < node.report.UnconfirmedCount || r.addsRecoveredShard(node, m.report)) &&
+		!r.usesAddedShard(m.report)
+}
+
+// addsRecoveredShard reports whether a later report of node has a shard that node was still restoring when r was merged.
+func (r *revision) addsRecoveredShard(node *revisionNode, report *snapshot.Report) bool {
+	return report != node.report && slices.ContainsFunc(report.Shards, func(shard *pb.ShardReport) bool {
+		if int(shard.Shard) >= len(r.Shards) {
+			return false
+		}
+		shown := r.Shards[shard.Shard]
+		return shown.State == stateLost && shown.Report == nil && r.nodes[shown.Node].nodeIncarnation == node.nodeIncarnation
+	})
 }
 
 // usesAddedShard reports whether a late node runs a thread, or may have spawned one, in a shard that was added after the
