@@ -26,7 +26,8 @@ import (
 const sessionTargetHelp = `THREAD is an id, a name, or a part of only one name. The thread must be in a command of a stopped
 build, or have failed because of its command. A node keeps
 the command of a failed thread for up to 24 hours, also after the build has ended. An edge or test that
-runs on the client can be opened only on that machine, by the same account.`
+runs on the client can be opened only on that machine, by the same account.
+A number that is the name of a thread with another id is refused; write an id as @ID then.`
 
 func (app *application) newShellCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -104,7 +105,7 @@ func (app *application) setSessionRun(command *cobra.Command, start *pb.SessionS
 			if start.Target.Thread, start.Target.Node = thread.ID, thread.Node; start.Kind == pb.SessionKind_SESSION_KIND_GDB {
 				start.Sources = listSources(ctx, stop, thread)
 			}
-		} else if nameErr != nil {
+		} else if nameErr != nil || errors.Is(err, debugger.ErrAmbiguousNumber) {
 			return withExitCode(exitUsage, err)
 		}
 		return run(ctx, pool, start)

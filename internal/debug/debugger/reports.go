@@ -78,9 +78,9 @@ func (s *Stop) RunReport(ctx context.Context, line string) (string, error) {
 	return text.String(), err
 }
 
-// ParseThreadID parses the id of a thread.
+// ParseThreadID parses the id of a thread. An optional prefix @ distinguishes it from a numeric name.
 func ParseThreadID(text string) (uint32, error) {
-	id, err := strconv.ParseUint(text, 10, 31)
+	id, err := strconv.ParseUint(strings.TrimPrefix(text, "@"), 10, 31)
 	if err != nil || id == 0 {
 		return 0, fmt.Errorf("invalid thread id %q; expected a positive integer", text)
 	}

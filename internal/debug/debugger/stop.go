@@ -2,6 +2,7 @@ package debugger
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -164,9 +165,17 @@ func (s *Stop) GetThread(id uint32) (*Thread, error) {
 	return threads[index], nil
 }
 
+// ErrAmbiguousNumber means that a number is a valid thread id, and also the name of a thread with another id.
+var ErrAmbiguousNumber = errors.New("ambiguous thread")
+
 // FindThread returns the thread whose id is text, or else the only one whose name is text, or else the only one whose name contains it.
 func (s *Stop) FindThread(text string) (*Thread, error) {
 	if id, err := ParseThreadID(text); err == nil {
+		for _, thread := range s.ListThreads(Filter{}) {
+			if thread.Name == text && thread.ID != id {
+				return nil, fmt.Errorf("%w: %s is an id, and also the name of thread %d; write @%[3]d for that thread, or @%d for the id", ErrAmbiguousNumber, text, thread.ID, id)
+			}
+		}
 		return s.GetThread(id)
 	}
 	matches := slices.DeleteFunc(slices.Clone(s.ListThreads(Filter{})), func(thread *Thread) bool { return !strings.Contains(thread.Name, text) })

@@ -264,3 +264,20 @@ func TestMarshalSnapshotKeepsTheHitOfAnUnreachableThread(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(document), `"state":"unreachable","hit":true`)
 }
+
+func TestNumberThatNamesAnotherThreadIsRefused(t *testing.T) {
+	snapshot := newSnapshot(newReceiver(2), newReceiver(3), newReceiver(4), newReceiver(5))
+	for index, name := range []string{"3", "1234", "4", "other"} {
+		snapshot.Threads[index].Info.Name = name
+	}
+	stop := NewStop(nil, testProgram, snapshot)
+	for _, text := range []string{"3", "1234"} {
+		_, err := stop.FindThread(text)
+		require.ErrorIs(t, err, ErrAmbiguousNumber, text)
+	}
+	for text, expected := range map[string]uint32{"@2": 2, "@3": 3, "2": 2, "4": 4, "5": 5} {
+		thread, err := stop.FindThread(text)
+		require.NoError(t, err)
+		require.Equal(t, expected, thread.ID, text)
+	}
+}

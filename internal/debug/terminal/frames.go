@@ -70,7 +70,7 @@ func (s *shell) runThreadCommand(ctx context.Context, arguments string) error {
 	}
 	if arguments != "" {
 		thread, err := s.stop.FindThread(arguments)
-		if id, nameErr := debugger.ParseThreadID(arguments); err != nil && nameErr == nil {
+		if id, nameErr := debugger.ParseThreadID(arguments); err != nil && nameErr == nil && !errors.Is(err, debugger.ErrAmbiguousNumber) {
 			return s.showEndedThread(ctx, id)
 		} else if err != nil {
 			return err
@@ -96,7 +96,7 @@ func (s *shell) cutThreads(arguments string) (threads []*debugger.Thread, rest s
 			terms = append(terms, "id=*")
 		case word == "hit" || strings.Contains(word, "="):
 			terms = append(terms, word)
-		case word != "" && word[0] >= '0' && word[0] <= '9':
+		case word != "" && (word[0] == '@' || word[0] >= '0' && word[0] <= '9'):
 			thread, err := s.stop.FindThread(word)
 			if err != nil {
 				return nil, "", err
