@@ -59,6 +59,10 @@ func (t *threadRun) performCall(request *pb.Request) (*pb.Outcome, error) {
 	} else if redo != nil && call.Operation != pb.Operation_OPERATION_RUN_COMMAND && call.Operation != pb.Operation_OPERATION_SLEEP_MS {
 		return t.redoCall(request, redo)
 	}
+	commitsRewind, err := t.hasReachedLoss()
+	if err != nil {
+		return nil, err
+	}
 	if err := t.verifyOutputs(shard.ListSentArtifacts(request)); err != nil {
 		return nil, err
 	}
@@ -67,6 +71,7 @@ func (t *threadRun) performCall(request *pb.Request) (*pb.Outcome, error) {
 	} else if err != nil {
 		call = &pb.CallRecord{Operation: call.Operation, Outcome: newErrorOutcome(err)}
 	}
+	call.CommitsRewind = commitsRewind
 	if call.Operation == pb.Operation_OPERATION_RUN_COMMAND {
 		t.attachSpans()
 	}

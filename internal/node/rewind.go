@@ -73,7 +73,7 @@ func (t *threadRun) rewindToPrivateOutput(lost *pb.ArtifactRef, repeatedOutputs 
 		o.rewindCounts = map[uint64]int{}
 	}
 	o.rewindCounts[offset]++
-	if t.rewindHistory(&pb.RewindRecord{Offset: offset}, "") == nil {
+	if t.rewindHistory(&pb.RewindRecord{Offset: offset, LossFrames: t.interpreter.AppendFrames(nil)}, "") == nil {
 		t.interpreter.AbortExecution()
 	}
 	return errInterrupted
@@ -130,6 +130,16 @@ func (t *thread) rewindHistory(rewind *pb.RewindRecord, failure string) error {
 	}
 	t.host.applyEffects(t.host.shard.RewindThread(t.id, rewind))
 	return nil
+}
+
+// hasReachedLoss reports whether a rewind that can be undone is back at the call that found the loss, and has at most omitted
+// optional redo steps. A later failure may result from the replaced output, so an undo must not discard it.
+func (t *threadRun) hasReachedLoss() (bool, error) {
+	if !shard.CanUndoRewind(t.image) || !slices.Equal(t.image.Redo.Undo.LossFrames, t.interpreter.AppendFrames(nil)) {
+		return false, nil
+	}
+	requiredStep, err := t.findRedoStep(pb.Operation_OPERATION_UNSPECIFIED)
+	return requiredStep == nil, err
 }
 
 // undoRewind reverts a rewind after which the thread has diverged or failed with no retry left, and reports whether it did so.

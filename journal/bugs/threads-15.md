@@ -8,8 +8,10 @@ Ids: threads-15. Tier 2. Status: fixed
 
 **Cause.** After the fix of [threads-9](threads-9.md), a retry kept the undo only while it had sends, spawns or cancels to repeat.
 
-**Fix.** A retry keeps the undo until a new send, spawn, cancel, checkpoint or client call, or until it takes a message that the truncated history lacks (`updateUndo`).
+**Fix.** `PlanRewind` plans a retry of a rewind that can be undone like that rewind: printed lines and inspections count as effects. The retry thus keeps the undo up to the same step.
 
-**Test.** `TestRetryKeepsTheUndoUntilANewEffect` (test/recovery) and `TestNewEffectOfARetryCommitsTheRewind`.
+**Failed attempt.** Keeping the undo until the retry's first new effect caused [threads-19](threads-19.md), and was reverted with its test `TestNewEffectOfARetryCommitsTheRewind`.
 
-**Cost.** The truncated history is kept longer, and the thread cannot move until it has received its returned messages again. A last retry that fails after the point of the loss, without a new effect, is undone too, so the thread reports or skips the loss instead of reporting that failure.
+**Test.** `TestRetryKeepsTheUndoUntilANewEffect` (test/recovery).
+
+**Cost.** The truncated history is kept longer. Such a retry gets the earlier times until its last printed line.

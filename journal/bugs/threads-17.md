@@ -12,4 +12,4 @@ Ids: threads-17. Tier 2. Status: fixed
 
 **Test.** `TestDivergenceAfterARewindUsesARetry` (test/recovery), for a call and for a return.
 
-**Cost.** A thread that diverges in every run uses up its retries before the undo, and has none for a later failure.
+**Cost.** A thread that diverges in every run repeats its commands for each retry. The fix caused [threads-20](threads-20.md) and [threads-21](threads-21.md).

@@ -131,3 +131,54 @@ def work():
 		})
 	}
 }
+
+func TestFailureAfterTheCallThatFoundTheLossIsNotUndone(t *testing.T) {
+	for name, testCase := range map[string]struct{ retryCount, statement string }{
+		"retry":                 {"1", `fail("transient failure") if count_attempts() == 2 else send_message(get_current_thread(), "tested")`},
+		"omitted time":          {"0", `get_time_ms() if count_attempts() == 1 else None`},
+		"omitted time in retry": {"1", `[get_time_ms, fail, list][count_attempts() - 1]()`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, build := runWithLostOutputs(t, `
+RETRY_COUNT = `+testCase.retryCount+`
+def work():
+    report = produce_random()
+    `+testCase.statement+`
+    wait_for_loss()
+    if read_artifact(report, check = False) != None:
+        fail("the report has failed tests")
+`)
+			e2e.RequireFailure(t, cluster.WaitForBuild(build), "the report has failed tests")
+		})
+	}
+}
+
+func TestUndoRestoresTheRetries(t *testing.T) {
+	cluster, build := runWithLostOutputs(t, `
+RETRY_COUNT = 2
+def work():
+    produce_random()
+    send_message(get_current_thread(), count_attempts() in [2, 3, 4])
+    wait_for_loss()
+    save_checkpoint()
+    fail("run %d has failed" % count_attempts())
+`)
+	// Runs 2 to 4 diverge, and runs 5 to 7 follow the checkpoint.
+	e2e.RequireFailure(t, cluster.WaitForBuild(build), "run 7 has failed")
+}
+
+func TestRetryOfARewindDoesNotSendADivergentMessage(t *testing.T) {
+	cluster, build := runWithLostOutputs(t, `
+RETRY_COUNT = 1
+def work():
+    send_message(get_current_thread(), "version")
+    log = produce_random()
+    if count_attempts() > 1:
+        send_message(get_current_thread(), "error")
+        fail("permanent failure")
+    print(receive_message())
+    wait_for_loss()
+    return [read_artifact(log, check = False), receive_message(timeout_ms = 0)]
+`)
+	e2e.RequireResult(t, `[null, null]`, cluster.WaitForBuild(build))
+}

@@ -1219,9 +1219,9 @@ type Redo struct {
 	Offset       uint64     `protobuf:"varint,2,opt,name=offset" json:"offset,omitempty"`
 	EffectOffset uint64     `protobuf:"varint,3,opt,name=effect_offset,json=effectOffset" json:"effect_offset,omitempty"`
 	MessageCount uint64     `protobuf:"varint,4,opt,name=message_count,json=messageCount" json:"message_count,omitempty"`
-	// Set after a rewind within one attempt: steps then also marks where the thread slept.
+	// Set after a rewind within one attempt, or a retry that has kept its undo: steps then also marks where the thread slept.
 	HasSleepSteps bool `protobuf:"varint,20,opt,name=has_sleep_steps,json=hasSleepSteps" json:"has_sleep_steps,omitempty"`
-	// Set after a rewind within one attempt, until offset reaches effect_offset or the thread calls the client. A retry keeps it until a new effect.
+	// Set after a rewind within one attempt and in its retries, until offset reaches effect_offset, a client call or CallRecord.commits_rewind.
 	Undo          *RewindUndo `protobuf:"bytes,21,opt,name=undo" json:"undo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1315,8 +1315,12 @@ type RewindUndo struct {
 	ReturnedCount uint64 `protobuf:"varint,8,opt,name=returned_count,json=returnedCount" json:"returned_count,omitempty"`
 	// The failed threads that the thread has joined since the rewind. They count as collected once it cannot be undone.
 	JoinedFailures []uint32 `protobuf:"varint,9,rep,packed,name=joined_failures,json=joinedFailures" json:"joined_failures,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// ThreadImage.retries_left before the rewind.
+	RetriesLeft uint32 `protobuf:"varint,10,opt,name=retries_left,json=retriesLeft" json:"retries_left,omitempty"`
+	// RewindRecord.loss_frames.
+	LossFrames    []uint32 `protobuf:"varint,11,rep,packed,name=loss_frames,json=lossFrames" json:"loss_frames,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RewindUndo) Reset() {
@@ -1408,6 +1412,20 @@ func (x *RewindUndo) GetReturnedCount() uint64 {
 func (x *RewindUndo) GetJoinedFailures() []uint32 {
 	if x != nil {
 		return x.JoinedFailures
+	}
+	return nil
+}
+
+func (x *RewindUndo) GetRetriesLeft() uint32 {
+	if x != nil {
+		return x.RetriesLeft
+	}
+	return 0
+}
+
+func (x *RewindUndo) GetLossFrames() []uint32 {
+	if x != nil {
+		return x.LossFrames
 	}
 	return nil
 }
@@ -2003,8 +2021,10 @@ type CallRecord struct {
 	WarningHash uint64 `protobuf:"fixed64,9,opt,name=warning_hash,json=warningHash" json:"warning_hash,omitempty"`
 	// For a command that repeats a redo step: the offset in Redo.steps after that step.
 	NextRedoOffset uint64 `protobuf:"varint,20,opt,name=next_redo_offset,json=nextRedoOffset" json:"next_redo_offset,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set if the call has the stack RewindUndo.loss_frames, and the thread has no required redo step left.
+	CommitsRewind bool `protobuf:"varint,21,opt,name=commits_rewind,json=commitsRewind" json:"commits_rewind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CallRecord) Reset() {
@@ -2105,6 +2125,13 @@ func (x *CallRecord) GetNextRedoOffset() uint64 {
 		return x.NextRedoOffset
 	}
 	return 0
+}
+
+func (x *CallRecord) GetCommitsRewind() bool {
+	if x != nil {
+		return x.CommitsRewind
+	}
+	return false
 }
 
 // RedoRecord moves a redo step back into the history.
@@ -2332,7 +2359,9 @@ type RewindRecord struct {
 	// The messages that return to the front of the mailbox.
 	Returned []*ThreadMessage `protobuf:"bytes,5,rep,name=returned" json:"returned,omitempty"`
 	// The hashes of the lines and warnings that the truncated steps have printed.
-	Printed       []uint64 `protobuf:"fixed64,6,rep,packed,name=printed" json:"printed,omitempty"`
+	Printed []uint64 `protobuf:"fixed64,6,rep,packed,name=printed" json:"printed,omitempty"`
+	// For a rewind to a lost output: a function index and a line for each frame of the call that found the loss.
+	LossFrames    []uint32 `protobuf:"varint,7,rep,packed,name=loss_frames,json=lossFrames" json:"loss_frames,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2405,6 +2434,13 @@ func (x *RewindRecord) GetReturned() []*ThreadMessage {
 func (x *RewindRecord) GetPrinted() []uint64 {
 	if x != nil {
 		return x.Printed
+	}
+	return nil
+}
+
+func (x *RewindRecord) GetLossFrames() []uint32 {
+	if x != nil {
+		return x.LossFrames
 	}
 	return nil
 }
@@ -2884,7 +2920,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\reffect_offset\x18\x03 \x01(\x04R\feffectOffset\x12#\n" +
 	"\rmessage_count\x18\x04 \x01(\x04R\fmessageCount\x12&\n" +
 	"\x0fhas_sleep_steps\x18\x14 \x01(\bR\rhasSleepSteps\x12*\n" +
-	"\x04undo\x18\x15 \x01(\v2\x16.allstop.v1.RewindUndoR\x04undo\"\xe8\x02\n" +
+	"\x04undo\x18\x15 \x01(\v2\x16.allstop.v1.RewindUndoR\x04undo\"\xac\x03\n" +
 	"\n" +
 	"RewindUndo\x12/\n" +
 	"\ahistory\x18\x01 \x01(\v2\x15.allstop.v1.TieredLogR\ahistory\x12$\n" +
@@ -2895,7 +2931,11 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x12client_call_offset\x18\x06 \x01(\x04R\x10clientCallOffset\x12#\n" +
 	"\rrewind_offset\x18\a \x01(\x04R\frewindOffset\x12%\n" +
 	"\x0ereturned_count\x18\b \x01(\x04R\rreturnedCount\x12'\n" +
-	"\x0fjoined_failures\x18\t \x03(\rR\x0ejoinedFailures\"P\n" +
+	"\x0fjoined_failures\x18\t \x03(\rR\x0ejoinedFailures\x12!\n" +
+	"\fretries_left\x18\n" +
+	" \x01(\rR\vretriesLeft\x12\x1f\n" +
+	"\vloss_frames\x18\v \x03(\rR\n" +
+	"lossFrames\"P\n" +
 	"\aChannel\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12)\n" +
 	"\x10outstanding_size\x18\x02 \x01(\x04R\x0foutstandingSize\"\xf2\x01\n" +
@@ -2935,7 +2975,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\trecording\x18\x19 \x01(\v2\x1b.allstop.v1.ThreadRecordingR\trecording\x12+\n" +
 	"\x05spans\x18\x11 \x01(\v2\x15.allstop.v1.SpanBatchR\x05spans\x12(\n" +
 	"\x10saved_span_count\x18\x12 \x01(\x04R\x0esavedSpanCountB\x06\n" +
-	"\x04kind\"\xbb\x03\n" +
+	"\x04kind\"\xe2\x03\n" +
 	"\n" +
 	"CallRecord\x123\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x15.allstop.v1.OperationR\toperation\x12-\n" +
@@ -2947,7 +2987,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x10collects_failure\x18\a \x01(\bR\x0fcollectsFailure\x12%\n" +
 	"\x0esynced_digests\x18\b \x03(\fR\rsyncedDigests\x12!\n" +
 	"\fwarning_hash\x18\t \x01(\x06R\vwarningHash\x12(\n" +
-	"\x10next_redo_offset\x18\x14 \x01(\x04R\x0enextRedoOffset\"Z\n" +
+	"\x10next_redo_offset\x18\x14 \x01(\x04R\x0enextRedoOffset\x12%\n" +
+	"\x0ecommits_rewind\x18\x15 \x01(\bR\rcommitsRewind\"Z\n" +
 	"\n" +
 	"RedoRecord\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.allstop.v1.HistoryStepR\x04step\x12\x1f\n" +
@@ -2969,7 +3010,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\benvelope\x18\x02 \x01(\v2\x14.allstop.v1.EnvelopeR\benvelope\"J\n" +
 	"\x11AcknowledgeRecord\x12\x19\n" +
 	"\bto_shard\x18\x01 \x01(\rR\atoShard\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xdd\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xfe\x01\n" +
 	"\fRewindRecord\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1f\n" +
 	"\vnew_attempt\x18\x02 \x01(\bR\n" +
@@ -2978,7 +3019,9 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"uses_retry\x18\x03 \x01(\bR\tusesRetry\x12$\n" +
 	"\x04redo\x18\x04 \x01(\v2\x10.allstop.v1.RedoR\x04redo\x125\n" +
 	"\breturned\x18\x05 \x03(\v2\x19.allstop.v1.ThreadMessageR\breturned\x12\x18\n" +
-	"\aprinted\x18\x06 \x03(\x06R\aprinted\"\xd9\v\n" +
+	"\aprinted\x18\x06 \x03(\x06R\aprinted\x12\x1f\n" +
+	"\vloss_frames\x18\a \x03(\rR\n" +
+	"lossFrames\"\xd9\v\n" +
 	"\n" +
 	"ShardImage\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x121\n" +

@@ -343,6 +343,7 @@ func (m *RewindUndo) CloneVT() *RewindUndo {
 	r.ClientCallOffset = m.ClientCallOffset
 	r.RewindOffset = m.RewindOffset
 	r.ReturnedCount = m.ReturnedCount
+	r.RetriesLeft = m.RetriesLeft
 	if rhs := m.Printed; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -352,6 +353,11 @@ func (m *RewindUndo) CloneVT() *RewindUndo {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.JoinedFailures = tmpContainer
+	}
+	if rhs := m.LossFrames; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LossFrames = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1014,6 +1020,18 @@ func (this *RewindUndo) EqualVT(that *RewindUndo) bool {
 	}
 	for i, vx := range this.JoinedFailures {
 		vy := that.JoinedFailures[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.RetriesLeft != that.RetriesLeft {
+		return false
+	}
+	if len(this.LossFrames) != len(that.LossFrames) {
+		return false
+	}
+	for i, vx := range this.LossFrames {
+		vy := that.LossFrames[i]
 		if vx != vy {
 			return false
 		}

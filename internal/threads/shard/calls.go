@@ -55,7 +55,9 @@ func (s *state) applyCall(thread *pb.ThreadImage, call *pb.CallRecord) {
 	step := &pb.HistoryStep{Operation: call.Operation, Outcome: call.Outcome}
 	if call.Outcome.GetError() == "" {
 		s.applyEffect(thread, call, step)
-		s.updateUndo(thread, call)
+	}
+	if call.CommitsRewind {
+		s.commitRewind(thread)
 	}
 	if call.NextRedoOffset != 0 {
 		s.advanceRedo(thread, call.NextRedoOffset)

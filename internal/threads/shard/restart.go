@@ -34,14 +34,13 @@ func FindRedoStep(thread *pb.ThreadImage, operation pb.Operation, reader *tiered
 		return findSleepStep(redo, reader)
 	}
 	isCommand := operation == pb.Operation_OPERATION_RUN_COMMAND
-	takesMessage := operation == pb.Operation_OPERATION_RECEIVE_MESSAGE && redo.MessageCount > 0
-	if !hasEffects && !takesMessage || !isOrderedInRedo(operation) && !isOptionalInRedo(operation) && !isCommand {
+	if !hasEffects && operation != pb.Operation_OPERATION_RECEIVE_MESSAGE || !isOrderedInRedo(operation) && !isOptionalInRedo(operation) && !isCommand {
 		return nil, nil
 	}
 	for offset := redo.Offset; ; {
 		if hasEffects && offset >= redo.EffectOffset {
 			// The thread skips the times that preceded its last printed line.
-			if hasEffects = false; !takesMessage {
+			if hasEffects = false; operation != pb.Operation_OPERATION_RECEIVE_MESSAGE || redo.MessageCount == 0 {
 				return nil, nil
 			}
 		}
@@ -84,7 +83,7 @@ func isOrderedInRedo(operation pb.Operation) bool {
 }
 
 func isRedoComplete(redo *pb.Redo) bool {
-	return redo.Offset >= redo.EffectOffset && redo.MessageCount == 0 && redo.Undo == nil
+	return redo.Offset >= redo.EffectOffset && redo.MessageCount == 0
 }
 
 // IsRepetition reports whether request repeats step. For a wait_any_thread, the caller checks that it
@@ -142,15 +141,10 @@ func (s *state) applyRedo(thread *pb.ThreadImage, record *pb.RedoRecord) {
 
 // advanceRedo discards the redo steps of thread before offset.
 func (s *state) advanceRedo(thread *pb.ThreadImage, offset uint64) {
-	// The EffectOffset of a retry ignores printed lines, so it may precede the step at which the rewound run has failed.
-	if thread.Redo.Offset = offset; offset >= thread.Redo.EffectOffset && thread.Redo.HasSleepSteps {
+	if offset >= thread.Redo.EffectOffset {
 		s.commitRewind(thread)
 	}
-	s.dropCompleteRedo(thread)
-}
-
-func (s *state) dropCompleteRedo(thread *pb.ThreadImage) {
-	if thread.Redo != nil && isRedoComplete(thread.Redo) {
+	if thread.Redo.Offset = offset; isRedoComplete(thread.Redo) {
 		s.countLog(thread.Redo.Steps, -1)
 		thread.Redo = nil
 	}

@@ -12,8 +12,10 @@ import (
 // part again. Other threads have seen its effects, so the inputs up to the last effect, and the effects,
 // become redo steps. Later messages return to the mailbox. Artifact operations run again, and so do commands,
 // whose redo steps have only the metadata of their results. Within one attempt, a printed line or an inspection is an effect too.
+// So it is in a retry of a rewind that can be undone, which therefore has to repeat the same steps as that rewind.
 func PlanRewind(thread *pb.ThreadImage, rewind *pb.RewindRecord, store tieredlog.Store) error {
-	redo := &pb.Redo{Steps: &pb.TieredLog{}, HasSleepSteps: !rewind.NewAttempt}
+	isRecovery := !rewind.NewAttempt || rewind.UsesRetry && CanUndoRewind(thread)
+	redo := &pb.Redo{Steps: &pb.TieredLog{}, HasSleepSteps: isRecovery}
 	var inputEndOffset uint64
 	addStep := func(step *pb.HistoryStep, isObserved bool) (err error) {
 		if step.TextHash != 0 {
@@ -29,7 +31,7 @@ func PlanRewind(thread *pb.ThreadImage, rewind *pb.RewindRecord, store tieredlog
 			err = appendRedoStep(redo, step, store)
 			inputEndOffset = tieredlog.GetSize(redo.Steps)
 		}
-		if isObserved && !rewind.NewAttempt {
+		if isObserved && isRecovery {
 			redo.EffectOffset, redo.MessageCount = inputEndOffset, 0
 		}
 		return err
@@ -55,11 +57,11 @@ func PlanRewind(thread *pb.ThreadImage, rewind *pb.RewindRecord, store tieredlog
 		}
 		return nil
 	})
-	if err == nil && (!rewind.NewAttempt && redo.EffectOffset > 0 || rewind.UsesRetry && CanUndoRewind(thread)) {
-		redo.Undo, err = planUndo(thread, rewind, store)
-	}
 	if redo.Steps = tieredlog.TruncateLog(redo.Steps, end); !isRedoComplete(redo) {
 		rewind.Redo = redo
+	}
+	if err == nil && isRecovery && redo.EffectOffset > 0 {
+		redo.Undo, err = planUndo(thread, rewind, store)
 	}
 	return err
 }

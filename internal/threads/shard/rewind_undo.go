@@ -10,7 +10,6 @@ import (
 
 // Until a rewound thread has repeated its effects, it takes no message from its mailbox and saves no checkpoint, and no other
 // thread observes it. If it cannot repeat them, it can therefore continue from the history that the rewind has truncated.
-// So can its retries, until one has a new effect or takes a message that this history lacks.
 
 // planUndo returns the state that reverts rewind, which must be complete otherwise.
 // A rewind or retry during another rewind that can be undone shares that one's state.
@@ -23,7 +22,7 @@ func planUndo(thread *pb.ThreadImage, rewind *pb.RewindRecord, store tieredlog.S
 	undo := &pb.RewindUndo{
 		History: thread.History.CloneVT(), Redo: thread.Redo.CloneVT(), Printed: slices.Clone(thread.Printed),
 		EffectOffset: thread.EffectOffset, ShownOffset: thread.ShownOffset, ClientCallOffset: thread.ClientCallOffset,
-		RewindOffset: rewind.Offset, ReturnedCount: uint64(len(rewind.Returned)),
+		RewindOffset: rewind.Offset, ReturnedCount: uint64(len(rewind.Returned)), RetriesLeft: thread.RetriesLeft, LossFrames: rewind.LossFrames,
 	}
 	// PlanSpill does not see these logs.
 	for _, log := range []*pb.TieredLog{undo.History, undo.Redo.GetSteps()} {
@@ -37,7 +36,7 @@ func planUndo(thread *pb.ThreadImage, rewind *pb.RewindRecord, store tieredlog.S
 // CanUndoRewind reports whether UndoRewind may be called for thread.
 func CanUndoRewind(thread *pb.ThreadImage) bool { return thread.Redo.GetUndo() != nil }
 
-// UndoRewind restores the history that thread had before its rewind. FindPrivateOutput then ignores the
+// UndoRewind restores the history and the retries that thread had before its rewind. FindPrivateOutput then ignores the
 // commands up to the offset of that rewind, since the thread would have to repeat the same steps after them.
 func (s *Shard) UndoRewind(thread ids.Thread) Effects {
 	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_UndoRewind{UndoRewind: true}})
@@ -50,7 +49,7 @@ func (s *state) undoRewind(thread *pb.ThreadImage) {
 	s.countThreadLogs(thread, 1)
 	thread.Mailbox = dropPrefix(thread.Mailbox, int(undo.ReturnedCount))
 	thread.EffectOffset, thread.ShownOffset, thread.ClientCallOffset = undo.EffectOffset, undo.ShownOffset, undo.ClientCallOffset
-	thread.MinRewindOffset = undo.RewindOffset + 1
+	thread.MinRewindOffset, thread.RetriesLeft = undo.RewindOffset+1, undo.RetriesLeft
 	clearBreakpointState(thread)
 	thread.HasHitSinceCommand, thread.WaitStartNs = false, nil
 }
@@ -64,17 +63,4 @@ func (s *state) commitRewind(thread *pb.ThreadImage) {
 		s.collectFailure(ids.Thread(failed))
 	}
 	thread.Redo.Undo = nil
-	s.dropCompleteRedo(thread)
-}
-
-// updateUndo commits the rewind of thread if an undo could not revert call, which has succeeded and repeats no redo step.
-func (s *state) updateUndo(thread *pb.ThreadImage, call *pb.CallRecord) {
-	switch undo := thread.Redo.GetUndo(); {
-	case undo == nil, call.Operation == pb.Operation_OPERATION_WAIT_ANY_THREAD:
-	case call.Operation == pb.Operation_OPERATION_RECEIVE_MESSAGE && !call.TakesMessage:
-	case call.TakesMessage && undo.ReturnedCount > 0:
-		undo.ReturnedCount--
-	case isOrderedInRedo(call.Operation):
-		s.commitRewind(thread)
-	}
 }
