@@ -152,8 +152,10 @@ type Program struct {
 	// What the processor-dependent math functions returned to the client's run of the top-level code, in order.
 	TopLevelNumbers []float64 `protobuf:"fixed64,14,rep,packed,name=top_level_numbers,json=topLevelNumbers" json:"top_level_numbers,omitempty"`
 	// Set if the loops have hooks for the heap scan. Those change the step counts, which the recordings of earlier releases store.
+	// Without it, guard.ChargeOptions.OmitsResultCharges applies.
 	HasLoopHooks bool `protobuf:"varint,16,opt,name=has_loop_hooks,json=hasLoopHooks" json:"has_loop_hooks,omitempty"`
-	// As has_loop_hooks, for subscripts. Each further hook needs a field of its own.
+	// As has_loop_hooks, for subscripts. Without it, guard.ChargeOptions.OmitsKeyCounts applies.
+	// Each further hook, and each change of an operation's charges, needs a field of its own.
 	HasIndexHooks bool `protobuf:"varint,17,opt,name=has_index_hooks,json=hasIndexHooks" json:"has_index_hooks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

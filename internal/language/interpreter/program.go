@@ -45,6 +45,7 @@ type Program struct {
 	topLevelNumbers []float64
 	// operationPermits keeps the long operations of one build from taking all processors.
 	operationPermits guard.OperationPermits
+	chargeOptions    guard.ChargeOptions
 	// loaderMeter has run the top-level code.
 	loaderMeter *guard.Meter
 
@@ -118,6 +119,7 @@ func LoadProgram(ctx context.Context, program *pb.Program, workspace Workspace) 
 		operationPermits: guard.NewOperationPermits(),
 		siteBreakpoints:  make([]atomic.Pointer[[]*breakpoint], len(index.Sites)),
 	}
+	p.chargeOptions = guard.ChargeOptions{OmitsResultCharges: !program.GetHasLoopHooks(), OmitsKeyCounts: !program.GetHasIndexHooks()}
 	l := &loader{program: p, ctx: ctx}
 	l.rewriteOptions = guard.RewriteOptions{HasLoopHooks: program.GetHasLoopHooks(), HasIndexHooks: program.GetHasIndexHooks()}
 	l.meter = guard.NewMeter(l)

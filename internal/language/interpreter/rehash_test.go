@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/base/pb"
 	"allstop/test/harness"
 	"allstop/test/harness/knownbug"
 )
@@ -147,4 +148,33 @@ func TestInterpreterDoesNotCopyALongComprehensionInOneInstruction(t *testing.T) 
 		return frame.Function == "go.starlark.net/starlark.(*Function).CallInternal" && record.AllocBytes > record.AllocObjects*(16<<20)
 	})
 	knownbug.ExpectFailure(t, "K24", false, hasLongCopy)
+}
+
+// A query waits for a long operation, but not for a method that polls on the thread's goroutine.
+func TestSetMethodThatCannotRehashIsNoLongOperation(t *testing.T) {
+	for _, name := range []string{"difference", "intersection", "issubset", "issuperset"} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, "def main():\n    keys = [1] * 100000\n    for _ in range(1000): set([1, 2])."+name+"(keys)")
+			f.onYield = func() {
+				if strings.Contains(string(debug.Stack()), "starlark.set_"+name) {
+					f.thread.AbortExecution()
+				}
+			}
+			require.True(t, f.thread.RunEntry().Aborted)
+		})
+	}
+}
+
+func TestQueryIsAnsweredDuringALongOperation(t *testing.T) {
+	f := newFixture(t, "def main():\n    prefix = (0,) * 200\n    keys = [(prefix, index) for index in range(60000)]\n    for _ in range(1000): set(keys)")
+	isAnsweredDuringRehash := false
+	f.onYield = func() {
+		if isRehashing() {
+			f.thread.AnswerQuery(&pb.Query{})
+			isAnsweredDuringRehash = isRehashing()
+			f.thread.AbortExecution()
+		}
+	}
+	require.True(t, f.thread.RunEntry().Aborted)
+	knownbug.ExpectFailure(t, "threads-23", true, isAnsweredDuringRehash)
 }

@@ -118,6 +118,7 @@ func (p *Program) NewThread(self *pb.ThreadRef, entry *pb.Entry, host Host) *Thr
 	t := &Thread{program: p, self: value.NewThread(self), entry: entry, host: host, target: -1}
 	t.meter = guard.NewMeter(threadObserver{t})
 	t.meter.OperationPermits, t.meter.IgnoresThreadLimit = p.operationPermits, host.IsReplaying
+	t.meter.ChargeOptions = p.chargeOptions
 	return t
 }
 

@@ -86,9 +86,9 @@ func newIterationCheck(elementSize int) argumentCheck {
 
 func checkHashTableConstructor(m *Meter, arguments starlark.Tuple, keywords []starlark.Tuple) error {
 	if len(arguments) == 0 {
-		return m.prepareKeys(nil, 0, len(keywords))
+		return m.prepareKeys(nil, 0, m.countKeywordKeys(keywords))
 	}
-	keyCount := min(max(starlark.Len(arguments[0]), 0), maximumLength) + len(keywords)
+	keyCount := min(max(starlark.Len(arguments[0]), 0), maximumLength) + m.countKeywordKeys(keywords)
 	if err := m.reserveMemory(multiplySizes(keyCount, value.EntrySize)); err != nil {
 		return err
 	}

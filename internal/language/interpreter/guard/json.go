@@ -108,7 +108,7 @@ func checkJSONEncoding(m *Meter, arguments starlark.Tuple, keywords []starlark.T
 	}
 	indentationSize := measureIndentation(keywords, e.maximumDepth)
 	estimatedSize := max(e.size, multiplySizes(lineCount, value.ElementSize+indentationSize))
-	if err := m.reserveMemory(estimatedSize); err != nil || estimatedSize < exactTextSize {
+	if err := m.reserveMemory(estimatedSize); err != nil || estimatedSize < exactTextSize || m.OmitsResultCharges {
 		return err
 	}
 	textSize, err := m.measureJSONTexts(getArgument(arguments, 0))

@@ -47,9 +47,20 @@ type Observer interface {
 	PollThread() error
 }
 
+// ChargeOptions selects the charges that stored programs may lack. Recordings store step counts, so a
+// program must be charged for each operation, and have the same long operations, as when it was recorded.
+type ChargeOptions struct {
+	// OmitsResultCharges omits the measurement and the second charge of a large text, the long operation of join, and the keys of keyword arguments.
+	OmitsResultCharges bool
+	// OmitsKeyCounts makes prepareKeys ignore arguments of unknown length, leave those beyond maximumKeyCount
+	// unchecked, and assume that every set method adds the keys of its argument.
+	OmitsKeyCounts bool
+}
+
 // Meter executes Starlark code on one thread and accounts for its work and memory.
 type Meter struct {
 	hidden
+	ChargeOptions
 	Thread starlark.Thread
 	// OperationPermits is nil if long operations are to run on the thread's goroutine.
 	OperationPermits OperationPermits
@@ -185,7 +196,7 @@ func (m *Meter) reserveMemory(size int) error {
 // reserveResult reserves size bytes for an operation whose work has been charged. It charges
 // again only for a large result, because the thread may have to be suspended before it.
 func (m *Meter) reserveResult(size int) error {
-	if size < longOperationSize {
+	if size < longOperationSize || m.OmitsResultCharges {
 		return m.reserveHeap(size, 0)
 	}
 	return m.reserveHeap(size, size)

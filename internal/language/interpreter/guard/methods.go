@@ -58,7 +58,7 @@ func (b method) CallInternal(thread *starlark.Thread, arguments starlark.Tuple, 
 	case *starlark.List:
 		err = m.checkListMethod(receiver, b.Name(), arguments)
 	case *starlark.Dict, *starlark.Set:
-		err = m.checkHashTableMethod(receiver, b.Name(), arguments, len(keywords))
+		err = m.checkHashTableMethod(receiver, b.Name(), arguments, m.countKeywordKeys(keywords))
 	}
 	if err != nil {
 		return nil, err
@@ -147,6 +147,13 @@ func (m *Meter) checkHashTableMethod(table starlark.Value, name string, argument
 	if name == "update" {
 		return m.prepareKeys(arguments, starlark.Len(table), addedCount)
 	}
+	// These methods add no key beyond those of table. Without a rehash they stay on the thread's goroutine, so no query waits for them.
+	if binarySetMethods[name] && name != "symmetric_difference" && !mayRehash(0, starlark.Len(table)) && !m.OmitsKeyCounts {
+		if keys := m.wrapKeys(arguments[0]); hasType[meteredIterable](keys) {
+			arguments[0] = keys
+			return nil
+		}
+	}
 	// The other methods that take keys fill a new table, at most with those of both operands.
 	return m.prepareKeys(arguments, 0, starlark.Len(table)+addedCount)
 }
@@ -163,7 +170,9 @@ func (m *Meter) checkStringMethod(text, name string, arguments starlark.Tuple, k
 		}
 	case "join":
 		if iterable, isIterable := getArgument(arguments, 0).(starlark.Iterable); isIterable {
-			return m.checkJoin(text, iterable)
+			var err error
+			arguments[0], err = m.checkJoin(text, iterable)
+			return err
 		}
 		return nil
 	case "replace":

@@ -103,6 +103,14 @@ func (m *Meter) endDictComprehension() *starlark.Dict {
 	return dict
 }
 
+// countKeywordKeys returns the number of keys that dict or update is charged for keywords.
+func (m *Meter) countKeywordKeys(keywords []starlark.Tuple) int {
+	if m.OmitsResultCharges {
+		return 0
+	}
+	return len(keywords)
+}
+
 // prepareKeys replaces the arguments of a builtin that adds up to addedCount keys to a table of length
 // entries. If that may rehash, it checks all keys now, so that the builtin can be a long operation.
 // addedCount excludes the arguments of unknown length, which prepareKeys counts itself.
@@ -110,7 +118,7 @@ func (m *Meter) prepareKeys(arguments starlark.Tuple, length, addedCount int) er
 	largestCount := 0
 	for _, argument := range arguments {
 		count := starlark.Len(argument)
-		if iterable, isIterable := argument.(starlark.Iterable); isIterable && count < 0 {
+		if iterable, isIterable := argument.(starlark.Iterable); isIterable && count < 0 && !m.OmitsKeyCounts {
 			var err error
 			if count, err = m.countElements(iterable); err != nil {
 				return err
@@ -122,7 +130,11 @@ func (m *Meter) prepareKeys(arguments starlark.Tuple, length, addedCount int) er
 	isLong := m.OperationPermits != nil && mayRehash(length, addedCount)
 	for index, argument := range arguments {
 		arguments[index] = m.wrapKeys(argument)
-		if keys, isMetered := arguments[index].(meteredIterable); isMetered && isLong && largestCount <= maximumElementCount {
+		isBounded := largestCount <= maximumElementCount
+		if count := starlark.Len(argument); m.OmitsKeyCounts {
+			isBounded = count >= 0 && count <= maximumKeyCount
+		}
+		if keys, isMetered := arguments[index].(meteredIterable); isMetered && isLong && isBounded {
 			if err := keys.checkAllElements(); err != nil {
 				return err
 			}

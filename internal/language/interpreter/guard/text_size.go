@@ -33,7 +33,7 @@ type templateField struct {
 
 // reserveTemplate reserves the result of a template with fields, whose size is at most about estimatedSize without escapes.
 func (m *Meter) reserveTemplate(template string, estimatedSize int, fields iter.Seq[templateField]) error {
-	if estimatedSize < exactTextSize {
+	if estimatedSize < exactTextSize || m.OmitsResultCharges {
 		return m.reserveResult(estimatedSize)
 	}
 	size := len(template)
@@ -173,19 +173,22 @@ func (m *Meter) measureJSONTexts(v starlark.Value) (size int, err error) {
 	return size, err
 }
 
-// checkJoin reserves the result of separator.join(iterable).
-func (m *Meter) checkJoin(separator string, iterable starlark.Iterable) error {
+// checkJoin reserves the result of separator.join(iterable), and returns the argument for that call.
+func (m *Meter) checkJoin(separator string, iterable starlark.Iterable) (starlark.Value, error) {
 	size := 0
-	err := meteredIterable{Iterable: iterable, meter: m, checkElement: func(element starlark.Value) error {
+	elements := meteredIterable{Iterable: iterable, meter: m, checkElement: func(element starlark.Value) error {
 		elementSize := len(separator) + max(starlark.Len(element), 0)
 		size += elementSize
 		if err := checkObjectSize(size); err != nil {
 			return err
 		}
 		return m.ChargeBytes(elementSize)
-	}}.checkAllElements()
-	if err != nil {
-		return err
+	}}
+	if m.OmitsResultCharges {
+		return elements, nil
 	}
-	return m.reserveResult(size)
+	if err := elements.checkAllElements(); err != nil {
+		return iterable, err
+	}
+	return iterable, m.reserveResult(size)
 }
