@@ -10,6 +10,8 @@ Ids: stops-16. Tier 3. Status: open
 
 **Fix.** None. Undoing the fix of K2 would be worse, since a complete stop would again lack lines from before it.
 
-Left to try: hold the lines whose `ClockNs` is above that of the stop. A complete stop would then show a thread beyond a `print` whose line is not in the log. A node's clock can also lead or lag, as in [stops-13](stops-13.md), so that comparison can hold a line from before the stop.
+**Failed attempt.** `releaseReportedLines` held the lines whose `ClockNs` was more than 230 ms above that of the stop. The test below then had the right result, but 1 of 60 seeds of the simulation failed with "P1 log incomplete": a complete stop showed a thread beyond a `print` whose line was not in the log, as in K2. From the code, a node that has also missed the previous stop has a clock that leads, so the comparison would hold lines from before the stop too. The change was not kept.
+
+Once a late thread has printed, a refresh must release its line, show the thread without it, or leave the stop partial. Each contradicts one statement of the guarantees or one check of the simulation.
 
 **Test.** `TestRefreshHoldsLinesPrintedDuringTheStop` in `internal/control/debugserver`, expected to fail.

@@ -86,3 +86,17 @@ def compile():
         fail("transient failure")
 `))
 }
+
+func TestRetryPrintsNoLineAgainAfterANewLine(t *testing.T) {
+	require.Equal(t, []string{"line_0", "line_1", "line_saved"}, listLinesAfterRetry(t, `
+def compile():
+    attempt = count_attempts()
+    print("line_0")
+    if attempt == 2:
+        save_checkpoint()
+        print("line_saved")
+    print("line_1")
+    if attempt == 1:
+        fail("transient failure")
+`))
+}
