@@ -86,7 +86,9 @@ func (a *Agent) RunCommandUntil(ctx context.Context, call *Call, process command
 		return result, err
 	}
 	defer local.process.Close()
-	subject := &commanddebug.Subject{Build: a.build, Thread: uint32(call.Thread), Command: local.process, MatchesModule: a.config.MatchesModule}
+	subject := &commanddebug.Subject{
+		Build: a.build, Thread: uint32(call.Thread), Command: local.process, MatchesModule: a.config.MatchesModule, RedactArguments: local.redactArguments,
+	}
 	if err := a.RunEffect(ctx, func() {
 		a.calls.addCommand(call, local)
 		a.debugger.AddSubject(subject)

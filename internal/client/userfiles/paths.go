@@ -55,6 +55,8 @@ type pathNode struct {
 	alias atomic.Pointer[spelling]
 	// isLinkScanned is set once the rules of this directory have been applied to the links below it.
 	isLinkScanned atomic.Bool
+	// checkedFactID is the id of the last fact for which excludePreprocessedCopy has found no excluded source.
+	checkedFactID atomic.Uint32
 
 	// uploadMutex serializes the uploads of a file, or of the groups in a directory.
 	uploadMutex sync.Mutex
@@ -165,6 +167,15 @@ func (s *Server) walkPath(start *pathNode, name string, notBefore monotonicTime,
 
 // observeNode returns a fact that has been true at some time since notBefore. A path below anything but a directory is absent.
 func (s *Server) observeNode(node *pathNode, notBefore monotonicTime) *pb.FileFact {
+	fact := s.observePath(node, notBefore)
+	if s.excludePreprocessedCopy(node, fact, notBefore) {
+		return s.observePath(node, readClock())
+	}
+	return fact
+}
+
+// observePath is observeNode without the exclusions that depend on other files.
+func (s *Server) observePath(node *pathNode, notBefore monotonicTime) *pb.FileFact {
 	node.mutex.Lock()
 	if node.observationTime >= notBefore {
 		defer node.mutex.Unlock()
@@ -172,7 +183,7 @@ func (s *Server) observeNode(node *pathNode, notBefore monotonicTime) *pb.FileFa
 	}
 	node.mutex.Unlock()
 	var access *directoryAccess
-	if node != s.top && s.observeNode(node.parent, notBefore).Kind == pb.FileKind_FILE_KIND_DIRECTORY {
+	if node != s.top && s.observePath(node.parent, notBefore).Kind == pb.FileKind_FILE_KIND_DIRECTORY {
 		access = node.parent.getAccess()
 	}
 	node.mutex.Lock()

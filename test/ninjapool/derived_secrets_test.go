@@ -1,0 +1,70 @@
+//go:build linux
+
+package ninjapool_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"allstop/test/harness"
+	"allstop/test/harness/knownbug"
+)
+
+func TestArgumentsThatQuoteAnExcludedFileStayOnTheClient(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, 3, "--controllers", "1")
+	p := newProject(t, cluster, "build upload: run\n  script = sh ../upload.sh public\n", map[string]string{
+		".allstopignore": "token\n", "token": "EXCLUDED_MARKER_token", "upload.sh": `sh ../wait.sh "$1" "$(cat ../token)"; true`,
+		"wait.sh": "touch started; until [ -e released ]; do sleep 0.1; done",
+	})
+	command := p.newNinjaCommand()
+	require.NoError(t, command.Start())
+	defer func() {
+		_ = command.Process.Kill() // The client may have exited.
+		_ = command.Wait()
+	}()
+	harness.WaitUntil(t, "the script has started", func() bool { return unix.Access(p.getPath("out/started"), unix.F_OK) == nil })
+	cluster.RunAllstop("pause", "b-1").RequireSuccess(t)
+	processes := cluster.RunAllstop("inspect", "b-1", "processes", "--json").RequireSuccess(t)
+	cluster.RunAllstop("resume", "b-1").RequireSuccess(t)
+	p.writeFile("out/released", "")
+	require.NoError(t, command.Wait())
+	require.NotContains(t, processes, "EXCLUDED_MARKER")
+	require.Regexp(t, `public\W+\(withheld\)`, processes)
+}
+
+const headerCopyRules = `rule preprocess
+  command = gcc -E $in -o $out
+rule cc
+  command = gcc $flags -c $in -o $out
+`
+
+func TestPreprocessedCopyOfAnExcludedFileStaysOnTheClient(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "gcc")
+	cluster, manifest := harness.StartCluster(t, 3, "--controllers", "1"), headerCopyRules
+	for _, name := range []string{"source", "header", "public"} {
+		manifest += strings.ReplaceAll("build @.i: preprocess ../@.c\nbuild @.o: cc @.i\n", "@", name)
+	}
+	p := newProject(t, cluster, manifest, map[string]string{
+		".allstopignore": "/source.c\n/licensed é/\n", "source.c": "int EXCLUDED_MARKER_source;\n", "public.c": "#include <stdio.h>\n",
+		"header.c": "#include \"licensed é/key.h\"\n", "licensed é/key.h": "int EXCLUDED_MARKER_header;\n",
+	})
+	p.requireRuns(map[string]string{"source.i": "client", "public.i": "node"}, "--label", "os=linux", "source.i", "public.i")
+	p.requireRuns(map[string]string{"source.o": "client", "header.i": "client", "header.o": "client", "public.o": "node"}, "--label", "os=linux")
+	require.Empty(t, listStoredMarkers(t, cluster))
+}
+
+func TestPrecompiledCopyOfAnExcludedHeaderStaysOnTheClient(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "gcc")
+	cluster := harness.StartCluster(t, 3, "--controllers", "1")
+	p := newProject(t, cluster, headerCopyRules+"build all.h.gch: cc all.h\nbuild a.o: cc ../a.c | all.h.gch\n  flags = -include all.h\n", map[string]string{
+		".allstopignore": "/key.h\n", "key.h": "#define KEY EXCLUDED_MARKER_header\n", "out/all.h": "#include \"../key.h\"\n", "a.c": "",
+	})
+	p.runNinja("--label", "os=linux").RequireSuccess(t)
+	knownbug.ExpectFailure(t, "clients-54", map[string]bool{}, listStoredMarkers(t, cluster))
+}
