@@ -30,7 +30,7 @@ foreach(name IN LISTS names)
 endforeach()
 `
 	// testRecordingScript precedes the project's scripts in a listing, and records each call of the command %[1]s.
-	// The script %[2]s may append further arguments to values, the record of the call.
+	// The script %[2]s may append further arguments to values, the record of the call, or replace references, the arguments that ctest gets.
 	testRecordingScript = `function(%[1]s)
   set(values "")
   set(references "")
@@ -44,6 +44,11 @@ endforeach()
   cmake_language(EVAL CODE "_%[1]s(${references})")
 endfunction()
 `
+	// unavailableTestScript keeps a test in the listing that a multi-config generator defines only for a configuration, which ctest would
+	// omit. It is listed without a program, so ctest itself evaluates it.
+	unavailableTestScript = `if(ARGV1 MATCHES "^NOT_AVAILABLE$")
+    set(references "\"\${ARGV0}\" /dev/null/NOT_AVAILABLE")
+  endif()`
 	// discoveryDirectoryScript makes a recorded call of discover_tests run its command in the directory of the original call.
 	// It appends that directory as an absolute path, since the last WORKING_DIRECTORY in DISCOVERY_PROPERTIES takes effect.
 	discoveryDirectoryScript = `execute_process(COMMAND pwd -P OUTPUT_VARIABLE directory)
@@ -174,7 +179,7 @@ func (d *ctestDirectory) listTests(ctx context.Context, arguments ...string) ([]
 	if err := d.evaluateCustomFile(ctx); err != nil {
 		return nil, err
 	}
-	script := fmt.Sprintf(testRecordingScript, "add_test", "") + fmt.Sprintf(testRecordingScript, "set_tests_properties", "") +
+	script := fmt.Sprintf(testRecordingScript, "add_test", unavailableTestScript) + fmt.Sprintf(testRecordingScript, "set_tests_properties", "") +
 		"if(COMMAND discover_tests)\n" + fmt.Sprintf(testRecordingScript, "discover_tests", discoveryDirectoryScript) + "endif()\n"
 	if err := d.writeScripts("", fmt.Sprintf("%ssubdirs(%s)\n%s", script, quoteCMakeArgument(d.buildDirectory), settingsRecordingScript)); err != nil {
 		return nil, err
