@@ -181,6 +181,19 @@ func (r *scheduler) computeLogTime(t *task, isUnchanged bool) (timeNs int64) {
 	return timeNs
 }
 
+// InterruptedCommandError wraps an error of Executor.RunJob if the command has started on this machine, and has not run to its end.
+// Its outputs may be incomplete. After any other error, they are left as they are.
+type InterruptedCommandError struct{ Cause error }
+
+func (e *InterruptedCommandError) Error() string { return e.Cause.Error() }
+
+func (e *InterruptedCommandError) Unwrap() error { return e.Cause }
+
+func (r *jobRun) hasInterruptedCommand() bool {
+	_, isInterrupted := errors.AsType[*InterruptedCommandError](r.err)
+	return isInterrupted || r.result != nil && r.result.ExitCode == exitInterrupted
+}
+
 // finalizePlan follows the end of a plan. It logs the jobs that have succeeded while the plan was aborted, and removes what
 // interrupted commands have written, as Ninja does.
 func (r *scheduler) finalizePlan() error {
@@ -194,8 +207,11 @@ func (r *scheduler) finalizePlan() error {
 			errs = append(errs, r.finishJob(t))
 			continue
 		}
+		if !t.run.hasInterruptedCommand() {
+			continue // The edge stays out of date, because startJob has invalidated its log entries.
+		}
 		// A command may have replaced its depfile, which alone knew that the old outputs are out of date.
-		hasDepfile := job.Depfile != "" && t.queue == LocalQueue && !r.switching[t]
+		hasDepfile := job.Depfile != ""
 		for _, output := range t.Outputs {
 			if status := r.files.statFile(output.Path); status.kind != kindDirectory && (hasDepfile || status.time != r.getNode(output).status.time) {
 				errs = append(errs, r.files.removeFile(output.Path))

@@ -98,8 +98,10 @@ func (e *LocalExecutor) RunJob(ctx context.Context, job *Job) (*Result, error) {
 	defer releaseTicket()
 	state, err := run(ctx, []string{"/bin/sh", "-c", job.Command}, releaseTicket, result)
 	switch {
-	case ctx.Err() != nil:
+	case ctx.Err() != nil && state != nil:
 		// A command may answer the signal with the exit code 0.
+		return nil, &InterruptedCommandError{ErrInterrupted}
+	case ctx.Err() != nil:
 		return nil, ErrInterrupted
 	case state == nil:
 		return nil, &InputError{error: fmt.Errorf("the command of %s: %w", job.Edge.GetName(), err), IsDuringPlan: true}
@@ -110,6 +112,9 @@ func (e *LocalExecutor) RunJob(ctx context.Context, job *Job) (*Result, error) {
 
 // runInBackground returns once the shell has exited and no process holds its output open.
 func (e *LocalExecutor) runInBackground(ctx context.Context, argv []string, onStart func(), result *Result) (*os.ProcessState, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		return nil, err

@@ -29,6 +29,8 @@ type Task struct {
 	thread *taskThread
 	// withheldResult is the last run on the client whose output must stay there, or nil. A run on a node resets it.
 	withheldResult *clientagent.CommandResult
+	// HasInterruptedCommand is set if the last process that RunOnClient has started was ended by a restart or by the end of the build.
+	HasInterruptedCommand bool
 	// Straggling tells the task to start a second thread.
 	Straggling wakeup.Signal
 	Downloads  *outputdownload.Group
@@ -167,6 +169,7 @@ func (t *Task) runCommand(ctx context.Context, call *ThreadCall, process command
 	defer t.Writes.AddLocalCommands(-1)
 	startTime := t.Clock.ReadTime()
 	result, err := t.agent.RunCommandUntil(commandCtx, call.Call, process, expired)
+	t.HasInterruptedCommand = t.HasInterruptedCommand || result.HasStarted
 	switch {
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
@@ -178,7 +181,7 @@ func (t *Task) runCommand(ctx context.Context, call *ThreadCall, process command
 	case err != nil:
 		return nil, &StartError{t.name, err}
 	}
-	if result.IsOutputWithheld {
+	if t.HasInterruptedCommand = false; result.IsOutputWithheld {
 		t.withheldResult = &result
 	}
 	return &ClientRun{result, max(t.Clock.ReadTime()-startTime, time.Millisecond)}, nil

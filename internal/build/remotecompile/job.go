@@ -117,6 +117,8 @@ func (b *ninjaBuild) RunJob(ctx context.Context, job *ninjabuild.Job) (*ninjabui
 	}
 	if err == nil {
 		b.statistics.addResult(r, result)
+	} else if r.HasInterruptedCommand {
+		err = &ninjabuild.InterruptedCommandError{Cause: err}
 	}
 	return result, err
 }

@@ -27,6 +27,8 @@ type CommandResult struct {
 	command.Exit
 	// Output holds stdout and stderr, merged. With command.Process.SplitsOutput, it is Stdout followed by stderr.
 	Output, Stdout []byte
+	// HasStarted is set if the program was executed. It is valid with an error too.
+	HasStarted bool
 	// TimedOut is set if RunCommandUntil has ended the command.
 	TimedOut bool
 	// IsOutputWithheld is set if Output must not reach the pool.
@@ -97,6 +99,7 @@ func (a *Agent) RunCommandUntil(ctx context.Context, call *Call, process command
 	}
 	defer context.AfterFunc(ctx, local.process.KillProcesses)()
 	err = local.process.StartProcess(ctx, process)
+	result.HasStarted = err == nil
 	result.TimedOut = waitForCommand(ctx, local.process, expired)
 	local.process.SaveCrashes()
 	if result.Exit = local.process.GetExit(); result.TimedOut {
