@@ -146,11 +146,17 @@ func (t *threadRun) prepareCall(request *pb.Request, call *pb.CallRecord) (err e
 		artifacts, err = t.syncCheckpointArtifacts(request, artifacts)
 		call.Request, call.SyncedDigests = request, t.host.shard.ListRegenerableDigests(artifacts)
 		return err
+	case *pb.Request_RecordNumber:
+		if call.Outcome = (&pb.Outcome{Number: kind.RecordNumber, MathCallHash: request.MathCallHash}); t.image.Redo != nil {
+			if err := shard.RepeatNumber(t.image, call, t.getRedoReader()); err != nil {
+				return t.checkStoreError(err)
+			}
+		}
 	}
 
 	// The other builtins wait only for the gate. flush_artifact does no more, since any thread can read a stored artifact.
 	err = t.passGate(pb.Activity_ACTIVITY_CODE)
-	switch kind := request.Kind.(type) {
+	switch request.Kind.(type) {
 	case *pb.Request_Cancel:
 		call.Request = request
 	case *pb.Request_GetTime:
@@ -158,8 +164,6 @@ func (t *threadRun) prepareCall(request *pb.Request, call *pb.CallRecord) (err e
 		call.Outcome = &pb.Outcome{Number: uint64(max(b.clock.ReadNs(), t.lastTimeReadingNs))}
 	case *pb.Request_GetNode:
 		call.Outcome = &pb.Outcome{NodeName: b.node.record.Peer.Name, NodeLabels: b.node.record.Labels}
-	case *pb.Request_RecordNumber:
-		call.Outcome = &pb.Outcome{Number: kind.RecordNumber}
 	}
 	return err
 }
@@ -178,7 +182,7 @@ func (t *threadRun) printLine(request *pb.Request, call *pb.CallRecord) error {
 		return err
 	}
 	call.Line = &pb.LogLine{Node: t.build.node.record.Peer.Name, ClockNs: t.build.clock.ReadNs(), Text: request.GetPrint(), Attachment: request.Attachment}
-	if size := t.image.LogSize + uint64(shard.GetLineSize(call.Line)); size > limits.ThreadLogSize {
+	if size := t.image.LogSize + uint64(shard.GetLineSize(call.Line)); size > limits.ThreadLogSize && !shard.IsLineRepeated(t.image, call.Line.Text) {
 		return fmt.Errorf("the thread's log would have %d bytes; the limit is %d", size, limits.ThreadLogSize)
 	}
 	return nil

@@ -152,16 +152,20 @@ func (t *threadRun) rewindIfOutputsAreLost(outputs []*pb.CommandFile, nextOffset
 
 // findRedoStep is shard.FindRedoStep.
 func (t *threadRun) findRedoStep(operation pb.Operation) (*pb.RedoRecord, error) {
-	r := &t.replay
 	if t.image.Redo == nil {
-		r.redoReader = nil
+		t.replay.redoReader = nil
 		return nil, nil
 	}
-	if r.redoReader == nil {
-		r.redoReader = tieredlog.NewReader(t.image.Redo.Steps, threadStore{t.thread})
-	}
-	redo, err := shard.FindRedoStep(t.image, operation, r.redoReader)
+	redo, err := shard.FindRedoStep(t.image, operation, t.getRedoReader())
 	return redo, t.checkStoreError(err)
+}
+
+// getRedoReader requires that the thread has redo steps.
+func (t *threadRun) getRedoReader() *tieredlog.Reader {
+	if t.replay.redoReader == nil {
+		t.replay.redoReader = tieredlog.NewReader(t.image.Redo.Steps, threadStore{t.thread})
+	}
+	return t.replay.redoReader
 }
 
 // redoCall answers request as in an earlier attempt, or, if it differs from that attempt's call, undoes the rewind or fails it.

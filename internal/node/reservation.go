@@ -56,7 +56,12 @@ func (t *thread) reserveMemory(activity pb.Activity, size int) error {
 	if size < minReservationSize || t.isReplayingPast() || t.build.gate.IsStepping(t.id) {
 		return nil
 	}
-	if t.task.ReserveMemory(size); t.task.HasReservedMemory() {
+	if t.isRecovering {
+		t.task.ReserveBackgroundMemory(size)
+	} else {
+		t.task.ReserveMemory(size)
+	}
+	if t.task.HasReservedMemory() {
 		return nil
 	}
 	err := t.waitUntil(activity, condition{isMet: t.task.HasReservedMemory, needsBuild: true})
@@ -64,4 +69,11 @@ func (t *thread) reserveMemory(activity pb.Activity, size int) error {
 		t.task.ReleaseMemory()
 	}
 	return err
+}
+
+// isBlockingRecovery reports whether the thread has stopped with the reservation of its replay, which other recovered threads
+// may need to complete the stop. Without room in the heap they must wait for the resume, or their values could fail the build.
+// The heap may have doubled since GetLiveSize was measured.
+func (t *thread) isBlockingRecovery() bool {
+	return t.task.HasBackgroundReservation() && !t.isRecovering && !t.isAdmittedByGate() && guard.GetLiveSize() < guard.GetHeapLimit()/3
 }

@@ -116,8 +116,8 @@ func (t *thread) waitUntil(activity pb.Activity, awaited condition) error {
 			}
 			t.parkGoroutine()
 		case !t.mayRun():
-			if t.hit != nil {
-				// The threads that wait for memory may be on their way to the same breakpoint.
+			if t.hit != nil || t.isBlockingRecovery() {
+				// The threads that wait for memory may be on their way to the same breakpoint or stop.
 				t.task.ReleaseMemory()
 			}
 			t.task.DeferWakeup()

@@ -1122,7 +1122,9 @@ type Request struct {
 	// Goes with print.
 	Attachment *Value `protobuf:"bytes,40,opt,name=attachment" json:"attachment,omitempty"`
 	// Goes with the write_artifact of a TreeManifest: its parent and files, which it names without location hints.
-	TreeMembers   []*ArtifactRef `protobuf:"bytes,41,rep,name=tree_members,json=treeMembers" json:"tree_members,omitempty"`
+	TreeMembers []*ArtifactRef `protobuf:"bytes,41,rep,name=tree_members,json=treeMembers" json:"tree_members,omitempty"`
+	// Goes with record_number: identifies the function and its arguments.
+	MathCallHash  uint64 `protobuf:"fixed64,42,opt,name=math_call_hash,json=mathCallHash" json:"math_call_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1356,6 +1358,13 @@ func (x *Request) GetTreeMembers() []*ArtifactRef {
 		return x.TreeMembers
 	}
 	return nil
+}
+
+func (x *Request) GetMathCallHash() uint64 {
+	if x != nil {
+		return x.MathCallHash
+	}
+	return 0
 }
 
 type isRequest_Kind interface {
@@ -2504,15 +2513,17 @@ type Outcome struct {
 	Value  *Value     `protobuf:"bytes,2,opt,name=value" json:"value,omitempty"`
 	Thread *ThreadRef `protobuf:"bytes,3,opt,name=thread" json:"thread,omitempty"`
 	// The formatted failure of a joined thread.
-	ThreadError   string            `protobuf:"bytes,4,opt,name=thread_error,json=threadError" json:"thread_error,omitempty"`
-	Number        uint64            `protobuf:"varint,5,opt,name=number" json:"number,omitempty"`
-	Artifact      *ArtifactRef      `protobuf:"bytes,6,opt,name=artifact" json:"artifact,omitempty"`
-	Content       []byte            `protobuf:"bytes,7,opt,name=content" json:"content,omitempty"`
-	Lost          bool              `protobuf:"varint,8,opt,name=lost" json:"lost,omitempty"`
-	Command       *CommandResult    `protobuf:"bytes,9,opt,name=command" json:"command,omitempty"`
-	NodeName      ids.Node          `protobuf:"bytes,10,opt,name=node_name,json=nodeName" json:"node_name,omitempty"`
-	NodeLabels    map[string]string `protobuf:"bytes,11,rep,name=node_labels,json=nodeLabels" json:"node_labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	ClientAnswer  []byte            `protobuf:"bytes,30,opt,name=client_answer,json=clientAnswer" json:"client_answer,omitempty"`
+	ThreadError  string            `protobuf:"bytes,4,opt,name=thread_error,json=threadError" json:"thread_error,omitempty"`
+	Number       uint64            `protobuf:"varint,5,opt,name=number" json:"number,omitempty"`
+	Artifact     *ArtifactRef      `protobuf:"bytes,6,opt,name=artifact" json:"artifact,omitempty"`
+	Content      []byte            `protobuf:"bytes,7,opt,name=content" json:"content,omitempty"`
+	Lost         bool              `protobuf:"varint,8,opt,name=lost" json:"lost,omitempty"`
+	Command      *CommandResult    `protobuf:"bytes,9,opt,name=command" json:"command,omitempty"`
+	NodeName     ids.Node          `protobuf:"bytes,10,opt,name=node_name,json=nodeName" json:"node_name,omitempty"`
+	NodeLabels   map[string]string `protobuf:"bytes,11,rep,name=node_labels,json=nodeLabels" json:"node_labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	ClientAnswer []byte            `protobuf:"bytes,30,opt,name=client_answer,json=clientAnswer" json:"client_answer,omitempty"`
+	// As in the Request.
+	MathCallHash  uint64 `protobuf:"fixed64,31,opt,name=math_call_hash,json=mathCallHash" json:"math_call_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2629,6 +2640,13 @@ func (x *Outcome) GetClientAnswer() []byte {
 		return x.ClientAnswer
 	}
 	return nil
+}
+
+func (x *Outcome) GetMathCallHash() uint64 {
+	if x != nil {
+		return x.MathCallHash
+	}
+	return 0
 }
 
 // BreakpointSet is the union of the breakpoints of all debug sessions of a build.
@@ -3246,7 +3264,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\x0fvariant_indexes\x18\x03 \x03(\rR\x0evariantIndexes\"T\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\rR\bfunction\x12/\n" +
-	"\targuments\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\targuments\"\xb6\b\n" +
+	"\targuments\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\targuments\"\xdc\b\n" +
 	"\aRequest\x120\n" +
 	"\x05spawn\x18\x01 \x01(\v2\x18.allstop.v1.SpawnRequestH\x00R\x05spawn\x12-\n" +
 	"\x04join\x18\x02 \x01(\v2\x17.allstop.v1.JoinRequestH\x00R\x04join\x127\n" +
@@ -3274,7 +3292,8 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\n" +
 	"attachment\x18( \x01(\v2\x11.allstop.v1.ValueR\n" +
 	"attachment\x12:\n" +
-	"\ftree_members\x18) \x03(\v2\x17.allstop.v1.ArtifactRefR\vtreeMembersB\x06\n" +
+	"\ftree_members\x18) \x03(\v2\x17.allstop.v1.ArtifactRefR\vtreeMembers\x12$\n" +
+	"\x0emath_call_hash\x18* \x01(\x06R\fmathCallHashB\x06\n" +
 	"\x04kind\"w\n" +
 	"\x11ClientCallRequest\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1d\n" +
@@ -3364,7 +3383,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\n" +
 	"FileUpdate\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12*\n" +
-	"\rappend_offset\x18\x02 \x01(\x03B\x05\xaa\x01\x02\b\x01R\fappendOffset\"\x91\x04\n" +
+	"\rappend_offset\x18\x02 \x01(\x03B\x05\xaa\x01\x02\b\x01R\fappendOffset\"\xb7\x04\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x05value\x12-\n" +
@@ -3379,7 +3398,8 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	" \x01(\tR\bnodeName\x12D\n" +
 	"\vnode_labels\x18\v \x03(\v2#.allstop.v1.Outcome.NodeLabelsEntryR\n" +
 	"nodeLabels\x12#\n" +
-	"\rclient_answer\x18\x1e \x01(\fR\fclientAnswer\x1a=\n" +
+	"\rclient_answer\x18\x1e \x01(\fR\fclientAnswer\x12$\n" +
+	"\x0emath_call_hash\x18\x1f \x01(\x06R\fmathCallHash\x1a=\n" +
 	"\x0fNodeLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb1\x01\n" +

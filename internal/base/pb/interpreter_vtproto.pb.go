@@ -973,6 +973,14 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.MathCallHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MathCallHash))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd1
+	}
 	if len(m.TreeMembers) > 0 {
 		for iNdEx := len(m.TreeMembers) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.TreeMembers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2357,6 +2365,14 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MathCallHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MathCallHash))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf9
+	}
 	if len(m.ClientAnswer) > 0 {
 		i -= len(m.ClientAnswer)
 		copy(dAtA[i:], m.ClientAnswer)
@@ -3362,6 +3378,9 @@ func (m *Request) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.MathCallHash != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4038,6 +4057,9 @@ func (m *Outcome) SizeVT() (n int) {
 	l = len(m.ClientAnswer)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MathCallHash != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7423,6 +7445,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 42:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MathCallHash", wireType)
+			}
+			m.MathCallHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MathCallHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10399,6 +10431,16 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				m.ClientAnswer = []byte{}
 			}
 			iNdEx = postIndex
+		case 31:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MathCallHash", wireType)
+			}
+			m.MathCallHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MathCallHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

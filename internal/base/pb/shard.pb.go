@@ -1222,7 +1222,9 @@ type Redo struct {
 	// Set after a rewind within one attempt, or a retry that has kept its undo: steps then also marks where the thread slept.
 	HasSleepSteps bool `protobuf:"varint,20,opt,name=has_sleep_steps,json=hasSleepSteps" json:"has_sleep_steps,omitempty"`
 	// Set after a rewind within one attempt and in its retries, until offset reaches effect_offset, a client call or CallRecord.commits_rewind.
-	Undo          *RewindUndo `protobuf:"bytes,21,opt,name=undo" json:"undo,omitempty"`
+	Undo *RewindUndo `protobuf:"bytes,21,opt,name=undo" json:"undo,omitempty"`
+	// The results of math functions before this offset in steps, or before offset, have been used or omitted.
+	NumberOffset  uint64 `protobuf:"varint,22,opt,name=number_offset,json=numberOffset" json:"number_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1297,6 +1299,13 @@ func (x *Redo) GetUndo() *RewindUndo {
 		return x.Undo
 	}
 	return nil
+}
+
+func (x *Redo) GetNumberOffset() uint64 {
+	if x != nil {
+		return x.NumberOffset
+	}
+	return 0
 }
 
 // RewindUndo is the state that reverts a RewindRecord.
@@ -2023,8 +2032,10 @@ type CallRecord struct {
 	NextRedoOffset uint64 `protobuf:"varint,20,opt,name=next_redo_offset,json=nextRedoOffset" json:"next_redo_offset,omitempty"`
 	// Set if the call has the stack RewindUndo.loss_frames, and the thread has no required redo step left.
 	CommitsRewind bool `protobuf:"varint,21,opt,name=commits_rewind,json=commitsRewind" json:"commits_rewind,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For a math function: the new Redo.number_offset, or 0.
+	NextNumberOffset uint64 `protobuf:"varint,22,opt,name=next_number_offset,json=nextNumberOffset" json:"next_number_offset,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CallRecord) Reset() {
@@ -2132,6 +2143,13 @@ func (x *CallRecord) GetCommitsRewind() bool {
 		return x.CommitsRewind
 	}
 	return false
+}
+
+func (x *CallRecord) GetNextNumberOffset() uint64 {
+	if x != nil {
+		return x.NextNumberOffset
+	}
+	return 0
 }
 
 // RedoRecord moves a redo step back into the history.
@@ -2913,14 +2931,15 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"PassRecord\x12.\n" +
 	"\x04pass\x18\x01 \x01(\v2\x1a.allstop.v1.BreakpointPassR\x04pass\x12'\n" +
-	"\x04line\x18\x02 \x01(\v2\x13.allstop.v1.LogLineR\x04line\"\xe9\x01\n" +
+	"\x04line\x18\x02 \x01(\v2\x13.allstop.v1.LogLineR\x04line\"\x8e\x02\n" +
 	"\x04Redo\x12+\n" +
 	"\x05steps\x18\x01 \x01(\v2\x15.allstop.v1.TieredLogR\x05steps\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12#\n" +
 	"\reffect_offset\x18\x03 \x01(\x04R\feffectOffset\x12#\n" +
 	"\rmessage_count\x18\x04 \x01(\x04R\fmessageCount\x12&\n" +
 	"\x0fhas_sleep_steps\x18\x14 \x01(\bR\rhasSleepSteps\x12*\n" +
-	"\x04undo\x18\x15 \x01(\v2\x16.allstop.v1.RewindUndoR\x04undo\"\xac\x03\n" +
+	"\x04undo\x18\x15 \x01(\v2\x16.allstop.v1.RewindUndoR\x04undo\x12#\n" +
+	"\rnumber_offset\x18\x16 \x01(\x04R\fnumberOffset\"\xac\x03\n" +
 	"\n" +
 	"RewindUndo\x12/\n" +
 	"\ahistory\x18\x01 \x01(\v2\x15.allstop.v1.TieredLogR\ahistory\x12$\n" +
@@ -2975,7 +2994,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\trecording\x18\x19 \x01(\v2\x1b.allstop.v1.ThreadRecordingR\trecording\x12+\n" +
 	"\x05spans\x18\x11 \x01(\v2\x15.allstop.v1.SpanBatchR\x05spans\x12(\n" +
 	"\x10saved_span_count\x18\x12 \x01(\x04R\x0esavedSpanCountB\x06\n" +
-	"\x04kind\"\xe2\x03\n" +
+	"\x04kind\"\x90\x04\n" +
 	"\n" +
 	"CallRecord\x123\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x15.allstop.v1.OperationR\toperation\x12-\n" +
@@ -2988,7 +3007,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x0esynced_digests\x18\b \x03(\fR\rsyncedDigests\x12!\n" +
 	"\fwarning_hash\x18\t \x01(\x06R\vwarningHash\x12(\n" +
 	"\x10next_redo_offset\x18\x14 \x01(\x04R\x0enextRedoOffset\x12%\n" +
-	"\x0ecommits_rewind\x18\x15 \x01(\bR\rcommitsRewind\"Z\n" +
+	"\x0ecommits_rewind\x18\x15 \x01(\bR\rcommitsRewind\x12,\n" +
+	"\x12next_number_offset\x18\x16 \x01(\x04R\x10nextNumberOffset\"Z\n" +
 	"\n" +
 	"RedoRecord\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.allstop.v1.HistoryStepR\x04step\x12\x1f\n" +

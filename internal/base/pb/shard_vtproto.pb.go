@@ -995,6 +995,13 @@ func (m *Redo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NumberOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NumberOffset))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Undo != nil {
 		size, err := m.Undo.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1769,6 +1776,13 @@ func (m *CallRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextNumberOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextNumberOffset))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.CommitsRewind {
 		i--
@@ -3068,6 +3082,9 @@ func (m *Redo) SizeVT() (n int) {
 		l = m.Undo.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.NumberOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NumberOffset))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3458,6 +3475,9 @@ func (m *CallRecord) SizeVT() (n int) {
 	}
 	if m.CommitsRewind {
 		n += 3
+	}
+	if m.NextNumberOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextNumberOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6469,6 +6489,25 @@ func (m *Redo) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NumberOffset", wireType)
+			}
+			m.NumberOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NumberOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8353,6 +8392,25 @@ func (m *CallRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CommitsRewind = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextNumberOffset", wireType)
+			}
+			m.NextNumberOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextNumberOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -320,6 +320,7 @@ func (m *Redo) CloneVT() *Redo {
 	r.MessageCount = m.MessageCount
 	r.HasSleepSteps = m.HasSleepSteps
 	r.Undo = m.Undo.CloneVT()
+	r.NumberOffset = m.NumberOffset
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -967,6 +968,9 @@ func (this *Redo) EqualVT(that *Redo) bool {
 		return false
 	}
 	if !this.Undo.EqualVT(that.Undo) {
+		return false
+	}
+	if this.NumberOffset != that.NumberOffset {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

@@ -1,6 +1,8 @@
 package interpreter
 
 import (
+	"encoding/binary"
+	"hash/fnv"
 	"maps"
 	"math"
 
@@ -33,12 +35,25 @@ func newMathModule() *starlarkstruct.Module {
 				if err != nil || !isFloat || t == nil {
 					return result, err
 				}
-				outcome, err := t.callHost(&pb.Request{Kind: &pb.Request_RecordNumber{RecordNumber: math.Float64bits(float64(number))}})
+				kind := &pb.Request_RecordNumber{RecordNumber: math.Float64bits(float64(number))}
+				outcome, err := t.callHost(&pb.Request{Kind: kind, MathCallHash: hashMathCall(name, c.arguments)})
 				return starlark.Float(math.Float64frombits(outcome.GetNumber())), err
 			})
 		}
 	}
 	return &starlarkstruct.Module{Name: "math", Members: members}
+}
+
+// hashMathCall returns Request.math_call_hash. The function has accepted arguments, so they are numbers.
+func hashMathCall(name string, arguments starlark.Tuple) uint64 {
+	key := []byte(name)
+	for _, argument := range arguments {
+		number, _ := starlark.AsFloat(argument)
+		key = binary.BigEndian.AppendUint64(key, math.Float64bits(number))
+	}
+	hasher := fnv.New64a()
+	hasher.Write(key)
+	return hasher.Sum64()
 }
 
 // recordNumber returns what the same call of top-level code returned in the program's first run. In that run it is number.

@@ -12,22 +12,41 @@ const reservationSliceCount = 100
 // reservation is the part of the budget that one task holds or waits for.
 type reservation struct {
 	task             *Task
+	queue            *reservationQueue
 	size, sliceCount int
 	isGranted        bool
 }
 
+// reservationQueue grants reservations in order within memoryBudget.
+type reservationQueue struct {
+	memoryBudget, reservedSize int
+	pendingReservations        []*reservation
+}
+
 // ReserveMemory adds size bytes to the task's reservation. The task must not use them until HasReservedMemory
 // returns true, which it learns through its retry function. A granted reservation grows without a wait, so no deadlock is possible.
-func (t *Task) ReserveMemory(size int) {
-	s := t.scheduler
+func (t *Task) ReserveMemory(size int) { t.reserveInQueue(&t.scheduler.reservations, size) }
+
+// ReserveBackgroundMemory is ReserveMemory for a task that keeps running during a stop. Its budget is separate, since stopped tasks release nothing.
+func (t *Task) ReserveBackgroundMemory(size int) {
+	t.reserveInQueue(&t.scheduler.backgroundReservations, size)
+}
+
+// reserveInQueue ignores queue if the task has a reservation.
+func (t *Task) reserveInQueue(queue *reservationQueue, size int) {
 	if t.reservation == nil {
-		t.reservation = &reservation{task: t}
-		s.pendingReservations = append(s.pendingReservations, t.reservation)
+		t.reservation = &reservation{task: t, queue: queue}
+		queue.pendingReservations = append(queue.pendingReservations, t.reservation)
 	}
 	if t.reservation.size += size; t.reservation.isGranted {
-		s.reservedSize += size
+		t.reservation.queue.reservedSize += size
 	}
-	s.grantReservations()
+	t.reservation.queue.grantReservations()
+}
+
+// HasBackgroundReservation reports whether the task's reservation began with ReserveBackgroundMemory.
+func (t *Task) HasBackgroundReservation() bool {
+	return t.reservation != nil && t.reservation.queue == &t.scheduler.backgroundReservations
 }
 
 // HasReservedMemory reports whether the task's reservation has been granted.
@@ -35,11 +54,14 @@ func (t *Task) HasReservedMemory() bool { return t.reservation != nil && t.reser
 
 // ReleaseMemory ends or withdraws the task's reservation, if it has one.
 func (t *Task) ReleaseMemory() {
-	if t.HasReservedMemory() {
-		t.scheduler.reservedSize -= t.reservation.size
+	released := t.reservation
+	if released == nil {
+		return
 	}
-	t.reservation = nil
-	t.scheduler.grantReservations()
+	if t.reservation = nil; released.isGranted {
+		released.queue.reservedSize -= released.size
+	}
+	released.queue.grantReservations()
 }
 
 // AgeReservation is called after each time slice.
@@ -52,17 +74,17 @@ func (t *Task) AgeReservation() {
 	}
 }
 
-func (s *Scheduler) grantReservations() {
-	for len(s.pendingReservations) > 0 {
-		next := s.pendingReservations[0]
+func (q *reservationQueue) grantReservations() {
+	for len(q.pendingReservations) > 0 {
+		next := q.pendingReservations[0]
 		isWithdrawn := next.task.reservation != next
-		if !isWithdrawn && s.reservedSize > 0 && s.reservedSize+next.size > s.memoryBudget {
+		if !isWithdrawn && q.reservedSize > 0 && q.reservedSize+next.size > q.memoryBudget {
 			return
 		}
-		s.pendingReservations[0], s.pendingReservations = nil, s.pendingReservations[1:]
+		q.pendingReservations[0], q.pendingReservations = nil, q.pendingReservations[1:]
 		if !isWithdrawn {
 			next.isGranted = true
-			s.reservedSize += next.size
+			q.reservedSize += next.size
 			next.task.retry()
 		}
 	}

@@ -30,16 +30,16 @@ type Scheduler struct {
 	pendingStarts []*Task
 	startingCount int
 
-	memoryBudget, reservedSize int
-	pendingReservations        []*reservation
+	reservations, backgroundReservations reservationQueue
 
 	// busyTime is the time for which tasks have held permits since measurementTime. Both are on the clock of pool.
 	busyTime, measurementTime atomic.Int64
 }
 
-// New returns a halted scheduler. Tasks release lock while they wait. memoryBudget bounds their reservations, in bytes.
+// New returns a halted scheduler. Tasks release lock while they wait. memoryBudget bounds their reservations, in bytes, and again those in the background.
 func New(lock sync.Locker, pool *Pool, memoryBudget int) *Scheduler {
-	s := &Scheduler{lock: lock, pool: pool, permits: make(chan permitGrant, len(pool.permits)), stopping: make(latch), halted: make(latch), memoryBudget: memoryBudget}
+	s := &Scheduler{lock: lock, pool: pool, permits: make(chan permitGrant, len(pool.permits)), stopping: make(latch), halted: make(latch)}
+	s.reservations.memoryBudget, s.backgroundReservations.memoryBudget = memoryBudget, memoryBudget
 	for range pool.permits {
 		s.permits <- permitGrant{}
 	}

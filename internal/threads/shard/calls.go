@@ -56,6 +56,9 @@ func (s *state) applyCall(thread *pb.ThreadImage, call *pb.CallRecord) {
 	if call.Outcome.GetError() == "" {
 		s.applyEffect(thread, call, step)
 	}
+	if call.NextNumberOffset != 0 {
+		thread.Redo.NumberOffset = call.NextNumberOffset
+	}
 	if call.CommitsRewind {
 		s.commitRewind(thread)
 	}

@@ -22,6 +22,11 @@ func HashWarning(thread *pb.ThreadImage, text []byte) (hash uint64, isRepeated b
 	return hash, slices.Contains(thread.Printed, hash)
 }
 
+// IsLineRepeated reports whether an earlier run of thread has printed text, so that the log would not get it again.
+func IsLineRepeated(thread *pb.ThreadImage, text []byte) bool {
+	return slices.Contains(thread.Printed, hashText(text))
+}
+
 // recordPrintedHash notes that thread prints the line or warning with hash, and reports whether an earlier run has emitted it.
 func recordPrintedHash(thread *pb.ThreadImage, hash uint64) (isRepeated bool) {
 	if isRepeated = removePrintedHash(thread, hash); !isRepeated && CanUndoRewind(thread) {

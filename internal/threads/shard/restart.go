@@ -50,7 +50,7 @@ func FindRedoStep(thread *pb.ThreadImage, operation pb.Operation, reader *tiered
 			return nil, err
 		}
 		switch {
-		case !hasEffects && step.Message == nil:
+		case !hasEffects && step.Message == nil, step.Operation == pb.Operation_OPERATION_MATH:
 		case step.Operation == operation, isRequiredInRedo(step.Operation) && isOrderedInRedo(operation):
 			return &pb.RedoRecord{Step: step, NextOffset: offset}, nil
 		// A command that the earlier attempt did not run must not skip the times that the thread has yet to read.

@@ -25,7 +25,7 @@ func PlanRewind(thread *pb.ThreadImage, rewind *pb.RewindRecord, store tieredlog
 		case step.Outcome.GetError() != "":
 		case step.Operation == pb.Operation_OPERATION_RUN_COMMAND:
 			err = appendRedoStep(redo, newCommandRedoStep(step), store)
-		case step.Operation == pb.Operation_OPERATION_SLEEP_MS && redo.HasSleepSteps:
+		case step.Operation == pb.Operation_OPERATION_SLEEP_MS && redo.HasSleepSteps, step.Operation == pb.Operation_OPERATION_MATH:
 			err = appendRedoStep(redo, step, store)
 		case isRequiredInRedo(step.Operation) || isOptionalInRedo(step.Operation):
 			err = appendRedoStep(redo, step, store)

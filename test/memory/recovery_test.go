@@ -1,0 +1,74 @@
+package memory_test
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"allstop/test/dapclient"
+	"allstop/test/harness"
+	"allstop/test/harness/e2e"
+	"allstop/test/harness/knownbug"
+)
+
+// killWorkersInStop runs the function work of source in 60 threads, each once the previous one has sent a message. It then stops
+// the build and kills a node of theirs. isRecovered reports whether a refresh gives a complete stop, and finishBuild requires its success.
+func killWorkersInStop(t *testing.T, memoryLimit, source string) (isRecovered func() bool, finishBuild func()) {
+	t.Setenv("GOMEMLIMIT", memoryLimit)
+	cluster, gatePath := harness.StartCluster(t, 4), filepath.Join(t.TempDir(), "go")
+	build := cluster.SubmitProgram(e2e.WaitForFileFunction+source+`
+def main():
+    threads = []
+    for _ in range(60):
+        threads.append(spawn_thread(work, get_current_thread(), labels = {"os": "linux"}))
+        receive_message()
+    print("ready")
+    wait_for_file(get_param("gate"))
+    for thread in threads:
+        send_message(thread, None)
+        join_thread(thread)
+`, "gate="+gatePath)
+	cluster.WaitForLog(build, "ready")
+	node := e2e.FindThread(t, cluster.PauseBuild(build), "work").Node
+	cluster.KillMember(node)
+	isRecovered = func() bool {
+		cluster.RunAllstop("refresh", build).RequireSuccess(t)
+		snapshot := cluster.InspectBuild(build)
+		return snapshot.Complete && !slices.ContainsFunc(snapshot.Threads, func(thread dapclient.Thread) bool { return thread.Node == node })
+	}
+	return isRecovered, func() {
+		e2e.CreateFile(t, gatePath)
+		cluster.RunAllstop("resume", build).RequireSuccess(t)
+		e2e.RequireResult(t, `null`, cluster.WaitForBuild(build))
+	}
+}
+
+func TestRecoveredThreadsWithLargeTemporariesCompleteAStop(t *testing.T) {
+	isRecovered, finishBuild := killWorkersInStop(t, "3GiB", `
+def work(parent):
+    send_message(parent, (lambda: len("a" * 10000000))())
+    receive_message()
+`)
+	harness.WaitUntil(t, "the stop is complete after the recovery", isRecovered)
+	finishBuild()
+}
+
+// The replay ends at the last call of each thread, where its value was still alive. Together these values exceed the heap.
+func TestRecoveredThreadsThatDroppedALargeValueCompleteAStop(t *testing.T) {
+	isRecovered, finishBuild := killWorkersInStop(t, "320MiB", `
+def send_length(parent):
+    text = "a" * 10000000
+    send_message(parent, len(text))
+    pass
+def work(parent):
+    send_length(parent)
+    receive_message()
+`)
+	isComplete := false
+	for deadline := time.Now().Add(10 * time.Second); !isComplete && time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+		isComplete = isRecovered()
+	}
+	finishBuild()
+	knownbug.AllowFailure(t, "core-61", true, isComplete)
+}
