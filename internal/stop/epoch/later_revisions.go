@@ -88,8 +88,7 @@ func rejectViolators(r, previous *revision, nodes []revisionNode) (rejected bool
 // isImprovedBy reports whether a refresh should show the member's report for node.
 func (r *revision) isImprovedBy(node *revisionNode, m *member) bool {
 	return m.nodeIncarnation == node.nodeIncarnation && m.report != nil &&
-		(node.state != stateStopped || m.report.UnconfirmedCount < node.report.UnconfirmedCount || r.addsRecoveredShard(node, m.report)) &&
-		!r.usesAddedShard(m.report)
+		(node.state != stateStopped || m.report.UnconfirmedCount < node.report.UnconfirmedCount || r.addsRecoveredShard(node, m.report)) && !r.usesAddedShard(m.report)
 }
 
 // addsRecoveredShard reports whether a later report of node has a shard that node was still restoring when r was merged.
