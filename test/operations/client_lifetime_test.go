@@ -3,12 +3,10 @@ package operations_test
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 // startAttachedRun returns once the build of source, which must be the first one of the pool, exists.
@@ -38,8 +36,5 @@ func TestBuildEndsWithAClientThatTimedOutWithoutAMajority(t *testing.T) {
 	p.controllers[0].startProcess()
 	p.controllers[1].startProcess()
 	p.waitUntilHealthy()
-	for deadline := time.Now().Add(10 * time.Second); p.getBuild("b-1").State == "running" && time.Now().Before(deadline); {
-		time.Sleep(500 * time.Millisecond)
-	}
-	knownbug.ExpectFailure(t, "operator-54", "cancelled", p.getBuild("b-1").State)
+	harness.WaitUntil(t, "the build is cancelled", func() bool { return p.getBuild("b-1").State == "cancelled" })
 }
