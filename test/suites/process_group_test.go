@@ -28,6 +28,8 @@ func TestCTestTestIsNotAProcessGroupLeader(t *testing.T) {
 
 func TestCTestTestCanReturnToItsProcessGroup(t *testing.T) {
 	harness.SkipWithoutPrograms(t, "cc")
-	const setupScript = `echo 'int main(void) { int group_id = getpgrp(); return setpgid(0, 0) || setpgid(0, group_id); }' | cc -include unistd.h -xc -o ../program -`
-	newComparison(t).expectStatusMismatch("recheck-5", setupScript, "exec ../program", "passed")
+	const setupScript = `echo 'int main(void) { int group_id = getpgrp(); return setpgid(0, 0) || setpgid(0, group_id) || getsid(group_id) < 0; }' | cc -include unistd.h -xc -o ../program -`
+	log := newComparison(t).requireResultsOfCTest("", setupScript,
+		scriptTest{name: "remote", script: "exec ../program"}, scriptTest{name: "local", script: "exec ../program", properties: "FIXTURES_SETUP f"})
+	require.Contains(t, log, "remote: it ran on node-")
 }
