@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -82,4 +83,33 @@ def main():
     results = [run_command(["sh", "-c", "seq 9 > /dev/full; true"], cache = True) for _ in range(3)]
     return [int(run_command(argv).stdout.strip()), len([result for result in results if result.cached])]
 `), "[2, 0]")
+}
+
+func TestCommandIsRepeatedIfTheDiskWasFullWhileItRan(t *testing.T) {
+	p := startPool(t, poolOptions{nodeCount: 3})
+	p.nodes[2].moveToSmallDisk()
+	build := p.submitProgram(fmt.Sprintf(`
+SCRIPT = """
+wait_for_file() { until [ -e $1 ]; do sleep 0.05; done; }
+touch $0/started; wait_for_file $0/filled
+seq 5000 >table 2>/dev/null
+touch $0/written; wait_for_file $0/freed
+"""
+def generate(): return run_command(["sh", "-c", SCRIPT, %q], outputs = ["table"]).outputs["table"].size
+def main(): return join_thread(spawn_thread(generate, labels = {"name": "n2"}))
+`, p.directory))
+	waitForFile := func(name string) {
+		harness.WaitUntil(t, "the command has created "+name, func() bool { return unix.Access(p.getPath(name), unix.F_OK) == nil })
+	}
+	isImpaired := func() bool { return strings.Contains(p.runClient("nodes"), "the disk of "+p.nodes[2].getDataPath()) }
+	waitForFile("started")
+	p.nodes[2].fillDisk()
+	harness.WaitUntil(t, "the node is impaired", isImpaired)
+	require.NoError(t, os.WriteFile(p.getPath("filled"), nil, 0o644))
+	waitForFile("written")
+	harness.WaitUntil(t, "the node has measured the full disk", func() bool { return strings.Contains(p.nodes[2].readLog(), "disk is exhausted") })
+	p.nodes[2].removeBallast()
+	harness.WaitUntil(t, "the impairment has ended", func() bool { return !isImpaired() })
+	require.NoError(t, os.WriteFile(p.getPath("freed"), nil, 0o644))
+	p.requireResult(build, "23893")
 }

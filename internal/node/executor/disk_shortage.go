@@ -34,14 +34,14 @@ func (j *Job) HasFailed(result *pb.CommandResult) bool {
 	return describeFailure(j.Request, result) != ""
 }
 
-// checkIgnoredWriteErrors returns ENOSPC for a command that has exited with code 0 on a full disk, since it may have ignored
-// a failed write. If only its output indicates one, it sets job.mayBeTruncated.
+// checkIgnoredWriteErrors returns ENOSPC for a command that has exited with code 0 if the disk was full while it ran, since it
+// may have ignored a failed write. If only its output indicates one, it sets job.mayBeTruncated.
 func (e *Executor) checkIgnoredWriteErrors(job *Job, result *pb.CommandResult) error {
 	if result.ExitCode != 0 {
 		return nil
 	}
 	job.mayBeTruncated = hasNoSpaceMessage(result, nil)
-	if e.Shared.Health.IsDiskExhausted() || job.mayBeTruncated && e.Shared.Health.CheckDisk() {
+	if e.Shared.Health.WasDiskExhausted(job.startTime) || job.mayBeTruncated && e.Shared.Health.CheckDisk() {
 		return fmt.Errorf("the command exited with code 0, but its outputs on node %s may be truncated: %w", e.Node.Peer.Name, syscall.ENOSPC)
 	}
 	return nil

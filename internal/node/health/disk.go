@@ -3,6 +3,7 @@ package health
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -30,6 +31,9 @@ type diskGuard struct {
 	killCount atomic.Int64
 	// refusalEndTime is when the last ReportRefusedWrite expires.
 	refusalEndTime time.Time
+	// isExhausted is the last result of measureExhaustion, and exhaustionTime is nil or when that was last true.
+	isExhausted    atomic.Bool
+	exhaustionTime atomic.Pointer[time.Time]
 
 	// reasonMutex guards shortage, and orders the calls of setImpairment. It is never held during an access to the disk.
 	reasonMutex sync.Mutex
@@ -57,6 +61,9 @@ func (m *Monitor) CheckDisk() bool {
 	defer m.disk.mutex.Unlock()
 	for {
 		reason := findDiskShortage(m.directory, m.isImpaired(kind))
+		if reason != "" {
+			m.measureExhaustion() // EnforceDiskLimit may free the space.
+		}
 		if reason == "" || !m.disk.runner.EnforceDiskLimit(computeBuildLimit(m.directory)) {
 			if reason == "" && time.Now().Before(m.disk.refusalEndTime) {
 				reason = "its disk has too little space for an artifact"
@@ -86,26 +93,43 @@ func (m *Monitor) HasSpace(size int64, keepsReserve bool) bool {
 	return (space.capacity == 0 || space.free >= neededSize) && inodes.free >= neededInodeCount
 }
 
-// IsDiskExhausted reports whether so little of the reserve is left that a small write may have failed.
-func (m *Monitor) IsDiskExhausted() bool {
+// WasDiskExhausted reports whether a small write may have failed, by a measurement now or by an earlier one after startTime.
+func (m *Monitor) WasDiskExhausted(startTime time.Time) bool {
+	m.measureExhaustion()
+	exhaustionTime := m.disk.exhaustionTime.Load()
+	return exhaustionTime != nil && !exhaustionTime.Before(startTime)
+}
+
+// measureExhaustion records whether so little of the reserve is left that a small write may fail.
+func (m *Monitor) measureExhaustion() {
 	const maxExhaustedSize, maxExhaustedInodeCount = 256 << 10, 16
 	if m.probe.isBlocked.Load() {
-		return false // statfs may block too.
+		return // statfs may block too.
 	}
 	space, inodes, _ := measureDisk(m.directory)
-	return space.isShort(maxExhaustedSize, false) || inodes.isShort(maxExhaustedInodeCount, false)
+	isExhausted := space.isShort(maxExhaustedSize, false) || inodes.isShort(maxExhaustedInodeCount, false)
+	if isExhausted {
+		m.disk.exhaustionTime.Store(new(time.Now()))
+	}
+	if !m.disk.isExhausted.Swap(isExhausted) && isExhausted {
+		slog.Warn("disk is exhausted; running commands may lose writes", "directory", m.directory)
+	}
 }
 
 func (m *Monitor) mayFillDisk() bool {
 	space, _, _ := measureDisk(m.directory)
-	return space.free < watchedFreeSize && !m.isImpaired(pb.ImpairmentKind_IMPAIRMENT_KIND_DISK)
+	return space.free < watchedFreeSize
 }
 
-// watchDisk checks the disk while commands run, until endTime or until it stays short.
+// watchDisk checks the disk while commands run, until endTime. Once it stays short, only its exhaustion is measured.
 func (m *Monitor) watchDisk(ctx context.Context, endTime time.Time) {
 	for time.Now().Before(endTime) && wakeup.SleepFor(ctx, diskWatchInterval) {
-		if m.disk.runner.GetSlotDemand() > 0 && m.CheckDisk() {
-			return
+		switch {
+		case m.disk.runner.GetSlotDemand() == 0:
+		case m.isImpaired(pb.ImpairmentKind_IMPAIRMENT_KIND_DISK):
+			m.measureExhaustion()
+		default:
+			m.CheckDisk()
 		}
 	}
 }
