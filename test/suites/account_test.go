@@ -37,7 +37,9 @@ func TestUnprivilegedUserHasNoFileCapabilitiesOnANode(t *testing.T) {
 }
 
 func TestFileOwnerOnANodeChangesNoOutcome(t *testing.T) {
-	newAccountComparison(t).expectStatusMismatch("clients-38", "", "test $(stat -c %u .) = 0", "failed")
+	harness.SkipWithoutPrograms(t, "cc")
+	const setupScript = `echo 'int main(void) { struct stat s; return stat(".", &s) || s.st_uid; }' | cc -include sys/stat.h -xc -o ../program -`
+	newAccountComparison(t).expectStatusMismatch("clients-38", setupScript, "../program", "failed")
 }
 
 func TestUserIDVariableOnANodeChangesNoOutcome(t *testing.T) {
@@ -66,5 +68,36 @@ func TestFileModeChangeOfARootUserChangesNoOutcome(t *testing.T) {
 }
 
 func TestRootUserCanWriteAReadOnlyFileOnANode(t *testing.T) {
-	newRootClientComparison(t).expectStatusMismatch("recheck-10", "echo 1 >template; chmod 444 template", "rm -f file; cp template file; ! echo 2 >file", "failed")
+	log := newRootClientComparison(t).requireResultsOfCTest("", "echo 1 >template; chmod 444 template; cp template existing",
+		scriptTest{name: "copy", script: "rm -f file; cp template file; ! echo 2 >file"},
+		scriptTest{name: "existing", script: "echo 2 >existing"},
+		scriptTest{name: "access", script: "test -w template"},
+		scriptTest{name: "unreadable", script: "rm -f secret; umask 777; echo 1 >secret; cat secret && rm -f secret || ! rm -f secret"},
+		scriptTest{name: "read_access", script: `d=$(mktemp -d); trap 'rm -rf $d' EXIT; umask 577; : >$d/file; test -r $d/file`},
+		scriptTest{name: "directory", script: "rm -rf locked; mkdir -m 555 locked; touch locked/file"},
+		scriptTest{name: "temporary", script: `d=$(mktemp -d); trap 'rm -rf $d' EXIT; cp template $d; echo 2 | tee $d/template`},
+		scriptTest{name: "ordinary", script: `d=$(mktemp -d); cp template $d; cat $d/template; rm -rf $d`})
+	require.Contains(t, log, "ordinary: it ran on node-")
+}
+
+func TestFileModeChangeInALibraryChangesNoOutcome(t *testing.T) {
+	harness.SkipWithoutPrograms(t, "c++")
+	const setupScript = `echo 'int main() {
+		fclose(fopen("file", "w"));
+		std::filesystem::permissions("file", std::filesystem::perms::owner_read);
+		return !!fopen("file", "w");
+	}' | c++ -std=c++17 -include filesystem -include cstdio -xc++ -o ../program -`
+	newRootClientComparison(t).requireResultsOfCTest("", setupScript, scriptTest{name: "unit", script: "../program"})
+}
+
+func TestPrivilegedFunctionOfARootUserChangesNoOutcome(t *testing.T) {
+	harness.SkipWithoutPrograms(t, "cc")
+	const setupScript = `echo 'int main(void) { return !setgid(1); }' | cc -include unistd.h -xc -o ../program -`
+	newRootClientComparison(t).requireResultsOfCTest("", setupScript, scriptTest{name: "unit", script: "../program"})
+}
+
+func TestPrivilegedSystemCallOfARootUserChangesNoOutcome(t *testing.T) {
+	harness.SkipWithoutPrograms(t, "cc")
+	const setupScript = `echo 'int main(void) { return !syscall(SYS_setgid, 1); }' | cc -include unistd.h -include sys/syscall.h -xc -o ../program -`
+	newRootClientComparison(t).expectStatusMismatch("recheck-10", setupScript, "../program", "failed")
 }

@@ -226,7 +226,8 @@ func (s *Session) HandlePath(tid int, name string, effect intercept.Effect) erro
 		return err
 	}
 	e, err := s.observePath(tid, name, effect)
-	if err = cmp.Or(err, s.countCall(), s.checkRename(e, effect), s.checkDirectoryMode(e), s.checkTemporaryPath(e, effect)); err != nil && s.ctx.Err() == nil {
+	err = cmp.Or(err, s.countCall(), s.checkRename(e, effect), s.checkDirectoryMode(e), s.checkTemporaryPath(e, effect), s.checkRootPermissions(tid, e, effect))
+	if err != nil && s.ctx.Err() == nil {
 		s.failCommand(err)
 	}
 	return err
