@@ -8,8 +8,12 @@ Ids: K33. Tier 3. Status: open
 
 **Cause** A core file is matched with its command by the process group, which `timeout` changes. Its other ids are those of processes that have exited, or are shared by all commands of the client.
 
-**Fix** None was attempted. A marker in the environment would differ from Ninja, and a match by time could show the crash of another command.
+**Fix** None. A marker in the environment would differ from Ninja, and a match by time could show the crash of another command. A core file has the ids of its process, parent, group and session, but no ancestry, and another session for each command would take away the terminal that Ninja leaves it.
 
-No exact match exists for an unobserved command: a core file has the ids of its process, parent, group and session, but no ancestry. Another session for each command would take away the terminal that Ninja leaves it. Of two crashes with one file name the kernel keeps one file, and it refuses the user's signals to a process of root.
+An independent model checked the earlier claim that no fix exists, and found that it holds only in part:
+
+- **`timeout`.** The supervisor can sample the process groups of its descendants. A trial build did that every 100 ms. A crash after 300 ms then had a stack in 5 of 5 builds, and one at once or after 50 ms in 0 of 5. It was not kept: it adds a timer to every local command, makes the stack depend on scheduling, and a sampled id can be reused by another command. `restart` of the edge traces it instead.
+- **Two crashes.** A hard link made between them kept both core files, outside Allstop. Watching the directory could thus save all but nearly simultaneous ones. That was not tried in Allstop.
+- **`sudo`.** The kernel refuses the user's signals and `ptrace` for a process of root. The freezer of a delegated cgroup needs neither, and was not tested.
 
 **Test** `TestLocalCrashUnderTimeoutHasStack` in `test/native`, as an expected failure.

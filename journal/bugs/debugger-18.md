@@ -14,4 +14,8 @@ Ids: debugger-18. Tier 2. Status: partly fixed (an undeclared file that the comm
 
 **Cost** The export of a command in a tree now has the whole tree.
 
-**What is left** Nobody knows which files the command would have read, so a complete export needs the whole project as it was then. The client has usually exited by the time of the export, and sending all files in advance would break the promise that it sends only needed ones. `TestExportHasUndeclaredFileThatTheCommandHadNotRead` in `test/native` shows it, as an expected failure.
+**What is left** Nobody knows which files the command would have read, so a complete export needs the whole project as it was then. After the build has ended, the client has exited, and sending all files in advance would break the promise that it sends only needed ones.
+
+An independent model read this argument, and found that it holds only for ended builds. The client of a frozen test is alive, so there only that promise is in the way, and an export on the client's machine could copy the project locally. That was not tried.
+
+`TestExportHasUndeclaredFileThatTheCommandHadNotRead` in `test/native` shows it, as an expected failure.

@@ -1,5 +1,5 @@
 # operator-52: one full disk gave a successful build with a truncated output
-Ids: operator-52. Tier 1. Status: partly fixed (not if the command hides the error and the disk has room when it ends)
+Ids: operator-52. Tier 1. Status: partly fixed (not if the command hides the error and no measurement has found the disk full)
 
 **Found by** an independent model that tested disks, drains and access.
 
@@ -9,8 +9,10 @@ Ids: operator-52. Tier 1. Status: partly fixed (not if the command hides the err
 
 **Fix.** Before it stores or caches any output of a command with exit code 0, the node checks whether its disk is exhausted, or is short while the command has printed the text of ENOSPC. The command then ends with ENOSPC, so its thread moves and repeats it, and a Ninja edge or test runs on the client. With that text on a disk that has room, the command is repeated once and not cached.
 
-**Open.** If a command discards the error message, and the disk has room again at its end, the node has no evidence, and accepts and may cache the result. It would have to trace the result of every write, which was not attempted.
+A later change covers a disk that has room again at the command's end. While it has under 4 GiB free, the node already measured it every 10 ms. It now keeps the time of the last exhaustion, also while it is impaired, and treats each command that was running then in the same way.
 
-**Test.** `TestCommandThatIgnoresAFullDiskYieldsNoTruncatedOutput`, `TestCommandThatReportsNoSpaceAndSucceedsIsRepeatedAndNotCached`, and the expected failure `TestSilentWriteErrorThatLeavesFreeSpaceIsNoticed` (test/operations).
+**Open.** A refused `fallocate` uses no space, and a shortage can lie between two measurements. If the command also discards the error message, the node has no evidence, and accepts and may cache the result. It would have to trace the result of every write, which was not attempted.
 
-**Cost.** One `statfs` for each command. A successful command that prints that text runs twice. One that ends with under 256 KiB or 16 inodes free fails if no other node can take it.
+**Test.** `TestCommandThatIgnoresAFullDiskYieldsNoTruncatedOutput`, `TestCommandThatReportsNoSpaceAndSucceedsIsRepeatedAndNotCached`, `TestCommandIsRepeatedIfTheDiskWasFullWhileItRan`, and the expected failure `TestSilentWriteErrorThatLeavesFreeSpaceIsNoticed` (test/operations).
+
+**Cost.** One `statfs` for each command. A successful command that prints that text, or during which the disk was full, runs again. One that ends with under 256 KiB or 16 inodes free fails if no other node can take it.

@@ -11,6 +11,7 @@ Ids: recheck-1. Tier 2. Status: open
 **Fix.** None. `--env` sends the variable. The earlier fix stays, because without it a test that does depend on the variable passes although it should fail.
 
 **Why no complete fix exists.** The file that mentions the variable may be opened after the first request. The client then has four choices: accept the run, which is the wrong pass of [review-1](review-1.md); repeat it, which repeats its requests; have sent the variable, which may be a secret; or report that it has no verdict, as it does.
+An independent model read this argument, and found that it holds for a complete fix. The choice among the four is a policy, however: a test that fails after using the network is repeated, with its requests. There both runs are reported, whereas here a run that had passed would be discarded.
 Telling a mention from a use is the undecidable question of review-1.
 
 **Test.** `TestLabelledTestWithASocketPassesBesideAnUnusedVariable` is expected to fail.

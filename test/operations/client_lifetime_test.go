@@ -1,12 +1,15 @@
 package operations_test
 
 import (
+	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
+	"allstop/test/harness/knownbug"
 )
 
 // startAttachedRun returns once the build of source, which must be the first one of the pool, exists.
@@ -37,4 +40,23 @@ func TestBuildEndsWithAClientThatTimedOutWithoutAMajority(t *testing.T) {
 	p.controllers[1].startProcess()
 	p.waitUntilHealthy()
 	harness.WaitUntil(t, "the build is cancelled", func() bool { return p.getBuild("b-1").State == "cancelled" })
+}
+
+func TestBuildEndsWithAClientThatWasKilledDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	p := startPool(t, poolOptions{nodeCount: 2})
+	program := harness.WriteProgram(t, `def main(): run_command(["sleep", "900"])`)
+	client := exec.CommandContext(harness.NewContext(t), harness.GetBinary(), "run", program, "--config", p.getPath("operator.credentials"))
+	require.NoError(t, client.Start())
+	harness.WaitUntil(t, "the build exists", func() bool { return strings.Contains(p.runClient("ps"), "b-1") })
+	p.controllers[0].killProcess()
+	require.NoError(t, client.Process.Kill())
+	require.Error(t, client.Wait())
+	time.Sleep(5 * time.Second) // The watchdog gives up after 2 s without a connection.
+	p.controllers[0].startProcess()
+	p.waitUntilHealthy()
+	for deadline := time.Now().Add(10 * time.Second); p.getBuild("b-1").State == "running" && time.Now().Before(deadline); {
+		time.Sleep(500 * time.Millisecond)
+	}
+	knownbug.AllowFailure(t, "operator-54", "cancelled", p.getBuild("b-1").State)
 }
