@@ -35,8 +35,29 @@ func TestTemporaryFileOfAFailedTestReachesTheClient(t *testing.T) {
 	c := newComparison(t)
 	temporaryDirectory := c.createProject(nil, "true")
 	c.variables = append(c.variables, "TMPDIR="+temporaryDirectory)
-	statuses, log := c.runOnPool(c.createCMakeProject("", "", scriptTest{name: "unit", script: `! echo leak >"$TMPDIR/report"`}))
-	require.Equal(t, map[string]string{"unit": "failed"}, statuses, log)
+	const script = `cd "$TMPDIR"; mkdir -m 700 logs; echo leak >logs/report; : >empty; ln -s "$TMPDIR/logs" latest; mkfifo pipe; false`
+	statuses, log := c.runOnPool(c.createCMakeProject("", "", scriptTest{name: "unit", script: script},
+		scriptTest{name: "inverted", script: `echo 1 >"$TMPDIR/inverted"`, properties: "WILL_FAIL TRUE"}))
+	require.Equal(t, map[string]string{"unit": "failed", "inverted": "failed"}, statuses, log)
+	require.Contains(t, log, "unit: it ran on node-")
+	for name, expected := range map[string]string{"latest/report": "leak\n", "empty": "", "inverted": "1\n"} {
+		content, err := os.ReadFile(temporaryDirectory + "/" + name)
+		require.NoError(t, err, log)
+		require.Equal(t, expected, string(content))
+	}
+	info, err := os.Stat(temporaryDirectory + "/logs")
+	require.NoError(t, err)
+	require.Equal(t, os.ModeDir|0o700, info.Mode())
+}
+
+func TestTemporaryFileOfALabelledTestWithASocketReachesTheClient(t *testing.T) {
+	c := newComparison(t)
+	temporaryDirectory := c.createProject(nil, "true")
+	c.variables = append(c.variables, "TMPDIR="+temporaryDirectory)
+	readNumber, _ := startCountingServer(t)
+	directory := c.createCMakeProject("", "", scriptTest{name: "unit", script: "echo " + readNumber + `; echo leak >"$TMPDIR/report"`})
+	statuses, log := c.runOnPool(directory, "--label", "os=linux")
+	require.Equal(t, map[string]string{"unit": "passed"}, statuses, log)
 	_, err := os.Stat(temporaryDirectory + "/report")
 	knownbug.ExpectFailure(t, "clients-37", true, err == nil)
 }

@@ -1110,15 +1110,19 @@ type FileReport struct {
 	UsedNetwork bool `protobuf:"varint,21,opt,name=used_network,json=usedNetwork" json:"used_network,omitempty"`
 	// The result's stdout has this many bytes of the command's stdout, and then its stderr, unless the two were merged.
 	StdoutSize uint32 `protobuf:"varint,30,opt,name=stdout_size,json=stdoutSize" json:"stdout_size,omitempty"`
-	// Set if the command has left a process, or a file in its TMPDIR. The node has discarded both.
+	// Set if the command has left a process, or a file in its TMPDIR.
 	HasLeftState bool `protobuf:"varint,31,opt,name=has_left_state,json=hasLeftState" json:"has_left_state,omitempty"`
 	// The entries of its TMPDIR that a test has looked up or created.
 	TemporaryNames [][]byte `protobuf:"bytes,32,rep,name=temporary_names,json=temporaryNames" json:"temporary_names,omitempty"`
 	// The account under which the command has run.
-	UserId        uint32 `protobuf:"varint,33,opt,name=user_id,json=userId" json:"user_id,omitempty"`
-	GroupId       uint32 `protobuf:"varint,34,opt,name=group_id,json=groupId" json:"group_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UserId  uint32 `protobuf:"varint,33,opt,name=user_id,json=userId" json:"user_id,omitempty"`
+	GroupId uint32 `protobuf:"varint,34,opt,name=group_id,json=groupId" json:"group_id,omitempty"`
+	// What a test that has not used the network has left in its TMPDIR, parents first. Each path follows that of TMPDIR.
+	TemporaryFiles []*FileFact `protobuf:"bytes,35,rep,name=temporary_files,json=temporaryFiles" json:"temporary_files,omitempty"`
+	// If not empty, why temporary_files is incomplete.
+	TemporaryFilesError string `protobuf:"bytes,36,opt,name=temporary_files_error,json=temporaryFilesError" json:"temporary_files_error,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *FileReport) Reset() {
@@ -1240,6 +1244,20 @@ func (x *FileReport) GetGroupId() uint32 {
 		return x.GroupId
 	}
 	return 0
+}
+
+func (x *FileReport) GetTemporaryFiles() []*FileFact {
+	if x != nil {
+		return x.TemporaryFiles
+	}
+	return nil
+}
+
+func (x *FileReport) GetTemporaryFilesError() string {
+	if x != nil {
+		return x.TemporaryFilesError
+	}
+	return ""
 }
 
 // FileState is what a client keeps about its files between builds. The file holds it as one Zstandard frame.
@@ -1501,7 +1519,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\aanswers\x18\x01 \x03(\fR\aanswers\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12\x1d\n" +
 	"\n" +
-	"log_length\x18\x03 \x01(\rR\tlogLength\"\xda\x03\n" +
+	"log_length\x18\x03 \x01(\rR\tlogLength\"\xcd\x04\n" +
 	"\n" +
 	"FileReport\x12'\n" +
 	"\x0ffallback_reason\x18\x01 \x01(\tR\x0efallbackReason\x12\x1b\n" +
@@ -1518,7 +1536,9 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x0ehas_left_state\x18\x1f \x01(\bR\fhasLeftState\x12'\n" +
 	"\x0ftemporary_names\x18  \x03(\fR\x0etemporaryNames\x12\x17\n" +
 	"\auser_id\x18! \x01(\rR\x06userId\x12\x19\n" +
-	"\bgroup_id\x18\" \x01(\rR\agroupId\"\x99\x01\n" +
+	"\bgroup_id\x18\" \x01(\rR\agroupId\x12=\n" +
+	"\x0ftemporary_files\x18# \x03(\v2\x14.allstop.v1.FileFactR\x0etemporaryFiles\x122\n" +
+	"\x15temporary_files_error\x18$ \x01(\tR\x13temporaryFilesError\"\x99\x01\n" +
 	"\tFileState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12,\n" +
@@ -1596,13 +1616,14 @@ var file_allstop_v1_user_files_proto_depIdxs = []int32{
 	2,  // 11: allstop.v1.FileAnswer.facts:type_name -> allstop.v1.FileFact
 	4,  // 12: allstop.v1.FileAnswer.filters:type_name -> allstop.v1.NameFilter
 	2,  // 13: allstop.v1.FileReport.changes:type_name -> allstop.v1.FileFact
-	14, // 14: allstop.v1.FileState.files:type_name -> allstop.v1.HashedFile
-	15, // 15: allstop.v1.HashedFile.artifact:type_name -> allstop.v1.ArtifactRef
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	2,  // 14: allstop.v1.FileReport.temporary_files:type_name -> allstop.v1.FileFact
+	14, // 15: allstop.v1.FileState.files:type_name -> allstop.v1.HashedFile
+	15, // 16: allstop.v1.HashedFile.artifact:type_name -> allstop.v1.ArtifactRef
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_user_files_proto_init() }

@@ -24,6 +24,7 @@ import (
 	"allstop/internal/base/filestamp"
 	"allstop/internal/base/keyvalue"
 	"allstop/internal/base/pb"
+	"allstop/internal/build/outputdownload"
 	"allstop/internal/build/poolsession"
 	"allstop/internal/build/projectroots"
 	"allstop/internal/build/testsuite"
@@ -67,6 +68,7 @@ type Executor struct {
 	// hasRunLocally and followsLocalTest have the same index. The latter has the result of dependsOnLocalTest.
 	hasRunLocally, followsLocalTest []atomic.Bool
 	startTime                       time.Time
+	temporaryFiles                  outputdownload.TemporaryFileInstaller
 }
 
 // NewExecutor returns an executor that has not connected to anything.
@@ -369,6 +371,9 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 			return run, err
 		}
 		return nil, err
+	}
+	if verification.HasLeftState {
+		attempts.InstallTemporaryFiles(ctx, verification, &r.executor.temporaryFiles)
 	}
 	r.ExplainRun(ctx, "it ran on %s", call.Node)
 	return run, nil

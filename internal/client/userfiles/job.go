@@ -196,10 +196,12 @@ type Verification struct {
 	UsedPaths, UsedDirectories, MissedPaths []string
 	// Listings are the facts of the directories that it listed.
 	Listings []*pb.FileFact
-	// The next five are as in pb.FileReport.
+	// The next seven are as in pb.FileReport.
 	IsSignaled, UsedNetwork, HasLeftState bool
 	StdoutSize                            int
 	TemporaryNames                        [][]byte
+	TemporaryFiles                        []*pb.FileFact
+	TemporaryFilesError                   string
 	// HasOtherAccount is set if the command's uid or gid was not that of the client.
 	HasOtherAccount bool
 
@@ -247,6 +249,7 @@ func (j *Job) VerifyReport(encoded []byte) (*Verification, error) {
 	}
 	v.Time, v.IsSignaled, v.UsedNetwork = time.Unix(0, j.outputTimeNs), report.IsSignaled, report.UsedNetwork
 	v.HasLeftState, v.StdoutSize, v.TemporaryNames = report.HasLeftState, int(report.StdoutSize), report.TemporaryNames
+	v.TemporaryFiles, v.TemporaryFilesError = report.TemporaryFiles, report.TemporaryFilesError
 	v.HasOtherAccount = report.UserId != uint32(os.Geteuid()) || report.GroupId != uint32(os.Getegid())
 	v.server, v.factIDs = j.server, report.FactIds
 	slices.Sort(v.factIDs)

@@ -134,6 +134,9 @@ func (c *Command) HasTemporaryFiles() bool {
 	return err != nil || len(entries) > 0
 }
 
+// GetTemporaryPath returns the agent's path of the command's default TMPDIR.
+func (c *Command) GetTemporaryPath() string { return c.directory.GetTemporaryPath() }
+
 // GetVisibleDirectory returns the path under which the command sees GetDirectory.
 func (c *Command) GetVisibleDirectory() string {
 	return c.directory.GetView(c.group.runner.DescribeSandbox().IsIsolated).WorkPath

@@ -26,6 +26,9 @@ type userRun struct {
 	isSignaled, hasLeftState bool
 	session                  *fileview.Session
 	outputs                  *actioncache.Outputs
+	// temporaryFiles and temporaryFilesErr are the results of StoreTemporaryFiles, if hasLeftState is set.
+	temporaryFiles    []*pb.FileFact
+	temporaryFilesErr error
 }
 
 // runOnUserFiles runs job on the files of its client. If the command cannot run on this node, the reason
@@ -59,7 +62,9 @@ func (e *Executor) runOnUserFiles(ctx context.Context, job *Job) (*pb.CommandRes
 		}
 		report.FallbackReason = err.Error()
 	} else if report.IsSignaled = run.isSignaled; run.outputs != nil && (result.ExitCode == 0 || run.files.Hints.IsTest) {
-		report.Changes = run.outputs.Changes
+		if report.Changes, report.TemporaryFiles = run.outputs.Changes, run.temporaryFiles; run.temporaryFilesErr != nil {
+			report.TemporaryFilesError = run.temporaryFilesErr.Error()
+		}
 	}
 	report.HasLeftState, report.StdoutSize = run.hasLeftState, uint32(len(result.Stdout))
 	result.Stdout, result.Stderr, result.Report = append(result.Stdout, result.Stderr...), nil, userfilecache.EncodeMessage(report)
@@ -137,6 +142,9 @@ func (e *Executor) storeUserChanges(ctx context.Context, job *Job, process *comm
 	// A command whose files the node has removed has not succeeded.
 	if run.outputs, err = run.action.StoreOutputs(run.session, result.Stdout, e.storeFile); err == nil && !run.files.Hints.IsTest && process.GetDiskNotice() == "" && !job.mayBeTruncated {
 		run.action.AddResult(ctx, run.session, run.outputs, result)
+	}
+	if run.temporaryFiles, run.temporaryFilesErr = nil, nil; err == nil && run.hasLeftState {
+		run.temporaryFiles, run.temporaryFilesErr = run.session.StoreTemporaryFiles(process.GetTemporaryPath(), e.storeFile)
 	}
 	return cmp.Or(err, ctx.Err())
 }
