@@ -294,10 +294,28 @@ var cmakePatternToken = regexp.MustCompile(`(?s)\\.|\[\^?\]?[^\]]*\]|[{}]`)
 func compileCMakePattern(text string) (*regexp.Regexp, error) {
 	return regexp.Compile("(?s)" + cmakePatternToken.ReplaceAllStringFunc(widenBytes(text), func(token string) string {
 		if body, isBracket := strings.CutPrefix(token, "["); isBracket {
-			return "[" + strings.NewReplacer(`\`, `\\`, "[", `\[`).Replace(body)
+			return translateBracket(strings.TrimSuffix(body, "]"))
 		}
 		return regexp.QuoteMeta(strings.TrimPrefix(token, `\`))
 	}))
+}
+
+// translateBracket returns Go's form of the bracket expression with body. In CMake, the end of a range can also start another, as in [0-9-_].
+func translateBracket(body string) string {
+	class := []byte("[")
+	body, isNegated := strings.CutPrefix(body, "^")
+	if isNegated {
+		class = append(class, '^')
+	}
+	characters := []rune(body)
+	for index := 0; index < len(characters); index++ {
+		if characters[index] == '-' && index > 0 && index+1 < len(characters) {
+			class = fmt.Appendf(class, `\x{%x}-`, characters[index-1])
+			index++
+		}
+		class = fmt.Appendf(class, `\x{%x}`, characters[index])
+	}
+	return string(class) + "]"
 }
 
 // modifyEnvironment applies inherited, ENVIRONMENT, and then ENVIRONMENT_MODIFICATION.
