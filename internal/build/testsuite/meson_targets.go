@@ -20,7 +20,10 @@ func ListMesonTargets(ctx context.Context, selection Selection) (paths []string,
 	if err != nil {
 		return nil, err
 	}
-	var info struct{ Directories struct{ Build string } }
+	var info struct {
+		Directories struct{ Build string }
+		Version     struct{ Major, Minor int } `json:"meson_version"`
+	}
 	var targets []struct {
 		ID       string
 		Filename []string
@@ -48,6 +51,10 @@ func ListMesonTargets(ctx context.Context, selection Selection) (paths []string,
 		if paths[index], err = filepath.Rel(info.Directories.Build, path); err != nil {
 			return nil, err
 		}
+	}
+	// Without dependencies, Meson builds nothing since 1.7. Earlier versions build the default targets, as an empty result does.
+	if len(paths) == 0 && slices.Compare([]int{info.Version.Major, info.Version.Minor}, []int{1, 7}) >= 0 {
+		return []string{"build.ninja"}, nil
 	}
 	slices.Sort(paths)
 	return slices.Compact(paths), nil
