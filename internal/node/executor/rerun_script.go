@@ -38,6 +38,8 @@ for absent_path in {{quote .AbsentPaths}}; do
   fi
 done
 {{- end}}
+# Only the mounts need uid 0. A second user namespace gives the command your ids and permissions again.
+set -- unshare --map-user="$(id -u)" --map-group="$(id -g)" "$@"
 exec unshare --map-root-user --mount sh -euc '
   while [ "$1" != -- ]; do
     mkdir -p "$1"
