@@ -127,13 +127,16 @@ func listSources(ctx context.Context, stop *debugger.Stop, thread *debugger.Thre
 
 // downloadExport fills directory only once the whole export has arrived.
 func downloadExport(ctx context.Context, pool *client.Client, start *pb.SessionStart, directory string) error {
-	if entries, err := os.ReadDir(directory); len(entries) > 0 {
+	existingEntries, readErr := os.ReadDir(directory)
+	if len(existingEntries) > 0 {
 		return newUsageError("--output-directory %s is not empty", directory)
-	} else if errors.Is(err, fs.ErrNotExist) {
-		defer os.Remove(directory) // This fails unless it is still empty.
 	}
+	// MkdirAll refuses a dangling link, for which readErr is also fs.ErrNotExist.
 	if err := os.MkdirAll(directory, 0o777); err != nil {
 		return withExitCode(exitUsage, err)
+	}
+	if errors.Is(readErr, fs.ErrNotExist) {
+		defer os.Remove(directory) // This fails unless it is still empty.
 	}
 	file, err := os.CreateTemp(directory, ".allstop-")
 	if err != nil {
