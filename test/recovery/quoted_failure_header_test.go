@@ -63,3 +63,20 @@ def main():
 `)
 	require.Equal(t, 1, strings.Count(ended.Error, "root cause"), ended.Error)
 }
+
+func TestFailureOfAThreadWithANewlineInItsNameIsShownOnce(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	result := harness.BorrowCluster(t).RunAllstop("run", harness.WriteProgram(t, `
+def compile():
+    fail("root " + "cause")
+def link(library):
+    join_thread(library)
+def main():
+    library = spawn_thread(compile, name = "compile\nlibrary")
+    join_thread(spawn_thread(link, library, name = "link\nprogram"), check = False)
+`))
+	require.Zero(t, result.ExitCode, result.Stderr)
+	require.Equal(t, 1, strings.Count(result.Stderr, "FAILED:"), result.Stderr)
+	require.Contains(t, result.Stderr, `(compile\nlibrary)`)
+	require.Equal(t, 1, strings.Count(result.Stderr, "root cause"), result.Stderr)
+}

@@ -14,6 +14,8 @@ var failureHeaderPattern = regexp.MustCompile(`thread (\d+) \((.*?)\) on (\S+ fa
 
 // FormatFailure returns the error of a thread. threadDescription has the form "thread ID (NAME) on NODE".
 func FormatFailure(threadDescription string, attempt uint32, reason string) string {
+	// FailureIndex reads only the first line, which must contain the whole header.
+	threadDescription = strings.ReplaceAll(threadDescription, "\n", `\n`)
 	if attempt > 1 {
 		return fmt.Sprintf("%s failed in attempt %d: %s", threadDescription, attempt, reason)
 	}
