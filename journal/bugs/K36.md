@@ -38,5 +38,6 @@ Tests on real processes still refresh or repeat a partial stop, `TestStopIsCompl
 The strict check is in virtual time instead. It finds the mutant `report-after-deadline`, which delays one report in four.
 
 **Test.** `hit_checks.go`, `stop_checks.go`, `inspections.go` and `fault_free_stops.go` in the simulation.
+What is left: `TestSimulation/FindsStopBeforeShardState`, an expected failure, runs 20 schedules with a failure each on that mutant. The other remainders have no such test.
 
-**Cost.** None.
+**Cost.** That test builds the simulator a second time.

@@ -7,6 +7,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness/knownbug"
+	"allstop/test/simulation/report"
 )
 
 func TestSimulation(t *testing.T) {
@@ -36,6 +39,20 @@ func TestSimulation(t *testing.T) {
 		} {
 			assert.Positive(t, totals[key], "count of %q", key)
 		}
+	})
+
+	t.Run("FindsStopBeforeShardState", func(t *testing.T) {
+		patches, err := findMutantPatches("stop-before-shard-state")
+		require.NoError(t, err)
+		mutant := runOptions{scheduleCount: 20, extraArguments: []string{"--failure-interval=1"}}
+		mutant.binaryPath, err = buildSimulator(t.Context(), t.TempDir(), patches...)
+		require.NoError(t, err)
+		result := mutant.runSeed(t.Context(), 1)
+		require.NotContains(t, result.Violation, "P0 crash")
+		isFound := result.Violation != ""
+		require.True(t, isFound || result.Counts[report.Schedules] == mutant.scheduleCount, "counts: %v", result.Counts)
+		// Any change of the product changes the schedules of a seed, so one may find the mutant by chance.
+		knownbug.AllowFailure(t, "K36", true, isFound)
 	})
 
 	t.Run("ReplaysExactly", func(t *testing.T) {
