@@ -9,10 +9,11 @@ Ids: K15. Tier 1. Status: partly fixed (a sync that began before the seal can st
 **Cause** Only the coordinator told a node that its shard had moved. Sealed backups ignored its writes without an answer, and a sync does not depend on the event log.
 
 **Fix** A backup tells the writer when its log is sealed, and answers each later write in the same way; the node then releases the shard, which kills its commands. In case no notice arrives, a thread commits a new record before each sync, which a sealed log cannot do.
+A replica also checks for cancellation between the write of a copy and its rename, so a write that a slow disk has delayed past the cancellation stores nothing.
 
-**What is left** A sync that began before the seal can still store its copies, also after the node has cancelled it. No thread gets its result. A replica would have to check the writer's generation atomically with the seal, which happens on other nodes;
-any check before the write leaves the same interval. That needs a fence on every node that can hold a replica before each recovery, so one silent node would block recoveries. It was not built.
+**What is left** A sync that began before the seal can still store its copies, if the cancellation has not reached the replica by that check. No thread gets its result. A replica would have to check the writer's generation atomically with the seal, which happens on other nodes;
+any check before the rename leaves the same interval. That needs a fence on every node that can hold a replica before each recovery, so one silent node would block recoveries. It was not built.
 
-**Test** `TestOldCopyOfAThreadEndsOnceItIsRecovered` in `test/network`, and `TestWriterHearsOfItsFence` in `internal/store/eventlog`. No test isolates the commit before a sync. What is left: `TestCancelledSyncStoresNoCopy` in `internal/store/artifact`, an expected failure.
+**Test** `TestOldCopyOfAThreadEndsOnceItIsRecovered` in `test/network`, and `TestWriterHearsOfItsFence` in `internal/store/eventlog`. `TestCancelledSyncStoresNoCopy` in `internal/store/artifact`. No test isolates the commit before a sync. What is left: `TestSyncCancelledBetweenCheckAndCommitStoresNoCopy` beside it, an expected failure.
 
-**Cost** One round trip to a backup before each sync; not measured. Wire format: `EventLogFrame.fenced_writer_id`.
+**Cost** One round trip to a backup before each sync; not measured. A third copy whose write ends more than 250 ms after its sync has returned is discarded, and repair makes it again. Wire format: `EventLogFrame.fenced_writer_id`.

@@ -1,6 +1,7 @@
 package artifact
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"testing"
@@ -14,16 +15,55 @@ import (
 // A node cancels its syncs when it learns that their shard has been recovered elsewhere.
 func TestCancelledSyncStoresNoCopy(t *testing.T) {
 	t.Parallel()
-	replica, content := startCluster(t, 3).nodes[0], []byte("output")
+	for _, transfer := range []string{"inline", "fetched"} {
+		t.Run(transfer, func(t *testing.T) {
+			t.Parallel()
+			nodes, content := startCluster(t, 3).nodes, []byte("output")
+			target, source, id := nodes[0], nodes[1], computeID(content)
+			require.NoError(t, source.store.receiveCopy(bytes.NewReader(content), id, testBuild, pinProduced))
+			ref := id.newRef(source.name)
+			replica := newInlineReplica(ref, testBuild, content)
+			if transfer == "fetched" {
+				replica.Content = nil
+			}
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			target.store.disk.writeAt = func(file *os.File, data []byte, offset int64) (int, error) {
+				cancel()
+				return file.WriteAt(data, offset)
+			}
+			// Nobody reads the response of a cancelled request.
+			_, _ = target.persistReplicas(ctx, &pb.PersistRequest{Replicas: []*pb.ArtifactReplica{replica}})
+			require.Error(t, ctx.Err(), "the write has not begun")
+			require.False(t, target.hasIntactFile(ref))
+		})
+	}
+}
+
+// lateCancellationContext is cancelled as its first call of Err returns.
+type lateCancellationContext struct {
+	context.Context
+	cancel context.CancelFunc
+}
+
+func (c lateCancellationContext) Err() error {
+	defer c.cancel()
+	return c.Context.Err()
+}
+
+func TestSyncCancelledBetweenCheckAndCommitStoresNoCopy(t *testing.T) {
+	t.Parallel()
+	target, content := startCluster(t, 3).nodes[0], []byte("output")
 	ref := computeID(content).newRef("")
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	replica.store.disk.writeAt = func(file *os.File, data []byte, offset int64) (int, error) {
-		cancel()
-		return file.WriteAt(data, offset)
+	cancelBeforeCommit := func() {
+		if !target.hasIntactFile(ref) {
+			cancel()
+		}
 	}
-	// Nobody reads the response of a cancelled request.
-	_, _ = replica.persistReplicas(ctx, &pb.PersistRequest{Replicas: []*pb.ArtifactReplica{newInlineReplica(ref, testBuild, content)}})
-	require.Error(t, ctx.Err(), "the write has not begun")
-	knownbug.ExpectFailure(t, "K15", false, replica.hasIntactFile(ref))
+	request := &pb.PersistRequest{Replicas: []*pb.ArtifactReplica{newInlineReplica(ref, testBuild, content)}}
+	_, _ = target.persistReplicas(lateCancellationContext{ctx, cancelBeforeCommit}, request)
+	require.Error(t, ctx.Err(), "the context was not checked before the commit")
+	knownbug.ExpectFailure(t, "K15", false, target.hasIntactFile(ref))
 }

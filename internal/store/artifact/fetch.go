@@ -88,5 +88,9 @@ func (s *Service) transferCopy(ctx context.Context, own *fetch, id contentID, bu
 	if err != nil {
 		return err
 	}
+	// A write may stall until ctx has ended, and a cancelled sync must not publish the copy then.
+	if err := cmp.Or(temporary.flushChunks(), ctx.Err()); err != nil {
+		return err
+	}
 	return s.store.commitFetched(temporary, id, source, build)
 }

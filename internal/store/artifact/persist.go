@@ -120,7 +120,13 @@ func (s *Service) ensureCopy(ctx context.Context, id contentID, build ids.Build,
 	}
 	err := s.verifyLocalCopy(id, build)
 	if errors.Is(err, errAbsent) {
-		err = s.store.receiveCopy(bytes.NewReader(replica.GetContent()), id, build, pinFetched)
+		_, err = s.store.writeCopy(bytes.NewReader(replica.GetContent()), pinFetched, func(actual contentID) (pinKey, error) {
+			// A cancelled sync must not publish the copy. A repair keeps it, as in fetchForRepair.
+			if purpose == pb.PersistPurpose_PERSIST_PURPOSE_UNSPECIFIED && ctx.Err() != nil {
+				return pinKey{}, ctx.Err()
+			}
+			return pinKey{build: build}, id.checkMatch(actual)
+		})
 	}
 	return err
 }
