@@ -28,8 +28,9 @@ type leaseRequest struct {
 
 // placer runs the placement rounds, which are the only writers of the shard table.
 type placer struct {
-	c       *Coordinator
-	planner *planner
+	c         *Coordinator
+	planner   *planner
+	workspace workspaceWait
 	// The thread ids above lastThreadID and up to threadIDLimit are reserved and unused.
 	lastThreadID, threadIDLimit ids.Thread
 }
@@ -41,6 +42,7 @@ func (c *Coordinator) runPlacement(ctx context.Context) {
 		lastThreadID:  max(ids.Thread(c.record.ThreadIdLimit), ids.MainThread),
 		threadIDLimit: ids.Thread(c.record.ThreadIdLimit),
 	}
+	p.workspace.startSearch(ctx, c)
 	ticks := time.Tick(placementInterval)
 	for p.runRound(ctx) == nil {
 		if !c.placementSignal.WaitForNotification(ctx, ticks) {
@@ -75,7 +77,14 @@ func (p *placer) runRound(ctx context.Context) error {
 	})
 
 	requests = slices.DeleteFunc(requests, plan.acceptRequirement)
-	plan.repairShards(readyGenerations, isInEpoch, time.Now())
+	if reason := p.workspace.getWaitingReason(plan.nodes.all); reason != "" {
+		if len(plan.shards) == 0 {
+			plan.addShard(nil, nil)
+		}
+		plan.waitingReason = reason
+	} else {
+		plan.repairShards(readyGenerations, isInEpoch, time.Now())
+	}
 	if plan.fatalError != "" {
 		slog.Error("a shard is unrecoverable", "build", c.record.Id, "error", plan.fatalError)
 		c.failBuild(plan.fatalError)
