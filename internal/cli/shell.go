@@ -27,7 +27,7 @@ const sessionTargetHelp = `THREAD is an id, a name, or a part of only one name. 
 build, or have failed because of its command. A node keeps
 the command of a failed thread for up to 24 hours, also after the build has ended. An edge or test that
 runs on the client can be opened only on that machine, by the same account.
-A number that is the name of a thread with another id is refused; write an id as @ID then.`
+If threads have numeric names, a number that could mean two of them is refused; write an id as @ID then.`
 
 func (app *application) newShellCommand() *cobra.Command {
 	command := &cobra.Command{

@@ -1,27 +1,38 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"syscall"
 
 	"github.com/gofrs/flock"
 )
 
 const lockFileName = "lock"
 
-// checkForeignFiles refuses a directory that no agent has used, if it has files in a subdirectory that an agent clears.
+// checkForeignFiles refuses a directory that no agent has used, if it has files at a path that an agent clears or replaces.
 func checkForeignFiles(directory string) error {
 	for _, marker := range []string{lockFileName, "artifacts/format_version"} {
 		if info, err := os.Stat(filepath.Join(directory, marker)); err == nil && info.Mode().IsRegular() {
 			return nil
 		}
 	}
-	for _, name := range []string{"artifacts", "cache", "commands", "logs", "views"} {
-		// A subdirectory that cannot be listed cannot be cleared either.
-		if entries, _ := os.ReadDir(filepath.Join(directory, name)); len(entries) > 0 {
-			return fmt.Errorf("data directory %s is not a node's, and contains %s/%s, which a node would delete; expected a new or empty directory", directory, name, entries[0].Name())
+	if history, err := openHistoryFile(directory); err == nil && history.saved != nil {
+		return nil
+	}
+	for _, name := range []string{"artifacts", "cache", "commands", "logs", "views", historyFileName} {
+		path := filepath.Join(directory, name)
+		entries, err := os.ReadDir(path)
+		// A new file system has lost+found.
+		if index := slices.IndexFunc(entries, func(entry os.DirEntry) bool { return entry.Name() != "lost+found" }); index >= 0 {
+			path = filepath.Join(path, entries[index].Name())
+		} else if !errors.Is(err, syscall.ENOTDIR) {
+			continue
 		}
+		return fmt.Errorf("data directory %s is not a node's, and contains %s, which a node could delete; expected a new or empty directory", directory, path)
 	}
 	return nil
 }

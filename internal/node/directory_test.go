@@ -17,15 +17,15 @@ func TestDataDirectoryWithForeignFilesIsRefused(t *testing.T) {
 		}
 		return directory
 	}
-	for _, name := range []string{"artifacts", "cache", "commands", "logs", "views"} {
-		directory := createDirectory(name + "/notes.txt")
+	for _, name := range []string{"artifacts/notes", "cache/notes", "commands/notes", "logs/notes", "views/notes", "views", "pool.json"} {
+		directory := createDirectory(name)
 		// A refused start must not mark the directory for the next one.
 		for range 2 {
 			_, err := lockDataDirectory(directory)
-			require.ErrorContains(t, err, name+"/notes.txt")
+			require.ErrorContains(t, err, name)
 		}
 	}
-	for _, names := range [][]string{nil, {"lost+found/1", "node.pem"}, {"lock", "cache/v3/record"}, {"artifacts/format_version", "logs/1"}} {
+	for _, names := range [][]string{nil, {"artifacts/lost+found/1"}, {"lost+found/1", "node.pem"}, {"lock", "cache/v3/record"}, {"artifacts/format_version", "logs/1"}} {
 		unlock, err := lockDataDirectory(createDirectory(names...))
 		require.NoError(t, err, names)
 		unlock()

@@ -12,4 +12,4 @@ Ids: operator-60. Tier 1. Status: fixed
 
 **Test.** `TestOutputFileKeepsItsACL` (internal/cli).
 
-**Cost.** As in d0559017, a kill during the write leaves a damaged file. So can a copy-on-write file system that another process fills between the two writes.
+**Cost.** As in d0559017, a kill during the write leaves a damaged file. So can a copy-on-write file system that another process fills between the two writes. `ulimit -f` must allow both versions together.

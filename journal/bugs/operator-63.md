@@ -1,6 +1,6 @@
 # operator-63: four commands give a replaced file the owner and mode of a new one
 
-Ids: operator-63. Tier 3. Status: intended
+Ids: operator-63. Tier 3. Status: fixed (the mode; the owner is intended)
 
 **Found by** an independent model that tested the operator's tools.
 
@@ -8,8 +8,9 @@ Ids: operator-63. Tier 3. Status: intended
 
 **Cause.** They replace the file atomically by a rename, as `install` and a linker do.
 
-**Fix.** None. [The manual](../../docs/operations.md#renew-credentials) has the operator install renewed credentials with the old owner. A dump or profile is private to its writer: with the old owner, whoever created that path first could read it. The mode of an artifact is part of its value.
+**Fix.** `artifact get` gives the group and others no access if they could not read the old file. The owner stays the writer, and an independent model checked the reasons. [The manual](../../docs/operations.md#renew-credentials) has the operator install renewed credentials with the old owner. A dump or profile is private to its writer: with the old owner, whoever created that path first could read it.
+That check rejected the first argument for the wider mode, that it is part of the artifact.
 
-**Test.** None.
+**Test.** `TestDownloadDoesNotWidenTheModeOfAReplacedFile` (internal/store/artifact).
 
 **Cost.** None.

@@ -165,16 +165,31 @@ func (s *Stop) GetThread(id uint32) (*Thread, error) {
 	return threads[index], nil
 }
 
-// ErrAmbiguousNumber means that a number is a valid thread id, and also the name of a thread with another id.
+// ErrAmbiguousNumber means that a number is a valid thread id, and may also be the name of a thread with another id.
 var ErrAmbiguousNumber = errors.New("ambiguous thread")
+
+// checkNumberUnambiguous also refuses the id of a thread with another numeric name, since the thread named text may have ended.
+func (s *Stop) checkNumberUnambiguous(text string, id uint32) error {
+	isNumber := func(name string) bool { return name != "" && strings.Trim(name, "0123456789") == "" }
+	if !isNumber(text) {
+		return nil
+	}
+	for _, thread := range s.ListThreads(Filter{}) {
+		if thread.Name == text && thread.ID != id {
+			return fmt.Errorf("%w: %s is an id, and also the name of thread %d; write @%[3]d for that thread, or @%d for the id", ErrAmbiguousNumber, text, thread.ID, id)
+		}
+	}
+	if thread, err := s.GetThread(id); err == nil && thread.Name != text && isNumber(thread.Name) {
+		return fmt.Errorf("%w: %s is the id of the thread named %s, and no listed thread is named %[2]s; write @%[4]d for the id", ErrAmbiguousNumber, text, thread.Name, id)
+	}
+	return nil
+}
 
 // FindThread returns the thread whose id is text, or else the only one whose name is text, or else the only one whose name contains it.
 func (s *Stop) FindThread(text string) (*Thread, error) {
 	if id, err := ParseThreadID(text); err == nil {
-		for _, thread := range s.ListThreads(Filter{}) {
-			if thread.Name == text && thread.ID != id {
-				return nil, fmt.Errorf("%w: %s is an id, and also the name of thread %d; write @%[3]d for that thread, or @%d for the id", ErrAmbiguousNumber, text, thread.ID, id)
-			}
+		if err := s.checkNumberUnambiguous(text, id); err != nil {
+			return nil, err
 		}
 		return s.GetThread(id)
 	}

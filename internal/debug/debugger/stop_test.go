@@ -271,11 +271,11 @@ func TestNumberThatNamesAnotherThreadIsRefused(t *testing.T) {
 		snapshot.Threads[index].Info.Name = name
 	}
 	stop := NewStop(nil, testProgram, snapshot)
-	for _, text := range []string{"3", "1234"} {
+	for _, text := range []string{"2", "3", "1234"} {
 		_, err := stop.FindThread(text)
 		require.ErrorIs(t, err, ErrAmbiguousNumber, text)
 	}
-	for text, expected := range map[string]uint32{"@2": 2, "@3": 3, "2": 2, "4": 4, "5": 5} {
+	for text, expected := range map[string]uint32{"@2": 2, "@3": 3, "4": 4, "5": 5} {
 		thread, err := stop.FindThread(text)
 		require.NoError(t, err)
 		require.Equal(t, expected, thread.ID, text)

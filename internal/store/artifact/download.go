@@ -24,12 +24,34 @@ func DownloadFile(ctx context.Context, connection grpc.ClientConnInterface, ref 
 		return err
 	}
 	temporaryPath := filepath.Join(filepath.Dir(path), ".allstop-download-"+rand.Text())
-	err := createFile(temporaryPath, ref.GetExecutable(), func(file io.Writer) error { return DownloadToWriter(ctx, connection, ref, file) })
+	err := createFile(temporaryPath, ref.GetExecutable(), func(file io.Writer) error {
+		if err := restrictMode(temporaryPath, path); err != nil {
+			return err
+		}
+		return DownloadToWriter(ctx, connection, ref, file)
+	})
 	if err != nil {
 		return err
 	}
 	if err := os.Rename(temporaryPath, path); err != nil {
 		return errors.Join(err, os.Remove(temporaryPath))
+	}
+	return nil
+}
+
+// restrictMode denies the file at path to its group and to others, if they cannot read the file at replacedPath.
+func restrictMode(path, replacedPath string) error {
+	replaced, replacedErr := os.Stat(replacedPath)
+	if errors.Is(replacedErr, os.ErrNotExist) {
+		return nil
+	}
+	info, err := os.Stat(path)
+	if err = errors.Join(replacedErr, err); err != nil {
+		return err
+	}
+	readBits := replaced.Mode() & 0o044
+	if mode := info.Mode() & (0o700 | readBits | readBits>>1 | readBits>>2); mode != info.Mode() {
+		return os.Chmod(path, mode)
 	}
 	return nil
 }

@@ -185,3 +185,17 @@ func TestEveryMethodChecksRole(t *testing.T) {
 		}
 	}
 }
+
+func TestDownloadDoesNotWidenTheModeOfAReplacedFile(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	alice := c.connectAs(identity.RoleUser, "alice", c.startGateway())
+	digest, path := c.nodes[0].syncContent([]byte("content")).GetDigest(), filepath.Join(t.TempDir(), "private")
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	for _, expected := range []os.FileMode{0o700, 0o600} {
+		require.NoError(t, DownloadFile(c.ctx, alice, &pb.ArtifactRef{Digest: digest, Executable: expected == 0o700}, path))
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		require.Equal(t, expected, info.Mode())
+	}
+}
