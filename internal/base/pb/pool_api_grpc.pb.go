@@ -548,7 +548,7 @@ type AdministrationServiceClient interface {
 	DrainNode(ctx context.Context, in *DrainNodeRequest, opts ...grpc.CallOption) (*DrainNodeResponse, error)
 	// Changes nothing. Repeat the call until the node is drained. FAILED_PRECONDITION if it is not draining.
 	GetDrainProgress(ctx context.Context, in *DrainProgressRequest, opts ...grpc.CallOption) (*DrainNodeResponse, error)
-	// FAILED_PRECONDITION while the node's agent is connected or a build uses the node.
+	// FAILED_PRECONDITION while the node's agent is connected, or a build uses the node and it is not dead.
 	RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Cannot be undone.
 	RevokeCredential(ctx context.Context, in *Revocation, opts ...grpc.CallOption) (*Empty, error)
@@ -636,7 +636,7 @@ type AdministrationServiceServer interface {
 	DrainNode(context.Context, *DrainNodeRequest) (*DrainNodeResponse, error)
 	// Changes nothing. Repeat the call until the node is drained. FAILED_PRECONDITION if it is not draining.
 	GetDrainProgress(context.Context, *DrainProgressRequest) (*DrainNodeResponse, error)
-	// FAILED_PRECONDITION while the node's agent is connected or a build uses the node.
+	// FAILED_PRECONDITION while the node's agent is connected, or a build uses the node and it is not dead.
 	RemoveNode(context.Context, *RemoveNodeRequest) (*Empty, error)
 	// Cannot be undone.
 	RevokeCredential(context.Context, *Revocation) (*Empty, error)

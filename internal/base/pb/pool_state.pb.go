@@ -53,6 +53,8 @@ type PoolCommand struct {
 	LastBuild ids.Build `protobuf:"varint,30,opt,name=last_build,json=lastBuild" json:"last_build,omitempty"`
 	// With add_marker: no other controller was ready when the proposer started.
 	IsGroupRestart bool `protobuf:"varint,31,opt,name=is_group_restart,json=isGroupRestart" json:"is_group_restart,omitempty"`
+	// With remove_node: the node has been declared dead, so no drain can move the shards that still name it.
+	IsNodeDead bool `protobuf:"varint,32,opt,name=is_node_dead,json=isNodeDead" json:"is_node_dead,omitempty"`
 	// Kept if the command succeeds. The state machine sets its build.
 	AuditRecord *AuditRecord `protobuf:"bytes,14,opt,name=audit_record,json=auditRecord" json:"audit_record,omitempty"`
 	// Absent if a late or repeated command is harmless, or has a precondition of its own.
@@ -259,6 +261,13 @@ func (x *PoolCommand) GetLastBuild() ids.Build {
 func (x *PoolCommand) GetIsGroupRestart() bool {
 	if x != nil {
 		return x.IsGroupRestart
+	}
+	return false
+}
+
+func (x *PoolCommand) GetIsNodeDead() bool {
+	if x != nil {
+		return x.IsNodeDead
 	}
 	return false
 }
@@ -918,7 +927,7 @@ var File_allstop_v1_pool_state_proto protoreflect.FileDescriptor
 const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1ballstop/v1/pool_state.proto\x12\n" +
-	"allstop.v1\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/pool_api.proto\"\xdd\t\n" +
+	"allstop.v1\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/pool_api.proto\"\xff\t\n" +
 	"\vPoolCommand\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12=\n" +
@@ -945,7 +954,9 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\x0fconfirm_history\x18\x13 \x01(\bH\x00R\x0econfirmHistory\x12\x1d\n" +
 	"\n" +
 	"last_build\x18\x1e \x01(\x04R\tlastBuild\x12(\n" +
-	"\x10is_group_restart\x18\x1f \x01(\bR\x0eisGroupRestart\x12:\n" +
+	"\x10is_group_restart\x18\x1f \x01(\bR\x0eisGroupRestart\x12 \n" +
+	"\fis_node_dead\x18  \x01(\bR\n" +
+	"isNodeDead\x12:\n" +
 	"\faudit_record\x18\x0e \x01(\v2\x17.allstop.v1.AuditRecordR\vauditRecord\x124\n" +
 	"\arequest\x18\x11 \x01(\v2\x1a.allstop.v1.StampedRequestR\arequestB\x06\n" +
 	"\x04kind\"c\n" +

@@ -74,7 +74,11 @@ func (s *administrationService) RemoveNode(ctx context.Context, request *pb.Remo
 		return nil, status.Errorf(codes.FailedPrecondition, "node %q is connected and would register again; drain it, then stop its agent", request.Node)
 	}
 	auditRecord := newAuditRecord(user, "remove node", 0, string(request.Node))
-	err = c.applyRequest(ctx, formatNodeSubject(request.Node), auditRecord, &pb.PoolCommand{Kind: &pb.PoolCommand_RemoveNode{RemoveNode: request}})
+	isDead := slices.ContainsFunc(c.registry.ListPoolNodes(), func(node *pb.NodeStatus) bool {
+		return node.Record.Peer.Name == request.Node && node.Health == pb.NodeHealth_NODE_HEALTH_DEAD
+	})
+	command := &pb.PoolCommand{Kind: &pb.PoolCommand_RemoveNode{RemoveNode: request}, IsNodeDead: isDead}
+	err = c.applyRequest(ctx, formatNodeSubject(request.Node), auditRecord, command)
 	return &pb.Empty{}, err
 }
 

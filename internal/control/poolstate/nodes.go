@@ -56,11 +56,11 @@ func (s *State) drainNode(request *pb.DrainNodeRequest) error {
 	return nil
 }
 
-func (s *State) removeNode(node ids.Node) error {
+func (s *State) removeNode(node ids.Node, isDead bool) error {
 	if s.nodes[node] == nil {
 		return fmt.Errorf("node %q %w", node, ErrNotFound)
 	}
-	if builds := s.listBuildsOnNode(node); len(builds) > 0 {
+	if builds := s.listBuildsOnNode(node); len(builds) > 0 && !isDead {
 		return fmt.Errorf("%w: builds %v have shards or backups on node %q; drain it first", ErrConflict, builds, node)
 	}
 	delete(s.nodes, node)

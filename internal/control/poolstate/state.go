@@ -114,7 +114,7 @@ func (s *State) ApplyCommand(index uint64, data []byte) (any, error) {
 	case *pb.PoolCommand_DrainNode:
 		result.Err = s.drainNode(kind.DrainNode)
 	case *pb.PoolCommand_RemoveNode:
-		result.Err = s.removeNode(kind.RemoveNode.Node)
+		result.Err = s.removeNode(kind.RemoveNode.Node, command.IsNodeDead)
 	case *pb.PoolCommand_Revoke:
 		if !slices.ContainsFunc(s.revocations, kind.Revoke.EqualVT) {
 			s.revocations = append(slices.Clip(s.revocations), kind.Revoke)
