@@ -112,7 +112,9 @@ func (s *Stop) writeSummary(text *strings.Builder) {
 		threadCounts[group.FormatStatus()] += len(group.Threads)
 	}
 	for _, thread := range threads {
-		nodes[string(thread.Node)] = true
+		if thread.Node != "" {
+			nodes[string(thread.Node)] = true
+		}
 	}
 	fmt.Fprintf(text, "%s on %s: %s; %s\n", FormatCount(len(threads), "thread"), FormatCount(len(nodes), "node"),
 		joinSample(statuses, len(statuses), func(status string) string { return FormatNumber(threadCounts[status]) + " " + status }),

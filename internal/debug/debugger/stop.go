@@ -68,6 +68,9 @@ func (t *Thread) DescribeState() string {
 	}
 	switch t.State {
 	case pb.ThreadState_THREAD_STATE_UNCONFIRMED:
+		if t.Node == "" {
+			return "unconfirmed: this thread was waiting for a node when the build stopped"
+		}
 		return "unconfirmed: " + node + " has not confirmed that this thread stopped"
 	case pb.ThreadState_THREAD_STATE_UNREACHABLE:
 		return "unreachable: " + node + " sends no heartbeat"

@@ -139,7 +139,7 @@ func (s *Stop) DescribeUnstoppedThreads() string {
 			if group.state == pb.ThreadState_THREAD_STATE_LOST && node.GetState() == pb.ThreadState_THREAD_STATE_STOPPED {
 				name = "recovering on " + name
 			}
-			nodeNames = append(nodeNames, name)
+			nodeNames = append(nodeNames, cmp.Or(name, "waiting for a node"))
 		}
 		slices.Sort(nodeNames)
 		nodeList := joinSample(slices.Compact(nodeNames), sampleSize, safetext.EscapeLine)

@@ -87,7 +87,7 @@ func mergeReports(content *pb.Dump, cut *pb.FailureCut, parts []*pb.NodeDump) er
 	}
 	shards := make([]snapshot.Shard, len(cut.Shards))
 	for id, shard := range cut.Shards {
-		shards[id] = snapshot.Shard{Node: shard.Node, State: cut.Nodes[shard.Node].Node.State, KnownThreads: shard.Threads}
+		shards[id] = snapshot.Shard{Node: shard.Node, State: cut.Nodes[shard.Node].Node.State, KnownThreads: shard.Threads, IsUnplaced: shard.Generation == 0}
 		if reports[shard.Node] == nil {
 			continue
 		}

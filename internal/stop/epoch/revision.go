@@ -104,7 +104,7 @@ func (r *revision) listUnlistedNodes() (names []ids.Node) {
 // describeShard finds the shard in its owner's report. If the report lacks it, a shard of the first generation counts as
 // stopped, because it has never been open. One of a later generation is still being recovered, and so is lost.
 func (c *Coordinator) describeShard(id ids.Shard, nodeIndex uint32, node revisionNode) snapshot.Shard {
-	shard := snapshot.Shard{Node: nodeIndex, State: node.state}
+	shard := snapshot.Shard{Node: nodeIndex, State: node.state, IsUnplaced: node.name == ""}
 	if node.report == nil {
 		return shard
 	}

@@ -23,6 +23,8 @@ type Shard struct {
 	KnownThreads []*pb.ThreadInfo
 	// IsUnlisted is set if the thread table has had no list from the shard since the coordinator changed.
 	IsUnlisted bool
+	// IsUnplaced is set if the shard has never had an owner. Its State is lost, but its threads are only unconfirmed.
+	IsUnplaced bool
 	// HasRetainedMessages is set if the coordinator has a copy of the messages that Report counts.
 	HasRetainedMessages bool
 }

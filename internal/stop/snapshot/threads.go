@@ -43,6 +43,8 @@ func (r *Revision) mergeThreads() {
 			r.holdsMessages[source.shard] = r.holdsMessages[source.shard] || thread.PendingCount > 0
 		} else if thread.Info = unreported[source.index]; shard.State == stateStopped {
 			thread.Activity, thread.Attempt = pb.Activity_ACTIVITY_QUEUED, 1
+		} else if shard.IsUnplaced {
+			thread.State = pb.ThreadState_THREAD_STATE_UNCONFIRMED
 		}
 	}
 }
