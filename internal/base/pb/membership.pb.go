@@ -531,6 +531,9 @@ type ControllerHeartbeat struct {
 	SendTimeNs int64 `protobuf:"fixed64,3,opt,name=send_time_ns,json=sendTimeNs" json:"send_time_ns,omitempty"`
 	// The send_time_ns of the node's heartbeat that this one answers, or 0.
 	RequestTimeNs int64 `protobuf:"fixed64,4,opt,name=request_time_ns,json=requestTimeNs" json:"request_time_ns,omitempty"`
+	// The Raft index of the last applied command, whether or not it changed the view, and the id of the last marker up to it.
+	CommandIndex  uint64 `protobuf:"varint,5,opt,name=command_index,json=commandIndex" json:"command_index,omitempty"`
+	LastMarkerId  uint64 `protobuf:"fixed64,6,opt,name=last_marker_id,json=lastMarkerId" json:"last_marker_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -589,6 +592,20 @@ func (x *ControllerHeartbeat) GetSendTimeNs() int64 {
 func (x *ControllerHeartbeat) GetRequestTimeNs() int64 {
 	if x != nil {
 		return x.RequestTimeNs
+	}
+	return 0
+}
+
+func (x *ControllerHeartbeat) GetCommandIndex() uint64 {
+	if x != nil {
+		return x.CommandIndex
+	}
+	return 0
+}
+
+func (x *ControllerHeartbeat) GetLastMarkerId() uint64 {
+	if x != nil {
+		return x.LastMarkerId
 	}
 	return 0
 }
@@ -1149,13 +1166,15 @@ const file_allstop_v1_membership_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.allstop.v1.NodeRecordR\x06record\x121\n" +
 	"\ahistory\x18\x03 \x01(\v2\x17.allstop.v1.PoolHistoryR\ahistory\x12+\n" +
-	"\x12start_time_unix_ns\x18\x04 \x01(\x03R\x0fstartTimeUnixNs\"\xa5\x01\n" +
+	"\x12start_time_unix_ns\x18\x04 \x01(\x03R\x0fstartTimeUnixNs\"\xf0\x01\n" +
 	"\x13ControllerHeartbeat\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12.\n" +
 	"\x06shares\x18\x02 \x01(\v2\x16.allstop.v1.PoolSharesR\x06shares\x12 \n" +
 	"\fsend_time_ns\x18\x03 \x01(\x10R\n" +
 	"sendTimeNs\x12&\n" +
-	"\x0frequest_time_ns\x18\x04 \x01(\x10R\rrequestTimeNs\"[\n" +
+	"\x0frequest_time_ns\x18\x04 \x01(\x10R\rrequestTimeNs\x12#\n" +
+	"\rcommand_index\x18\x05 \x01(\x04R\fcommandIndex\x12$\n" +
+	"\x0elast_marker_id\x18\x06 \x01(\x06R\flastMarkerId\"[\n" +
 	"\n" +
 	"PoolShares\x12,\n" +
 	"\x12light_demand_limit\x18\x01 \x01(\x02R\x10lightDemandLimit\x12\x1f\n" +

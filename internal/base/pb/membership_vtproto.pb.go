@@ -530,6 +530,17 @@ func (m *ControllerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastMarkerId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastMarkerId))
+		i--
+		dAtA[i] = 0x31
+	}
+	if m.CommandIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommandIndex))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.RequestTimeNs != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RequestTimeNs))
@@ -1245,6 +1256,12 @@ func (m *ControllerHeartbeat) SizeVT() (n int) {
 		n += 9
 	}
 	if m.RequestTimeNs != 0 {
+		n += 9
+	}
+	if m.CommandIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommandIndex))
+	}
+	if m.LastMarkerId != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -2536,6 +2553,35 @@ func (m *ControllerHeartbeat) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RequestTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommandIndex", wireType)
+			}
+			m.CommandIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommandIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastMarkerId", wireType)
+			}
+			m.LastMarkerId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastMarkerId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -80,6 +80,14 @@ func HasSameMarkers(first, second []*pb.HistoryMarker) bool {
 	return len(first) == len(second) && (len(first) == 0 || first[len(first)-1].Id == second[len(second)-1].Id)
 }
 
+// GetLastMarkerID returns 0 if markers is empty.
+func GetLastMarkerID(markers []*pb.HistoryMarker) uint64 {
+	if len(markers) == 0 {
+		return 0
+	}
+	return markers[len(markers)-1].Id
+}
+
 // HasLostHistory reports whether next is the record of a node that has restarted without the history that it saved as previous.
 func HasLostHistory(previous, next *pb.NodeRecord) bool {
 	return previous.GetHasPoolIdentity() && next.LacksSavedHistory && previous.Peer.Incarnation != next.Peer.Incarnation

@@ -177,8 +177,10 @@ func (s *Session) StartBuild(ctx context.Context, description BuildDescription) 
 		return nil
 	}
 	runner.Close()
+	// DATA_LOSS means that the nodes refuse the controllers.
+	isPoolUnusable := status.Code(err) == codes.Unavailable || status.Code(err) == codes.DataLoss
 	// The state directory may belong to another user, as after `sudo allstop ninja install`.
-	if (status.Code(err) == codes.Unavailable || errors.Is(stagingErr, os.ErrPermission)) && s.Config.Options.GetDebugSession() == "" {
+	if (isPoolUnusable || errors.Is(stagingErr, os.ErrPermission)) && s.Config.Options.GetDebugSession() == "" {
 		err = fmt.Errorf("%w: %w", ninjabuild.ErrUnavailable, err)
 	}
 	return errors.Join(err, s.closeFiles())

@@ -106,7 +106,7 @@ func (c *controller) convertRefusal(ctx context.Context, reason error) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	if c.registry.WaitForRefusal(ctx) {
-		return status.Error(codes.FailedPrecondition, reason.Error())
+		return status.Error(codes.DataLoss, reason.Error())
 	}
 	return c.convertError(reason)
 }

@@ -45,6 +45,7 @@ func (c *controller) reconcileState() {
 	defer c.reconcileMu.Unlock()
 	status, _ := c.raft.GetStatus()
 	c.updateViewLocked(status)
+	c.registry.SetAppliedHistory(c.state.GetHistory())
 	c.registry.SetReady(status.Ready)
 	if status.Ready {
 		c.coordinators.updateTerms(c.state)

@@ -44,7 +44,9 @@ type Agent struct {
 	config    AgentConfig
 	startTime time.Time
 	// view is always a full view. It is replaced under mu.
-	view             atomic.Pointer[pb.PoolView]
+	view atomic.Pointer[pb.PoolView]
+	// commandIndex is the highest one that recordCommandIndex has accepted.
+	commandIndex     atomic.Uint64
 	addressesChanged wakeup.Signal
 	// refusal is why this agent and a controller last refused each other, if they have since the last full view.
 	refusal atomic.Pointer[error]

@@ -128,7 +128,7 @@ func (a *Agent) runSession(ctx context.Context, address string) error {
 	}
 	defer a.removeSession(session)
 
-	hello := &pb.SessionHello{Session: rand.Uint64(), Record: a.config.Self, History: a.GetHistory(), StartTimeUnixNs: a.startTime.UnixNano()}
+	hello := &pb.SessionHello{Session: rand.Uint64(), Record: a.config.Self, History: a.getSessionHistory(), StartTimeUnixNs: a.startTime.UnixNano()}
 	control.SendMessage(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Hello{Hello: hello}})
 	firstFrame, err := receiveFirstFrame[pb.ControllerSessionFrame](control)
 	if err != nil {
@@ -198,6 +198,7 @@ func (a *Agent) handleSessionFrame(session *Session, link *transport.Link, frame
 		a.config.HandleFrame(session, kind.Build)
 	case *pb.ControllerSessionFrame_Heartbeat:
 		session.delayEstimator.AddSample(kind.Heartbeat.GetRequestTimeNs(), kind.Heartbeat.GetSendTimeNs(), time.Now())
+		a.recordCommandIndex(kind.Heartbeat)
 		a.setReady(session, kind.Heartbeat.GetReady())
 		if kind.Heartbeat.GetReady() && a.config.HandleShares != nil {
 			a.config.HandleShares(kind.Heartbeat.Shares)

@@ -41,8 +41,33 @@ func (a *Agent) GetHistory() *pb.PoolHistory { return getViewHistory(a.view.Load
 // CountControllers returns the number of controllers in the view that the agent has.
 func (a *Agent) CountControllers() int { return len(a.view.Load().ControllerAddresses) }
 
+// getSessionHistory extends GetHistory by the commands that have not changed the view, on which running builds depend too.
+func (a *Agent) getSessionHistory() *pb.PoolHistory {
+	// The index is loaded first, so that the view has every marker up to it.
+	commandIndex := a.commandIndex.Load()
+	history := a.GetHistory()
+	history.Index = max(history.Index, commandIndex)
+	return history
+}
+
+// recordCommandIndex ignores a heartbeat whose markers are not those of the view: an index beyond a marker that the view lacks means a divergence.
+func (a *Agent) recordCommandIndex(heartbeat *pb.ControllerHeartbeat) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if id := heartbeat.GetLastMarkerId(); id != 0 && id == poolhistory.GetLastMarkerID(a.view.Load().Markers) {
+		a.commandIndex.Store(max(a.commandIndex.Load(), heartbeat.CommandIndex))
+	}
+}
+
+// SetAppliedHistory sets the history that heartbeats announce, which is immutable.
+func (r *Registry) SetAppliedHistory(history *pb.PoolHistory) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.appliedHistory = history
+}
+
 func (a *Agent) checkControllerHistory(history *pb.PoolHistory) error {
-	if err := checkSessionHistory(a.config.Self.Peer.Name, a.GetHistory(), history); err != nil {
+	if err := checkSessionHistory(a.config.Self.Peer.Name, a.getSessionHistory(), history); err != nil {
 		return a.recordRefusal(err)
 	}
 	return nil

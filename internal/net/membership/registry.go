@@ -58,6 +58,8 @@ type Registry struct {
 	// pool is the replicated part of the view. Its nodes have no health.
 	pool  *pb.PoolView
 	ready bool
+	// appliedHistory is the argument of SetAppliedHistory.
+	appliedHistory *pb.PoolHistory
 	// hasQuorum is closed while ready is set.
 	hasQuorum chan struct{}
 	// refusal is why the history of a node was refused, if one was since the last session began.

@@ -16,6 +16,7 @@ import (
 	"allstop/internal/base/metrics"
 	"allstop/internal/base/monotonic"
 	"allstop/internal/base/pb"
+	"allstop/internal/base/poolhistory"
 	"allstop/internal/base/wakeup"
 	"allstop/internal/net/identity"
 	"allstop/internal/net/transport"
@@ -240,6 +241,7 @@ func (s *nodeSession) waitUntilStarted() bool {
 
 func (r *Registry) buildHeartbeatLocked() *pb.ControllerSessionFrame {
 	heartbeat := &pb.ControllerHeartbeat{Ready: r.ready, Shares: r.shares, SendTimeNs: monotonic.GetTimestampNs(time.Now())}
+	heartbeat.CommandIndex, heartbeat.LastMarkerId = r.appliedHistory.GetIndex(), poolhistory.GetLastMarkerID(r.appliedHistory.GetMarkers())
 	return &pb.ControllerSessionFrame{Kind: &pb.ControllerSessionFrame_Heartbeat{Heartbeat: heartbeat}}
 }
 
