@@ -115,14 +115,18 @@ func (b *build) sendGateFrame(frame *pb.NodeFrame) {
 		b.link.sendFrame(frame)
 		return
 	}
-	term := b.participant.GetTerm()
+	term, isPartial := b.participant.GetTerm(), b.IsRecovering()
 	sendPart := func(stored *pb.NodeResponse) {
 		if stored.Error != "" {
 			slog.Warn("cannot store this node's part of the cut of a failed build", "build", b.id, "error", stored.Error)
 		}
-		// A later coordinator may have let the build run since.
-		if term == b.participant.GetTerm() {
-			b.link.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Cut{Cut: cmp.Or(stored.Dump, &pb.StoredPart{})}})
+		switch part := cmp.Or(stored.Dump, &pb.StoredPart{}); {
+		case term != b.participant.GetTerm():
+			// A later coordinator may have let the build run since.
+		case isPartial:
+			b.link.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_PartialCut{PartialCut: part}})
+		default:
+			b.link.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Cut{Cut: part}})
 		}
 	}
 	var list *pb.NodeResponse

@@ -40,6 +40,9 @@ func (h *shardHost) recoverState(source *pb.LogConfiguration) {
 	})
 }
 
+// isRestoring reports whether the host is taking over a shard, and has yet to start its threads.
+func (h *shardHost) isRestoring() bool { return h.isRelocated && !h.isRunning && h.recoveryError == "" }
+
 // adoptState starts the host's log from restored, which replaces the log of source.
 func (h *shardHost) adoptState(restored *shard.Shard, source *pb.LogConfiguration) {
 	delete(h.set.retainedImages, h.id)

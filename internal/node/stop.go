@@ -142,6 +142,10 @@ func (b *build) EstimateDelay(directive *pb.Directive) time.Duration {
 func (b *build) HasThreads() bool { return len(b.threads) > 0 }
 
 func (b *build) IsRecovering() bool {
+	// A live stop asks again once a shard has been restored, but a cut is requested only once.
+	if b.participant.GetSequence() == epoch.CutSequence && slices.ContainsFunc(b.shards.hosts, (*shardHost).isRestoring) {
+		return true
+	}
 	if b.recoveringCount == 0 {
 		return false
 	}

@@ -96,6 +96,7 @@ type NodeFrame struct {
 	//	*NodeFrame_SlotStatus
 	//	*NodeFrame_Cut
 	//	*NodeFrame_LastLines
+	//	*NodeFrame_PartialCut
 	//	*NodeFrame_ClientRequest
 	//	*NodeFrame_ClientAnswer
 	Kind          isNodeFrame_Kind `protobuf_oneof:"kind"`
@@ -269,6 +270,15 @@ func (x *NodeFrame) GetLastLines() *LastLines {
 	return nil
 }
 
+func (x *NodeFrame) GetPartialCut() *StoredPart {
+	if x != nil {
+		if x, ok := x.Kind.(*NodeFrame_PartialCut); ok {
+			return x.PartialCut
+		}
+	}
+	return nil
+}
+
 func (x *NodeFrame) GetClientRequest() *ClientRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*NodeFrame_ClientRequest); ok {
@@ -341,6 +351,11 @@ type NodeFrame_LastLines struct {
 	LastLines *LastLines `protobuf:"bytes,26,opt,name=last_lines,json=lastLines,oneof"`
 }
 
+type NodeFrame_PartialCut struct {
+	// Precedes cut if the node is still restoring a shard or replaying a thread, which this part lacks.
+	PartialCut *StoredPart `protobuf:"bytes,27,opt,name=partial_cut,json=partialCut,oneof"`
+}
+
 type NodeFrame_ClientRequest struct {
 	ClientRequest *ClientRequest `protobuf:"bytes,50,opt,name=client_request,json=clientRequest,oneof"`
 }
@@ -373,6 +388,8 @@ func (*NodeFrame_SlotStatus) isNodeFrame_Kind() {}
 func (*NodeFrame_Cut) isNodeFrame_Kind() {}
 
 func (*NodeFrame_LastLines) isNodeFrame_Kind() {}
+
+func (*NodeFrame_PartialCut) isNodeFrame_Kind() {}
 
 func (*NodeFrame_ClientRequest) isNodeFrame_Kind() {}
 
@@ -1450,6 +1467,8 @@ type ShardEvents struct {
 	Spans []*SpanBatch   `protobuf:"bytes,16,rep,name=spans" json:"spans,omitempty"`
 	// With full: the number of earlier spans, which are left out because a coordinator has saved them.
 	SavedSpanCount uint64 `protobuf:"varint,17,opt,name=saved_span_count,json=savedSpanCount" json:"saved_span_count,omitempty"`
+	// With full: the same for lines.
+	SavedLineCount uint64 `protobuf:"varint,18,opt,name=saved_line_count,json=savedLineCount" json:"saved_line_count,omitempty"`
 	// With full: for each breakpoint, the highest ordinal of a pass that a coordinator has answered.
 	AnsweredPassCounts map[uint32]uint64 `protobuf:"bytes,30,rep,name=answered_pass_counts,json=answeredPassCounts" json:"answered_pass_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// With full: for each breakpoint, the number of those passes that have met its hit condition.
@@ -1603,6 +1622,13 @@ func (x *ShardEvents) GetSpans() []*SpanBatch {
 func (x *ShardEvents) GetSavedSpanCount() uint64 {
 	if x != nil {
 		return x.SavedSpanCount
+	}
+	return 0
+}
+
+func (x *ShardEvents) GetSavedLineCount() uint64 {
+	if x != nil {
+		return x.SavedLineCount
 	}
 	return 0
 }
@@ -1820,7 +1846,7 @@ var File_allstop_v1_coordination_proto protoreflect.FileDescriptor
 const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\n" +
 	"\x1dallstop/v1/coordination.proto\x12\n" +
-	"allstop.v1\x1a\x1callstop/v1/client_call.proto\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x16allstop/v1/trace.proto\"\xf3\x06\n" +
+	"allstop.v1\x1a\x1callstop/v1/client_call.proto\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x16allstop/v1/trace.proto\"\xae\a\n" +
 	"\tNodeFrame\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
@@ -1840,7 +1866,9 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"slotStatus\x12*\n" +
 	"\x03cut\x18\x19 \x01(\v2\x16.allstop.v1.StoredPartH\x00R\x03cut\x126\n" +
 	"\n" +
-	"last_lines\x18\x1a \x01(\v2\x15.allstop.v1.LastLinesH\x00R\tlastLines\x12B\n" +
+	"last_lines\x18\x1a \x01(\v2\x15.allstop.v1.LastLinesH\x00R\tlastLines\x129\n" +
+	"\vpartial_cut\x18\x1b \x01(\v2\x16.allstop.v1.StoredPartH\x00R\n" +
+	"partialCut\x12B\n" +
 	"\x0eclient_request\x182 \x01(\v2\x19.allstop.v1.ClientRequestH\x00R\rclientRequest\x12?\n" +
 	"\rclient_answer\x183 \x01(\v2\x18.allstop.v1.ClientAnswerH\x00R\fclientAnswerB\x06\n" +
 	"\x04kind\"\xbb\a\n" +
@@ -1925,7 +1953,7 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12/\n" +
 	"\x06shards\x18\x02 \x03(\v2\x17.allstop.v1.ShardEventsR\x06shards\x12\x1f\n" +
 	"\vfatal_error\x18\x03 \x01(\tR\n" +
-	"fatalErrorJ\x04\b\x04\x10\x05\"\xe7\a\n" +
+	"fatalErrorJ\x04\b\x04\x10\x05\"\x91\b\n" +
 	"\vShardEvents\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1e\n" +
 	"\n" +
@@ -1946,7 +1974,8 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x0erecovery_error\x18\x0e \x01(\tR\rrecoveryError\x12-\n" +
 	"\x05moved\x18\x0f \x03(\v2\x17.allstop.v1.MovedThreadR\x05moved\x12+\n" +
 	"\x05spans\x18\x10 \x03(\v2\x15.allstop.v1.SpanBatchR\x05spans\x12(\n" +
-	"\x10saved_span_count\x18\x11 \x01(\x04R\x0esavedSpanCount\x12a\n" +
+	"\x10saved_span_count\x18\x11 \x01(\x04R\x0esavedSpanCount\x12(\n" +
+	"\x10saved_line_count\x18\x12 \x01(\x04R\x0esavedLineCount\x12a\n" +
 	"\x14answered_pass_counts\x18\x1e \x03(\v2/.allstop.v1.ShardEvents.AnsweredPassCountsEntryR\x12answeredPassCounts\x12d\n" +
 	"\x15satisfied_pass_counts\x18' \x03(\v20.allstop.v1.ShardEvents.SatisfiedPassCountsEntryR\x13satisfiedPassCounts\x1aE\n" +
 	"\x17AnsweredPassCountsEntry\x12\x10\n" +
@@ -2043,46 +2072,47 @@ var file_allstop_v1_coordination_proto_depIdxs = []int32{
 	10, // 8: allstop.v1.NodeFrame.slot_status:type_name -> allstop.v1.SlotStatus
 	28, // 9: allstop.v1.NodeFrame.cut:type_name -> allstop.v1.StoredPart
 	4,  // 10: allstop.v1.NodeFrame.last_lines:type_name -> allstop.v1.LastLines
-	29, // 11: allstop.v1.NodeFrame.client_request:type_name -> allstop.v1.ClientRequest
-	30, // 12: allstop.v1.NodeFrame.client_answer:type_name -> allstop.v1.ClientAnswer
-	31, // 13: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
-	7,  // 14: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
-	9,  // 15: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
-	32, // 16: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
-	33, // 17: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
-	12, // 18: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
-	11, // 19: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
-	3,  // 20: allstop.v1.ControllerFrame.last_lines_request:type_name -> allstop.v1.LastLinesRequest
-	6,  // 21: allstop.v1.ControllerFrame.tunnel_offer:type_name -> allstop.v1.TunnelOffer
-	30, // 22: allstop.v1.ControllerFrame.client_answer:type_name -> allstop.v1.ClientAnswer
-	29, // 23: allstop.v1.ControllerFrame.client_request:type_name -> allstop.v1.ClientRequest
-	5,  // 24: allstop.v1.ControllerFrame.ended_threads:type_name -> allstop.v1.EndedThreads
-	34, // 25: allstop.v1.LastLinesRequest.shard:type_name -> allstop.v1.Shard
-	0,  // 26: allstop.v1.LastLines.source:type_name -> allstop.v1.LastLinesSource
-	35, // 27: allstop.v1.LastLines.lines:type_name -> allstop.v1.LogLine
-	14, // 28: allstop.v1.LastLines.threads:type_name -> allstop.v1.ShardEvents
-	36, // 29: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
-	34, // 30: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
-	18, // 31: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
-	37, // 32: allstop.v1.SlotStatus.free_slots:type_name -> allstop.v1.FreeSlots
-	19, // 33: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
-	14, // 34: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
-	38, // 35: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
-	38, // 36: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
-	17, // 37: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
-	35, // 38: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
-	16, // 39: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
-	15, // 40: allstop.v1.ShardEvents.moved:type_name -> allstop.v1.MovedThread
-	39, // 41: allstop.v1.ShardEvents.spans:type_name -> allstop.v1.SpanBatch
-	20, // 42: allstop.v1.ShardEvents.answered_pass_counts:type_name -> allstop.v1.ShardEvents.AnsweredPassCountsEntry
-	21, // 43: allstop.v1.ShardEvents.satisfied_pass_counts:type_name -> allstop.v1.ShardEvents.SatisfiedPassCountsEntry
-	38, // 44: allstop.v1.MovedThread.info:type_name -> allstop.v1.ThreadInfo
-	40, // 45: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	28, // 11: allstop.v1.NodeFrame.partial_cut:type_name -> allstop.v1.StoredPart
+	29, // 12: allstop.v1.NodeFrame.client_request:type_name -> allstop.v1.ClientRequest
+	30, // 13: allstop.v1.NodeFrame.client_answer:type_name -> allstop.v1.ClientAnswer
+	31, // 14: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
+	7,  // 15: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
+	9,  // 16: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
+	32, // 17: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
+	33, // 18: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
+	12, // 19: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
+	11, // 20: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
+	3,  // 21: allstop.v1.ControllerFrame.last_lines_request:type_name -> allstop.v1.LastLinesRequest
+	6,  // 22: allstop.v1.ControllerFrame.tunnel_offer:type_name -> allstop.v1.TunnelOffer
+	30, // 23: allstop.v1.ControllerFrame.client_answer:type_name -> allstop.v1.ClientAnswer
+	29, // 24: allstop.v1.ControllerFrame.client_request:type_name -> allstop.v1.ClientRequest
+	5,  // 25: allstop.v1.ControllerFrame.ended_threads:type_name -> allstop.v1.EndedThreads
+	34, // 26: allstop.v1.LastLinesRequest.shard:type_name -> allstop.v1.Shard
+	0,  // 27: allstop.v1.LastLines.source:type_name -> allstop.v1.LastLinesSource
+	35, // 28: allstop.v1.LastLines.lines:type_name -> allstop.v1.LogLine
+	14, // 29: allstop.v1.LastLines.threads:type_name -> allstop.v1.ShardEvents
+	36, // 30: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
+	34, // 31: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
+	18, // 32: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
+	37, // 33: allstop.v1.SlotStatus.free_slots:type_name -> allstop.v1.FreeSlots
+	19, // 34: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
+	14, // 35: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
+	38, // 36: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
+	38, // 37: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
+	17, // 38: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
+	35, // 39: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
+	16, // 40: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
+	15, // 41: allstop.v1.ShardEvents.moved:type_name -> allstop.v1.MovedThread
+	39, // 42: allstop.v1.ShardEvents.spans:type_name -> allstop.v1.SpanBatch
+	20, // 43: allstop.v1.ShardEvents.answered_pass_counts:type_name -> allstop.v1.ShardEvents.AnsweredPassCountsEntry
+	21, // 44: allstop.v1.ShardEvents.satisfied_pass_counts:type_name -> allstop.v1.ShardEvents.SatisfiedPassCountsEntry
+	38, // 45: allstop.v1.MovedThread.info:type_name -> allstop.v1.ThreadInfo
+	40, // 46: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_coordination_proto_init() }
@@ -2108,6 +2138,7 @@ func file_allstop_v1_coordination_proto_init() {
 		(*NodeFrame_SlotStatus)(nil),
 		(*NodeFrame_Cut)(nil),
 		(*NodeFrame_LastLines)(nil),
+		(*NodeFrame_PartialCut)(nil),
 		(*NodeFrame_ClientRequest)(nil),
 		(*NodeFrame_ClientAnswer)(nil),
 	}

@@ -314,6 +314,27 @@ func (m *NodeFrame_LastLines) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *NodeFrame_PartialCut) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *NodeFrame_PartialCut) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.PartialCut != nil {
+		size, err := m.PartialCut.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xda
+	}
+	return len(dAtA) - i, nil
+}
 func (m *NodeFrame_ClientRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -1449,6 +1470,13 @@ func (m *ShardEvents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xf2
 		}
 	}
+	if m.SavedLineCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedLineCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.SavedSpanCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedSpanCount))
 		i--
@@ -1978,6 +2006,18 @@ func (m *NodeFrame_LastLines) SizeVT() (n int) {
 	_ = l
 	if m.LastLines != nil {
 		l = m.LastLines.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *NodeFrame_PartialCut) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PartialCut != nil {
+		l = m.PartialCut.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -2544,6 +2584,9 @@ func (m *ShardEvents) SizeVT() (n int) {
 	}
 	if m.SavedSpanCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SavedSpanCount))
+	}
+	if m.SavedLineCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SavedLineCount))
 	}
 	if len(m.AnsweredPassCounts) > 0 {
 		for k, v := range m.AnsweredPassCounts {
@@ -3169,6 +3212,47 @@ func (m *NodeFrame) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &NodeFrame_LastLines{LastLines: v}
+			}
+			iNdEx = postIndex
+		case 27:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartialCut", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*NodeFrame_PartialCut); ok {
+				if err := oneof.PartialCut.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &StoredPart{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &NodeFrame_PartialCut{PartialCut: v}
 			}
 			iNdEx = postIndex
 		case 40:
@@ -6300,6 +6384,25 @@ func (m *ShardEvents) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SavedSpanCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedLineCount", wireType)
+			}
+			m.SavedLineCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedLineCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"allstop/internal/base/ids"
@@ -36,7 +37,7 @@ func (c *Coordinator) requestMissingCutPart(name ids.Node, m *member) {
 func (c *Coordinator) writeFailureCut(ctx context.Context, requestTime time.Time) *pb.ArtifactRef {
 	ctx, cancel := context.WithDeadline(ctx, requestTime.Add(failedLogTimeout))
 	defer cancel()
-	c.waitForOwners(cutTimeout-time.Since(requestTime), func(_ *pb.Shard, owner *member) bool { return owner.cut != nil })
+	c.waitForCutParts(ctx, cutTimeout-time.Since(requestTime))
 	c.waitForClientCut(cutTimeout - time.Since(requestTime))
 	nodes := newNodeIndex(c.pool.ListNodes())
 	var cut *pb.FailureCut
@@ -46,6 +47,16 @@ func (c *Coordinator) writeFailureCut(ctx context.Context, requestTime time.Time
 		slog.Warn("the cut of a failed build was not saved", "build", c.record.Id, "error", err)
 	}
 	return ref
+}
+
+// waitForCutParts meanwhile completes the moves of shards that have begun, since neither owner can report such a shard.
+func (c *Coordinator) waitForCutParts(ctx context.Context, timeout time.Duration) {
+	var activation sync.WaitGroup
+	defer activation.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	activation.Go(func() { c.activateReadyShards(ctx) })
+	c.waitForOwners(timeout, func(_ *pb.Shard, owner *member) bool { return owner.cut != nil })
 }
 
 func (c *Coordinator) describeCut(nodes nodeIndex) *pb.FailureCut {
@@ -76,6 +87,9 @@ func (c *Coordinator) describeCutNode(owner *pb.Peer, nodes nodeIndex) *pb.CutNo
 	case m != nil && m.cut.SizeVT() > 0:
 		node.State = pb.ThreadState_THREAD_STATE_STOPPED
 		return &pb.CutNode{Node: node, Dump: m.cut}
+	case m != nil && m.partialCut.SizeVT() > 0:
+		node.State = pb.ThreadState_THREAD_STATE_STOPPED
+		return &pb.CutNode{Node: node, Dump: m.partialCut}
 	case owner == nil:
 		node.State = pb.ThreadState_THREAD_STATE_LOST
 	case nodes.isSilent(owner):

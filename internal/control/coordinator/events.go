@@ -68,6 +68,8 @@ func (c *Coordinator) applyFrame(node ids.Node, frame *pb.NodeFrame) {
 		c.balanceThreads()
 	case m != nil && frame.GetCut() != nil:
 		m.cut = frame.GetCut()
+	case m != nil && frame.GetPartialCut() != nil:
+		m.partialCut = frame.GetPartialCut()
 	case m != nil && frame.GetEnded():
 		m.ended, m.survivors = true, frame.Survivors
 	default:
@@ -168,8 +170,9 @@ func (c *Coordinator) applyEvents(node ids.Node, m *member, events *pb.BuildEven
 		c.decideEnd(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: events.FatalError})
 	}
 	for _, shardEvents := range events.Shards {
-		// A build that is ending takes only a whole state, which has all unsaved lines and spans (requestLastState).
-		if c.pendingEnd == nil || shardEvents.Full {
+		// A build that is ending takes only a whole state, which has all unsaved lines and spans (requestLastState),
+		// and the readiness of a moved shard (waitForCutParts).
+		if c.pendingEnd == nil || shardEvents.Full || shardEvents.Ready {
 			c.applyShardEvents(node, shardEvents)
 		}
 	}
@@ -200,7 +203,7 @@ func (c *Coordinator) applyShardEvents(node ids.Node, events *pb.ShardEvents) {
 		c.threads.ApplyEvents(events)
 		c.announceEndedThreads(events.Ended)
 		c.termination.applyEvents(events)
-		c.appendLines(c.debug.AdmitLines(c.log.receiveLines(events.Lines)))
+		c.appendLines(c.debug.AdmitLines(c.log.receiveUnsavedLines(events.Shard, node, events.SavedLineCount, events.Lines)))
 		c.addSpans(events)
 		if events.Full {
 			c.acknowledgeLines(shard)

@@ -84,7 +84,9 @@ func (c *Coordinator) repeatLastLinesRequests(node ids.Node) {
 func (c *Coordinator) applyLastLines(node ids.Node, answer *pb.LastLines) {
 	if answers := c.lineAnswers[ids.Shard(answer.Shard)]; answers != nil {
 		answers[node] = answer.Source
-		c.appendLines(c.debug.AdmitLines(c.log.receiveLines(answer.Lines)))
+		if lines := answer.Lines; len(lines) > 0 {
+			c.appendLines(c.debug.AdmitLines(c.log.receiveUnsavedLines(answer.Shard, node, lines[0].Sequence-1, lines)))
+		}
 	}
 }
 

@@ -68,6 +68,17 @@ func (l *buildLog) receiveLines(lines []*pb.LogLine) (newLines []*pb.LogLine) {
 	return newLines
 }
 
+// receiveUnsavedLines is receiveLines for all lines that shardID has after its first savedCount. The log lacks
+// some of those first ones only after a rollback of the controllers. A notice then replaces them.
+func (l *buildLog) receiveUnsavedLines(shardID uint32, node ids.Node, savedCount uint64, lines []*pb.LogLine) (newLines []*pb.LogLine) {
+	if receivedCount := l.receivedCounts[shardID]; !l.isClosed && savedCount > receivedCount {
+		text := fmt.Sprintf("%d lines are missing here: the controllers were restored to an earlier state", savedCount-receivedCount)
+		l.receivedCounts[shardID] = savedCount - 1
+		newLines = append(newLines, l.newNotice(shardID, node, text))
+	}
+	return append(newLines, l.receiveLines(lines)...)
+}
+
 // newNotice returns a line of no thread, which follows the received lines of shardID.
 func (l *buildLog) newNotice(shardID uint32, node ids.Node, text string) *pb.LogLine {
 	l.receivedCounts[shardID]++

@@ -22,6 +22,8 @@ type member struct {
 	survivors []string
 	// cut is the node's part of the failure cut; nil until it has answered.
 	cut *pb.StoredPart
+	// partialCut is as in pb.NodeFrame. It is used if cut does not arrive in time.
+	partialCut *pb.StoredPart
 }
 
 // HandleSessionStart brings node up to date. It is called before any frame of a new node session.

@@ -51,6 +51,23 @@ func (c *Coordinator) runPlacement(ctx context.Context) {
 	}
 }
 
+// activateReadyShards replaces runPlacement in an ending build, and starts no new generation. It returns when ctx or the term ends.
+func (c *Coordinator) activateReadyShards(ctx context.Context) {
+	p := &placer{c: c, planner: newPlanner(0)}
+	for {
+		var plan *plan
+		c.loop.RunEvent(func() {
+			plan = p.planner.newPlan(c.shards, c.pool.ListNodes())
+			for _, record := range c.shards {
+				plan.activateIfReady(record, c.readyGenerations[ids.Shard(record.Id)])
+			}
+		})
+		if p.commitPlan(ctx, plan) != nil || !c.placementSignal.WaitForNotification(ctx, nil) {
+			return
+		}
+	}
+}
+
 // runRound makes at most one write to Raft, however many shards it changes and leases it grants.
 func (p *placer) runRound(ctx context.Context) error {
 	c := p.c

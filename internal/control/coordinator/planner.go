@@ -147,12 +147,17 @@ func (p *plan) repairShards(readyGenerations map[ids.Shard]uint32, isStopped boo
 		if isActive && !isStopped && !slices.ContainsFunc(current.Backups, p.nodes.isSilent) {
 			owner = p.chooseSuccessor(record, owner)
 		}
-		if !isActive && readyGenerations[ids.Shard(record.Id)] == current.Generation && !slices.ContainsFunc(current.Backups, p.nodes.isDead) {
-			p.setShard(&pb.Shard{Id: record.Id, Selector: record.Selector, Current: current, Active: current})
-		}
+		p.activateIfReady(record, readyGenerations[ids.Shard(record.Id)])
 		if len(p.changed) == changedCount {
 			p.reassignShard(record, owner)
 		}
+	}
+}
+
+func (p *plan) activateIfReady(record *pb.Shard, readyGeneration uint32) {
+	current := record.Current
+	if current.GetGeneration() != record.Active.GetGeneration() && readyGeneration == current.Generation && !slices.ContainsFunc(current.Backups, p.nodes.isDead) {
+		p.setShard(&pb.Shard{Id: record.Id, Selector: record.Selector, Current: current, Active: current})
 	}
 }
 

@@ -27,6 +27,7 @@ func (s *Shard) sendFullState() {
 		Results:        slices.Clone(s.state.reportedResults),
 		Lines:          slices.Clone(s.state.lines),
 		SavedSpanCount: s.countSavedSpans(),
+		SavedLineCount: s.state.lineCount - uint64(len(s.state.lines)),
 
 		AnsweredPassCounts: maps.Clone(s.state.answeredPassCounts), SatisfiedPassCounts: maps.Clone(s.state.satisfiedPassCounts),
 	}
