@@ -10,6 +10,6 @@ Ids: operator-69. Tier 3. Status: fixed
 
 **Fix.** Its threads are `unconfirmed (waiting for a node)`, and the summary counts only real nodes. The stop stays partial, since only a node can confirm a thread. The shard keeps its state within the protocol.
 
-**Test.** `TestThreadWithoutANodeIsNotLost` (test/operations).
+**Test.** `TestThreadWithoutANodeIsNotLost` (test/operations). `TestPauseEndsWhileMainHasNoNode` (test/stops) expected `lost` for such a thread, and now expects `unconfirmed`.
 
 **Cost.** None.

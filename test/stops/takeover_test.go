@@ -74,7 +74,7 @@ func TestPauseEndsWhileMainHasNoNode(t *testing.T) {
 	cluster.RunAllstop("kill", running).RequireSuccess(t)
 	harness.WaitUntil(t, "the second build has left the queue", func() bool { return !strings.Contains(cluster.RunAllstop("ps").RequireSuccess(t), "queued") })
 	cluster.RunAllstop("pause", build).RequireSuccess(t)
-	require.Equal(t, "lost", e2e.FindThread(t, cluster.InspectBuild(build), "main").State)
+	require.Equal(t, "unconfirmed", e2e.FindThread(t, cluster.InspectBuild(build), "main").State)
 	for _, node := range pool.Nodes {
 		node.StartProcess()
 	}
