@@ -53,8 +53,8 @@ type Subject struct {
 	// TraceSource, unless nil, returns the content from which the programs modules were compiled under the name file, or nil.
 	// ownContent is nil, or what the command itself has under that name.
 	TraceSource func(ctx context.Context, file string, modules []string, ownContent []byte, sizeLimit int) []byte
-	// RedactArguments, unless nil, returns what reports may contain of the argv of one of the command's processes.
-	RedactArguments func(argv []string) []string
+	// RedactArguments, unless nil, returns what reports may contain of the command's processes, which it must not modify.
+	RedactArguments func(processes []*pb.NativeProcess) []*pb.NativeProcess
 
 	failure atomic.Value
 }
@@ -223,12 +223,7 @@ func (s *Service) inspectSubject(ctx context.Context, subject *Subject, detail p
 		report.Processes, report.Notice, report.Sources = described.Processes, described.Notice, maps.Clone(described.Sources)
 		maps.DeleteFunc(report.Sources, func(path string, _ []byte) bool { return s.CanSendFile != nil && !s.CanSendFile(path) })
 		if subject.RedactArguments != nil {
-			// Other reports share described.
-			report.Processes = make([]*pb.NativeProcess, len(described.Processes))
-			for index, process := range described.Processes {
-				report.Processes[index] = proto.CloneOf(process)
-				report.Processes[index].Argv = subject.RedactArguments(process.Argv)
-			}
+			report.Processes = subject.RedactArguments(described.Processes)
 		}
 		report.Failure, _ = subject.failure.Load().(string)
 	}
