@@ -66,5 +66,16 @@ func TestPrecompiledCopyOfAnExcludedHeaderStaysOnTheClient(t *testing.T) {
 		".allstopignore": "/key.h\n", "key.h": "#define KEY EXCLUDED_MARKER_header\n", "out/all.h": "#include \"../key.h\"\n", "a.c": "",
 	})
 	p.runNinja("--label", "os=linux").RequireSuccess(t)
+	require.Empty(t, listStoredMarkers(t, cluster))
+}
+
+func TestCopyOfAnExcludedFileWithoutLineMarkersStaysOnTheClient(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "gcc")
+	cluster := harness.StartCluster(t, 3, "--controllers", "1")
+	p := newProject(t, cluster, headerCopyRules+"build a.i: cc ../a.c\n  flags = -E -P\nbuild a.o: cc a.i\n", map[string]string{
+		".allstopignore": "/a.c\n", "a.c": "int EXCLUDED_MARKER_source;\n",
+	})
+	p.runNinja("--label", "os=linux").RequireSuccess(t)
 	knownbug.ExpectFailure(t, "clients-54", map[string]bool{}, listStoredMarkers(t, cluster))
 }

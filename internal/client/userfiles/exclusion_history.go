@@ -14,7 +14,8 @@ const maxNamedEntryCount = 50_000
 // ExclusionHistory is what a Server must know about rules before any command runs, since a command may remove an .allstopignore.
 // The zero value is empty. It is not safe for concurrent use.
 type ExclusionHistory struct {
-	// externalPaths is the set of the paths outside the project that commands may use, and to which rules have applied.
+	// externalPaths has the paths outside the project that commands may use, and to which rules have applied.
+	// The value is false for a directory that is only below a named one.
 	externalPaths map[string]bool
 	// recorder is nil, or the server of the last RecordRules.
 	recorder *Server
@@ -42,7 +43,7 @@ func (h *ExclusionHistory) FindExternalRules(roots []string, jobs ...JobConfig) 
 	for index, entryCount := 0, 0; index < len(queue); index++ {
 		directory := queue[index]
 		if workspace.ReadIgnoreStamp(directory).Exists() {
-			h.externalPaths[directory] = true
+			h.externalPaths[directory] = false
 			continue
 		}
 		for _, entry := range readFirstEntries(directory, maxNamedEntryCount-entryCount) {
@@ -82,8 +83,12 @@ func (h *ExclusionHistory) RecordRules(roots []string) {
 
 // applyExclusionHistory must precede the first observation.
 func (s *Server) applyExclusionHistory(history ExclusionHistory) {
-	for path := range history.externalPaths {
-		s.linkScan.scanner.AddExternalPath(path)
+	for path, isNamed := range history.externalPaths {
+		if isNamed {
+			s.linkScan.scanner.AddExternalPath(path)
+		} else {
+			s.linkScan.scanner.AddNestedPath(path)
+		}
 	}
 	if history.recorder != nil && history.recorder.HasFoundRules() {
 		s.hasFoundRules.Store(true)

@@ -69,8 +69,14 @@ func (a *directoryAccess) hasRules() bool {
 	return slices.ContainsFunc(a.spellings, func(s spelling) bool { return s.reason != "" || !s.exclusions.IsEmpty() })
 }
 
+// isExcluded reports whether all entries of the directory are excluded.
+func (a *directoryAccess) isExcluded() bool {
+	return slices.ContainsFunc(a.spellings, func(s spelling) bool { return s.reason != "" })
+}
+
 // addLinkAliases makes the rules for the path of link, whose directory has the access parent, apply to its target too.
-func (s *Server) addLinkAliases(link *pathNode, parent *directoryAccess) {
+// Without canExcludeTarget, they apply only below the target.
+func (s *Server) addLinkAliases(link *pathNode, parent *directoryAccess, canExcludeTarget bool) {
 	isPrivate := parent.isPrivateName(link.getName())
 	if !isPrivate && !parent.hasRules() {
 		return
@@ -89,11 +95,13 @@ func (s *Server) addLinkAliases(link *pathNode, parent *directoryAccess) {
 	}
 	info, err := os.Stat(targetPath)
 	for index, alias := range link.listSpellings(err != nil || info.IsDir(), parent)[:len(parent.spellings)] {
-		// A link in an excluded directory is withheld, and says nothing about its target.
+		// A link in an excluded directory is withheld, which alone says nothing about its target. See excludedTreeRules.
 		if parent.spellings[index].reason != "" {
 			continue
 		}
-		if isPrivate {
+		if !canExcludeTarget {
+			alias.reason = ""
+		} else if isPrivate {
 			alias.reason = privateReason
 		}
 		if alias.reason != "" {
@@ -109,7 +117,12 @@ func (s *Server) addLinkAliases(link *pathNode, parent *directoryAccess) {
 // findExclusion returns why node may not be sent, or "". An excluded directory that leads to the build directory or to an output
 // can be entered, and passes its exclusion on to its entries.
 func (s *Server) findExclusion(node *pathNode, isDirectory bool, parent *directoryAccess) (reason string) {
-	switch scanErr := s.linkScan.getError(); {
+	return s.findExclusionAfterScan(node, isDirectory, parent, s.linkScan.getError())
+}
+
+// findExclusionAfterScan is findExclusion after a search for links that has returned scanErr.
+func (s *Server) findExclusionAfterScan(node *pathNode, isDirectory bool, parent *directoryAccess, scanErr error) (reason string) {
+	switch {
 	case parent.isPrivateName(node.getName()):
 		return privateReason
 	case isDirectory && (node.isExpected.Load() || node.isOutput.Load() || filetree.IsWithin(s.buildDirectory, node.path)):

@@ -53,8 +53,7 @@ func (s *Server) excludesTree(path string, isLink bool) bool {
 	s.observeNode(node.parent, s.linkScan.startTime)
 	parent := node.parent.getAccess()
 	// A link in an excluded directory does not exclude its target.
-	return parent != nil && !slices.ContainsFunc(parent.spellings, func(s spelling) bool { return s.reason != "" }) &&
-		s.findExclusion(node, true, parent) == ignoredReason
+	return parent != nil && !parent.isExcluded() && s.findExclusion(node, true, parent) == ignoredReason
 }
 
 // refreshAliases applies the rules and links that the project has had at some time since notBefore. Concurrent calls share one scan.
@@ -75,10 +74,13 @@ func (s *Server) refreshAliases(notBefore monotonicTime) {
 	}
 	if scan.Err != nil {
 		s.linkScan.err.Store(new(fmt.Errorf("the search for links that an .allstopignore excludes is incomplete: %w", scan.Err)))
-		return
 	}
-	if s.HasFoundRules() {
-		s.scanLinks(scan.LinkPaths)
+	// A command may remove a link before the next complete scan.
+	if s.HasFoundRules() && !scan.IsFinal {
+		s.scanLinks(scan)
+	}
+	if scan.Err != nil {
+		return
 	}
 	for _, directory := range scan.SearchedRuleDirectories {
 		s.findNode(directory).isLinkScanned.Store(true)
@@ -86,17 +88,20 @@ func (s *Server) refreshAliases(notBefore monotonicTime) {
 	s.linkScan.err.Store(nil)
 }
 
-// scanLinks calls addLinkAliases for each of linkPaths to which a rule applies. A command may name a target without its link.
-func (s *Server) scanLinks(linkPaths []string) {
+// scanLinks calls addLinkAliases for each of scan.LinkPaths to which a rule applies. A command may name a target without its link.
+func (s *Server) scanLinks(scan workspace.IgnoreScan) {
 	// An alias may give rules to the directory of a link that the pass has already visited.
 	for previousVersion := -1; previousVersion != s.linkScan.getAliasVersion(); {
 		previousVersion = s.linkScan.getAliasVersion()
-		notBefore := readClock()
-		for _, path := range linkPaths {
+		notBefore, excludedRules := readClock(), newExcludedTreeRules(scan.RuleDirectories)
+		for _, path := range scan.LinkPaths {
 			link := s.findNode(path)
 			s.observeNode(link.parent, notBefore)
-			if access := link.parent.getAccess(); access != nil && access.hasRules() {
-				s.addLinkAliases(link, access)
+			for _, access := range []*directoryAccess{link.parent.getAccess(), excludedRules.findLinkAccess(link)} {
+				if access != nil && access.hasRules() {
+					// An unrelated checkout may exclude its link to the whole project from its own builds.
+					s.addLinkAliases(link, access, !scan.ForeignRootLinks[path])
+				}
 			}
 		}
 	}

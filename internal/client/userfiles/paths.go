@@ -57,6 +57,8 @@ type pathNode struct {
 	isLinkScanned atomic.Bool
 	// checkedFactID is the id of the last fact for which excludePreprocessedCopy has found no excluded source.
 	checkedFactID atomic.Uint32
+	// checkMutex lets concurrent calls of excludePreprocessedCopy share one read of the file.
+	checkMutex sync.Mutex
 
 	// uploadMutex serializes the uploads of a file, or of the groups in a directory.
 	uploadMutex sync.Mutex
@@ -265,7 +267,7 @@ func (s *Server) readFact(node *pathNode, parentAccess *directoryAccess) *pb.Fil
 		}
 		stamp := filestamp.NewStamp(info)
 		if stamp.IsLink() {
-			s.addLinkAliases(node, parentAccess)
+			s.addLinkAliases(node, parentAccess, true)
 		}
 		// A later job may have named a withheld path, and a later link may have excluded any other. A fact with an artifact has come from the pool.
 		if stamp == node.stamp && !node.isRacy && node.fact.Kind != pb.FileKind_FILE_KIND_WITHHELD &&

@@ -204,7 +204,7 @@ func (s *Server) computeAccess(node *pathNode, parent *directoryAccess) *directo
 	}
 	if inputs.ignoreStamp.Exists() {
 		if s.hasFoundRules.Store(true); (isRevealed || isPublic) && !isWithinRoots(node.path, s.roots) {
-			s.linkScan.scanner.AddExternalPath(node.getSystemPath())
+			s.linkScan.scanner.AddNestedPath(node.getSystemPath())
 			access.externalRuleDirectories = append(slices.Clip(access.externalRuleDirectories), node)
 		}
 	}
@@ -245,6 +245,6 @@ func (s *Server) canWrite(directory *pathNode, name string, isDeclared bool, not
 	if access == nil || !access.isRevealed && !s.policy.isRevealed(node.path) {
 		return false
 	}
-	reason := s.findExclusion(node, false, access)
+	reason := s.findExclusionAfterScan(node, false, access, nil)
 	return reason == "" || reason != privateReason && isDeclared
 }

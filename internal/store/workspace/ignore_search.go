@@ -33,12 +33,16 @@ const maxLinkedEntryCount = 100_000
 type IgnoreScan struct {
 	// LinkPaths also has the links through which another one resolves. No path has a link among its ancestors.
 	LinkPaths []string
+	// ForeignRootLinks is the set of those of LinkPaths that lead to a root or above it, and that only a nested path or an excluded tree reaches.
+	ForeignRootLinks map[string]bool
 	// RuleDirectories are the directories with an .allstopignore, including those above a root, a link or its target.
 	RuleDirectories []string
 	// SearchedRuleDirectories are those of RuleDirectories below which LinkPaths has all links.
 	SearchedRuleDirectories []string
 	// Err is set if the scan may have missed a rule or a link.
 	Err error
+	// IsFinal is set if all later scans return the same Err.
+	IsFinal bool
 }
 
 // ReachesIgnoreFile reports whether the scan has found an .allstopignore, or may have missed one.
@@ -50,17 +54,21 @@ type IgnoreScanner struct {
 	// LinkedEntryLimit defaults to maxLinkedEntryCount. It must not change during a scan.
 	LinkedEntryLimit int
 	// ExcludesTree, unless nil, reports whether all below a directory, or below the target of a link, is excluded.
-	// A scan does not follow such a link, and need not be able to list such a directory.
+	// Neither the size of such a tree nor a lack of permission to list it makes a scan fail.
 	ExcludesTree func(path string, isLink bool) bool
 
-	// externalPaths is a set.
-	externalPaths sync.Map
+	// externalPaths and nestedPaths are sets.
+	externalPaths, nestedPaths sync.Map
 
 	mutex       sync.Mutex
 	roots       []string
 	directories map[string]*scannedDirectory
 	// hasExceededLimit makes scan final, since each further one would visit as many entries.
 	hasExceededLimit bool
+	// checksDirectories is set once a scan has exceeded the limit. Until then, a call of ExcludesTree for each directory is unnecessary.
+	checksDirectories bool
+	// skippedTrees is the set of the excluded trees that have had no .allstopignore, or have exceeded the limit.
+	skippedTrees map[string]bool
 
 	// The remaining fields belong to the last scan.
 	scan          IgnoreScan
@@ -68,6 +76,7 @@ type IgnoreScanner struct {
 	scanID        int
 	entryCount    int
 	pendingLinks  []scannedLink
+	excludedTrees []string
 	resolvedPaths map[string]resolvedPath
 }
 
@@ -93,11 +102,15 @@ type resolvedPath struct {
 func NewIgnoreScanner(roots ...string) *IgnoreScanner {
 	return &IgnoreScanner{
 		LinkedEntryLimit: maxLinkedEntryCount, roots: roots, directories: map[string]*scannedDirectory{}, resolvedPaths: map[string]resolvedPath{},
+		skippedTrees: map[string]bool{},
 	}
 }
 
 // AddExternalPath makes later scans treat the absolute path as the target of a link.
 func (s *IgnoreScanner) AddExternalPath(path string) { s.externalPaths.Store(path, nil) }
+
+// AddNestedPath is AddExternalPath for a directory that no command names, which may be an unrelated checkout.
+func (s *IgnoreScanner) AddNestedPath(path string) { s.nestedPaths.Store(path, nil) }
 
 // ScanRoots returns the result of a scan that has started after the call. Concurrent calls share one.
 func (s *IgnoreScanner) ScanRoots() IgnoreScan {
@@ -107,23 +120,80 @@ func (s *IgnoreScanner) ScanRoots() IgnoreScan {
 	if s.scanTime.After(callTime) || s.hasExceededLimit {
 		return s.scan
 	}
-	s.scan, s.scanTime, s.scanID, s.entryCount, s.pendingLinks = IgnoreScan{}, time.Now(), s.scanID+1, 0, s.pendingLinks[:0]
-	clear(s.resolvedPaths)
-	for _, root := range s.roots {
-		s.scanTree(root, s.resolvePath("", root), math.MaxInt)
+	s.scanAllTrees()
+	if s.hasExceededLimit && !s.checksDirectories && s.ExcludesTree != nil && len(s.scan.RuleDirectories) > 0 {
+		s.hasExceededLimit, s.checksDirectories = false, true
+		s.scanAllTrees()
 	}
-	entryLimit := s.entryCount + s.LinkedEntryLimit
-	for path := range s.externalPaths.Range {
-		s.scanTree(path.(string), s.resolvePath("", path.(string)), entryLimit)
-	}
-	for index := 0; index < len(s.pendingLinks) && !s.hasExceededLimit; index++ {
-		link := s.pendingLinks[index]
-		if target := s.resolveLink(link); target.isDirectory && !s.isScanned(target.path) && !s.excludesTree(link.path, true) {
-			s.scanTree(link.path, target, entryLimit)
-		}
-	}
+	s.scan.IsFinal = s.hasExceededLimit
 	maps.DeleteFunc(s.directories, func(_ string, directory *scannedDirectory) bool { return directory.scanID != s.scanID })
 	return s.scan
+}
+
+func (s *IgnoreScanner) scanAllTrees() {
+	s.scan, s.scanTime, s.scanID, s.entryCount, s.excludedTrees = IgnoreScan{}, time.Now(), s.scanID+1, 0, nil
+	clear(s.resolvedPaths)
+	for _, root := range s.roots {
+		if target := s.resolvePath("", root); target.isDirectory {
+			s.collectEntries(target.path, math.MaxInt, false)
+		}
+	}
+	entryLimit := s.entryCount + s.LinkedEntryLimit
+	s.scanExternalPaths(&s.externalPaths, entryLimit)
+	usedLinkCount := len(s.scan.LinkPaths)
+	if s.scanExternalPaths(&s.nestedPaths, entryLimit); !s.hasExceededLimit {
+		s.scanExcludedTrees()
+	}
+	s.scan.ForeignRootLinks = map[string]bool{}
+	for _, linkPath := range s.scan.LinkPaths[usedLinkCount:] {
+		target := s.resolvedPaths[linkPath]
+		if target.isDirectory && slices.ContainsFunc(s.roots, func(root string) bool { return filetree.IsWithin(root, target.path) }) {
+			s.scan.ForeignRootLinks[linkPath] = true
+		}
+	}
+}
+
+// scanExternalPaths scans the set paths, and then the targets of pendingLinks.
+func (s *IgnoreScanner) scanExternalPaths(paths *sync.Map, entryLimit int) {
+	for path := range paths.Range {
+		s.scanTree(path.(string), s.resolvePath("", path.(string)), entryLimit)
+	}
+	s.resolvePendingLinks(entryLimit, func(linkPath string, target resolvedPath) {
+		if s.excludesTree(linkPath, true) || s.checksDirectories && s.excludesTree(filepath.Dir(linkPath), false) {
+			s.excludedTrees = append(s.excludedTrees, target.path)
+		} else {
+			s.scanTree(linkPath, target, entryLimit)
+		}
+	})
+}
+
+// resolvePendingLinks empties pendingLinks, and calls followLink for those that lead to a new directory until entryCount exceeds entryLimit.
+func (s *IgnoreScanner) resolvePendingLinks(entryLimit int, followLink func(linkPath string, target resolvedPath)) {
+	for index := 0; index < len(s.pendingLinks) && s.entryCount <= entryLimit; index++ {
+		link := s.pendingLinks[index]
+		if target := s.resolveLink(link); target.isDirectory && !s.isScanned(target.path) {
+			followLink(link.path, target)
+		}
+	}
+	s.pendingLinks = s.pendingLinks[:0]
+}
+
+// scanExcludedTrees gives each of excludedTrees its own limit. A rule may exclude a link that leads out of such a tree.
+func (s *IgnoreScanner) scanExcludedTrees() {
+	scanErr := s.scan.Err
+	for _, path := range s.excludedTrees {
+		if s.skippedTrees[path] || s.isScanned(path) {
+			continue
+		}
+		entryLimit, ruleCount := s.entryCount+s.LinkedEntryLimit, len(s.scan.SearchedRuleDirectories)
+		s.collectEntries(path, entryLimit, false)
+		s.resolvePendingLinks(entryLimit, func(_ string, target resolvedPath) { s.collectEntries(target.path, entryLimit, false) })
+		if s.entryCount > entryLimit {
+			s.scan.SearchedRuleDirectories = s.scan.SearchedRuleDirectories[:ruleCount]
+		}
+		s.skippedTrees[path] = len(s.scan.SearchedRuleDirectories) == ruleCount
+	}
+	s.scan.Err = scanErr
 }
 
 func (s *IgnoreScanner) isScanned(path string) bool {
@@ -140,15 +210,20 @@ func (s *IgnoreScanner) scanTree(path string, target resolvedPath, entryLimit in
 	if !target.isDirectory || s.hasExceededLimit {
 		return
 	}
-	s.collectEntries(target.path, entryLimit)
+	s.collectEntries(target.path, entryLimit, s.checksDirectories)
 	if s.hasExceededLimit = s.entryCount > entryLimit; s.hasExceededLimit {
 		s.scan.Err = fmt.Errorf("%q exceeds the limit of %d directories and links outside the project", path, s.LinkedEntryLimit)
 	}
 }
 
-func (s *IgnoreScanner) collectEntries(path string, entryLimit int) {
+// collectEntries scans the directory path recursively. With defersExcluded, it adds excluded directories to excludedTrees instead.
+func (s *IgnoreScanner) collectEntries(path string, entryLimit int, defersExcluded bool) {
 	// The kernel's file systems cannot hold an .allstopignore.
 	if s.entryCount > entryLimit || s.isScanned(path) || filetree.IsWithin(path, "/proc") || filetree.IsWithin(path, "/sys") {
+		return
+	}
+	if defersExcluded && s.excludesTree(path, false) {
+		s.excludedTrees = append(s.excludedTrees, path)
 		return
 	}
 	directory := s.directories[path]
@@ -162,7 +237,7 @@ func (s *IgnoreScanner) collectEntries(path string, entryLimit int) {
 		s.scan.RuleDirectories = append(s.scan.RuleDirectories, path)
 	}
 	for _, childPath := range directory.childPaths {
-		s.collectEntries(childPath, entryLimit)
+		s.collectEntries(childPath, entryLimit, defersExcluded)
 	}
 }
 

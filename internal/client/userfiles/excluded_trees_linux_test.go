@@ -1,0 +1,125 @@
+package userfiles
+
+import (
+	"os"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"allstop/test/harness/knownbug"
+)
+
+func TestRuleForALinkInAnExcludedDirectoryAppliesToItsTarget(t *testing.T) {
+	type files = map[string]string
+	for name, tree := range map[string]files{
+		"nested rule":    {"project/vendor/.allstopignore": "/sdk\n", "sdk/.allstopignore": "link.h\n"},
+		"root rule":      {"project/.allstopignore": "/vendor/sdk\n", "sdk/a/.allstopignore": "link.h\n"},
+		"parent of link": {"project/.allstopignore": "/vendor/\n", "sdk/.allstopignore": "link.h\n"},
+		"one file":       {"project/.allstopignore": "/vendor/sdk\n/vendor/sdk/a/link.h\n"},
+		"subdirectory":   {"sdk/.allstopignore": "/a/\nlink.h\n"},
+		"second link":    {"project/.allstopignore": "/vendor/**\n", "sdk/.allstopignore": "/include/key.h\n", "sdk/include": "-> ../project"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			writeTree(t, directory, files{
+				"project/key.h": "", "project/public.h": "", "project/vendor/sdk": "-> ../../sdk",
+				"sdk/a/link.h": "-> ../../project/key.h", "sdk/a/other.h": "-> ../../project/public.h",
+			})
+			writeTree(t, directory, tree)
+			server := NewServer(Config{Roots: []string{directory + "/project"}})
+			require.True(t, server.CanSendFile(directory+"/project/public.h"))
+			require.False(t, server.CanSendFile(directory+"/project/key.h"))
+		})
+	}
+}
+
+func TestWildcardForAnExcludedDirectoryDoesNotExcludeLinkTargets(t *testing.T) {
+	directory := t.TempDir()
+	writeTree(t, directory, map[string]string{".allstopignore": "/local/**\n", "local/a/link.h": "-> ../../a.h", "a.h": ""})
+	require.True(t, NewServer(Config{Roots: []string{directory}}).CanSendFile(directory+"/a.h"))
+}
+
+// canSendAfterLimitedScan reports whether project/a.h can be sent after a job with arguments has scanned tree with a limit of 2 entries.
+func canSendAfterLimitedScan(t *testing.T, tree map[string]string, arguments ...string) bool {
+	directory := t.TempDir()
+	writeTree(t, directory, map[string]string{"project/a.h": "", "sdk/data/a/b/c/a.h": ""})
+	server := NewServer(Config{Roots: []string{directory + "/project"}})
+	server.linkScan.scanner.LinkedEntryLimit = 2
+	writeTree(t, directory, tree)
+	_, err := server.BeginJob(JobConfig{Directory: directory + "/project", Arguments: arguments}).EncodeHints()
+	require.NoError(t, err)
+	return server.CanSendFile(directory + "/project/a.h")
+}
+
+func TestExcludedDirectoriesDoNotCountAgainstTheEntryLimit(t *testing.T) {
+	require.True(t, canSendAfterLimitedScan(t, map[string]string{"project/.allstopignore": "/local/\n", "project/local/data": "-> ../../sdk/data"}))
+	require.True(t, canSendAfterLimitedScan(t, map[string]string{"sdk/.allstopignore": "/data/\n"}, "../sdk/data"))
+	require.True(t, canSendAfterLimitedScan(t, map[string]string{"sdk/.allstopignore": "/data/\n", "project/sdk": "-> ../sdk"}))
+}
+
+func TestRuleBeyondTheEntryLimitOfAnExcludedTreeAppliesToALinkTarget(t *testing.T) {
+	knownbug.ExpectFailure(t, "files-32", false, canSendAfterLimitedScan(t, map[string]string{
+		"project/.allstopignore": "/data\n", "project/data": "-> ../sdk/data",
+		"sdk/data/a/b/c/.allstopignore": "link.h\n", "sdk/data/a/b/c/link.h": "-> ../../../../../project/a.h",
+	}))
+}
+
+func TestExcludedLinkFromAnUnusedCheckoutDoesNotExcludeTheProject(t *testing.T) {
+	directory := t.TempDir()
+	writeTree(t, directory, map[string]string{"project/a.c": "", "other/.allstopignore": "/upstream\n", "other/upstream": "-> ../project"})
+	config := Config{Roots: []string{directory + "/project"}}
+	config.ExclusionHistory.FindExternalRules(config.Roots, JobConfig{Directory: directory + "/project", Arguments: []string{"-I" + directory}})
+	server := NewServer(config)
+	require.True(t, server.HasFoundRules())
+	require.True(t, server.CanSendFile(directory+"/project/a.c"))
+	require.False(t, server.CanSendFile(directory+"/other/upstream/a.c"))
+}
+
+// removeReadPermission makes directory searchable but not listable for the calling goroutine, even if it runs as root.
+func removeReadPermission(t *testing.T, directory string) {
+	// The thread ends with the goroutine, so no other test loses its capabilities.
+	runtime.LockOSThread()
+	var capabilities [2]unix.CapUserData
+	require.NoError(t, unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &capabilities[0]))
+	require.NoError(t, os.Chmod(directory, 0o311))
+	t.Cleanup(func() { require.NoError(t, os.Chmod(directory, 0o755)) })
+	_, err := os.ReadDir(directory)
+	require.ErrorIs(t, err, os.ErrPermission)
+}
+
+func TestUnlistableDirectoryDoesNotRejectWrites(t *testing.T) {
+	directory := t.TempDir()
+	writeTree(t, directory, map[string]string{"volume/a.h": ""})
+	removeReadPermission(t, directory+"/volume")
+	server := NewServer(Config{Roots: []string{directory}})
+	require.True(t, server.canWrite(server.findNode(directory), "new", false, readClock()))
+}
+
+func TestUnlistableDirectoryDoesNotWithholdAProjectWithoutRules(t *testing.T) {
+	directory := t.TempDir()
+	writeTree(t, directory, map[string]string{"a.h": "", "volume/a.h": ""})
+	removeReadPermission(t, directory+"/volume")
+	knownbug.ExpectFailure(t, "files-34", true, NewServer(Config{Roots: []string{directory}}).CanSendFile(directory+"/a.h"))
+}
+
+func TestNestedRuleOfAnUnlistableDirectoryAppliesToALinkTargetOutsideIt(t *testing.T) {
+	directory := t.TempDir()
+	writeTree(t, directory, map[string]string{"key.h": "", "volume/a/.allstopignore": "link.h\n", "volume/a/link.h": "-> ../../key.h"})
+	removeReadPermission(t, directory+"/volume")
+	require.False(t, NewServer(Config{Roots: []string{directory}}).CanSendFile(directory+"/key.h"))
+}
+
+func TestIncompleteLinkScanRecordsExcludedLinks(t *testing.T) {
+	directory := t.TempDir()
+	writeTree(t, directory, map[string]string{".allstopignore": "link.h\n", "link.h": "-> key.h", "key.h": "", "volume/a.h": ""})
+	removeReadPermission(t, directory+"/volume")
+	server := NewServer(Config{Roots: []string{directory}})
+	require.False(t, server.CanSendFile(directory+"/volume/a.h"))
+	require.NoError(t, os.Remove(directory+"/link.h"))
+	require.NoError(t, os.Chmod(directory+"/volume", 0o755))
+	server.refreshAliases(readClock())
+	require.True(t, server.CanSendFile(directory+"/volume/a.h"))
+	require.False(t, server.CanSendFile(directory+"/key.h"))
+}
