@@ -87,11 +87,13 @@ type signalFreezer struct {
 func (f *signalFreezer) advanceFreeze(t *tracing.Tracer) (bool, []int, error) {
 	var previous []kernel.ThreadStatus
 	for listingCount := 0; ; listingCount++ {
+		// ptrace also fails for an exiting thread, so a thread counts as untraceable only if a listing after the failure still has it.
+		earlierResults := t.GetInterruptResults()
 		threads, err := kernel.ListDescendantThreads(f.supervisorPID)
 		if err != nil {
 			return false, nil, err
 		}
-		if isQuiescent, tids, err := f.stopThreads(t, threads); err != nil || !isQuiescent {
+		if isQuiescent, tids, err := f.stopThreads(t, threads, earlierResults); err != nil || !isQuiescent {
 			return false, tids, err
 		}
 		if listingCount > 0 && slices.Equal(threads, previous) {
@@ -104,17 +106,16 @@ func (f *signalFreezer) advanceFreeze(t *tracing.Tracer) (bool, []int, error) {
 
 // stopThreads requests that each of threads stop. isQuiescent is true if none of them can run. tids
 // lists those that have not stopped yet, but will stop before they run user code.
+// earlierResults is t.GetInterruptResults from before the listing of threads.
 //
 // A process gets SIGSTOP only once its ancestors have stopped. A parent inside waitpid with WUNTRACED, such
 // as a shell with job control, would otherwise learn of the stop and act on it after the thaw.
-func (f *signalFreezer) stopThreads(t *tracing.Tracer, threads []kernel.ThreadStatus) (isQuiescent bool, tids []int, err error) {
+func (f *signalFreezer) stopThreads(t *tracing.Tracer, threads []kernel.ThreadStatus, earlierResults map[int]bool) (isQuiescent bool, tids []int, err error) {
 	allThreads := threads
 	threads = slices.DeleteFunc(slices.Clone(threads), func(thread kernel.ThreadStatus) bool {
 		return thread.State == kernel.StateStopped || thread.State == kernel.StateExited
 	})
 	var targetTIDs []int
-	// ptrace also fails for an exiting thread, so a thread counts as untraceable only if a listing after the failure still has it.
-	earlierResults := t.GetInterruptResults()
 	for _, thread := range threads {
 		targetTIDs = append(targetTIDs, thread.TID)
 	}
@@ -126,7 +127,7 @@ func (f *signalFreezer) stopThreads(t *tracing.Tracer, threads []kernel.ThreadSt
 		isDeferred := blocksChildren[thread.ParentPID]
 		blocksChildren[thread.PID] = blocksChildren[thread.PID] || isDeferred || thread.MayRun()
 		isStopRequested := results[thread.TID]
-		if _, wasTried := earlierResults[thread.TID]; wasTried && !isStopRequested && !isDeferred {
+		if wasInterrupted, wasTried := earlierResults[thread.TID]; wasTried && !wasInterrupted && !isStopRequested && !isDeferred {
 			if err := f.signalThread(thread, allThreads); err != nil {
 				return false, nil, err
 			}
