@@ -665,6 +665,7 @@ type TestOptions struct {
 	OpenFileHardLimit      uint64 `protobuf:"varint,6,opt,name=open_file_hard_limit,json=openFileHardLimit" json:"open_file_hard_limit,omitempty"`
 	HasSeparateGroupLeader bool   `protobuf:"varint,8,opt,name=has_separate_group_leader,json=hasSeparateGroupLeader" json:"has_separate_group_leader,omitempty"`
 	DropsCapabilities      bool   `protobuf:"varint,9,opt,name=drops_capabilities,json=dropsCapabilities" json:"drops_capabilities,omitempty"`
+	HostName               []byte `protobuf:"bytes,10,opt,name=host_name,json=hostName" json:"host_name,omitempty"`
 	// If set, the node ends the test before it uses its TMPDIR, which lacks the files of earlier tests on the client.
 	ForbidsTemporaryDirectory bool `protobuf:"varint,7,opt,name=forbids_temporary_directory,json=forbidsTemporaryDirectory" json:"forbids_temporary_directory,omitempty"`
 	unknownFields             protoimpl.UnknownFields
@@ -755,6 +756,13 @@ func (x *TestOptions) GetDropsCapabilities() bool {
 		return x.DropsCapabilities
 	}
 	return false
+}
+
+func (x *TestOptions) GetHostName() []byte {
+	if x != nil {
+		return x.HostName
+	}
+	return nil
 }
 
 func (x *TestOptions) GetForbidsTemporaryDirectory() bool {
@@ -1479,7 +1487,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x0fhas_client_slot\x18\x16 \x01(\bR\rhasClientSlot\x12:\n" +
 	"\ftest_options\x18\x1e \x01(\v2\x17.allstop.v1.TestOptionsR\vtestOptions\x120\n" +
 	"\afilters\x18\v \x03(\v2\x16.allstop.v1.NameFilterR\afilters\x12-\n" +
-	"\x12output_directories\x18\f \x03(\tR\x11outputDirectories\"\xa7\x03\n" +
+	"\x12output_directories\x18\f \x03(\tR\x11outputDirectories\"\xc4\x03\n" +
 	"\vTestOptions\x12'\n" +
 	"\x0fforbids_network\x18\x01 \x01(\bR\x0eforbidsNetwork\x12#\n" +
 	"\rsplits_output\x18\x02 \x01(\bR\fsplitsOutput\x12&\n" +
@@ -1489,7 +1497,9 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x0fopen_file_limit\x18\x05 \x01(\x04R\ropenFileLimit\x12/\n" +
 	"\x14open_file_hard_limit\x18\x06 \x01(\x04R\x11openFileHardLimit\x129\n" +
 	"\x19has_separate_group_leader\x18\b \x01(\bR\x16hasSeparateGroupLeader\x12-\n" +
-	"\x12drops_capabilities\x18\t \x01(\bR\x11dropsCapabilities\x12>\n" +
+	"\x12drops_capabilities\x18\t \x01(\bR\x11dropsCapabilities\x12\x1b\n" +
+	"\thost_name\x18\n" +
+	" \x01(\fR\bhostName\x12>\n" +
 	"\x1bforbids_temporary_directory\x18\a \x01(\bR\x19forbidsTemporaryDirectory\"\x98\x03\n" +
 	"\tFileQuery\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.allstop.v1.FileQueryKindR\x04kind\x12\x12\n" +

@@ -57,6 +57,8 @@ type Executor struct {
 	environmentProblem string
 	// openFileLimit and openFileHardLimit are the user's RLIMIT_NOFILE.
 	openFileLimit, openFileHardLimit uint64
+	// hostName is that of the client.
+	hostName string
 	// localSlots bounds the tests that run on the client, and reservedSlots those that a node may return for their speed alone.
 	localSlots, reservedSlots *semaphore.Weighted
 	localSlotCount            int
@@ -97,6 +99,9 @@ func (e *Executor) BeginSuite(ctx context.Context, suite *testsuite.Suite) error
 	e.nodeEnvironment, e.environmentProblem = selectNodeEnvironment(e.config.Variables)
 	if e.openFileLimit, e.openFileHardLimit, err = readOpenFileLimits(ctx); err != nil {
 		e.environmentProblem = "RLIMIT_NOFILE is unknown: " + err.Error()
+	}
+	if e.hostName, err = os.Hostname(); err != nil {
+		e.environmentProblem = "the host name is unknown: " + err.Error()
 	}
 	e.withheld = newWithheldVariables(e.nodeEnvironment, roots)
 	e.leavesState, e.hasRunLocally, e.startTime = make([]atomic.Bool, len(suite.Tests)), make([]atomic.Bool, len(suite.Tests)), time.Now()
@@ -314,7 +319,7 @@ func (r *testRun) newNodeRun() *poolsession.NodeRun {
 		TestOptions: &pb.TestOptions{
 			ForbidsNetwork: len(r.Config.Labels) == 0, SplitsOutput: test.SplitsOutput, ProcessIdSeed: r.executor.lastProcessIDSeed.Add(1), StackLimit: readStackLimit(),
 			OpenFileLimit: r.executor.openFileLimit, OpenFileHardLimit: r.executor.openFileHardLimit, ForbidsTemporaryDirectory: r.dependsOnLocalTest(),
-			HasSeparateGroupLeader: test.HasSeparateGroupLeader, DropsCapabilities: os.Geteuid() != 0,
+			HasSeparateGroupLeader: test.HasSeparateGroupLeader, DropsCapabilities: os.Geteuid() != 0, HostName: []byte(r.executor.hostName),
 		},
 		Env: slices.DeleteFunc(environment, func(entry string) bool {
 			return isUserDirectoryVariable(entry) && !slices.Contains(test.Env, entry)
@@ -438,7 +443,7 @@ func (r *testRun) runLocally(ctx context.Context, recordsCrashes bool, timeout t
 		r.ExplainRun(ctx, "it runs on this machine, because %s", r.localReason)
 	}
 	process := command.Process{Argv: test.Argv, Env: test.ApplyEnvironment(os.Environ()), WorkPath: test.Directory, RecordsCrashes: recordsCrashes, SplitsOutput: test.SplitsOutput}
-	process.HasSeparateGroupLeader = test.HasSeparateGroupLeader
+	process.HasSeparateGroupLeader, process.LeadsSession, process.TimeoutSignal = test.HasSeparateGroupLeader, test.LeadsSession, test.TimeoutSignal
 	result, err := r.RunOnClient(ctx, process, timeout, func() {})
 	if failure, isStartError := errors.AsType[*poolsession.StartError](err); isStartError {
 		return &testsuite.Run{StartError: failure.Cause.Error(), Thread: uint32(r.GetThreadID())}, nil

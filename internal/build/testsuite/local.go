@@ -54,7 +54,7 @@ func startGroupLeader() (pid int, release func(), err error) {
 	if err := leader.Start(); err != nil {
 		return 0, nil, err
 	}
-	return leader.Process.Pid, func() { _, _ = leader.Process.Kill(), leader.Wait() }, nil
+	return leader.Process.Pid, sync.OnceFunc(func() { _, _ = leader.Process.Kill(), leader.Wait() }), nil
 }
 
 // runProcess lasts until the process has exited and no descendant has its output open, as under ctest and meson test.
@@ -64,14 +64,16 @@ func runProcess(ctx context.Context, test *Test) *Run {
 		ctx, cancel = context.WithTimeout(ctx, test.Timeout)
 		defer cancel()
 	}
-	attributes, groupIDs := processgroup.NewAttributes(), []int(nil)
-	if test.HasSeparateGroupLeader {
-		leaderPID, releaseLeader, err := startGroupLeader()
+	attributes, groupIDs, releaseLeader := processgroup.NewAttributes(), []int(nil), func() {}
+	if test.LeadsSession {
+		attributes = processgroup.NewSessionAttributes()
+	} else if test.HasSeparateGroupLeader {
+		leaderPID, release, err := startGroupLeader()
 		if err != nil {
 			return &Run{StartError: err.Error()}
 		}
-		defer releaseLeader()
-		attributes, groupIDs = processgroup.NewMemberAttributes(leaderPID), []int{leaderPID}
+		defer release()
+		attributes, groupIDs, releaseLeader = processgroup.NewMemberAttributes(leaderPID), []int{leaderPID}, release
 	}
 	reader, writer, err := os.Pipe()
 	if err != nil {
@@ -91,10 +93,11 @@ func runProcess(ctx context.Context, test *Test) *Run {
 	if err := errors.Join(command.Start(), writer.Close(), stderrWriter.Close()); err != nil {
 		return &Run{StartError: err.Error()}
 	}
+	waitForExit, terminated := sync.OnceValue(command.Wait), make(chan struct{})
 	cancelKill := context.AfterFunc(ctx, func() {
-		for _, groupID := range append(groupIDs, command.Process.Pid) {
-			_ = processgroup.SendSignal(groupID, syscall.SIGKILL) // The group may not exist.
-		}
+		defer close(terminated)
+		releaseLeader()
+		terminateGroups(ctx, test, append(groupIDs, command.Process.Pid), waitForExit)
 		time.AfterFunc(outputTimeout, func() { _ = errors.Join(reader.Close(), stderrReader.Close()) })
 	})
 	var stderr []byte
@@ -103,11 +106,15 @@ func runProcess(ctx context.Context, test *Test) *Run {
 	stderrCopy.Go(func() { stderr, _ = io.ReadAll(stderrReader) })
 	run.Output, _ = io.ReadAll(reader)
 	stderrCopy.Wait()
-	if err := command.Wait(); command.ProcessState == nil {
+	if err := waitForExit(); command.ProcessState == nil {
 		run.StartError = err.Error()
 	}
 	run.Stdout, run.Output = run.Output, append(run.Output, stderr...)
-	if run.TimedOut, run.Duration = !cancelKill() && errors.Is(ctx.Err(), context.DeadlineExceeded), time.Since(start); run.StartError != "" {
+	if run.Duration = time.Since(start); !cancelKill() {
+		run.TimedOut = errors.Is(ctx.Err(), context.DeadlineExceeded)
+		<-terminated
+	}
+	if run.StartError != "" {
 		return run
 	}
 	status := command.ProcessState.Sys().(syscall.WaitStatus)

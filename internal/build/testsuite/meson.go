@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 )
 
 // mesonDefaultTimeout is in seconds. Meson does not say whether a test has set it.
@@ -153,7 +154,7 @@ func newMesonTest(listed mesonTest, details mesonDetails, selection Selection) *
 	test := &Test{
 		Name: listed.Name, Argv: details.Argv, Directory: cmp.Or(listed.Workdir, selection.Directory), CPUCount: 1,
 		Timeout: convertSeconds(details.Timeout), priority: listed.Priority, isSerial: !listed.IsParallel, HasDependents: !listed.IsParallel,
-		SplitsOutput: details.SplitsOutput,
+		SplitsOutput: details.SplitsOutput, LeadsSession: true, TimeoutSignal: syscall.SIGTERM,
 	}
 	if len(test.Argv) == 0 {
 		test.skipReason = "its program is for another platform, and has no exe_wrapper"

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"allstop/internal/base/filetree"
@@ -65,6 +66,10 @@ type Test struct {
 	SplitsOutput bool
 	// HasSeparateGroupLeader is set if the test must not lead its process group, as under ctest.
 	HasSeparateGroupLeader bool
+	// LeadsSession is set if the test runs in a new session on this machine, as under meson test.
+	LeadsSession bool
+	// TimeoutSignal, unless 0, precedes SIGKILL when the test times out on this machine.
+	TimeoutSignal syscall.Signal
 	// HasDependents is set if a later test may rely on the processes or temporary files that this one leaves.
 	HasDependents bool
 

@@ -14,6 +14,7 @@ import (
 	"allstop/internal/base/ids"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
+	"allstop/internal/base/processgroup"
 	"allstop/internal/exec/command"
 	"allstop/internal/exec/commanddebug"
 	"allstop/internal/language/interpreter"
@@ -100,7 +101,7 @@ func (a *Agent) RunCommandUntil(ctx context.Context, call *Call, process command
 	defer context.AfterFunc(ctx, local.process.KillProcesses)()
 	err = local.process.StartProcess(ctx, process)
 	result.HasStarted = err == nil
-	result.TimedOut = waitForCommand(ctx, local.process, expired)
+	result.TimedOut = a.waitForCommand(ctx, local.process, expired, process.TimeoutSignal)
 	local.process.SaveCrashes()
 	if result.Exit = local.process.GetExit(); result.TimedOut {
 		result.Code = cmp.Or(result.Code, command.KilledExitCode)
@@ -127,8 +128,8 @@ func (a *Agent) RunCommandUntil(ctx context.Context, call *Call, process command
 	return result, err
 }
 
-// waitForCommand returns once process is done, and reports whether expired has ended it.
-func waitForCommand(ctx context.Context, process *command.Command, expired <-chan struct{}) bool {
+// waitForCommand returns once process is done, and reports whether expired has ended it. timeoutSignal is as in command.Process.
+func (a *Agent) waitForCommand(ctx context.Context, process *command.Command, expired <-chan struct{}, timeoutSignal syscall.Signal) bool {
 	select {
 	case <-process.Done():
 		return false
@@ -140,6 +141,10 @@ func waitForCommand(ctx context.Context, process *command.Command, expired <-cha
 		if err := process.SaveProcesses(ctx); err != nil {
 			slog.Debug("cannot save the processes of a command that has timed out", "error", err)
 		}
+		if timeoutSignal != 0 && process.ReleaseHold(ctx) == nil {
+			process.SignalProcesses(timeoutSignal)
+			a.waitForCleanup(ctx, process)
+		}
 		process.KillProcesses()
 	case <-process.Done():
 	}
@@ -148,10 +153,28 @@ func waitForCommand(ctx context.Context, process *command.Command, expired <-cha
 	return true
 }
 
-// interruptTimeout bounds the wait for commands to exit after the signal of SetEndSignal.
-const interruptTimeout = 5 * time.Second
+// waitForCleanup returns once process is done, or after processgroup.CleanupTimeout, which excludes stops.
+func (a *Agent) waitForCleanup(ctx context.Context, process *command.Command) {
+	const gateCheckInterval = 100 * time.Millisecond
+	for range processgroup.CleanupTimeout / gateCheckInterval {
+		if waitForExit(process, gateCheckInterval) || a.RunEffect(ctx, func() {}) != nil {
+			return
+		}
+	}
+}
+
+// waitForExit reports whether process is done within timeout.
+func waitForExit(process *command.Command, timeout time.Duration) bool {
+	select {
+	case <-process.Done():
+		return true
+	case <-time.After(timeout):
+		return false
+	}
+}
 
 // SetEndSignal makes the agent send signal to its commands when it ends, and give them time to exit before it kills them.
+// After SIGINT the first process of a command has no time limit, as under Ninja.
 func (a *Agent) SetEndSignal(signal syscall.Signal) { a.endSignal.Store(int32(signal)) }
 
 func (a *Agent) interruptCommands() {
@@ -164,12 +187,13 @@ func (a *Agent) interruptCommands() {
 	for _, process := range processes {
 		process.SignalProcesses(signal)
 	}
-	timeout := time.After(interruptTimeout)
+	deadline := time.Now().Add(processgroup.CleanupTimeout)
 	for _, process := range processes {
-		select {
-		case <-process.Done():
-		case <-timeout:
-			return
+		isDone := waitForExit(process, time.Until(deadline))
+		for !isDone && signal == syscall.SIGINT && process.HasFirstProcess() {
+			// Job control may have stopped a process that has used the terminal.
+			process.SignalProcesses(processgroup.ContinueSignal)
+			isDone = waitForExit(process, processgroup.CleanupTimeout)
 		}
 	}
 }

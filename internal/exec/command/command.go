@@ -38,6 +38,12 @@ type Process struct {
 	OpenFileLimit, OpenFileHardLimit uint64
 	// HasSeparateGroupLeader makes the first process a member of its new process group instead of the leader, so that it can call setsid.
 	HasSeparateGroupLeader bool
+	// LeadsSession starts an in-place command in a new session, which has no controlling terminal.
+	LeadsSession bool
+	// TimeoutSignal, unless 0, is the signal that the client agent sends before it kills a command that has timed out.
+	TimeoutSignal syscall.Signal
+	// HostName, unless empty, replaces the default host name of an isolated command.
+	HostName string
 	// DropsCapabilities leaves an isolated command without any capability, even if it runs as root.
 	DropsCapabilities bool
 	// IsConsole gives an in-place command the stdin, stdout, stderr and process group of the
@@ -84,9 +90,10 @@ type Command struct {
 	unlockDirectory func()
 	// directoryUserCount is a reference count: 1 for the command until Close, plus 1 for each unreleased RetainDirectory.
 	directoryUserCount int
-	// holdRequested and held belong to HoldProcesses.
+	// holdRequested and held belong to HoldProcesses, and holdReleased to ReleaseHold.
 	holdRequested wakeup.Signal
 	held          chan struct{}
+	holdReleased  chan struct{}
 	// freezeRequested notifies controlTree that Group.freeze may have been set.
 	freezeRequested wakeup.Signal
 	signals         chan syscall.Signal

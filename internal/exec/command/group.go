@@ -154,6 +154,7 @@ func (g *Group) NewCommand() (*Command, error) {
 		freezeRequested:    wakeup.NewSignal(),
 		holdRequested:      wakeup.NewSignal(),
 		held:               make(chan struct{}),
+		holdReleased:       make(chan struct{}),
 		signals:            make(chan syscall.Signal, 1),
 		directoryUserCount: 1,
 		killed:             make(chan struct{}),

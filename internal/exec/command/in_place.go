@@ -1,6 +1,9 @@
 package command
 
-import "syscall"
+import (
+	"context"
+	"syscall"
+)
 
 // NewInPlaceRunner returns a Runner whose commands run as Ninja runs them: in the user's own files, without a sandbox
 // or a limit, and with the umask, resource limits, priority and inheritable descriptors of this process. They need neither
@@ -22,6 +25,23 @@ func (c *Command) SignalProcesses(signal syscall.Signal) {
 	case c.signals <- signal:
 	default:
 	}
+}
+
+// HasFirstProcess reports whether the first process of an in-place command has started and still exists.
+func (c *Command) HasFirstProcess() bool {
+	c.group.runner.mutex.Lock()
+	defer c.group.runner.mutex.Unlock()
+	return c.tree != nil && c.tree.hasFirstProcess()
+}
+
+// ReleaseHold waits while the group is frozen, and then thaws a command whose GetHeldChannel has closed. Later
+// freezes of the group apply to it again. ctx bounds the wait. ReleaseHold may be called only once.
+func (c *Command) ReleaseHold(ctx context.Context) error {
+	if err := c.group.admitCommand(ctx, c); err != nil {
+		return err
+	}
+	close(c.holdReleased)
+	return nil
 }
 
 // CrashAdvice says how to get the stack of an in-place command that crashes.

@@ -95,7 +95,7 @@ var ErrNotStarted = errors.New("the command has not started")
 // ErrSupervisorLost reports that the process that supervises a command ended before the command did.
 var ErrSupervisorLost = errors.New("lost the supervisor")
 
-// HoldProcesses freezes the command until KillProcesses, even if its group is thawed, and frees its slots. It never
+// HoldProcesses freezes the command until KillProcesses or ReleaseHold, even if its group is thawed, and frees its slots. It never
 // blocks, and may be called only once. The channel of GetHeldChannel closes once no process can run. If the command
 // ends first, or is not frozen within holdTimeout, it is killed and Done closes instead.
 func (c *Command) HoldProcesses() {
@@ -118,7 +118,7 @@ func (c *Command) GetHeldChannel() <-chan struct{} {
 func (c *Command) holdUntilKilled(tree processTree) (exit Exit, hasExited bool) {
 	timer := time.AfterFunc(holdTimeout, c.KillProcesses)
 	defer timer.Stop()
-	return c.holdFrozen(tree, nil, func() {
+	return c.holdFrozen(tree, c.holdReleased, func() {
 		if !tree.hasProcesses() {
 			return // The command has ended by itself, and its exit follows.
 		}

@@ -30,7 +30,7 @@ type Session struct {
 // The caller must call closeView after the process has ended.
 func (c *Command) newSessionProcess(ctx context.Context, argv []string, needsRoot bool, killProcesses func()) (process Process, closeView func(), err error) {
 	process = Process{
-		Argv: argv, Env: c.process.Env, WorkPath: c.process.WorkPath, MemoryLimit: c.process.MemoryLimit, HandleClose: func() {},
+		Argv: argv, Env: c.process.Env, WorkPath: c.process.WorkPath, MemoryLimit: c.process.MemoryLimit, HostName: c.process.HostName, HandleClose: func() {},
 		session: &supervisor.SessionView{Directory: c.directory, Argv: c.process.Argv, NeedsRoot: needsRoot},
 	}
 	if c.process.Overlay != nil {

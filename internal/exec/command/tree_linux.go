@@ -2,6 +2,7 @@ package command
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -126,7 +127,7 @@ func (t *supervisedTree) prepareSandboxed(process Process) error {
 	request := &supervisor.PrepareRequest{
 		Argv: process.Argv, Env: view.BuildEnvironment(process.Env), Directory: t.directory, WorkPath: process.WorkPath,
 		Account: t.platform.account, MemoryLimit: cmp.Or(process.MemoryLimit, math.MaxInt64), Session: process.session,
-		Priority: process.priority, ProcessIDSeed: process.ProcessIDSeed, StackLimit: process.StackLimit,
+		Priority: process.priority, ProcessIDSeed: process.ProcessIDSeed, StackLimit: process.StackLimit, HostName: process.HostName,
 		OpenFileLimit: process.OpenFileLimit, OpenFileHardLimit: process.OpenFileHardLimit, HasSeparateGroupLeader: process.HasSeparateGroupLeader,
 		Overlay: process.Overlay, IsObserved: process.Observer != nil, ThreadLimits: t.platform.computeThreadLimits(process.slotCount),
 		CorePattern: kernel.ReadCorePattern(), DropsCapabilities: process.DropsCapabilities,
@@ -296,6 +297,10 @@ func (t *supervisedTree) freezeProcesses(thawed, killed <-chan struct{}, confirm
 func (t *supervisedTree) hasProcesses() bool {
 	threads, err := kernel.ListDescendantThreads(t.supervisor.process.Process.Pid)
 	return err != nil || slices.ContainsFunc(threads, func(thread kernel.ThreadStatus) bool { return thread.State != kernel.StateExited })
+}
+
+func (t *supervisedTree) hasFirstProcess() bool {
+	return !errors.Is(unix.Kill(t.firstPID, 0), unix.ESRCH)
 }
 
 func (t *supervisedTree) thawProcesses() {

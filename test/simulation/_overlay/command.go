@@ -100,6 +100,7 @@ func (t *simulatedTree) killProcesses() {
 
 func (t *simulatedTree) killFrozenProcesses()                { t.killProcesses() }
 func (t *simulatedTree) hasProcesses() bool                  { return len(t.exit) == 0 }
+func (t *simulatedTree) hasFirstProcess() bool               { return t.hasProcesses() }
 func (t *simulatedTree) getExit() <-chan Exit                { return t.exit }
 func (t *simulatedTree) readOutput() (stdout, stderr []byte) { return nil, nil }
 func (t *simulatedTree) measureUnlinkedFiles() DiskUsage     { return DiskUsage{} }

@@ -40,6 +40,15 @@ func (j *job) startProcess() (pid int, err error) {
 	if request.Session != nil && request.Session.IsTerminal {
 		attributes.Sys.Setpgid, attributes.Sys.Setsid, attributes.Sys.Setctty = false, true, true
 	}
+	if request.LeadsSession {
+		attributes.Sys.Setpgid, attributes.Sys.Setsid = false, true
+	}
+	if j.IsIsolated && request.HostName != "" {
+		// enterNamespaces has given this thread a UTS namespace, which no other command uses.
+		if err := unix.Sethostname([]byte(request.HostName)); err != nil {
+			return 0, fmt.Errorf("set the host name to %q: %w", request.HostName, err)
+		}
+	}
 	path, err := resolveProgram(request)
 	if err != nil {
 		return 0, err

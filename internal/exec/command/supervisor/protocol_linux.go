@@ -50,7 +50,9 @@ type PrepareRequest struct {
 	// OpenFileLimit and OpenFileHardLimit are as in command.Process.
 	OpenFileLimit, OpenFileHardLimit uint64
 	// These flags are as in command.Process.
-	HasSeparateGroupLeader, DropsCapabilities bool
+	HasSeparateGroupLeader, LeadsSession, DropsCapabilities bool
+	// HostName is as in command.Process.
+	HostName string
 	// IsObserved requests the interception of all calls that name a path.
 	IsObserved bool
 	// Session is nil for a command of a build.
