@@ -1,15 +1,17 @@
-# suites-1: after a stop, the file calls of a command failed with ENOSYS
+# suites-1: an error or a kill during an installation lost files
 
-Ids: suites-1. Tier 1. Status: fixed
+Ids: suites-1, suites-13, suites-14, files-4. Tier 1. Status: fixed
 
-**Found by** an intermittent failure of `TestHostWithListenerObservesCommands`.
+**Found by** an independent model that tested the test runner.
 
-**Symptom** On a host that already has a seccomp listener, and with the signal freezer, an observed command ended after a thaw: "libc.so.6: cannot open shared object file: Error 38".
+**Symptom** A test copied a file and removed the source. After a refused rename, or a killed client, the file existed nowhere. A directory with mode 555 stayed empty, and the test ran again on half of its changes.
 
-**Cause** A thread ended, here by `execve`, between the freezer's listing and its `ptrace` call. The freezer took it for untraceable, marked its process as signalled, and detached that process at the thaw. Without a tracer, the filter fails each intercepted call. The guard against this read the earlier results after the listing, and also counted an earlier success as a failure.
+**Cause** `InstallChanges` did all removals first, created directories with their final modes, and undid nothing. The next client deleted the downloads.
 
-**Fix** A thread is signalled only if `ptrace` had failed for it before a listing that still has it.
+**Fix** An installation is planned first, and then applied as a transaction: creations, replacements, removals, declared outputs, and the modes of directories. Each displaced file is linked into `.allstop/preserved` until the end, which no client cleans. An error undoes the steps, and a failed undo ends the build. A file that the command may have renamed is synced first. A node also dropped `chmod u-w` of an existing directory, so that a later write passed; it now reports that mode, and leaves a test that examines such a directory to the client.
 
-**Test** `TestFreezerDoesNotSignalAThreadThatExitedAfterItsListing` in `internal/exec/command`. Under load, 1 of 36 runs of 300 freezes signalled a vanished thread and failed in this way before the fix, and 0 of 91 after it. In 5 of those 91, beside the package's tests under the race detector, the command was alive but printed nothing for 6 s. That may have been CPU starvation, and was not examined.
+**Test** `TestWriteProtectedDirectoriesLoseNoFile`, `TestWriteProtectionOfADirectoryArrives` and `TestKilledClientLosesNoMovedFile` in `test/suites`. `TestFailedInstallationChangesNothing` and `TestInterruptedInstallationLosesNoContent` in `outputdownload` cover each step.
 
-**Cost** None was measured. An untraceable thread can get its signal one poll later.
+**Cost** A hard link for each replaced or removed file, or a copy on another file system, and an `fsync` for each moved one. Outputs of compilers and linkers need neither. Not measured.
+
+**Wrong guesses and failed attempts** Recovery by the next client was rejected: days later, an undo could remove a copy whose source the user had deleted meanwhile. After a kill, a file that the command has exchanged with another may therefore be only in `.allstop/preserved`. No power loss was simulated.
