@@ -122,8 +122,16 @@ type NinjaRun struct {
 	IncludePath []byte `protobuf:"bytes,18,opt,name=include_path,json=includePath" json:"include_path,omitempty"`
 	// Set until a change of the content of an output is accepted, which another run of the edge would destroy.
 	HasOriginalOutputs bool `protobuf:"varint,19,opt,name=has_original_outputs,json=hasOriginalOutputs" json:"has_original_outputs,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// When the job ended, including the download of its outputs, or 0 if that is unknown.
+	EndTimeNs int64 `protobuf:"fixed64,20,opt,name=end_time_ns,json=endTimeNs" json:"end_time_ns,omitempty"`
+	// The undeclared paths that a prerequisite has created, and that the command has used or seen in a listing. A directory has a final "/".
+	TemporaryPaths [][]byte `protobuf:"bytes,21,rep,name=temporary_paths,json=temporaryPaths" json:"temporary_paths,omitempty"`
+	// The former temporary_paths that a later edge may have removed or overwritten.
+	ConsumedPaths [][]byte `protobuf:"bytes,22,rep,name=consumed_paths,json=consumedPaths" json:"consumed_paths,omitempty"`
+	// The latest ctime of those that were overwritten, or 0.
+	OverwriteTimeNs int64 `protobuf:"fixed64,23,opt,name=overwrite_time_ns,json=overwriteTimeNs" json:"overwrite_time_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NinjaRun) Reset() {
@@ -287,6 +295,34 @@ func (x *NinjaRun) GetHasOriginalOutputs() bool {
 		return x.HasOriginalOutputs
 	}
 	return false
+}
+
+func (x *NinjaRun) GetEndTimeNs() int64 {
+	if x != nil {
+		return x.EndTimeNs
+	}
+	return 0
+}
+
+func (x *NinjaRun) GetTemporaryPaths() [][]byte {
+	if x != nil {
+		return x.TemporaryPaths
+	}
+	return nil
+}
+
+func (x *NinjaRun) GetConsumedPaths() [][]byte {
+	if x != nil {
+		return x.ConsumedPaths
+	}
+	return nil
+}
+
+func (x *NinjaRun) GetOverwriteTimeNs() int64 {
+	if x != nil {
+		return x.OverwriteTimeNs
+	}
+	return 0
 }
 
 // NinjaOutput is a declared output, a file in one that is a directory, or a discovered input that the command has written.
@@ -691,7 +727,7 @@ var File_allstop_v1_ninja_proto protoreflect.FileDescriptor
 const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/ninja.proto\x12\n" +
-	"allstop.v1\"\xd1\x05\n" +
+	"allstop.v1\"\xed\x06\n" +
 	"\bNinjaRun\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x19\n" +
 	"\bstart_ms\x18\x02 \x01(\x05R\astartMs\x12\x15\n" +
@@ -713,7 +749,11 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\x0erepeated_edges\x18\x10 \x03(\fR\rrepeatedEdges\x12!\n" +
 	"\ftargets_hash\x18\x11 \x01(\x06R\vtargetsHash\x12!\n" +
 	"\finclude_path\x18\x12 \x01(\fR\vincludePath\x120\n" +
-	"\x14has_original_outputs\x18\x13 \x01(\bR\x12hasOriginalOutputs\"\x97\x01\n" +
+	"\x14has_original_outputs\x18\x13 \x01(\bR\x12hasOriginalOutputs\x12\x1e\n" +
+	"\vend_time_ns\x18\x14 \x01(\x10R\tendTimeNs\x12'\n" +
+	"\x0ftemporary_paths\x18\x15 \x03(\fR\x0etemporaryPaths\x12%\n" +
+	"\x0econsumed_paths\x18\x16 \x03(\fR\rconsumedPaths\x12*\n" +
+	"\x11overwrite_time_ns\x18\x17 \x01(\x10R\x0foverwriteTimeNs\"\x97\x01\n" +
 	"\vNinjaOutput\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x17\n" +

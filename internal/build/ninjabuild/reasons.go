@@ -49,6 +49,8 @@ type reasonState struct {
 	// repeatedEdges has the edges that must run again after a producer whose output was altered, and isRepeated all of those.
 	repeatedEdges map[*ninja.Edge][]*ninja.Edge
 	isRepeated    map[*ninja.Edge]bool
+	// wasMissing has the temporary paths that were missing at the start of the scan.
+	wasMissing map[string]bool
 }
 
 // computeFingerprint returns a hash of the kind, permissions, size and modification time in status.
@@ -90,6 +92,9 @@ func (s *scan) findAdditionalReason(edge *ninja.Edge, newestInputTime int64) str
 		if source := s.findSourceEditedDuringRun(edge, run); source != nil {
 			return source.Path + changedDuringRun
 		}
+	}
+	if s.lacksConsumedPath(run) {
+		return ""
 	}
 	mayBeShadowed, replacedDirectories := false, map[string]bool{}
 	for index := range listVersionIndexes(run) {
@@ -226,7 +231,10 @@ func (r *scheduler) recordRun(t *task, entry ninja.LogEntry) error {
 	run := r.newRun(t.Edge, entry, t.run.statuses[0], t.run.outputs, append(t.run.versions, r.listListingVersions(t.run)...))
 	run.IsObserved, run.IncludePath = t.run.result.IsRemote || len(t.run.inheritedPaths) > 0, t.run.encodedIncludePath
 	run.InputTimeNs, run.SourceTimeNs, run.ChangedPath = t.run.getInputTime(), t.run.sourceTime, []byte(editedSource)
-	run.HasOriginalOutputs = true
+	run.HasOriginalOutputs, run.EndTimeNs = true, t.run.endTime.UnixNano()
+	if run.IsObserved {
+		run.TemporaryPaths = r.listTemporaryPaths(t)
+	}
 	r.remoteChanges.addRun(t.run)
 	return r.state.appendRuns(run)
 }

@@ -92,6 +92,7 @@ func (b *build) newScan() *scan {
 			}
 		}
 	})
+	s.markPathsConsumedBeforeScan()
 	return s
 }
 
