@@ -10,6 +10,6 @@ Ids: files-16. Tier 1. Status: open
 
 **Fix** None. A killed command and the user's edit of a generated source leave the same files, logs and state. Repeating every edge repaired the first and destroyed the second, which was worse.
 A copy in `.allstop/preserved` would keep the edit's bytes, but the build would still use a file that Ninja would not have replaced.
-A stale `.ninja_lock` was considered as evidence. It dates the start of the last command, not the kill, so an edit after the kill looks the same. `docs/ninja.md` says which edges the migration repeats.
+A stale `.ninja_lock` was considered as evidence. It dates the start of the last command, not the kill, and names no edge. Repeating an edge whose output was written within its logged duration after that time would repair the reproduction, but would destroy an edit in that interval, which lasts minutes for a download. It was not built. `docs/ninja.md` says which edges the migration repeats.
 
 **Test** `TestMigrationRepairsAPartialOutputInTheSourceDirectory` in `test/ninjaparity`, an expected failure.

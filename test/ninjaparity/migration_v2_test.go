@@ -62,6 +62,25 @@ func TestMigrationDoesNotRepeatAnEdgeWhoseOutputALaterEdgeHasPatched(t *testing.
 	})
 }
 
+// The log gives the dependent edge an hour, and the other files are those that a killed build of version 2's writer leaves.
+func TestMigrationRepairsAPartialOutputWrittenSoonAfterADependentEdge(t *testing.T) {
+	runCases(t, []mode{withoutPool}, map[string]string{
+		"removedDependent": "rm table program",
+		"staleLockFile":    "rm table; touch .ninja_lock",
+	}, func(t *testing.T, p *project, script string) {
+		p.addEdge("table:", "seq 2 > table")
+		p.addEdge("program: table", "cp table program")
+		p.runNinja()
+		if p.runShell("stat -c %W out/table") == "0\n" {
+			t.Skip("the file system has no birth times")
+		}
+		p.runShell(`cd out; sed -i '/\tprogram\t/s/\t[0-9]*/\t3600000/' .ninja_log; ` + script + "; seq 1 > table")
+		p.writeFile("out/.allstop/state", "# allstop state v2\n")
+		p.requireBuild()
+		p.requireFile("out/program", "1\n2\n")
+	})
+}
+
 // The files are those that a killed build of version 2's writer leaves.
 func TestMigrationRepairsAPartialOutputInTheSourceDirectory(t *testing.T) {
 	runInModes(t, []mode{withoutPool}, func(t *testing.T, p *project) {
