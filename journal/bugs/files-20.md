@@ -8,7 +8,7 @@ Ids: files-20. Tier 1. Status: fixed
 
 **Cause.** The second fix of [clients-9](clients-9.md) indexed each directory under its first path only, so the link added no name.
 
-**Fix.** The index keeps the other paths of a directory, and a file has a name through each. Each is followed once for a file, so cycles of links end.
+**Fix.** The index keeps the other paths of a directory, and a file has a name through each. Each is followed once for a file, so cycles of links end. [files-28](files-28.md) has replaced those names by a hash.
 
 **Test.** `TestRetargetedLinkOnAComputedIncludePathHidesAHeader` in `test/ninjaparity`.
 

@@ -1,6 +1,6 @@
 # files-21: with a compiler launcher, an object is rebuilt in every build
 
-Ids: files-21. Tier 3. Status: fixed
+Ids: files-21. Tier 3. Status: partly fixed (open if the header's directory changes too)
 
 **Found by** an independent model that tested the fixes of Ninja builds.
 
@@ -8,8 +8,8 @@ Ids: files-21. Tier 3. Status: fixed
 
 **Cause.** The second fix of [clients-9](clients-9.md), which was never released, took a file for new if its change time followed the start of the compilation.
 
-**Fix.** A run also records the files that existed both before its plan and at its end.
+**Fix.** A run also records a file that was rewritten in place, which leaves the change time of its directory.
 
-**Test.** `TestUnrelatedHeaderThatEveryBuildRewritesCausesNoCompilation` in `test/ninjaparity`.
+**Failed attempt.** A run recorded all files that existed both before its plan and at its end. That left a stale object ([files-27](files-27.md)): a replacement by `mv` leaves the same statuses as a removal with a later restoration.
 
-**Cost.** The roots are known only from an earlier run, so one further compilation follows the first build. A plan walks those roots unless its scan has. A header that is removed during the plan and restored during the compilation counts as seen by the compiler.
+**Test.** `TestUnrelatedHeaderThatEveryBuildRewritesCausesNoCompilation` in `test/ninjaparity`. Its case `replaced` is expected to fail.

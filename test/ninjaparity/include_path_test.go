@@ -3,7 +3,11 @@
 package ninjaparity_test
 
 import (
+	"path/filepath"
+	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
 	"allstop/test/harness/knownbug"
@@ -117,6 +121,7 @@ func TestRetargetedLinkOnAComputedIncludePathHidesAHeader(t *testing.T) {
 	runCases(t, []mode{withoutPool}, map[string]string{
 		"direct": "true",
 		"nested": "mv board2/lib shared; ln -s ../shared board2/lib",
+		"double": "mv board2/lib shared; ln -s ../shared board2/arch; ln -s ../shared board2/lib",
 		"cyclic": "ln -s . board2/self; ln -s .. board2/lib/parent",
 	}, func(_ *testing.T, p *project, setupScript string) {
 		p.writeFile("common/lib/settings.h", "#define VALUE \"old\"\n")
@@ -139,17 +144,49 @@ func TestUnrelatedHeaderThatEveryBuildRewritesCausesNoCompilation(t *testing.T) 
 	runCases(t, []mode{withoutPool}, map[string]string{
 		"overwritten": "echo > ../tool/lib/settings.h",
 		"replaced":    "echo > temporary && mv temporary ../tool/lib/settings.h",
-	}, func(_ *testing.T, p *project, rewriteScript string) {
+	}, func(t *testing.T, p *project, rewriteScript string) {
 		p.writeFile("common/lib/settings.h", "#define VALUE \"old\"\n")
 		p.writeFile("tool/lib/settings.h", "\n")
 		p.writeFile("launcher.sh", rewriteScript+"\nexec \"$@\"\n")
 		p.addProgramWithCompiler("sh ../launcher.sh cc -I../common")
 		p.requireBuild()
 		p.requireBuild()
+		if strings.Contains(rewriteScript, "mv ") {
+			knownbug.ExpectFailure(t, "files-21", true, strings.Contains(p.requireBuild(), "no work to do"))
+		}
 		p.requireNoWork()
 		p.writeFile("common/lib/settings.h", "#define VALUE \"new\"\n")
 		p.requireBuild()
 		p.requireProgramOutput("new")
 		p.requireNoWork()
+	})
+}
+
+func TestHeaderRestoredDuringACompilationHidesAnother(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	runInModes(t, []mode{withoutPool}, func(_ *testing.T, p *project) {
+		p.writeFile("second/lib/settings.h", "#define VALUE \"old\"\n")
+		p.writeFile("launcher.sh", `"$@"`)
+		p.addProgramWithCompiler("sh ../launcher.sh cc $$(echo -I)../first -I../second")
+		p.requireBuild()
+		p.writeFile("first/lib/settings.h", "#define VALUE \"new\"\n")
+		p.writeFile("launcher.sh", `mv ../first/lib/settings.h saved && "$@" && mv saved ../first/lib/settings.h`)
+		p.requireBuild()
+		p.requireProgramOutput("old")
+		p.writeFile("launcher.sh", `"$@"`)
+		p.requireBuild()
+		p.requireProgramOutput("new")
+	})
+}
+
+func TestStateDoesNotGrowWithTheLinksBetweenPackages(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	runInModes(t, []mode{withoutPool}, func(t *testing.T, p *project) {
+		p.writeFile("common/lib/settings.h", "#define VALUE \"old\"\n")
+		p.runShell("for i in $(seq 8); do mkdir package$i; echo >package$i/settings.h; for j in $(seq 8); do ln -s ../package$j package$i/link$j; done; done")
+		p.addProgramWithCompiler("cc $$(true) -I../common")
+		p.requireBuild()
+		p.requireNoWork()
+		require.Equal(t, 8, strings.Count(p.readFile("out/.allstop/state"), filepath.Base(p.directory)+"/package"))
 	})
 }

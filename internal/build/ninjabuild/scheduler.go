@@ -96,7 +96,6 @@ func (b *build) runPlan(ctx context.Context, s *scan, isRegeneration bool) error
 	jobContext, cancelJobs := context.WithCancelCause(ctx)
 	defer cancelJobs(nil)
 	r := &scheduler{scan: s, isRegeneration: isRegeneration, clock: clock, jobContext: jobContext, events: make(chan event, 3*len(b.graph.Edges)), switching: map[*task]bool{}}
-	r.versions.projects.initialIndexes = s.indexRecordedProjects()
 	r.unreleased, r.drained = map[*task]bool{}, drained
 	r.queues = queues{pools: map[*ninja.Pool]*poolState{}, local: b.openLocalSlots(), jobLimit: b.JobCount, getRemoteCapacity: b.executor.GetRemoteCapacity}
 	defer r.local.Close()

@@ -1,8 +1,6 @@
 package ninjabuild
 
 import (
-	"io/fs"
-	"os"
 	"path"
 	"regexp"
 	"slices"
@@ -11,7 +9,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
 	"allstop/internal/build/commandclassifier"
 	"allstop/internal/build/projectroots"
@@ -31,79 +28,10 @@ var preprocessedExtensions = []string{".c", ".C", ".cc", ".cpp", ".cxx", ".c++",
 // headerNamePattern matches the operand of a directive that includes a file.
 var headerNamePattern = regexp.MustCompile(`#\s*(?:include|include_next|import)\s*[<"]([^>"\n]+)`)
 
-// fileIndex has the files below one directory. It is immutable once indexProject has returned it.
-type fileIndex struct {
-	// paths is keyed by the base name, and has each directory under one of its paths only.
-	paths map[string][]string
-	// aliases maps that path of a directory to its other paths.
-	aliases map[string][]string
-}
-
-// listPaths returns the paths of the files with baseName, and for each file one path through every alias that leads to it. i may be nil.
-func (i *fileIndex) listPaths(baseName string) (names []string) {
-	if i == nil {
-		return nil
-	} else if len(i.aliases) == 0 {
-		return i.paths[baseName]
-	}
-	for _, firstName := range i.paths[baseName] {
-		next, isFollowed := len(names), map[string]bool{}
-		for names = append(names, firstName); next < len(names); next++ {
-			name := names[next]
-			for end := strings.LastIndexByte(name, '/'); end > 0; end = strings.LastIndexByte(name[:end], '/') {
-				for _, alias := range i.aliases[name[:end]] {
-					if !isFollowed[alias] {
-						isFollowed[alias], names = true, append(names, alias+name[end:])
-					}
-				}
-			}
-		}
-	}
-	return names
-}
-
-// indexProject leaves out hidden files and build directories below root. It records the directories in sources, which may be nil.
-func (d *directory) indexProject(root string, sources *observations) *fileIndex {
-	index := &fileIndex{paths: map[string][]string{}, aliases: map[string][]string{}}
-	firstPaths, buildIdentity := map[fileIdentity]string{}, d.statFile(".").getIdentity()
-	for pending := []string{root}; len(pending) > 0; pending = pending[1:] {
-		parent, status := pending[0], d.statFile(pending[0])
-		if root != d.path && status.getIdentity() == buildIdentity || parent != root && d.statLink(parent+"/.ninja_log").exists() {
-			continue
-		}
-		if firstPath, isVisited := firstPaths[status.getIdentity()]; isVisited {
-			index.aliases[firstPath] = append(index.aliases[firstPath], parent)
-			continue
-		}
-		if firstPaths[status.getIdentity()] = parent; sources != nil {
-			sources.addContent(parent, status)
-		}
-		entries, _ := os.ReadDir(parent) // An unreadable directory hides nothing.
-		for _, entry := range entries {
-			switch name := path.Join(parent, entry.Name()); {
-			case strings.HasPrefix(entry.Name(), "."):
-			case entry.IsDir(), entry.Type() == fs.ModeSymlink && d.statFile(name).kind == kindDirectory && !isLinkToAncestor(name, root):
-				pending = append(pending, name)
-			default:
-				index.paths[entry.Name()] = append(index.paths[entry.Name()], name)
-			}
-		}
-	}
-	return index
-}
-
-func isLinkToAncestor(link, root string) bool {
-	target, err := filetree.ResolveRealPath(link)
-	return err == nil && filetree.IsWithin(root, target)
-}
-
 // projectCache shares the roots and their files among the jobs of one build. It is safe for concurrent use.
 type projectCache struct {
 	classifierOnce sync.Once
 	classifier     *commandclassifier.Classifier
-
-	// initialIndexes has the roots of earlier runs as they were before the first job. It is immutable.
-	initialIndexes map[string]*fileIndex
 
 	mutex   sync.Mutex
 	indexes map[string]*fileIndex
@@ -146,14 +74,9 @@ func (c *projectCache) listProjectVersions(files *directory, environment []strin
 		versions = append(versions, newProjectVersion(root, 0))
 		index := c.getIndex(files, root)
 		for _, header := range run.discovered[1:] {
-			initialNames := c.initialIndexes[root].listPaths(path.Base(header))
-			names := slices.Concat(initialNames, index.listPaths(path.Base(header)))
-			slices.Sort(names)
-			for _, name := range slices.Compact(names) {
-				// The compiler may have missed a later file, but not one that has only been rewritten.
-				if status := files.statFile(name); status.exists() &&
-					(max(status.changeTime, files.statLink(name).changeTime) < run.getInputTime() || slices.Contains(initialNames, name)) {
-					versions = append(versions, newProjectFileVersion(name))
+			for _, name := range index.paths[path.Base(header)] {
+				if files.hasExistedSince(name, run.getInputTime()) {
+					versions = append(versions, index.newFileVersion(name))
 				}
 			}
 		}
@@ -165,8 +88,16 @@ func newProjectVersion(directory string, nameHash uint64) pathVersion {
 	return pathVersion{path: directory + projectSuffix, fingerprint: uint64(kindDirectory), contentHash: nameHash}
 }
 
-func newProjectFileVersion(name string) pathVersion {
-	return newProjectVersion(path.Dir(name), xxhash.Sum64String(path.Base(name)))
+// newFileVersion covers the aliases, since a new or retargeted link can put an old file on the include path.
+func (i *fileIndex) newFileVersion(name string) pathVersion {
+	return newProjectVersion(path.Dir(name), xxhash.Sum64String(path.Base(name))^i.hashAliases(path.Dir(name)))
+}
+
+// hasExistedSince reports whether the path name has had a file at all times since timeNs.
+func (d *directory) hasExistedSince(name string, timeNs int64) bool {
+	status, entry := d.statFile(name), d.statLink(name)
+	// A write in place sets the change time of the file, but not that of its directory.
+	return status.exists() && (max(status.changeTime, entry.changeTime) < timeNs || entry.kind == kindRegular && d.statFile(path.Dir(name)).changeTime < timeNs)
 }
 
 func (s *scan) getProjectIndex(root string) *fileIndex {
@@ -177,17 +108,6 @@ func (s *scan) getProjectIndex(root string) *fileIndex {
 		s.projectIndexes[root] = s.files.indexProject(root, &s.sources)
 	}
 	return s.projectIndexes[root]
-}
-
-// indexRecordedProjects returns the index of each root in the state.
-func (s *scan) indexRecordedProjects() map[string]*fileIndex {
-	indexes := map[string]*fileIndex{}
-	for _, version := range s.state.versions {
-		if root, isInProject := strings.CutSuffix(version.path, projectSuffix); isInProject && version.contentHash == 0 {
-			indexes[root] = s.getProjectIndex(root)
-		}
-	}
-	return indexes
 }
 
 // findNewProjectHeader returns a reason if one of the roots of run has gained a file that may hide a header.
@@ -204,8 +124,8 @@ func (s *scan) findNewProjectHeader(edge *ninja.Edge, run *pb.NinjaRun) string {
 	}
 	for _, index := range indexes {
 		for _, header := range discovered[min(1, len(discovered)):] {
-			for _, name := range index.listPaths(path.Base(header.Path)) {
-				if !isRecorded[newProjectFileVersion(name)] && !s.isGenerated(name) && s.mayHideHeader(name, ninja.ListPaths(discovered)) {
+			for _, name := range index.paths[path.Base(header.Path)] {
+				if !isRecorded[index.newFileVersion(name)] && !s.isGenerated(name) && s.mayHideHeader(index, name, ninja.ListPaths(discovered)) {
 					return name + wasAdded
 				}
 			}
@@ -215,7 +135,7 @@ func (s *scan) findNewProjectHeader(edge *ninja.Edge, run *pb.NinjaRun) string {
 }
 
 // mayHideHeader reports whether some include path lets the file at name replace one of inputs by other content.
-func (s *scan) mayHideHeader(name string, inputs []string) bool {
+func (s *scan) mayHideHeader(index *fileIndex, name string, inputs []string) bool {
 	content, err := s.files.readText(name, &s.sources)
 	if err != nil {
 		return false
@@ -231,11 +151,11 @@ func (s *scan) mayHideHeader(name string, inputs []string) bool {
 		text, err := s.files.readText(input, nil)
 		hasOtherContent = hasOtherContent || err != nil || text != content
 	}
-	return hasOtherContent && s.mayIncludeFile(name, inputs)
+	return hasOtherContent && s.mayIncludeFile(index, name, inputs)
 }
 
 // mayIncludeFile returns false if inputs have directives with the base name of name, and all of those have other directories.
-func (s *scan) mayIncludeFile(name string, inputs []string) bool {
+func (s *scan) mayIncludeFile(index *fileIndex, name string, inputs []string) bool {
 	baseName, hasDirective := path.Base(name), false
 	for _, input := range inputs {
 		text, err := s.files.readText(input, nil)
@@ -245,7 +165,7 @@ func (s *scan) mayIncludeFile(name string, inputs []string) bool {
 			continue
 		}
 		for _, match := range headerNamePattern.FindAllStringSubmatch(text, -1) {
-			if strings.HasSuffix(name, path.Clean("/"+match[1])) {
+			if index.hasPathSuffix(name, path.Clean("/"+match[1])) {
 				return true
 			}
 			hasDirective = hasDirective || path.Base(match[1]) == baseName
