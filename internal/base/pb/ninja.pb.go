@@ -130,8 +130,12 @@ type NinjaRun struct {
 	ConsumedPaths [][]byte `protobuf:"bytes,22,rep,name=consumed_paths,json=consumedPaths" json:"consumed_paths,omitempty"`
 	// The latest ctime of those that were overwritten, or 0.
 	OverwriteTimeNs int64 `protobuf:"fixed64,23,opt,name=overwrite_time_ns,json=overwriteTimeNs" json:"overwrite_time_ns,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The variables that environment_hash covers. Empty in version 2.
+	EnvironmentNames [][]byte `protobuf:"bytes,24,rep,name=environment_names,json=environmentNames" json:"environment_names,omitempty"`
+	// If is_observed is set, the build directory to which the absolute paths belong. Empty in version 2.
+	Directory     []byte `protobuf:"bytes,25,opt,name=directory" json:"directory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NinjaRun) Reset() {
@@ -323,6 +327,20 @@ func (x *NinjaRun) GetOverwriteTimeNs() int64 {
 		return x.OverwriteTimeNs
 	}
 	return 0
+}
+
+func (x *NinjaRun) GetEnvironmentNames() [][]byte {
+	if x != nil {
+		return x.EnvironmentNames
+	}
+	return nil
+}
+
+func (x *NinjaRun) GetDirectory() []byte {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
 }
 
 // NinjaOutput is a declared output, a file in one that is a directory, or a discovered input that the command has written.
@@ -727,7 +745,7 @@ var File_allstop_v1_ninja_proto protoreflect.FileDescriptor
 const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/ninja.proto\x12\n" +
-	"allstop.v1\"\xed\x06\n" +
+	"allstop.v1\"\xb8\a\n" +
 	"\bNinjaRun\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x19\n" +
 	"\bstart_ms\x18\x02 \x01(\x05R\astartMs\x12\x15\n" +
@@ -753,7 +771,9 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\vend_time_ns\x18\x14 \x01(\x10R\tendTimeNs\x12'\n" +
 	"\x0ftemporary_paths\x18\x15 \x03(\fR\x0etemporaryPaths\x12%\n" +
 	"\x0econsumed_paths\x18\x16 \x03(\fR\rconsumedPaths\x12*\n" +
-	"\x11overwrite_time_ns\x18\x17 \x01(\x10R\x0foverwriteTimeNs\"\x97\x01\n" +
+	"\x11overwrite_time_ns\x18\x17 \x01(\x10R\x0foverwriteTimeNs\x12+\n" +
+	"\x11environment_names\x18\x18 \x03(\fR\x10environmentNames\x12\x1c\n" +
+	"\tdirectory\x18\x19 \x01(\fR\tdirectory\"\x97\x01\n" +
 	"\vNinjaOutput\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x17\n" +

@@ -128,8 +128,8 @@ func newBuild(options Options, executor Executor) (b *build, err error) {
 	}
 	for _, assignment := range keyvalue.FormatEntries(b.Env) {
 		b.environment = keyvalue.SetEntries(b.environment, assignment)
-		b.environmentHash = mixHash(b.environmentHash, xxhash.Sum64String(assignment))
 	}
+	b.environmentHash = hashVariables(b.Env)
 	if b.printer, err = newStatusPrinter(&b.Options); err != nil {
 		return nil, err
 	}
@@ -286,7 +286,7 @@ func (b *build) loadGraph() error {
 			return err
 		}
 	}
-	return errors.Join(b.logs.compactLogs(b.graph, false), b.state.compactState(b.logs.build))
+	return errors.Join(b.logs.compactLogs(b.graph, false), b.relocateRuns(), b.state.compactState(b.logs.build))
 }
 
 // loadDyndeps applies a dyndep file, and returns the edges that it has changed.

@@ -84,6 +84,8 @@ type PlannedEdge struct {
 	Duration, CriticalPath time.Duration
 	// HasOutputs is set if all outputs exist, and HasHistory if Duration is no estimate.
 	HasOutputs, HasHistory bool
+	// NeedsObservation is set if a local run would lose undeclared inputs that a node has reported, since the command has changed.
+	NeedsObservation bool
 	// IsTarget is set if the user has asked for one of its outputs, or if it is a validation.
 	IsTarget bool
 }

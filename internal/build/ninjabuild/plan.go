@@ -149,6 +149,7 @@ func (s *scan) describeTasks() []*PlannedEdge {
 		edge := t.PlannedEdge
 		edge.HasOutputs = !slices.ContainsFunc(t.Outputs, func(output *ninja.Node) bool { return !s.getNode(output).status.exists() })
 		edge.HasHistory = s.edges[t.Index].history.isLogged
+		edge.NeedsObservation = s.edges[t.Index].history.hasOutdatedObservation()
 		for _, producer := range t.producers {
 			edge.Producers = append(edge.Producers, copies[&producer.PlannedEdge])
 		}

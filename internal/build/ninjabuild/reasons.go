@@ -82,7 +82,7 @@ func (s *scan) findAdditionalReason(edge *ninja.Edge, newestInputTime int64) str
 	if run == nil {
 		return ""
 	}
-	if run.EnvironmentHash != s.environmentHash {
+	if run.EnvironmentHash != s.environmentHash && !s.acceptEnvironment(edge, run) {
 		return "--env changed for " + edge.GetName()
 	}
 	if len(run.ChangedPath) > 0 {
@@ -233,7 +233,7 @@ func (r *scheduler) recordRun(t *task, entry ninja.LogEntry) error {
 	run.InputTimeNs, run.SourceTimeNs, run.ChangedPath = t.run.getInputTime(), t.run.sourceTime, []byte(editedSource)
 	run.HasOriginalOutputs, run.EndTimeNs = true, t.run.endTime.UnixNano()
 	if run.IsObserved {
-		run.TemporaryPaths = r.listTemporaryPaths(t)
+		run.TemporaryPaths, run.Directory = r.listTemporaryPaths(t), []byte(r.files.path)
 	}
 	r.remoteChanges.addRun(t.run)
 	return r.state.appendRuns(run)
@@ -243,8 +243,9 @@ func (r *scheduler) recordRun(t *task, entry ninja.LogEntry) error {
 func (b *build) newRun(edge *ninja.Edge, entry ninja.LogEntry, firstOutput fileStatus, outputs []*pb.NinjaOutput, versions []pathVersion) *pb.NinjaRun {
 	run := &pb.NinjaRun{
 		Name: []byte(edge.GetName()), StartMs: entry.StartMs, EndMs: entry.EndMs, LogTimeNs: entry.TimeNs, CommandHash: entry.CommandHash,
-		OutputTimeNs: firstOutput.time, EnvironmentHash: b.environmentHash,
+		OutputTimeNs: firstOutput.time,
 	}
+	b.recordEnvironment(run)
 	for _, output := range outputs {
 		name := convertToString(output.Path)
 		if name == edge.GetName() {

@@ -118,9 +118,24 @@ func (s *scan) selectEditedSource(run *jobRun) string {
 		isInOutput := slices.ContainsFunc(run.job.Outputs, func(output string) bool {
 			return filetree.IsWithin(ninja.ResolvePath(s.files.path, name), ninja.ResolvePath(s.files.path, output))
 		})
-		if !isCreatedInput && !isInOutput && !s.isGenerated(name) {
+		// A generator writes some of its inputs, such as CMakeCache.txt.
+		isGeneratorState := run.job.Edge.HasVariable("generator") && s.files.containsPath(ninja.ResolvePath(s.files.path, name))
+		if !isCreatedInput && !isInOutput && !isGeneratorState && !s.isGenerated(name) {
 			return name
 		}
 	}
 	return ""
+}
+
+// findGeneratorReason is findAdditionalReason for an edge with `generator`, whose last run may be nil.
+func (s *scan) findGeneratorReason(run *pb.NinjaRun) string {
+	if len(run.GetChangedPath()) == 0 {
+		return ""
+	}
+	if run.EndTimeNs >= s.startTime.UnixNano() {
+		// A generator that writes its own source would never be up to date, so the edit waits for the next invocation.
+		s.sources.isRacy = true
+		return ""
+	}
+	return string(run.ChangedPath) + changedDuringRun
 }

@@ -3,6 +3,7 @@ package ninjabuild
 import (
 	"io/fs"
 	"os"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -163,12 +164,21 @@ func (b *build) matchesVersion(version pathVersion, status fileStatus) bool {
 		version.contentHash != 0 && version.contentHash == b.files.hashInput(version.path, status)
 }
 
+// hasOutdatedObservation reports whether the paths that a node has observed are those of another command line.
+func (h *edgeHistory) hasOutdatedObservation() bool {
+	return h.run.GetIsObserved() && h.run.CommandHash != h.commandHash
+}
+
 // listObservedPaths returns what the last run of edge on the pool has used or missed, so that a local run can inherit those dependencies.
-// It leaves out the discovered inputs, which the next depfile replaces.
+// It leaves out the discovered inputs, which the next depfile replaces. A changed command inherits only the files that it names.
 func (s *scan) listObservedPaths(edge *ninja.Edge) (paths []string) {
 	state := &s.edges[edge.Index]
-	if state.history.run == nil || !state.history.run.IsObserved || state.history.run.CommandHash != state.history.commandHash {
+	if state.history.run == nil || !state.history.run.IsObserved {
 		return nil
+	}
+	newCommand := ""
+	if state.history.hasOutdatedObservation() {
+		newCommand = edge.GetVariable("command") + " " + edge.GetVariable("rspfile_content")
 	}
 	isDiscovered := map[string]bool{}
 	for _, input := range state.discovered {
@@ -177,6 +187,7 @@ func (s *scan) listObservedPaths(edge *ninja.Edge) (paths []string) {
 	for _, version := range listVersions(state.history.run, s.state.versions) {
 		switch {
 		case isDiscovered[version.path] || strings.HasSuffix(version.path, searchedSuffix):
+		case newCommand != "" && (version.fingerprint == 0 || version.isDirectory() || !containsWord(newCommand, path.Base(version.path))):
 		case version.fingerprint == 0 && !s.files.containsPath(version.path) && s.files.statFile(version.path).kind == kindDirectory:
 			// The run has missed the directory, so it is unknown what the command looks up there. All names in it count.
 			s.files.walkFiles(version.path, func(name string, entry fs.DirEntry) {
