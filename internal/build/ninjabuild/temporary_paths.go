@@ -5,6 +5,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 
 	"allstop/internal/base/pb"
 	"allstop/internal/language/ninja"
@@ -160,10 +161,7 @@ func (a *attribution) markPathsConsumedByJobs(edge *ninja.Edge, run *pb.NinjaRun
 		return
 	}
 	isEarlierRun := run == a.edges[edge.Index].history.run
-	if isEarlierRun && a.hasPrerequisiteRunSince(edge, run.EndTimeNs) {
-		// The creator itself may have changed the paths.
-		return
-	}
+	mayBeChangedByCreator := sync.OnceValue(func() bool { return isEarlierRun && a.hasPrerequisiteRunSince(edge, run.EndTimeNs) })
 	versions := map[string]pathVersion{}
 	for _, version := range listVersions(run, a.state.versions) {
 		versions[version.path] = version
@@ -171,10 +169,10 @@ func (a *attribution) markPathsConsumedByJobs(edge *ninja.Edge, run *pb.NinjaRun
 	a.markConsumedPaths(run, func(name string) bool {
 		status := a.files.statLink(name)
 		if !status.exists() {
-			return (!isEarlierRun || !a.wasMissing[name]) && a.mayBeRemovedByJob(edge, run, path.Clean(name))
+			return (!isEarlierRun || !a.wasMissing[name]) && a.mayBeRemovedByJob(edge, run, path.Clean(name)) && !mayBeChangedByCreator()
 		}
 		version, isUsed := versions[name]
-		if !isUsed || status.kind == kindDirectory || a.matchesVersion(version, status) || !a.mayBeOverwrittenByJob(edge, name, status) {
+		if !isUsed || status.kind == kindDirectory || a.matchesVersion(version, status) || !a.mayBeOverwrittenByJob(edge, name, status) || mayBeChangedByCreator() {
 			return false
 		}
 		run.OverwriteTimeNs = max(run.OverwriteTimeNs, status.changeTime)

@@ -176,9 +176,12 @@ func (s *scan) listObservedPaths(edge *ninja.Edge) (paths []string) {
 	if state.history.run == nil || !state.history.run.IsObserved {
 		return nil
 	}
-	newCommand := ""
+	isNewWord := map[string]bool{}
 	if state.history.hasOutdatedObservation() {
-		newCommand = edge.GetVariable("command") + " " + edge.GetVariable("rspfile_content")
+		command := edge.GetVariable("command") + " " + edge.GetVariable("rspfile_content")
+		for word := range strings.FieldsFuncSeq(command, func(character rune) bool { return strings.ContainsRune(wordSeparators, character) }) {
+			isNewWord[word] = true
+		}
 	}
 	isDiscovered := map[string]bool{}
 	for _, input := range state.discovered {
@@ -187,7 +190,7 @@ func (s *scan) listObservedPaths(edge *ninja.Edge) (paths []string) {
 	for _, version := range listVersions(state.history.run, s.state.versions) {
 		switch {
 		case isDiscovered[version.path] || strings.HasSuffix(version.path, searchedSuffix):
-		case newCommand != "" && (version.fingerprint == 0 || version.isDirectory() || !containsWord(newCommand, path.Base(version.path))):
+		case state.history.hasOutdatedObservation() && (version.fingerprint == 0 || version.isDirectory() || !isNewWord[path.Base(version.path)]):
 		case version.fingerprint == 0 && !s.files.containsPath(version.path) && s.files.statFile(version.path).kind == kindDirectory:
 			// The run has missed the directory, so it is unknown what the command looks up there. All names in it count.
 			s.files.walkFiles(version.path, func(name string, entry fs.DirEntry) {
