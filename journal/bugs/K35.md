@@ -15,3 +15,7 @@ Two test pools also drew the same random loopback subnet once, and a daemon coul
 **Test.** Those of K31. What is left has no test of its own.
 
 Seed 9013 of `TestRandomEditsLeaveNoStaleOutput` failed every time, because it "damaged" an output before the first build. Allstop repairs only files that their edge has created, so that edit now waits for the first build. The random sequence and the assertions are unchanged.
+
+`TestStopWritesTheAppliedCommands` timed out once on a loaded host. A follower whose disk stalls before its first acknowledgement to a leader gets no further entries, and rightly stops being ready.
+With random write delays of up to 300 ms, its setup reached that state in 7 of 120 runs; a fixed delay on one member did not. `startTestGroup` now waits until every disk has the log, and 0 of 120 did.
+An election during the test's five commands has the same effect, and still fails it.

@@ -97,13 +97,17 @@ func newTestGroup(t testing.TB, memberCount int) *testGroup {
 	return g
 }
 
-// startTestGroup returns a new group whose members are all ready.
+// startTestGroup returns a new group whose members are all ready, and have its log on their disks.
 func startTestGroup(t testing.TB, memberCount int) *testGroup {
 	g := newTestGroup(t, memberCount)
 	for _, member := range g.members {
 		member.startNode(enableBootstrap)
 	}
 	g.waitUntilReady()
+	// A follower whose disk stalls before its first acknowledgement to a leader receives no further entries.
+	for _, member := range g.members {
+		require.Eventually(t, func() bool { return member.node.CheckDurability() == nil }, testTimeout, tickInterval)
+	}
 	return g
 }
 

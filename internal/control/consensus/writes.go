@@ -7,7 +7,7 @@ import (
 // RunMember changes the state in memory at once, and the file follows in the background. Only votes and
 // acknowledgements of entries wait for it. A stalled disk therefore delays neither heartbeats nor reads,
 // and delays commands only if the other members form no quorum. That lasts for a follower until MaxInflightMsgs
-// appends are unacknowledged: it then receives no further entries and ceases to be ready.
+// appends are unacknowledged, or the leader changes: it then receives no further entries and ceases to be ready.
 
 // maxQueuedWriteCount bounds the memory that a stalled disk costs. At the bound RunMember waits for the disk, so the
 // member falls silent and the others replace it.
