@@ -3,6 +3,7 @@ package node
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
@@ -93,3 +94,5 @@ func (t *thread) getFrames() []uint32 {
 	}
 	return t.frames
 }
+
+func (b *build) GetSustainedDelay() time.Duration { return b.link.session.GetSustainedDelay() }

@@ -295,7 +295,7 @@ type Directive struct {
 	WakerShard *uint32 `protobuf:"varint,10,opt,name=waker_shard,json=wakerShard" json:"waker_shard,omitempty"`
 	// MODE_STOP: the coordinator has discarded the node's report of this unpublished epoch, and asks for another after this round.
 	DeliveryRound *DeliveryRound `protobuf:"bytes,11,opt,name=delivery_round,json=deliveryRound" json:"delivery_round,omitempty"`
-	// MODE_RUN: the controller's monotonic clock when the build clock read clock_ns.
+	// MODE_RUN, or with coalesce: the controller's monotonic clock when it created the directive.
 	SendTimeNs    int64 `protobuf:"fixed64,12,opt,name=send_time_ns,json=sendTimeNs" json:"send_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -143,6 +143,7 @@ func TestDialIsRefused(t *testing.T) {
 		`expected name "other"`:                        dial(node, transport.Target{Address: target.Address, Role: target.Role, Name: "other"}, transport.LaneControl),
 		fmt.Sprintf(`client has protocol version "1", server has version %d`, transport.ProtocolVersion): node.DialVersion(t.Context(), target, 1),
 		fmt.Sprintf(`client has protocol version "5", server has version %d`, transport.ProtocolVersion): node.DialVersion(t.Context(), target, 5),
+		fmt.Sprintf(`client has protocol version "6", server has version %d`, transport.ProtocolVersion): node.DialVersion(t.Context(), target, 6),
 	} {
 		require.ErrorIs(t, err, transport.ErrRefused, expected)
 		require.ErrorContains(t, err, expected)

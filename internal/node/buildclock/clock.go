@@ -23,7 +23,7 @@ type Clock struct {
 	// baseNs is the reading until startTime, which is zero while the clock is stopped.
 	baseNs    int64
 	startTime time.Time
-	// droppedNs is the lead that DropLead has removed since the last StartAt.
+	// droppedNs is the lead that DropLead has removed since the last StartAt, plus the lag of RecordLag.
 	droppedNs int64
 	// alarms is in order of deadline, and then of Alarm.sequence.
 	alarms       *btree.BTreeG[*Alarm]
@@ -73,6 +73,9 @@ func (c *Clock) StartAt(readingNs int64) {
 	}
 	c.AdvanceTo(readingNs)
 }
+
+// RecordLag notes that the clock is lagNs behind. Skipped time, up to lagNs, extends the sleeps that begin before the next StartAt.
+func (c *Clock) RecordLag(lagNs int64) { c.droppedNs += lagNs }
 
 // SkipTo moves a stopped clock forward to the build's readingNs. As in StartAt, the skipped time counts against no timeout.
 func (c *Clock) SkipTo(readingNs int64) {

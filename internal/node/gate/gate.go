@@ -39,8 +39,10 @@ type Host interface {
 	AcceptDirective(directive *pb.Directive, consumed []*pb.Hit)
 	// ApplyPhase is called whenever the phase is set, before the threads that waited for the gate are woken.
 	ApplyPhase(phase Phase)
-	// EstimateDelay returns how late a directive to run is, compared with one that has the lowest latency of its link.
+	// EstimateDelay returns how late a directive is, compared with one that has the lowest latency of its link.
 	EstimateDelay(directive *pb.Directive) time.Duration
+	// GetSustainedDelay returns the part of that delay which a repeated directive would have too.
+	GetSustainedDelay() time.Duration
 	// HasThreads reports whether any thread is on this node.
 	HasThreads() bool
 	// IsRecovering reports whether any thread has yet to replay its history, which it does also behind a closed gate.

@@ -9,6 +9,8 @@ import (
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/node/buildclock"
+	"allstop/internal/stop/epoch"
+	"allstop/test/harness/knownbug"
 )
 
 const directiveAge = 2 * time.Second
@@ -104,13 +106,32 @@ func TestGateOpensOnALinkThatDelaysEveryDirective(t *testing.T) {
 		for range 20 {
 			f.sendLateDirectives(0, pb.Mode_MODE_RUN)
 		}
-		for range 7 {
-			require.Equal(t, Closed, f.gate.phase)
-			f.passTime(directiveAge)
-			f.sendLateDirectives(0, pb.Mode_MODE_RUN)
-		}
+		require.Equal(t, Closed, f.gate.phase)
+		f.directiveDelay = 900 * time.Millisecond
+		f.passTime(f.directiveDelay)
+		require.Equal(t, Closed, f.gate.phase)
+		f.sendDirective(pb.Mode_MODE_RUN, nil)
 		require.Equal(t, Open, f.gate.phase)
 	})
+}
+
+func TestGateOpensIfTheRequestForAReadingHasNoAnswer(t *testing.T) {
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		f.sendLateDirectives(1, pb.Mode_MODE_STOP, pb.Mode_MODE_RUN)
+		f.passTime(time.Second)
+		require.Equal(t, Open, f.gate.phase)
+		require.EqualValues(t, time.Second, f.gate.config.Clock.ReadNs())
+	})
+}
+
+func TestDeferredResumeDoesNotOverrideALaterDirective(t *testing.T) {
+	for _, mode := range []pb.Mode{pb.Mode_MODE_STOP, pb.Mode_MODE_STEP, pb.Mode_MODE_PROBE} {
+		runGateTest(t, func(t *testing.T, f *fixture) {
+			f.sendLateDirectives(1, pb.Mode_MODE_STOP, pb.Mode_MODE_RUN, mode)
+			f.passTime(time.Minute)
+			require.Equal(t, Closed, f.gate.phase)
+		})
+	}
 }
 
 func TestStopForAHitCoalescesAfterALateResume(t *testing.T) {
@@ -118,10 +139,65 @@ func TestStopForAHitCoalescesAfterALateResume(t *testing.T) {
 		alarm := f.gate.config.Clock.SetAlarmAt(int64(time.Second), func() {})
 		f.sendLateDirectives(1, pb.Mode_MODE_STOP, pb.Mode_MODE_RUN)
 		close(f.confirmation)
+		f.directiveDelay = epoch.StopTimeout - 1
 		f.gate.ApplyDirective(1, &pb.Directive{Sequence: f.sequence + 1, Mode: pb.Mode_MODE_STOP, Epoch: 2, Coalesce: true, ClockNs: int64(time.Second)}, false, time.Now())
 		require.Equal(t, Coalescing, f.gate.phase)
 		f.passTime(coalescingWindow)
 		require.True(t, alarm.HasFired())
 		require.Equal(t, 1, f.reportCount)
 	})
+}
+
+func TestSustainedDelayDefersNoResumeAndShortensNoSleep(t *testing.T) {
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		f.passTime(time.Millisecond)
+		f.sustainedDelay = directiveAge - maxDirectiveDelay
+		f.sendLateDirectives(1, pb.Mode_MODE_STOP, pb.Mode_MODE_RUN)
+		require.Equal(t, Open, f.gate.phase)
+		require.Equal(t, time.Second, f.measureSleepAcrossCorrection(t, 1).Truncate(10*time.Millisecond))
+	})
+}
+
+func TestResumeAfterAnotherStopIsNoAnswerToARequestForAReading(t *testing.T) {
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		f.sendLateDirectives(1, pb.Mode_MODE_STOP, pb.Mode_MODE_RUN)
+		f.sendLateDirectives(2, pb.Mode_MODE_STOP)
+		f.passTime(time.Minute)
+		f.sendLateDirectives(2, pb.Mode_MODE_RUN, pb.Mode_MODE_RUN)
+		require.Equal(t, Closed, f.gate.phase)
+	})
+}
+
+func TestStopThatMayHaveEndedAdmitsNoEnvelopesAfterALateResume(t *testing.T) {
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		f.sendLateDirectives(1, pb.Mode_MODE_STOP, pb.Mode_MODE_RUN)
+		close(f.confirmation)
+		f.directiveDelay = epoch.StopTimeout
+		f.gate.ApplyDirective(1, &pb.Directive{Sequence: f.sequence + 1, Mode: pb.Mode_MODE_STOP, Epoch: 2, Coalesce: true, WakerShard: new(uint32(0))}, false, time.Now())
+		require.Equal(t, Closed, f.gate.phase)
+		f.passTime(0)
+		require.Equal(t, 1, f.reportCount)
+		require.Len(t, f.sentMarkers, 1)
+	})
+}
+
+func TestClockHasNoLagAfterAResumeWithASustainedDelay(t *testing.T) {
+	var reading time.Duration
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		f.sustainedDelay = directiveAge
+		f.sendLateDirectives(1, pb.Mode_MODE_STOP, pb.Mode_MODE_RUN)
+		require.Equal(t, Open, f.gate.phase)
+		reading = time.Duration(f.gate.config.Clock.ReadNs())
+	})
+	knownbug.ExpectFailure(t, "stops-13", directiveAge, reading)
+}
+
+func TestLateResumeAddsNoDelay(t *testing.T) {
+	var phase Phase
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		f.sendLateDirectives(1, pb.Mode_MODE_STOP, pb.Mode_MODE_RUN)
+		require.Equal(t, f.sequence, f.lastStatus.Sequence)
+		phase = f.gate.phase
+	})
+	knownbug.ExpectFailure(t, "stops-18", Open, phase)
 }

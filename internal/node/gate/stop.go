@@ -68,7 +68,7 @@ func (g *Gate) ApplyDirective(term ids.Term, directive *pb.Directive, hostsStep 
 			hasDroppedLead = g.config.Clock.DropLead(directive.ClockNs)
 		}
 		if g.deferral.isPending && directive.Coalesce {
-			g.coalesceDeferredRun(directive.ClockNs)
+			g.coalesceDeferredRun(directive)
 		}
 		g.deferStaleRun(directive, hasDroppedLead)
 		g.pendingReport = nil
@@ -102,7 +102,7 @@ func (g *Gate) moveGate(directive *pb.Directive) {
 		}
 		g.resumedEpoch = directive.Epoch
 		g.setPhase(Open)
-		g.config.Clock.StartAt(directive.ClockNs)
+		g.startClock(directive)
 	case epoch.GateStepping:
 		g.setPhase(Stepping)
 	case epoch.GateClosed:

@@ -266,8 +266,9 @@ func (c *Coordinator) newDirective(variant directiveVariant, now time.Time) *pb.
 	if variant.needsBreakpoints {
 		directive.Breakpoints = c.breakpoints
 	}
+	sendTimeNs := int64(now.Sub(c.config.TimestampOrigin))
 	if variant.mode == pb.Mode_MODE_RUN {
-		directive.SendTimeNs = int64(now.Sub(c.config.TimestampOrigin))
+		directive.SendTimeNs = sendTimeNs
 	}
 	if variant.mode != pb.Mode_MODE_STOP {
 		return directive
@@ -279,6 +280,7 @@ func (c *Coordinator) newDirective(variant directiveVariant, now time.Time) *pb.
 		directive.Epoch = c.stop.epoch
 		if request := c.stop.coalescedRequest; request != nil {
 			directive.Coalesce, directive.ClockNs, directive.WakerShard = true, c.limitHitClock(request.ClockNs, now), request.WakerShard
+			directive.SendTimeNs = sendTimeNs
 		}
 	}
 	return directive
