@@ -1,6 +1,6 @@
 # threads-23: a thread that is stopped in a long operation cannot be inspected
 
-Ids: threads-23. Tier 3. Status: partly fixed (set methods that cannot rehash)
+Ids: threads-23. Tier 3. Status: open
 
 **Found by** an independent model that tested the fixes of recovery and of the interpreter.
 
@@ -8,11 +8,8 @@ Ids: threads-23. Tier 3. Status: partly fixed (set methods that cannot rehash)
 
 **Cause.** A query waits for the thread's long operation. `prepareKeys` assumed that each set method adds all keys of its argument, and the fix of [K24](K24.md) extended that to arguments of over 4,194,304 elements.
 
-**Fix.** `difference`, `intersection`, `issubset` and `issuperset` of a set that is too small for a long rehash poll on the thread's goroutine, unless their argument is a dict.
+**Failed attempt.** `difference`, `intersection`, `issubset` and `issuperset` of a small set polled on the thread's goroutine. That changed stored step counts ([threads-24](threads-24.md)),
+and was reverted with its test `TestSetMethodThatCannotRehashIsNoLongOperation`.
 
-**Test.** `TestSetMethodThatCannotRehashIsNoLongOperation`.
-
-**Cost.** None measured.
-
-**Left.** A query still waits for any other long operation, such as `set(keys)`. Answering during one was rejected on paper: it mutates its receiver and the iteration counts of its arguments,
+**Left.** A query waits for any long operation, such as `set(keys)`. Answering during one was rejected on paper: it mutates its receiver and the iteration counts of its arguments,
 which the query uses too. `TestQueryIsAnsweredDuringALongOperation` (internal/language/interpreter) is expected to fail.

@@ -123,6 +123,7 @@ func LoadProgram(ctx context.Context, program *pb.Program, workspace Workspace) 
 	l := &loader{program: p, ctx: ctx}
 	l.rewriteOptions = guard.RewriteOptions{HasLoopHooks: program.GetHasLoopHooks(), HasIndexHooks: program.GetHasIndexHooks()}
 	l.meter = guard.NewMeter(l)
+	l.meter.ChargeOptions = p.chargeOptions
 	p.loaderMeter = l.meter
 	l.meter.Thread.Load = func(_ *starlark.Thread, name string) (starlark.StringDict, error) {
 		return p.modules[name].globals, nil

@@ -150,21 +150,6 @@ func TestInterpreterDoesNotCopyALongComprehensionInOneInstruction(t *testing.T) 
 	knownbug.ExpectFailure(t, "K24", false, hasLongCopy)
 }
 
-// A query waits for a long operation, but not for a method that polls on the thread's goroutine.
-func TestSetMethodThatCannotRehashIsNoLongOperation(t *testing.T) {
-	for _, name := range []string{"difference", "intersection", "issubset", "issuperset"} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, "def main():\n    keys = [1] * 100000\n    for _ in range(1000): set([1, 2])."+name+"(keys)")
-			f.onYield = func() {
-				if strings.Contains(string(debug.Stack()), "starlark.set_"+name) {
-					f.thread.AbortExecution()
-				}
-			}
-			require.True(t, f.thread.RunEntry().Aborted)
-		})
-	}
-}
-
 func TestQueryIsAnsweredDuringALongOperation(t *testing.T) {
 	f := newFixture(t, "def main():\n    prefix = (0,) * 200\n    keys = [(prefix, index) for index in range(60000)]\n    for _ in range(1000): set(keys)")
 	isAnsweredDuringRehash := false

@@ -52,8 +52,7 @@ type Observer interface {
 type ChargeOptions struct {
 	// OmitsResultCharges omits the measurement and the second charge of a large text, the long operation of join, and the keys of keyword arguments.
 	OmitsResultCharges bool
-	// OmitsKeyCounts makes prepareKeys ignore arguments of unknown length, leave those beyond maximumKeyCount
-	// unchecked, and assume that every set method adds the keys of its argument.
+	// OmitsKeyCounts makes prepareKeys ignore arguments of unknown length, and leave those beyond maximumKeyCount unchecked.
 	OmitsKeyCounts bool
 }
 

@@ -147,13 +147,6 @@ func (m *Meter) checkHashTableMethod(table starlark.Value, name string, argument
 	if name == "update" {
 		return m.prepareKeys(arguments, starlark.Len(table), addedCount)
 	}
-	// These methods add no key beyond those of table. Without a rehash they stay on the thread's goroutine, so no query waits for them.
-	if binarySetMethods[name] && name != "symmetric_difference" && !mayRehash(0, starlark.Len(table)) && !m.OmitsKeyCounts {
-		if keys := m.wrapKeys(arguments[0]); hasType[meteredIterable](keys) {
-			arguments[0] = keys
-			return nil
-		}
-	}
 	// The other methods that take keys fill a new table, at most with those of both operands.
 	return m.prepareKeys(arguments, 0, starlark.Len(table)+addedCount)
 }
