@@ -1,5 +1,7 @@
 package scheduler
 
+import "slices"
+
 // Time slices make all runnable tasks advance together, so a thousand tasks that each need a large value
 // briefly would hold them all at once. A task therefore reserves memory before it creates or loads such a
 // value, and waits in order while the reservations of others fill the budget. Tasks without large values never wait.
@@ -28,8 +30,15 @@ type reservationQueue struct {
 func (t *Task) ReserveMemory(size int) { t.reserveInQueue(&t.scheduler.reservations, size) }
 
 // ReserveBackgroundMemory is ReserveMemory for a task that keeps running during a stop. Its budget is separate, since stopped tasks release nothing.
+// Such a task may stop with all its values alive, so a reservation that outgrows the budget is revoked, and waits at the front of the queue.
 func (t *Task) ReserveBackgroundMemory(size int) {
-	t.reserveInQueue(&t.scheduler.backgroundReservations, size)
+	queue := &t.scheduler.backgroundReservations
+	if t.HasBackgroundReservation() && t.reservation.isGranted && queue.reservedSize+size > queue.memoryBudget {
+		t.reservation.isGranted = false
+		queue.reservedSize -= t.reservation.size
+		queue.pendingReservations = slices.Insert(queue.pendingReservations, 0, t.reservation)
+	}
+	t.reserveInQueue(queue, size)
 }
 
 // reserveInQueue ignores queue if the task has a reservation.
