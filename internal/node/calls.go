@@ -53,13 +53,14 @@ func (t *threadRun) performCall(request *pb.Request) (*pb.Outcome, error) {
 		return nil, errInterrupted
 	}
 	h, call := t.host, &pb.CallRecord{Operation: shard.GetOperation(request)}
-	redo, err := t.findRedoStep(call.Operation)
+	redo, err := t.findRedoStep(request)
 	if err != nil {
 		return nil, err
 	} else if redo != nil && call.Operation != pb.Operation_OPERATION_RUN_COMMAND && call.Operation != pb.Operation_OPERATION_SLEEP_MS {
 		return t.redoCall(request, redo)
 	}
-	commitsRewind, err := t.hasReachedLoss()
+	t.readCommandHash = request.GetReadArtifact().GetCommandHash()
+	reachesLoss, commitsRewind, err := t.checkLossCall(request)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +72,7 @@ func (t *threadRun) performCall(request *pb.Request) (*pb.Outcome, error) {
 	} else if err != nil {
 		call = &pb.CallRecord{Operation: call.Operation, Outcome: newErrorOutcome(err)}
 	}
-	call.CommitsRewind = commitsRewind
+	call.ReachesLoss, call.CommitsRewind = reachesLoss, commitsRewind
 	if call.Operation == pb.Operation_OPERATION_RUN_COMMAND {
 		t.attachSpans()
 	}

@@ -23,7 +23,8 @@ type replay struct {
 	// The steps from offset to end are still to be replayed.
 	offset, end uint64
 	// reader reads the history, and redoReader the redo steps. Each is nil once it is not needed.
-	reader, redoReader *tieredlog.Reader
+	reader     *tieredlog.Reader
+	redoReader *shard.RedoReader
 	// passedSiteCount keeps breakpoints off up to that site, or until the next new call. The thread has passed them after its last step.
 	passedSiteCount uint64
 	// followsMove is set until a thread that has moved is back at the call from which it moved.
@@ -150,36 +151,46 @@ func (t *threadRun) rewindIfOutputsAreLost(outputs []*pb.CommandFile, nextOffset
 	return true, t.rewindHistory(&pb.RewindRecord{Offset: t.replay.offset}, "")
 }
 
-// findRedoStep is shard.FindRedoStep.
-func (t *threadRun) findRedoStep(operation pb.Operation) (*pb.RedoRecord, error) {
+// findRedoStep is shard.FindRedoStep. An empty request is the end of the thread.
+func (t *threadRun) findRedoStep(request *pb.Request) (*pb.RedoRecord, error) {
 	if t.image.Redo == nil {
 		t.replay.redoReader = nil
 		return nil, nil
 	}
-	redo, err := shard.FindRedoStep(t.image, operation, t.getRedoReader())
+	redo, err := shard.FindRedoStep(t.image, shard.GetOperation(request), request.GetReceive().GetTimeoutNs() < 0, t.getRedoReader())
 	return redo, t.checkStoreError(err)
 }
 
 // getRedoReader requires that the thread has redo steps.
-func (t *threadRun) getRedoReader() *tieredlog.Reader {
+func (t *threadRun) getRedoReader() *shard.RedoReader {
 	if t.replay.redoReader == nil {
-		t.replay.redoReader = tieredlog.NewReader(t.image.Redo.Steps, threadStore{t.thread})
+		t.replay.redoReader = shard.NewRedoReader(t.image.Redo, threadStore{t.thread})
 	}
 	return t.replay.redoReader
 }
 
-// redoCall answers request as in an earlier attempt, or, if it differs from that attempt's call, undoes the rewind or fails it.
+// redoCall answers request as in an earlier attempt, or, if it differs from that attempt's call, commits or undoes the rewind, or fails the call.
 func (t *threadRun) redoCall(request *pb.Request, redo *pb.RedoRecord) (*pb.Outcome, error) {
 	if err := t.passGate(pb.Activity_ACTIVITY_CODE); err != nil {
 		return nil, err
 	}
-	if shard.IsRepetition(request, redo.Step) && (request.GetWaitAny() == nil || t.waitSet.HasMember(ids.Thread(redo.Step.Outcome.Thread.Id))) {
+	isRepetition := shard.IsRepetition(request, redo.Step) && (request.GetWaitAny() == nil || t.waitSet.HasMember(ids.Thread(redo.Step.Outcome.Thread.Id)))
+	// All redo steps precede the loss, so a receive after it must not get the timeout of an omitted one.
+	if !isRepetition || request.GetReceive() != nil && redo.Step.Message == nil {
+		if isCommitted, err := t.omitInputsAfterLoss(request); err != nil {
+			return nil, err
+		} else if isCommitted {
+			return t.performCall(request)
+		}
+	}
+	if isRepetition {
 		return t.host.applyEffects(t.host.shard.RecordRedo(t.id, redo)), nil
 	}
 	if t.undoRewind() {
 		t.interpreter.AbortExecution()
 		return nil, errInterrupted
 	}
+	t.hasDiverged = true
 	operation := shard.GetOperation(request)
 	divergence := t.describeDivergence(redo.Step, t.describeCall(operation, request))
 	return t.host.applyEffects(t.host.shard.RecordCall(t.id, &pb.CallRecord{Operation: operation, Outcome: &pb.Outcome{Error: divergence}})), nil

@@ -73,7 +73,7 @@ func (t *threadRun) rewindToPrivateOutput(lost *pb.ArtifactRef, repeatedOutputs 
 		o.rewindCounts = map[uint64]int{}
 	}
 	o.rewindCounts[offset]++
-	if t.rewindHistory(&pb.RewindRecord{Offset: offset, LossFrames: t.interpreter.AppendFrames(nil)}, "") == nil {
+	if t.rewindHistory(&pb.RewindRecord{Offset: offset, LossFrames: t.interpreter.AppendFrames(nil), ReadCommandHash: t.readCommandHash}, "") == nil {
 		t.interpreter.AbortExecution()
 	}
 	return errInterrupted
@@ -132,14 +132,36 @@ func (t *thread) rewindHistory(rewind *pb.RewindRecord, failure string) error {
 	return nil
 }
 
-// hasReachedLoss reports whether a rewind that can be undone is back at the call that found the loss, and has at most omitted
-// optional redo steps. A later failure may result from the replaced output, so an undo must not discard it.
-func (t *threadRun) hasReachedLoss() (bool, error) {
-	if !shard.CanUndoRewind(t.image) || !slices.Equal(t.image.Redo.Undo.LossFrames, t.interpreter.AppendFrames(nil)) {
-		return false, nil
+// checkLossCall reports whether request repeats the call that found the loss of a rewind that can be undone,
+// and whether that commits the rewind, because no required redo step is left.
+func (t *threadRun) checkLossCall(request *pb.Request) (reachesLoss, commitsRewind bool, err error) {
+	if !shard.CanUndoRewind(t.image) {
+		return false, false, nil
 	}
-	requiredStep, err := t.findRedoStep(pb.Operation_OPERATION_UNSPECIFIED)
-	return requiredStep == nil, err
+	if reachesLoss, err = shard.IsLossCall(t.image, request, t.interpreter.AppendFrames(nil), threadStore{t.thread}); err != nil || !reachesLoss {
+		return false, false, t.checkStoreError(err)
+	}
+	// A receive with a timeout finds the next required step of any kind, or else a pending message.
+	next, err := t.findRedoStep(&pb.Request{Kind: &pb.Request_Receive{}})
+	return true, next == nil || next.NextOffset > t.image.Redo.EffectOffset, err
+}
+
+// omitInputsAfterLoss commits a rewind if request is at or after the call that found the loss, and no send, spawn or cancel
+// is left to repeat. The messages that the run has not received again return to the mailbox.
+func (t *threadRun) omitInputsAfterLoss(request *pb.Request) (isCommitted bool, err error) {
+	if reachesLoss, _, err := t.checkLossCall(request); err != nil || !reachesLoss && !t.image.Redo.GetUndo().GetHasReachedLoss() {
+		return false, err
+	}
+	if effect, err := t.findRedoStep(&pb.Request{}); err != nil || effect != nil {
+		return false, err
+	}
+	return true, t.commitRewind()
+}
+
+// commitRewind makes a rewind final. Its only error is errInterrupted.
+func (t *threadRun) commitRewind() error {
+	t.replay.redoReader = nil
+	return t.rewindHistory(&pb.RewindRecord{Offset: shard.GetHistorySize(t.image), IsCommit: true}, "")
 }
 
 // undoRewind reverts a rewind after which the thread has diverged or failed with no retry left, and reports whether it did so.

@@ -23,6 +23,10 @@ type threadRun struct {
 	waitSet *shard.WaitSet
 	// maxCPUCount and maxMemoryMiB cover all commands of the run, since a retry or rewind may repeat them after a move.
 	maxCPUCount, maxMemoryMiB uint32
+	// readCommandHash is RewindRecord.read_command_hash for the present call.
+	readCommandHash uint64
+	// hasDiverged is set if the run's failure is a divergence, and not one of the program.
+	hasDiverged bool
 }
 
 func (t *threadRun) runInterpreter() interpreter.Exit {
@@ -47,6 +51,11 @@ func (t *threadRun) runInterpreter() interpreter.Exit {
 		// Ending the thread is an effect, so it must pass the gate.
 		t.endRecovery()
 		if t.passGate(pb.Activity_ACTIVITY_CODE) != nil {
+			return interpreter.Exit{Aborted: true}
+		}
+	}
+	if exit.Error != "" && !t.hasDiverged && !t.isInterrupted() && t.image.Redo.GetUndo().GetHasReachedLoss() {
+		if t.commitRewind() != nil {
 			return interpreter.Exit{Aborted: true}
 		}
 	}
@@ -76,7 +85,8 @@ func (t *threadRun) failAtReturn(exit interpreter.Exit, reason string) interpret
 
 // prepareResult does for the thread's return what performCall does for a call.
 func (t *threadRun) prepareResult(result *pb.Value) error {
-	if redo, err := t.findRedoStep(pb.Operation_OPERATION_UNSPECIFIED); err != nil {
+	t.readCommandHash = 0
+	if redo, err := t.findRedoStep(&pb.Request{}); err != nil {
 		return err
 	} else if redo != nil && t.undoRewind() {
 		return errInterrupted

@@ -10,7 +10,7 @@ Ids: threads-19. Tier 1. Status: fixed
 A rewound run that omitted an optional redo step, such as a `get_time_ms` before a print, kept the undo too long as well, even without retries.
 
 **Fix.** That fix is replaced: a retry commits the rewind at the same step as the rewound run. The undo also stores the stack of the call that found the loss.
-A call with that stack commits the rewind unless a required redo step is left, in which case the run is still before the loss or has diverged (`hasReachedLoss`).
+A call with that stack commits the rewind unless a required redo step is left, in which case the run is still before the loss or has diverged. [threads-25](threads-25.md) and [threads-27](threads-27.md) have changed that rule.
 
 **Test.** `TestFailureAfterTheCallThatFoundTheLossIsNotUndone` (test/recovery), for both causes.
 

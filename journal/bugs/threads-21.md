@@ -12,4 +12,4 @@ Ids: threads-21. Tier 2. Status: fixed
 
 **Test.** `TestRetryOfARewindDoesNotSendADivergentMessage` (test/recovery).
 
-**Cost.** A thread that cannot repeat those receives continues from the loss, as without retries. If the loss then fails it, it has an ordinary retry; if it passes the lost handle on, the reader fails.
+**Cost.** A thread that cannot repeat those receives continues from the loss, as without retries. If the loss then fails it, it has an ordinary retry; if it passes the lost handle on, the reader fails. [threads-26](threads-26.md) has narrowed that.

@@ -1221,7 +1221,7 @@ type Redo struct {
 	MessageCount uint64     `protobuf:"varint,4,opt,name=message_count,json=messageCount" json:"message_count,omitempty"`
 	// Set after a rewind within one attempt, or a retry that has kept its undo: steps then also marks where the thread slept.
 	HasSleepSteps bool `protobuf:"varint,20,opt,name=has_sleep_steps,json=hasSleepSteps" json:"has_sleep_steps,omitempty"`
-	// Set after a rewind within one attempt and in its retries, until offset reaches effect_offset, a client call or CallRecord.commits_rewind.
+	// Set after a rewind within one attempt and in its retries, until offset reaches effect_offset, a client call, CallRecord.commits_rewind or RewindRecord.is_commit.
 	Undo *RewindUndo `protobuf:"bytes,21,opt,name=undo" json:"undo,omitempty"`
 	// The results of math functions before this offset in steps, or before offset, have been used or omitted.
 	NumberOffset  uint64 `protobuf:"varint,22,opt,name=number_offset,json=numberOffset" json:"number_offset,omitempty"`
@@ -1327,9 +1327,13 @@ type RewindUndo struct {
 	// ThreadImage.retries_left before the rewind.
 	RetriesLeft uint32 `protobuf:"varint,10,opt,name=retries_left,json=retriesLeft" json:"retries_left,omitempty"`
 	// RewindRecord.loss_frames.
-	LossFrames    []uint32 `protobuf:"varint,11,rep,packed,name=loss_frames,json=lossFrames" json:"loss_frames,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LossFrames []uint32 `protobuf:"varint,11,rep,packed,name=loss_frames,json=lossFrames" json:"loss_frames,omitempty"`
+	// RewindRecord.read_command_hash.
+	ReadCommandHash uint64 `protobuf:"fixed64,12,opt,name=read_command_hash,json=readCommandHash" json:"read_command_hash,omitempty"`
+	// Set once the present attempt has had CallRecord.reaches_loss.
+	HasReachedLoss bool `protobuf:"varint,13,opt,name=has_reached_loss,json=hasReachedLoss" json:"has_reached_loss,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RewindUndo) Reset() {
@@ -1437,6 +1441,20 @@ func (x *RewindUndo) GetLossFrames() []uint32 {
 		return x.LossFrames
 	}
 	return nil
+}
+
+func (x *RewindUndo) GetReadCommandHash() uint64 {
+	if x != nil {
+		return x.ReadCommandHash
+	}
+	return 0
+}
+
+func (x *RewindUndo) GetHasReachedLoss() bool {
+	if x != nil {
+		return x.HasReachedLoss
+	}
+	return false
 }
 
 // Channel is a sender's state for one receiver.
@@ -2030,12 +2048,14 @@ type CallRecord struct {
 	WarningHash uint64 `protobuf:"fixed64,9,opt,name=warning_hash,json=warningHash" json:"warning_hash,omitempty"`
 	// For a command that repeats a redo step: the offset in Redo.steps after that step.
 	NextRedoOffset uint64 `protobuf:"varint,20,opt,name=next_redo_offset,json=nextRedoOffset" json:"next_redo_offset,omitempty"`
-	// Set if the call has the stack RewindUndo.loss_frames, and the thread has no required redo step left.
+	// Set with reaches_loss if the thread has no required redo step left.
 	CommitsRewind bool `protobuf:"varint,21,opt,name=commits_rewind,json=commitsRewind" json:"commits_rewind,omitempty"`
 	// For a math function: the new Redo.number_offset, or 0.
 	NextNumberOffset uint64 `protobuf:"varint,22,opt,name=next_number_offset,json=nextNumberOffset" json:"next_number_offset,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set if the call repeats the one that found the loss of RewindUndo.
+	ReachesLoss   bool `protobuf:"varint,23,opt,name=reaches_loss,json=reachesLoss" json:"reaches_loss,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CallRecord) Reset() {
@@ -2150,6 +2170,13 @@ func (x *CallRecord) GetNextNumberOffset() uint64 {
 		return x.NextNumberOffset
 	}
 	return 0
+}
+
+func (x *CallRecord) GetReachesLoss() bool {
+	if x != nil {
+		return x.ReachesLoss
+	}
+	return false
 }
 
 // RedoRecord moves a redo step back into the history.
@@ -2379,7 +2406,11 @@ type RewindRecord struct {
 	// The hashes of the lines and warnings that the truncated steps have printed.
 	Printed []uint64 `protobuf:"fixed64,6,rep,packed,name=printed" json:"printed,omitempty"`
 	// For a rewind to a lost output: a function index and a line for each frame of the call that found the loss.
-	LossFrames    []uint32 `protobuf:"varint,7,rep,packed,name=loss_frames,json=lossFrames" json:"loss_frames,omitempty"`
+	LossFrames []uint32 `protobuf:"varint,7,rep,packed,name=loss_frames,json=lossFrames" json:"loss_frames,omitempty"`
+	// If that call is a read_artifact: the ArtifactRef.command_hash of its argument.
+	ReadCommandHash uint64 `protobuf:"fixed64,8,opt,name=read_command_hash,json=readCommandHash" json:"read_command_hash,omitempty"`
+	// Set if offset is the end of the history: the record commits an earlier rewind, and reduces its redo steps to those of a restart.
+	IsCommit      bool `protobuf:"varint,9,opt,name=is_commit,json=isCommit" json:"is_commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2461,6 +2492,20 @@ func (x *RewindRecord) GetLossFrames() []uint32 {
 		return x.LossFrames
 	}
 	return nil
+}
+
+func (x *RewindRecord) GetReadCommandHash() uint64 {
+	if x != nil {
+		return x.ReadCommandHash
+	}
+	return 0
+}
+
+func (x *RewindRecord) GetIsCommit() bool {
+	if x != nil {
+		return x.IsCommit
+	}
+	return false
 }
 
 // ShardImage is the whole state of a shard. It does not outlive the node processes of its build.
@@ -2939,7 +2984,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\rmessage_count\x18\x04 \x01(\x04R\fmessageCount\x12&\n" +
 	"\x0fhas_sleep_steps\x18\x14 \x01(\bR\rhasSleepSteps\x12*\n" +
 	"\x04undo\x18\x15 \x01(\v2\x16.allstop.v1.RewindUndoR\x04undo\x12#\n" +
-	"\rnumber_offset\x18\x16 \x01(\x04R\fnumberOffset\"\xac\x03\n" +
+	"\rnumber_offset\x18\x16 \x01(\x04R\fnumberOffset\"\x82\x04\n" +
 	"\n" +
 	"RewindUndo\x12/\n" +
 	"\ahistory\x18\x01 \x01(\v2\x15.allstop.v1.TieredLogR\ahistory\x12$\n" +
@@ -2954,7 +2999,9 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\fretries_left\x18\n" +
 	" \x01(\rR\vretriesLeft\x12\x1f\n" +
 	"\vloss_frames\x18\v \x03(\rR\n" +
-	"lossFrames\"P\n" +
+	"lossFrames\x12*\n" +
+	"\x11read_command_hash\x18\f \x01(\x06R\x0freadCommandHash\x12(\n" +
+	"\x10has_reached_loss\x18\r \x01(\bR\x0ehasReachedLoss\"P\n" +
 	"\aChannel\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12)\n" +
 	"\x10outstanding_size\x18\x02 \x01(\x04R\x0foutstandingSize\"\xf2\x01\n" +
@@ -2994,7 +3041,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\trecording\x18\x19 \x01(\v2\x1b.allstop.v1.ThreadRecordingR\trecording\x12+\n" +
 	"\x05spans\x18\x11 \x01(\v2\x15.allstop.v1.SpanBatchR\x05spans\x12(\n" +
 	"\x10saved_span_count\x18\x12 \x01(\x04R\x0esavedSpanCountB\x06\n" +
-	"\x04kind\"\x90\x04\n" +
+	"\x04kind\"\xb3\x04\n" +
 	"\n" +
 	"CallRecord\x123\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x15.allstop.v1.OperationR\toperation\x12-\n" +
@@ -3008,7 +3055,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\fwarning_hash\x18\t \x01(\x06R\vwarningHash\x12(\n" +
 	"\x10next_redo_offset\x18\x14 \x01(\x04R\x0enextRedoOffset\x12%\n" +
 	"\x0ecommits_rewind\x18\x15 \x01(\bR\rcommitsRewind\x12,\n" +
-	"\x12next_number_offset\x18\x16 \x01(\x04R\x10nextNumberOffset\"Z\n" +
+	"\x12next_number_offset\x18\x16 \x01(\x04R\x10nextNumberOffset\x12!\n" +
+	"\freaches_loss\x18\x17 \x01(\bR\vreachesLoss\"Z\n" +
 	"\n" +
 	"RedoRecord\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.allstop.v1.HistoryStepR\x04step\x12\x1f\n" +
@@ -3030,7 +3078,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\benvelope\x18\x02 \x01(\v2\x14.allstop.v1.EnvelopeR\benvelope\"J\n" +
 	"\x11AcknowledgeRecord\x12\x19\n" +
 	"\bto_shard\x18\x01 \x01(\rR\atoShard\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xfe\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xc7\x02\n" +
 	"\fRewindRecord\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1f\n" +
 	"\vnew_attempt\x18\x02 \x01(\bR\n" +
@@ -3041,7 +3089,9 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\breturned\x18\x05 \x03(\v2\x19.allstop.v1.ThreadMessageR\breturned\x12\x18\n" +
 	"\aprinted\x18\x06 \x03(\x06R\aprinted\x12\x1f\n" +
 	"\vloss_frames\x18\a \x03(\rR\n" +
-	"lossFrames\"\xd9\v\n" +
+	"lossFrames\x12*\n" +
+	"\x11read_command_hash\x18\b \x01(\x06R\x0freadCommandHash\x12\x1b\n" +
+	"\tis_commit\x18\t \x01(\bR\bisCommit\"\xd9\v\n" +
 	"\n" +
 	"ShardImage\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x121\n" +

@@ -345,6 +345,8 @@ func (m *RewindUndo) CloneVT() *RewindUndo {
 	r.RewindOffset = m.RewindOffset
 	r.ReturnedCount = m.ReturnedCount
 	r.RetriesLeft = m.RetriesLeft
+	r.ReadCommandHash = m.ReadCommandHash
+	r.HasReachedLoss = m.HasReachedLoss
 	if rhs := m.Printed; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1039,6 +1041,12 @@ func (this *RewindUndo) EqualVT(that *RewindUndo) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ReadCommandHash != that.ReadCommandHash {
+		return false
+	}
+	if this.HasReachedLoss != that.HasReachedLoss {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }

@@ -61,6 +61,8 @@ func (s *state) applyCall(thread *pb.ThreadImage, call *pb.CallRecord) {
 	}
 	if call.CommitsRewind {
 		s.commitRewind(thread)
+	} else if call.ReachesLoss && CanUndoRewind(thread) {
+		thread.Redo.Undo.HasReachedLoss = true
 	}
 	if call.NextRedoOffset != 0 {
 		s.advanceRedo(thread, call.NextRedoOffset)

@@ -26,9 +26,19 @@ func isOptionalInRedo(operation pb.Operation) bool {
 
 // FindRedoStep returns the step of an earlier attempt that a call of thread with operation must repeat, or
 // nil if the call is to run normally. The step has another operation if the thread diverges. The end of the
-// thread is OPERATION_UNSPECIFIED. reader reads the thread's redo steps, which must exist.
-func FindRedoStep(thread *pb.ThreadImage, operation pb.Operation, reader *tieredlog.Reader) (*pb.RedoRecord, error) {
-	redo := thread.Redo
+// thread is OPERATION_UNSPECIFIED. reader reads the thread's redo steps, which must exist. isBlocking is set for a receive without a timeout.
+func FindRedoStep(thread *pb.ThreadImage, operation pb.Operation, isBlocking bool, reader *RedoReader) (*pb.RedoRecord, error) {
+	if offset, found := reader.missOffsets[operation]; found && offset == thread.Redo.Offset {
+		return nil, nil
+	}
+	record, err := searchRedoSteps(thread.Redo, operation, isBlocking, reader.Reader)
+	if record == nil && err == nil && !isOrderedInRedo(operation) {
+		reader.missOffsets[operation] = thread.Redo.Offset
+	}
+	return record, err
+}
+
+func searchRedoSteps(redo *pb.Redo, operation pb.Operation, isBlocking bool, reader *tieredlog.Reader) (*pb.RedoRecord, error) {
 	hasEffects := redo.Offset < redo.EffectOffset
 	if operation == pb.Operation_OPERATION_SLEEP_MS && hasEffects && redo.HasSleepSteps {
 		return findSleepStep(redo, reader)
@@ -49,8 +59,13 @@ func FindRedoStep(thread *pb.ThreadImage, operation pb.Operation, reader *tiered
 		if offset, err = reader.ReadEntry(offset, step); err != nil {
 			return nil, err
 		}
+		hasTimedOut := step.Operation == pb.Operation_OPERATION_RECEIVE_MESSAGE && step.Message == nil
 		switch {
 		case !hasEffects && step.Message == nil, step.Operation == pb.Operation_OPERATION_MATH:
+		// A receive that timed out took no message, so its omission is no divergence.
+		case hasTimedOut && isOrderedInRedo(operation) && (operation != step.Operation || isBlocking):
+		// A thread that ends needs no further input.
+		case operation == pb.Operation_OPERATION_UNSPECIFIED && step.Request == nil:
 		case step.Operation == operation, isRequiredInRedo(step.Operation) && isOrderedInRedo(operation):
 			return &pb.RedoRecord{Step: step, NextOffset: offset}, nil
 		// A command that the earlier attempt did not run must not skip the times that the thread has yet to read.

@@ -14,7 +14,7 @@ import (
 // whose redo steps have only the metadata of their results. Within one attempt, a printed line or an inspection is an effect too.
 // So it is in a retry of a rewind that can be undone, which therefore has to repeat the same steps as that rewind.
 func PlanRewind(thread *pb.ThreadImage, rewind *pb.RewindRecord, store tieredlog.Store) error {
-	isRecovery := !rewind.NewAttempt || rewind.UsesRetry && CanUndoRewind(thread)
+	isRecovery := !rewind.NewAttempt && !rewind.IsCommit || rewind.UsesRetry && CanUndoRewind(thread)
 	redo := &pb.Redo{Steps: &pb.TieredLog{}, HasSleepSteps: isRecovery}
 	var inputEndOffset uint64
 	addStep := func(step *pb.HistoryStep, isObserved bool) (err error) {
@@ -41,6 +41,9 @@ func PlanRewind(thread *pb.ThreadImage, rewind *pb.RewindRecord, store tieredlog
 	})
 	if earlier := thread.Redo; err == nil && earlier != nil {
 		err = VisitSteps(earlier.Steps, earlier.Offset, store, func(step *pb.HistoryStep, offset uint64) error {
+			if step.Operation == pb.Operation_OPERATION_MATH && offset < earlier.NumberOffset {
+				return nil
+			}
 			return addStep(step, offset < earlier.EffectOffset)
 		})
 	}

@@ -7,7 +7,6 @@ import (
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
-	"allstop/internal/threads/tieredlog"
 )
 
 // newShardWithHistory returns a shard whose main thread has made a call of each of operations.
@@ -28,7 +27,7 @@ func rewindToStart(t *testing.T, shard *Shard) {
 
 func requireRedoStep(t *testing.T, thread *pb.ThreadImage, operation pb.Operation) *pb.RedoRecord {
 	require.NotNil(t, thread.Redo)
-	record, err := FindRedoStep(thread, operation, tieredlog.NewReader(thread.Redo.Steps, nil))
+	record, err := FindRedoStep(thread, operation, false, NewRedoReader(thread.Redo, nil))
 	require.NoError(t, err)
 	require.Equal(t, operation, record.GetStep().GetOperation())
 	return record

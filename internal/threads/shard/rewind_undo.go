@@ -10,6 +10,7 @@ import (
 
 // Until a rewound thread has repeated its effects, it takes no message from its mailbox and saves no checkpoint, and no other
 // thread observes it. If it cannot repeat them, it can therefore continue from the history that the rewind has truncated.
+// An undo never discards a failure of the program that follows the call that found the loss: it may result from the replaced output.
 
 // planUndo returns the state that reverts rewind, which must be complete otherwise.
 // A rewind or retry during another rewind that can be undone shares that one's state.
@@ -17,12 +18,14 @@ func planUndo(thread *pb.ThreadImage, rewind *pb.RewindRecord, store tieredlog.S
 	if CanUndoRewind(thread) {
 		undo := thread.Redo.Undo.CloneVT()
 		undo.ReturnedCount += uint64(len(rewind.Returned))
+		undo.HasReachedLoss = undo.HasReachedLoss && !rewind.NewAttempt
 		return undo, nil
 	}
 	undo := &pb.RewindUndo{
 		History: thread.History.CloneVT(), Redo: thread.Redo.CloneVT(), Printed: slices.Clone(thread.Printed),
 		EffectOffset: thread.EffectOffset, ShownOffset: thread.ShownOffset, ClientCallOffset: thread.ClientCallOffset,
-		RewindOffset: rewind.Offset, ReturnedCount: uint64(len(rewind.Returned)), RetriesLeft: thread.RetriesLeft, LossFrames: rewind.LossFrames,
+		RewindOffset: rewind.Offset, ReturnedCount: uint64(len(rewind.Returned)), RetriesLeft: thread.RetriesLeft,
+		LossFrames: rewind.LossFrames, ReadCommandHash: rewind.ReadCommandHash,
 	}
 	// PlanSpill does not see these logs.
 	for _, log := range []*pb.TieredLog{undo.History, undo.Redo.GetSteps()} {
@@ -52,6 +55,26 @@ func (s *state) undoRewind(thread *pb.ThreadImage) {
 	thread.MinRewindOffset, thread.RetriesLeft = undo.RewindOffset+1, undo.RetriesLeft
 	clearBreakpointState(thread)
 	thread.HasHitSinceCommand, thread.WaitStartNs = false, nil
+}
+
+// IsLossCall reports whether request, with the stack frames, may repeat the call that found the loss for which thread
+// has a rewind that can be undone. A call with that stack does not if the thread has the replaced output and reads another one.
+func IsLossCall(thread *pb.ThreadImage, request *pb.Request, frames []uint32, store tieredlog.Store) (bool, error) {
+	undo := thread.Redo.Undo
+	hasSameStack := slices.Equal(undo.LossFrames, frames)
+	if undo.ReadCommandHash == 0 {
+		return hasSameStack, nil
+	}
+	if isReplacement := request.GetReadArtifact().GetCommandHash() == undo.ReadCommandHash; isReplacement || !hasSameStack {
+		return isReplacement, nil
+	}
+	hasReplacement := false
+	err := VisitSteps(thread.History, thread.CheckpointOffset, store, func(step *pb.HistoryStep, _ uint64) error {
+		outputs := step.Outcome.GetCommand().GetOutputs()
+		hasReplacement = hasReplacement || len(outputs) > 0 && outputs[0].Artifact.GetCommandHash() == undo.ReadCommandHash
+		return nil
+	})
+	return !hasReplacement, err
 }
 
 // commitRewind discards the state that reverts the rewind of thread, if it has any, and applies the effects that were deferred.

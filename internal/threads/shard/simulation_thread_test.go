@@ -81,7 +81,7 @@ func (w *simulation) findRedoStep(thread *pb.ThreadImage, request *pb.Request) *
 	if thread.Redo == nil {
 		return nil
 	}
-	redo, err := FindRedoStep(thread, GetOperation(request), tieredlog.NewReader(thread.Redo.Steps, w))
+	redo, err := FindRedoStep(thread, GetOperation(request), request.GetReceive().GetTimeoutNs() < 0, NewRedoReader(thread.Redo, w))
 	assertf(err == nil, "read the redo steps of thread %d: %v", thread.Info.Id, err)
 	return redo
 }
