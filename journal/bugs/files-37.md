@@ -1,5 +1,5 @@
 # files-37: a flag that named the project's parent let another checkout exclude the project
-Ids: files-37. Tier 3. Status: fixed
+Ids: files-37. Tier 3. Status: open
 
 **Found by** an independent model that tested the fixes of exclusions.
 
@@ -7,8 +7,8 @@ Ids: files-37. Tier 3. Status: fixed
 
 **Cause.** The search below named directories found that rule, and applied it to the link's target.
 
-**Fix.** The search does not exclude a whole root for a link that it reaches only below a named directory without rules, or in an excluded tree. Rules for paths below the link still apply, and so does the exclusion once a command looks up the link. [files-31](files-31.md) is unchanged.
+**Fix.** None. An exemption for links to a root or above it was undone, because it sent excluded files ([files-41](files-41.md)). Before commands run, the client cannot tell an unused checkout from one whose headers they include. Removing the rule avoids the bug.
 
-**Test.** `TestExcludedLinkFromAnUnusedCheckoutDoesNotExcludeTheProject` (internal/client/userfiles).
+**Test.** `TestExcludedLinkFromAnUnusedCheckoutDoesNotExcludeTheProject` (internal/client/userfiles) is expected to fail.
 
 **Cost.** None.

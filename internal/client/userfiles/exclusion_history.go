@@ -14,8 +14,7 @@ const maxNamedEntryCount = 50_000
 // ExclusionHistory is what a Server must know about rules before any command runs, since a command may remove an .allstopignore.
 // The zero value is empty. It is not safe for concurrent use.
 type ExclusionHistory struct {
-	// externalPaths has the paths outside the project that commands may use, and to which rules have applied.
-	// The value is false for a directory that is only below a named one.
+	// externalPaths is the set of the paths outside the project that commands may use, and to which rules have applied.
 	externalPaths map[string]bool
 	// recorder is nil, or the server of the last RecordRules.
 	recorder *Server
@@ -43,7 +42,7 @@ func (h *ExclusionHistory) FindExternalRules(roots []string, jobs ...JobConfig) 
 	for index, entryCount := 0, 0; index < len(queue); index++ {
 		directory := queue[index]
 		if workspace.ReadIgnoreStamp(directory).Exists() {
-			h.externalPaths[directory] = false
+			h.externalPaths[directory] = true
 			continue
 		}
 		for _, entry := range readFirstEntries(directory, maxNamedEntryCount-entryCount) {
@@ -83,12 +82,8 @@ func (h *ExclusionHistory) RecordRules(roots []string) {
 
 // applyExclusionHistory must precede the first observation.
 func (s *Server) applyExclusionHistory(history ExclusionHistory) {
-	for path, isNamed := range history.externalPaths {
-		if isNamed {
-			s.linkScan.scanner.AddExternalPath(path)
-		} else {
-			s.linkScan.scanner.AddNestedPath(path)
-		}
+	for path := range history.externalPaths {
+		s.linkScan.scanner.AddExternalPath(path)
 	}
 	if history.recorder != nil && history.recorder.HasFoundRules() {
 		s.hasFoundRules.Store(true)

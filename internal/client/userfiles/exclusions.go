@@ -75,8 +75,7 @@ func (a *directoryAccess) isExcluded() bool {
 }
 
 // addLinkAliases makes the rules for the path of link, whose directory has the access parent, apply to its target too.
-// Without canExcludeTarget, they apply only below the target.
-func (s *Server) addLinkAliases(link *pathNode, parent *directoryAccess, canExcludeTarget bool) {
+func (s *Server) addLinkAliases(link *pathNode, parent *directoryAccess) {
 	isPrivate := parent.isPrivateName(link.getName())
 	if !isPrivate && !parent.hasRules() {
 		return
@@ -99,9 +98,7 @@ func (s *Server) addLinkAliases(link *pathNode, parent *directoryAccess, canExcl
 		if parent.spellings[index].reason != "" {
 			continue
 		}
-		if !canExcludeTarget {
-			alias.reason = ""
-		} else if isPrivate {
+		if isPrivate {
 			alias.reason = privateReason
 		}
 		if alias.reason != "" {

@@ -18,6 +18,8 @@ type linkScan struct {
 	scanner   *workspace.IgnoreScanner
 	// err is nil unless the last scan was incomplete. Any file may then be the target of an excluded link.
 	err atomic.Pointer[error]
+	// directories is nil, or IgnoreScan.Directories of the last scan.
+	directories atomic.Pointer[[]string]
 
 	// aliasMutex serializes the changes of pathNode.alias, which aliasVersion counts. No other lock is taken after it.
 	aliasMutex   sync.Mutex
@@ -65,6 +67,7 @@ func (s *Server) refreshAliases(notBefore monotonicTime) {
 	}
 	s.linkScan.startTime = readClock()
 	scan := s.linkScan.scanner.ScanRoots()
+	s.linkScan.directories.Store(new(scan.Directories))
 	if scan.ReachesIgnoreFile() {
 		s.hasFoundRules.Store(true)
 	}
@@ -99,8 +102,7 @@ func (s *Server) scanLinks(scan workspace.IgnoreScan) {
 			s.observeNode(link.parent, notBefore)
 			for _, access := range []*directoryAccess{link.parent.getAccess(), excludedRules.findLinkAccess(link)} {
 				if access != nil && access.hasRules() {
-					// An unrelated checkout may exclude its link to the whole project from its own builds.
-					s.addLinkAliases(link, access, !scan.ForeignRootLinks[path])
+					s.addLinkAliases(link, access)
 				}
 			}
 		}

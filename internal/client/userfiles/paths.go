@@ -267,7 +267,7 @@ func (s *Server) readFact(node *pathNode, parentAccess *directoryAccess) *pb.Fil
 		}
 		stamp := filestamp.NewStamp(info)
 		if stamp.IsLink() {
-			s.addLinkAliases(node, parentAccess, true)
+			s.addLinkAliases(node, parentAccess)
 		}
 		// A later job may have named a withheld path, and a later link may have excluded any other. A fact with an artifact has come from the pool.
 		if stamp == node.stamp && !node.isRacy && node.fact.Kind != pb.FileKind_FILE_KIND_WITHHELD &&

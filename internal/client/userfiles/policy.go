@@ -204,7 +204,7 @@ func (s *Server) computeAccess(node *pathNode, parent *directoryAccess) *directo
 	}
 	if inputs.ignoreStamp.Exists() {
 		if s.hasFoundRules.Store(true); (isRevealed || isPublic) && !isWithinRoots(node.path, s.roots) {
-			s.linkScan.scanner.AddNestedPath(node.getSystemPath())
+			s.linkScan.scanner.AddExternalPath(node.getSystemPath())
 			access.externalRuleDirectories = append(slices.Clip(access.externalRuleDirectories), node)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"allstop/internal/base/filestamp"
@@ -29,19 +30,72 @@ func (s *Server) checkPrecompiledHeader(filePath string, notBefore monotonicTime
 	if isAbsenceError(err) {
 		return nil
 	}
+	if err != nil {
+		return err
+	}
+	var sources []string
+	baseNames := map[string]bool{}
 	for name := range names {
-		directories := []string{""}
-		if !path.IsAbs(name) {
-			directories = append([]string{s.buildDirectory}, s.roots...)
+		paths, unresolvedNames := s.resolveEmbeddedPath(name)
+		sources = append(sources, paths...)
+		// The working directory of GCC is unknown, so such a name may be that of any file with its base name.
+		for _, unresolvedName := range unresolvedNames {
+			baseNames[path.Base(unresolvedName)] = true
 		}
-		for _, directory := range directories {
-			source := directory + "/" + name
-			if info, err := os.Stat(source); err == nil && info.Mode().IsRegular() && s.isExcludedSource(source, notBefore) {
-				return fmt.Errorf("it is a precompiled copy of %q, which is excluded", name)
+	}
+	for _, source := range append(sources, s.findScannedFiles(baseNames)...) {
+		if s.isExcludedSource(source, notBefore) {
+			return fmt.Errorf("it may be a precompiled copy of %q, which is excluded", source)
+		}
+	}
+	return nil
+}
+
+// resolveEmbeddedPath returns the files that text or its suffixes name, relative to the build directory or a root.
+// unresolvedNames has those names, unless one is the absolute path of a file, or text itself resolves in the build directory.
+func (s *Server) resolveEmbeddedPath(text string) (paths, unresolvedNames []string) {
+	for start := range min(maxPrefixSize+1, len(text)-2) {
+		switch name := text[start:]; {
+		case !strings.ContainsAny(name, "./") || !utf8.ValidString(name):
+		case path.IsAbs(name):
+			if isRegularFile(name) {
+				return append(paths, name), nil
+			}
+		default:
+			for _, directory := range append([]string{s.buildDirectory}, s.roots...) {
+				if isRegularFile(directory + "/" + name) {
+					paths = append(paths, directory+"/"+name)
+				}
+			}
+			if slices.Contains(paths, s.buildDirectory+"/"+text) {
+				return paths, nil
+			}
+			unresolvedNames = append(unresolvedNames, name)
+		}
+	}
+	return paths, unresolvedNames
+}
+
+// findScannedFiles returns the files in the directories of the last scan whose names are in the set baseNames.
+func (s *Server) findScannedFiles(baseNames map[string]bool) (paths []string) {
+	directories := s.linkScan.directories.Load()
+	if directories == nil || len(baseNames) == 0 {
+		return nil
+	}
+	for _, directory := range *directories {
+		entries, _ := os.ReadDir(directory) // The scan reports a directory that cannot be listed.
+		for _, entry := range entries {
+			if baseNames[entry.Name()] && isRegularFile(directory+"/"+entry.Name()) {
+				paths = append(paths, directory+"/"+entry.Name())
 			}
 		}
 	}
-	return err
+	return paths
+}
+
+func isRegularFile(name string) bool {
+	info, err := os.Stat(name)
+	return err == nil && info.Mode().IsRegular()
 }
 
 // listEmbeddedPaths returns the set of the NUL-terminated strings that may be paths, if the file at filePath is a precompiled header.
@@ -68,12 +122,8 @@ func listEmbeddedPaths(filePath string) (map[string]bool, error) {
 			text = append(text, character)
 			continue
 		}
-		if character == 0 {
-			for start := range min(maxPrefixSize+1, len(text)-2) {
-				if name := text[start:]; bytes.ContainsAny(name, "./") && utf8.Valid(name) {
-					paths[string(name)] = true
-				}
-			}
+		if character == 0 && bytes.ContainsAny(text, "./") {
+			paths[string(text)] = true
 		}
 		text = text[:0]
 	}

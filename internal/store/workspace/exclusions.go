@@ -98,6 +98,19 @@ func (e Exclusions) RebaseRules(linkPath, targetPath string) (rebased Exclusions
 	return rebased, hasAnchoredRule
 }
 
+// RemoveTreeWildcards returns e without the rules, such as "a/**", that match directory and any path below it.
+func (e Exclusions) RemoveTreeWildcards(directory string) Exclusions {
+	// Only a wildcard matches the invalid name NUL.
+	paths := []string{directory + "/\x00", directory + "/\x00/\x00", directory}
+	return e.mapRuleLists(func(rules []ignoreRule) []ignoreRule {
+		return slices.DeleteFunc(slices.Clone(rules), func(rule ignoreRule) bool {
+			return !slices.ContainsFunc(paths, func(path string) bool {
+				return len(path) >= len(rule.prefix) && !Exclusions{rules: []ignoreRule{rule}}.ExcludesPath(path, true)
+			})
+		})
+	})
+}
+
 // ExcludesPath reports whether a rule excludes an entry of the directory.
 func (e Exclusions) ExcludesPath(entryPath string, isDirectory bool) bool {
 	isExcluded := func(rules []ignoreRule) bool {

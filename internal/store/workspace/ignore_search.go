@@ -29,12 +29,15 @@ func HasIgnoreFileAbove(path string) bool {
 // maxLinkedEntryCount bounds the directories and links that a scan visits outside its roots.
 const maxLinkedEntryCount = 100_000
 
+// rootEntryLimit is the entryLimit of the directories below a root, which are all visited.
+const rootEntryLimit = math.MaxInt
+
 // IgnoreScan describes the directories below the roots of an IgnoreScanner and all to which their links lead, except .git. It is immutable.
 type IgnoreScan struct {
 	// LinkPaths also has the links through which another one resolves. No path has a link among its ancestors.
 	LinkPaths []string
-	// ForeignRootLinks is the set of those of LinkPaths that lead to a root or above it, and that only a nested path or an excluded tree reaches.
-	ForeignRootLinks map[string]bool
+	// Directories are those that the scan has entered.
+	Directories []string
 	// RuleDirectories are the directories with an .allstopignore, including those above a root, a link or its target.
 	RuleDirectories []string
 	// SearchedRuleDirectories are those of RuleDirectories below which LinkPaths has all links.
@@ -54,11 +57,11 @@ type IgnoreScanner struct {
 	// LinkedEntryLimit defaults to maxLinkedEntryCount. It must not change during a scan.
 	LinkedEntryLimit int
 	// ExcludesTree, unless nil, reports whether all below a directory, or below the target of a link, is excluded.
-	// Neither the size of such a tree nor a lack of permission to list it makes a scan fail.
+	// Outside the roots, neither the size of such a tree nor a lack of permission to list it makes a scan fail.
 	ExcludesTree func(path string, isLink bool) bool
 
-	// externalPaths and nestedPaths are sets.
-	externalPaths, nestedPaths sync.Map
+	// externalPaths is a set.
+	externalPaths sync.Map
 
 	mutex       sync.Mutex
 	roots       []string
@@ -67,8 +70,8 @@ type IgnoreScanner struct {
 	hasExceededLimit bool
 	// checksDirectories is set once a scan has exceeded the limit. Until then, a call of ExcludesTree for each directory is unnecessary.
 	checksDirectories bool
-	// skippedTrees is the set of the excluded trees that have had no .allstopignore, or have exceeded the limit.
-	skippedTrees map[string]bool
+	// searchedTrees maps each excluded tree or external path that a scan has entered to whether it has exceeded the limit.
+	searchedTrees map[string]bool
 
 	// The remaining fields belong to the last scan.
 	scan          IgnoreScan
@@ -102,15 +105,12 @@ type resolvedPath struct {
 func NewIgnoreScanner(roots ...string) *IgnoreScanner {
 	return &IgnoreScanner{
 		LinkedEntryLimit: maxLinkedEntryCount, roots: roots, directories: map[string]*scannedDirectory{}, resolvedPaths: map[string]resolvedPath{},
-		skippedTrees: map[string]bool{},
+		searchedTrees: map[string]bool{},
 	}
 }
 
 // AddExternalPath makes later scans treat the absolute path as the target of a link.
 func (s *IgnoreScanner) AddExternalPath(path string) { s.externalPaths.Store(path, nil) }
-
-// AddNestedPath is AddExternalPath for a directory that no command names, which may be an unrelated checkout.
-func (s *IgnoreScanner) AddNestedPath(path string) { s.nestedPaths.Store(path, nil) }
 
 // ScanRoots returns the result of a scan that has started after the call. Concurrent calls share one.
 func (s *IgnoreScanner) ScanRoots() IgnoreScan {
@@ -135,28 +135,17 @@ func (s *IgnoreScanner) scanAllTrees() {
 	clear(s.resolvedPaths)
 	for _, root := range s.roots {
 		if target := s.resolvePath("", root); target.isDirectory {
-			s.collectEntries(target.path, math.MaxInt, false)
+			s.collectEntries(target.path, rootEntryLimit, false)
 		}
 	}
 	entryLimit := s.entryCount + s.LinkedEntryLimit
-	s.scanExternalPaths(&s.externalPaths, entryLimit)
-	usedLinkCount := len(s.scan.LinkPaths)
-	if s.scanExternalPaths(&s.nestedPaths, entryLimit); !s.hasExceededLimit {
-		s.scanExcludedTrees()
-	}
-	s.scan.ForeignRootLinks = map[string]bool{}
-	for _, linkPath := range s.scan.LinkPaths[usedLinkCount:] {
-		target := s.resolvedPaths[linkPath]
-		if target.isDirectory && slices.ContainsFunc(s.roots, func(root string) bool { return filetree.IsWithin(root, target.path) }) {
-			s.scan.ForeignRootLinks[linkPath] = true
+	for path := range s.externalPaths.Range {
+		if target := s.resolvePath("", path.(string)); target.isDirectory && !s.isSearchedAndExcluded(target.path) {
+			s.scanTree(path.(string), target, entryLimit)
+			if s.scan.Err == nil && s.isScanned(target.path) {
+				s.searchedTrees[target.path] = false
+			}
 		}
-	}
-}
-
-// scanExternalPaths scans the set paths, and then the targets of pendingLinks.
-func (s *IgnoreScanner) scanExternalPaths(paths *sync.Map, entryLimit int) {
-	for path := range paths.Range {
-		s.scanTree(path.(string), s.resolvePath("", path.(string)), entryLimit)
 	}
 	s.resolvePendingLinks(entryLimit, func(linkPath string, target resolvedPath) {
 		if s.excludesTree(linkPath, true) || s.checksDirectories && s.excludesTree(filepath.Dir(linkPath), false) {
@@ -165,6 +154,9 @@ func (s *IgnoreScanner) scanExternalPaths(paths *sync.Map, entryLimit int) {
 			s.scanTree(linkPath, target, entryLimit)
 		}
 	})
+	if !s.hasExceededLimit {
+		s.scanExcludedTrees()
+	}
 }
 
 // resolvePendingLinks empties pendingLinks, and calls followLink for those that lead to a new directory until entryCount exceeds entryLimit.
@@ -179,10 +171,12 @@ func (s *IgnoreScanner) resolvePendingLinks(entryLimit int, followLink func(link
 }
 
 // scanExcludedTrees gives each of excludedTrees its own limit. A rule may exclude a link that leads out of such a tree.
+// A tree may be excluded because it is large or slow, so only one with an .allstopignore in or above its top directory is entered.
+// It is entered again only while that directory itself is not excluded, as when it contains the build directory.
 func (s *IgnoreScanner) scanExcludedTrees() {
 	scanErr := s.scan.Err
 	for _, path := range s.excludedTrees {
-		if s.skippedTrees[path] || s.isScanned(path) {
+		if s.searchedTrees[path] || s.isScanned(path) || !HasIgnoreFileAbove(path) || s.isSearchedAndExcluded(path) {
 			continue
 		}
 		entryLimit, ruleCount := s.entryCount+s.LinkedEntryLimit, len(s.scan.SearchedRuleDirectories)
@@ -191,9 +185,15 @@ func (s *IgnoreScanner) scanExcludedTrees() {
 		if s.entryCount > entryLimit {
 			s.scan.SearchedRuleDirectories = s.scan.SearchedRuleDirectories[:ruleCount]
 		}
-		s.skippedTrees[path] = len(s.scan.SearchedRuleDirectories) == ruleCount
+		s.searchedTrees[path] = s.entryCount > entryLimit
 	}
 	s.scan.Err = scanErr
+}
+
+// isSearchedAndExcluded reports whether a scan has entered the tree at path, and its top directory is excluded now.
+func (s *IgnoreScanner) isSearchedAndExcluded(path string) bool {
+	_, isSearched := s.searchedTrees[path]
+	return isSearched && s.excludesTree(path, false)
 }
 
 func (s *IgnoreScanner) isScanned(path string) bool {
@@ -228,10 +228,11 @@ func (s *IgnoreScanner) collectEntries(path string, entryLimit int, defersExclud
 	}
 	directory := s.directories[path]
 	if stamp := filestamp.ReadStamp(path); directory == nil || stamp != directory.stamp || !stamp.Exists() {
-		directory = s.readEntries(path, stamp)
+		directory = s.readEntries(path, stamp, entryLimit == rootEntryLimit)
 		s.directories[path] = directory
 	}
 	directory.scanID, s.entryCount, s.pendingLinks = s.scanID, s.entryCount+1+len(directory.links), append(s.pendingLinks, directory.links...)
+	s.scan.Directories = append(s.scan.Directories, path)
 	if directory.hasIgnoreFile {
 		s.scan.SearchedRuleDirectories = append(s.scan.SearchedRuleDirectories, path)
 		s.scan.RuleDirectories = append(s.scan.RuleDirectories, path)
@@ -241,7 +242,7 @@ func (s *IgnoreScanner) collectEntries(path string, entryLimit int, defersExclud
 	}
 }
 
-func (s *IgnoreScanner) readEntries(path string, stamp filestamp.Stamp) *scannedDirectory {
+func (s *IgnoreScanner) readEntries(path string, stamp filestamp.Stamp, isInRoot bool) *scannedDirectory {
 	directory, isRacy := &scannedDirectory{}, stamp.IsRacy()
 	entries, err := os.ReadDir(path)
 	if err == nil && !isRacy {
@@ -249,7 +250,7 @@ func (s *IgnoreScanner) readEntries(path string, stamp filestamp.Stamp) *scanned
 	}
 	if !errors.Is(err, fs.ErrPermission) {
 		s.recordLookupError(err)
-	} else if _, lookupErr := os.Lstat(path + "/."); lookupErr == nil && !s.excludesTree(path, false) {
+	} else if _, lookupErr := os.Lstat(path + "/."); lookupErr == nil && (isInRoot || !s.excludesTree(path, false)) {
 		// With search permission, commands can use the entries that the scan cannot list.
 		s.scan.Err = err
 	}

@@ -1,0 +1,14 @@
+# files-40: a checkout in an excluded tree kept the project off the pool
+Ids: files-40. Tier 3. Status: partly fixed (open if an `.allstopignore` is in or above the top directory of the tree)
+
+**Found by** an independent model that tested the fixes of exclusions.
+
+**Symptom.** Compilations ran on the client, because an unused checkout below an excluded link excluded its own link to the headers of the project.
+
+**Cause.** The fix of [files-32](files-32.md) applied the rules of every excluded tree.
+
+**Fix.** That of [files-38](files-38.md). In a tree that is still searched, such a rule cannot be told from that of files-32, which must apply.
+
+**Test.** `TestCheckoutInAnExcludedTreeDoesNotExcludeTheProject`, and the expected failure `TestCheckoutInAnExcludedTreeWithRulesDoesNotExcludeTheProject` (internal/client/userfiles).
+
+**Cost.** See files-38.
