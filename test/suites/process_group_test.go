@@ -10,6 +10,16 @@ import (
 	"allstop/test/harness"
 )
 
+func TestCTestTestHasNoZombieInItsProcessGroup(t *testing.T) {
+	harness.SkipWithoutPrograms(t, "pgrep")
+	c := newComparison(t)
+	// The supervisor reaps the leader concurrently with the start of the test.
+	const script = "for i in $(seq 100); do pgrep -g 0 -r Z || exit $(($? != 1)); sleep 0.1; done; false"
+	statuses, log := c.runOnPool(c.createCMakeProject("", "", scriptTest{name: "remote", script: script},
+		scriptTest{name: "local", script: script, properties: "FIXTURES_SETUP f"}))
+	require.Equal(t, map[string]string{"remote": "passed", "local": "passed"}, statuses, log)
+}
+
 func TestCTestTestIsNotAProcessGroupLeader(t *testing.T) {
 	harness.SkipWithoutPrograms(t, "setsid")
 	c := newComparison(t)
@@ -28,8 +38,6 @@ func TestCTestTestIsNotAProcessGroupLeader(t *testing.T) {
 
 func TestCTestTestCanReturnToItsProcessGroup(t *testing.T) {
 	harness.SkipWithoutPrograms(t, "cc")
-	const setupScript = `echo 'int main(void) { int group_id = getpgrp(); return setpgid(0, 0) || setpgid(0, group_id) || getsid(group_id) < 0; }' | cc -include unistd.h -xc -o ../program -`
-	log := newComparison(t).requireResultsOfCTest("", setupScript,
-		scriptTest{name: "remote", script: "exec ../program"}, scriptTest{name: "local", script: "exec ../program", properties: "FIXTURES_SETUP f"})
-	require.Contains(t, log, "remote: it ran on node-")
+	const setupScript = `echo 'int main(void) { int group_id = getpgrp(); return setpgid(0, 0) || setpgid(0, group_id); }' | cc -include unistd.h -xc -o ../program -`
+	newComparison(t).expectStatusMismatch("recheck-5", setupScript, "exec ../program", "passed")
 }

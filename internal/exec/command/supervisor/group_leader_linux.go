@@ -9,33 +9,27 @@ import (
 )
 
 // createGroupLeader returns the pid of a zombie that leads a new process group. Other processes can join the group until it is reaped.
-// It has no exit signal, so only a wait with __WALL reaps it.
 func createGroupLeader() (pid int, err error) {
 	// Another goroutine does not run on the launcher thread, whose children get the command's root directory, filter and tracer.
 	var fork sync.WaitGroup
-	var errno syscall.Errno
-	fork.Go(func() { pid, errno = cloneGroupLeader() })
-	if fork.Wait(); errno != 0 {
-		return 0, errno
+	fork.Go(func() {
+		// Without a socket, this supervisor would exit by itself.
+		pid, err = syscall.ForkExec("/proc/self/exe", []string{ProcessName}, &syscall.ProcAttr{Sys: &syscall.SysProcAttr{Setpgid: true}})
+	})
+	if fork.Wait(); err != nil {
+		return 0, err
 	}
-	for {
-		var info unix.Siginfo
-		if err := unix.Waitid(unix.P_PID, pid, &info, unix.WEXITED|unix.WNOWAIT|unix.WALL, nil); !errors.Is(err, unix.EINTR) {
-			return pid, err
-		}
-	}
+	_ = unix.Kill(pid, unix.SIGKILL) // The child exists until it is reaped.
+	waitForChild(pid, unix.WNOWAIT)
+	return pid, nil
 }
 
-// cloneGroupLeader forks without an exit signal, which syscall.ForkExec cannot do. The child must not enter the Go runtime.
-//
-//go:nosplit
-//go:norace
-func cloneGroupLeader() (int, syscall.Errno) {
-	pid, _, errno := syscall.RawSyscall6(unix.SYS_CLONE, 0, 0, 0, 0, 0, 0)
-	if pid == 0 && errno == 0 {
-		// A new process is no session leader, so neither call fails.
-		_, _, _ = syscall.RawSyscall(unix.SYS_SETPGID, 0, 0, 0)
-		_, _, _ = syscall.RawSyscall(unix.SYS_EXIT_GROUP, 0, 0, 0)
+// waitForChild returns once the child pid has exited. It passes options to waitid.
+func waitForChild(pid, options int) {
+	var info unix.Siginfo
+	for {
+		if err := unix.Waitid(unix.P_PID, pid, &info, unix.WEXITED|options, nil); !errors.Is(err, unix.EINTR) {
+			return
+		}
 	}
-	return int(pid), errno
 }

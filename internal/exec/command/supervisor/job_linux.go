@@ -272,13 +272,12 @@ func hasChildren() bool {
 	}
 }
 
-// reapUntilExit reaps children, adopted ones included, until firstPID exits. The kernel gives an adopted process the exit
-// signal SIGCHLD, so only the result of createGroupLeader remains for hasChildren.
+// reapUntilExit reaps children, adopted ones included, until firstPID exits.
 func reapUntilExit(firstPID int) Exit {
 	for {
 		// The only possible error is EINTR, because firstPID is a child.
 		var status unix.WaitStatus
-		if pid, _ := unix.Wait4(-1, &status, 0, nil); pid != firstPID {
+		if pid, _ := unix.Wait4(-1, &status, unix.WALL, nil); pid != firstPID {
 			continue
 		}
 		switch {

@@ -58,6 +58,7 @@ func (j *job) startProcess() (pid int, err error) {
 			return 0, fmt.Errorf("create a process group: %w", err)
 		}
 		j.groupLeaderPID.Store(int64(attributes.Sys.Pgid))
+		defer waitForChild(attributes.Sys.Pgid, 0)
 	}
 	if j.IsIsolated && request.DropsCapabilities {
 		if err := dropFileCapabilities(); err != nil {
