@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"syscall"
+	"time"
 
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/command"
@@ -23,10 +24,16 @@ func (e *Executor) executeWithDiskSpace(ctx context.Context, job *Job) (result *
 		}
 		job.mayBeTruncated = false
 		result, err = e.executeWithIntactInputs(ctx, job)
-		hasFailed = !job.hasExceededDiskLimit && (err != nil || job.mayBeTruncated || job.HasFailed(result))
+		hasFailed = !job.hasExceededDiskLimit && !job.isNetworkTest() && (err != nil || job.mayBeTruncated || job.HasFailed(result))
 		return hasFailed, hasFailed && hasNoSpaceMessage(result, err)
 	})
 	return result, err
+}
+
+// isNetworkTest reports whether j is a test that has opened a network socket. Only its client may repeat it.
+func (j *Job) isNetworkTest() bool {
+	run := j.userRun
+	return run != nil && run.session != nil && run.files.Hints.IsTest && run.session.HasUsedNetwork()
 }
 
 // HasFailed reports whether result has a non-zero exit code or lacks a declared output of j.
@@ -41,7 +48,11 @@ func (e *Executor) checkIgnoredWriteErrors(job *Job, result *pb.CommandResult) e
 		return nil
 	}
 	job.mayBeTruncated = hasNoSpaceMessage(result, nil)
-	if e.Shared.Health.WasDiskExhausted(job.startTime) || job.mayBeTruncated && e.Shared.Health.CheckDisk() {
+	startTime := job.startTime
+	if job.isNetworkTest() {
+		startTime = time.Now() // It cannot be repeated, so it keeps its exit code after a shortage that has ended.
+	}
+	if e.Shared.Health.WasDiskExhausted(startTime) || job.mayBeTruncated && e.Shared.Health.CheckDisk() {
 		return fmt.Errorf("the command exited with code 0, but its outputs on node %s may be truncated: %w", e.Node.Peer.Name, syscall.ENOSPC)
 	}
 	return nil

@@ -153,18 +153,20 @@ func computeBuildLimit(directory string) command.DiskUsage {
 
 // RepeatAfterShortage calls attempt until it succeeds, or fails while no command has filled the disk.
 // A shortage can begin and end between two checks, so an attempt that reports ENOSPC is repeated once without a kill too.
+// If the disk was measured as exhausted during the attempt, the limit is maxExhaustedRepeatCount instead.
 func (m *Monitor) RepeatAfterShortage(ctx context.Context, attempt func() (hasFailed, reportsNoSpace bool)) {
-	for hasRepeatedWithoutKill := false; ; {
-		killCount := m.disk.killCount.Load()
+	const maxExhaustedRepeatCount = 3
+	for repeatCount := 0; ; {
+		killCount, startTime := m.disk.killCount.Load(), time.Now()
 		hasFailed, reportsNoSpace := attempt()
 		if !hasFailed || ctx.Err() != nil || m.CheckDisk() {
 			return
 		}
 		if m.disk.killCount.Load() == killCount {
-			if !reportsNoSpace || hasRepeatedWithoutKill {
+			if !reportsNoSpace || repeatCount == maxExhaustedRepeatCount || repeatCount > 0 && !m.WasDiskExhausted(startTime) {
 				return
 			}
-			hasRepeatedWithoutKill = true
+			repeatCount++
 		}
 	}
 }

@@ -1,0 +1,15 @@
+# recheck-17: a good command fails if the disk is briefly full during each of its runs
+
+Ids: recheck-17. Tier 2. Status: partly fixed (it still fails after four such runs)
+
+**Found by** an independent model that tested the fixes of test suites. It is a regression of 9f3278db.
+
+**Symptom** Another program filled a node's disk for 0.3 s, three times. `sleep 5` failed its build with "its outputs may be truncated".
+
+**Cause** A run during which the disk was full is discarded, and the node repeated a command only once.
+
+**Fix** The node repeats it up to three times while it measures a full disk in each run. Without a limit, a command that fills the disk itself would never end. 9f3278db stays, because accepting the last run is the silent truncation of [operator-52](operator-52.md), which is worse.
+
+**Test** `TestCommandSucceedsAfterTwoRunsWithAFullDisk`, and the expected failure `TestCommandSucceedsAfterFourRunsWithAFullDisk`, in `test/operations`.
+
+**Cost** Such a command runs up to four times instead of twice.
