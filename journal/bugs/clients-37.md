@@ -1,6 +1,6 @@
 # clients-37: a test on a node neither saw nor wrote the user's TMPDIR
 
-Ids: clients-37. Tier 1. Status: partly fixed (a test that uses the network of a node under `--label` leaves its temporary files there)
+Ids: clients-37. Tier 1. Status: partly fixed (a test that uses the network of a node under `--label` leaves its temporary files there, and those of a failed test arrive under another path)
 
 **Found by** an independent model that tested the clients.
 
@@ -10,9 +10,9 @@ Ids: clients-37. Tier 1. Status: partly fixed (a test that uses the network of a
 
 **Fix** The node reports the names that the test has used in `TMPDIR`, and the test runs on the client if one exists there. It also does if it lists `TMPDIR`, or leaves a file or a process without failing. That covers hooks and any other command around the suite. A failed run is not repeated, since a second one could hide the failure, nor is one that has sent requests.
 
-The node therefore sends what a failed test has left, and the client copies it to the user's `TMPDIR`. It replaces no file, and enters only directories that it has created. A notice names what it could not copy, also beyond 256 MiB.
+The node therefore sends what a failed test has left, and the client copies it to a new directory in the user's `TMPDIR`, whose path it prints. A hook that expects the original path does not find them. The first attempt, 89077605, used the original paths, and failed later tests ([recheck-12](recheck-12.md), [recheck-14](recheck-14.md)). A notice names what it could not copy, also beyond 256 MiB.
 
-The files of a test that has used a node's network are not copied. Its next run would find their names on the client, could not be repeated, and so would fail ([recheck-7](recheck-7.md)).
+The files of a test that has used a node's network are not copied. At their original paths, its next run would find them, could not be repeated, and so would fail ([recheck-7](recheck-7.md)).
 
 **Test** `TestTestsShareTheTemporaryDirectoryOfTheUser`, `TestTemporaryFileOfAFailedTestReachesTheClient`, and the expected failure `TestTemporaryFileOfALabelledTestWithASocketReachesTheClient`, in `test/suites`.
 

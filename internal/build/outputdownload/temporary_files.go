@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"allstop/internal/base/filetree"
@@ -22,34 +21,27 @@ import (
 // nodeTemporaryPath is the TMPDIR of a test on a node.
 const nodeTemporaryPath = command.SandboxPath + "/tmp"
 
-// TemporaryFileInstaller copies what tests have left in the TMPDIR of their nodes to that of the user. It replaces no file,
-// and enters only directories that it has created. The zero value is ready, and is safe for concurrent use.
-type TemporaryFileInstaller struct {
-	mutex sync.Mutex
-	// isCreated is the set of the directories that it has created, relative to TMPDIR.
-	isCreated map[string]bool
-}
-
-// InstallFiles takes the staged pb.FileReport.TemporaryFiles. It installs as many as it can, and returns the first error.
-func (i *TemporaryFileInstaller) InstallFiles(staged StagedChanges) error {
-	directory, err := filepath.Abs(os.TempDir())
+// InstallTemporaryFiles copies the staged pb.FileReport.TemporaryFiles to a new directory in the user's TMPDIR, where no later
+// test finds them: their content may name nodeTemporaryPath. It installs as many as it can, and returns the first error.
+// directory is empty if none was created.
+func InstallTemporaryFiles(staged StagedChanges) (directory string, err error) {
+	parent, err := filepath.Abs(os.TempDir())
 	if err != nil {
-		return err
+		return "", err
+	}
+	if directory, err = os.MkdirTemp(parent, "allstop-failed-test-"); err != nil {
+		return "", err
 	}
 	root, err := os.OpenRoot(directory)
 	if err != nil {
-		return err
+		return directory, err
 	}
 	defer root.Close()
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	if i.isCreated == nil {
-		i.isCreated = map[string]bool{".": true}
-	}
+	isCreated := map[string]bool{".": true}
 	var directories StagedChanges
 	for _, change := range staged {
 		switch name := change.getRelativePath(); {
-		case !fs.ValidPath(strings.ToValidUTF8(name, "_")) || !i.isCreated[path.Dir(name)]:
+		case !fs.ValidPath(strings.ToValidUTF8(name, "_")) || !isCreated[path.Dir(name)]:
 			err = cmp.Or(err, fmt.Errorf("%q is not in a directory that a test has created", name))
 		case change.Kind == pb.FileKind_FILE_KIND_REGULAR:
 			err = cmp.Or(err, change.copyFile(root, name))
@@ -59,17 +51,17 @@ func (i *TemporaryFileInstaller) InstallFiles(staged StagedChanges) error {
 				target = directory + target[len(nodeTemporaryPath):]
 			}
 			err = cmp.Or(err, root.Symlink(target, name))
-		case change.Kind == pb.FileKind_FILE_KIND_DIRECTORY && !i.isCreated[name]:
+		case change.Kind == pb.FileKind_FILE_KIND_DIRECTORY && !isCreated[name]:
 			mkdirErr := root.Mkdir(name, 0o700)
 			if err = cmp.Or(err, mkdirErr); mkdirErr == nil {
-				i.isCreated[name], directories = true, append(directories, change)
+				isCreated[name], directories = true, append(directories, change)
 			}
 		}
 	}
 	for _, change := range slices.Backward(directories) {
-		err = cmp.Or(err, root.Chmod(change.getRelativePath(), fs.FileMode(change.Permissions).Perm()))
+		err = cmp.Or(err, root.Chmod(change.getRelativePath(), fs.FileMode(change.Permissions).Perm()|0o700)) // The user must be able to remove the copy.
 	}
-	return err
+	return directory, err
 }
 
 func (c stagedChange) getRelativePath() string { return strings.TrimPrefix(c.Path, "/") }

@@ -22,11 +22,13 @@ func TestTemporaryFilesChangeNoExistingPath(t *testing.T) {
 	for _, name := range []string{"/file", "/existing/a", "/link/a", "/../a", "/report\xff"} {
 		staged = append(staged, stagedChange{FileFact: &pb.FileFact{Path: name, Kind: pb.FileKind_FILE_KIND_REGULAR}, stagingPath: stagingPath})
 	}
-	require.ErrorIs(t, new(TemporaryFileInstaller).InstallFiles(staged), os.ErrExist)
+	copyDirectory, err := InstallTemporaryFiles(staged)
+	require.ErrorContains(t, err, `"link/a" is not in a directory`)
 	content, err := os.ReadFile(directory + "/file")
 	require.NoError(t, err)
 	require.Equal(t, "old", string(content))
 	require.NoFileExists(t, directory+"/existing/a")
 	require.NoFileExists(t, directory+"/../a")
-	require.FileExists(t, directory+"/report\xff")
+	require.NoFileExists(t, directory+"/a")
+	require.FileExists(t, copyDirectory+"/report\xff")
 }

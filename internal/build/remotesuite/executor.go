@@ -24,7 +24,6 @@ import (
 	"allstop/internal/base/filestamp"
 	"allstop/internal/base/keyvalue"
 	"allstop/internal/base/pb"
-	"allstop/internal/build/outputdownload"
 	"allstop/internal/build/poolsession"
 	"allstop/internal/build/projectroots"
 	"allstop/internal/build/testsuite"
@@ -70,7 +69,6 @@ type Executor struct {
 	// hasRunLocally and followsLocalTest have the same index. The latter has the result of dependsOnLocalTest.
 	hasRunLocally, followsLocalTest []atomic.Bool
 	startTime                       time.Time
-	temporaryFiles                  outputdownload.TemporaryFileInstaller
 }
 
 // NewExecutor returns an executor that has not connected to anything.
@@ -378,7 +376,7 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 		return nil, err
 	}
 	if verification.HasLeftState {
-		attempts.InstallTemporaryFiles(ctx, verification, &r.executor.temporaryFiles)
+		attempts.InstallTemporaryFiles(ctx, verification)
 	}
 	r.ExplainRun(ctx, "it ran on %s", call.Node)
 	return run, nil

@@ -37,6 +37,9 @@ type changeScanner struct {
 	// outputDirectories is as in pb.FileHints.
 	outputDirectories []string
 	changes           []*pb.FileFact
+	// If skipsUnreadable is set, a permission error does not end the scan, and permissionErr is the first one.
+	skipsUnreadable bool
+	permissionErr   error
 }
 
 // ScanChanges returns what the command has written and removed so far, parents first. Sockets and FIFOs are left out.
@@ -102,13 +105,16 @@ func (c *changeScanner) scanDirectory(layerPath, path string, previous *entry, i
 		if found != nil {
 			fact = found.fact
 		}
-		if err := c.addChange(childLayerPath, childPath, child, fact); err != nil {
-			return fmt.Errorf("output %q: %w", childPath, err)
+		err := c.addChange(childLayerPath, childPath, child, fact)
+		if err != nil {
+			err = fmt.Errorf("output %q: %w", childPath, err)
+		} else if child.IsDir() {
+			err = c.scanDirectory(childLayerPath, childPath, found, isOpaque)
 		}
-		if child.IsDir() {
-			if err := c.scanDirectory(childLayerPath, childPath, found, isOpaque); err != nil {
-				return err
-			}
+		if c.skipsUnreadable && errors.Is(err, fs.ErrPermission) {
+			c.permissionErr = cmp.Or(c.permissionErr, err)
+		} else if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -271,6 +271,13 @@ func (s *Session) HandleNetwork() error {
 	return nil
 }
 
+// HasUsedNetwork reports whether the command has opened a network socket.
+func (s *Session) HasUsedNetwork() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.usedNetwork
+}
+
 // HandleMachineState implements intercept.Handler.
 func (s *Session) HandleMachineState(cause error) error {
 	s.mutex.Lock()

@@ -33,7 +33,7 @@ func (s *Session) StoreTemporaryFiles(diskPath string, storeFile func(*os.File) 
 	defer root.Close()
 	var contentSize int64
 	var sizeErr error
-	scanner := &changeScanner{upper: root, handleFile: func(change *pb.FileFact, file *os.File) (err error) {
+	scanner := &changeScanner{upper: root, skipsUnreadable: true, handleFile: func(change *pb.FileFact, file *os.File) (err error) {
 		if change.Size > maxTemporaryContentSize-contentSize {
 			sizeErr = fmt.Errorf("%q exceeds the total limit of %d bytes", change.Path[1:], maxTemporaryContentSize)
 			return nil
@@ -52,5 +52,5 @@ func (s *Session) StoreTemporaryFiles(diskPath string, storeFile func(*os.File) 
 			files = append(files, change)
 		}
 	}
-	return files, cmp.Or(err, sizeErr)
+	return files, cmp.Or(err, sizeErr, scanner.permissionErr)
 }
