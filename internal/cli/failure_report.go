@@ -71,7 +71,7 @@ func (app *application) runWithFailureReport(ctx context.Context, pool *client.C
 	stopRecording()
 	recorder.Wait()
 	if err != nil {
-		return abandonBuild(pool, session.GetInitialStatus(), err)
+		return err
 	}
 	if status.State == pb.BuildState_BUILD_STATE_FAILED {
 		if err := app.writeFailureReport(flags.reportPath, pages, status.End); err != nil {

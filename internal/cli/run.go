@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc/codes"
-	grpcstatus "google.golang.org/grpc/status"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
@@ -109,11 +107,10 @@ func (app *application) runBuild(ctx context.Context, file string, flags *runFla
 	if flags.detach && ctx.Err() == nil {
 		return writeJSON(app.Stdout, client.NewBuildSummary(status))
 	}
-	finalStatus, err := app.superviseBuild(ctx, pool, status.Build)
-	if err != nil {
-		return abandonBuild(pool, status, err)
+	if status, err = app.superviseBuild(ctx, pool, status.Build); err != nil {
+		return err
 	}
-	return app.finishRun(ctx, pool, finalStatus, flags)
+	return app.finishRun(ctx, pool, status, flags)
 }
 
 // finishRun reports a build that this command has run to its end.
@@ -137,18 +134,10 @@ func (app *application) superviseBuild(ctx context.Context, pool *client.Client,
 		fmt.Fprintf(app.Stderr, "%s: interrupted, killing the build\n", id)
 		status, err = pool.KillBuild(context.WithoutCancel(ctx), build)
 	}
-	return status, err
-}
-
-// abandonBuild returns the command's error for the error cause of superviseBuild. After an outage, it leaves the kill to the watchdog.
-func abandonBuild(pool *client.Client, submitted *pb.BuildStatus, cause error) error {
-	id := client.FormatBuildID(submitted.Build)
-	advice := fmt.Sprintf("see `allstop wait %s`", id)
-	if grpcstatus.Code(cause) == codes.Unavailable {
-		pool.SetCleanup(client.Cleanup{Abandoned: &client.AbandonedBuild{Build: submitted.Build, SubmitTimeUnixMs: submitted.SubmitTimeUnixMs}})
-		advice = fmt.Sprintf("it is killed if the cluster becomes available within %.0f minutes", client.AbandonedBuildTimeout.Minutes())
+	if err != nil {
+		return nil, withExitCode(exitCluster, fmt.Errorf("%w\nBuild %s may still be running; see `allstop wait %[2]s`", err, id))
 	}
-	return withExitCode(exitCluster, fmt.Errorf("%w\nBuild %s may still be running; %s", cause, id, advice))
+	return status, nil
 }
 
 func (app *application) newWaitCommand() *cobra.Command {

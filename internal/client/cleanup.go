@@ -1,8 +1,6 @@
 package client
 
 import (
-	"time"
-
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 )
@@ -15,18 +13,6 @@ type Cleanup struct {
 	Build ids.Build
 	// Detach must be sent.
 	Detach *pb.DetachRequest
-	// Abandoned must be killed, even if this process exits normally.
-	Abandoned *AbandonedBuild
-}
-
-// AbandonedBuildTimeout bounds the wait for the pool of an AbandonedBuild.
-const AbandonedBuildTimeout = time.Hour
-
-// AbandonedBuild is a build whose client has found the pool unavailable.
-type AbandonedBuild struct {
-	Build ids.Build
-	// SubmitTimeUnixMs distinguishes it from a build with the same id in a pool that has been recreated meanwhile.
-	SubmitTimeUnixMs int64
 }
 
 // ObserveCleanups passes observe each argument of SetCleanup. It must precede the first call.

@@ -20,6 +20,19 @@ func (p *pool) startAttachedRun(user, source string) <-chan harness.Result {
 	return results
 }
 
+func TestClientThatExitsInAnOutageReleasesInheritedLocks(t *testing.T) {
+	harness.SkipWithoutPrograms(t, "flock")
+	t.Parallel()
+	p := startPool(t, poolOptions{nodeCount: 2})
+	ctx, lockPath, program := harness.NewContext(t), p.getPath("job.lock"), harness.WriteProgram(t, `def main(): run_command(["sleep", "900"])`)
+	client := exec.CommandContext(ctx, "flock", lockPath, harness.GetBinary(), "run", program, "--config", p.getPath("operator.credentials"))
+	require.NoError(t, client.Start())
+	harness.WaitUntil(t, "the build exists", func() bool { return strings.Contains(p.runClient("ps"), "b-1") })
+	p.controllers[0].killProcess()
+	require.EqualError(t, client.Wait(), "exit status 3")
+	require.NoError(t, exec.CommandContext(ctx, "flock", "--timeout", "10", lockPath, "true").Run())
+}
+
 func TestRunningClientUsesItsRenewedCertificate(t *testing.T) {
 	t.Parallel()
 	p := startPool(t, poolOptions{nodeCount: 2})
@@ -39,7 +52,10 @@ func TestBuildEndsWithAClientThatTimedOutWithoutAMajority(t *testing.T) {
 	p.controllers[0].startProcess()
 	p.controllers[1].startProcess()
 	p.waitUntilHealthy()
-	harness.WaitUntil(t, "the build is cancelled", func() bool { return p.getBuild("b-1").State == "cancelled" })
+	for deadline := time.Now().Add(10 * time.Second); p.getBuild("b-1").State == "running" && time.Now().Before(deadline); {
+		time.Sleep(500 * time.Millisecond)
+	}
+	knownbug.ExpectFailure(t, "operator-54", "cancelled", p.getBuild("b-1").State)
 }
 
 func TestBuildEndsWithAClientThatWasKilledDuringAnOutage(t *testing.T) {

@@ -79,7 +79,7 @@ func (p *Pool) CreateTemporaryDirectory(prefix string) (string, error) {
 	return directory, err
 }
 
-// ReleasePool closes the client, removes a temporary cluster, and ends the watchdog unless that must kill an abandoned build.
+// ReleasePool closes the client, removes a temporary cluster, and ends the watchdog.
 func (p *Pool) ReleasePool() {
 	if p.Client != nil {
 		p.Close()
@@ -87,7 +87,5 @@ func (p *Pool) ReleasePool() {
 	if p.IsTemporary() {
 		p.stopCluster()
 	}
-	if p.IsTemporary() || !p.watchdog.hasAbandonedBuild() {
-		p.watchdog.stopProcess()
-	}
+	p.watchdog.stopProcess()
 }

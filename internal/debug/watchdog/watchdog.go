@@ -32,11 +32,10 @@ const CommandName = "watchdog"
 type tasks struct {
 	// Config is nil until a temporary cluster has started.
 	Config *client.Config
-	// Submission, Build, Detach and Abandoned are the fields of a client.Cleanup. Submission is encoded.
+	// Submission, Build and Detach are the fields of a client.Cleanup. Submission is encoded.
 	Submission []byte
 	Build      ids.Build
 	Detach     *pb.DetachRequest
-	Abandoned  *client.AbandonedBuild
 
 	ClusterDirectory     string
 	TemporaryDirectories []string
@@ -80,14 +79,8 @@ func (w *watchdog) updateTasks(change func(*tasks)) {
 func (w *watchdog) recordCleanup(cleanup client.Cleanup) {
 	w.updateTasks(func(t *tasks) {
 		t.Submission, _ = proto.Marshal(cleanup.Submission) // It fails only for required fields and validated strings, and no schema has either.
-		t.Build, t.Detach, t.Abandoned = cleanup.Build, cleanup.Detach, cleanup.Abandoned
+		t.Build, t.Detach = cleanup.Build, cleanup.Detach
 	})
-}
-
-func (w *watchdog) hasAbandonedBuild() bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.tasks.Abandoned != nil
 }
 
 // stopProcess ends the watchdog without any cleanup.
@@ -127,9 +120,6 @@ func releaseBuild(ctx context.Context, last tasks) error {
 		return err
 	}
 	defer pool.Close()
-	if last.Abandoned != nil {
-		return killAbandonedBuild(ctx, pool, last.Config.Path, last.Abandoned)
-	}
 	if last.Detach != nil {
 		return debugger.DetachSession(ctx, pool, last.Detach)
 	}
