@@ -1,6 +1,6 @@
 # recheck-17: a good command fails if the disk is briefly full during each of its runs
 
-Ids: recheck-17. Tier 2. Status: partly fixed (it still fails after four such runs)
+Ids: recheck-17. Tier 2. Status: partly fixed (it still fails after four such runs, or if one ends while the disk is short and no other node can take it)
 
 **Found by** an independent model that tested the fixes of test suites. It is a regression of 9f3278db.
 
@@ -10,6 +10,6 @@ Ids: recheck-17. Tier 2. Status: partly fixed (it still fails after four such ru
 
 **Fix** The node repeats it up to three times while it measures a full disk in each run. Without a limit, a command that fills the disk itself would never end. 9f3278db stays, because accepting the last run is the silent truncation of [operator-52](operator-52.md), which is worse.
 
-**Test** `TestCommandSucceedsAfterTwoRunsWithAFullDisk`, and the expected failure `TestCommandSucceedsAfterFourRunsWithAFullDisk`, in `test/operations`.
+**Test** `TestCommandSucceedsAfterTwoRunsWithAFullDisk`, and the expected failure `TestCommandSucceedsAfterFourRunsWithAFullDisk`, in `test/operations`. The original case passed in three of four trials. In the other, on a loaded host, it failed after two runs; the second probably ended during a shortage.
 
 **Cost** Such a command runs up to four times instead of twice.
