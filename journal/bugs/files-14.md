@@ -8,6 +8,6 @@ Ids: files-14. Tier 2. Status: fixed
 
 **Cause.** The attempted fix of [final-5](final-5.md) assumed that a local command can run twice, and without its own temporary inputs.
 
-**Fix.** That attempt, which was never released, is reverted whole. That reopened final-2, final-4, final-5 and parts of files-7 and clients-8.
+**Fix.** That attempt, which was never released, is reverted whole. The cost is that final-2, final-4, final-5 and parts of files-7 and clients-8 are open again.
 
 **Test.** The case `notIdempotent` of `TestRemovalOfAnUndeclaredFileDoesNotRunItsCreator` in `test/ninjaparity`.

@@ -8,6 +8,6 @@ Ids: files-15. Tier 1. Status: fixed
 
 **Cause.** The attempted fix of [final-5](final-5.md) took the text of a command as evidence of a removal, even of one after the end of that command.
 
-**Fix.** That attempt, which was never released, is reverted whole. That reopened final-2, final-4, final-5 and parts of files-7 and clients-8.
+**Fix.** That attempt, which was never released, is reverted whole. The cost is that final-2, final-4, final-5 and parts of files-7 and clients-8 are open again.
 
 **Test.** `TestUserRemovesAFileThatAnEarlierCommandOnlyNames` in `test/ninjaparity`.

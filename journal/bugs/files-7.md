@@ -1,6 +1,6 @@
 # files-7: After a build that removes its temporary directory, every later build fails
 
-Ids: files-7. Tier 2. Status: partly fixed (open after a failed command of Ninja, and for a directory that no prerequisite has created)
+Ids: files-7. Tier 2. Status: partly fixed (outside the build directory, after a removal by Ninja or by a script)
 
 **Found by** an independent model that tested the fixes of Ninja builds and test suites.
 
@@ -10,10 +10,10 @@ Ids: files-7. Tier 2. Status: partly fixed (open after a failed command of Ninja
 
 **Fix.** At the end of a plan, a run forgets a directory that has vanished during the plan if a node has reported the removal, if a local command names the directory, or if it is in the build directory and a local job needs the edge. A scan does the same in the build directory after Ninja has run such an edge (`ninjabuild/changed_directories.go`).
 
-**Test.** `TestLaterEdgeRemovesATemporaryDirectory`, `TestNinjaRemovesATemporaryDirectoryOfTheSources` and `TestScriptRemovesATemporaryPath` in `test/ninjaparity`. `TestFailedCommandOfNinjaRemovesATemporaryDirectory` is expected to fail.
+**Test.** `TestLaterEdgeRemovesATemporaryDirectory` in `test/ninjaparity`. `TestNinjaRemovesATemporaryDirectoryOfTheSources` is expected to fail.
 
-**Cost.** Local commands are not observed, so a removal by the user under the same conditions is taken for the build's own, and the edge stays up to date, as under Ninja. Outside the build directory, the removal of a directory that no prerequisite has created still counts as the user's if Ninja ran the command, or if only a local script names the directory.
-
-**Second fix.** That of [final-5](final-5.md) covers a directory that a prerequisite has created, wherever it is, unless the command that removes it fails under Ninja.
+**Cost.** Local commands are not observed, so a removal by the user under the same conditions is taken for the build's own, and the edge stays up to date, as under Ninja. A removal outside the build directory still counts as the user's if Ninja ran the command, or if only a local script names the directory.
 
 **Failed attempt.** That of [final-5](final-5.md) covered those removals if an edge had created the directory. It lost edits of the user ([files-13](files-13.md)), and was reverted.
+
+**Second failed attempt.** That of final-5 applied only Ninja's rule to an edge whose temporary path was gone. It left stale outputs ([final-7](final-7.md)), and was reverted.

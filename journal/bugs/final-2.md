@@ -1,6 +1,6 @@
 # final-2: builds fail after a local edge has removed a temporary file
 
-Ids: final-2. Tier 2. Status: partly fixed (open for a file that no prerequisite has created)
+Ids: final-2. Tier 2. Status: open
 
 **Found by** an independent model that tested the fixes of Ninja builds.
 
@@ -8,8 +8,8 @@ Ids: final-2. Tier 2. Status: partly fixed (open for a file that no prerequisite
 
 **Cause.** `listDirectoryChanges` accepts removals only for directories. d0559017 has the bug too.
 
-**Fix.** That of [final-5](final-5.md), which also has the cost and what is left.
-
 **Failed attempt.** That of [final-5](final-5.md) ran the creator of the file again. It lost edits of the user ([files-13](files-13.md)), and was reverted.
 
-**Test.** `TestLaterEdgeRemovesATemporaryFileThatWasRead` and `TestScriptRemovesATemporaryPath` in `test/ninjaparity`. The case `script/file` of `TestLaterEdgeRemovesAFileThatNoEdgeHasCreated` is expected to fail.
+**Second failed attempt.** That of final-5 applied only Ninja's rule to an edge whose temporary path was gone. It left stale outputs ([final-7](final-7.md)), and was reverted.
+
+**Test.** `TestLaterEdgeRemovesATemporaryFileThatWasRead` in `test/ninjaparity` is expected to fail.

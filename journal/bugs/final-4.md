@@ -10,6 +10,4 @@ Ids: final-4. Tier 1. Status: open
 
 **Failed attempt.** In that of [final-5](final-5.md), an edge of Ninja explained a removal only if its command spelled it out, or if it recurred after another run of its creator. Those rules caused [files-15](files-15.md) and [files-13](files-13.md), and were reverted. Counting every removal would bring back [files-7](files-7.md).
 
-Accepting only the removal of a temporary path, as [final-5](final-5.md) now records them, was considered and not built. It would run the edge without a directory that the generator of the manifest had created and a script had removed under Ninja, so a good build would fail.
-
 **Test.** `TestUserRemovesAUsedDirectoryAfterATargetOfNinja` in `test/ninjaparity` allows the failure.

@@ -93,14 +93,14 @@ func TestRemoteEdgeRunsAfterTheUserAddsAFileToAnOutOfSourceBuildDirectory(t *tes
 }
 
 func TestNinjaRemovesATemporaryDirectoryOfTheSources(t *testing.T) {
-	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
+	runInModes(t, []mode{withRemoteScripts}, func(t *testing.T, p *project) {
 		p.addStatements(formatEdge("prepared:", "mkdir -p ../work/nested && touch prepared"))
 		p.addEdge("table: prepared", "echo data > ../work/nested/table && mv ../work/nested/* table")
 		p.addStatements(formatEdge("cleaned: table", "rm -r ../work && touch cleaned"))
 		p.requireBuild("table")
 		waitForClockTick()
 		p.runNinja()
-		p.requireNoWork()
+		knownbug.ExpectFailure(t, "files-7", 0, p.runBuild().ExitCode)
 	})
 }
 
@@ -122,9 +122,9 @@ func TestLaterEdgeEmptiesAListedDirectory(t *testing.T) {
 }
 
 func TestLaterEdgeRemovesATemporaryFileThatWasRead(t *testing.T) {
-	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
+	runInModes(t, []mode{withRemoteScripts}, func(t *testing.T, p *project) {
 		p.buildStagedProject("stage", "cat stage/input > index")
-		p.requireNoWork()
+		knownbug.ExpectFailure(t, "final-2", 0, p.runBuild().ExitCode)
 	})
 }
 
@@ -145,9 +145,9 @@ func TestUserRemovesAUsedDirectoryAfterATargetOfNinja(t *testing.T) {
 }
 
 func TestLaterEdgeEmptiesAListedDirectoryOfTheSources(t *testing.T) {
-	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
+	runInModes(t, []mode{withRemoteScripts}, func(t *testing.T, p *project) {
 		p.buildStagedProject("../stage", "ls ../stage > index")
-		p.requireNoWork()
-		p.requireFile("out/index", "input\n")
+		p.requireBuild()
+		knownbug.ExpectFailure(t, "final-5", "input\n", p.readFile("out/index"))
 	})
 }

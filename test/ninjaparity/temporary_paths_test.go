@@ -5,8 +5,6 @@ package ninjaparity_test
 import (
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"allstop/test/harness/knownbug"
 )
 
@@ -18,74 +16,6 @@ func (p *project) addStagingEdges(generateScript, cleanupScript string) {
 	p.addStatements(formatEdge("prepared: ../source", "mkdir -p ../stage && cp ../source ../stage/input && touch prepared"))
 	p.addEdge("index: prepared", "sh ../generate.sh > index")
 	p.addStatements(formatEdge("cleaned: index", "sh ../cleanup.sh && touch cleaned"))
-}
-
-func TestScriptRemovesATemporaryPath(t *testing.T) {
-	type testCase struct {
-		generateScript, cleanupScript string
-		runBuilds                     func(*project)
-	}
-	cases := map[string]testCase{}
-	for name, runBuilds := range map[string]func(*project){
-		"oneBuild": func(p *project) { p.requireBuild() },
-		"createdByNinja": func(p *project) {
-			p.runNinja("prepared")
-			p.requireBuild("index")
-			p.requireBuild()
-		},
-		"createdTwice": func(p *project) {
-			p.requireBuild("index")
-			p.writeFile("source", "input\n")
-			p.requireBuild()
-		},
-		"removedByNinja": func(p *project) {
-			p.requireBuild("index")
-			p.runNinja()
-			p.addStatements(formatEdge("../unrelated:", "touch ../unrelated"))
-			p.requireBuild("../unrelated")
-		},
-		"killedBuild": func(p *project) {
-			p.editManifest("touch cleaned", waitAtGate+" && true")
-			build := p.startUntilGate()
-			require.NoError(p.t, build.command.Process.Kill())
-			build.waitForExit()
-			p.gate.openGate()
-			p.editManifest(waitAtGate+" && true", "touch cleaned")
-			p.requireBuild()
-		},
-	} {
-		cases[name+"/listing"] = testCase{"echo ../stage/* | xargs basename", "rm -f ../stage/*", runBuilds}
-		cases[name+"/file"] = testCase{"cat ../stage/input", "rm -f ../stage/input", runBuilds}
-		cases[name+"/directory"] = testCase{"test -d ../stage && echo input", "rm -rf ../stage", runBuilds}
-	}
-	runCases(t, []mode{withRemoteScripts}, cases, func(_ *testing.T, p *project, c testCase) {
-		p.addStagingEdges(c.generateScript, c.cleanupScript)
-		c.runBuilds(p)
-		p.requireNoWork()
-		p.requireFile("out/index", "input\n")
-		// The edge cannot run without its temporary input.
-		p.writeFile("generate.sh", c.generateScript+" && echo edited")
-		p.requireNoWork()
-		p.writeFile("source", "input\n")
-		p.requireBuild()
-		p.requireNoWork()
-		p.requireFile("out/index", "input\nedited\n")
-	})
-}
-
-func TestLaterEdgeOverwritesATemporaryFile(t *testing.T) {
-	const script = "echo other > ../stage/input"
-	runCases(t, []mode{withRemoteScripts}, map[string]string{"local": script, "remote": wrapScript(script)}, func(_ *testing.T, p *project, command string) {
-		p.addStagingEdges("cat ../stage/input", "")
-		p.editManifest("sh ../cleanup.sh", command)
-		p.requireBuild()
-		p.requireNoWork()
-		p.requireFile("out/index", "input\n")
-		p.writeFile("stage/input", "edited\n")
-		p.requireBuild()
-		p.requireNoWork()
-		p.requireFile("out/index", "edited\n")
-	})
 }
 
 func TestUserRemovesATemporaryFileAfterALaterEdge(t *testing.T) {
@@ -114,38 +44,55 @@ func TestUserRemovesASourceDuringALaterEdge(t *testing.T) {
 	})
 }
 
-func TestLaterEdgeRemovesAFileThatNoEdgeHasCreated(t *testing.T) {
-	type testCase struct{ script, removal, bugID string }
-	const listFiles, readFile, removeFiles = "ls ../stage", "cat ../stage/input", "rm -f ../stage/*"
-	runCases(t, []mode{withRemoteScripts}, map[string]testCase{
-		"local/listing":  {listFiles, removeFiles, ""},
-		"local/file":     {readFile, removeFiles, ""},
-		"remote/listing": {listFiles, wrapScript(removeFiles), ""},
-		"remote/file":    {readFile, wrapScript(removeFiles), ""},
-		"script/listing": {listFiles, "sh ../cleanup.sh", "final-5"},
-		"script/file":    {readFile, "sh ../cleanup.sh", "final-2"},
-	}, func(t *testing.T, p *project, c testCase) {
-		p.writeFile("stage/input", "input\n")
-		p.writeFile("cleanup.sh", removeFiles)
-		p.addEdge("index:", c.script+" > index")
-		p.addStatements(formatEdge("cleaned: index", c.removal+" && touch cleaned"))
+func TestRemovalOfAScratchDirectoryKeepsOtherUndeclaredInputs(t *testing.T) {
+	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
+		p.writeFile("template", "old\n")
+		p.addStatements(formatEdge("prepared:", "mkdir -p scratch && touch prepared"))
+		p.addEdge("table: prepared", "mkdir -p scratch && cp ../template scratch/table && mv scratch/table table")
+		p.addStatements(formatEdge("package: table", "cp table package && rm -rf scratch"))
 		p.requireBuild()
-		p.requireFile("out/index", "input\n")
-		if c.bugID == "" {
-			p.requireNoWork("index")
-			return
-		}
-		p.runBuild()
-		knownbug.ExpectFailure(t, c.bugID, "input\n", p.readFile("out/index"))
+		p.requireBuild()
+		p.writeFile("template", "new\n")
+		p.requireBuild()
+		p.requireFile("out/package", "new\n")
 	})
 }
 
-func TestFailedCommandOfNinjaRemovesATemporaryDirectory(t *testing.T) {
+func TestSourceEditedDuringAPrerequisiteAndDuringALaterEdgeIsBuilt(t *testing.T) {
+	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
+		p.writeFile("template", "first\n")
+		p.addStatements(formatEdge("prepared:", waitAtGate+" && touch prepared"))
+		p.addEdge("table: prepared", "cp ../template table")
+		p.addStatements(formatEdge("package: table", waitAtGate+" && cat table ../template > package"))
+		p.buildWithEdit("echo second > template", "table")
+		p.writeFile("template", "third\n")
+		p.buildWithEdit("echo fourth > template")
+		p.requireBuild()
+		p.requireFile("out/table", "fourth\n")
+	})
+}
+
+func TestUserRemovesASourceDuringTheRemovalOfAnUnrelatedGlob(t *testing.T) {
+	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
+		p.writeFile("pages/first", "")
+		p.writeFile("pages/second", "")
+		p.addEdge("index:", "ls ../pages > index")
+		p.addStatements(formatEdge("package: index", "rm -f ../pages/*.bak && "+waitAtGate+" && cp index package"))
+		p.buildWithEdit("rm pages/second")
+		p.requireBuild()
+		p.requireFile("out/package", "first\n")
+	})
+}
+
+func TestLaterEdgeOverwritesATemporaryFileTwice(t *testing.T) {
 	runInModes(t, []mode{withRemoteScripts}, func(t *testing.T, p *project) {
-		p.addStagingEdges("test -d ../stage", "rm -r ../stage && false")
-		p.requireBuild("index")
-		require.NotZero(t, startCommand(t, p.newBuildCommand(underNinja)).waitForExit())
-		require.NoDirExists(t, p.getPath("stage"))
-		knownbug.ExpectFailure(t, "files-7", 0, p.runBuild("index").ExitCode)
+		p.addStagingEdges("cat ../stage/input", "")
+		p.editManifest("sh ../cleanup.sh", "echo other > ../stage/input")
+		p.requireBuild()
+		p.requireFile("out/index", "input\n")
+		p.runShell("rm out/cleaned")
+		p.requireBuild()
+		p.requireBuild()
+		knownbug.ExpectFailure(t, "final-14", "input\n", p.readFile("out/index"))
 	})
 }

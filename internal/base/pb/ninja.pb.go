@@ -124,12 +124,6 @@ type NinjaRun struct {
 	HasOriginalOutputs bool `protobuf:"varint,19,opt,name=has_original_outputs,json=hasOriginalOutputs" json:"has_original_outputs,omitempty"`
 	// When the job ended, including the download of its outputs, or 0 if that is unknown.
 	EndTimeNs int64 `protobuf:"fixed64,20,opt,name=end_time_ns,json=endTimeNs" json:"end_time_ns,omitempty"`
-	// The undeclared paths that a prerequisite has created, and that the command has used or seen in a listing. A directory has a final "/".
-	TemporaryPaths [][]byte `protobuf:"bytes,21,rep,name=temporary_paths,json=temporaryPaths" json:"temporary_paths,omitempty"`
-	// The former temporary_paths that a later edge may have removed or overwritten.
-	ConsumedPaths [][]byte `protobuf:"bytes,22,rep,name=consumed_paths,json=consumedPaths" json:"consumed_paths,omitempty"`
-	// The latest ctime of those that were overwritten, or 0.
-	OverwriteTimeNs int64 `protobuf:"fixed64,23,opt,name=overwrite_time_ns,json=overwriteTimeNs" json:"overwrite_time_ns,omitempty"`
 	// The variables that environment_hash covers. Empty in version 2.
 	EnvironmentNames [][]byte `protobuf:"bytes,24,rep,name=environment_names,json=environmentNames" json:"environment_names,omitempty"`
 	// If is_observed is set, the build directory to which the absolute paths belong. Empty in version 2.
@@ -304,27 +298,6 @@ func (x *NinjaRun) GetHasOriginalOutputs() bool {
 func (x *NinjaRun) GetEndTimeNs() int64 {
 	if x != nil {
 		return x.EndTimeNs
-	}
-	return 0
-}
-
-func (x *NinjaRun) GetTemporaryPaths() [][]byte {
-	if x != nil {
-		return x.TemporaryPaths
-	}
-	return nil
-}
-
-func (x *NinjaRun) GetConsumedPaths() [][]byte {
-	if x != nil {
-		return x.ConsumedPaths
-	}
-	return nil
-}
-
-func (x *NinjaRun) GetOverwriteTimeNs() int64 {
-	if x != nil {
-		return x.OverwriteTimeNs
 	}
 	return 0
 }
@@ -745,7 +718,7 @@ var File_allstop_v1_ninja_proto protoreflect.FileDescriptor
 const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/ninja.proto\x12\n" +
-	"allstop.v1\"\xb8\a\n" +
+	"allstop.v1\"\xc2\x06\n" +
 	"\bNinjaRun\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x19\n" +
 	"\bstart_ms\x18\x02 \x01(\x05R\astartMs\x12\x15\n" +
@@ -768,12 +741,9 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\ftargets_hash\x18\x11 \x01(\x06R\vtargetsHash\x12!\n" +
 	"\finclude_path\x18\x12 \x01(\fR\vincludePath\x120\n" +
 	"\x14has_original_outputs\x18\x13 \x01(\bR\x12hasOriginalOutputs\x12\x1e\n" +
-	"\vend_time_ns\x18\x14 \x01(\x10R\tendTimeNs\x12'\n" +
-	"\x0ftemporary_paths\x18\x15 \x03(\fR\x0etemporaryPaths\x12%\n" +
-	"\x0econsumed_paths\x18\x16 \x03(\fR\rconsumedPaths\x12*\n" +
-	"\x11overwrite_time_ns\x18\x17 \x01(\x10R\x0foverwriteTimeNs\x12+\n" +
+	"\vend_time_ns\x18\x14 \x01(\x10R\tendTimeNs\x12+\n" +
 	"\x11environment_names\x18\x18 \x03(\fR\x10environmentNames\x12\x1c\n" +
-	"\tdirectory\x18\x19 \x01(\fR\tdirectory\"\x97\x01\n" +
+	"\tdirectory\x18\x19 \x01(\fR\tdirectoryJ\x04\b\x15\x10\x18\"\x97\x01\n" +
 	"\vNinjaOutput\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x17\n" +

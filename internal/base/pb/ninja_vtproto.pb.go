@@ -69,36 +69,6 @@ func (m *NinjaRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xc2
 		}
 	}
-	if m.OverwriteTimeNs != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OverwriteTimeNs))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb9
-	}
-	if len(m.ConsumedPaths) > 0 {
-		for iNdEx := len(m.ConsumedPaths) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.ConsumedPaths[iNdEx])
-			copy(dAtA[i:], m.ConsumedPaths[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ConsumedPaths[iNdEx])))
-			i--
-			dAtA[i] = 0x1
-			i--
-			dAtA[i] = 0xb2
-		}
-	}
-	if len(m.TemporaryPaths) > 0 {
-		for iNdEx := len(m.TemporaryPaths) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.TemporaryPaths[iNdEx])
-			copy(dAtA[i:], m.TemporaryPaths[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TemporaryPaths[iNdEx])))
-			i--
-			dAtA[i] = 0x1
-			i--
-			dAtA[i] = 0xaa
-		}
-	}
 	if m.EndTimeNs != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EndTimeNs))
@@ -477,21 +447,6 @@ func (m *NinjaRun) SizeVT() (n int) {
 		n += 3
 	}
 	if m.EndTimeNs != 0 {
-		n += 10
-	}
-	if len(m.TemporaryPaths) > 0 {
-		for _, b := range m.TemporaryPaths {
-			l = len(b)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.ConsumedPaths) > 0 {
-		for _, b := range m.ConsumedPaths {
-			l = len(b)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if m.OverwriteTimeNs != 0 {
 		n += 10
 	}
 	if len(m.EnvironmentNames) > 0 {
@@ -1053,80 +1008,6 @@ func (m *NinjaRun) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.EndTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 21:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TemporaryPaths", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.TemporaryPaths = append(m.TemporaryPaths, make([]byte, postIndex-iNdEx))
-			copy(m.TemporaryPaths[len(m.TemporaryPaths)-1], dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 22:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ConsumedPaths", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ConsumedPaths = append(m.ConsumedPaths, make([]byte, postIndex-iNdEx))
-			copy(m.ConsumedPaths[len(m.ConsumedPaths)-1], dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 23:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OverwriteTimeNs", wireType)
-			}
-			m.OverwriteTimeNs = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.OverwriteTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 24:
 			if wireType != 2 {

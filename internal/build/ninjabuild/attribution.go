@@ -26,9 +26,8 @@ func (s fileStatus) getIdentity() fileIdentity {
 
 // remoteChanges has what the remote jobs of a plan have installed. The zero value is empty.
 type remoteChanges struct {
-	files map[fileIdentity]bool
-	// removedPaths maps a path to the edge that has removed it.
-	removedPaths map[string]*ninja.Edge
+	files        map[fileIdentity]bool
+	removedPaths map[string]bool
 }
 
 // listInstalledFiles returns the files among changes that are on disk as the command has left them.
@@ -43,14 +42,14 @@ func (d *directory) listInstalledFiles(changes []*pb.FileFact) (files []fileIden
 
 func (c *remoteChanges) addRun(run *jobRun) {
 	if c.files == nil {
-		c.files, c.removedPaths = map[fileIdentity]bool{}, map[string]*ninja.Edge{}
+		c.files, c.removedPaths = map[fileIdentity]bool{}, map[string]bool{}
 	}
 	for _, file := range run.installedFiles {
 		c.files[file] = true
 	}
 	for _, change := range run.result.Changes {
 		if change.Kind == pb.FileKind_FILE_KIND_UNSPECIFIED {
-			c.removedPaths[change.Path] = run.job.Edge
+			c.removedPaths[change.Path] = true
 		}
 	}
 }
@@ -58,7 +57,7 @@ func (c *remoteChanges) addRun(run *jobRun) {
 // isChangedByRemoteJob reports whether a remote job has left the path name with status.
 func (s *scan) isChangedByRemoteJob(name string, status fileStatus) bool {
 	for name = ninja.ResolvePath(s.files.path, name); !status.exists() && name != "/"; name = path.Dir(name) {
-		if s.remoteChanges.removedPaths[name] != nil {
+		if s.remoteChanges.removedPaths[name] {
 			return true
 		}
 	}
@@ -86,9 +85,6 @@ func (s *scan) acceptChangesByJobs() error {
 		if t.run != nil && t.isFinished {
 			a.acceptRecurringChanges(t)
 		}
-	}
-	for _, edge := range s.graph.Edges {
-		a.markPathsConsumedByJobs(edge, s.findLastRun(edge))
 	}
 	// Runs must be saved in the order in which they have added versions.
 	if err := s.saveAcceptedOutputs(); err != nil {

@@ -8,7 +8,7 @@ import (
 	"allstop/internal/language/ninja"
 )
 
-// Edges may remove a directory that an earlier edge has used, or entries of one.
+// Edges may remove a directory that an earlier edge has used.
 
 // directoryChange is what the jobs of a plan may have done to the directory of a version.
 type directoryChange uint8
@@ -16,9 +16,6 @@ type directoryChange uint8
 const (
 	directoryUnchanged directoryChange = iota
 	directoryRemoved
-	// fileRemoved is for the version of a file, and entriesChanged for that of a listing.
-	fileRemoved
-	entriesChanged
 )
 
 func (v pathVersion) isDirectory() bool {
@@ -30,15 +27,9 @@ func (a *attribution) listDirectoryChanges() []directoryChange {
 	changes := make([]directoryChange, len(a.state.versions))
 	for index, version := range a.state.versions {
 		switch {
-		case version.fingerprint == 0:
-		case a.files.statLink(version.path).exists():
-			if isListing(version.path) && !a.matchesVersion(version, fileStatus{}) {
-				changes[index] = entriesChanged
-			}
-		case version.isDirectory():
+		case !version.isDirectory():
+		case !a.files.statLink(version.path).exists():
 			changes[index] = directoryRemoved
-		default:
-			changes[index] = fileRemoved
 		}
 	}
 	if len(changes) == 0 || slices.Max(changes) == directoryUnchanged {
@@ -52,23 +43,11 @@ func (a *attribution) acceptDirectoryChanges(edge *ninja.Edge, run *pb.NinjaRun,
 	previousRun := a.edges[edge.Index].history.run
 	replacements := map[uint32][]pathVersion{}
 	for index := range listVersionIndexes(run) {
-		hasExisted := run != previousRun || int(index) < len(a.versions) && a.versions[index].status.exists()
 		switch name := a.state.versions[index].path; changes[index] {
 		case directoryUnchanged:
 		case directoryRemoved:
-			if hasExisted && a.isRemovedByJob(edge, name) {
+			if hasExisted := run != previousRun || int(index) < len(a.versions) && a.versions[index].status.exists(); hasExisted && a.isRemovedByJob(edge, name) {
 				replacements[index] = nil
-			}
-		case fileRemoved:
-			if hasExisted && a.isRemovedExplicitly(edge, name) {
-				replacements[index] = []pathVersion{{path: name}}
-			}
-		case entriesChanged:
-			if !a.isRemovedExplicitly(edge, name) {
-				continue
-			}
-			if kinds := a.files.readListing(name); !a.files.hasEntryChangedSince(name, kinds, run.InputTimeNs) {
-				replacements[index] = []pathVersion{{path: name, fingerprint: a.hashListing(name, kinds)}}
 			}
 		}
 	}
@@ -91,22 +70,17 @@ func (a *attribution) isRemovedByJob(edge *ninja.Edge, name string) bool {
 // acceptRemovalsByNinja deletes from run, the last of edge, the versions of those directories in the build directory that a later
 // edge may have removed under Ninja. It reports whether there were any.
 func (s *scan) acceptRemovalsByNinja(edge *ninja.Edge, run *pb.NinjaRun) bool {
+	// The time of the parent does not date a removal, since .ninja_lock also sets it. Any time since the last write of the state is possible.
+	removal := fileStatus{kind: kindDirectory, changeTime: s.state.file.status.time + 1}
 	replacements := map[uint32][]pathVersion{}
 	for index := range listVersionIndexes(run) {
 		version, status := s.state.versions[index], s.versions[index].status
-		if version.isDirectory() && !status.exists() && s.files.containsPath(version.path) && s.mayBeRemovedByNinja(edge, version.path) {
+		if version.isDirectory() && !status.exists() && s.files.containsPath(version.path) && s.isChangedByNinja(edge, path.Clean(version.path), removal) {
 			replacements[index] = nil
 		}
 	}
 	s.replaceVersions(run, replacements)
 	return len(replacements) > 0
-}
-
-// mayBeRemovedByNinja reports whether Ninja has run an edge that may have removed the missing path name, which edge has used.
-func (s *scan) mayBeRemovedByNinja(edge *ninja.Edge, name string) bool {
-	// The time of the parent does not date a removal, since .ninja_lock also sets it. Any time since the last write of the state is possible.
-	removal := fileStatus{kind: kindDirectory, changeTime: s.state.file.status.time + 1}
-	return s.isChangedByNinja(edge, path.Clean(name), removal)
 }
 
 // replaceVersions substitutes, in run, each value of replacements for the version whose index is its key.

@@ -33,13 +33,6 @@ func (b *build) relocateRuns() error {
 				versions = append(versions, version)
 			}
 		}
-		for _, names := range [][][]byte{run.TemporaryPaths, run.ConsumedPaths} {
-			for index, name := range names {
-				if rest, isBelow := strings.CutPrefix(string(name), oldRoot+"/"); isBelow {
-					names[index] = []byte(newRoot + "/" + rest)
-				}
-			}
-		}
 		b.state.setVersions(run, versions)
 		run.Directory, relocatedRuns = []byte(b.files.path), append(relocatedRuns, run)
 	}

@@ -66,22 +66,17 @@ func (b *build) listDeclaredPaths() map[string]bool {
 	return isDeclared
 }
 
-// isDeclaredPath reports whether the absolute path name is a depfile or a response file.
-func (b *build) isDeclaredPath(name string) bool {
-	if b.declaredPaths == nil {
-		b.declaredPaths = b.listDeclaredPaths()
-	}
-	return b.declaredPaths[name]
-}
-
 // hashListing returns the fingerprint of the absolute path name, which is a listing with kinds.
 func (b *build) hashListing(name string, kinds listing) uint64 {
 	if kinds == nil {
 		return uint64(kindMissing)
 	}
+	if b.declaredPaths == nil {
+		b.declaredPaths = b.listDeclaredPaths()
+	}
 	fingerprint := uint64(kindDirectory)
 	for _, entry := range slices.Sorted(maps.Keys(kinds)) {
-		if !b.isDeclaredPath(name+entry) && entry != stateDirectory && !strings.HasPrefix(entry, ".ninja_") {
+		if !b.declaredPaths[name+entry] && entry != stateDirectory && !strings.HasPrefix(entry, ".ninja_") {
 			fingerprint = mixHash(fingerprint, xxhash.Sum64String(entry), uint64(kinds[entry]))
 		}
 	}

@@ -49,8 +49,6 @@ type reasonState struct {
 	// repeatedEdges has the edges that must run again after a producer whose output was altered, and isRepeated all of those.
 	repeatedEdges map[*ninja.Edge][]*ninja.Edge
 	isRepeated    map[*ninja.Edge]bool
-	// wasMissing has the temporary paths that were missing at the start of the scan.
-	wasMissing map[string]bool
 }
 
 // computeFingerprint returns a hash of the kind, permissions, size and modification time in status.
@@ -92,9 +90,6 @@ func (s *scan) findAdditionalReason(edge *ninja.Edge, newestInputTime int64) str
 		if source := s.findSourceEditedDuringRun(edge, run); source != nil {
 			return source.Path + changedDuringRun
 		}
-	}
-	if s.lacksConsumedPath(run) {
-		return ""
 	}
 	mayBeShadowed, replacedDirectories := false, map[string]bool{}
 	for index := range listVersionIndexes(run) {
@@ -233,7 +228,7 @@ func (r *scheduler) recordRun(t *task, entry ninja.LogEntry) error {
 	run.InputTimeNs, run.SourceTimeNs, run.ChangedPath = t.run.getInputTime(), t.run.sourceTime, []byte(editedSource)
 	run.HasOriginalOutputs, run.EndTimeNs = true, t.run.endTime.UnixNano()
 	if run.IsObserved {
-		run.TemporaryPaths, run.Directory = r.listTemporaryPaths(t), []byte(r.files.path)
+		run.Directory = []byte(r.files.path)
 	}
 	r.remoteChanges.addRun(t.run)
 	return r.state.appendRuns(run)

@@ -92,7 +92,6 @@ func (b *build) newScan() *scan {
 			}
 		}
 	})
-	s.markPathsConsumedBeforeScan()
 	return s
 }
 
