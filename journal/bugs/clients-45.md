@@ -8,8 +8,8 @@ Ids: clients-45. Tier 1. Status: fixed
 
 **Cause.** `findAdditionalReason` compared the flags, not the values that a local command gets.
 
-**Fix.** A run records the names of the variables. A local script stays up to date if those keep their values and each new one has its inherited value (`ninjabuild/environment.go`). Compilations and edges that ran on the pool still run.
+**Fix.** A run records the names of the variables. A local script stays up to date if those keep their values and each new one has the value that the last run inherited (`ninjabuild/environment.go`). Compilations and edges that ran on the pool still run.
 
 **Test.** `TestEnvFlagWithTheInheritedValueRepeatsNoLocalScript` in `test/ninjaparity`.
 
-**Cost.** The inherited environment is not recorded, so a variable that is first exported and passed in the same build does not run a local script, as under Ninja. A flag that does change a value still runs every edge, including a download, as documented.
+**Cost.** That of [final-9](final-9.md). A flag that does change a value still runs every edge, including a download, as documented.

@@ -8,7 +8,7 @@ Ids: clients-46. Tier 1. Status: fixed
 
 **Cause.** `listObservedPaths` gave a changed command no paths, and the placement did not consider that.
 
-**Fix.** Such an edge is no longer kept on the client as a small rebuild or a short chain. If it runs there for another reason, it inherits the files that its new command names.
+**Fix.** Such an edge is no longer kept on the client as a small rebuild or a short chain. If it runs there for another reason, it inherits the files that its new command names and does not write ([final-13](final-13.md)).
 
 **Test.** `TestChangedCommandKeepsItsUndeclaredInputs` in `test/ninjaparity`.
 

@@ -1,6 +1,6 @@
 # clients-52: an edit during the regeneration of the manifest is never built
 
-Ids: clients-52. Tier 1. Status: partly fixed (open for an in-source build)
+Ids: clients-52. Tier 1. Status: partly fixed (open for an in-source build, and for edits during two consecutive regenerations)
 
 **Found by** an independent model that tested the clients.
 
@@ -12,4 +12,4 @@ Ids: clients-52. Tier 1. Status: partly fixed (open for an in-source build)
 
 **Test.** `TestEditDuringTheRegenerationIsBuilt` and `TestGeneratorThatRewritesItsSourceRunsOncePerBuild` in `test/ninjaparity`. The case `inSource` of the first is expected to fail.
 
-**Cost.** A generator that rewrites a source runs once more, or once in every build if the content is new each time ([files-3](files-3.md)).
+**Cost.** A generator that rewrites a source runs once more ([final-12](final-12.md)). A new input of the manifest is not covered ([final-15](final-15.md)).

@@ -3,6 +3,7 @@
 package ninjaparity_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -66,6 +67,7 @@ func TestMigrationDoesNotRepeatAnEdgeWhoseOutputALaterEdgeHasPatched(t *testing.
 func TestMigrationRepairsAPartialOutputWrittenSoonAfterADependentEdge(t *testing.T) {
 	runCases(t, []mode{withoutPool}, map[string]string{
 		"removedDependent": "rm table program",
+		"restat":           "rm table program; echo '  restat = 1' >> build.ninja",
 		"staleLockFile":    "rm table; touch .ninja_lock",
 	}, func(t *testing.T, p *project, script string) {
 		p.addEdge("table:", "seq 2 > table")
@@ -77,6 +79,9 @@ func TestMigrationRepairsAPartialOutputWrittenSoonAfterADependentEdge(t *testing
 		p.runShell(`cd out; sed -i '/\tprogram\t/s/\t[0-9]*/\t3600000/' .ninja_log; ` + script + "; seq 1 > table")
 		p.writeFile("out/.allstop/state", "# allstop state v2\n")
 		p.requireBuild()
+		if strings.Contains(script, "restat") {
+			knownbug.ExpectFailure(t, "files-26", "1\n2\n", p.readFile("out/program"))
+		}
 		p.requireFile("out/program", "1\n2\n")
 	})
 }
@@ -89,5 +94,19 @@ func TestMigrationRepairsAPartialOutputInTheSourceDirectory(t *testing.T) {
 		p.runShell("seq 1 > table; touch -d '1 minute' table; " + setStateVersion2)
 		p.requireBuild()
 		knownbug.ExpectFailure(t, "files-16", "1\n2\n", p.readFile("table"))
+	})
+}
+
+// A log of version 5 has the time of the newest input for such an edge. The test gives the edge a duration of an hour.
+func TestMigrationKeepsAnEditAfterARestatPatchWithoutAnOutputFile(t *testing.T) {
+	runInModes(t, []mode{withoutPool}, func(_ *testing.T, p *project) {
+		p.addEdge("unpacked first:", "echo original > first && echo original > second && touch unpacked")
+		p.addEdge("patched: unpacked", "sleep 0.05 && sed -i s/original/patched/ first", "restat = 1")
+		p.runNinja()
+		p.runShell(`sed -i '/\tpatched\t/s/\t[0-9]*/\t3600000/' out/.ninja_log`)
+		p.writeFile("out/second", "edited\n")
+		p.writeFile("out/.allstop/state", "# allstop state v2\n")
+		p.requireBuild()
+		p.requireFile("out/second", "edited\n")
 	})
 }

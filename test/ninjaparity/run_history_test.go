@@ -91,3 +91,64 @@ func TestCopiedCheckoutWatchesItsOwnFiles(t *testing.T) {
 		p.requireNoWork()
 	})
 }
+
+func TestEnvFlagWithANewInheritedValueRepeatsALocalScript(t *testing.T) {
+	runCases(t, []mode{withoutPool}, map[string][]string{"unset": nil, "otherValue": {"VALUE=1"}}, func(_ *testing.T, p *project, environment []string) {
+		p.addEdge("version:", "echo $VALUE > version")
+		p.environment = environment
+		p.requireBuild()
+		p.environment = []string{"VALUE=2"}
+		p.requireBuild("--env", "VALUE=2")
+		p.requireFile("out/version", "2\n")
+	})
+}
+
+func TestGeneratorThatRewritesItsSourceCausesOneFurtherRegeneration(t *testing.T) {
+	runInModes(t, []mode{withoutPool}, func(_ *testing.T, p *project) {
+		p.addEdge("build.ninja: ../counter", "echo >> ../counter && touch build.ninja", "generator = 1")
+		p.writeFile("counter", "")
+		for range 4 {
+			p.requireBuild("build.ninja")
+		}
+		p.requireFile("counter", "\n\n")
+	})
+}
+
+func TestChangedCommandThatWritesAnInheritedInputCausesOneFurtherBuild(t *testing.T) {
+	runInModes(t, []mode{withPool}, func(_ *testing.T, p *project) {
+		p.addProgramWithLinkerScript()
+		p.requireBuild("--label", "os=linux")
+		p.writeFile("prepare.sh", "sleep 0.05; echo 'limit = 2;' > ../memory.ld")
+		p.editManifest("cc $in -o", "sh ../prepare.sh && cc $in -o")
+		p.requireBuild()
+		p.requireBuild()
+		p.requireNoWork()
+		p.requireProgramOutput("new")
+	})
+}
+
+func TestEditOfANewManifestInputDuringTheRegenerationIsBuilt(t *testing.T) {
+	runInModes(t, []mode{withoutPool}, func(t *testing.T, p *project) {
+		p.addEdge("build.ninja: ../first", "cp ../second value && "+waitAtGate+" && cp ../next.ninja build.ninja", "generator = 1")
+		p.runShell(`sed 's|run ../first|& ../second|' out/build.ninja > next.ninja; touch first; echo old > second`)
+		p.buildWithEdit("echo new > second", "build.ninja")
+		p.requireBuild("build.ninja")
+		knownbug.ExpectFailure(t, "final-15", "new\n", p.readFile("out/value"))
+	})
+}
+
+func TestNewHeaderInACopiedCheckoutWithACompilerWrapperHidesAnother(t *testing.T) {
+	runInModes(t, []mode{withoutPool}, func(t *testing.T, p *project) {
+		p.writeFile("second/lib/settings.h", "#define VALUE \"old\"\n")
+		p.writeFile("launcher.sh", `shift; cc -I../first "$@"`)
+		p.addProgramWithCompiler("sh ../launcher.sh cc -I../second")
+		p.requireBuild()
+		p.runShell("cp -a . ../copy")
+		p.directory = p.getPath("../copy")
+		p.requireBuild()
+		p.requireProgramOutput("old")
+		p.writeFile("first/lib/settings.h", "#define VALUE \"new\"\n")
+		p.requireBuild()
+		knownbug.ExpectFailure(t, "final-16", "new", p.runShell("out/app"))
+	})
+}

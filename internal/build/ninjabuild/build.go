@@ -79,7 +79,9 @@ type build struct {
 	// environment is that of local commands, and environmentHash covers Options.Env.
 	environment     []string
 	environmentHash uint64
-	summary         Summary
+	// variableHashes is parallel to environment.
+	variableHashes []uint32
+	summary        Summary
 	// targetsHash covers the resolved targets. It is 0 while the manifest is brought up to date.
 	targetsHash uint64
 
@@ -130,6 +132,9 @@ func newBuild(options Options, executor Executor) (b *build, err error) {
 		b.environment = keyvalue.SetEntries(b.environment, assignment)
 	}
 	b.environmentHash = hashVariables(b.Env)
+	for _, assignment := range b.environment {
+		b.variableHashes = append(b.variableHashes, hashAssignment(assignment))
+	}
 	if b.printer, err = newStatusPrinter(&b.Options); err != nil {
 		return nil, err
 	}

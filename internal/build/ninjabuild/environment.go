@@ -22,6 +22,9 @@ func hashVariables(variables map[string]string) (hash uint64) {
 	return hash
 }
 
+// hashAssignment returns the element of pb.NinjaRun.VariableHashes for assignment, which is NAME=value.
+func hashAssignment(assignment string) uint32 { return uint32(xxhash.Sum64String(assignment)) }
+
 // recordEnvironment sets the fields of run that describe Options.Env.
 func (b *build) recordEnvironment(run *pb.NinjaRun) {
 	run.EnvironmentHash, run.EnvironmentNames = b.environmentHash, nil
@@ -49,7 +52,7 @@ func (s *scan) acceptEnvironment(edge *ninja.Edge, run *pb.NinjaRun) bool {
 	}
 	for name, value := range s.Env {
 		_, isRecorded := variables[name]
-		if inherited, isSet := os.LookupEnv(name); !isRecorded && (!isSet || inherited != value) {
+		if !isRecorded && !slices.Contains(run.VariableHashes, hashAssignment(name+"="+value)) {
 			return false
 		}
 	}

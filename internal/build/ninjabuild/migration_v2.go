@@ -81,11 +81,16 @@ func (s *scan) isChangedByLoggedEdge(output string) bool {
 
 // isAfterLoggedRun reports whether there is evidence that a write at timeNs is that of a later build than entry, the last of edge.
 func (s *scan) isAfterLoggedRun(edge *ninja.Edge, entry ninja.LogEntry, timeNs int64) bool {
+	if s.logs.build.Version == ninja.OldestLogVersion && edge.IsRestat() {
+		// entry.TimeNs may be the time of an input, and the output may never have existed.
+		return false
+	}
 	if killedBuildTime := readBirthTime(s.files.descriptor, path.Join(s.graph.LogDirectory, clockName)); entry.TimeNs < killedBuildTime && killedBuildTime <= timeNs {
 		return true
 	}
-	// This version logs the time of an output, so that has existed and been removed.
-	return s.logs.build.Version == ninja.OldestLogVersion && entry.TimeNs < timeNs && !s.files.statFile(edge.GetName()).exists()
+	// For a local command, this version logs the time of an output, so that has existed and been removed.
+	return s.logs.build.Version == ninja.OldestLogVersion && !s.state.runs[edge.GetName()].GetIsObserved() &&
+		entry.TimeNs < timeNs && !s.files.statFile(edge.GetName()).exists()
 }
 
 // hasSuspectRunV2 reports whether the run of entry used the pool, or followed an edit during the run before, after which a second edit was ignored.

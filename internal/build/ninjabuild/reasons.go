@@ -229,6 +229,8 @@ func (r *scheduler) recordRun(t *task, entry ninja.LogEntry) error {
 	run.HasOriginalOutputs, run.EndTimeNs = true, t.run.endTime.UnixNano()
 	if run.IsObserved {
 		run.Directory = []byte(r.files.path)
+	} else if len(t.run.discovered) == 0 {
+		run.VariableHashes = r.variableHashes
 	}
 	r.remoteChanges.addRun(t.run)
 	return r.state.appendRuns(run)

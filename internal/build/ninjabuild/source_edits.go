@@ -113,6 +113,10 @@ func (d *directory) isReplacedSince(name string, timeNs int64, cache map[string]
 
 // selectEditedSource returns the first of the edited inputs of run that neither an edge nor the command itself creates, or "".
 func (s *scan) selectEditedSource(run *jobRun) string {
+	if run.repeatsChangedRun() && run.job.Edge.HasVariable("generator") {
+		// A recurring change counts as the generator's own, whatever the content. Otherwise every build would regenerate the manifest.
+		return ""
+	}
 	for _, name := range run.editedInputs {
 		isCreatedInput := slices.ContainsFunc(run.outputs, func(output *pb.NinjaOutput) bool { return string(output.Path) == name })
 		isInOutput := slices.ContainsFunc(run.job.Outputs, func(output string) bool {

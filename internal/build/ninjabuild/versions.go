@@ -61,6 +61,10 @@ func (c *versionCache) listVersions(files *directory, run *jobRun) (versions []p
 			if isListing(name) {
 				continue
 			}
+			if previous, isKnown := run.inputVersions[name]; run.hasChangedCommand && isKnown && previous.status.getIdentity() != files.statFile(name).getIdentity() {
+				// The new command may write name in every run. If the change is an edit, findEditedInputs makes the edge out of date.
+				continue
+			}
 			if c.statLink(files, name, run).exists() {
 				versions = append(versions, c.readVersion(files, name, run))
 			} else {
