@@ -145,6 +145,7 @@ func (e *LocalExecutor) runOnConsole(ctx context.Context, argv []string, onStart
 	command := exec.CommandContext(ctx, argv[0], argv[1:]...)
 	command.Dir, command.Env, command.Stdin, command.Stdout, command.Stderr = e.plan.Directory, e.plan.Environment, e.Stdin, e.Stdout, e.Stderr
 	command.Cancel = nil
+	defer processgroup.CatchInterrupts()()
 	err := command.Start()
 	if onStart(); err == nil {
 		err = command.Wait()

@@ -360,6 +360,9 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 		err = poolsession.NewFallbackError("it left a process or a temporary file on %s, which a later test may need", call.Node)
 	case hasFailedWithNetwork:
 		err = poolsession.NewFallbackError("it failed on %s, whose network it used", call.Node)
+	case run.TimedOut && r.test.TimeoutSignal != 0 && len(verification.Changes) > 0:
+		// A node sends only SIGKILL, so the test could not undo its changes.
+		err = poolsession.NewFallbackError("it timed out on %s, and was killed before it could clean up its files", call.Node)
 	case r.dependsOnLocalTest() && r.hasFailed(run):
 		err = poolsession.NewFallbackError("it failed on %s, which may lack what a fixture or an earlier test has left here", call.Node)
 	case verification.HasLeftState && !verification.UsedNetwork && !r.hasFailed(run):

@@ -68,7 +68,7 @@ type Test struct {
 	HasSeparateGroupLeader bool
 	// LeadsSession is set if the test runs in a new session on this machine, as under meson test.
 	LeadsSession bool
-	// TimeoutSignal, unless 0, precedes SIGKILL when the test times out on this machine.
+	// TimeoutSignal, unless 0, precedes SIGKILL when the test times out or is interrupted on this machine.
 	TimeoutSignal syscall.Signal
 	// HasDependents is set if a later test may rely on the processes or temporary files that this one leaves.
 	HasDependents bool

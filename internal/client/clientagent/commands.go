@@ -99,9 +99,14 @@ func (a *Agent) RunCommandUntil(ctx context.Context, call *Call, process command
 		return result, err
 	}
 	defer context.AfterFunc(ctx, local.process.KillProcesses)()
+	stopCatchingInterrupts := func() {}
+	if process.IsConsole {
+		stopCatchingInterrupts = processgroup.CatchInterrupts()
+	}
 	err = local.process.StartProcess(ctx, process)
 	result.HasStarted = err == nil
 	result.TimedOut = a.waitForCommand(ctx, local.process, expired, process.TimeoutSignal)
+	stopCatchingInterrupts()
 	local.process.SaveCrashes()
 	if result.Exit = local.process.GetExit(); result.TimedOut {
 		result.Code = cmp.Or(result.Code, command.KilledExitCode)
@@ -185,12 +190,12 @@ func (a *Agent) interruptCommands() {
 	processes := a.calls.listCommands()
 	a.config.Commands.ThawCommands()
 	for _, process := range processes {
-		process.SignalProcesses(signal)
+		process.SignalProcesses(process.SelectEndSignal(signal))
 	}
 	deadline := time.Now().Add(processgroup.CleanupTimeout)
 	for _, process := range processes {
 		isDone := waitForExit(process, time.Until(deadline))
-		for !isDone && signal == syscall.SIGINT && process.HasFirstProcess() {
+		for !isDone && process.SelectEndSignal(signal) == syscall.SIGINT && process.HasFirstProcess() {
 			// Job control may have stopped a process that has used the terminal.
 			process.SignalProcesses(processgroup.ContinueSignal)
 			isDone = waitForExit(process, processgroup.CleanupTimeout)

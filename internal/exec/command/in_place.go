@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"context"
 	"syscall"
 )
@@ -25,6 +26,13 @@ func (c *Command) SignalProcesses(signal syscall.Signal) {
 	case c.signals <- signal:
 	default:
 	}
+}
+
+// SelectEndSignal returns the signal for the command after an interrupt: Process.TimeoutSignal, or interruptSignal if that is 0.
+func (c *Command) SelectEndSignal(interruptSignal syscall.Signal) syscall.Signal {
+	c.group.runner.mutex.Lock()
+	defer c.group.runner.mutex.Unlock()
+	return cmp.Or(c.process.TimeoutSignal, interruptSignal)
 }
 
 // HasFirstProcess reports whether the first process of an in-place command has started and still exists.

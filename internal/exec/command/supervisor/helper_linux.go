@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -22,6 +23,8 @@ type helper struct {
 	nullDevice *os.File
 	// hasDaemons is set once an in-place command has ended and left processes, which must outlive the supervisor.
 	hasDaemons bool
+	// isTerminating is set once the current command has been sent PrepareRequest.TimeoutSignal.
+	isTerminating atomic.Bool
 	// cgroupDirectory is nil with the signal freezer.
 	cgroupDirectory *os.File
 	// launcher is the thread that forks the next command, and launcherReady delivers the result of its setup.
@@ -122,6 +125,7 @@ func (h *helper) serveRequests() {
 			close(current.killed)
 			<-current.done
 			current = nil
+			h.isTerminating.Store(false)
 		}
 	}
 	defer endJob()
@@ -134,6 +138,9 @@ func (h *helper) serveRequests() {
 		case request.Signal != 0:
 			// A signal request can follow the request that has killed the job.
 			if current != nil {
+				if request.Signal == current.request.TimeoutSignal {
+					h.isTerminating.Store(true)
+				}
 				current.signalProcessGroup(request.Signal)
 			}
 		case request.Prepare != nil:

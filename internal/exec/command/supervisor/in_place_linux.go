@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"os"
 	"os/signal"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"allstop/internal/exec/command/kernel"
 )
+
+// childPollInterval is the time between two checks whether a terminating command still has a process.
+const childPollInterval = 10 * time.Millisecond
 
 // handleInterruptions catches the signals that Ninja handles. Commands then start with the default
 // actions for them, and the supervisor survives them until its socket closes.
@@ -29,12 +33,19 @@ func (j *job) prepareTracing() {
 }
 
 // awaitInPlaceEnd returns once the job has ended or been killed. It enforces no limit. Processes
-// that outlive the first one keep running, unless the job is a session.
+// that outlive the first one keep running, unless the job is a session or isTerminating is set.
 func (j *job) awaitInPlaceEnd() Reply {
 	select {
 	case reply := <-j.finished:
 		if j.request.Session != nil {
 			return j.killDescendants(&reply)
+		}
+		for j.isTerminating.Load() && hasChildren() {
+			select {
+			case <-j.killed:
+				return j.killDescendants(&reply)
+			case <-time.After(childPollInterval):
+			}
 		}
 		reply.HasDaemons = hasChildren()
 		j.hasDaemons = reply.HasDaemons

@@ -53,6 +53,9 @@ type PrepareRequest struct {
 	HasSeparateGroupLeader, LeadsSession, DropsCapabilities bool
 	// HostName is as in command.Process.
 	HostName string
+	// TimeoutSignal is as in command.Process. After a Request with that signal, an in-place command
+	// lasts until all of its processes have exited, or the agent kills them.
+	TimeoutSignal unix.Signal
 	// IsObserved requests the interception of all calls that name a path.
 	IsObserved bool
 	// Session is nil for a command of a build.
