@@ -4,8 +4,10 @@ package ninjapool_test
 
 import (
 	"os"
+	"os/signal"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -46,4 +48,29 @@ func TestConsoleCommandSurvivesInterrupts(t *testing.T) {
 
 func TestConsoleCommandSurvivesTerminationOfTheBuild(t *testing.T) {
 	knownbug.AllowFailure(t, "clients-57", true, signalConsoleBuild(t, syscall.SIGTERM, false))
+}
+
+func TestRepeatedInterruptEndsTheClientAfterTheConsoleCommand(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, harness.BorrowCluster(t), `build console: run
+  script = touch started; until test -e signalled; do sleep 0.1; done; exit 1
+  pool = console
+build other: run
+  script = trap 'touch signalled' INT; until test -e started; do sleep 0.1; done; for i in $$(seq 600); do test $$i != 1 || : >ready; sleep 0.1; done; touch finished
+  generator = 1
+`, nil)
+	// If this process ignores SIGINT, as a background job does, the client would inherit that. A handler makes it start with the default action.
+	interrupts := make(chan os.Signal, 1)
+	signal.Notify(interrupts, os.Interrupt)
+	running := p.startNinja()
+	signal.Stop(interrupts)
+	harness.WaitUntil(t, "both commands run", func() bool { _, err := os.Stat(p.getPath("out/ready")); return err == nil })
+	go func() {
+		// Signal fails once Wait has returned.
+		for running.command.Process.Signal(os.Interrupt) == nil {
+			time.Sleep(200 * time.Millisecond)
+		}
+	}()
+	require.Error(t, running.command.Wait())
+	require.NoFileExists(t, p.getPath("out/finished"))
 }

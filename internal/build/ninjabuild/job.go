@@ -3,7 +3,6 @@ package ninjabuild
 import (
 	"context"
 	"os"
-	"os/signal"
 	"slices"
 	"time"
 
@@ -164,12 +163,6 @@ func (r *scheduler) startJob(t *task) error {
 	}
 	r.activeCount++
 	go func() {
-		if job.UsesConsole {
-			// An interactive command may handle any number of Ctrl-C, so as under Ninja a second one must not end this process.
-			interrupts := make(chan os.Signal, 1)
-			signal.Notify(interrupts, os.Interrupt)
-			defer signal.Stop(interrupts)
-		}
 		r.versions.readKnownInputs(r.files, run)
 		run.result, run.err = r.executor.RunJob(r.jobContext, job)
 		if run.endTime = time.Now(); run.err == nil && run.result.ExitCode == exitInterrupted {
