@@ -1,0 +1,15 @@
+# signals-6: the partial output of a failed generator edge without inputs counted as up to date
+
+Ids: signals-6. Tier 1. Status: fixed
+
+**Found by** an independent model that tested interrupts and timeouts.
+
+**Symptom** An edge with `generator = 1` had inputs only in its depfile. Its command rewrote the output, emptied that list and failed. The next build succeeded, and left the partial output.
+
+**Cause** `invalidateEntries` logs the hash 0 and the time 0 before a command starts. The hash of a generator is ignored, and the time matters only if the edge has an input.
+
+**Fix** Allstop's scan treats that entry as out of date for any edge. Ninja's own scan still accepts such an output, as it does after a failure under Ninja: no log entry can change that.
+
+**Test** `TestFailedGeneratorWithoutInputsRunsAgain` in `test/ninjapool`.
+
+**Cost** None.
