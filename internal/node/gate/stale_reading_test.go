@@ -201,3 +201,58 @@ func TestLateResumeAddsNoDelay(t *testing.T) {
 	})
 	knownbug.ExpectFailure(t, "stops-18", Open, phase)
 }
+
+// sendTwoLateResumes sends two resumes that arrive interval apart, each 300 ms late and after a stop.
+// If hasAnswer is set, a timely directive follows the first. It returns the phase after the second.
+func sendTwoLateResumes(t *testing.T, interval time.Duration, hasAnswer bool) (phase Phase) {
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		sendDirectives := func(epochNumber ids.Epoch, delay time.Duration, modes ...pb.Mode) {
+			for _, mode := range modes {
+				f.sequence, f.directiveDelay = f.sequence+1, delay
+				f.gate.ApplyDirective(1, &pb.Directive{Sequence: f.sequence, Mode: mode, Epoch: epochNumber}, false, time.Now())
+			}
+		}
+		sendDirectives(1, 300*time.Millisecond, pb.Mode_MODE_STOP, pb.Mode_MODE_RUN)
+		require.True(t, f.lastStatus.NeedsClockReading)
+		if hasAnswer {
+			sendDirectives(1, 0, pb.Mode_MODE_RUN)
+			require.Equal(t, Open, f.gate.phase)
+		}
+		sendDirectives(2, 300*time.Millisecond, pb.Mode_MODE_STOP)
+		f.passTime(interval)
+		sendDirectives(2, 300*time.Millisecond, pb.Mode_MODE_RUN)
+		require.Equal(t, f.sequence, f.lastStatus.Sequence)
+		phase = f.gate.phase
+	})
+	return phase
+}
+
+func TestResumeAfterAShortStopAnswersARequestForAReading(t *testing.T) {
+	require.Equal(t, Open, sendTwoLateResumes(t, 400*time.Millisecond, false))
+	require.Equal(t, Closed, sendTwoLateResumes(t, 299*time.Millisecond, false), "the resume was sent before the request")
+	require.Equal(t, Closed, sendTwoLateResumes(t, 400*time.Millisecond, true), "the request had already been answered")
+}
+
+func TestResumeAfterALongStopIsNotDeferredAgain(t *testing.T) {
+	knownbug.ExpectFailure(t, "stops-23", Open, sendTwoLateResumes(t, deferralTimeout, false))
+}
+
+func TestSleepFromALaggingReadingEndsAtItsDeadline(t *testing.T) {
+	const deadline, lag = 3 * time.Second, 400 * time.Millisecond
+	var wakeupReading time.Duration
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		clock := f.gate.config.Clock
+		f.passTime(time.Millisecond)
+		f.sendLateDirectives(1, pb.Mode_MODE_STOP)
+		f.directiveDelay, f.sustainedDelay = lag, lag
+		f.gate.ApplyDirective(1, &pb.Directive{Sequence: f.sequence + 1, Mode: pb.Mode_MODE_RUN, Epoch: 1, ClockNs: clock.ReadNs()}, false, time.Now())
+		require.Equal(t, Open, f.gate.phase)
+		startNs := clock.ReadNs()
+		clock.SetAlarmAfter(startNs, int64(deadline)-startNs, func() { wakeupReading = time.Duration(clock.ReadNs()) })
+		f.directiveDelay, f.hasThreads = 0, true
+		f.gate.ApplyDirective(1, &pb.Directive{Sequence: f.sequence + 2, Mode: pb.Mode_MODE_RUN, Epoch: 1, ClockNs: startNs + int64(lag)}, false, time.Now())
+		f.passTime(time.Minute)
+		require.GreaterOrEqual(t, wakeupReading, deadline)
+	})
+	knownbug.ExpectFailure(t, "stops-24", deadline, wakeupReading)
+}
