@@ -2,6 +2,7 @@ package userfiles
 
 import (
 	"os"
+	"path/filepath"
 
 	"allstop/internal/store/workspace"
 )
@@ -26,9 +27,17 @@ func (r excludedTreeRules) findLinkAccess(link *pathNode) *directoryAccess {
 		return nil
 	}
 	rules := r.readRules(link.parent)
-	// Most links lead to a file and match no rule, so that addLinkAliases need not resolve them.
-	if info, err := os.Stat(link.path); err == nil && !info.IsDir() && !rules.ExcludesPath(link.path, false) {
-		return nil
+	if info, err := os.Stat(link.path); err == nil && !rules.ExcludesPath(link.path, info.IsDir()) {
+		// Most links lead to a file and match no rule, so that addLinkAliases need not resolve them.
+		if !info.IsDir() {
+			return nil
+		}
+		// In an alias, such rules would only override the negations for the own path of the target.
+		if targetPath, err := filepath.EvalSymlinks(link.path); err == nil {
+			if rules = rules.RemoveInheritedRules(link.path, targetPath); rules.IsEmpty() {
+				return nil
+			}
+		}
 	}
 	// maxAliasCount applies to all spellings but the first.
 	return &directoryAccess{spellings: []spelling{{reason: ignoredReason}, {exclusions: rules}}, isPrivateName: func(string) bool { return false }}

@@ -3,6 +3,7 @@ package userfiles
 import (
 	"os"
 	"runtime"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -214,4 +215,89 @@ func TestCheckoutInAnExcludedTreeWithRulesDoesNotExcludeTheProject(t *testing.T)
 		"shared/.allstopignore": "*.csv\n", "shared/other/.allstopignore": "*.h\n", "shared/other/upstream": "-> ../../project",
 	})
 	knownbug.ExpectFailure(t, "files-40", true, server.CanSendFile(directory+"/project/a.h"))
+}
+
+func TestListedLinkOfAnExcludedTreeAboveTheEntryLimitExcludesItsTarget(t *testing.T) {
+	for rules, expected := range map[string]bool{"/link.h\n": false, "/other.h\n": true} {
+		require.Equal(t, expected, canSendAfterLimitedScan(t, map[string]string{
+			"project/vendor/.allstopignore": "/sdk\n", "project/vendor/sdk": "-> ../../sdk", "sdk/.allstopignore": rules, "sdk/link.h": "-> ../project/a.h",
+		}), rules)
+	}
+}
+
+// canSendWithLocalLinks reports whether the file name can be sent if rules apply to a project whose directory local has links to directories.
+func canSendWithLocalLinks(t *testing.T, rules, name string) bool {
+	directory := t.TempDir()
+	writeTree(t, directory, map[string]string{
+		"project/.allstopignore": rules, "project/main.c": "", "project/addon/config.h": "", "project/local/addon": "-> ../addon",
+		"project/local/sdk": "-> ../../project-sdk", "project-sdk/libsdk.a": "", "project-sdk/link.h": "-> ../project/addon/config.h",
+	})
+	server := NewServer(Config{Roots: []string{directory + "/project"}})
+	_, err := server.BeginJob(JobConfig{Directory: directory + "/project", Arguments: []string{"cc", directory + "/" + name}}).EncodeHints()
+	require.NoError(t, err)
+	require.True(t, server.CanSendFile(directory+"/project/main.c"))
+	return server.CanSendFile(directory + "/" + name)
+}
+
+func TestLinkInAnExcludedDirectoryDoesNotOverrideANegation(t *testing.T) {
+	for rules, expected := range map[string]bool{
+		"config.h\n!/addon/config.h":                        true,
+		"config.h":                                          false,
+		"config.h\n!/local/addon/config.h":                  false,
+		"config.h\n!/addon/config.h\n/local/addon/config.h": false,
+		"**/config.h\n!/addon/config.h":                     true,
+		"**/local/addon/config.h":                           false,
+		"**/addon/config.h":                                 false,
+		"addon\n!/addon":                                    false,
+	} {
+		require.Equal(t, expected, canSendWithLocalLinks(t, "local/\n"+rules, "project/addon/config.h"), rules)
+	}
+}
+
+func TestExclusionOfADirectoryKeepsRulesBelowItsExternalLinks(t *testing.T) {
+	for _, directoryRule := range []string{"", "/local/"} {
+		for rule, name := range map[string]string{"libsdk.a": "project-sdk/libsdk.a", "/local/sdk/link.h": "project/addon/config.h"} {
+			require.False(t, canSendWithLocalLinks(t, rule+"\n"+directoryRule, name), "%s and %s", rule, directoryRule)
+		}
+	}
+}
+
+func TestLinkInAnExcludedDirectoryDoesNotExcludeAnExternalLibrary(t *testing.T) {
+	require.True(t, canSendWithLocalLinks(t, "/local/\n", "project-sdk/libsdk.a"))
+	knownbug.ExpectFailure(t, "files-49", true, canSendWithLocalLinks(t, "/local/\n*.a\n", "project-sdk/libsdk.a"))
+}
+
+func TestUnlistableDirectoryBehindAnExcludedDirectoryDoesNotWithholdTheProject(t *testing.T) {
+	directory := t.TempDir()
+	writeTree(t, directory, map[string]string{
+		"project/.allstopignore": "/data/\n", "project/a.h": "", "project/data/shared": "-> ../../shared", "shared/volume/a.csv": "",
+	})
+	removeReadPermission(t, directory+"/shared/volume")
+	knownbug.ExpectFailure(t, "files-52", true, NewServer(Config{Roots: []string{directory + "/project"}}).CanSendFile(directory+"/project/a.h"))
+}
+
+func TestLinkInAnExcludedDirectoryAddsNoAliasForInheritedRules(t *testing.T) {
+	directory := t.TempDir()
+	writeTree(t, directory, map[string]string{
+		".allstopignore": "node_modules/\n*.log\n/output/\n**/cache/*.tmp\n", "node_modules/a/index.js": "", "node_modules/b/a": "-> ../a",
+	})
+	server := NewServer(Config{Roots: []string{directory}})
+	require.False(t, server.CanSendFile(directory+"/node_modules/a/index.js"))
+	require.Zero(t, server.linkScan.getAliasVersion())
+}
+
+func TestScanCostOfAnExcludedDirectoryIsIndependentOfTheRuleCount(t *testing.T) {
+	countAllocations := func(ruleCount int) float64 {
+		directory, tree := t.TempDir(), map[string]string{".allstopignore": "node_modules/\n", "node_modules/a/index.js": ""}
+		for index := range ruleCount {
+			tree[".allstopignore"] += "**/cache" + strconv.Itoa(index) + "/*.tmp\n"
+		}
+		for index := range 200 {
+			tree["node_modules/"+strconv.Itoa(index)] = "-> a"
+		}
+		writeTree(t, directory, tree)
+		server := NewServer(Config{Roots: []string{directory}})
+		return testing.AllocsPerRun(1, func() { server.refreshAliases(readClock()) })
+	}
+	knownbug.ExpectFailure(t, "files-50", true, countAllocations(300) < 2*countAllocations(1))
 }

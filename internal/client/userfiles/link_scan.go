@@ -18,8 +18,8 @@ type linkScan struct {
 	scanner   *workspace.IgnoreScanner
 	// err is nil unless the last scan was incomplete. Any file may then be the target of an excluded link.
 	err atomic.Pointer[error]
-	// directories is nil, or IgnoreScan.Directories of the last scan.
-	directories atomic.Pointer[[]string]
+	// directories is the set of IgnoreScan.Directories of all scans, since only one scan enters an excluded tree.
+	directories sync.Map
 
 	// aliasMutex serializes the changes of pathNode.alias, which aliasVersion counts. No other lock is taken after it.
 	aliasMutex   sync.Mutex
@@ -67,7 +67,9 @@ func (s *Server) refreshAliases(notBefore monotonicTime) {
 	}
 	s.linkScan.startTime = readClock()
 	scan := s.linkScan.scanner.ScanRoots()
-	s.linkScan.directories.Store(new(scan.Directories))
+	for _, directory := range scan.Directories {
+		s.linkScan.directories.LoadOrStore(directory, nil)
+	}
 	if scan.ReachesIgnoreFile() {
 		s.hasFoundRules.Store(true)
 	}

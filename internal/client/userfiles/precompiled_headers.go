@@ -76,13 +76,13 @@ func (s *Server) resolveEmbeddedPath(text string) (paths, unresolvedNames []stri
 	return paths, unresolvedNames
 }
 
-// findScannedFiles returns the files in the directories of the last scan whose names are in the set baseNames.
+// findScannedFiles returns the files in the directories of all scans whose names are in the set baseNames.
 func (s *Server) findScannedFiles(baseNames map[string]bool) (paths []string) {
-	directories := s.linkScan.directories.Load()
-	if directories == nil || len(baseNames) == 0 {
+	if len(baseNames) == 0 {
 		return nil
 	}
-	for _, directory := range *directories {
+	for key := range s.linkScan.directories.Range {
+		directory := key.(string)
 		entries, _ := os.ReadDir(directory) // The scan reports a directory that cannot be listed.
 		for _, entry := range entries {
 			if baseNames[entry.Name()] && isRegularFile(directory+"/"+entry.Name()) {

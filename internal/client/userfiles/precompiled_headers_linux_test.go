@@ -33,3 +33,19 @@ func TestPublicPrecompiledHeaderIsSent(t *testing.T) {
 func TestPrecompiledPathOfAnExcludedFileThatAlsoNamesABuildFileWithholdsTheCopy(t *testing.T) {
 	knownbug.ExpectFailure(t, "files-43", false, canSendPrecompiledHeader(t, "version.h"))
 }
+
+func TestHeaderPrecompiledInATreeThatIsSearchedOnceIsWithheld(t *testing.T) {
+	directory := t.TempDir()
+	server := startWithExcludedLink(t, directory, map[string]string{
+		"shared/.allstopignore": "/key.h\n", "shared/key.h": "", "project/all.h.gch": "gpch\x00key.h\x00", "project/a.h.gch": "gpch\x00a.h\x00",
+	})
+	server.refreshAliases(readClock())
+	assert.True(t, server.CanSendFile(directory+"/project/a.h.gch"))
+	assert.False(t, server.CanSendFile(directory+"/project/all.h.gch"))
+}
+
+func TestBinaryFieldWithTheBaseNameOfAnExcludedFileDoesNotWithholdAClangHeader(t *testing.T) {
+	directory := t.TempDir()
+	writeTree(t, directory, map[string]string{".allstopignore": "/unused/\n", "unused/0": "", "all.h.pch": "CPCH\x00@/0\x00"})
+	knownbug.ExpectFailure(t, "files-51", true, NewServer(Config{Roots: []string{directory}}).CanSendFile(directory+"/all.h.pch"))
+}

@@ -51,3 +51,8 @@ func TestStalledMountInAnExcludedTreeDoesNotBlockTheScan(t *testing.T) {
 func TestStalledMountInAnExcludedTreeWithRulesDoesNotBlockTheScan(t *testing.T) {
 	knownbug.ExpectFailure(t, "files-38", true, canStartWithStalledMount(t, map[string]string{"shared/.allstopignore": "*.csv\n"}, time.Second))
 }
+
+func TestStalledMountBehindAnExcludedDirectoryDoesNotBlockTheScan(t *testing.T) {
+	tree := map[string]string{"project/.allstopignore": "/shared\n/data/\n", "project/data/shared": "-> ../../shared"}
+	knownbug.ExpectFailure(t, "files-48", true, canStartWithStalledMount(t, tree, time.Second))
+}

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"strings"
 	"syscall"
@@ -62,12 +61,17 @@ func (e Exclusions) IsEmpty() bool { return len(e.rules) == 0 && len(e.mergedRul
 // MergeRules returns exclusions of all that e or other excludes, and whether other has a rule list that e lacks.
 func (e Exclusions) MergeRules(other Exclusions) (merged Exclusions, isChanged bool) {
 	for _, rules := range append(slices.Clip(other.mergedRules), other.rules) {
-		isEqual := func(existing []ignoreRule) bool { return reflect.DeepEqual(existing, rules) }
+		isEqual := func(existing []ignoreRule) bool { return slices.EqualFunc(existing, rules, isSameRule) }
 		if len(rules) > 0 && !isEqual(e.rules) && !slices.ContainsFunc(e.mergedRules, isEqual) {
 			e.mergedRules, isChanged = append(slices.Clip(e.mergedRules), rules), true
 		}
 	}
 	return e, isChanged
+}
+
+func isSameRule(a, b ignoreRule) bool {
+	return *a.ignoreFile == *b.ignoreFile && a.isAnchored == b.isAnchored && a.isNegated == b.isNegated &&
+		a.isDirectoryOnly == b.isDirectoryOnly && a.admitsCredential == b.admitsCredential && slices.Equal(a.pattern, b.pattern)
 }
 
 // CountRuleLists returns the number of rule lists that MergeRules has added.
@@ -109,6 +113,22 @@ func (e Exclusions) RemoveTreeWildcards(directory string) Exclusions {
 			})
 		})
 	})
+}
+
+// RemoveInheritedRules returns e without the rules that match below linkPath only what they also match below its target targetPath.
+func (e Exclusions) RemoveInheritedRules(linkPath, targetPath string) Exclusions {
+	linkPrefix, targetPrefix := linkPath+"/", targetPath+"/"
+	isInherited := func(rule ignoreRule) bool {
+		coversTarget := !rule.isNegated && strings.HasPrefix(targetPrefix, rule.prefix)
+		if !rule.isAnchored {
+			return coversTarget
+		}
+		// A suffix does not depend on linkPath if a leading "**/" has matched all of that path.
+		return !slices.ContainsFunc(rule.pattern.listSuffixes(linkPrefix[len(rule.prefix):]), func(suffix pattern) bool {
+			return !coversTarget || rule.pattern[0].kind != tokenDirectories || len(suffix) < len(rule.pattern)-1
+		})
+	}
+	return e.mapRuleLists(func(rules []ignoreRule) []ignoreRule { return slices.DeleteFunc(slices.Clone(rules), isInherited) })
 }
 
 // ExcludesPath reports whether a rule excludes an entry of the directory.

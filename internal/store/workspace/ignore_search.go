@@ -181,7 +181,8 @@ func (s *IgnoreScanner) scanExcludedTrees() {
 		}
 		entryLimit, ruleCount := s.entryCount+s.LinkedEntryLimit, len(s.scan.SearchedRuleDirectories)
 		s.collectEntries(path, entryLimit, false)
-		s.resolvePendingLinks(entryLimit, func(_ string, target resolvedPath) { s.collectEntries(target.path, entryLimit, false) })
+		// Each link that has been listed is resolved. Above entryLimit, collectEntries does not enter its target.
+		s.resolvePendingLinks(math.MaxInt, func(_ string, target resolvedPath) { s.collectEntries(target.path, entryLimit, false) })
 		if s.entryCount > entryLimit {
 			s.scan.SearchedRuleDirectories = s.scan.SearchedRuleDirectories[:ruleCount]
 		}

@@ -2,6 +2,7 @@ package workspace
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -173,6 +174,9 @@ func (p pattern) listSuffixes(prefix string) (suffixes []pattern) {
 		spansDirectories := p[index].kind == tokenAnyText || p[index].kind == tokenDirectories
 		if startsAfterPrefix || spansDirectories && matches[len(prefix)] {
 			suffixes = append(suffixes, p[index:])
+		}
+		if !slices.Contains(matches, true) {
+			break
 		}
 	}
 	return suffixes
