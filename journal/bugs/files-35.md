@@ -1,5 +1,5 @@
 # files-35: an excluded directory counted against the limit of 100,000 entries
-Ids: files-35. Tier 3. Status: fixed
+Ids: files-35. Tier 3. Status: partly fixed (open for a tree with an `.allstopignore` in or above its top directory)
 
 **Found by** an independent model that tested the fixes of exclusions.
 
@@ -7,8 +7,8 @@ Ids: files-35. Tier 3. Status: fixed
 
 **Cause.** The search exempted only a link that was excluded itself.
 
-**Fix.** After it exceeds the limit, the search repeats and treats each excluded directory, and each link in one, as an excluded tree of [files-32](files-32.md). Without any rule, the documented fallback remains.
+**Fix.** After it exceeds the limit, the search repeats and treats each excluded directory, and each link in one, as an excluded tree of [files-32](files-32.md). Without any rule, the documented fallback remains. It also remains for an excluded tree that is searched and exceeds its own limit, since ignoring the rest of it was a leak.
 
-**Test.** `TestExcludedDirectoriesDoNotCountAgainstTheEntryLimit` (internal/client/userfiles).
+**Test.** `TestExcludedDirectoriesDoNotCountAgainstTheEntryLimit` (internal/client/userfiles), whose last two cases are expected to fail.
 
 **Cost.** Such a build visits the first 100,000 entries twice. The time was not measured.

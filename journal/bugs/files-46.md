@@ -7,8 +7,8 @@ Ids: files-46. Tier 1. Status: fixed
 
 **Cause.** Once the listing had exceeded the limit, no link was resolved, not even those already listed.
 
-**Fix.** Each listed link is resolved. Links in directories beyond the limit remain a case of files-32.
+**Fix.** The scan fails, so no file is sent. A first fix resolved the listed links, and still missed those beyond the limit.
 
 **Test.** `TestListedLinkOfAnExcludedTreeAboveTheEntryLimitExcludesItsTarget` (internal/client/userfiles).
 
-**Cost.** Those links are resolved once in a build. The reproduction took 10 s, with its setup.
+**Cost.** All commands of such a build run on the client, which reopens a part of [files-35](files-35.md).

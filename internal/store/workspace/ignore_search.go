@@ -57,7 +57,7 @@ type IgnoreScanner struct {
 	// LinkedEntryLimit defaults to maxLinkedEntryCount. It must not change during a scan.
 	LinkedEntryLimit int
 	// ExcludesTree, unless nil, reports whether all below a directory, or below the target of a link, is excluded.
-	// Outside the roots, neither the size of such a tree nor a lack of permission to list it makes a scan fail.
+	// Outside the roots, a lack of permission to list such a tree does not make a scan fail.
 	ExcludesTree func(path string, isLink bool) bool
 
 	// externalPaths is a set.
@@ -70,7 +70,7 @@ type IgnoreScanner struct {
 	hasExceededLimit bool
 	// checksDirectories is set once a scan has exceeded the limit. Until then, a call of ExcludesTree for each directory is unnecessary.
 	checksDirectories bool
-	// searchedTrees maps each excluded tree or external path that a scan has entered to whether it has exceeded the limit.
+	// searchedTrees is the set of excluded trees and external paths whose links a scan has returned.
 	searchedTrees map[string]bool
 
 	// The remaining fields belong to the last scan.
@@ -123,6 +123,7 @@ func (s *IgnoreScanner) ScanRoots() IgnoreScan {
 	s.scanAllTrees()
 	if s.hasExceededLimit && !s.checksDirectories && s.ExcludesTree != nil && len(s.scan.RuleDirectories) > 0 {
 		s.hasExceededLimit, s.checksDirectories = false, true
+		clear(s.searchedTrees)
 		s.scanAllTrees()
 	}
 	s.scan.IsFinal = s.hasExceededLimit
@@ -143,7 +144,7 @@ func (s *IgnoreScanner) scanAllTrees() {
 		if target := s.resolvePath("", path.(string)); target.isDirectory && !s.isSearchedAndExcluded(target.path) {
 			s.scanTree(path.(string), target, entryLimit)
 			if s.scan.Err == nil && s.isScanned(target.path) {
-				s.searchedTrees[target.path] = false
+				s.searchedTrees[target.path] = true
 			}
 		}
 	}
@@ -176,25 +177,23 @@ func (s *IgnoreScanner) resolvePendingLinks(entryLimit int, followLink func(link
 func (s *IgnoreScanner) scanExcludedTrees() {
 	scanErr := s.scan.Err
 	for _, path := range s.excludedTrees {
-		if s.searchedTrees[path] || s.isScanned(path) || !HasIgnoreFileAbove(path) || s.isSearchedAndExcluded(path) {
+		if s.isScanned(path) || !HasIgnoreFileAbove(path) || s.isSearchedAndExcluded(path) {
 			continue
 		}
-		entryLimit, ruleCount := s.entryCount+s.LinkedEntryLimit, len(s.scan.SearchedRuleDirectories)
+		entryLimit := s.entryCount + s.LinkedEntryLimit
 		s.collectEntries(path, entryLimit, false)
-		// Each link that has been listed is resolved. Above entryLimit, collectEntries does not enter its target.
-		s.resolvePendingLinks(math.MaxInt, func(_ string, target resolvedPath) { s.collectEntries(target.path, entryLimit, false) })
-		if s.entryCount > entryLimit {
-			s.scan.SearchedRuleDirectories = s.scan.SearchedRuleDirectories[:ruleCount]
+		s.resolvePendingLinks(entryLimit, func(_ string, target resolvedPath) { s.collectEntries(target.path, entryLimit, false) })
+		if s.checkEntryLimit(path, entryLimit); s.hasExceededLimit {
+			return
 		}
-		s.searchedTrees[path] = s.entryCount > entryLimit
+		s.searchedTrees[path] = true
 	}
 	s.scan.Err = scanErr
 }
 
 // isSearchedAndExcluded reports whether a scan has entered the tree at path, and its top directory is excluded now.
 func (s *IgnoreScanner) isSearchedAndExcluded(path string) bool {
-	_, isSearched := s.searchedTrees[path]
-	return isSearched && s.excludesTree(path, false)
+	return s.searchedTrees[path] && s.excludesTree(path, false)
 }
 
 func (s *IgnoreScanner) isScanned(path string) bool {
@@ -212,6 +211,11 @@ func (s *IgnoreScanner) scanTree(path string, target resolvedPath, entryLimit in
 		return
 	}
 	s.collectEntries(target.path, entryLimit, s.checksDirectories)
+	s.checkEntryLimit(path, entryLimit)
+}
+
+// checkEntryLimit fails the scan if entryCount exceeds entryLimit after the search of path.
+func (s *IgnoreScanner) checkEntryLimit(path string, entryLimit int) {
 	if s.hasExceededLimit = s.entryCount > entryLimit; s.hasExceededLimit {
 		s.scan.Err = fmt.Errorf("%q exceeds the limit of %d directories and links outside the project", path, s.LinkedEntryLimit)
 	}
