@@ -1,6 +1,6 @@
 # clients-45: adding `--env` repeated download steps, which destroyed edits
 
-Ids: clients-45. Tier 1. Status: fixed
+Ids: clients-45. Tier 1. Status: open
 
 **Found by** an independent model that tested the clients.
 
@@ -8,8 +8,6 @@ Ids: clients-45. Tier 1. Status: fixed
 
 **Cause.** `findAdditionalReason` compared the flags, not the values that a local command gets.
 
-**Fix.** A run records the names of the variables. A local script stays up to date if those keep their values and each new one has the value that the last run inherited (`ninjabuild/environment.go`). Compilations and edges that ran on the pool still run.
+**Failed attempts.** The first kept a local script up to date if each new flag had the value of the present environment, which left outputs stale ([final-9](final-9.md)). The second compared the flag with hashes of the environment of the last run, which disclosed guessable secrets ([final-17](final-17.md)). Both decided for each edge alone, and so repeated a modifying edge without its producer ([final-19](final-19.md)). Both were reverted before a release.
 
-**Test.** `TestEnvFlagWithTheInheritedValueRepeatsNoLocalScript` in `test/ninjaparity`.
-
-**Cost.** That of [final-9](final-9.md). A flag that does change a value still runs every edge, including a download, as documented.
+**Test.** `TestEnvFlagWithTheInheritedValueRepeatsNoLocalScript` in `test/ninjaparity`, which is expected to fail.

@@ -1,6 +1,6 @@
 # clients-46: a local run with a changed command forgot the undeclared inputs
 
-Ids: clients-46. Tier 1. Status: fixed
+Ids: clients-46. Tier 1. Status: partly fixed (open for a changed command that cannot run on the pool)
 
 **Found by** an independent model that tested the clients.
 
@@ -8,8 +8,10 @@ Ids: clients-46. Tier 1. Status: fixed
 
 **Cause.** `listObservedPaths` gave a changed command no paths, and the placement did not consider that.
 
-**Fix.** Such an edge is no longer kept on the client as a small rebuild or a short chain. If it runs there for another reason, it inherits the files that its new command names and does not write ([final-13](final-13.md)).
+**Fix.** Such an edge is no longer kept on the client as a small rebuild or a short chain. If it runs there for another reason, it still loses its undeclared inputs, and only the rules of Ninja apply.
 
-**Test.** `TestChangedCommandKeepsItsUndeclaredInputs` in `test/ninjaparity`.
+**Failed attempts.** A changed command that ran locally inherited the files that it named, and ran in every build if it wrote one ([final-13](final-13.md)). Dropping the files written during its first run missed later writes ([final-20](final-20.md)), and took an edit for a write ([final-21](final-21.md)). Both were reverted before a release.
 
-**Cost.** Those edges wait for the pool; not measured. A changed command that has only run locally does not watch files that it does not name, such as the library of `-l`, as under Ninja.
+**Test.** `TestChangedCommandKeepsItsUndeclaredInputs` in `test/ninjaparity`. Its case `withoutPool` is expected to fail.
+
+**Cost.** Those edges wait for the pool; not measured.

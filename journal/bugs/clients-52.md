@@ -1,6 +1,6 @@
 # clients-52: an edit during the regeneration of the manifest is never built
 
-Ids: clients-52. Tier 1. Status: partly fixed (open for an in-source build, and for edits during two consecutive regenerations)
+Ids: clients-52. Tier 1. Status: partly fixed (open for an in-source build, for a generator that declares only a stamp, and for edits during two consecutive regenerations)
 
 **Found by** an independent model that tested the clients.
 
@@ -8,8 +8,10 @@ Ids: clients-52. Tier 1. Status: partly fixed (open for an in-source build, and 
 
 **Cause.** `findOutputReason` applied no further reason to an edge with `generator`.
 
-**Fix.** The next invocation runs such an edge again if an input outside the build directory has changed during its run. An input inside does not count: CMake rewrites several there, and an unobserved write cannot be told from an edit.
+**Fix.** The next invocation runs the edge of the manifest again if an input outside the build directory has changed during its run. An input inside does not count: CMake rewrites several there, and an unobserved write cannot be told from an edit.
 
-**Test.** `TestEditDuringTheRegenerationIsBuilt` and `TestGeneratorThatRewritesItsSourceRunsOncePerBuild` in `test/ninjaparity`. The case `inSource` of the first is expected to fail.
+**Failed attempt.** The same rule for every edge with `generator` caused [final-23](final-23.md).
+
+**Test.** `TestEditDuringTheRegenerationIsBuilt` and `TestGeneratorThatRewritesItsSourceRunsOncePerBuild` in `test/ninjaparity`. The case `inSource` of the first is expected to fail, as is `TestEditDuringARegenerationWithAStampIsBuilt`.
 
 **Cost.** A generator that rewrites a source runs once more ([final-12](final-12.md)). A new input of the manifest is not covered ([final-15](final-15.md)).

@@ -1,6 +1,6 @@
 # files-26: the migration accepted a partial output in the build directory
 
-Ids: files-26. Tier 1. Status: partly fixed (open for a dependent edge with `restat` in a log of version 5, and without either sign)
+Ids: files-26. Tier 1. Status: open
 
 **Found by** an independent model that tested the fixes of Ninja builds.
 
@@ -8,8 +8,6 @@ Ids: files-26. Tier 1. Status: partly fixed (open for a dependent edge with `res
 
 **Cause.** The fix of [files-17](files-17.md), which was never released, took any write within one duration after the logged time of a dependent edge for that of the edge.
 
-**Fix.** Such a write does not count if the `.ninja_lock` of a killed build was created between both times, or if the output whose time is in a log of version 5 has been removed. In such a log neither sign holds for an edge with `restat`, nor the second for one that ran on the pool ([final-8](final-8.md)).
+**Failed attempts.** The first did not count such a write if the `.ninja_lock` of a killed build was created between both times, or if the first output of the dependent edge was missing although a log of version 5 had a time for it. That destroyed an edit after a patch step with `restat` ([final-8](final-8.md)). With an exception for `restat`, it still did so after a step that writes only its second output ([final-18](final-18.md)). Both were reverted before a release, since a partial output can be rebuilt and an edit cannot.
 
-**Test.** `TestMigrationRepairsAPartialOutputWrittenSoonAfterADependentEdge` in `test/ninjaparity`. Its case `restat` is expected to fail.
-
-**Cost.** Without either sign the write still counts as that of the dependent edge, as under Ninja, since repeating a patched edge destroys edits.
+**Test.** `TestMigrationRepairsAPartialOutputWrittenSoonAfterADependentEdge` in `test/ninjaparity`, which is expected to fail.

@@ -8,8 +8,10 @@ Ids: final-13. Tier 3. Status: fixed
 
 **Cause.** The fix of [clients-46](clients-46.md), which was never released, made the changed command inherit a file that it now wrote.
 
-**Fix.** A changed command does not keep an inherited file that is written during its run. It runs once more, in case that was an edit.
+**Fix.** That part of the fix of clients-46 was reverted: a changed command inherits no paths.
+
+**Failed attempt.** Dropping a file that was written during the first run of the changed command left [final-20](final-20.md), and caused [final-21](final-21.md).
 
 **Test.** `TestChangedCommandThatWritesAnInheritedInputCausesOneFurtherBuild` in `test/ninjaparity`.
 
-**Cost.** If it was an edit, later edits of that file do not run the edge until it has run on the pool again, as under Ninja.
+**Cost.** clients-46 is open again for a changed command that cannot run on the pool.

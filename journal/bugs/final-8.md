@@ -8,8 +8,10 @@ Ids: final-8. Tier 1. Status: fixed
 
 **Cause.** The fix of [files-26](files-26.md), which was never released, took a logged time with a missing output for a removal. With `restat`, that version logs the time of the newest input.
 
-**Fix.** `isAfterLoggedRun` draws no conclusion from the time of such an edge, nor from the missing output of one that ran on the pool.
+**Fix.** The fix of files-26 was reverted.
+
+**Failed attempt.** An exception for edges with `restat` left [final-18](final-18.md).
 
 **Test.** `TestMigrationKeepsAnEditAfterARestatPatchWithoutAnOutputFile` in `test/ninjaparity`.
 
-**Cost.** files-26 is open again for those edges.
+**Cost.** files-26 is open again.

@@ -8,8 +8,10 @@ Ids: final-9. Tier 1. Status: fixed
 
 **Cause.** The fix of [clients-45](clients-45.md), which was never released, compared a new flag with the present environment, not with that of the last run.
 
-**Fix.** The run of a local script records a 32-bit hash of each `NAME=value` in its environment. A new flag must match one of those.
+**Fix.** The fix of clients-45 was reverted: any change of `--env` runs the edges again, and the state has nothing about inherited variables.
+
+**Failed attempt.** A hash of each inherited variable in the state caused [final-17](final-17.md).
 
 **Test.** `TestEnvFlagWithANewInheritedValueRepeatsALocalScript` in `test/ninjaparity`.
 
-**Cost.** 4 bytes of state for each variable and local script. A reader of the state can test guesses of a value. A script that last ran under an earlier release runs again for any new flag, as in that release.
+**Cost.** clients-45 is open again.

@@ -151,14 +151,22 @@ func TestUnrelatedHeaderThatEveryBuildRewritesCausesNoCompilation(t *testing.T) 
 		p.addProgramWithCompiler("sh ../launcher.sh cc -I../common")
 		p.requireBuild()
 		p.requireBuild()
-		if strings.Contains(rewriteScript, "mv ") {
-			knownbug.ExpectFailure(t, "files-21", true, strings.Contains(p.requireBuild(), "no work to do"))
+		isReplaced, hasNoWork := strings.Contains(rewriteScript, "mv "), true
+		checkNoWork := func() {
+			if isReplaced {
+				hasNoWork = strings.Contains(p.requireBuild(), "no work to do") && hasNoWork
+			} else {
+				p.requireNoWork()
+			}
 		}
-		p.requireNoWork()
+		checkNoWork()
 		p.writeFile("common/lib/settings.h", "#define VALUE \"new\"\n")
 		p.requireBuild()
 		p.requireProgramOutput("new")
-		p.requireNoWork()
+		checkNoWork()
+		if isReplaced {
+			knownbug.ExpectFailure(t, "files-21", true, hasNoWork)
+		}
 	})
 }
 

@@ -3,29 +3,33 @@
 package ninjaparity_test
 
 import (
+	"encoding/binary"
+	"strings"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness/knownbug"
 )
 
 func TestEnvFlagWithTheInheritedValueRepeatsNoLocalScript(t *testing.T) {
-	runInModes(t, []mode{withoutPool}, func(_ *testing.T, p *project) {
+	runInModes(t, []mode{withoutPool}, func(t *testing.T, p *project) {
 		p.addEdge("unpacked:", "echo $VALUE > ../file && touch unpacked")
 		p.environment = []string{"VALUE=1"}
 		p.requireBuild()
 		p.writeFile("file", "edited\n")
 		for _, arguments := range [][]string{{"--env", "VALUE=1"}, nil, {"--env", "VALUE=1"}} {
 			p.requireBuild(arguments...)
-			p.requireFile("file", "edited\n")
 		}
+		contentAfterFlags := p.readFile("file")
 		p.environment = []string{"VALUE=2"}
 		p.requireBuild("--env", "VALUE=2")
 		p.requireFile("file", "2\n")
 		p.environment = []string{"VALUE=3"}
 		p.requireBuild()
 		p.requireFile("file", "3\n")
+		knownbug.ExpectFailure(t, "clients-45", "edited\n", contentAfterFlags)
 	})
 }
 
@@ -64,7 +68,7 @@ func (p *project) addProgramWithLinkerScript() {
 }
 
 func TestChangedCommandKeepsItsUndeclaredInputs(t *testing.T) {
-	runCases(t, []mode{withPool}, map[string]bool{"withPool": true, "withoutPool": false}, func(_ *testing.T, p *project, usesPool bool) {
+	runCases(t, []mode{withPool}, map[string]bool{"withPool": true, "withoutPool": false}, func(t *testing.T, p *project, usesPool bool) {
 		p.addProgramWithLinkerScript()
 		p.requireBuild("--label", "os=linux")
 		p.editManifest("-no-pie", "-no-pie -lm")
@@ -74,6 +78,9 @@ func TestChangedCommandKeepsItsUndeclaredInputs(t *testing.T) {
 		p.requireBuild()
 		p.writeFile("memory.ld", "limit = 2;\n")
 		p.requireBuild()
+		if !usesPool {
+			knownbug.ExpectFailure(t, "clients-46", "new", p.runShell("out/app"))
+		}
 		p.requireProgramOutput("new")
 	})
 }
@@ -150,5 +157,88 @@ func TestNewHeaderInACopiedCheckoutWithACompilerWrapperHidesAnother(t *testing.T
 		p.writeFile("first/lib/settings.h", "#define VALUE \"new\"\n")
 		p.requireBuild()
 		knownbug.ExpectFailure(t, "final-16", "new", p.runShell("out/app"))
+	})
+}
+
+// The state has times and other hashes, so 4 bytes can match by chance. A leak makes those of both variables match.
+func TestStateHasNoHashOfAnInheritedVariable(t *testing.T) {
+	runInModes(t, []mode{withoutPool}, func(t *testing.T, p *project) {
+		p.addEdge("stamp:", "touch stamp")
+		p.environment = []string{"FIRST_PASSWORD=482913", "SECOND_PASSWORD=771204"}
+		p.requireBuild()
+		state, matchCount := p.readFile("out/.allstop/state"), 0
+		require.Contains(t, state, "stamp")
+		for _, assignment := range p.environment {
+			require.NotContains(t, state, assignment)
+			if strings.Contains(state, string(binary.LittleEndian.AppendUint32(nil, uint32(xxhash.Sum64String(assignment))))) {
+				matchCount++
+			}
+		}
+		require.Less(t, matchCount, len(p.environment))
+	})
+}
+
+func TestEnvFlagDoesNotRepeatAModifyingEdgeWithoutItsProducer(t *testing.T) {
+	runInModes(t, []mode{withoutPool}, func(_ *testing.T, p *project) {
+		p.writeFile("resource", "resource\n")
+		p.addEdge("app:", "echo program > app")
+		p.addEdge("bundled: app", "cat ../resource >> app && echo 'bundled: ../resource' > bundled.d && touch bundled", "depfile = bundled.d")
+		p.environment = []string{"VALUE=1"}
+		for _, arguments := range [][]string{nil, nil, {"--env", "VALUE=1"}, {"--env", "VALUE=1"}} {
+			p.requireBuild(arguments...)
+			p.requireFile("out/app", "program\nresource\n")
+		}
+	})
+}
+
+func TestChangedCommandThatLaterWritesAFormerInputBecomesUpToDate(t *testing.T) {
+	runInModes(t, []mode{withPool}, func(_ *testing.T, p *project) {
+		p.addProgramWithLinkerScript()
+		p.requireBuild("--label", "os=linux")
+		p.writeFile("prepare.sh", "true")
+		p.editManifest("cc $in -o", "sh ../prepare.sh && cc $in -o")
+		p.requireBuild()
+		p.writeFile("prepare.sh", "sleep 0.05; echo 'limit = 2;' > ../memory.ld")
+		p.runShell("rm out/app")
+		p.requireBuild()
+		p.requireBuild()
+		p.requireNoWork()
+		p.requireProgramOutput("new")
+	})
+}
+
+func TestUndeclaredInputEditedDuringAChangedCommandStaysAnInput(t *testing.T) {
+	runInModes(t, []mode{withPool}, func(t *testing.T, p *project) {
+		p.addProgramWithLinkerScript()
+		p.requireBuild("--label", "os=linux")
+		p.writeFile("prepare.sh", waitAtGate)
+		p.editManifest("cc $in -o", "sh ../prepare.sh && cc $in -o")
+		p.buildWithEdit("echo >> memory.ld")
+		p.requireBuild()
+		p.requireProgramOutput("old")
+		p.writeFile("memory.ld", "limit = 2;\n")
+		p.requireBuild()
+		knownbug.ExpectFailure(t, "final-21", "new", p.runShell("out/app"))
+	})
+}
+
+func TestGeneratorOfAnotherFileThatPatchesItsInputRunsOnce(t *testing.T) {
+	runInModes(t, []mode{withoutPool}, func(_ *testing.T, p *project) {
+		p.writeFile("source", "original\n")
+		p.addEdge("patched: ../source", "sleep 0.05 && echo patched >> ../source && touch patched", "generator = 1")
+		p.requireBuild()
+		p.requireBuild()
+		p.requireFile("source", "original\npatched\n")
+	})
+}
+
+func TestEditDuringARegenerationWithAStampIsBuilt(t *testing.T) {
+	runInModes(t, []mode{withoutPool}, func(t *testing.T, p *project) {
+		p.addEdge("build.ninja.stamp: ../settings", "cp ../settings value && "+waitAtGate+" && touch build.ninja.stamp", "generator = 1")
+		p.addStatements("build build.ninja: phony build.ninja.stamp\n")
+		p.writeFile("settings", "old\n")
+		p.buildWithEdit("echo new > settings", "build.ninja")
+		p.requireBuild("build.ninja")
+		knownbug.ExpectFailure(t, "clients-52", "new\n", p.readFile("out/value"))
 	})
 }

@@ -124,14 +124,10 @@ type NinjaRun struct {
 	HasOriginalOutputs bool `protobuf:"varint,19,opt,name=has_original_outputs,json=hasOriginalOutputs" json:"has_original_outputs,omitempty"`
 	// When the job ended, including the download of its outputs, or 0 if that is unknown.
 	EndTimeNs int64 `protobuf:"fixed64,20,opt,name=end_time_ns,json=endTimeNs" json:"end_time_ns,omitempty"`
-	// The variables that environment_hash covers. Empty in version 2.
-	EnvironmentNames [][]byte `protobuf:"bytes,24,rep,name=environment_names,json=environmentNames" json:"environment_names,omitempty"`
 	// If is_observed is set, the build directory to which the absolute paths belong. Empty in version 2.
-	Directory []byte `protobuf:"bytes,25,opt,name=directory" json:"directory,omitempty"`
-	// For a local script, the low half of the XXH64 of each NAME=value in its environment. Empty if those are unknown.
-	VariableHashes []uint32 `protobuf:"fixed32,26,rep,packed,name=variable_hashes,json=variableHashes" json:"variable_hashes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Directory     []byte `protobuf:"bytes,25,opt,name=directory" json:"directory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NinjaRun) Reset() {
@@ -304,23 +300,9 @@ func (x *NinjaRun) GetEndTimeNs() int64 {
 	return 0
 }
 
-func (x *NinjaRun) GetEnvironmentNames() [][]byte {
-	if x != nil {
-		return x.EnvironmentNames
-	}
-	return nil
-}
-
 func (x *NinjaRun) GetDirectory() []byte {
 	if x != nil {
 		return x.Directory
-	}
-	return nil
-}
-
-func (x *NinjaRun) GetVariableHashes() []uint32 {
-	if x != nil {
-		return x.VariableHashes
 	}
 	return nil
 }
@@ -727,7 +709,7 @@ var File_allstop_v1_ninja_proto protoreflect.FileDescriptor
 const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/ninja.proto\x12\n" +
-	"allstop.v1\"\xeb\x06\n" +
+	"allstop.v1\"\x9b\x06\n" +
 	"\bNinjaRun\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x19\n" +
 	"\bstart_ms\x18\x02 \x01(\x05R\astartMs\x12\x15\n" +
@@ -750,10 +732,8 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\ftargets_hash\x18\x11 \x01(\x06R\vtargetsHash\x12!\n" +
 	"\finclude_path\x18\x12 \x01(\fR\vincludePath\x120\n" +
 	"\x14has_original_outputs\x18\x13 \x01(\bR\x12hasOriginalOutputs\x12\x1e\n" +
-	"\vend_time_ns\x18\x14 \x01(\x10R\tendTimeNs\x12+\n" +
-	"\x11environment_names\x18\x18 \x03(\fR\x10environmentNames\x12\x1c\n" +
-	"\tdirectory\x18\x19 \x01(\fR\tdirectory\x12'\n" +
-	"\x0fvariable_hashes\x18\x1a \x03(\aR\x0evariableHashesJ\x04\b\x15\x10\x18\"\x97\x01\n" +
+	"\vend_time_ns\x18\x14 \x01(\x10R\tendTimeNs\x12\x1c\n" +
+	"\tdirectory\x18\x19 \x01(\fR\tdirectoryJ\x04\b\x15\x10\x19J\x04\b\x1a\x10\x1b\"\x97\x01\n" +
 	"\vNinjaOutput\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x17\n" +

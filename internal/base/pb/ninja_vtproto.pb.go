@@ -49,17 +49,6 @@ func (m *NinjaRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.VariableHashes) > 0 {
-		for iNdEx := len(m.VariableHashes) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 4
-			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.VariableHashes[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.VariableHashes)*4))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xd2
-	}
 	if len(m.Directory) > 0 {
 		i -= len(m.Directory)
 		copy(dAtA[i:], m.Directory)
@@ -68,17 +57,6 @@ func (m *NinjaRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xca
-	}
-	if len(m.EnvironmentNames) > 0 {
-		for iNdEx := len(m.EnvironmentNames) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.EnvironmentNames[iNdEx])
-			copy(dAtA[i:], m.EnvironmentNames[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EnvironmentNames[iNdEx])))
-			i--
-			dAtA[i] = 0x1
-			i--
-			dAtA[i] = 0xc2
-		}
 	}
 	if m.EndTimeNs != 0 {
 		i -= 8
@@ -460,18 +438,9 @@ func (m *NinjaRun) SizeVT() (n int) {
 	if m.EndTimeNs != 0 {
 		n += 10
 	}
-	if len(m.EnvironmentNames) > 0 {
-		for _, b := range m.EnvironmentNames {
-			l = len(b)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	l = len(m.Directory)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.VariableHashes) > 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.VariableHashes)*4)) + len(m.VariableHashes)*4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1023,38 +992,6 @@ func (m *NinjaRun) UnmarshalVT(dAtA []byte) error {
 			}
 			m.EndTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 24:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EnvironmentNames", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.EnvironmentNames = append(m.EnvironmentNames, make([]byte, postIndex-iNdEx))
-			copy(m.EnvironmentNames[len(m.EnvironmentNames)-1], dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		case 25:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Directory", wireType)
@@ -1089,58 +1026,6 @@ func (m *NinjaRun) UnmarshalVT(dAtA []byte) error {
 				m.Directory = []byte{}
 			}
 			iNdEx = postIndex
-		case 26:
-			if wireType == 5 {
-				var v uint32
-				if (iNdEx + 4) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-				iNdEx += 4
-				m.VariableHashes = append(m.VariableHashes, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 4
-				if elementCount != 0 && len(m.VariableHashes) == 0 {
-					m.VariableHashes = make([]uint32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					if (iNdEx + 4) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-					iNdEx += 4
-					m.VariableHashes = append(m.VariableHashes, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field VariableHashes", wireType)
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

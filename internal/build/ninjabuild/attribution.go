@@ -278,13 +278,10 @@ func hasExplicitWrite(command, baseName string) bool {
 	return slices.ContainsFunc(writePattern.FindAllString(command, -1), func(words string) bool { return containsWord(words, baseName) })
 }
 
-// wordSeparators are the characters that end a file name in a command.
-const wordSeparators = " \t\n/'\"=<>;&|(),:"
-
 // containsWord reports whether word occurs in command between characters that are not part of file names.
 func containsWord(command, word string) bool {
 	isBoundary := func(index int) bool {
-		return index < 0 || index >= len(command) || strings.IndexByte(wordSeparators, command[index]) >= 0
+		return index < 0 || index >= len(command) || strings.IndexByte(" \t\n/'\"=<>;&|(),:", command[index]) >= 0
 	}
 	for start := 0; ; start++ {
 		offset := strings.Index(command[start:], word)

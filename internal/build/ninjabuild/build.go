@@ -79,9 +79,7 @@ type build struct {
 	// environment is that of local commands, and environmentHash covers Options.Env.
 	environment     []string
 	environmentHash uint64
-	// variableHashes is parallel to environment.
-	variableHashes []uint32
-	summary        Summary
+	summary         Summary
 	// targetsHash covers the resolved targets. It is 0 while the manifest is brought up to date.
 	targetsHash uint64
 
@@ -130,10 +128,7 @@ func newBuild(options Options, executor Executor) (b *build, err error) {
 	}
 	for _, assignment := range keyvalue.FormatEntries(b.Env) {
 		b.environment = keyvalue.SetEntries(b.environment, assignment)
-	}
-	b.environmentHash = hashVariables(b.Env)
-	for _, assignment := range b.environment {
-		b.variableHashes = append(b.variableHashes, hashAssignment(assignment))
+		b.environmentHash = mixHash(b.environmentHash, xxhash.Sum64String(assignment))
 	}
 	if b.printer, err = newStatusPrinter(&b.Options); err != nil {
 		return nil, err

@@ -9,15 +9,12 @@ import (
 // maxTickWait is the longest tick of the kernel's clock.
 const maxTickWait = 10 * time.Millisecond
 
-// clockName is relative to the directory of the logs.
-const clockName = ".ninja_lock"
-
 // fileClock reads the time of the file system from Ninja's lock file, which exists while a plan runs.
 type fileClock struct{ file *os.File }
 
 func (b *build) openFileClock() (clock *fileClock, err error) {
 	clock = &fileClock{}
-	if name := path.Join(b.graph.LogDirectory, clockName); !b.IsDryRun {
+	if name := path.Join(b.graph.LogDirectory, ".ninja_lock"); !b.IsDryRun {
 		if err = b.files.createParent(name); err == nil {
 			clock.file, err = os.OpenFile(b.files.resolvePath(name), os.O_WRONLY|os.O_CREATE, 0o666)
 		}

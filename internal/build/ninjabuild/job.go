@@ -26,8 +26,6 @@ type jobRun struct {
 	isWatched []bool
 	// inheritedPaths are those that an earlier run on the pool has used or missed, for a run that is not observed.
 	inheritedPaths []string
-	// hasChangedCommand is set if inheritedPaths are those of another command line.
-	hasChangedCommand bool
 	// generatedInputs has the absolute paths of the declared inputs that edges produce, if the run records versions.
 	generatedInputs map[string]bool
 	// createdInputs are the discovered inputs that the last run has written itself.
@@ -122,7 +120,7 @@ func (r *scheduler) newJobRun(t *task) *jobRun {
 func (r *scheduler) startJob(t *task) error {
 	run, job := t.run, &t.run.job
 	if t.queue == LocalQueue {
-		run.inheritedPaths, run.hasChangedCommand = r.listObservedPaths(t.Edge), r.edges[t.Index].history.hasOutdatedObservation()
+		run.inheritedPaths = r.listObservedPaths(t.Edge)
 	}
 	if t.queue == LocalQueue && !r.IsDryRun {
 		run.knownInputs, run.declaredInputCount = r.listKnownInputs(t)

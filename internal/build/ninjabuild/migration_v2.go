@@ -2,7 +2,6 @@ package ninjabuild
 
 import (
 	"os"
-	"path"
 	"slices"
 	"time"
 
@@ -74,23 +73,8 @@ func (s *scan) isChangedByLoggedEdge(output string) bool {
 	return node != nil && node.Producer != nil && slices.ContainsFunc(s.graph.Edges, func(edge *ninja.Edge) bool {
 		// The logged time lies anywhere in the run.
 		entry := s.logs.build.Entries[edge.GetName()]
-		return max(timeNs-entry.TimeNs, entry.TimeNs-timeNs) <= getMaxDurationNs(entry) && !s.isAfterLoggedRun(edge, entry, timeNs) &&
-			s.mayChangeOutput(edge, node.Producer, output)
+		return max(timeNs-entry.TimeNs, entry.TimeNs-timeNs) <= getMaxDurationNs(entry) && s.mayChangeOutput(edge, node.Producer, output)
 	})
-}
-
-// isAfterLoggedRun reports whether there is evidence that a write at timeNs is that of a later build than entry, the last of edge.
-func (s *scan) isAfterLoggedRun(edge *ninja.Edge, entry ninja.LogEntry, timeNs int64) bool {
-	if s.logs.build.Version == ninja.OldestLogVersion && edge.IsRestat() {
-		// entry.TimeNs may be the time of an input, and the output may never have existed.
-		return false
-	}
-	if killedBuildTime := readBirthTime(s.files.descriptor, path.Join(s.graph.LogDirectory, clockName)); entry.TimeNs < killedBuildTime && killedBuildTime <= timeNs {
-		return true
-	}
-	// For a local command, this version logs the time of an output, so that has existed and been removed.
-	return s.logs.build.Version == ninja.OldestLogVersion && !s.state.runs[edge.GetName()].GetIsObserved() &&
-		entry.TimeNs < timeNs && !s.files.statFile(edge.GetName()).exists()
 }
 
 // hasSuspectRunV2 reports whether the run of entry used the pool, or followed an edit during the run before, after which a second edit was ignored.

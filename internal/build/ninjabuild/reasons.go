@@ -80,7 +80,7 @@ func (s *scan) findAdditionalReason(edge *ninja.Edge, newestInputTime int64) str
 	if run == nil {
 		return ""
 	}
-	if run.EnvironmentHash != s.environmentHash && !s.acceptEnvironment(edge, run) {
+	if run.EnvironmentHash != s.environmentHash {
 		return "--env changed for " + edge.GetName()
 	}
 	if len(run.ChangedPath) > 0 {
@@ -229,8 +229,6 @@ func (r *scheduler) recordRun(t *task, entry ninja.LogEntry) error {
 	run.HasOriginalOutputs, run.EndTimeNs = true, t.run.endTime.UnixNano()
 	if run.IsObserved {
 		run.Directory = []byte(r.files.path)
-	} else if len(t.run.discovered) == 0 {
-		run.VariableHashes = r.variableHashes
 	}
 	r.remoteChanges.addRun(t.run)
 	return r.state.appendRuns(run)
@@ -240,9 +238,8 @@ func (r *scheduler) recordRun(t *task, entry ninja.LogEntry) error {
 func (b *build) newRun(edge *ninja.Edge, entry ninja.LogEntry, firstOutput fileStatus, outputs []*pb.NinjaOutput, versions []pathVersion) *pb.NinjaRun {
 	run := &pb.NinjaRun{
 		Name: []byte(edge.GetName()), StartMs: entry.StartMs, EndMs: entry.EndMs, LogTimeNs: entry.TimeNs, CommandHash: entry.CommandHash,
-		OutputTimeNs: firstOutput.time,
+		OutputTimeNs: firstOutput.time, EnvironmentHash: b.environmentHash,
 	}
-	b.recordEnvironment(run)
 	for _, output := range outputs {
 		name := convertToString(output.Path)
 		if name == edge.GetName() {

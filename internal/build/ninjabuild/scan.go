@@ -343,7 +343,7 @@ func (s *scan) findOutputReason(edge *ninja.Edge) string {
 	if s.isRepeated[edge] {
 		return edge.GetName() + " may have altered an earlier output"
 	} else if isGenerator {
-		return s.findGeneratorReason(history.run)
+		return s.findGeneratorReason(edge, history.run)
 	}
 	return s.findAdditionalReason(edge, inputTime)
 }

@@ -132,8 +132,9 @@ func (s *scan) selectEditedSource(run *jobRun) string {
 }
 
 // findGeneratorReason is findAdditionalReason for an edge with `generator`, whose last run may be nil.
-func (s *scan) findGeneratorReason(run *pb.NinjaRun) string {
-	if len(run.GetChangedPath()) == 0 {
+// Only the edge of the manifest has a reason: another one may have patched its own input, which must not be repeated.
+func (s *scan) findGeneratorReason(edge *ninja.Edge, run *pb.NinjaRun) string {
+	if len(run.GetChangedPath()) == 0 || !slices.Contains(edge.Outputs, s.graph.FindNode(s.File)) {
 		return ""
 	}
 	if run.EndTimeNs >= s.startTime.UnixNano() {

@@ -3,7 +3,6 @@ package ninjabuild
 import (
 	"io/fs"
 	"os"
-	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -59,10 +58,6 @@ func (c *versionCache) listVersions(files *directory, run *jobRun) (versions []p
 	if !run.result.IsRemote {
 		for _, name := range run.inheritedPaths {
 			if isListing(name) {
-				continue
-			}
-			if previous, isKnown := run.inputVersions[name]; run.hasChangedCommand && isKnown && previous.status.getIdentity() != files.statFile(name).getIdentity() {
-				// The new command may write name in every run. If the change is an edit, findEditedInputs makes the edge out of date.
 				continue
 			}
 			if c.statLink(files, name, run).exists() {
@@ -174,18 +169,11 @@ func (h *edgeHistory) hasOutdatedObservation() bool {
 }
 
 // listObservedPaths returns what the last run of edge on the pool has used or missed, so that a local run can inherit those dependencies.
-// It leaves out the discovered inputs, which the next depfile replaces. A changed command inherits only the files that it names.
+// It leaves out the discovered inputs, which the next depfile replaces.
 func (s *scan) listObservedPaths(edge *ninja.Edge) (paths []string) {
 	state := &s.edges[edge.Index]
-	if state.history.run == nil || !state.history.run.IsObserved {
+	if state.history.run == nil || !state.history.run.IsObserved || state.history.run.CommandHash != state.history.commandHash {
 		return nil
-	}
-	isNewWord := map[string]bool{}
-	if state.history.hasOutdatedObservation() {
-		command := edge.GetVariable("command") + " " + edge.GetVariable("rspfile_content")
-		for word := range strings.FieldsFuncSeq(command, func(character rune) bool { return strings.ContainsRune(wordSeparators, character) }) {
-			isNewWord[word] = true
-		}
 	}
 	isDiscovered := map[string]bool{}
 	for _, input := range state.discovered {
@@ -194,7 +182,6 @@ func (s *scan) listObservedPaths(edge *ninja.Edge) (paths []string) {
 	for _, version := range listVersions(state.history.run, s.state.versions) {
 		switch {
 		case isDiscovered[version.path] || strings.HasSuffix(version.path, searchedSuffix):
-		case state.history.hasOutdatedObservation() && (version.fingerprint == 0 || version.isDirectory() || !isNewWord[path.Base(version.path)]):
 		case version.fingerprint == 0 && !s.files.containsPath(version.path) && s.files.statFile(version.path).kind == kindDirectory:
 			// The run has missed the directory, so it is unknown what the command looks up there. All names in it count.
 			s.files.walkFiles(version.path, func(name string, entry fs.DirEntry) {
