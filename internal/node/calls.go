@@ -98,7 +98,10 @@ func (t *threadRun) prepareCall(request *pb.Request, call *pb.CallRecord) (err e
 		call.Request = request
 		return t.waitToSend(kind.Send)
 	case *pb.Request_Receive:
-		return t.waitToReceive(kind.Receive.TimeoutNs, call)
+		if err = t.waitToReceive(kind.Receive.TimeoutNs, call); err == nil && !call.TakesMessage {
+			call.Outcome = &pb.Outcome{ReceiveCallHash: t.hashReceiveCall(kind.Receive.TimeoutNs)}
+		}
+		return err
 	case *pb.Request_Spawn:
 		call.Request = request
 		t.recordWakeup()

@@ -176,14 +176,17 @@ func (t *threadRun) redoCall(request *pb.Request, redo *pb.RedoRecord) (*pb.Outc
 	}
 	isRepetition := shard.IsRepetition(request, redo.Step) && (request.GetWaitAny() == nil || t.waitSet.HasMember(ids.Thread(redo.Step.Outcome.Thread.Id)))
 	// All redo steps precede the loss, so a receive after it must not get the timeout of an omitted one.
-	if !isRepetition || request.GetReceive() != nil && redo.Step.Message == nil {
-		if isCommitted, err := t.omitInputsAfterLoss(request); err != nil {
+	if t.isOmittedPoll(request, redo.Step) {
+		// A commit discards the remaining inputs, so the thread diverges if it has a required step left.
+		if requiredStep, err := t.findRedoStep(&pb.Request{}); err != nil {
 			return nil, err
-		} else if isCommitted {
+		} else if requiredStep == nil {
+			if err := t.commitRewind(); err != nil {
+				return nil, err
+			}
 			return t.performCall(request)
 		}
-	}
-	if isRepetition {
+	} else if isRepetition {
 		return t.host.applyEffects(t.host.shard.RecordRedo(t.id, redo)), nil
 	}
 	if t.undoRewind() {

@@ -3,7 +3,9 @@ package node
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"slices"
 
 	"allstop/internal/base/ids"
@@ -135,27 +137,27 @@ func (t *thread) rewindHistory(rewind *pb.RewindRecord, failure string) error {
 // checkLossCall reports whether request repeats the call that found the loss of a rewind that can be undone,
 // and whether that commits the rewind, because no required redo step is left.
 func (t *threadRun) checkLossCall(request *pb.Request) (reachesLoss, commitsRewind bool, err error) {
-	if !shard.CanUndoRewind(t.image) {
+	if !shard.CanUndoRewind(t.image) || !shard.IsLossCall(t.image, request, t.interpreter.AppendFrames(nil)) {
 		return false, false, nil
-	}
-	if reachesLoss, err = shard.IsLossCall(t.image, request, t.interpreter.AppendFrames(nil), threadStore{t.thread}); err != nil || !reachesLoss {
-		return false, false, t.checkStoreError(err)
 	}
 	// A receive with a timeout finds the next required step of any kind, or else a pending message.
 	next, err := t.findRedoStep(&pb.Request{Kind: &pb.Request_Receive{}})
 	return true, next == nil || next.NextOffset > t.image.Redo.EffectOffset, err
 }
 
-// omitInputsAfterLoss commits a rewind if request is at or after the call that found the loss, and no send, spawn or cancel
-// is left to repeat. The messages that the run has not received again return to the mailbox.
-func (t *threadRun) omitInputsAfterLoss(request *pb.Request) (isCommitted bool, err error) {
-	if reachesLoss, _, err := t.checkLossCall(request); err != nil || !reachesLoss && !t.image.Redo.GetUndo().GetHasReachedLoss() {
-		return false, err
+// hashReceiveCall returns Outcome.receive_call_hash for the present call, a receive with timeoutNs.
+func (t *threadRun) hashReceiveCall(timeoutNs int64) uint32 {
+	key := binary.AppendVarint(nil, timeoutNs)
+	for _, number := range t.interpreter.AppendFrames(nil) {
+		key = binary.BigEndian.AppendUint32(key, number)
 	}
-	if effect, err := t.findRedoStep(&pb.Request{}); err != nil || effect != nil {
-		return false, err
-	}
-	return true, t.commitRewind()
+	return crc32.ChecksumIEEE(key)
+}
+
+// isOmittedPoll reports whether step is the timeout of another receive than request, and the thread has reached the call that found the loss.
+func (t *threadRun) isOmittedPoll(request *pb.Request, step *pb.HistoryStep) bool {
+	callHash := step.Outcome.GetReceiveCallHash()
+	return callHash != 0 && t.image.Redo.GetUndo().GetHasReachedLoss() && callHash != t.hashReceiveCall(request.GetReceive().GetTimeoutNs())
 }
 
 // commitRewind makes a rewind final. Its only error is errInterrupted.

@@ -8,12 +8,9 @@ Ids: threads-26. Tier 2. Status: fixed
 
 **Cause.** A receive before a printed line was a required redo step, since the fix of [threads-21](threads-21.md) also in retries. A later `receive_message`, even one without a timeout, could get the `None` of an omitted poll.
 
-**Fix.** Three omissions are no divergence:
+**Fix.** The omission of a receive that timed out, which took no message, is no divergence. Its step answers only a receive with a timeout. This holds for restarts too.
+After the call that found the loss, it answers only a receive with the same stack and timeout ([threads-31](threads-31.md)). [threads-33](threads-33.md) describes what is left.
 
-- A receive that timed out, which took no message. It answers only a receive with a timeout. This holds for restarts too.
-- Any input, if the thread ends and has no send, spawn or cancel to repeat.
-- Any input, if the thread has reached the call that found the loss and has no such effect to repeat. That commits the rewind, and the omitted messages return to the mailbox.
+**Failed attempt.** The first fix also let a thread omit receives that had taken a message. That gave wrong results ([threads-34](threads-34.md)), and was reverted.
 
-**Test.** `TestRewoundThreadMayOmitAPoll`, `TestRewoundThreadMayOmitAReceiveBeforeTheLoss` and `TestLaterReceiveDoesNotRepeatAnOmittedPoll` (test/recovery).
-
-**Cost.** A rewound run that returns early, without a receive of the earlier run, now ends the thread, as it does if there was no receive.
+**Test.** `TestRewoundThreadMayOmitAPoll` and `TestLaterReceiveDoesNotRepeatAnOmittedPoll` (test/recovery).

@@ -12,12 +12,7 @@ import (
 	"allstop/test/harness/knownbug"
 )
 
-// killWorkersInStop runs the function work of source in 60 threads, each once the previous one has sent a message. It then stops
-// the build and kills a node of theirs. isRecovered reports whether a refresh gives a complete stop, and finishBuild requires its success.
-func killWorkersInStop(t *testing.T, memoryLimit, source string) (isRecovered func() bool, finishBuild func()) {
-	t.Setenv("GOMEMLIMIT", memoryLimit)
-	cluster, gatePath := harness.StartCluster(t, 4), filepath.Join(t.TempDir(), "go")
-	build := cluster.SubmitProgram(e2e.WaitForFileFunction+source+`
+const sequentialWorkersSource = `
 def main():
     threads = []
     for _ in range(60):
@@ -28,7 +23,14 @@ def main():
     for thread in threads:
         send_message(thread, None)
         join_thread(thread)
-`, "gate="+gatePath)
+`
+
+// killWorkersInStop runs the function work of source in 60 threads, each once the previous one has sent a message. It then stops
+// the build and kills a node of theirs. isRecovered reports whether a refresh gives a complete stop, and finishBuild requires its success.
+func killWorkersInStop(t *testing.T, memoryLimit, source string) (isRecovered func() bool, finishBuild func()) {
+	t.Setenv("GOMEMLIMIT", memoryLimit)
+	cluster, gatePath := harness.StartCluster(t, 4), filepath.Join(t.TempDir(), "go")
+	build := cluster.SubmitProgram(e2e.WaitForFileFunction+source+sequentialWorkersSource, "gate="+gatePath)
 	cluster.WaitForLog(build, "ready")
 	node := e2e.FindThread(t, cluster.PauseBuild(build), "work").Node
 	cluster.KillMember(node)
@@ -71,4 +73,29 @@ def work(parent):
 	}
 	finishBuild()
 	knownbug.AllowFailure(t, "core-61", true, isComplete)
+}
+
+// No element of texts is large enough for a reservation, so all replays may hold their lists at once.
+func TestRecoveredThreadsWithManySmallTemporariesStayWithinTheHeap(t *testing.T) {
+	t.Setenv("GOMEMLIMIT", "512MiB")
+	cluster, gatePath := harness.StartCluster(t, 4), filepath.Join(t.TempDir(), "go")
+	build := cluster.SubmitProgram(e2e.WaitForFileFunction+`
+def send_length(parent):
+    texts = [str(index % 10) * 100000 for index in range(300)]
+    send_message(parent, len(texts))
+    pass
+def work(parent):
+    send_length(parent)
+    receive_message()
+`+sequentialWorkersSource, "gate="+gatePath)
+	cluster.WaitForLog(build, "ready")
+	node := e2e.FindThread(t, cluster.PauseBuild(build), "work").Node
+	cluster.RunAllstop("resume", build).RequireSuccess(t)
+	cluster.KillMember(node)
+	e2e.CreateFile(t, gatePath)
+	ended := cluster.WaitForBuild(build)
+	if ended.State != "succeeded" {
+		e2e.RequireFailure(t, ended, "holds more than the limit of")
+	}
+	knownbug.AllowFailure(t, "threads-36", "succeeded", ended.State)
 }

@@ -64,8 +64,6 @@ func searchRedoSteps(redo *pb.Redo, operation pb.Operation, isBlocking bool, rea
 		case !hasEffects && step.Message == nil, step.Operation == pb.Operation_OPERATION_MATH:
 		// A receive that timed out took no message, so its omission is no divergence.
 		case hasTimedOut && isOrderedInRedo(operation) && (operation != step.Operation || isBlocking):
-		// A thread that ends needs no further input.
-		case operation == pb.Operation_OPERATION_UNSPECIFIED && step.Request == nil:
 		case step.Operation == operation, isRequiredInRedo(step.Operation) && isOrderedInRedo(operation):
 			return &pb.RedoRecord{Step: step, NextOffset: offset}, nil
 		// A command that the earlier attempt did not run must not skip the times that the thread has yet to read.

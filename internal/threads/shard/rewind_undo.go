@@ -58,23 +58,10 @@ func (s *state) undoRewind(thread *pb.ThreadImage) {
 }
 
 // IsLossCall reports whether request, with the stack frames, may repeat the call that found the loss for which thread
-// has a rewind that can be undone. A call with that stack does not if the thread has the replaced output and reads another one.
-func IsLossCall(thread *pb.ThreadImage, request *pb.Request, frames []uint32, store tieredlog.Store) (bool, error) {
+// has a rewind that can be undone. It may also be true for a call that precedes that one.
+func IsLossCall(thread *pb.ThreadImage, request *pb.Request, frames []uint32) bool {
 	undo := thread.Redo.Undo
-	hasSameStack := slices.Equal(undo.LossFrames, frames)
-	if undo.ReadCommandHash == 0 {
-		return hasSameStack, nil
-	}
-	if isReplacement := request.GetReadArtifact().GetCommandHash() == undo.ReadCommandHash; isReplacement || !hasSameStack {
-		return isReplacement, nil
-	}
-	hasReplacement := false
-	err := VisitSteps(thread.History, thread.CheckpointOffset, store, func(step *pb.HistoryStep, _ uint64) error {
-		outputs := step.Outcome.GetCommand().GetOutputs()
-		hasReplacement = hasReplacement || len(outputs) > 0 && outputs[0].Artifact.GetCommandHash() == undo.ReadCommandHash
-		return nil
-	})
-	return !hasReplacement, err
+	return slices.Equal(undo.LossFrames, frames) || undo.ReadCommandHash != 0 && request.GetReadArtifact().GetCommandHash() == undo.ReadCommandHash
 }
 
 // commitRewind discards the state that reverts the rewind of thread, if it has any, and applies the effects that were deferred.
