@@ -1,6 +1,6 @@
 # signals-6: the partial output of a failed generator edge without inputs counted as up to date
 
-Ids: signals-6. Tier 1. Status: fixed
+Ids: signals-6. Tier 1. Status: open
 
 **Found by** an independent model that tested interrupts and timeouts.
 
@@ -8,8 +8,8 @@ Ids: signals-6. Tier 1. Status: fixed
 
 **Cause** `invalidateEntries` logs the hash 0 and the time 0 before a command starts. The hash of a generator is ignored, and the time matters only if the edge has an input.
 
-**Fix** Allstop's scan treats that entry as out of date for any edge. Ninja's own scan still accepts such an output, as it does after a failure under Ninja: no log entry can change that.
+**Fix** None. An attempt treated that entry as out of date for any edge. It destroyed files of the user ([signals-10](signals-10.md), [signals-11](signals-11.md)), and was reverted. Ninja accepts such an output too.
 
-**Test** `TestFailedGeneratorWithoutInputsRunsAgain` in `test/ninjapool`.
+**Test** The expected failure `TestFailedGeneratorWithoutInputsRunsAgain` in `test/ninjapool`.
 
 **Cost** None.

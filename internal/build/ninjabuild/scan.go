@@ -335,9 +335,6 @@ func (s *scan) findOutputReason(edge *ninja.Edge) string {
 			return "command line changed for " + output.Path
 		case isLogged && entry.TimeNs < inputTime:
 			return fmt.Sprintf("recorded mtime of %s older than most recent input %s (%d vs %d)", output.Path, newest.Path, entry.TimeNs, inputTime)
-		// The entry of invalidateEntries matches no case above if a generator has no input.
-		case isLogged && entry.CommandHash == 0 && entry.TimeNs == 0:
-			return "the last command for " + output.Path + " has not succeeded"
 		}
 	}
 	if s.isRepeated[edge] {
