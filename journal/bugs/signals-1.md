@@ -1,6 +1,6 @@
 # signals-1: the unfinished changes of a Meson test that timed out on a node were installed
 
-Ids: signals-1. Tier 1. Status: fixed
+Ids: signals-1. Tier 1. Status: partly fixed (they are still installed if they only add files or lie within the build directory)
 
 **Found by** an independent model that tested interrupts and timeouts.
 
@@ -8,8 +8,10 @@ Ids: signals-1. Tier 1. Status: fixed
 
 **Cause** A node sends SIGKILL at the timeout, while Meson sends SIGTERM first. The client installed what the test had written until then.
 
-**Fix** If a Meson test times out on a node and has changed a file, its changes are discarded and it runs again on the client, where it gets SIGTERM. Both runs are reported.
+**Fix** If a Meson test times out on a node and has modified or removed a file outside the build directory, its changes are discarded. The timeout remains its result.
 
-**Test** `TestMesonTimeoutOnANodeInstallsNoUnfinishedChanges` in `test/suites`.
+The first attempt discarded any changes and ran the test again on the client, which caused [signals-8](signals-8.md). Discarding any changes without that run would lose the log files of every test that hangs. Sending SIGTERM on the node was not tried.
 
-**Cost** Such a test can take twice its timeout.
+**Test** `TestMesonTimeoutOnANodeInstallsNoUnfinishedChanges`, and the expected failure `TestMesonTimeoutOnANodeKeepsFilesOfTheBuildDirectory`, in `test/suites`.
+
+**Cost** The log files of such a test are discarded too.

@@ -3,6 +3,7 @@
 package suites_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"strconv"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
+	"allstop/test/harness/knownbug"
 )
 
 // createMesonScriptProject returns a project whose only test, "unit", runs script in bash. If script names USER_SETTING, it runs on the client.
@@ -42,9 +44,9 @@ func TestInterruptedMesonTestGetsSIGTERM(t *testing.T) {
 func TestTimedOutLocalMesonTestLeavesNoProcess(t *testing.T) {
 	harness.SkipWithoutPrograms(t, "meson")
 	c := newComparison(t)
-	// timeout(1) leaves the process group. The subshell stays in it, and cleans up after the first process has exited.
+	// timeout(1) leaves the process group, and its child ignores SIGTERM. The subshell stays in the group, and cleans up after the first process has exited.
 	directory := c.createMesonScriptProject(`echo $USER_SETTING
-timeout 600 sleep 600 >/dev/null 2>&1 &
+timeout 600 sh -c 'trap "" TERM; exec sleep 600' >/dev/null 2>&1 &
 echo $! >server.pid
 (trap 'sleep 0.2; : >cleaned; exit' TERM; while :; do sleep 0.1; done) >/dev/null 2>&1 &
 wait`, 10)
@@ -55,7 +57,7 @@ wait`, 10)
 	pid, err := strconv.Atoi(strings.TrimSpace(string(pidText)))
 	require.NoError(t, err)
 	if arguments, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/cmdline"); strings.HasPrefix(string(arguments), "timeout\x00600\x00") {
-		_ = syscall.Kill(pid, syscall.SIGTERM)
+		_ = syscall.Kill(-pid, syscall.SIGKILL)
 		t.Errorf("process %d has outlived the suite", pid)
 	}
 	require.FileExists(t, directory+"/build/cleaned")
@@ -73,4 +75,57 @@ while :; do sleep 0.1; done`, 10)
 	require.NoError(t, err)
 	require.Equal(t, "original", string(content), result.Stderr)
 	require.Contains(t, result.Stderr, "it timed out on node-")
+}
+
+func TestMesonTimeoutOnANodeKeepsFilesOfTheBuildDirectory(t *testing.T) {
+	harness.SkipWithoutPrograms(t, "meson")
+	c := newComparison(t)
+	directory := c.createMesonScriptProject(`trap 'mv saved settings; exit 1' TERM
+mv settings saved; echo temporary >settings
+while :; do sleep 0.1; done`, 10)
+	require.NoError(t, os.Rename(directory+"/settings", directory+"/build/settings"))
+	result := harness.RunCommand(t, c.newTestCommand(directory))
+	require.Equal(t, 1, result.ExitCode, result.Stderr)
+	knownbug.AllowFailure(t, "signals-1", "original", harness.ReadFile(t, directory+"/build/settings"))
+}
+
+func TestMesonTimeoutOnANodeFailsTheTest(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "meson")
+	for name, expectedContent := range map[string]string{"build/unit.log": "started\n", "settings": "original"} {
+		t.Run(name, func(t *testing.T) {
+			c := newComparison(t)
+			directory := c.createMesonScriptProject(`echo started >../`+name+`; while :; do sleep 0.1; done`, 10)
+			result := harness.RunCommand(t, c.newTestCommand(directory))
+			require.Equal(t, 1, result.ExitCode, result.Stderr)
+			require.NotContains(t, result.Stderr, "it runs on this machine")
+			require.Equal(t, expectedContent, harness.ReadFile(t, directory+"/"+name))
+		})
+	}
+}
+
+// otherGroupScript runs on the client, and waits for a subshell in another process group, which runs the commands that replace %s.
+const otherGroupScript = `echo $USER_SETTING; set -m; (%s) >/dev/null 2>&1 & wait`
+
+func TestInterruptedMesonTestKeepsOtherProcessGroups(t *testing.T) {
+	harness.SkipWithoutPrograms(t, "meson")
+	runWithAndWithoutPool(t, func(t *testing.T, c *comparison, newCommand func(string) *exec.Cmd) {
+		directory := c.createMesonScriptProject(fmt.Sprintf(otherGroupScript, `: >ready; while test -e ready; do sleep 0.1; done; : >cleaned`), 600)
+		command := newCommand(directory)
+		require.NoError(t, command.Start())
+		harness.WaitUntil(t, "the test runs", func() bool { _, err := os.Stat(directory + "/build/ready"); return err == nil })
+		require.NoError(t, command.Process.Signal(os.Interrupt))
+		require.ErrorContains(t, command.Wait(), "exit status 130")
+		require.NoError(t, os.Remove(directory+"/build/ready"))
+		harness.WaitUntil(t, "the subshell has cleaned up", func() bool { _, err := os.Stat(directory + "/build/cleaned"); return err == nil })
+	})
+}
+
+func TestTimedOutLocalMesonTestSignalsOtherProcessGroups(t *testing.T) {
+	harness.SkipWithoutPrograms(t, "meson")
+	c := newComparison(t)
+	directory := c.createMesonScriptProject(fmt.Sprintf(otherGroupScript, `trap ': >cleaned; exit' TERM; while test -e ../unit.sh; do sleep 0.1; done`), 10)
+	result := harness.RunCommand(t, c.newTestCommand(directory))
+	require.Equal(t, 1, result.ExitCode, result.Stderr)
+	require.FileExists(t, directory+"/build/cleaned")
 }

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"allstop/internal/base/filestamp"
+	"allstop/internal/base/filetree"
 	"allstop/internal/base/keyvalue"
 	"allstop/internal/base/pb"
 	"allstop/internal/build/poolsession"
@@ -58,6 +59,8 @@ type Executor struct {
 	openFileLimit, openFileHardLimit uint64
 	// hostName is that of the client.
 	hostName string
+	// buildDirectory is Suite.Directory.
+	buildDirectory string
 	// localSlots bounds the tests that run on the client, and reservedSlots those that a node may return for their speed alone.
 	localSlots, reservedSlots *semaphore.Weighted
 	localSlotCount            int
@@ -101,6 +104,7 @@ func (e *Executor) BeginSuite(ctx context.Context, suite *testsuite.Suite) error
 	if e.hostName, err = os.Hostname(); err != nil {
 		e.environmentProblem = "the host name is unknown: " + err.Error()
 	}
+	e.buildDirectory = suite.Directory
 	e.withheld = newWithheldVariables(e.nodeEnvironment, roots)
 	e.leavesState, e.hasRunLocally, e.startTime = make([]atomic.Bool, len(suite.Tests)), make([]atomic.Bool, len(suite.Tests)), time.Now()
 	e.followsLocalTest = make([]atomic.Bool, len(suite.Tests))
@@ -360,13 +364,13 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 		err = poolsession.NewFallbackError("it left a process or a temporary file on %s, which a later test may need", call.Node)
 	case hasFailedWithNetwork:
 		err = poolsession.NewFallbackError("it failed on %s, whose network it used", call.Node)
-	case run.TimedOut && r.test.TimeoutSignal != 0 && len(verification.Changes) > 0:
-		// A node sends only SIGKILL, so the test could not undo its changes.
-		err = poolsession.NewFallbackError("it timed out on %s, and was killed before it could clean up its files", call.Node)
 	case r.dependsOnLocalTest() && r.hasFailed(run):
 		err = poolsession.NewFallbackError("it failed on %s, which may lack what a fixture or an earlier test has left here", call.Node)
 	case verification.HasLeftState && !verification.UsedNetwork && !r.hasFailed(run):
 		err = poolsession.NewFallbackError("it left a process or a temporary file on %s, which a command after the tests may need", call.Node)
+	case run.TimedOut && r.test.TimeoutSignal != 0 && slices.ContainsFunc(verification.Changes, r.executor.altersSourceFile):
+		// A node sends only SIGKILL, so the test could not undo its changes.
+		run.Output = fmt.Appendf(run.Output, "\nallstop: the test's changes to files are discarded, because it timed out on %s and could not clean up\n", call.Node)
 	default:
 		if _, err = attempts.AcceptChanges(verification, false); err == nil {
 			err = attempts.InstallAcceptedChanges(ctx, nil, proceed)
@@ -383,6 +387,15 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 	}
 	r.ExplainRun(ctx, "it ran on %s", call.Node)
 	return run, nil
+}
+
+// altersSourceFile reports whether change modifies or removes a file that exists outside the build directory.
+func (e *Executor) altersSourceFile(change *pb.FileFact) bool {
+	if filetree.IsWithin(change.Path, e.buildDirectory) {
+		return false
+	}
+	info, err := os.Lstat(change.Path)
+	return err == nil && (!info.IsDir() || change.Kind != pb.FileKind_FILE_KIND_DIRECTORY)
 }
 
 // findWithheldVariable returns the reason to run on the client if the test's command or one of the files at paths names a variable that nodes lack.

@@ -147,7 +147,7 @@ func (a *Agent) waitForCommand(ctx context.Context, process *command.Command, ex
 			slog.Debug("cannot save the processes of a command that has timed out", "error", err)
 		}
 		if timeoutSignal != 0 && process.ReleaseHold(ctx) == nil {
-			process.SignalProcesses(timeoutSignal)
+			process.SignalTimeout(timeoutSignal)
 			a.waitForCleanup(ctx, process)
 		}
 		process.KillProcesses()

@@ -96,7 +96,7 @@ type Command struct {
 	holdReleased  chan struct{}
 	// freezeRequested notifies controlTree that Group.freeze may have been set.
 	freezeRequested wakeup.Signal
-	signals         chan syscall.Signal
+	signals         chan signalRequest
 	killed          chan struct{}
 	done            chan struct{}
 	closeOnce       sync.Once
@@ -281,8 +281,8 @@ func (c *Command) controlTree(tree processTree) Exit {
 		case <-c.killed:
 			tree.killProcesses()
 			return <-tree.getExit()
-		case signal := <-c.signals:
-			tree.signalProcesses(signal)
+		case request := <-c.signals:
+			tree.signalProcesses(request)
 		case <-c.freezeRequested:
 			if request := c.group.getFreezeRequest(); request != nil {
 				if exit, hasExited := c.holdFrozen(tree, request.thawed, func() { c.group.confirmFreezeLocked(request, c) }); hasExited {

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"syscall"
 
 	"allstop/internal/base/wakeup"
 )
@@ -155,7 +154,7 @@ func (g *Group) NewCommand() (*Command, error) {
 		holdRequested:      wakeup.NewSignal(),
 		held:               make(chan struct{}),
 		holdReleased:       make(chan struct{}),
-		signals:            make(chan syscall.Signal, 1),
+		signals:            make(chan signalRequest, 1),
 		directoryUserCount: 1,
 		killed:             make(chan struct{}),
 		done:               make(chan struct{}),

@@ -22,8 +22,23 @@ func NewInPlaceRunner(freezer string) (*Runner, error) {
 // interrupted. A frozen command receives signal after the thaw. A console command receives nothing,
 // because it is in the caller's process group. SignalProcesses never blocks.
 func (c *Command) SignalProcesses(signal syscall.Signal) {
+	c.queueSignal(signalRequest{signal: signal})
+}
+
+// SignalTimeout is SignalProcesses for a command that has timed out. All of its process groups get signal,
+// and it lasts until they have exited or KillProcesses is called.
+func (c *Command) SignalTimeout(signal syscall.Signal) {
+	c.queueSignal(signalRequest{signal: signal, isTimeout: true})
+}
+
+type signalRequest struct {
+	signal    syscall.Signal
+	isTimeout bool
+}
+
+func (c *Command) queueSignal(request signalRequest) {
 	select {
-	case c.signals <- signal:
+	case c.signals <- request:
 	default:
 	}
 }

@@ -33,7 +33,6 @@ func (t *supervisedTree) prepareInPlace(process Process) error {
 		return err
 	}
 	request := &supervisor.PrepareRequest{Argv: process.Argv, Env: process.Env, WorkPath: workPath, Session: process.session, HasSeparateGroupLeader: process.HasSeparateGroupLeader}
-	request.TimeoutSignal = process.TimeoutSignal
 	if request.LeadsSession = process.LeadsSession; process.IsConsole {
 		request.ProcessGroupID, process.streams = unix.Getpgrp(), []*os.File{cmp.Or(process.ConsoleStdout, os.Stdout), os.Stderr, os.Stdin}
 	}

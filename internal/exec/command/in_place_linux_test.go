@@ -205,7 +205,7 @@ func TestSupervisorIgnoresSignalAfterKill(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, tree.startProcess(nil, wakeup.NewSignal()))
 	tree.killProcesses()
-	tree.signalProcesses(syscall.SIGTERM)
+	tree.signalProcesses(signalRequest{signal: syscall.SIGTERM})
 	require.Equal(t, KilledExitCode, (<-tree.getExit()).Code)
 	tree.releaseResources()
 	runner.Close()

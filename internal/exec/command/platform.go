@@ -3,7 +3,6 @@ package command
 import (
 	"context"
 	"io/fs"
-	"syscall"
 
 	"allstop/internal/base/pb"
 	"allstop/internal/base/wakeup"
@@ -51,7 +50,7 @@ type processTree interface {
 	// hasFirstProcess reports whether the first process of an in-place command still exists.
 	hasFirstProcess() bool
 	thawProcesses()
-	signalProcesses(signal syscall.Signal)
+	signalProcesses(request signalRequest)
 	killProcesses()
 	// killFrozenProcesses is killProcesses for a frozen tree. The processes may exit only after the next thawProcesses.
 	killFrozenProcesses()

@@ -310,9 +310,9 @@ func (t *supervisedTree) thawProcesses() {
 	}
 }
 
-func (t *supervisedTree) signalProcesses(signal unix.Signal) {
+func (t *supervisedTree) signalProcesses(request signalRequest) {
 	// If the supervisor is gone, receiveReplies notices.
-	_ = t.supervisor.socket.SendMessage(supervisor.Request{Signal: signal})
+	_ = t.supervisor.socket.SendMessage(supervisor.Request{Signal: request.signal, IsTimeout: request.isTimeout})
 }
 
 func (t *supervisedTree) killProcesses() {

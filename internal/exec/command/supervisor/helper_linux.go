@@ -23,7 +23,7 @@ type helper struct {
 	nullDevice *os.File
 	// hasDaemons is set once an in-place command has ended and left processes, which must outlive the supervisor.
 	hasDaemons bool
-	// isTerminating is set once the current command has been sent PrepareRequest.TimeoutSignal.
+	// isTerminating is set once the current command has had a request with IsTimeout.
 	isTerminating atomic.Bool
 	// cgroupDirectory is nil with the signal freezer.
 	cgroupDirectory *os.File
@@ -137,10 +137,10 @@ func (h *helper) serveRequests() {
 		switch {
 		case request.Signal != 0:
 			// A signal request can follow the request that has killed the job.
-			if current != nil {
-				if request.Signal == current.request.TimeoutSignal {
-					h.isTerminating.Store(true)
-				}
+			if current != nil && request.IsTimeout {
+				h.isTerminating.Store(true)
+				signalDescendantGroups(request.Signal)
+			} else if current != nil {
 				current.signalProcessGroup(request.Signal)
 			}
 		case request.Prepare != nil:

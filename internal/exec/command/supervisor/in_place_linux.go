@@ -54,3 +54,16 @@ func (j *job) awaitInPlaceEnd() Reply {
 		return j.killDescendants(nil)
 	}
 }
+
+// signalDescendantGroups sends signal once to each process group that has a descendant, except that of the supervisor.
+func signalDescendantGroups(signal unix.Signal) {
+	threads, _ := kernel.ListDescendantThreads(os.Getpid()) // killDescendants ends what a failed listing has missed.
+	isVisited := map[int]bool{unix.Getpgrp(): true}
+	for _, thread := range threads {
+		// kill(2) gives the pids 0 and -1 other meanings.
+		if groupID, err := unix.Getpgid(thread.PID); err == nil && groupID > 1 && !isVisited[groupID] {
+			isVisited[groupID] = true
+			_ = unix.Kill(-groupID, signal) // The group may have ended.
+		}
+	}
+}

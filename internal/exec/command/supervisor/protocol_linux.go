@@ -24,6 +24,9 @@ type Request struct {
 	Prepare *PrepareRequest
 	Start   bool
 	Signal  unix.Signal
+	// IsTimeout sends Signal to all process groups of an in-place command, which then lasts until
+	// all of its processes have exited, or the agent kills them.
+	IsTimeout bool
 }
 
 // PrepareRequest is accompanied by the descriptors of stdout and stderr, and then by that of stdin or, with
@@ -53,9 +56,6 @@ type PrepareRequest struct {
 	HasSeparateGroupLeader, LeadsSession, DropsCapabilities bool
 	// HostName is as in command.Process.
 	HostName string
-	// TimeoutSignal is as in command.Process. After a Request with that signal, an in-place command
-	// lasts until all of its processes have exited, or the agent kills them.
-	TimeoutSignal unix.Signal
 	// IsObserved requests the interception of all calls that name a path.
 	IsObserved bool
 	// Session is nil for a command of a build.
