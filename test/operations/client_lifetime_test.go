@@ -55,7 +55,9 @@ func TestBuildEndsWithAClientThatTimedOutWithoutAMajority(t *testing.T) {
 	for deadline := time.Now().Add(10 * time.Second); p.getBuild("b-1").State == "running" && time.Now().Before(deadline); {
 		time.Sleep(500 * time.Millisecond)
 	}
-	knownbug.ExpectFailure(t, "operator-54", "cancelled", p.getBuild("b-1").State)
+	state := p.getBuild("b-1").State
+	require.Contains(t, []string{"running", "cancelled"}, state)
+	knownbug.ExpectFailure(t, "operator-54", "cancelled", state)
 }
 
 func TestBuildEndsWithAClientThatWasKilledDuringAnOutage(t *testing.T) {
@@ -74,5 +76,7 @@ func TestBuildEndsWithAClientThatWasKilledDuringAnOutage(t *testing.T) {
 	for deadline := time.Now().Add(10 * time.Second); p.getBuild("b-1").State == "running" && time.Now().Before(deadline); {
 		time.Sleep(500 * time.Millisecond)
 	}
-	knownbug.AllowFailure(t, "operator-54", "cancelled", p.getBuild("b-1").State)
+	state := p.getBuild("b-1").State
+	require.Contains(t, []string{"running", "cancelled"}, state)
+	knownbug.AllowFailure(t, "operator-54", "cancelled", state)
 }
