@@ -1,5 +1,5 @@
 # operator-52: one full disk gave a successful build with a truncated output
-Ids: operator-52. Tier 1. Status: partly fixed (not if the command hides the error and no measurement has found the disk full, or if it is a test that has used the network)
+Ids: operator-52. Tier 1. Status: partly fixed (not if the command hides the error and either no measurement has found the disk full or it is a test that has used the network)
 
 **Found by** an independent model that tested disks, drains and access.
 
@@ -11,7 +11,7 @@ Ids: operator-52. Tier 1. Status: partly fixed (not if the command hides the err
 
 A later change covers a disk that has room again at the command's end. While it has under 4 GiB free, the node already measured it every 10 ms. It now keeps the time of the last exhaustion, also while it is impaired, and treats each command that was running then in the same way.
 
-**Open.** A refused `fallocate` uses no space, and a shortage can lie between two measurements. If the command also discards the error message, the node has no evidence, and accepts and may cache the result. It would have to trace the result of every write, which was not attempted. A test that has used a node's network cannot be repeated, and keeps its result if the disk has room at its end ([recheck-18](recheck-18.md)).
+**Open.** A refused `fallocate` uses no space, and a shortage can lie between two measurements. If the command also discards the error message, the node has no evidence, and accepts and may cache the result. It would have to trace the result of every write, which was not attempted. A test that has used a node's network and hides the error keeps its result if the disk has room at its end ([recheck-18](recheck-18.md)).
 
 **Test.** `TestCommandThatIgnoresAFullDiskYieldsNoTruncatedOutput`, `TestCommandThatReportsNoSpaceAndSucceedsIsRepeatedAndNotCached`, `TestCommandIsRepeatedIfTheDiskWasFullWhileItRan`, and the expected failure `TestSilentWriteErrorThatLeavesFreeSpaceIsNoticed` (test/operations).
 

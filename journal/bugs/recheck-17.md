@@ -8,7 +8,7 @@ Ids: recheck-17. Tier 2. Status: partly fixed (it still fails after four such ru
 
 **Cause** A run during which the disk was full is discarded, and the node repeated a command only once.
 
-**Fix** The node repeats it up to three times while it measures a full disk in each run. Without a limit, a command that fills the disk itself would never end. 9f3278db stays, because accepting the last run is the silent truncation of [operator-52](operator-52.md), which is worse.
+**Fix** The node repeats it up to three times while it measures a full disk in each run, and a test that has used the network only once. Without a limit, a command that fills the disk itself would never end. 9f3278db stays, because accepting the last run is the silent truncation of [operator-52](operator-52.md), which is worse.
 
 **Test** `TestCommandSucceedsAfterTwoRunsWithAFullDisk`, and the expected failure `TestCommandSucceedsAfterFourRunsWithAFullDisk`, in `test/operations`. The original case passed in three of four trials. In the other, on a loaded host, it failed after two runs; the second probably ended during a shortage.
 

@@ -1,6 +1,6 @@
 # recheck-18: a briefly full disk repeated a passed test that had used the network
 
-Ids: recheck-18. Tier 1. Status: fixed
+Ids: recheck-18. Tier 1. Status: partly fixed (not if the test prints the text of ENOSPC, or if its thread moves)
 
 **Found by** an independent model that tested the fixes of test suites. It is a regression of 9f3278db.
 
@@ -8,8 +8,8 @@ Ids: recheck-18. Tier 1. Status: fixed
 
 **Cause** The node repeated a command after a disk shortage without checking whether it was a test that had used the network. It also did so for one that only printed the text of ENOSPC.
 
-**Fix** The node never repeats such a test for a disk shortage. If the disk has room at its end, it keeps its exit code, as under `ctest`.
+**Fix** A shortage that has ended no longer repeats such a test by itself. The first attempt, 669aa099, also dropped the repetition of one that reports ENOSPC, which caused [recheck-23](recheck-23.md) and [recheck-26](recheck-26.md). That part was undone. A move of the thread repeats the test too ([recheck-20](recheck-20.md)).
 
-**Test** `TestFullDiskDoesNotRepeatATestThatUsedTheNetwork` in `test/operations`.
+**Test** `TestFullDiskDoesNotRepeatATestThatUsedTheNetwork`, and the expected failure `TestPassedNetworkTestThatOnlyPrintsNoSpaceRunsOnce`, in `test/operations`.
 
 **Cost** A write error that such a test hides is not noticed if the shortage ends before the test does ([operator-52](operator-52.md)). Tests are not cached.

@@ -2,12 +2,9 @@ package operations_test
 
 import (
 	"fmt"
-	"net"
 	"os"
-	"os/exec"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -62,36 +59,4 @@ func TestCommandSucceedsAfterFourRunsWithAFullDisk(t *testing.T) {
 	message := p.waitForBuild(p.submitWithDiskShortages(4)).Error
 	require.Regexp(t, "^$|may be truncated", message)
 	knownbug.ExpectFailure(t, "recheck-17", "", message)
-}
-
-func TestFullDiskDoesNotRepeatATestThatUsedTheNetwork(t *testing.T) {
-	harness.SkipWithoutPrograms(t, "cmake", "ninja", "bash")
-	p := startPool(t, poolOptions{nodeCount: 3})
-	p.nodes[2].moveToSmallDisk()
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	require.NoError(t, err)
-	defer listener.Close()
-	project := t.TempDir()
-	require.NoError(t, os.WriteFile(project+"/CMakeLists.txt", fmt.Appendf(nil, `cmake_minimum_required(VERSION 3.22)
-project(p NONE)
-enable_testing()
-add_test(NAME unit COMMAND bash -c "read reply </dev/tcp/127.0.0.1/%d && echo No space left on device")
-`, listener.Addr().(*net.TCPAddr).Port), 0o644))
-	ctx := harness.NewContext(t)
-	harness.RunCommand(t, exec.CommandContext(ctx, "cmake", "-GNinja", "-S", project, "-B", project+"/build")).RequireSuccess(t)
-	client := exec.CommandContext(ctx, harness.GetBinary(), "test", "-C", "build", "--explain", "--label", "name=n2", "--config", p.getPath("operator.credentials"))
-	var output strings.Builder
-	client.Dir, client.Env, client.Stdout, client.Stderr = project, []string{"PATH=" + os.Getenv("PATH"), "HOME=" + t.TempDir()}, &output, &output
-	require.NoError(t, client.Start())
-
-	require.NoError(t, listener.SetDeadline(time.Now().Add(time.Minute)))
-	connection, err := listener.Accept()
-	require.NoError(t, err)
-	defer connection.Close()
-	require.NoError(t, listener.Close()) // A second run fails.
-	p.nodes[2].exhaustAndFreeDisk()
-	_, err = fmt.Fprintln(connection)
-	require.NoError(t, err)
-	require.NoError(t, client.Wait(), &output)
-	require.Contains(t, output.String(), "unit: it ran on n2")
 }

@@ -18,6 +18,9 @@ import (
 
 const smallDiskSize = 8 << 20
 
+// toolDiskSize has room for several copies of the programs and libraries that a client sends.
+const toolDiskSize = 64 << 20
+
 func (d *daemon) moveToSmallDisk() { d.moveToDisk(smallDiskSize) }
 
 // moveToDisk restarts the daemon with its data on a file system of size bytes.
@@ -39,7 +42,9 @@ func (d *daemon) fillDisk() {
 	ballast, err := os.OpenFile(d.getDataPath("ballast"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	require.NoError(d.pool.t, err)
 	defer ballast.Close()
-	_, err = ballast.Write(make([]byte, smallDiskSize))
+	for size := 0; err == nil && size < toolDiskSize; size += smallDiskSize {
+		_, err = ballast.Write(make([]byte, smallDiskSize))
+	}
 	require.ErrorIs(d.pool.t, err, unix.ENOSPC)
 }
 

@@ -17,20 +17,20 @@ var noSpacePattern = regexp.MustCompile(`[Nn]o space left on device`)
 
 // executeWithDiskSpace is executeInSlot, but repeats a command that has failed while another one filled the disk.
 func (e *Executor) executeWithDiskSpace(ctx context.Context, job *Job) (result *pb.CommandResult, err error) {
-	e.Shared.Health.RepeatAfterShortage(ctx, func() (hasFailed, reportsNoSpace bool) {
+	e.Shared.Health.RepeatAfterShortage(ctx, func() (hasFailed, reportsNoSpace, hasSideEffects bool) {
 		if job.NeedsRelease() {
 			e.ReleaseJob(ctx, job, false)
 			job.subject = nil
 		}
 		job.mayBeTruncated = false
 		result, err = e.executeWithIntactInputs(ctx, job)
-		hasFailed = !job.hasExceededDiskLimit && !job.isNetworkTest() && (err != nil || job.mayBeTruncated || job.HasFailed(result))
-		return hasFailed, hasFailed && hasNoSpaceMessage(result, err)
+		hasFailed = !job.hasExceededDiskLimit && (err != nil || job.mayBeTruncated || job.HasFailed(result))
+		return hasFailed, hasFailed && hasNoSpaceMessage(result, err), job.isNetworkTest()
 	})
 	return result, err
 }
 
-// isNetworkTest reports whether j is a test that has opened a network socket. Only its client may repeat it.
+// isNetworkTest reports whether j is a test that has opened a network socket. A repetition sends its requests again.
 func (j *Job) isNetworkTest() bool {
 	run := j.userRun
 	return run != nil && run.session != nil && run.files.Hints.IsTest && run.session.HasUsedNetwork()
@@ -50,7 +50,7 @@ func (e *Executor) checkIgnoredWriteErrors(job *Job, result *pb.CommandResult) e
 	job.mayBeTruncated = hasNoSpaceMessage(result, nil)
 	startTime := job.startTime
 	if job.isNetworkTest() {
-		startTime = time.Now() // It cannot be repeated, so it keeps its exit code after a shortage that has ended.
+		startTime = time.Now() // A shortage that has ended does not by itself repeat it.
 	}
 	if e.Shared.Health.WasDiskExhausted(startTime) || job.mayBeTruncated && e.Shared.Health.CheckDisk() {
 		return fmt.Errorf("the command exited with code 0, but its outputs on node %s may be truncated: %w", e.Node.Peer.Name, syscall.ENOSPC)

@@ -153,17 +153,17 @@ func computeBuildLimit(directory string) command.DiskUsage {
 
 // RepeatAfterShortage calls attempt until it succeeds, or fails while no command has filled the disk.
 // A shortage can begin and end between two checks, so an attempt that reports ENOSPC is repeated once without a kill too.
-// If the disk was measured as exhausted during the attempt, the limit is maxExhaustedRepeatCount instead.
-func (m *Monitor) RepeatAfterShortage(ctx context.Context, attempt func() (hasFailed, reportsNoSpace bool)) {
+// If the disk was measured as exhausted during an attempt without side effects, the limit is maxExhaustedRepeatCount instead.
+func (m *Monitor) RepeatAfterShortage(ctx context.Context, attempt func() (hasFailed, reportsNoSpace, hasSideEffects bool)) {
 	const maxExhaustedRepeatCount = 3
 	for repeatCount := 0; ; {
 		killCount, startTime := m.disk.killCount.Load(), time.Now()
-		hasFailed, reportsNoSpace := attempt()
+		hasFailed, reportsNoSpace, hasSideEffects := attempt()
 		if !hasFailed || ctx.Err() != nil || m.CheckDisk() {
 			return
 		}
 		if m.disk.killCount.Load() == killCount {
-			if !reportsNoSpace || repeatCount == maxExhaustedRepeatCount || repeatCount > 0 && !m.WasDiskExhausted(startTime) {
+			if !reportsNoSpace || repeatCount == maxExhaustedRepeatCount || repeatCount > 0 && (hasSideEffects || !m.WasDiskExhausted(startTime)) {
 				return
 			}
 			repeatCount++
