@@ -15,6 +15,7 @@ import (
 
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
+	"allstop/internal/base/sparse"
 	"allstop/internal/exec/command"
 )
 
@@ -77,7 +78,7 @@ func (c stagedChange) copyFile(root *os.Root, name string) error {
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(destination, source)
+	_, err = io.Copy(sparse.NewWriter(destination), source)
 	if err := errors.Join(err, destination.Chmod(fs.FileMode(c.Permissions).Perm()), destination.Close()); err != nil {
 		return errors.Join(err, root.Remove(name))
 	}

@@ -101,6 +101,8 @@ type Session struct {
 
 	abortion    sync.Once
 	withheldLog withheldLog
+
+	temporaryCopyQuota temporaryCopyQuota
 }
 
 // BuildDescription is what a session submits.

@@ -10,12 +10,8 @@ import (
 	"allstop/internal/base/pb"
 )
 
-const (
-	// maxTemporaryContentSize bounds the content that a node stores from the TMPDIR of one test.
-	maxTemporaryContentSize = 256 << 20
-	// maxTemporaryFactSize bounds the encoding of pb.FileReport.TemporaryFiles.
-	maxTemporaryFactSize = limits.ValueSize / 8
-)
+// maxTemporaryFactSize bounds the encoding of pb.FileReport.TemporaryFiles.
+const maxTemporaryFactSize = limits.ValueSize / 8
 
 // StoreTemporaryFiles returns pb.FileReport.TemporaryFiles for a test that has ended, and whose TMPDIR is at diskPath.
 // It passes each regular file to storeFile. With an error, the result is incomplete.
@@ -34,8 +30,8 @@ func (s *Session) StoreTemporaryFiles(diskPath string, storeFile func(*os.File) 
 	var contentSize int64
 	var sizeErr error
 	scanner := &changeScanner{upper: root, skipsUnreadable: true, handleFile: func(change *pb.FileFact, file *os.File) (err error) {
-		if change.Size > maxTemporaryContentSize-contentSize {
-			sizeErr = fmt.Errorf("%q exceeds the total limit of %d bytes", change.Path[1:], maxTemporaryContentSize)
+		if change.Size > limits.TemporaryCopySize-contentSize {
+			sizeErr = fmt.Errorf("%q exceeds the total limit of %d bytes", change.Path[1:], limits.TemporaryCopySize)
 			return nil
 		}
 		contentSize += change.Size
