@@ -26,8 +26,7 @@ func checkForeignFiles(directory string) error {
 	for _, name := range []string{"artifacts", "cache", "commands", "logs", "views", historyFileName} {
 		path := filepath.Join(directory, name)
 		entries, err := os.ReadDir(path)
-		// A new file system has lost+found.
-		if index := slices.IndexFunc(entries, func(entry os.DirEntry) bool { return entry.Name() != "lost+found" }); index >= 0 {
+		if index := slices.IndexFunc(entries, func(entry os.DirEntry) bool { return isForeignEntry(filepath.Join(path, entry.Name())) }); index >= 0 {
 			path = filepath.Join(path, entries[index].Name())
 		} else if !errors.Is(err, syscall.ENOTDIR) {
 			continue
@@ -35,6 +34,15 @@ func checkForeignFiles(directory string) error {
 		return fmt.Errorf("data directory %s is not a node's, and contains %s, which a node could delete; expected a new or empty directory", directory, path)
 	}
 	return nil
+}
+
+// isForeignEntry is false only for the lost+found of a new file system, which is empty or inaccessible to the agent.
+func isForeignEntry(path string) bool {
+	if filepath.Base(path) != "lost+found" {
+		return true
+	}
+	entries, err := os.ReadDir(path)
+	return len(entries) > 0 || err != nil && !errors.Is(err, os.ErrPermission)
 }
 
 // lockDataDirectory creates directory and keeps a second agent out of it, which would delete this

@@ -17,7 +17,7 @@ func TestDataDirectoryWithForeignFilesIsRefused(t *testing.T) {
 		}
 		return directory
 	}
-	for _, name := range []string{"artifacts/notes", "cache/notes", "commands/notes", "logs/notes", "views/notes", "views", "pool.json"} {
+	for _, name := range []string{"artifacts/notes", "cache/notes", "commands/notes", "logs/notes", "views/notes", "views", "pool.json", "cache/lost+found"} {
 		directory := createDirectory(name)
 		// A refused start must not mark the directory for the next one.
 		for range 2 {
@@ -25,9 +25,13 @@ func TestDataDirectoryWithForeignFilesIsRefused(t *testing.T) {
 			require.ErrorContains(t, err, name)
 		}
 	}
-	for _, names := range [][]string{nil, {"artifacts/lost+found/1"}, {"lost+found/1", "node.pem"}, {"lock", "cache/v3/record"}, {"artifacts/format_version", "logs/1"}} {
+	for _, names := range [][]string{nil, {"lost+found/1", "node.pem"}, {"lock", "cache/v3/record"}, {"artifacts/format_version", "logs/1"}} {
 		unlock, err := lockDataDirectory(createDirectory(names...))
 		require.NoError(t, err, names)
 		unlock()
 	}
+	directory := createDirectory("cache/lost+found/1")
+	require.ErrorContains(t, checkForeignFiles(directory), "cache/lost+found")
+	require.NoError(t, os.Remove(filepath.Join(directory, "cache/lost+found/1")))
+	require.NoError(t, checkForeignFiles(directory))
 }

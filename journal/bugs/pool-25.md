@@ -1,0 +1,1 @@
+pool-15.md
