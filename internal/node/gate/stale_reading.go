@@ -23,7 +23,7 @@ const deferralTimeout = time.Second
 type runDeferral struct {
 	// isPending is set if the last directive other than a probe was such a directive.
 	isPending bool
-	// requestTime is when the node first asked for a new reading. It is zero once a directive has opened the gate.
+	// requestTime is when the node first asked for a new reading.
 	requestTime time.Time
 	// directive is the last deferred one, which arrived with term at receiveTime.
 	directive   *pb.Directive
@@ -41,16 +41,13 @@ func (g *Gate) deferStaleRun(directive *pb.Directive, hasDroppedLead bool) {
 		return
 	}
 	delay := g.config.Host.EstimateDelay(directive)
-	// A request remains valid across stops until deferralTimeout, or frequent hits would restart it at every resume.
-	hasRequest := wasPending || time.Since(d.requestTime) < deferralTimeout
 	// A directive that was already queued at the request is no answer.
-	isAnswer := hasRequest && delay <= time.Since(d.requestTime)
+	isAnswer := wasPending && delay <= time.Since(d.requestTime)
 	hasTimedOut := wasPending && time.Since(d.requestTime) >= deferralTimeout
 	if isAnswer || hasTimedOut || delay <= g.config.Host.GetSustainedDelay()+maxDirectiveDelay {
-		d.requestTime = time.Time{}
 		return
 	}
-	if !hasRequest {
+	if !wasPending {
 		d.requestTime = time.Now()
 		time.AfterFunc(deferralTimeout, func() { g.config.RunLocked(g.expireDeferral) })
 	}

@@ -227,8 +227,8 @@ func sendTwoLateResumes(t *testing.T, interval time.Duration, hasAnswer bool) (p
 	return phase
 }
 
-func TestResumeAfterAShortStopAnswersARequestForAReading(t *testing.T) {
-	require.Equal(t, Open, sendTwoLateResumes(t, 400*time.Millisecond, false))
+func TestSecondLateResumeDoesNotOpenTheGateAtAStaleReading(t *testing.T) {
+	require.Equal(t, Closed, sendTwoLateResumes(t, 400*time.Millisecond, false), "the request preceded the stop")
 	require.Equal(t, Closed, sendTwoLateResumes(t, 299*time.Millisecond, false), "the resume was sent before the request")
 	require.Equal(t, Closed, sendTwoLateResumes(t, 400*time.Millisecond, true), "the request had already been answered")
 }
