@@ -305,3 +305,25 @@ func TestScanCostOfAnExcludedDirectoryIsIndependentOfTheRuleCount(t *testing.T) 
 	}
 	knownbug.ExpectFailure(t, "files-50", true, countAllocations(300) < 2*countAllocations(1))
 }
+
+func TestExcludedTreeAboveTheEntryLimitKeepsTheLinksOfOtherTrees(t *testing.T) {
+	directory := t.TempDir()
+	writeTree(t, directory, map[string]string{"project/key.h": ""})
+	server := NewServer(Config{Roots: []string{directory + "/project"}})
+	// sdk has 4 directories and links, and data has 7.
+	server.linkScan.scanner.LinkedEntryLimit = 5
+	writeTree(t, directory, map[string]string{
+		"project/.allstopignore": "/local/\n/local/sdk/link.h\n", "project/local/sdk": "-> ../../sdk", "sdk/link.h": "-> ../project/key.h",
+		"sdk/samples/.allstopignore": "/data\n", "sdk/samples/data": "-> ../../data", "data/.allstopignore": "*.tmp\n", "data/a/b/c/d/e/f/a.csv": "",
+	})
+	server.refreshAliases(readClock())
+	require.False(t, server.CanSendFile(directory+"/project/key.h"))
+	require.ErrorContains(t, server.linkScan.scanner.ScanRoots().Err, `/data" exceeds the limit of 5`)
+}
+
+func TestExcludedLinkInAnExcludedTreeDoesNotCountAgainstTheEntryLimit(t *testing.T) {
+	tree := map[string]string{"project/library": "-> ../library", "library/.allstopignore": "/data\n", "library/data": "-> ../sdk/data"}
+	require.True(t, canSendAfterLimitedScan(t, tree))
+	tree["project/.allstopignore"] = "/library\n"
+	knownbug.ExpectFailure(t, "files-54", true, canSendAfterLimitedScan(t, tree))
+}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness/knownbug"
 )
@@ -48,4 +49,16 @@ func TestBinaryFieldWithTheBaseNameOfAnExcludedFileDoesNotWithholdAClangHeader(t
 	directory := t.TempDir()
 	writeTree(t, directory, map[string]string{".allstopignore": "/unused/\n", "unused/0": "", "all.h.pch": "CPCH\x00@/0\x00"})
 	knownbug.ExpectFailure(t, "files-51", true, NewServer(Config{Roots: []string{directory}}).CanSendFile(directory+"/all.h.pch"))
+}
+
+func TestExcludedCopyOfASystemHeaderDoesNotWithholdAGCCHeader(t *testing.T) {
+	canSendWithExcludedFile := func(baseName string) bool {
+		directory := t.TempDir()
+		server := startWithExcludedLink(t, directory, map[string]string{
+			"shared/.allstopignore": "*.tmp\n", "shared/include/" + baseName: "", "project/all.h.gch": "gpch\x00/usr/include/endian.h\x00endian.h\x00",
+		})
+		return server.CanSendFile(directory + "/project/all.h.gch")
+	}
+	require.True(t, canSendWithExcludedFile("other.h"))
+	knownbug.ExpectFailure(t, "files-55", true, canSendWithExcludedFile("endian.h"))
 }

@@ -184,6 +184,8 @@ func (s *IgnoreScanner) scanExcludedTrees() {
 		s.collectEntries(path, entryLimit, false)
 		s.resolvePendingLinks(entryLimit, func(_ string, target resolvedPath) { s.collectEntries(target.path, entryLimit, false) })
 		if s.checkEntryLimit(path, entryLimit); s.hasExceededLimit {
+			// ScanRoots must not repeat this scan: a second pass could skip the link to path and lose the error.
+			s.checksDirectories = true
 			return
 		}
 		s.searchedTrees[path] = true
