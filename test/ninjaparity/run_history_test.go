@@ -242,3 +242,15 @@ func TestEditDuringARegenerationWithAStampIsBuilt(t *testing.T) {
 		knownbug.ExpectFailure(t, "clients-52", "new\n", p.readFile("out/value"))
 	})
 }
+
+func TestManifestEdgeThatPatchesItsInputRunsOnce(t *testing.T) {
+	runInModes(t, []mode{withoutPool}, func(t *testing.T, p *project) {
+		p.addEdge("build.ninja: ../source", "sleep 0.05 && echo patched >> ../source && sleep 0.05 && touch build.ninja", "generator = 1")
+		p.addEdge("copy: ../source", "cp ../source copy")
+		p.writeFile("source", "original\n")
+		p.requireBuild("copy")
+		p.requireFile("source", "original\npatched\n")
+		p.requireBuild("copy")
+		knownbug.ExpectFailure(t, "final-24", "original\npatched\n", p.readFile("source"))
+	})
+}
