@@ -51,7 +51,11 @@ func TestRewoundThreadMayOmitAPoll(t *testing.T) {
 }
 
 func TestRewindThatOmitsAReceivedMessageIsUndone(t *testing.T) {
-	for name, statement := range map[string]string{"end": "pass", "checkpoint": "save_checkpoint()", "send": "send_message(get_current_thread(), 2)"} {
+	for name, testCase := range map[string]struct{ statement, expected string }{
+		"end":        {"pass", "1"},
+		"checkpoint": {"save_checkpoint(); return [received, receive_message(timeout_ms = 0)]", "[1, null]"},
+		"send":       {"send_message(get_current_thread(), 2)", "1"},
+	} {
 		t.Run(name, func(t *testing.T) {
 			cluster, build := runWithLostOutputs(t, `
 RETRY_COUNT = 0
@@ -61,10 +65,10 @@ def work():
     received = receive_message() if count_attempts() == 1 else None
     wait_for_loss()
     read_artifact(report, check = False)
-    `+statement+`
+    `+testCase.statement+`
     return received
 `)
-			e2e.RequireResult(t, "1", cluster.WaitForBuild(build))
+			e2e.RequireResult(t, testCase.expected, cluster.WaitForBuild(build))
 		})
 	}
 }
