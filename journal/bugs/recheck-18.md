@@ -10,6 +10,6 @@ Ids: recheck-18. Tier 1. Status: partly fixed (not if the test prints the text o
 
 **Fix** A shortage that has ended no longer repeats such a test by itself. The first attempt, 669aa099, also dropped the repetition of one that reports ENOSPC, which caused [recheck-23](recheck-23.md) and [recheck-26](recheck-26.md). That part was undone. A move of the thread repeats the test too ([recheck-20](recheck-20.md)).
 
-**Test** `TestFullDiskDoesNotRepeatATestThatUsedTheNetwork`, and the expected failure `TestPassedNetworkTestThatOnlyPrintsNoSpaceRunsOnce`, in `test/operations`.
+**Test** `TestFullDiskDoesNotRepeatATestThatUsedTheNetwork`, and the expected failure `TestPassedNetworkTestThatOnlyPrintsNoSpaceRunsOnce`, in `test/operations`. Since 54ad6944 the first no longer prints the text of ENOSPC, which made it weaker: that case is the second.
 
 **Cost** A write error that such a test hides is not noticed if the shortage ends before the test does ([operator-52](operator-52.md)). Tests are not cached.

@@ -10,6 +10,6 @@ Ids: recheck-20. Tier 1. Status: open
 
 **Fix** None was attempted. The use of the network would have to be recorded with the thread before the call proceeds.
 
-**Test** The expected failure `TestDrainDoesNotRepeatATestThatUsedTheNetwork` in `test/operations`.
+**Test** The expected failure `TestDrainDoesNotRepeatATestThatUsedTheNetwork` in `test/operations`. It skips for any request count other than 1, so it does not bound the number of repetitions.
 
 **Cost** None.

@@ -10,6 +10,6 @@ Ids: recheck-23. Tier 2. Status: fixed
 
 **Fix** The node repeats it as it did before 669aa099.
 
-**Test** `TestNetworkTestThatFailsWithNoSpaceIsRepeatedOnItsNode` in `test/operations`.
+**Test** `TestNetworkTestThatFailsWithNoSpaceIsRepeatedOnItsNode` in `test/operations`. It fills the disk with a file and kills no other build, so it covers only the repetition after ENOSPC.
 
 **Cost** The run that failed for the full disk is not reported.

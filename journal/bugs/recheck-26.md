@@ -8,7 +8,7 @@ Ids: recheck-26. Tier 1. Status: fixed
 
 **Cause** The node ignored the text of ENOSPC in the output of a test that had used the network.
 
-**Fix** The node repeats it once, as it did before 669aa099. An error that the test hides is [operator-52](operator-52.md).
+**Fix** The node repeats it once, as it did before 669aa099. An error that the test hides is [operator-52](operator-52.md). This missed a disk that is full during the repetition too ([signals-14](signals-14.md)).
 
 **Test** `TestNetworkTestThatReportsNoSpaceYieldsNoTruncatedOutput` in `test/operations`.
 

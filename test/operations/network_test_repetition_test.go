@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -24,6 +25,8 @@ type networkTest struct {
 	output          strings.Builder
 	firstConnection net.Conn
 	requestCount    atomic.Int32
+	// replyMutex, while locked, delays the replies to all requests but the first.
+	replyMutex sync.Mutex
 }
 
 // startNetworkTest returns once the first run waits for its reply on n2, which has a small disk and the label role=tester.
@@ -56,7 +59,10 @@ add_test(NAME unit COMMAND bash -c "read number </dev/tcp/127.0.0.1/%d && (%s)")
 	n.requestCount.Store(1)
 	go func() {
 		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
-			_, _ = fmt.Fprintln(connection, n.requestCount.Add(1))
+			requestNumber := n.requestCount.Add(1)
+			n.replyMutex.Lock()
+			_, _ = fmt.Fprintln(connection, requestNumber)
+			n.replyMutex.Unlock()
 			_ = connection.Close()
 		}
 	}()
@@ -125,4 +131,20 @@ func TestFullDiskDoesNotHideTheFailureOfANetworkTest(t *testing.T) {
 		return strings.Contains(n.runClient("nodes"), "the disk of "+n.nodes[2].getDataPath())
 	})
 	knownbug.AllowFailure(t, "recheck-25", true, strings.Contains(strings.ToLower(n.replyAndRequirePass()), "flaky"))
+}
+
+func TestRepeatedNetworkTestWithAFullDiskYieldsNoTruncatedOutput(t *testing.T) {
+	n := startNetworkTest(t, ": >report && [ $number -le 2 ] && echo No space left on device || echo complete >report")
+	n.replyMutex.Lock()
+	_, err := fmt.Fprintln(n.firstConnection, 1)
+	require.NoError(t, err)
+	harness.WaitUntil(t, "the second run has sent its request", func() bool { return n.requestCount.Load() == 2 })
+	n.nodes[2].exhaustAndFreeDisk()
+	n.replyMutex.Unlock()
+	if n.client.Wait() != nil {
+		require.Contains(t, n.output.String(), "may be truncated")
+		return
+	}
+	// A move of the thread during the shortage starts a third run.
+	require.Equal(t, "complete\n", harness.ReadFile(t, n.project+"/build/report"), &n.output)
 }

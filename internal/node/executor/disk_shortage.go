@@ -49,7 +49,7 @@ func (e *Executor) checkIgnoredWriteErrors(job *Job, result *pb.CommandResult) e
 	}
 	job.mayBeTruncated = hasNoSpaceMessage(result, nil)
 	startTime := job.startTime
-	if job.isNetworkTest() {
+	if job.isNetworkTest() && !job.mayBeTruncated {
 		startTime = time.Now() // A shortage that has ended does not by itself repeat it.
 	}
 	if e.Shared.Health.WasDiskExhausted(startTime) || job.mayBeTruncated && e.Shared.Health.CheckDisk() {
