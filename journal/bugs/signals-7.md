@@ -12,4 +12,4 @@ Ids: signals-7. Tier 1. Status: fixed
 
 **Test** `TestInterruptedMesonTestKeepsOtherProcessGroups` and `TestTimedOutLocalMesonTestSignalsOtherProcessGroups` in `test/suites`.
 
-**Cost** None. The limit of 5 s is [clients-57](clients-57.md).
+**Cost** Signalling all groups at once causes [signals-12](signals-12.md) and [signals-13](signals-13.md). The limit of 5 s is [clients-57](clients-57.md).

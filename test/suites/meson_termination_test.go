@@ -129,3 +129,45 @@ func TestTimedOutLocalMesonTestSignalsOtherProcessGroups(t *testing.T) {
 	require.Equal(t, 1, result.ExitCode, result.Stderr)
 	require.FileExists(t, directory+"/build/cleaned")
 }
+
+func TestMesonTimeoutOnANodeKeepsTheModeOfASourceDirectory(t *testing.T) {
+	harness.SkipWithoutPrograms(t, "meson")
+	c := newComparison(t)
+	directory := c.createMesonScriptProject(`trap 'chmod 755 ../data; exit 1' TERM; chmod 777 ../data; while :; do sleep 0.1; done`, 10)
+	require.NoError(t, os.Mkdir(directory+"/data", 0o755))
+	require.NoError(t, os.Chmod(directory+"/data", 0o755))
+	var projectStat syscall.Stat_t
+	require.NoError(t, syscall.Stat(directory+"/build", &projectStat))
+	require.NoError(t, os.Chown(directory+"/data", int(projectStat.Uid), int(projectStat.Gid)))
+	result := harness.RunCommand(t, c.newTestCommand(directory))
+	require.Equal(t, 1, result.ExitCode, result.Stderr)
+	info, err := os.Stat(directory + "/data")
+	require.NoError(t, err)
+	require.Equal(t, os.FileMode(0o755), info.Mode().Perm(), result.Stderr)
+	require.Contains(t, result.Stderr, "it timed out on node-")
+}
+
+// countServerSignals lets a local test time out, and returns how often its server, in another process group, got SIGTERM.
+// The test's SIGTERM handler exchanges a request with the server, runs cleanupCommand, and waits for the server's exit.
+func countServerSignals(t *testing.T, cleanupCommand string) int {
+	harness.SkipWithoutPrograms(t, "meson")
+	c := newComparison(t)
+	directory := c.createMesonScriptProject(`echo $USER_SETTING; : >signals
+wait_for_file() { while test -e ../unit.sh && ! test -e $1; do sleep 0.1; done; }
+set -m
+(trap 'echo >>signals' TERM; wait_for_file request; : >reply; wait_for_file shutdown) >/dev/null 2>&1 &
+server_pid=$!; set +m
+trap ': >request; wait_for_file reply; `+cleanupCommand+`; : >shutdown; wait $server_pid; exit 1' TERM
+wait_for_file shutdown`, 10)
+	result := harness.RunCommand(t, c.newTestCommand(directory))
+	require.Equal(t, 1, result.ExitCode, result.Stderr)
+	return strings.Count(harness.ReadFile(t, directory+"/build/signals"), "\n")
+}
+
+func TestTimedOutLocalMesonTestKeepsItsServerDuringCleanup(t *testing.T) {
+	knownbug.AllowFailure(t, "signals-12", 0, countServerSignals(t, "true"))
+}
+
+func TestServerOfATimedOutLocalMesonTestGetsNoSecondSIGTERM(t *testing.T) {
+	knownbug.AllowFailure(t, "signals-13", false, countServerSignals(t, "kill $server_pid") > 1)
+}

@@ -389,13 +389,13 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 	return run, nil
 }
 
-// altersSourceFile reports whether change modifies or removes a file that exists outside the build directory.
+// altersSourceFile reports whether change modifies or removes a file, or changes the mode of a directory, that exists outside the build directory.
 func (e *Executor) altersSourceFile(change *pb.FileFact) bool {
 	if filetree.IsWithin(change.Path, e.buildDirectory) {
 		return false
 	}
 	info, err := os.Lstat(change.Path)
-	return err == nil && (!info.IsDir() || change.Kind != pb.FileKind_FILE_KIND_DIRECTORY)
+	return err == nil && (!info.IsDir() || change.Kind != pb.FileKind_FILE_KIND_DIRECTORY || change.Permissions != uint32(info.Mode().Perm()))
 }
 
 // findWithheldVariable returns the reason to run on the client if the test's command or one of the files at paths names a variable that nodes lack.
