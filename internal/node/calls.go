@@ -64,7 +64,6 @@ func (t *threadRun) performCall(request *pb.Request) (*pb.Outcome, error) {
 	if err != nil {
 		return nil, err
 	}
-	hasLossFrames := reachesLoss && shard.HasLossFrames(t.image, t.interpreter.AppendFrames(nil))
 	if err := t.verifyOutputs(shard.ListSentArtifacts(request)); err != nil {
 		return nil, err
 	}
@@ -73,7 +72,7 @@ func (t *threadRun) performCall(request *pb.Request) (*pb.Outcome, error) {
 	} else if err != nil {
 		call = &pb.CallRecord{Operation: call.Operation, Outcome: newErrorOutcome(err)}
 	}
-	call.ReachesLoss, call.HasLossFrames, call.CommitsRewind = reachesLoss, hasLossFrames, commitsRewind
+	call.ReachesLoss, call.CommitsRewind = reachesLoss, commitsRewind
 	if call.Operation == pb.Operation_OPERATION_RUN_COMMAND {
 		t.attachSpans()
 	}

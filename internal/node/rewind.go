@@ -154,10 +154,10 @@ func (t *threadRun) hashReceiveCall(timeoutNs int64) uint32 {
 	return crc32.ChecksumIEEE(key)
 }
 
-// isOmittedPoll reports whether step is the timeout of another receive than request, and the thread has made a call with RewindUndo.loss_frames.
+// isOmittedPoll reports whether step is the timeout of another receive than request, and the thread has reached the call that found the loss.
 func (t *threadRun) isOmittedPoll(request *pb.Request, step *pb.HistoryStep) bool {
 	callHash := step.Outcome.GetReceiveCallHash()
-	return callHash != 0 && t.image.Redo.GetUndo().GetHasReachedLossFrames() && callHash != t.hashReceiveCall(request.GetReceive().GetTimeoutNs())
+	return callHash != 0 && t.image.Redo.GetUndo().GetHasReachedLoss() && callHash != t.hashReceiveCall(request.GetReceive().GetTimeoutNs())
 }
 
 // commitRewind makes a rewind final. Its only error is errInterrupted.

@@ -1,6 +1,6 @@
 # threads-33: a retry that omits a poll gets its timeout at another receive, or a new time
 
-Ids: threads-33. Tier 2. Status: open
+Ids: threads-33. Tier 1. Status: open
 
 **Found by** an independent model that tested the fixes of recovery.
 

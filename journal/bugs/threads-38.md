@@ -1,6 +1,6 @@
 # threads-38: after one crash, a poll with another line or timeout fails a good build
 
-Ids: threads-38. Tier 2. Status: partly fixed (open if an earlier call has the stack of the call that found the loss)
+Ids: threads-38. Tier 2. Status: open
 
 **Found by** an independent model that tested the fixes of recovery.
 
@@ -8,10 +8,8 @@ Ids: threads-38. Tier 2. Status: partly fixed (open if an earlier call has the s
 
 **Cause.** As in [threads-37](threads-37.md), `isOmittedPoll` applied after the earlier read. A message was left to repeat, so `redoCall` undid the rewind.
 
-**Fix.** That of threads-37.
+**Fix.** None. Applying `isOmittedPoll` only after a call with exactly the stack that found the loss fixed all but reads in one loop. It caused [last-1](last-1.md), a wrong result that d0559017 does not have, and was reverted.
 
-**Still open.** If a loop makes both reads, their stacks are equal, and the build still fails. No further fix was attempted.
+**Test.** `TestChangedPollAfterAnEarlierReadDoesNotUndoARewind` and `TestChangedPollInAReadLoopDoesNotUndoARewind` (test/recovery) are expected to fail.
 
-**Test.** `TestChangedPollAfterAnEarlierReadDoesNotUndoARewind` (test/recovery). `TestChangedPollInAReadLoopDoesNotUndoARewind` is expected to fail.
-
-**Cost.** That of threads-37.
+**Cost.** None.

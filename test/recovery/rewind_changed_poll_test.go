@@ -44,12 +44,12 @@ def work():
 
 func TestChangedPollAfterAnEarlierReadRepeatsItsResult(t *testing.T) {
 	cluster, build := runWithLostOutputs(t, "RECEIVES_MESSAGE = False"+separateReadsSource)
-	e2e.RequireResult(t, "20", cluster.WaitForBuild(build))
+	expectKnownFailure(t, cluster, build, "threads-37", "the poll has another result")
 }
 
 func TestChangedPollAfterAnEarlierReadDoesNotUndoARewind(t *testing.T) {
 	cluster, build := runWithLostOutputs(t, "RECEIVES_MESSAGE = True"+separateReadsSource)
-	e2e.RequireResult(t, "20", cluster.WaitForBuild(build))
+	expectKnownFailure(t, cluster, build, "threads-38", "artifact is lost")
 }
 
 func TestChangedPollInAReadLoopRepeatsItsResult(t *testing.T) {
@@ -60,4 +60,22 @@ func TestChangedPollInAReadLoopRepeatsItsResult(t *testing.T) {
 func TestChangedPollInAReadLoopDoesNotUndoARewind(t *testing.T) {
 	cluster, build := runWithLostOutputs(t, "RECEIVES_MESSAGE = True"+readLoopSource)
 	expectKnownFailure(t, cluster, build, "threads-38", "artifact is lost")
+}
+
+func TestOmittedPollDoesNotAnswerAReceiveAfterAReadOnAnotherLine(t *testing.T) {
+	cluster, build := runWithLostOutputs(t, "RECEIVES_MESSAGE = False"+changedPollSource+`
+def work():
+    outputs = produce_outputs()
+    is_first_attempt = count_attempts() == 1
+    if is_first_attempt:
+        receive_message(timeout_ms = 0)
+    wait_for_loss()
+    if is_first_attempt:
+        read_artifact(outputs["log"])
+    else:
+        read_artifact(outputs["log"])
+    run_command(["touch", get_param("directory") + "/polled"])
+    return receive_message(timeout_ms = 600000)
+`)
+	e2e.RequireResult(t, "7", cluster.WaitForBuild(build))
 }

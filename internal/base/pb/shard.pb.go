@@ -1332,10 +1332,8 @@ type RewindUndo struct {
 	ReadCommandHash uint64 `protobuf:"fixed64,12,opt,name=read_command_hash,json=readCommandHash" json:"read_command_hash,omitempty"`
 	// Set once the present attempt has had CallRecord.reaches_loss.
 	HasReachedLoss bool `protobuf:"varint,13,opt,name=has_reached_loss,json=hasReachedLoss" json:"has_reached_loss,omitempty"`
-	// Set once the present attempt has had CallRecord.has_loss_frames.
-	HasReachedLossFrames bool `protobuf:"varint,14,opt,name=has_reached_loss_frames,json=hasReachedLossFrames" json:"has_reached_loss_frames,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RewindUndo) Reset() {
@@ -1455,13 +1453,6 @@ func (x *RewindUndo) GetReadCommandHash() uint64 {
 func (x *RewindUndo) GetHasReachedLoss() bool {
 	if x != nil {
 		return x.HasReachedLoss
-	}
-	return false
-}
-
-func (x *RewindUndo) GetHasReachedLossFrames() bool {
-	if x != nil {
-		return x.HasReachedLossFrames
 	}
 	return false
 }
@@ -2062,9 +2053,7 @@ type CallRecord struct {
 	// For a math function: the new Redo.number_offset, or 0.
 	NextNumberOffset uint64 `protobuf:"varint,22,opt,name=next_number_offset,json=nextNumberOffset" json:"next_number_offset,omitempty"`
 	// Set if the call repeats the one that found the loss of RewindUndo.
-	ReachesLoss bool `protobuf:"varint,23,opt,name=reaches_loss,json=reachesLoss" json:"reaches_loss,omitempty"`
-	// Set with reaches_loss if the stack of the call equals RewindUndo.loss_frames.
-	HasLossFrames bool `protobuf:"varint,24,opt,name=has_loss_frames,json=hasLossFrames" json:"has_loss_frames,omitempty"`
+	ReachesLoss   bool `protobuf:"varint,23,opt,name=reaches_loss,json=reachesLoss" json:"reaches_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2186,13 +2175,6 @@ func (x *CallRecord) GetNextNumberOffset() uint64 {
 func (x *CallRecord) GetReachesLoss() bool {
 	if x != nil {
 		return x.ReachesLoss
-	}
-	return false
-}
-
-func (x *CallRecord) GetHasLossFrames() bool {
-	if x != nil {
-		return x.HasLossFrames
 	}
 	return false
 }
@@ -3002,7 +2984,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\rmessage_count\x18\x04 \x01(\x04R\fmessageCount\x12&\n" +
 	"\x0fhas_sleep_steps\x18\x14 \x01(\bR\rhasSleepSteps\x12*\n" +
 	"\x04undo\x18\x15 \x01(\v2\x16.allstop.v1.RewindUndoR\x04undo\x12#\n" +
-	"\rnumber_offset\x18\x16 \x01(\x04R\fnumberOffset\"\xb9\x04\n" +
+	"\rnumber_offset\x18\x16 \x01(\x04R\fnumberOffset\"\x82\x04\n" +
 	"\n" +
 	"RewindUndo\x12/\n" +
 	"\ahistory\x18\x01 \x01(\v2\x15.allstop.v1.TieredLogR\ahistory\x12$\n" +
@@ -3019,8 +3001,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\vloss_frames\x18\v \x03(\rR\n" +
 	"lossFrames\x12*\n" +
 	"\x11read_command_hash\x18\f \x01(\x06R\x0freadCommandHash\x12(\n" +
-	"\x10has_reached_loss\x18\r \x01(\bR\x0ehasReachedLoss\x125\n" +
-	"\x17has_reached_loss_frames\x18\x0e \x01(\bR\x14hasReachedLossFrames\"P\n" +
+	"\x10has_reached_loss\x18\r \x01(\bR\x0ehasReachedLoss\"P\n" +
 	"\aChannel\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12)\n" +
 	"\x10outstanding_size\x18\x02 \x01(\x04R\x0foutstandingSize\"\xf2\x01\n" +
@@ -3060,7 +3041,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\trecording\x18\x19 \x01(\v2\x1b.allstop.v1.ThreadRecordingR\trecording\x12+\n" +
 	"\x05spans\x18\x11 \x01(\v2\x15.allstop.v1.SpanBatchR\x05spans\x12(\n" +
 	"\x10saved_span_count\x18\x12 \x01(\x04R\x0esavedSpanCountB\x06\n" +
-	"\x04kind\"\xdb\x04\n" +
+	"\x04kind\"\xb3\x04\n" +
 	"\n" +
 	"CallRecord\x123\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x15.allstop.v1.OperationR\toperation\x12-\n" +
@@ -3075,8 +3056,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x10next_redo_offset\x18\x14 \x01(\x04R\x0enextRedoOffset\x12%\n" +
 	"\x0ecommits_rewind\x18\x15 \x01(\bR\rcommitsRewind\x12,\n" +
 	"\x12next_number_offset\x18\x16 \x01(\x04R\x10nextNumberOffset\x12!\n" +
-	"\freaches_loss\x18\x17 \x01(\bR\vreachesLoss\x12&\n" +
-	"\x0fhas_loss_frames\x18\x18 \x01(\bR\rhasLossFrames\"Z\n" +
+	"\freaches_loss\x18\x17 \x01(\bR\vreachesLoss\"Z\n" +
 	"\n" +
 	"RedoRecord\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.allstop.v1.HistoryStepR\x04step\x12\x1f\n" +

@@ -1084,16 +1084,6 @@ func (m *RewindUndo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HasReachedLossFrames {
-		i--
-		if m.HasReachedLossFrames {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x70
-	}
 	if m.HasReachedLoss {
 		i--
 		if m.HasReachedLoss {
@@ -1802,18 +1792,6 @@ func (m *CallRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.HasLossFrames {
-		i--
-		if m.HasLossFrames {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xc0
 	}
 	if m.ReachesLoss {
 		i--
@@ -3210,9 +3188,6 @@ func (m *RewindUndo) SizeVT() (n int) {
 	if m.HasReachedLoss {
 		n += 2
 	}
-	if m.HasReachedLossFrames {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3555,9 +3530,6 @@ func (m *CallRecord) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextNumberOffset))
 	}
 	if m.ReachesLoss {
-		n += 3
-	}
-	if m.HasLossFrames {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -7066,26 +7038,6 @@ func (m *RewindUndo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasReachedLoss = bool(v != 0)
-		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasReachedLossFrames", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasReachedLossFrames = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8568,26 +8520,6 @@ func (m *CallRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReachesLoss = bool(v != 0)
-		case 24:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasLossFrames", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasLossFrames = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -347,7 +347,6 @@ func (m *RewindUndo) CloneVT() *RewindUndo {
 	r.RetriesLeft = m.RetriesLeft
 	r.ReadCommandHash = m.ReadCommandHash
 	r.HasReachedLoss = m.HasReachedLoss
-	r.HasReachedLossFrames = m.HasReachedLossFrames
 	if rhs := m.Printed; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1047,9 +1046,6 @@ func (this *RewindUndo) EqualVT(that *RewindUndo) bool {
 		return false
 	}
 	if this.HasReachedLoss != that.HasReachedLoss {
-		return false
-	}
-	if this.HasReachedLossFrames != that.HasReachedLossFrames {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

@@ -63,7 +63,6 @@ func (s *state) applyCall(thread *pb.ThreadImage, call *pb.CallRecord) {
 		s.commitRewind(thread)
 	} else if call.ReachesLoss && CanUndoRewind(thread) {
 		thread.Redo.Undo.HasReachedLoss = true
-		thread.Redo.Undo.HasReachedLossFrames = thread.Redo.Undo.HasReachedLossFrames || call.HasLossFrames
 	}
 	if call.NextRedoOffset != 0 {
 		s.advanceRedo(thread, call.NextRedoOffset)

@@ -19,7 +19,6 @@ func planUndo(thread *pb.ThreadImage, rewind *pb.RewindRecord, store tieredlog.S
 		undo := thread.Redo.Undo.CloneVT()
 		undo.ReturnedCount += uint64(len(rewind.Returned))
 		undo.HasReachedLoss = undo.HasReachedLoss && !rewind.NewAttempt
-		undo.HasReachedLossFrames = undo.HasReachedLossFrames && !rewind.NewAttempt
 		return undo, nil
 	}
 	undo := &pb.RewindUndo{
@@ -62,12 +61,7 @@ func (s *state) undoRewind(thread *pb.ThreadImage) {
 // has a rewind that can be undone. It may also be true for a call that precedes that one.
 func IsLossCall(thread *pb.ThreadImage, request *pb.Request, frames []uint32) bool {
 	undo := thread.Redo.Undo
-	return HasLossFrames(thread, frames) || undo.ReadCommandHash != 0 && request.GetReadArtifact().GetCommandHash() == undo.ReadCommandHash
-}
-
-// HasLossFrames reports whether frames is the stack of the call that found the loss for which thread has a rewind that can be undone.
-func HasLossFrames(thread *pb.ThreadImage, frames []uint32) bool {
-	return CanUndoRewind(thread) && slices.Equal(thread.Redo.Undo.LossFrames, frames)
+	return slices.Equal(undo.LossFrames, frames) || undo.ReadCommandHash != 0 && request.GetReadArtifact().GetCommandHash() == undo.ReadCommandHash
 }
 
 // commitRewind discards the state that reverts the rewind of thread, if it has any, and applies the effects that were deferred.
