@@ -9,7 +9,7 @@ import (
 )
 
 // ExpectFailure skips the test if actual differs from expected, which is the right behavior. Otherwise it fails
-// the test, since bug id has been fixed: the test must become an ordinary one, and the README must no longer list the bug.
+// the test, since bug id has been fixed: the test must become an ordinary one, and docs/known-issues.md must no longer list the bug.
 func ExpectFailure(t testing.TB, id string, expected, actual any) {
 	t.Helper()
 	AllowFailure(t, id, expected, actual)
