@@ -175,7 +175,7 @@ func (app *application) runTestSuite(ctx context.Context, flags *testFlags, link
 		}
 		app.printNotice(err.Error() + "; running the tests on this machine")
 	}
-	results, err := testsuite.RunSuite(ctx, suite, testsuite.LocalExecutor{}, options)
+	results, err := testsuite.RunSuite(ctx, suite, &testsuite.LocalExecutor{}, options)
 	return results, nil, err
 }
 

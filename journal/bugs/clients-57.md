@@ -1,6 +1,6 @@
 # clients-57: with a pool, Ctrl-C in a console edge killed it 5 s later
 
-Ids: clients-57. Tier 2. Status: partly fixed (a local command is still killed 5 s after SIGTERM or SIGHUP, and after Ctrl-C so are the processes that outlive its first one)
+Ids: clients-57. Tier 2. Status: fixed
 
 **Found by** an independent model that tested the clients.
 
@@ -15,3 +15,5 @@ The limit stays for the other signals, and its removal was not tried: the agent 
 **Test** `TestConsoleCommandSurvivesInterrupts`, and the expected failure `TestConsoleCommandSurvivesTerminationOfTheBuild`, in `test/ninjapool`.
 
 **Cost** As under Ninja, Ctrl-C does not end a build whose console command ignores it. Any other command that ignores it needs a second Ctrl-C.
+
+**End** Fixed by [one routine that ends a test](../ending-a-test.md).

@@ -1,6 +1,6 @@
 # signals-1: the unfinished changes of a Meson test that timed out on a node were installed
 
-Ids: signals-1. Tier 1. Status: partly fixed (they are still installed if they only add files or lie within the build directory)
+Ids: signals-1. Tier 1. Status: fixed
 
 **Found by** an independent model that tested interrupts and timeouts.
 
@@ -15,3 +15,5 @@ The first attempt discarded any changes and ran the test again on the client, wh
 **Test** `TestMesonTimeoutOnANodeInstallsNoUnfinishedChanges`, and the expected failure `TestMesonTimeoutOnANodeKeepsFilesOfTheBuildDirectory`, in `test/suites`.
 
 **Cost** The log files of such a test are discarded too.
+
+**End** Fixed by [one routine that ends a test](../ending-a-test.md).

@@ -1,6 +1,6 @@
 # signals-12: a timeout terminates the server that a local Meson test needs for its cleanup
 
-Ids: signals-12. Tier 1. Status: open
+Ids: signals-12. Tier 1. Status: fixed
 
 **Found by** an independent model that tested interrupts and timeouts. It is a regression of e5733fec, and release d0559017 has it too.
 
@@ -13,3 +13,5 @@ Ids: signals-12. Tier 1. Status: open
 **Test** The expected failure `TestTimedOutLocalMesonTestKeepsItsServerDuringCleanup` in `test/suites`.
 
 **Cost** None.
+
+**End** Fixed by [one routine that ends a test](../ending-a-test.md).

@@ -1,6 +1,6 @@
 # signals-13: at a timeout, the server of a local Meson test gets SIGTERM twice
 
-Ids: signals-13. Tier 1. Status: open
+Ids: signals-13. Tier 1. Status: fixed
 
 **Found by** an independent model that tested interrupts and timeouts. It is a regression of e5733fec, and release d0559017 has it too.
 
@@ -13,3 +13,5 @@ Ids: signals-13. Tier 1. Status: open
 **Test** The expected failure `TestServerOfATimedOutLocalMesonTestGetsNoSecondSIGTERM` in `test/suites`.
 
 **Cost** None.
+
+**End** Fixed by [one routine that ends a test](../ending-a-test.md).

@@ -12,11 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 // signalConsoleBuild sends signal to a build, and with isRepeated once more. It reports whether the console command has run to its end,
-// which follows the first signal by more than processgroup.CleanupTimeout.
+// which follows the first signal by more than the grace period of 5 s.
 func signalConsoleBuild(t *testing.T, signal syscall.Signal, isRepeated bool) (hasFinished bool) {
 	t.Parallel()
 	p := newProject(t, harness.BorrowCluster(t), `build console: run
@@ -47,7 +46,7 @@ func TestConsoleCommandSurvivesInterrupts(t *testing.T) {
 }
 
 func TestConsoleCommandSurvivesTerminationOfTheBuild(t *testing.T) {
-	knownbug.AllowFailure(t, "clients-57", true, signalConsoleBuild(t, syscall.SIGTERM, false))
+	require.True(t, signalConsoleBuild(t, syscall.SIGTERM, false))
 }
 
 func TestRepeatedInterruptEndsTheClientAfterTheConsoleCommand(t *testing.T) {

@@ -5,6 +5,7 @@ package suites_test
 import (
 	"os"
 	"os/exec"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,22 +34,24 @@ func TestInterruptedTestRunsItsCleanup(t *testing.T) {
 	t.Parallel()
 	const loop = "; touch ready; while :; do sleep 0.1; done"
 	for _, test := range []scriptTest{
-		// This cleanup takes longer than processgroup.CleanupTimeout.
-		{name: "slow", script: `trap 'sleep 6; touch cleaned; exit' INT` + loop},
-		{name: "child", script: `echo "trap 'kill -9 $$; sleep 0.2; touch cleaned; exit' INT` + loop + `" >child; sh child`},
+		// This cleanup takes longer than the grace period of 5 s.
+		{name: "slow", script: `trap 'sleep 6; touch cleaned; exit' INT TERM` + loop},
+		{name: "child", script: `echo "trap 'kill -9 $$; sleep 0.2; touch cleaned; exit' INT TERM` + loop + `" >child; sh child`},
 	} {
 		test.properties = "FIXTURES_SETUP f"
-		t.Run(test.name, func(t *testing.T) {
-			runWithAndWithoutPool(t, func(t *testing.T, c *comparison, newCommand func(string) *exec.Cmd) {
-				directory := c.createCMakeProject("", "", test)
-				command := newCommand(directory)
-				require.NoError(t, command.Start())
-				harness.WaitUntil(t, "the test runs", func() bool { _, err := os.Stat(directory + "/data/ready"); return err == nil })
-				require.NoError(t, command.Process.Signal(os.Interrupt))
-				require.ErrorContains(t, command.Wait(), "exit status 130")
-				require.FileExists(t, directory+"/data/cleaned")
+		for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGTERM} {
+			t.Run(test.name+"/"+signal.String(), func(t *testing.T) {
+				runWithAndWithoutPool(t, func(t *testing.T, c *comparison, newCommand func(string) *exec.Cmd) {
+					directory := c.createCMakeProject("", "", test)
+					command := newCommand(directory)
+					require.NoError(t, command.Start())
+					harness.WaitUntil(t, "the test runs", func() bool { _, err := os.Stat(directory + "/data/ready"); return err == nil })
+					require.NoError(t, command.Process.Signal(signal))
+					require.ErrorContains(t, command.Wait(), "exit status 130")
+					require.FileExists(t, directory+"/data/cleaned")
+				})
 			})
-		})
+		}
 	}
 }
 

@@ -85,6 +85,59 @@ func (FileKind) EnumDescriptor() ([]byte, []int) {
 	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{0}
 }
 
+// ProcessConvention is the tool whose process groups and signals a command gets.
+type ProcessConvention int32
+
+const (
+	// As under Ninja, the first process leads a new process group.
+	ProcessConvention_PROCESS_CONVENTION_UNSPECIFIED ProcessConvention = 0
+	// The first process is a member of a new process group instead of its leader, so that it can call setsid.
+	ProcessConvention_PROCESS_CONVENTION_CTEST ProcessConvention = 1
+	// The first process leads a new session, which has no controlling terminal.
+	ProcessConvention_PROCESS_CONVENTION_MESON ProcessConvention = 2
+)
+
+// Enum value maps for ProcessConvention.
+var (
+	ProcessConvention_name = map[int32]string{
+		0: "PROCESS_CONVENTION_UNSPECIFIED",
+		1: "PROCESS_CONVENTION_CTEST",
+		2: "PROCESS_CONVENTION_MESON",
+	}
+	ProcessConvention_value = map[string]int32{
+		"PROCESS_CONVENTION_UNSPECIFIED": 0,
+		"PROCESS_CONVENTION_CTEST":       1,
+		"PROCESS_CONVENTION_MESON":       2,
+	}
+)
+
+func (x ProcessConvention) Enum() *ProcessConvention {
+	p := new(ProcessConvention)
+	*p = x
+	return p
+}
+
+func (x ProcessConvention) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ProcessConvention) Descriptor() protoreflect.EnumDescriptor {
+	return file_allstop_v1_user_files_proto_enumTypes[1].Descriptor()
+}
+
+func (ProcessConvention) Type() protoreflect.EnumType {
+	return &file_allstop_v1_user_files_proto_enumTypes[1]
+}
+
+func (x ProcessConvention) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ProcessConvention.Descriptor instead.
+func (ProcessConvention) EnumDescriptor() ([]byte, []int) {
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{1}
+}
+
 type FileQueryKind int32
 
 const (
@@ -126,11 +179,11 @@ func (x FileQueryKind) String() string {
 }
 
 func (FileQueryKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_allstop_v1_user_files_proto_enumTypes[1].Descriptor()
+	return file_allstop_v1_user_files_proto_enumTypes[2].Descriptor()
 }
 
 func (FileQueryKind) Type() protoreflect.EnumType {
-	return &file_allstop_v1_user_files_proto_enumTypes[1]
+	return &file_allstop_v1_user_files_proto_enumTypes[2]
 }
 
 func (x FileQueryKind) Number() protoreflect.EnumNumber {
@@ -139,7 +192,7 @@ func (x FileQueryKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FileQueryKind.Descriptor instead.
 func (FileQueryKind) EnumDescriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{1}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{2}
 }
 
 // FileFact is the state of one absolute path, none of whose ancestors is a link.
@@ -658,14 +711,14 @@ type TestOptions struct {
 	// If set, the node ends the test before it opens a network socket.
 	ForbidsNetwork bool `protobuf:"varint,1,opt,name=forbids_network,json=forbidsNetwork" json:"forbids_network,omitempty"`
 	// As in command.Process.
-	SplitsOutput           bool   `protobuf:"varint,2,opt,name=splits_output,json=splitsOutput" json:"splits_output,omitempty"`
-	ProcessIdSeed          uint32 `protobuf:"varint,3,opt,name=process_id_seed,json=processIdSeed" json:"process_id_seed,omitempty"`
-	StackLimit             uint64 `protobuf:"varint,4,opt,name=stack_limit,json=stackLimit" json:"stack_limit,omitempty"`
-	OpenFileLimit          uint64 `protobuf:"varint,5,opt,name=open_file_limit,json=openFileLimit" json:"open_file_limit,omitempty"`
-	OpenFileHardLimit      uint64 `protobuf:"varint,6,opt,name=open_file_hard_limit,json=openFileHardLimit" json:"open_file_hard_limit,omitempty"`
-	HasSeparateGroupLeader bool   `protobuf:"varint,8,opt,name=has_separate_group_leader,json=hasSeparateGroupLeader" json:"has_separate_group_leader,omitempty"`
-	DropsCapabilities      bool   `protobuf:"varint,9,opt,name=drops_capabilities,json=dropsCapabilities" json:"drops_capabilities,omitempty"`
-	HostName               []byte `protobuf:"bytes,10,opt,name=host_name,json=hostName" json:"host_name,omitempty"`
+	SplitsOutput      bool              `protobuf:"varint,2,opt,name=splits_output,json=splitsOutput" json:"splits_output,omitempty"`
+	ProcessIdSeed     uint32            `protobuf:"varint,3,opt,name=process_id_seed,json=processIdSeed" json:"process_id_seed,omitempty"`
+	StackLimit        uint64            `protobuf:"varint,4,opt,name=stack_limit,json=stackLimit" json:"stack_limit,omitempty"`
+	OpenFileLimit     uint64            `protobuf:"varint,5,opt,name=open_file_limit,json=openFileLimit" json:"open_file_limit,omitempty"`
+	OpenFileHardLimit uint64            `protobuf:"varint,6,opt,name=open_file_hard_limit,json=openFileHardLimit" json:"open_file_hard_limit,omitempty"`
+	Convention        ProcessConvention `protobuf:"varint,8,opt,name=convention,enum=allstop.v1.ProcessConvention" json:"convention,omitempty"`
+	DropsCapabilities bool              `protobuf:"varint,9,opt,name=drops_capabilities,json=dropsCapabilities" json:"drops_capabilities,omitempty"`
+	HostName          []byte            `protobuf:"bytes,10,opt,name=host_name,json=hostName" json:"host_name,omitempty"`
 	// If set, the node ends the test before it uses its TMPDIR, which lacks the files of earlier tests on the client.
 	ForbidsTemporaryDirectory bool `protobuf:"varint,7,opt,name=forbids_temporary_directory,json=forbidsTemporaryDirectory" json:"forbids_temporary_directory,omitempty"`
 	unknownFields             protoimpl.UnknownFields
@@ -744,11 +797,11 @@ func (x *TestOptions) GetOpenFileHardLimit() uint64 {
 	return 0
 }
 
-func (x *TestOptions) GetHasSeparateGroupLeader() bool {
+func (x *TestOptions) GetConvention() ProcessConvention {
 	if x != nil {
-		return x.HasSeparateGroupLeader
+		return x.Convention
 	}
-	return false
+	return ProcessConvention_PROCESS_CONVENTION_UNSPECIFIED
 }
 
 func (x *TestOptions) GetDropsCapabilities() bool {
@@ -1487,7 +1540,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x0fhas_client_slot\x18\x16 \x01(\bR\rhasClientSlot\x12:\n" +
 	"\ftest_options\x18\x1e \x01(\v2\x17.allstop.v1.TestOptionsR\vtestOptions\x120\n" +
 	"\afilters\x18\v \x03(\v2\x16.allstop.v1.NameFilterR\afilters\x12-\n" +
-	"\x12output_directories\x18\f \x03(\tR\x11outputDirectories\"\xc4\x03\n" +
+	"\x12output_directories\x18\f \x03(\tR\x11outputDirectories\"\xc8\x03\n" +
 	"\vTestOptions\x12'\n" +
 	"\x0fforbids_network\x18\x01 \x01(\bR\x0eforbidsNetwork\x12#\n" +
 	"\rsplits_output\x18\x02 \x01(\bR\fsplitsOutput\x12&\n" +
@@ -1495,8 +1548,10 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\vstack_limit\x18\x04 \x01(\x04R\n" +
 	"stackLimit\x12&\n" +
 	"\x0fopen_file_limit\x18\x05 \x01(\x04R\ropenFileLimit\x12/\n" +
-	"\x14open_file_hard_limit\x18\x06 \x01(\x04R\x11openFileHardLimit\x129\n" +
-	"\x19has_separate_group_leader\x18\b \x01(\bR\x16hasSeparateGroupLeader\x12-\n" +
+	"\x14open_file_hard_limit\x18\x06 \x01(\x04R\x11openFileHardLimit\x12=\n" +
+	"\n" +
+	"convention\x18\b \x01(\x0e2\x1d.allstop.v1.ProcessConventionR\n" +
+	"convention\x12-\n" +
 	"\x12drops_capabilities\x18\t \x01(\bR\x11dropsCapabilities\x12\x1b\n" +
 	"\thost_name\x18\n" +
 	" \x01(\fR\bhostName\x12>\n" +
@@ -1571,7 +1626,11 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x13FILE_KIND_DIRECTORY\x10\x02\x12\x12\n" +
 	"\x0eFILE_KIND_LINK\x10\x03\x12\x15\n" +
 	"\x11FILE_KIND_LISTING\x10\x04\x12\x16\n" +
-	"\x12FILE_KIND_WITHHELD\x10\x05*\xaa\x01\n" +
+	"\x12FILE_KIND_WITHHELD\x10\x05*s\n" +
+	"\x11ProcessConvention\x12\"\n" +
+	"\x1ePROCESS_CONVENTION_UNSPECIFIED\x10\x00\x12\x1c\n" +
+	"\x18PROCESS_CONVENTION_CTEST\x10\x01\x12\x1c\n" +
+	"\x18PROCESS_CONVENTION_MESON\x10\x02*\xaa\x01\n" +
 	"\rFileQueryKind\x12\x1f\n" +
 	"\x1bFILE_QUERY_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16FILE_QUERY_KIND_LOOKUP\x10\x01\x12\x1b\n" +
@@ -1591,49 +1650,51 @@ func file_allstop_v1_user_files_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_user_files_proto_rawDescData
 }
 
-var file_allstop_v1_user_files_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_allstop_v1_user_files_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_allstop_v1_user_files_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_allstop_v1_user_files_proto_goTypes = []any{
 	(FileKind)(0),           // 0: allstop.v1.FileKind
-	(FileQueryKind)(0),      // 1: allstop.v1.FileQueryKind
-	(*FileFact)(nil),        // 2: allstop.v1.FileFact
-	(*DirectoryEntry)(nil),  // 3: allstop.v1.DirectoryEntry
-	(*NameFilter)(nil),      // 4: allstop.v1.NameFilter
-	(*Invalidations)(nil),   // 5: allstop.v1.Invalidations
-	(*FileHints)(nil),       // 6: allstop.v1.FileHints
-	(*TestOptions)(nil),     // 7: allstop.v1.TestOptions
-	(*FileQuery)(nil),       // 8: allstop.v1.FileQuery
-	(*SourceCandidate)(nil), // 9: allstop.v1.SourceCandidate
-	(*FileAnswer)(nil),      // 10: allstop.v1.FileAnswer
-	(*FileAnswerBatch)(nil), // 11: allstop.v1.FileAnswerBatch
-	(*FileReport)(nil),      // 12: allstop.v1.FileReport
-	(*FileState)(nil),       // 13: allstop.v1.FileState
-	(*HashedFile)(nil),      // 14: allstop.v1.HashedFile
-	(*ArtifactRef)(nil),     // 15: allstop.v1.ArtifactRef
+	(ProcessConvention)(0),  // 1: allstop.v1.ProcessConvention
+	(FileQueryKind)(0),      // 2: allstop.v1.FileQueryKind
+	(*FileFact)(nil),        // 3: allstop.v1.FileFact
+	(*DirectoryEntry)(nil),  // 4: allstop.v1.DirectoryEntry
+	(*NameFilter)(nil),      // 5: allstop.v1.NameFilter
+	(*Invalidations)(nil),   // 6: allstop.v1.Invalidations
+	(*FileHints)(nil),       // 7: allstop.v1.FileHints
+	(*TestOptions)(nil),     // 8: allstop.v1.TestOptions
+	(*FileQuery)(nil),       // 9: allstop.v1.FileQuery
+	(*SourceCandidate)(nil), // 10: allstop.v1.SourceCandidate
+	(*FileAnswer)(nil),      // 11: allstop.v1.FileAnswer
+	(*FileAnswerBatch)(nil), // 12: allstop.v1.FileAnswerBatch
+	(*FileReport)(nil),      // 13: allstop.v1.FileReport
+	(*FileState)(nil),       // 14: allstop.v1.FileState
+	(*HashedFile)(nil),      // 15: allstop.v1.HashedFile
+	(*ArtifactRef)(nil),     // 16: allstop.v1.ArtifactRef
 }
 var file_allstop_v1_user_files_proto_depIdxs = []int32{
 	0,  // 0: allstop.v1.FileFact.kind:type_name -> allstop.v1.FileKind
-	3,  // 1: allstop.v1.FileFact.entries:type_name -> allstop.v1.DirectoryEntry
-	15, // 2: allstop.v1.FileFact.artifact:type_name -> allstop.v1.ArtifactRef
+	4,  // 1: allstop.v1.FileFact.entries:type_name -> allstop.v1.DirectoryEntry
+	16, // 2: allstop.v1.FileFact.artifact:type_name -> allstop.v1.ArtifactRef
 	0,  // 3: allstop.v1.DirectoryEntry.kind:type_name -> allstop.v1.FileKind
-	2,  // 4: allstop.v1.FileHints.facts:type_name -> allstop.v1.FileFact
-	5,  // 5: allstop.v1.FileHints.invalidations:type_name -> allstop.v1.Invalidations
-	7,  // 6: allstop.v1.FileHints.test_options:type_name -> allstop.v1.TestOptions
-	4,  // 7: allstop.v1.FileHints.filters:type_name -> allstop.v1.NameFilter
-	1,  // 8: allstop.v1.FileQuery.kind:type_name -> allstop.v1.FileQueryKind
-	15, // 9: allstop.v1.FileQuery.lost_artifact:type_name -> allstop.v1.ArtifactRef
-	9,  // 10: allstop.v1.FileQuery.source_candidate:type_name -> allstop.v1.SourceCandidate
-	2,  // 11: allstop.v1.FileAnswer.facts:type_name -> allstop.v1.FileFact
-	4,  // 12: allstop.v1.FileAnswer.filters:type_name -> allstop.v1.NameFilter
-	2,  // 13: allstop.v1.FileReport.changes:type_name -> allstop.v1.FileFact
-	2,  // 14: allstop.v1.FileReport.temporary_files:type_name -> allstop.v1.FileFact
-	14, // 15: allstop.v1.FileState.files:type_name -> allstop.v1.HashedFile
-	15, // 16: allstop.v1.HashedFile.artifact:type_name -> allstop.v1.ArtifactRef
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	3,  // 4: allstop.v1.FileHints.facts:type_name -> allstop.v1.FileFact
+	6,  // 5: allstop.v1.FileHints.invalidations:type_name -> allstop.v1.Invalidations
+	8,  // 6: allstop.v1.FileHints.test_options:type_name -> allstop.v1.TestOptions
+	5,  // 7: allstop.v1.FileHints.filters:type_name -> allstop.v1.NameFilter
+	1,  // 8: allstop.v1.TestOptions.convention:type_name -> allstop.v1.ProcessConvention
+	2,  // 9: allstop.v1.FileQuery.kind:type_name -> allstop.v1.FileQueryKind
+	16, // 10: allstop.v1.FileQuery.lost_artifact:type_name -> allstop.v1.ArtifactRef
+	10, // 11: allstop.v1.FileQuery.source_candidate:type_name -> allstop.v1.SourceCandidate
+	3,  // 12: allstop.v1.FileAnswer.facts:type_name -> allstop.v1.FileFact
+	5,  // 13: allstop.v1.FileAnswer.filters:type_name -> allstop.v1.NameFilter
+	3,  // 14: allstop.v1.FileReport.changes:type_name -> allstop.v1.FileFact
+	3,  // 15: allstop.v1.FileReport.temporary_files:type_name -> allstop.v1.FileFact
+	15, // 16: allstop.v1.FileState.files:type_name -> allstop.v1.HashedFile
+	16, // 17: allstop.v1.HashedFile.artifact:type_name -> allstop.v1.ArtifactRef
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_user_files_proto_init() }
@@ -1647,7 +1708,7 @@ func file_allstop_v1_user_files_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_user_files_proto_rawDesc), len(file_allstop_v1_user_files_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -546,13 +546,8 @@ func (m *TestOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
-	if m.HasSeparateGroupLeader {
-		i--
-		if m.HasSeparateGroupLeader {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Convention != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Convention))
 		i--
 		dAtA[i] = 0x40
 	}
@@ -1461,8 +1456,8 @@ func (m *TestOptions) SizeVT() (n int) {
 	if m.ForbidsTemporaryDirectory {
 		n += 2
 	}
-	if m.HasSeparateGroupLeader {
-		n += 2
+	if m.Convention != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Convention))
 	}
 	if m.DropsCapabilities {
 		n += 2
@@ -3167,9 +3162,9 @@ func (m *TestOptions) UnmarshalVT(dAtA []byte) error {
 			m.ForbidsTemporaryDirectory = bool(v != 0)
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasSeparateGroupLeader", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Convention", wireType)
 			}
-			var v int
+			m.Convention = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3179,12 +3174,11 @@ func (m *TestOptions) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Convention |= ProcessConvention(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.HasSeparateGroupLeader = bool(v != 0)
 		case 9:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DropsCapabilities", wireType)

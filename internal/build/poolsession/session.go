@@ -318,7 +318,7 @@ func (s *Session) abortBuild(ctx context.Context) {
 		if s.Status.End != nil || s.agent.Err() != nil {
 			return
 		}
-		s.agent.SetEndSignal(ninjabuild.GetInterruptSignal(ctx))
+		s.agent.SetEndCause(ninjabuild.GetEndCause(ctx))
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), killTimeout)
 		defer cancel()
 		if status, err := s.pool.KillBuild(ctx, s.id); err == nil {

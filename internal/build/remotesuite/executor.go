@@ -22,7 +22,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"allstop/internal/base/filestamp"
-	"allstop/internal/base/filetree"
 	"allstop/internal/base/keyvalue"
 	"allstop/internal/base/pb"
 	"allstop/internal/build/poolsession"
@@ -321,7 +320,7 @@ func (r *testRun) newNodeRun() *poolsession.NodeRun {
 		TestOptions: &pb.TestOptions{
 			ForbidsNetwork: len(r.Config.Labels) == 0, SplitsOutput: test.SplitsOutput, ProcessIdSeed: r.executor.lastProcessIDSeed.Add(1), StackLimit: readStackLimit(),
 			OpenFileLimit: r.executor.openFileLimit, OpenFileHardLimit: r.executor.openFileHardLimit, ForbidsTemporaryDirectory: r.dependsOnLocalTest(),
-			HasSeparateGroupLeader: test.HasSeparateGroupLeader, DropsCapabilities: os.Geteuid() != 0, HostName: []byte(r.executor.hostName),
+			Convention: test.Convention, DropsCapabilities: os.Geteuid() != 0, HostName: []byte(r.executor.hostName),
 		},
 		Env: slices.DeleteFunc(environment, func(entry string) bool {
 			return isUserDirectoryVariable(entry) && !slices.Contains(test.Env, entry)
@@ -368,8 +367,8 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 		err = poolsession.NewFallbackError("it failed on %s, which may lack what a fixture or an earlier test has left here", call.Node)
 	case verification.HasLeftState && !verification.UsedNetwork && !r.hasFailed(run):
 		err = poolsession.NewFallbackError("it left a process or a temporary file on %s, which a command after the tests may need", call.Node)
-	case run.TimedOut && r.test.TimeoutSignal != 0 && slices.ContainsFunc(verification.Changes, r.executor.altersSourceFile):
-		// A node sends only SIGKILL, so the test could not undo its changes.
+	case run.TimedOut && r.test.Convention == command.ConventionMeson && run.ExitCode == command.KilledExitCode && len(verification.Changes) > 0:
+		// The sandbox has ended processes that may have completed the cleanup under meson test.
 		run.Output = fmt.Appendf(run.Output, "\nallstop: the test's changes to files are discarded, because it timed out on %s and could not clean up\n", call.Node)
 	default:
 		if _, err = attempts.AcceptChanges(verification, false); err == nil {
@@ -387,15 +386,6 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 	}
 	r.ExplainRun(ctx, "it ran on %s", call.Node)
 	return run, nil
-}
-
-// altersSourceFile reports whether change modifies or removes a file, or changes the mode of a directory, that exists outside the build directory.
-func (e *Executor) altersSourceFile(change *pb.FileFact) bool {
-	if filetree.IsWithin(change.Path, e.buildDirectory) {
-		return false
-	}
-	info, err := os.Lstat(change.Path)
-	return err == nil && (!info.IsDir() || change.Kind != pb.FileKind_FILE_KIND_DIRECTORY || change.Permissions != uint32(info.Mode().Perm()))
 }
 
 // findWithheldVariable returns the reason to run on the client if the test's command or one of the files at paths names a variable that nodes lack.
@@ -456,8 +446,8 @@ func (r *testRun) runLocally(ctx context.Context, recordsCrashes bool, timeout t
 	} else {
 		r.ExplainRun(ctx, "it runs on this machine, because %s", r.localReason)
 	}
-	process := command.Process{Argv: test.Argv, Env: test.ApplyEnvironment(os.Environ()), WorkPath: test.Directory, RecordsCrashes: recordsCrashes, SplitsOutput: test.SplitsOutput}
-	process.HasSeparateGroupLeader, process.LeadsSession, process.TimeoutSignal = test.HasSeparateGroupLeader, test.LeadsSession, test.TimeoutSignal
+	process := test.NewLocalProcess()
+	process.RecordsCrashes = recordsCrashes
 	result, err := r.RunOnClient(ctx, process, timeout, func() {})
 	if failure, isStartError := errors.AsType[*poolsession.StartError](err); isStartError {
 		return &testsuite.Run{StartError: failure.Cause.Error(), Thread: uint32(r.GetThreadID())}, nil

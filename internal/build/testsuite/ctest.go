@@ -17,6 +17,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"allstop/internal/exec/command"
 )
 
 // ctestListing is the output of ctest --show-only=json-v1.
@@ -188,7 +190,7 @@ func linkCTestTests(tests []*Test, properties []ctestProperties) {
 func (p *ctestProperties) configureTest(test *Test, settings *ctestSettings, hasInvalidPattern bool) (delegationReason string) {
 	test.Directory, test.CPUCount, test.IsSetup = resolvePath(test.Directory, p.WorkingDirectory), max(p.Processors, 1), len(p.FixturesSetup)+len(p.FixturesCleanup) > 0
 	test.priority, test.locks, test.requiredFiles, test.Timeout = p.Cost, p.ResourceLock, p.RequiredFiles, test.defaultTimeout
-	test.HasSeparateGroupLeader = true
+	test.Convention = command.ConventionCTest
 	if test.isSerial = p.RunSerial; p.Disabled {
 		test.skipReason = "it is disabled"
 	}

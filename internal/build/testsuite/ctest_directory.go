@@ -11,7 +11,11 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"time"
 )
+
+// outputTimeout is how long a process that a hook has left may keep its output open.
+const outputTimeout = time.Second
 
 const (
 	preTestVariable  = "CTEST_CUSTOM_PRE_TEST"

@@ -2,124 +2,85 @@ package testsuite
 
 import (
 	"context"
-	"errors"
-	"io"
 	"os"
-	"os/exec"
 	"runtime"
-	"sync"
-	"syscall"
+	"slices"
 	"time"
 
-	"allstop/internal/base/processgroup"
+	"allstop/internal/build/ninjabuild"
+	"allstop/internal/exec/command"
 )
 
-// outputTimeout is how long a process that has left the group of a killed test may keep its output open.
-const outputTimeout = time.Second
-
-// LocalExecutor runs tests as plain processes of this machine, one for each processor.
-type LocalExecutor struct{}
+// LocalExecutor runs tests on this machine without a pool, one for each processor.
+type LocalExecutor struct {
+	runner   *command.Runner
+	commands *command.Group
+}
 
 // BeginSuite implements Executor.
-func (LocalExecutor) BeginSuite(context.Context, *Suite) error { return nil }
+func (e *LocalExecutor) BeginSuite(context.Context, *Suite) (err error) {
+	// Nothing freezes these commands, so they need no cgroup.
+	if e.runner, err = command.NewInPlaceRunner(command.FreezerSignal); err == nil {
+		e.commands = e.runner.NewGroup("tests")
+	}
+	return err
+}
 
 // GetCapacity implements Executor.
-func (LocalExecutor) GetCapacity() (slotCount, queuedCount int) { return runtime.GOMAXPROCS(0), 0 }
+func (*LocalExecutor) GetCapacity() (slotCount, queuedCount int) { return runtime.GOMAXPROCS(0), 0 }
 
 // RunEffect implements Executor.
-func (LocalExecutor) RunEffect(_ context.Context, effect func()) error {
+func (*LocalExecutor) RunEffect(_ context.Context, effect func()) error {
 	effect()
 	return nil
 }
 
 // EndSuite implements Executor.
-func (LocalExecutor) EndSuite(context.Context, *Summary, error) error { return nil }
+func (e *LocalExecutor) EndSuite(context.Context, *Summary, error) error {
+	e.runner.Close()
+	return nil
+}
 
 // RunTest implements Executor.
-func (LocalExecutor) RunTest(ctx context.Context, test *Test, decide func(*Run) Decision) error {
+func (e *LocalExecutor) RunTest(ctx context.Context, test *Test, decide func(*Run) Decision) error {
 	for {
-		if run := runProcess(ctx, test); ctx.Err() != nil || !decide(run).Repeats {
+		if run := e.runProcess(ctx, test); ctx.Err() != nil || !decide(run).Repeats {
 			return ctx.Err()
 		}
 	}
 }
 
-// startGroupLeader starts an idle process in a new process group. It exits at the call of release, or with the calling process.
-func startGroupLeader() (pid int, release func(), err error) {
-	leader := exec.Command("/bin/sh", "-c", "read line")
-	leader.Env, leader.SysProcAttr = []string{}, processgroup.NewAttributes()
-	if _, err := leader.StdinPipe(); err != nil {
-		return 0, nil, err
-	}
-	if err := leader.Start(); err != nil {
-		return 0, nil, err
-	}
-	return leader.Process.Pid, sync.OnceFunc(func() { _, _ = leader.Process.Kill(), leader.Wait() }), nil
+// NewLocalProcess describes a run of the test on this machine.
+func (t *Test) NewLocalProcess() command.Process {
+	return command.Process{Argv: t.Argv, Env: t.ApplyEnvironment(os.Environ()), WorkPath: t.Directory, SplitsOutput: t.SplitsOutput, Convention: t.Convention}
 }
 
 // runProcess lasts until the process has exited and no descendant has its output open, as under ctest and meson test.
-func runProcess(ctx context.Context, test *Test) *Run {
+func (e *LocalExecutor) runProcess(ctx context.Context, test *Test) *Run {
+	process, err := e.commands.NewCommand()
+	if err == nil {
+		defer process.Close()
+		err = process.StartProcess(ctx, test.NewLocalProcess())
+	}
+	if err != nil {
+		return &Run{StartError: err.Error()}
+	}
+	run, startTime := &Run{}, time.Now()
+	var expired <-chan time.Time
 	if test.Timeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, test.Timeout)
-		defer cancel()
+		expired = time.After(test.Timeout)
 	}
-	attributes, groupIDs, releaseLeader := processgroup.NewAttributes(), []int(nil), func() {}
-	if test.LeadsSession {
-		attributes = processgroup.NewSessionAttributes()
-	} else if test.HasSeparateGroupLeader {
-		leaderPID, release, err := startGroupLeader()
-		if err != nil {
-			return &Run{StartError: err.Error()}
-		}
-		defer release()
-		attributes, groupIDs, releaseLeader = processgroup.NewMemberAttributes(leaderPID), []int{leaderPID}, release
+	select {
+	case <-process.Done():
+	case <-ctx.Done():
+		process.EndProcesses(ninjabuild.GetEndCause(ctx))
+	case <-expired:
+		run.TimedOut = true
+		process.EndProcesses(command.EndCause{IsTimeout: true})
 	}
-	reader, writer, err := os.Pipe()
-	if err != nil {
-		return &Run{StartError: err.Error()}
-	}
-	defer reader.Close()
-	stderrReader, stderrWriter, err := os.Pipe()
-	if err != nil {
-		return &Run{StartError: errors.Join(err, writer.Close()).Error()}
-	}
-	defer stderrReader.Close()
-	command, run, start := exec.Command(test.Argv[0], test.Argv[1:]...), &Run{}, time.Now()
-	command.Dir, command.Env, command.SysProcAttr = test.Directory, test.ApplyEnvironment(os.Environ()), attributes
-	if command.Stdout, command.Stderr = writer, writer; test.SplitsOutput {
-		command.Stderr = stderrWriter
-	}
-	if err := errors.Join(command.Start(), writer.Close(), stderrWriter.Close()); err != nil {
-		return &Run{StartError: err.Error()}
-	}
-	waitForExit, terminated := sync.OnceValue(command.Wait), make(chan struct{})
-	cancelKill := context.AfterFunc(ctx, func() {
-		defer close(terminated)
-		releaseLeader()
-		terminateGroups(ctx, test, append(groupIDs, command.Process.Pid), waitForExit)
-		time.AfterFunc(outputTimeout, func() { _ = errors.Join(reader.Close(), stderrReader.Close()) })
-	})
-	var stderr []byte
-	var stderrCopy sync.WaitGroup
-	// The reads fail only after the kill.
-	stderrCopy.Go(func() { stderr, _ = io.ReadAll(stderrReader) })
-	run.Output, _ = io.ReadAll(reader)
-	stderrCopy.Wait()
-	if err := waitForExit(); command.ProcessState == nil {
-		run.StartError = err.Error()
-	}
-	run.Stdout, run.Output = run.Output, append(run.Output, stderr...)
-	if run.Duration = time.Since(start); !cancelKill() {
-		run.TimedOut = errors.Is(ctx.Err(), context.DeadlineExceeded)
-		<-terminated
-	}
-	if run.StartError != "" {
-		return run
-	}
-	status := command.ProcessState.Sys().(syscall.WaitStatus)
-	if run.ExitCode, run.IsSignaled = status.ExitStatus(), status.Signaled(); run.IsSignaled {
-		run.ExitCode = 128 + int(status.Signal())
-	}
+	exit := process.GetExit()
+	stdout, stderr := process.ReadOutput()
+	run.ExitCode, run.IsSignaled, run.Duration = exit.Code, exit.Signal != 0, time.Since(startTime)
+	run.Stdout, run.Output = stdout, append(slices.Clip(stdout), stderr...)
 	return run
 }

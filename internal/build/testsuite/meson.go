@@ -12,7 +12,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
+
+	"allstop/internal/exec/command"
 )
 
 // mesonDefaultTimeout is in seconds. Meson does not say whether a test has set it.
@@ -154,7 +155,7 @@ func newMesonTest(listed mesonTest, details mesonDetails, selection Selection) *
 	test := &Test{
 		Name: listed.Name, Argv: details.Argv, Directory: cmp.Or(listed.Workdir, selection.Directory), CPUCount: 1,
 		Timeout: convertSeconds(details.Timeout), priority: listed.Priority, isSerial: !listed.IsParallel, HasDependents: !listed.IsParallel,
-		SplitsOutput: details.SplitsOutput, LeadsSession: true, TimeoutSignal: syscall.SIGTERM,
+		SplitsOutput: details.SplitsOutput, Convention: command.ConventionMeson,
 	}
 	if len(test.Argv) == 0 {
 		test.skipReason = "its program is for another platform, and has no exe_wrapper"

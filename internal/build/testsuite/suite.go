@@ -13,12 +13,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/ids"
 	"allstop/internal/base/keyvalue"
+	"allstop/internal/base/pb"
 )
 
 // Suite is the selected tests of one build directory.
@@ -64,12 +64,8 @@ type Test struct {
 	LocalReason string
 	// SplitsOutput is set if the outcome depends on stdout alone, which Run.Stdout must then have.
 	SplitsOutput bool
-	// HasSeparateGroupLeader is set if the test must not lead its process group, as under ctest.
-	HasSeparateGroupLeader bool
-	// LeadsSession is set if the test runs in a new session on this machine, as under meson test.
-	LeadsSession bool
-	// TimeoutSignal, unless 0, precedes SIGKILL when the test times out or is interrupted on this machine.
-	TimeoutSignal syscall.Signal
+	// Convention selects the process group of the test, and the signals that end it.
+	Convention pb.ProcessConvention
 	// HasDependents is set if a later test may rely on the processes or temporary files that this one leaves.
 	HasDependents bool
 

@@ -70,8 +70,8 @@ type Agent struct {
 	debugger *commanddebug.Service
 	// failures maps the id of a thread to the command.Process of its last command that failed.
 	failures sync.Map
-	// endSignal is 0 until SetEndSignal.
-	endSignal atomic.Int32
+	// endCause is nil until SetEndCause.
+	endCause atomic.Pointer[command.EndCause]
 	// build is set by JoinBuild.
 	build ids.Build
 }

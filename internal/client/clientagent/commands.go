@@ -5,11 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
 	"slices"
-	"syscall"
-	"time"
+	"sync"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/limits"
@@ -105,7 +103,7 @@ func (a *Agent) RunCommandUntil(ctx context.Context, call *Call, process command
 	}
 	err = local.process.StartProcess(ctx, process)
 	result.HasStarted = err == nil
-	result.TimedOut = a.waitForCommand(ctx, local.process, expired, process.TimeoutSignal)
+	result.TimedOut = waitForCommand(ctx, local.process, expired)
 	stopCatchingInterrupts()
 	local.process.SaveCrashes()
 	if result.Exit = local.process.GetExit(); result.TimedOut {
@@ -133,8 +131,8 @@ func (a *Agent) RunCommandUntil(ctx context.Context, call *Call, process command
 	return result, err
 }
 
-// waitForCommand returns once process is done, and reports whether expired has ended it. timeoutSignal is as in command.Process.
-func (a *Agent) waitForCommand(ctx context.Context, process *command.Command, expired <-chan struct{}, timeoutSignal syscall.Signal) bool {
+// waitForCommand returns once process is done, and reports whether expired has ended it.
+func waitForCommand(ctx context.Context, process *command.Command, expired <-chan struct{}) bool {
 	select {
 	case <-process.Done():
 		return false
@@ -143,64 +141,28 @@ func (a *Agent) waitForCommand(ctx context.Context, process *command.Command, ex
 	process.HoldProcesses()
 	select {
 	case <-process.GetHeldChannel():
-		if err := process.SaveProcesses(ctx); err != nil {
-			slog.Debug("cannot save the processes of a command that has timed out", "error", err)
-		}
-		if timeoutSignal != 0 && process.ReleaseHold(ctx) == nil {
-			process.SignalTimeout(timeoutSignal)
-			a.waitForCleanup(ctx, process)
-		}
-		process.KillProcesses()
+		process.EndHeldProcesses(ctx)
 	case <-process.Done():
 	}
 	// The exit code says nothing, because the first process may have exited long before a descendant that kept the output open.
-	<-process.Done()
 	return true
 }
 
-// waitForCleanup returns once process is done, or after processgroup.CleanupTimeout, which excludes stops.
-func (a *Agent) waitForCleanup(ctx context.Context, process *command.Command) {
-	const gateCheckInterval = 100 * time.Millisecond
-	for range processgroup.CleanupTimeout / gateCheckInterval {
-		if waitForExit(process, gateCheckInterval) || a.RunEffect(ctx, func() {}) != nil {
-			return
-		}
-	}
-}
-
-// waitForExit reports whether process is done within timeout.
-func waitForExit(process *command.Command, timeout time.Duration) bool {
-	select {
-	case <-process.Done():
-		return true
-	case <-time.After(timeout):
-		return false
-	}
-}
-
-// SetEndSignal makes the agent send signal to its commands when it ends, and give them time to exit before it kills them.
-// After SIGINT the first process of a command has no time limit, as under Ninja.
-func (a *Agent) SetEndSignal(signal syscall.Signal) { a.endSignal.Store(int32(signal)) }
+// SetEndCause makes the agent call EndProcesses with cause for its commands when it ends, instead of killing them.
+func (a *Agent) SetEndCause(cause command.EndCause) { a.endCause.Store(&cause) }
 
 func (a *Agent) interruptCommands() {
-	signal := syscall.Signal(a.endSignal.Load())
-	if signal == 0 {
+	cause := a.endCause.Load()
+	if cause == nil {
 		return
 	}
 	processes := a.calls.listCommands()
 	a.config.Commands.ThawCommands()
+	var terminations sync.WaitGroup
 	for _, process := range processes {
-		process.SignalProcesses(process.SelectEndSignal(signal))
+		terminations.Go(func() { process.EndProcesses(*cause) })
 	}
-	deadline := time.Now().Add(processgroup.CleanupTimeout)
-	for _, process := range processes {
-		isDone := waitForExit(process, time.Until(deadline))
-		for !isDone && process.SelectEndSignal(signal) == syscall.SIGINT && process.HasFirstProcess() {
-			// Job control may have stopped a process that has used the terminal.
-			process.SignalProcesses(processgroup.ContinueSignal)
-			isDone = waitForExit(process, processgroup.CleanupTimeout)
-		}
-	}
+	terminations.Wait()
 }
 
 // listCommands returns those that have not ended.

@@ -8,8 +8,9 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"syscall"
+	"time"
 
+	"allstop/internal/base/pb"
 	"allstop/internal/base/removal"
 	"allstop/internal/base/wakeup"
 	"allstop/internal/exec/command/kernel"
@@ -36,12 +37,10 @@ type Process struct {
 	StackLimit uint64
 	// OpenFileLimit, unless 0, and OpenFileHardLimit are the RLIMIT_NOFILE of such a command.
 	OpenFileLimit, OpenFileHardLimit uint64
-	// HasSeparateGroupLeader makes the first process a member of its new process group instead of the leader, so that it can call setsid.
-	HasSeparateGroupLeader bool
-	// LeadsSession starts an in-place command in a new session, which has no controlling terminal.
-	LeadsSession bool
-	// TimeoutSignal, unless 0, is the signal that the client agent sends before it kills a command that has timed out.
-	TimeoutSignal syscall.Signal
+	// Convention selects the process group of the first process, and the signals of EndProcesses.
+	Convention pb.ProcessConvention
+	// GetWaitDuration, unless nil, returns how long the command has waited for Observer. That time extends a grace period of EndProcesses.
+	GetWaitDuration func() time.Duration
 	// HostName, unless empty, replaces the default host name of an isolated command.
 	HostName string
 	// DropsCapabilities leaves an isolated command without any capability, even if it runs as root.
@@ -96,7 +95,7 @@ type Command struct {
 	holdReleased  chan struct{}
 	// freezeRequested notifies controlTree that Group.freeze may have been set.
 	freezeRequested wakeup.Signal
-	signals         chan signalRequest
+	signals         chan supervisor.SignalRequest
 	killed          chan struct{}
 	done            chan struct{}
 	closeOnce       sync.Once

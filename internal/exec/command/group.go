@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"allstop/internal/base/wakeup"
+	"allstop/internal/exec/command/supervisor"
 )
 
 // Group holds the commands of one build, which freeze together. All methods are safe for concurrent use.
@@ -154,7 +155,7 @@ func (g *Group) NewCommand() (*Command, error) {
 		holdRequested:      wakeup.NewSignal(),
 		held:               make(chan struct{}),
 		holdReleased:       make(chan struct{}),
-		signals:            make(chan signalRequest, 1),
+		signals:            make(chan supervisor.SignalRequest),
 		directoryUserCount: 1,
 		killed:             make(chan struct{}),
 		done:               make(chan struct{}),

@@ -1,10 +1,6 @@
 package command
 
-import (
-	"cmp"
-	"context"
-	"syscall"
-)
+import "context"
 
 // NewInPlaceRunner returns a Runner whose commands run as Ninja runs them: in the user's own files, without a sandbox
 // or a limit, and with the umask, resource limits, priority and inheritable descriptors of this process. They need neither
@@ -16,45 +12,6 @@ func NewInPlaceRunner(freezer string) (*Runner, error) {
 		return nil, err
 	}
 	return &Runner{isInPlace: true, platform: platform, slots: newSlotScheduler(1), groups: map[*Group]struct{}{}}, nil
-}
-
-// SignalProcesses sends signal to the process group of a running command, as Ninja does when it is
-// interrupted. A frozen command receives signal after the thaw. A console command receives nothing,
-// because it is in the caller's process group. SignalProcesses never blocks.
-func (c *Command) SignalProcesses(signal syscall.Signal) {
-	c.queueSignal(signalRequest{signal: signal})
-}
-
-// SignalTimeout is SignalProcesses for a command that has timed out. All of its process groups get signal,
-// and it lasts until they have exited or KillProcesses is called.
-func (c *Command) SignalTimeout(signal syscall.Signal) {
-	c.queueSignal(signalRequest{signal: signal, isTimeout: true})
-}
-
-type signalRequest struct {
-	signal    syscall.Signal
-	isTimeout bool
-}
-
-func (c *Command) queueSignal(request signalRequest) {
-	select {
-	case c.signals <- request:
-	default:
-	}
-}
-
-// SelectEndSignal returns the signal for the command after an interrupt: Process.TimeoutSignal, or interruptSignal if that is 0.
-func (c *Command) SelectEndSignal(interruptSignal syscall.Signal) syscall.Signal {
-	c.group.runner.mutex.Lock()
-	defer c.group.runner.mutex.Unlock()
-	return cmp.Or(c.process.TimeoutSignal, interruptSignal)
-}
-
-// HasFirstProcess reports whether the first process of an in-place command has started and still exists.
-func (c *Command) HasFirstProcess() bool {
-	c.group.runner.mutex.Lock()
-	defer c.group.runner.mutex.Unlock()
-	return c.tree != nil && c.tree.hasFirstProcess()
 }
 
 // ReleaseHold waits while the group is frozen, and then thaws a command whose GetHeldChannel has closed. Later

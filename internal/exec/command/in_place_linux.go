@@ -32,8 +32,8 @@ func (t *supervisedTree) prepareInPlace(process Process) error {
 	if err != nil {
 		return err
 	}
-	request := &supervisor.PrepareRequest{Argv: process.Argv, Env: process.Env, WorkPath: workPath, Session: process.session, HasSeparateGroupLeader: process.HasSeparateGroupLeader}
-	if request.LeadsSession = process.LeadsSession; process.IsConsole {
+	request := &supervisor.PrepareRequest{Argv: process.Argv, Env: process.Env, WorkPath: workPath, Session: process.session, Convention: process.Convention}
+	if process.IsConsole {
 		request.ProcessGroupID, process.streams = unix.Getpgrp(), []*os.File{cmp.Or(process.ConsoleStdout, os.Stdout), os.Stderr, os.Stdin}
 	}
 	process.MergesOutput = true

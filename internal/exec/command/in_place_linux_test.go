@@ -19,6 +19,7 @@ import (
 
 	"allstop/internal/base/wakeup"
 	"allstop/internal/exec/command/kernel"
+	"allstop/internal/exec/command/supervisor"
 	"allstop/test/harness"
 )
 
@@ -192,8 +193,7 @@ func TestInPlaceFreezesDoNotDisturbTracers(t *testing.T) {
 func TestInPlaceSignalReachesProcessGroup(t *testing.T) {
 	command := startInPlaceScript(t, newInPlaceGroup(t, FreezerAuto), `sh -c 'trap "echo handled; exit" TERM; echo ready; while :; do :; done' & wait`)
 	waitUntil(t, "the handler", func() bool { return readStdout(command) != "" })
-	command.SignalProcesses(syscall.SIGTERM)
-	waitForClose(t, command.Done(), "the exit")
+	require.True(t, command.EndProcesses(EndCause{Signal: syscall.SIGTERM}))
 	require.Equal(t, "ready\nhandled\n", readStdout(command))
 	require.Equal(t, Exit{Code: 143, Signal: syscall.SIGTERM}, command.GetExit())
 }
@@ -205,7 +205,7 @@ func TestSupervisorIgnoresSignalAfterKill(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, tree.startProcess(nil, wakeup.NewSignal()))
 	tree.killProcesses()
-	tree.signalProcesses(signalRequest{signal: syscall.SIGTERM})
+	tree.signalProcesses(supervisor.SignalRequest{Signal: syscall.SIGTERM})
 	require.Equal(t, KilledExitCode, (<-tree.getExit()).Code)
 	tree.releaseResources()
 	runner.Close()

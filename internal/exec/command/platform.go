@@ -47,10 +47,8 @@ type processTree interface {
 	freezeProcesses(thawed, killed <-chan struct{}, confirm func())
 	// hasProcesses is false for a frozen tree whose processes have all exited, even if getExit has not delivered yet.
 	hasProcesses() bool
-	// hasFirstProcess reports whether the first process of an in-place command still exists.
-	hasFirstProcess() bool
 	thawProcesses()
-	signalProcesses(request signalRequest)
+	signalProcesses(request supervisor.SignalRequest)
 	killProcesses()
 	// killFrozenProcesses is killProcesses for a frozen tree. The processes may exit only after the next thawProcesses.
 	killFrozenProcesses()

@@ -2,7 +2,6 @@ package command
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -128,7 +127,7 @@ func (t *supervisedTree) prepareSandboxed(process Process) error {
 		Argv: process.Argv, Env: view.BuildEnvironment(process.Env), Directory: t.directory, WorkPath: process.WorkPath,
 		Account: t.platform.account, MemoryLimit: cmp.Or(process.MemoryLimit, math.MaxInt64), Session: process.session,
 		Priority: process.priority, ProcessIDSeed: process.ProcessIDSeed, StackLimit: process.StackLimit, HostName: process.HostName,
-		OpenFileLimit: process.OpenFileLimit, OpenFileHardLimit: process.OpenFileHardLimit, HasSeparateGroupLeader: process.HasSeparateGroupLeader,
+		OpenFileLimit: process.OpenFileLimit, OpenFileHardLimit: process.OpenFileHardLimit, Convention: process.Convention,
 		Overlay: process.Overlay, IsObserved: process.Observer != nil, ThreadLimits: t.platform.computeThreadLimits(process.slotCount),
 		CorePattern: kernel.ReadCorePattern(), DropsCapabilities: process.DropsCapabilities,
 	}
@@ -299,10 +298,6 @@ func (t *supervisedTree) hasProcesses() bool {
 	return err != nil || slices.ContainsFunc(threads, func(thread kernel.ThreadStatus) bool { return thread.State != kernel.StateExited })
 }
 
-func (t *supervisedTree) hasFirstProcess() bool {
-	return !errors.Is(unix.Kill(t.firstPID, 0), unix.ESRCH)
-}
-
 func (t *supervisedTree) thawProcesses() {
 	defer func() { t.stopsReleased = t.tracer.ReleaseStops() }()
 	if err := t.supervisor.freezer.thawProcesses(t.tracer); err != nil {
@@ -310,9 +305,9 @@ func (t *supervisedTree) thawProcesses() {
 	}
 }
 
-func (t *supervisedTree) signalProcesses(request signalRequest) {
+func (t *supervisedTree) signalProcesses(request supervisor.SignalRequest) {
 	// If the supervisor is gone, receiveReplies notices.
-	_ = t.supervisor.socket.SendMessage(supervisor.Request{Signal: request.signal, IsTimeout: request.isTimeout})
+	_ = t.supervisor.socket.SendMessage(supervisor.Request{Signal: &request})
 }
 
 func (t *supervisedTree) killProcesses() {

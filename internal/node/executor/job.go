@@ -254,11 +254,16 @@ func (e *Executor) runProcess(ctx context.Context, job *Job, process *command.Co
 	job.startTime = time.Now()
 	err := process.StartProcess(ctx, description)
 	exit := command.Exit{Code: command.KilledExitCode, IsKilledOnRequest: true}
+	hasCleanedUp := false
 	if err == nil {
 		select {
 		case <-process.Done():
 			exit = process.GetExit()
 		case <-held:
+			// Any other command stays frozen for debuggers.
+			if hasCleanedUp = process.HandlesTimeout() && process.EndHeldProcesses(ctx); hasCleanedUp {
+				exit.Code = command.TerminatedExitCode
+			}
 		}
 		result.ExitCode, result.OutOfMemory = int32(exit.Code), exit.IsOutOfMemory
 		if result.Stdout, result.Stderr = process.ReadOutput(); exit.IsSupervisorLost {
@@ -272,7 +277,7 @@ func (e *Executor) runProcess(ctx context.Context, job *Job, process *command.Co
 		result.ExitCode, err = command.KilledExitCode, nil
 	}
 	// After a stall of the agent, the timeout of a command that has ended by itself may expire before its exit is read.
-	result.TimedOut = hasExpired && exit.IsKilledOnRequest && result.ExitCode == command.KilledExitCode && !result.OutOfMemory
+	result.TimedOut = hasCleanedUp || hasExpired && exit.IsKilledOnRequest && result.ExitCode == command.KilledExitCode && !result.OutOfMemory
 	// The copy leaves out the outputs, which are added to result without the job's lock.
 	job.setProgress(process, &pb.CommandResult{Stdout: result.Stdout, Stderr: result.Stderr})
 	job.HandleExit(result)

@@ -114,7 +114,8 @@ func (r *userRun) startSession(ctx context.Context, process *command.Command, de
 	options := r.files.Hints.TestOptions
 	description.SplitsOutput, description.ProcessIDSeed, description.StackLimit = options.GetSplitsOutput(), options.GetProcessIdSeed(), options.GetStackLimit()
 	description.OpenFileLimit, description.OpenFileHardLimit = options.GetOpenFileLimit(), options.GetOpenFileHardLimit()
-	description.HasSeparateGroupLeader, description.DropsCapabilities = options.GetHasSeparateGroupLeader(), options.GetDropsCapabilities()
+	description.Convention, description.GetWaitDuration = options.GetConvention(), r.files.GetWaitDuration
+	description.DropsCapabilities = options.GetDropsCapabilities()
 	description.HostName = string(options.GetHostName())
 	r.session, err = r.files.StartSession(ctx, description, process.KillProcesses)
 	return r.session, err

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -23,8 +22,6 @@ type helper struct {
 	nullDevice *os.File
 	// hasDaemons is set once an in-place command has ended and left processes, which must outlive the supervisor.
 	hasDaemons bool
-	// isTerminating is set once the current command has had a request with IsTimeout.
-	isTerminating atomic.Bool
 	// cgroupDirectory is nil with the signal freezer.
 	cgroupDirectory *os.File
 	// launcher is the thread that forks the next command, and launcherReady delivers the result of its setup.
@@ -125,7 +122,6 @@ func (h *helper) serveRequests() {
 			close(current.killed)
 			<-current.done
 			current = nil
-			h.isTerminating.Store(false)
 		}
 	}
 	defer endJob()
@@ -135,13 +131,10 @@ func (h *helper) serveRequests() {
 			return
 		}
 		switch {
-		case request.Signal != 0:
+		case request.Signal != nil:
 			// A signal request can follow the request that has killed the job.
-			if current != nil && request.IsTimeout {
-				h.isTerminating.Store(true)
-				signalDescendantGroups(request.Signal)
-			} else if current != nil {
-				current.signalProcessGroup(request.Signal)
+			if current != nil {
+				current.handleSignalRequest(*request.Signal)
 			}
 		case request.Prepare != nil:
 			endJob()

@@ -4,15 +4,11 @@ import (
 	"cmp"
 	"os"
 	"os/signal"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"allstop/internal/exec/command/kernel"
 )
-
-// childPollInterval is the time between two checks whether a terminating command still has a process.
-const childPollInterval = 10 * time.Millisecond
 
 // handleInterruptions catches the signals that Ninja handles. Commands then start with the default
 // actions for them, and the supervisor survives them until its socket closes.
@@ -33,37 +29,17 @@ func (j *job) prepareTracing() {
 }
 
 // awaitInPlaceEnd returns once the job has ended or been killed. It enforces no limit. Processes
-// that outlive the first one keep running, unless the job is a session or isTerminating is set.
+// that outlive the first one keep running, unless the job is a session.
 func (j *job) awaitInPlaceEnd() Reply {
 	select {
 	case reply := <-j.finished:
 		if j.request.Session != nil {
 			return j.killDescendants(&reply)
 		}
-		for j.isTerminating.Load() && hasChildren() {
-			select {
-			case <-j.killed:
-				return j.killDescendants(&reply)
-			case <-time.After(childPollInterval):
-			}
-		}
 		reply.HasDaemons = hasChildren()
 		j.hasDaemons = reply.HasDaemons
 		return reply
 	case <-j.killed:
 		return j.killDescendants(nil)
-	}
-}
-
-// signalDescendantGroups sends signal once to each process group that has a descendant, except that of the supervisor.
-func signalDescendantGroups(signal unix.Signal) {
-	threads, _ := kernel.ListDescendantThreads(os.Getpid()) // killDescendants ends what a failed listing has missed.
-	isVisited := map[int]bool{unix.Getpgrp(): true}
-	for _, thread := range threads {
-		// kill(2) gives the pids 0 and -1 other meanings.
-		if groupID, err := unix.Getpgid(thread.PID); err == nil && groupID > 1 && !isVisited[groupID] {
-			isVisited[groupID] = true
-			_ = unix.Kill(-groupID, signal) // The group may have ended.
-		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"allstop/internal/base/wakeup"
 	"allstop/internal/exec/command/kernel"
 )
 
@@ -42,6 +41,8 @@ type job struct {
 	groupLeaderPID atomic.Int64
 	// isFirstReaped is set once another process may get firstPID.
 	isFirstReaped atomic.Bool
+	// awaitsDescendants is as in the last SignalRequest.
+	awaitsDescendants atomic.Bool
 	// hasKernelThreadLimit is set once the kernel refuses forks just above the command's limit.
 	hasKernelThreadLimit atomic.Bool
 	memory               memoryMonitor
@@ -105,6 +106,7 @@ func (j *job) superviseCommand() {
 		exit := reapUntilExit(pid)
 		j.isFirstReaped.Store(true)
 		j.awaitOutputEnd()
+		j.awaitDescendants()
 		j.finished <- Reply{Exit: exit}
 	}()
 	if j.IsInPlace {
@@ -153,26 +155,6 @@ func (j *job) awaitOutputEnd() {
 		})
 	}
 }
-
-func (j *job) signalProcessGroup(signal unix.Signal) {
-	if groupID := int(j.groupLeaderPID.Load()); groupID != 0 && !wakeup.IsClosed(j.done) && hasDescendantInGroup(groupID) {
-		_ = unix.Kill(-groupID, signal) // The group may have ended.
-	}
-	if pid := int(j.firstPID.Load()); pid != 0 && !wakeup.IsClosed(j.done) && (!j.isFirstReaped.Load() || !isProcessIDUsed(pid) && hasDescendantInGroup(pid)) {
-		_ = unix.Kill(-pid, signal) // A console command has no group of its own.
-	}
-}
-
-func hasDescendantInGroup(groupID int) bool {
-	threads, _ := kernel.ListDescendantThreads(os.Getpid()) // killDescendants ends what a failed listing has missed.
-	return slices.ContainsFunc(threads, func(thread kernel.ThreadStatus) bool {
-		id, err := unix.Getpgid(thread.PID)
-		return err == nil && id == groupID
-	})
-}
-
-// isProcessIDUsed reports whether a process has pid. No new process gets the id of a group that still has a member.
-func isProcessIDUsed(pid int) bool { return !errors.Is(unix.Kill(pid, 0), unix.ESRCH) }
 
 func (j *job) mountView() error {
 	if err := mountRoots(j.request, j.Sandbox.mountView); err != nil {

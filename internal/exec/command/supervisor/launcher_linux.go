@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"allstop/internal/base/limits"
+	"allstop/internal/base/pb"
 	"allstop/internal/exec/command/kernel"
 	"allstop/internal/exec/intercept"
 )
@@ -40,7 +41,7 @@ func (j *job) startProcess() (pid int, err error) {
 	if request.Session != nil && request.Session.IsTerminal {
 		attributes.Sys.Setpgid, attributes.Sys.Setsid, attributes.Sys.Setctty = false, true, true
 	}
-	if request.LeadsSession {
+	if request.Convention == pb.ProcessConvention_PROCESS_CONVENTION_MESON {
 		attributes.Sys.Setpgid, attributes.Sys.Setsid = false, true
 	}
 	if j.IsIsolated && request.HostName != "" {
@@ -53,7 +54,7 @@ func (j *job) startProcess() (pid int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	if request.HasSeparateGroupLeader {
+	if request.Convention == pb.ProcessConvention_PROCESS_CONVENTION_CTEST {
 		if attributes.Sys.Pgid, err = createGroupLeader(); err != nil {
 			return 0, fmt.Errorf("create a process group: %w", err)
 		}

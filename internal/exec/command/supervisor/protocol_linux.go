@@ -1,8 +1,7 @@
 package supervisor
 
 import (
-	"golang.org/x/sys/unix"
-
+	"allstop/internal/base/pb"
 	"allstop/internal/exec/command/kernel"
 )
 
@@ -23,10 +22,7 @@ type Config struct {
 type Request struct {
 	Prepare *PrepareRequest
 	Start   bool
-	Signal  unix.Signal
-	// IsTimeout sends Signal to all process groups of an in-place command, which then lasts until
-	// all of its processes have exited, or the agent kills them.
-	IsTimeout bool
+	Signal  *SignalRequest
 }
 
 // PrepareRequest is accompanied by the descriptors of stdout and stderr, and then by that of stdin or, with
@@ -52,8 +48,9 @@ type PrepareRequest struct {
 	StackLimit    uint64
 	// OpenFileLimit and OpenFileHardLimit are as in command.Process.
 	OpenFileLimit, OpenFileHardLimit uint64
-	// These flags are as in command.Process.
-	HasSeparateGroupLeader, LeadsSession, DropsCapabilities bool
+	// Convention and DropsCapabilities are as in command.Process.
+	Convention        pb.ProcessConvention
+	DropsCapabilities bool
 	// HostName is as in command.Process.
 	HostName string
 	// IsObserved requests the interception of all calls that name a path.
@@ -72,7 +69,7 @@ type Reply struct {
 	// to trace that thread. With HasListener, the last descriptor of the reply is a seccomp listener.
 	LauncherTID                     int
 	HasListener, NeedsCrashRecorder bool
-	// GroupLeaderPID is the id of the process group if PrepareRequest.HasSeparateGroupLeader is set, and otherwise 0.
+	// GroupLeaderPID is the id of the process group if the first process does not lead it, and otherwise 0.
 	GroupLeaderPID int
 	// PID is that of the first process, in the supervisor's PID namespace.
 	PID      int

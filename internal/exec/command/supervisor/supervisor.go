@@ -33,6 +33,17 @@ type Exit struct {
 	Survivors string
 }
 
+// SignalRequest is one step in ending a command.
+type SignalRequest struct {
+	// Signal, unless 0, goes to the process group of the command. A console command gets none, because it has no group of its own.
+	Signal syscall.Signal
+	// AwaitsDescendants makes the command last until all of its processes have exited.
+	AwaitsDescendants bool
+	// EndsWithFirstProcess makes the command end once its first process has exited, even if another one has its output open.
+	// Signal is then sent only if the first process still exists.
+	EndsWithFirstProcess bool
+}
+
 // SessionView is what a supervisor must know about the examined command.
 type SessionView struct {
 	Directory  Directory

@@ -1,0 +1,58 @@
+package supervisor
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
+	"allstop/internal/exec/command/kernel"
+)
+
+// childPollInterval is the time between two checks whether a signaled command still has a process.
+const childPollInterval = 10 * time.Millisecond
+
+func (j *job) handleSignalRequest(request SignalRequest) {
+	j.awaitsDescendants.Store(request.AwaitsDescendants)
+	if request.Signal != 0 && (!request.EndsWithFirstProcess || !j.isFirstReaped.Load()) {
+		j.signalProcessGroup(request.Signal)
+		// A command in the background of the user's terminal is stopped by job control once it uses that terminal.
+		if j.request.Convention != pb.ProcessConvention_PROCESS_CONVENTION_MESON {
+			j.signalProcessGroup(unix.SIGCONT)
+		}
+	}
+	if request.EndsWithFirstProcess {
+		kernel.CloseFiles(j.outputReaders)
+	}
+}
+
+// awaitDescendants implements SignalRequest.AwaitsDescendants. The first process must have been reaped.
+func (j *job) awaitDescendants() {
+	for j.awaitsDescendants.Load() && !wakeup.IsClosed(j.killed) && hasChildren() {
+		time.Sleep(childPollInterval)
+	}
+}
+
+func (j *job) signalProcessGroup(signal unix.Signal) {
+	if groupID := int(j.groupLeaderPID.Load()); groupID != 0 && !wakeup.IsClosed(j.done) && hasDescendantInGroup(groupID) {
+		_ = unix.Kill(-groupID, signal) // The group may have ended.
+	}
+	if pid := int(j.firstPID.Load()); pid != 0 && !wakeup.IsClosed(j.done) && (!j.isFirstReaped.Load() || !isProcessIDUsed(pid) && hasDescendantInGroup(pid)) {
+		_ = unix.Kill(-pid, signal) // A console command has no group of its own.
+	}
+}
+
+func hasDescendantInGroup(groupID int) bool {
+	threads, _ := kernel.ListDescendantThreads(os.Getpid()) // killDescendants ends what a failed listing has missed.
+	return slices.ContainsFunc(threads, func(thread kernel.ThreadStatus) bool {
+		id, err := unix.Getpgid(thread.PID)
+		return err == nil && id == groupID
+	})
+}
+
+// isProcessIDUsed reports whether a process has pid. No new process gets the id of a group that still has a member.
+func isProcessIDUsed(pid int) bool { return !errors.Is(unix.Kill(pid, 0), unix.ESRCH) }
