@@ -74,6 +74,22 @@ func (s *Stop) ListMailboxes() []*Thread {
 	return receivers
 }
 
+// DescribeMissingMessages says in one sentence which messages the stop cannot list. It is empty for a complete stop.
+func (s *Stop) DescribeMissingMessages() string {
+	if s.snapshot.Complete {
+		return ""
+	}
+	return "The stop is partial, so mailboxes and messages in flight may be missing: " + s.DescribeUnstoppedThreads() + "."
+}
+
+// FormatMessageCount formats a number of listed messages, which is only a lower bound in a partial stop.
+func (s *Stop) FormatMessageCount(messageCount int) string {
+	if s.snapshot.Complete {
+		return FormatCount(messageCount, "pending message")
+	}
+	return "at least " + FormatCount(messageCount, "pending message")
+}
+
 func (s *Stop) countPendingMessages() int {
 	messageCount := 0
 	for _, thread := range s.snapshot.Threads {

@@ -118,7 +118,7 @@ func (s *Stop) writeSummary(text *strings.Builder) {
 	}
 	fmt.Fprintf(text, "%s on %s: %s; %s\n", FormatCount(len(threads), "thread"), FormatCount(len(nodes), "node"),
 		joinSample(statuses, len(statuses), func(status string) string { return FormatNumber(threadCounts[status]) + " " + status }),
-		FormatCount(s.countPendingMessages(), "pending message"))
+		s.FormatMessageCount(s.countPendingMessages()))
 	if hit := s.GetPrimaryHit(); hit.GetText() != "" {
 		fmt.Fprintf(text, "Thread %s: %s\n", s.FormatThread(hit.Thread), safetext.EscapeLines(strings.TrimSpace(hit.Text)))
 	}
@@ -234,7 +234,10 @@ func (s *Stop) writeMessages(ctx context.Context, text *strings.Builder, argumen
 			receivers = append(receivers, receiver)
 		}
 	}
-	fmt.Fprintf(text, "%s\n", FormatCount(len(messages), "pending message"))
+	fmt.Fprintf(text, "%s\n", s.FormatMessageCount(len(messages)))
+	if missing := s.DescribeMissingMessages(); missing != "" {
+		fmt.Fprintln(text, missing)
+	}
 	// The overview shows the start of each mailbox; naming a thread shows all of its messages.
 	writeRows(text, receivers, func(receiver *Thread) {
 		received := messagesByReceiver[receiver.ID]

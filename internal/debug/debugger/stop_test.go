@@ -113,7 +113,7 @@ func TestReportsDescribePartialStop(t *testing.T) {
 	stop := NewStop(nil, testProgram, newPartialSnapshot())
 	for line, expected := range map[string]string{
 		"summary": `b-12, epoch 7, revision 1: Paused on breakpoint; 1 thread unreachable (node-0)
-4 threads on 2 nodes: 2 command, 1 receive, 1 unreachable; 0 pending messages
+4 threads on 2 nodes: 2 command, 1 receive, 1 unreachable; at least 0 pending messages
 `,
 		"stacks": `2 threads [command, 1 hit]: 2 (src/2.c), 3 (src/3.c)
     compile_unit at lib/cc.star:2

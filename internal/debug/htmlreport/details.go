@@ -22,12 +22,16 @@ const (
 	// It separately bounds the further samples of groups whose commands have several native stacks.
 	sampleLimit      = 24
 	fetchConcurrency = 16
+	// otherErrorLimit bounds the distinct errors of hits without details, and otherErrorWidth the characters of each.
+	otherErrorLimit, otherErrorWidth = 1000, 2000
 )
 
 // threadDetails holds the threads that the page shows with source and variables, each thread once.
 type threadDetails struct {
 	Hits, Deadlocked, Samples   []*threadDetail
 	HitCount, OmittedGroupCount int
+	// OtherErrors are those of the hits that Hits has no room for.
+	OtherErrors failureList
 }
 
 type threadDetail struct {
@@ -101,13 +105,20 @@ func selectThreads(stop *debugger.Stop, graph *debugger.WaitGraph, groups []*deb
 	details := threadDetails{HitCount: stop.CountHits()}
 	distinctHits, repeatedHits := listHitThreads(stop, groupsByThread)
 	details.Hits = createDetails(slices.Concat(distinctHits, repeatedHits), causeLimit, min(len(distinctHits), expandedThreadLimit))
+	var otherErrors []Failure
+	for _, hit := range stop.GetSnapshot().Hits {
+		if hit.Text != "" && !isSelected[hit.Thread] && !debugger.IsPropagatedFailure(hit) {
+			otherErrors = append(otherErrors, Failure{stop.FormatThread(hit.Thread), truncateText(strings.TrimSpace(hit.Text), otherErrorWidth)})
+		}
+	}
+	details.OtherErrors = newFailureList(otherErrors, otherErrorLimit)
 	var roots []*debugger.Thread
 	for _, root := range graph.Roots[:min(len(graph.Roots), rootVertexLimit)] {
 		if len(root.Thread.Frames) > 0 {
 			roots = append(roots, root.Thread)
 		}
 	}
-	deadlocked := slices.Concat(graph.Cycles...)
+	deadlocked := interleaveCycles(graph.Cycles)
 	if graph.IsDeadlocked && len(deadlocked) == 0 {
 		// A thread in receive_message waits for no particular thread, so a deadlock needs no cycle.
 		deadlocked = slices.Concat(roots, listSamples(groups))
@@ -185,8 +196,15 @@ func summarizeThread(stop *debugger.Stop, thread *debugger.Thread, group *debugg
 	if thread.Activity == pb.Activity_ACTIVITY_COMMAND && !thread.WaitsForSlot && debugger.GetCommandStackKey(command) == "" {
 		sharedPart = "this stack below their commands"
 	}
-	if len(group.Threads) > 1 {
-		summary += fmt.Sprintf(" · %s have %s", debugger.FormatCount(len(group.Threads), "thread"), sharedPart)
+	// A group merges the different targets of one rule, and says nothing about errors.
+	equalCount, hitText := 0, stop.GetHit(thread.ID).GetText()
+	for _, other := range group.Threads {
+		if slices.Equal(other.Frames, thread.Frames) && (hitText == "" || stop.GetHit(other.ID).GetText() == hitText) {
+			equalCount++
+		}
+	}
+	if equalCount > 1 {
+		summary += fmt.Sprintf(" · %s have %s", debugger.FormatCount(equalCount, "thread"), sharedPart)
 	}
 	return summary
 }

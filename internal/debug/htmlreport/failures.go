@@ -22,13 +22,13 @@ type failureGroup struct {
 	Count int
 }
 
-func newFailureList(failures []Failure) failureList {
+func newFailureList(failures []Failure, groupLimit int) failureList {
 	var list failureList
 	for _, failure := range failures {
 		switch index := slices.IndexFunc(list.Groups, func(group failureGroup) bool { return group.Text == failure.Text }); {
 		case index >= 0:
 			list.Groups[index].Count++
-		case len(list.Groups) < failureGroupLimit:
+		case len(list.Groups) < groupLimit:
 			list.Groups = append(list.Groups, failureGroup{Failure: failure, Count: 1})
 		default:
 			list.OmittedCount++

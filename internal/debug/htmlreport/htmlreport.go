@@ -54,8 +54,10 @@ type page struct {
 	EarlierFailures        failureList
 	Icicle                 *icicleCell
 	Nodes                  nodeMap
-	MessagesError          string
-	WaitGraph              waitDiagram
+	// MessageTotal is the text of MessageCount. MissingMessages is empty for a complete stop.
+	MessageTotal, MissingMessages string
+	MessagesError                 string
+	WaitGraph                     waitDiagram
 }
 
 // scriptData is the constant `report` of the scripts.
@@ -102,7 +104,7 @@ func RenderPage(ctx context.Context, stop *debugger.Stop, earlierFailures []Fail
 		Epoch: snapshot.Epoch, Revision: snapshot.Revision,
 		Hazards:     append(strings.FieldsFunc(stop.DescribeWarnings(), func(r rune) bool { return r == '\n' }), warnings...),
 		ThreadCount: len(threads), Statuses: countStatuses(threads),
-		Details: details, EarlierFailures: newFailureList(earlierFailures),
+		Details: details, EarlierFailures: newFailureList(earlierFailures, failureGroupLimit),
 		Icicle:    newIcicle(groups),
 		Nodes:     newNodeMap(snapshot, threads),
 		WaitGraph: newWaitDiagram(stop, waitGraph, groups),
@@ -115,7 +117,7 @@ func RenderPage(ctx context.Context, stop *debugger.Stop, earlierFailures []Fail
 		data.MessageCount += int(thread.PendingCount)
 		nodes[string(thread.Node)] = true
 	}
-	data.NodeCount = len(nodes)
+	data.NodeCount, data.MessageTotal, data.MissingMessages = len(nodes), stop.FormatMessageCount(data.MessageCount), stop.DescribeMissingMessages()
 	var document bytes.Buffer
 	if err := getPageTemplate().Execute(&document, data); err != nil {
 		return nil, fmt.Errorf("render the report of build %s: %w", data.Build, err)

@@ -103,6 +103,12 @@ search.addEventListener("input", () => {
 search.addEventListener("change", () => { isEditing = false; });
 addEventListener("popstate", renderState);
 
+const cycleVertices = [...document.querySelectorAll(".vertex.cycle")];
+if (cycleVertices.length > 0) {
+  const viewport = cycleVertices[0].closest(".scroll");
+  viewport.scrollLeft = Math.min(...cycleVertices.map((vertex) => vertex.getBoundingClientRect().left)) - viewport.getBoundingClientRect().left;
+}
+
 renderMailboxes(threads);
 const initialTarget = renderState();
 if (location.hash) {

@@ -88,7 +88,7 @@ func mergeVertices(graph *debugger.WaitGraph, groups []*debugger.StackGroup) []*
 		isIncluded[root.Thread.ID] = true
 	}
 	var vertices []*waitVertex
-	cycleMembers := slices.Concat(graph.Cycles...)
+	cycleMembers := interleaveCycles(graph.Cycles)
 	for _, thread := range cycleMembers[:min(len(cycleMembers), cycleVertexLimit)] {
 		vertices = append(vertices, &waitVertex{threads: []*debugger.Thread{thread}, InCycle: true})
 		isIncluded[thread.ID] = false
@@ -110,6 +110,26 @@ func mergeVertices(graph *debugger.WaitGraph, groups []*debugger.StackGroup) []*
 		}
 	}
 	return vertices
+}
+
+// interleaveCycles returns the first member of each cycle, then the second of each, and so on, so that a long cycle displaces no other from a prefix.
+func interleaveCycles(cycles [][]*debugger.Thread) (members []*debugger.Thread) {
+	for index := 0; len(cycles) > 0; index++ {
+		cycles = slices.DeleteFunc(slices.Clone(cycles), func(cycle []*debugger.Thread) bool { return index >= len(cycle) })
+		for _, cycle := range cycles {
+			members = append(members, cycle[index])
+		}
+	}
+	return members
+}
+
+// truncateMiddle returns at most width characters of text. It keeps more of the end, in which the paths that name threads differ.
+func truncateMiddle(text string, width int) string {
+	characters, headWidth := []rune(text), width/3
+	if len(characters) <= width {
+		return text
+	}
+	return string(characters[:headWidth]) + "…" + string(characters[len(characters)-(width-headWidth-1):])
 }
 
 func connectVertices(vertices []*waitVertex, blocked []*debugger.Thread) {
@@ -166,7 +186,7 @@ func (v *waitVertex) describeThreads(stop *debugger.Stop) {
 		line := fmt.Sprint(":", first.Frames[0].Line)
 		v.Detail = truncateText(v.Status+" at "+first.Frames[0].File, vertexTextWidth-len(line)) + line
 	}
-	v.Title, v.Detail = truncateText(v.Title, vertexTextWidth), truncateText(v.Detail, vertexTextWidth)
+	v.Title, v.Detail = truncateMiddle(v.Title, vertexTextWidth), truncateText(v.Detail, vertexTextWidth)
 	for _, thread := range v.threads {
 		v.Selection.Threads = append(v.Selection.Threads, thread.ID)
 	}
