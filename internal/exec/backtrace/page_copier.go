@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"syscall"
 )
 
@@ -31,10 +32,29 @@ type pageCopier struct {
 	core     io.WriterAt
 	pageSize uint64
 	buffer   []byte
+	// unreadOffsets has the offsets in the core file of the pages of the present mapping that could not be read.
+	unreadOffsets []uint64
 }
 
 // copyMapping writes mapping to the core file from offset, and returns the parts whose content it has determined.
-func (c *pageCopier) copyMapping(ctx context.Context, mapping Mapping, offset uint64) ([]Segment, error) {
+func (c *pageCopier) copyMapping(ctx context.Context, mapping Mapping, offset uint64) (parts []Segment, _ error) {
+	c.unreadOffsets = nil
+	segments, err := c.copyContent(ctx, mapping, offset)
+	slices.Sort(c.unreadOffsets)
+	unread := slices.Compact(c.unreadOffsets)
+	for _, rest := range segments {
+		for ; len(unread) > 0 && unread[0]-rest.Offset < rest.End-rest.Start; unread = unread[1:] {
+			gapStart := rest.Start + unread[0] - rest.Offset
+			parts = append(parts, Segment{Start: rest.Start, End: gapStart, Offset: rest.Offset})
+			rest.Start, rest.Offset = gapStart+c.pageSize, unread[0]+c.pageSize
+		}
+		parts = append(parts, rest)
+	}
+	return slices.DeleteFunc(parts, func(part Segment) bool { return part.Start == part.End }), err
+}
+
+// copyContent is copyMapping, except that its result includes the pages of c.unreadOffsets.
+func (c *pageCopier) copyContent(ctx context.Context, mapping Mapping, offset uint64) ([]Segment, error) {
 	whole := Segment{Start: mapping.Start, End: mapping.End, Offset: offset}
 	switch {
 	case mapping.IsExcluded:
@@ -114,12 +134,20 @@ func (c *pageCopier) copyPresentPages(ctx context.Context, segment Segment) (cop
 	return copied, ctx.Err()
 }
 
+// copyRange adds each page that source refuses, such as a guard page, to c.unreadOffsets, and continues after it.
 func (c *pageCopier) copyRange(source io.ReaderAt, sourceOffset, size, offset uint64) error {
 	if uint64(len(c.buffer)) < size {
 		c.buffer = make([]byte, size)
 	}
-	// A mapping may extend past the end of its file, where the process cannot read either.
-	readSize, _ := source.ReadAt(c.buffer[:size], int64(sourceOffset))
-	_, err := c.core.WriteAt(c.buffer[:readSize], int64(offset))
-	return err
+	for position := uint64(0); position < size; {
+		readSize, _ := source.ReadAt(c.buffer[:size-position], int64(sourceOffset+position)) // readSize locates the error.
+		if _, err := c.core.WriteAt(c.buffer[:readSize], int64(offset+position)); err != nil {
+			return err
+		}
+		if position += uint64(readSize); position < size {
+			pageOffset := (offset + position) / c.pageSize * c.pageSize
+			c.unreadOffsets, position = append(c.unreadOffsets, pageOffset), pageOffset+c.pageSize-offset
+		}
+	}
+	return nil
 }
