@@ -38,6 +38,7 @@ func TestStackOnNodeUsesSeparateDebugInformation(t *testing.T) {
 	const withLines, withoutLines = `store_value at \S*crash.c:2\n +update_counter at \S*crash.c:5\n +main at \S*crash.c:8\n`, `update_counter in crash\n +main in crash\n`
 	for script, expected := range map[string]string{
 		splitDWARF: withLines,
+		"cc -gdwarf-4 -gsplit-dwarf -c crash.c; cc crash.o -o crash":                                                            withLines,
 		"cc -g crash.c -o crash; objcopy --only-keep-debug crash crash.debug; objcopy -S --add-gnu-debuglink=crash.debug crash": withLines,
 		splitDWARF + "; rm crash.dwo": withoutLines,
 		splitDWARF + "; sed s/store_value/other_name/ crash.c >other.c; cc -gdwarf-5 -gsplit-dwarf -c other.c -o crash.o": withoutLines,

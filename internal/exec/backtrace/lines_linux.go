@@ -27,6 +27,19 @@ type debugInfo struct {
 type unitTree struct {
 	data   *dwarf.Data
 	offset dwarf.Offset
+	// rangeBase is the base address of the range lists of a split unit of DWARF 4, which only its skeleton has.
+	rangeBase uint64
+}
+
+// listRanges returns the addresses of the code of entry.
+func (t unitTree) listRanges(entry *dwarf.Entry) [][2]uint64 {
+	ranges, _ := t.data.Ranges(entry) // A damaged entry has no code.
+	if entry.Val(dwarf.AttrRanges) != nil {
+		for index, bounds := range ranges {
+			ranges[index] = [2]uint64{bounds[0] + t.rangeBase, bounds[1] + t.rangeBase}
+		}
+	}
+	return ranges
 }
 
 type compileUnit struct {
@@ -49,7 +62,7 @@ func newDebugInfo(file *mappedFile, files *debugFiles) *debugInfo {
 		}
 		if ranges, _ := data.Ranges(entry); len(ranges) > 0 {
 			info.units = append(info.units, compileUnit{entry, ranges, sync.OnceValue(func() unitTree {
-				return cmp.Or(files.loadSplitUnit(file, entry), unitTree{data, entry.Offset})
+				return cmp.Or(files.loadSplitUnit(file, entry), unitTree{data: data, offset: entry.Offset})
 			})})
 		}
 	}
@@ -125,7 +138,7 @@ func (t unitTree) listInlinedCalls(address uint64) (calls []*dwarf.Entry) {
 			return calls
 		}
 		if entry.Tag == dwarf.TagSubprogram || entry.Tag == dwarf.TagInlinedSubroutine && endDepth > 0 {
-			if ranges, _ := t.data.Ranges(entry); containsAddress(ranges, address) {
+			if containsAddress(t.listRanges(entry), address) {
 				if endDepth = depth; entry.Tag == dwarf.TagInlinedSubroutine {
 					calls = append(calls, entry)
 				}

@@ -55,6 +55,7 @@ func TestLinesMatchGDB(t *testing.T) {
 	for _, flags := range []string{
 		"-g -O0", "-g -O2 -fno-optimize-sibling-calls", "-g -O1 -flto -static-libstdc++ -ffunction-sections -Wl,--gc-sections", "-gdwarf-4 -gz -O1",
 		"-g -O1 -DDEBUG_LINK", "-g -O1 -DDEBUG_LINK -Wl,--build-id=none", "-g -gsplit-dwarf -O2 -fno-optimize-sibling-calls", "-g -gsplit-dwarf -O1 -fno-inline-functions-called-once",
+		"-gdwarf-4 -gsplit-dwarf -O2 -fno-optimize-sibling-calls",
 	} {
 		t.Run(flags, func(t *testing.T) {
 			t.Parallel()
