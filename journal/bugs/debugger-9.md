@@ -26,3 +26,5 @@ It costs a request for each source, a parse of the manifest, and for a program t
 It loads the debug information of a program of up to 64 MiB once for each source. It also refused 6 of those 123 unchanged, all headers of libstdc++ under Clang 14. Accepting a text whose MD5 is in the line table did not change that, and was removed.
 
 **What is left** GCC records neither a digest nor a time of a source. Once the object file is gone, "edit a comment, compile, link" and "compile, edit the comment, link" leave the same files, so only showing no text for any such program would be safe. An object file also does not show an edit during its own compilation. `TestEditedSourceWithoutAnyRecordOfItsCompilationIsNotShown` shows it, as an expected failure.
+
+**Closed** A text is shown only if an edge from which Ninja built the program has it as an input, and none of those began before its last change. The checks of object files and line tables are deleted, so a program that Ninja has not compiled has files and lines, but no text. `TestEditedSourceWithoutAnyRecordOfItsCompilationIsNotShown` passes.

@@ -34,15 +34,15 @@ def main():
 	require.NotContains(t, report, "// original")
 }
 
-// inspectHungTest compiles a test that hangs, runs script in its source directory, and returns the report of its stack.
-func inspectHungTest(t *testing.T, cluster *harness.Cluster, properties, script string) string {
+// inspectHungTest compiles main.o of a test that hangs, configures targets, runs script in the source directory, and returns the report of its stack.
+func inspectHungTest(t *testing.T, cluster *harness.Cluster, targets, properties, script string) string {
 	harness.SkipWithoutPrograms(t, "cc", "cmake", "ninja")
 	directory := writeFiles(t, map[string]string{
 		"main.c": "#include <unistd.h>\nint main(void) { pause(); } // original\n",
-		"CMakeLists.txt": "cmake_minimum_required(VERSION 3.22)\nproject(p NONE)\nenable_testing()\nadd_test(NAME unit COMMAND ${CMAKE_SOURCE_DIR}/program)\n" +
+		"CMakeLists.txt": "cmake_minimum_required(VERSION 3.22)\nproject(p C)\nenable_testing()\n" + targets + "\n" +
 			"set_tests_properties(unit PROPERTIES TIMEOUT 3 " + properties + ")\n",
 	})
-	runScript(t, directory, "cmake -S . -B build -G Ninja && touch -d '2 minutes ago' main.c && cc -g -c main.c && cc main.o -o program && touch -d '1 minute ago' program && "+script)
+	runScript(t, directory, "touch -d '2 minutes ago' main.c; cc -g -c main.c; CFLAGS=-g cmake -S . -B build -G Ninja; "+script)
 	build := harness.DecodeJSON[struct{ Build string }](t, cluster.RunAllstop("test", "-C", directory+"/build", "--json").Stdout).Build
 	report := cluster.RunAllstop("inspect", build, "native", "2").RequireSuccess(t)
 	require.Contains(t, report, "main.c:2")
@@ -55,28 +55,22 @@ func TestSourceThatWasEditedAfterItsCompilationIsNotShown(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := harness.BorrowCluster(t)
-			require.Contains(t, inspectHungTest(t, cluster, properties, "true"), "// original")
-			require.NotContains(t, inspectHungTest(t, cluster, properties, "sed -i s/original/edited/ main.c"), "// edited")
+			const targets = "add_executable(program main.c)\nadd_test(NAME unit COMMAND program)"
+			require.Contains(t, inspectHungTest(t, cluster, targets, properties, "ninja -C build"), "// original")
+			require.NotContains(t, inspectHungTest(t, cluster, targets, properties, "ninja -C build; sed -i s/original/edited/ main.c; touch build/program"), "// edited")
 		})
 	}
 }
 
-func TestSourceThatWasEditedBetweenCompilationAndLinkIsNotShown(t *testing.T) {
-	t.Parallel()
-	require.NotContains(t, inspectHungTest(t, harness.BorrowCluster(t), "", "touch -d '1 minute ago' main.o && sed -i s/original/edited/ main.c && cc main.o -o program"), "// edited")
-}
-
-func TestSourceWhoseCodeHasMovedIsNotShownWithoutAnObjectFile(t *testing.T) {
-	t.Parallel()
-	cluster := harness.BorrowCluster(t)
-	require.Contains(t, inspectHungTest(t, cluster, "", "rm main.o"), "// original")
-	require.NotContains(t, inspectHungTest(t, cluster, "", "sed -i '2i // edited' main.c && cc main.o -o program && rm main.o"), "// edited")
-}
-
 func TestEditedSourceWithoutAnyRecordOfItsCompilationIsNotShown(t *testing.T) {
 	t.Parallel()
-	report := inspectHungTest(t, harness.BorrowCluster(t), "", "sed -i s/original/edited/ main.c && cc main.o -o program && rm main.o")
-	knownbug.ExpectFailure(t, "debugger-9", false, strings.Contains(report, "// edited"))
+	cluster := harness.BorrowCluster(t)
+	for link, targets := range map[string]string{
+		"cc main.o -o program": "add_test(NAME unit COMMAND ${CMAKE_SOURCE_DIR}/program)",
+		"ninja -C build":       "add_executable(program main.o)\nset_target_properties(program PROPERTIES LINKER_LANGUAGE C)\nadd_test(NAME unit COMMAND program)",
+	} {
+		require.NotContains(t, inspectHungTest(t, cluster, targets, "", "sed -i s/original/edited/ main.c; touch main.o; "+link), "// edited", link)
+	}
 }
 
 func TestExportHasUndeclaredFileThatTheCommandHadNotRead(t *testing.T) {

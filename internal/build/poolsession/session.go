@@ -248,7 +248,7 @@ func (s *Session) submitBuild(ctx context.Context, description BuildDescription,
 	if s.downloadPool, err = s.pool.Clone(); err != nil {
 		return err
 	}
-	sources := sourcecheck.NewChecker(sourcecheck.Config{Directory: s.Directory, Manifest: description.Manifest, Roots: description.Roots, CanSendFile: s.Files.CanSendFile})
+	sources := sourcecheck.NewChecker(sourcecheck.Config{Directory: s.Directory, Manifest: description.Manifest, CanSendFile: s.Files.CanSendFile})
 	s.agent, err = clientagent.New(clientagent.Config{
 		Pool: s.pool, Commands: runner.NewGroup(s.Directory),
 		HandleCall: s.dispatcher.handleCall, HandleThreadEnd: s.dispatcher.handleThreadEnd,

@@ -88,57 +88,43 @@ func (r *buildRecords) isSameFile(name string, file fs.FileInfo) bool {
 	return err == nil && os.SameFile(info, file)
 }
 
-// findProducer returns the edge whose command writes the file at path, or nil.
+// findProducer returns the edge whose command writes the file at path, or nil. The file may exist only on the pool.
 func (r *buildRecords) findProducer(path string) *ninja.Edge {
 	file, err := os.Stat(path)
-	if err != nil {
-		return nil
-	}
 	for _, node := range r.graph.Nodes {
-		if node.Producer != nil && !node.Producer.IsPhony() && r.isSameFile(node.Path, file) {
+		if node.Producer != nil && !node.Producer.IsPhony() &&
+			(filepath.Clean(ninja.ResolvePath(r.directory, node.Path)) == path || err == nil && r.isSameFile(node.Path, file)) {
 			return node.Producer
 		}
 	}
 	return nil
 }
 
-// getRunTime returns the modification time that no input of the last run of edge exceeded.
-func (r *buildRecords) getRunTime(edge *ninja.Edge) int64 {
-	if sourceTime, isLogged := r.sourceTimes[edge]; isLogged {
-		return sourceTime
-	}
-	return getModificationTime(ninja.ResolvePath(r.directory, edge.GetName()))
-}
-
-// isOutdated reports whether source is an input of edge that has changed since its last run.
-func (r *buildRecords) isOutdated(edge *ninja.Edge, source fs.FileInfo) bool {
-	if edge.IsPhony() || source.ModTime().UnixNano() <= r.getRunTime(edge) {
-		return false
-	}
+// hasInput reports whether the manifest or the deps log lists source as an input of the command of edge.
+func (r *buildRecords) hasInput(edge *ninja.Edge, source fs.FileInfo) bool {
 	inputs := ninja.ListPaths(slices.Concat(edge.Inputs, edge.ImplicitInputs))
 	if record := r.depsLog.FindRecord(edge.GetName()); record != nil {
 		for id := range record.ListInputs() {
 			inputs = append(inputs, r.depsLog.Paths[id])
 		}
-	} else if filepath.Ext(edge.GetName()) == objectExtension && namesSource(ninja.ResolvePath(r.directory, edge.GetName()), source) {
-		return true
 	}
-	return slices.ContainsFunc(inputs, func(input string) bool { return r.isSameFile(input, source) })
+	return !edge.IsPhony() && slices.ContainsFunc(inputs, func(input string) bool { return r.isSameFile(input, source) })
 }
 
-// hasOutdatedAncestor reports whether isOutdated holds for an edge from whose outputs edge is built.
-func (r *buildRecords) hasOutdatedAncestor(edge *ninja.Edge, source fs.FileInfo) bool {
-	isVisited := map[*ninja.Edge]bool{nil: true, edge: true}
-	for queue := []*ninja.Edge{edge}; len(queue) > 0; queue = queue[1:] {
-		for _, input := range slices.Concat(queue[0].Inputs, queue[0].ImplicitInputs) {
-			if isVisited[input.Producer] {
-				continue
-			}
-			if r.isOutdated(input.Producer, source) {
-				return true
-			}
-			isVisited[input.Producer], queue = true, append(queue, input.Producer)
+// listReaders returns the edges that have source as an input, among producer and the edges from whose outputs it is built. producer may be nil.
+func (r *buildRecords) listReaders(producer *ninja.Edge, source fs.FileInfo) (readers []*ninja.Edge) {
+	isVisited := map[*ninja.Edge]bool{nil: true}
+	for queue := []*ninja.Edge{producer}; len(queue) > 0; queue = queue[1:] {
+		edge := queue[0]
+		if isVisited[edge] {
+			continue
+		}
+		if isVisited[edge] = true; r.hasInput(edge, source) {
+			readers = append(readers, edge)
+		}
+		for _, input := range slices.Concat(edge.Inputs, edge.ImplicitInputs) {
+			queue = append(queue, input.Producer)
 		}
 	}
-	return false
+	return readers
 }
