@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -97,12 +98,14 @@ func TestFailedTestKeepsTheSourcesOfItsFrames(t *testing.T) {
 	sourceDirectory := filepath.Dir(directory)
 	sourcePath := filepath.Join(sourceDirectory, "faulty.c")
 	require.NoError(t, os.WriteFile(sourcePath, []byte(faultyProgram), 0o644))
-	arguments := map[string][]string{"absolute": {sourcePath}, "relative": {"../faulty.c"}, "mapped": {"-ffile-prefix-map=" + filepath.Dir(sourceDirectory) + "=.", sourcePath}}
+	require.NoError(t, os.Chtimes(sourcePath, time.Time{}, time.Now().Add(-time.Minute)))
+	arguments := map[string]string{"absolute": `"$source"`, "relative": "../faulty.c", "mapped": "-ffile-prefix-map=" + filepath.Dir(sourceDirectory) + `=. "$source"`}
+	manifest := "source = " + sourcePath + "\nrule compile\n  command = cc -g $arguments -o $out\n"
 	for name := range arguments {
-		compiler := exec.Command("cc", append(arguments[name], "-g", "-o", "../"+name)...)
-		compiler.Dir = directory
-		harness.RunCommand(t, compiler).RequireSuccess(t)
+		manifest += fmt.Sprintf("build ../%s: compile ../faulty.c\n  arguments = %s\n", name, arguments[name])
 	}
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "build.ninja"), []byte(manifest), 0o644))
+	harness.RunCommand(t, exec.Command("ninja", "-C", directory)).RequireSuccess(t)
 	result := runOnPool(t, cluster, directory, "", "test", "-C", directory, "--json")
 	build := harness.DecodeJSON[struct{ Build string }](t, result.Stdout).Build
 
