@@ -155,10 +155,9 @@ func (t *threadRun) syncTreeMembers(members []*pb.ArtifactRef) error {
 	return t.syncArtifacts(refs...)
 }
 
-// syncCheckpointArtifacts returns those of refs that it has synced. It skips one that is lost beyond regeneration and
-// rewinding: the thread may have handled that loss or never use the artifact, and no retry could restore it.
-// request is the call of save_checkpoint or continue_as.
-func (t *threadRun) syncCheckpointArtifacts(request *pb.Request, refs []*pb.ArtifactRef) ([]*pb.ArtifactRef, error) {
+// syncCheckpointArtifacts returns those of refs that it has synced. It skips one that is lost beyond regeneration:
+// the thread may have handled that loss or never use the artifact, and no retry could restore it.
+func (t *threadRun) syncCheckpointArtifacts(refs []*pb.ArtifactRef) ([]*pb.ArtifactRef, error) {
 	if err := t.passGate(pb.Activity_ACTIVITY_ARTIFACT); err != nil || len(refs) == 0 {
 		return nil, err
 	}
@@ -168,9 +167,6 @@ func (t *threadRun) syncCheckpointArtifacts(request *pb.Request, refs []*pb.Arti
 		return err
 	})
 	if err != nil {
-		return nil, err
-	}
-	if err := t.rewindBeforeCheckpoint(request, refs, losses); err != nil {
 		return nil, err
 	}
 	return slices.DeleteFunc(refs, func(ref *pb.ArtifactRef) bool { return losses[ref] != nil }), nil

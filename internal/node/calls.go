@@ -53,34 +53,34 @@ func (t *threadRun) performCall(request *pb.Request) (*pb.Outcome, error) {
 		return nil, errInterrupted
 	}
 	h, call := t.host, &pb.CallRecord{Operation: shard.GetOperation(request)}
-	redo, err := t.findRedoStep(request)
+	if shard.NeedsSite(request) {
+		call.Site = t.interpreter.HashCallSite()
+	}
+	match, err := t.matcher.MatchCall(shard.Call{Request: request, Site: call.Site, WaitSet: t.waitSet})
 	if err != nil {
-		return nil, err
-	} else if redo != nil && call.Operation != pb.Operation_OPERATION_RUN_COMMAND && call.Operation != pb.Operation_OPERATION_SLEEP_MS {
-		return t.redoCall(request, redo)
+		return nil, t.checkStoreError(err)
 	}
-	t.readCommandHash = request.GetReadArtifact().GetCommandHash()
-	reachesLoss, commitsRewind, err := t.checkLossCall(request)
-	if err != nil {
-		return nil, err
+	switch {
+	case call.Operation == pb.Operation_OPERATION_PRINT:
+		err = t.printLine(request, call, match)
+	case call.Operation == pb.Operation_OPERATION_RUN_COMMAND:
+		err = t.prepareCommand(request, call, match)
+	case match.MustTimeOut:
+		if err = t.prepareCall(&pb.Request{Kind: &pb.Request_SleepNs{SleepNs: request.GetReceive().TimeoutNs}}, call); err == nil {
+			t.countPoll()
+		}
+	case match.Verdict == shard.Fresh:
+		err = t.prepareCall(request, call)
+	default:
+		return t.redoCall(request, match)
 	}
-	if err := t.verifyOutputs(shard.ListSentArtifacts(request)); err != nil {
-		return nil, err
-	}
-	if err := t.rewindToLostOutput(t.prepareCall(request, call)); errors.Is(err, errInterrupted) {
+	if errors.Is(err, errInterrupted) {
 		return nil, err
 	} else if err != nil {
 		call = &pb.CallRecord{Operation: call.Operation, Outcome: newErrorOutcome(err)}
 	}
-	call.ReachesLoss, call.CommitsRewind = reachesLoss, commitsRewind
 	if call.Operation == pb.Operation_OPERATION_RUN_COMMAND {
 		t.attachSpans()
-	}
-	if redo != nil && call.Operation == pb.Operation_OPERATION_SLEEP_MS {
-		call.NextRedoOffset = redo.NextOffset
-	} else if redo != nil {
-		call.Outcome = proto.CloneOf(call.Outcome) // The job and the action cache may share the result.
-		shard.RepeatCommandMetadata(call, redo)
 	}
 	if content := call.Outcome.GetContent(); len(content) > maxInlineSize {
 		call.Outcome = nil
@@ -98,10 +98,7 @@ func (t *threadRun) prepareCall(request *pb.Request, call *pb.CallRecord) (err e
 		call.Request = request
 		return t.waitToSend(kind.Send)
 	case *pb.Request_Receive:
-		if err = t.waitToReceive(kind.Receive.TimeoutNs, call); err == nil && !call.TakesMessage {
-			call.Outcome = &pb.Outcome{ReceiveCallHash: t.hashReceiveCall(kind.Receive.TimeoutNs)}
-		}
-		return err
+		return t.waitToReceive(kind.Receive.TimeoutNs, call)
 	case *pb.Request_Spawn:
 		call.Request = request
 		t.recordWakeup()
@@ -116,15 +113,6 @@ func (t *threadRun) prepareCall(request *pb.Request, call *pb.CallRecord) (err e
 		return t.sleepFrom(t.beginSleep(kind.SleepNs), kind.SleepNs)
 	case *pb.Request_SleepUntilNs:
 		return t.sleepFrom(0, kind.SleepUntilNs)
-	case *pb.Request_Print:
-		return t.printLine(request, call)
-	case *pb.Request_Command:
-		result, err := t.runCommand(kind.Command)
-		call.WarningHash = t.recordWarning(kind.Command, result)
-		if call.Outcome = (&pb.Outcome{Command: result}); len(result.GetOutputs()) > 0 {
-			call.Request = request
-		}
-		return err
 	case *pb.Request_ClientCall:
 		return t.callClient(kind.ClientCall, call)
 	case *pb.Request_WriteArtifact:
@@ -147,15 +135,11 @@ func (t *threadRun) prepareCall(request *pb.Request, call *pb.CallRecord) (err e
 		if err != nil {
 			return t.checkStoreError(err)
 		}
-		artifacts, err = t.syncCheckpointArtifacts(request, artifacts)
+		artifacts, err = t.syncCheckpointArtifacts(artifacts)
 		call.Request, call.SyncedDigests = request, t.host.shard.ListRegenerableDigests(artifacts)
 		return err
 	case *pb.Request_RecordNumber:
-		if call.Outcome = (&pb.Outcome{Number: kind.RecordNumber, MathCallHash: request.MathCallHash}); t.image.Redo != nil {
-			if err := shard.RepeatNumber(t.image, call, t.getRedoReader()); err != nil {
-				return t.checkStoreError(err)
-			}
-		}
+		call.Outcome = &pb.Outcome{Number: kind.RecordNumber, MathCallHash: request.MathCallHash}
 	}
 
 	// The other builtins wait only for the gate. flush_artifact does no more, since any thread can read a stored artifact.
@@ -181,12 +165,31 @@ func (t *threadRun) sleepFrom(startNs, delayNs int64) error {
 	return t.waitUntil(pb.Activity_ACTIVITY_SLEEP, condition{isMet: timeout.HasFired, needsBuild: true})
 }
 
-func (t *threadRun) printLine(request *pb.Request, call *pb.CallRecord) error {
+// prepareCommand is prepareCall for a command, which runs even if it is a repetition.
+func (t *threadRun) prepareCommand(request *pb.Request, call *pb.CallRecord, match shard.Match) error {
+	result, err := t.runCommand(request.GetCommand())
+	if err != nil {
+		return err
+	}
+	if match.Verdict == shard.Repeat {
+		result = proto.CloneOf(result) // The job and the action cache may share the result.
+		shard.CopyCommandMetadata(result, match.Redo.Step.Outcome.Command)
+	}
+	call.TextHash = t.recordWarning(request.GetCommand(), result, call.Site)
+	if call.Outcome = (&pb.Outcome{Command: result}); len(result.Outputs) > 0 {
+		call.Request = request
+	}
+	return nil
+}
+
+// printLine is prepareCall for a print.
+func (t *threadRun) printLine(request *pb.Request, call *pb.CallRecord, match shard.Match) error {
 	if err := t.waitForLogCapacity(); err != nil {
 		return err
 	}
 	call.Line = &pb.LogLine{Node: t.build.node.record.Peer.Name, ClockNs: t.build.clock.ReadNs(), Text: request.GetPrint(), Attachment: request.Attachment}
-	if size := t.image.LogSize + uint64(shard.GetLineSize(call.Line)); size > limits.ThreadLogSize && !shard.IsLineRepeated(t.image, call.Line.Text) {
+	call.TextHash = shard.HashLine(call.Site, call.Line.Text)
+	if size := t.image.LogSize + uint64(shard.GetLineSize(call.Line)); size > limits.ThreadLogSize && match.Verdict == shard.Fresh {
 		return fmt.Errorf("the thread's log would have %d bytes; the limit is %d", size, limits.ThreadLogSize)
 	}
 	return nil

@@ -14,7 +14,8 @@ import (
 	"allstop/internal/threads/trace"
 )
 
-func (t *threadRun) runCommand(request *pb.CommandRequest) (result *pb.CommandResult, err error) {
+// runJob runs request once, or finds it in the cache. forceReason is that of executor.Job.
+func (t *threadRun) runJob(request *pb.CommandRequest, forceReason string) (result *pb.CommandResult, err error) {
 	b := t.build
 	if err := t.passGate(pb.Activity_ACTIVITY_CODE); err != nil {
 		return nil, err
@@ -28,10 +29,7 @@ func (t *threadRun) runCommand(request *pb.CommandRequest) (result *pb.CommandRe
 	t.recordWakeup()
 	t.commandRunCount = math.MaxUint64
 	span := t.host.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND_WAIT, t.image.Info.Id, "wait for inputs and CPU slots")
-	job := &executor.Job{Request: request, Producer: t.getProducer(), HasMoved: t.image.Info.Shard != uint32(t.host.id)}
-	if t.image.HasHitSinceCommand {
-		job.ForceReason = "its thread stopped at a breakpoint"
-	}
+	job := &executor.Job{Request: request, Producer: t.getProducer(), HasMoved: t.image.Info.Shard != uint32(t.host.id), ForceReason: forceReason}
 	job.HandleStart = func() {
 		b.runLocked(func() {
 			t.recordCommandStart()
@@ -48,6 +46,9 @@ func (t *threadRun) runCommand(request *pb.CommandRequest) (result *pb.CommandRe
 	err = t.runOperation(pb.Activity_ACTIVITY_COMMAND, func(ctx context.Context) (err error) {
 		if result, err = b.executor.RunJob(ctx, job); err == nil && job.HasFailed(result) {
 			b.waitForEviction(ctx)
+		}
+		if err == nil {
+			err = b.backUpOutputs(ctx, result)
 		}
 		return err
 	})

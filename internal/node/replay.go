@@ -1,16 +1,12 @@
 package node
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"math"
 	"strings"
 
-	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/language/interpreter"
-	"allstop/internal/store/artifact"
 	"allstop/internal/threads/shard"
 	"allstop/internal/threads/tieredlog"
 )
@@ -22,9 +18,8 @@ const maxAwaitedReplayStepCount = 1 << 20
 type replay struct {
 	// The steps from offset to end are still to be replayed.
 	offset, end uint64
-	// reader reads the history, and redoReader the redo steps. Each is nil once it is not needed.
-	reader     *tieredlog.Reader
-	redoReader *shard.RedoReader
+	// reader is nil once it is not needed.
+	reader *tieredlog.Reader
 	// passedSiteCount keeps breakpoints off up to that site, or until the next new call. The thread has passed them after its last step.
 	passedSiteCount uint64
 	// followsMove is set until a thread that has moved is back at the call from which it moved.
@@ -89,7 +84,7 @@ func (t *threadRun) IsReplaying() bool {
 	return t.replay.offset < t.replay.end || t.replay.passedSiteCount != 0 && t.interpreter.GetSiteCount() <= t.replay.passedSiteCount
 }
 
-// hasOutdatedStack reports whether a restarted, rewound or moved thread is replaying. It then has a stack from
+// hasOutdatedStack reports whether a restarted or moved thread is replaying. It then has a stack from
 // its past, which a stop must not show, so reports list it as queued.
 func (t *thread) hasOutdatedStack() bool {
 	return t.replay.followsMove || t.replay.offset < t.replay.end && !t.isRecovering || t.isRecovering && !t.needsRecoveryReplay()
@@ -118,19 +113,6 @@ func (t *threadRun) replayCall(request *pb.Request) (*pb.Outcome, error) {
 	if ref := request.GetReadArtifact(); ref.GetSize() > maxInlineSize && outcome.Error == "" {
 		outcome, err = t.readArtifact(ref)
 	}
-	if t.isRecovering && r.offset >= max(t.image.EffectOffset, t.image.CheckpointOffset, t.image.ClientCallOffset) && len(outcome.GetCommand().GetOutputs()) > 0 {
-		// No other thread has seen these outputs. If they are lost, running the command again is
-		// right even if it then produces different ones.
-		if isRewound, err := t.rewindIfOutputsAreLost(outcome.Command.Outputs, nextOffset); err != nil {
-			return nil, err
-		} else if isRewound {
-			t.replay = replay{}
-			return t.performCall(request)
-		}
-	}
-	if hasMoved := t.image.Info.Shard != uint32(t.host.id); (t.isRecovering || hasMoved) && r.offset >= t.image.CheckpointOffset {
-		t.outputs.recordRecoveredStep(step)
-	}
 	if r.offset = nextOffset; r.offset == r.end {
 		r.reader = nil
 		t.advanceRecovery()
@@ -138,78 +120,17 @@ func (t *threadRun) replayCall(request *pb.Request) (*pb.Outcome, error) {
 	return outcome, err
 }
 
-// rewindIfOutputsAreLost truncates the history before the command that is being replayed, unless the thread has since had
-// an input or a hit, which a user may have seen. Its outputs are then regenerated when they are used. Its only error is errInterrupted.
-func (t *threadRun) rewindIfOutputsAreLost(outputs []*pb.CommandFile, nextOffset uint64) (isRewound bool, err error) {
-	if err := t.checkOutputs(outputs); !errors.Is(err, artifact.ErrLost) {
-		return false, err
-	}
-	hasInput, err := shard.HasInputSince(t.image, nextOffset, threadStore{t.thread})
-	if err != nil || hasInput || shard.GetPassedSiteCount(t.image) != 0 {
-		return false, t.checkStoreError(err)
-	}
-	return true, t.rewindHistory(&pb.RewindRecord{Offset: t.replay.offset}, "")
-}
-
-// findRedoStep is shard.FindRedoStep. An empty request is the end of the thread.
-func (t *threadRun) findRedoStep(request *pb.Request) (*pb.RedoRecord, error) {
-	if t.image.Redo == nil {
-		t.replay.redoReader = nil
-		return nil, nil
-	}
-	redo, err := shard.FindRedoStep(t.image, shard.GetOperation(request), request.GetReceive().GetTimeoutNs() < 0, t.getRedoReader())
-	return redo, t.checkStoreError(err)
-}
-
-// getRedoReader requires that the thread has redo steps.
-func (t *threadRun) getRedoReader() *shard.RedoReader {
-	if t.replay.redoReader == nil {
-		t.replay.redoReader = shard.NewRedoReader(t.image.Redo, threadStore{t.thread})
-	}
-	return t.replay.redoReader
-}
-
-// redoCall answers request as in an earlier attempt, or, if it differs from that attempt's call, commits or undoes the rewind, or fails the call.
-func (t *threadRun) redoCall(request *pb.Request, redo *pb.RedoRecord) (*pb.Outcome, error) {
+// redoCall answers request as in an earlier attempt, or fails it if it has diverged.
+func (t *threadRun) redoCall(request *pb.Request, match shard.Match) (*pb.Outcome, error) {
 	if err := t.passGate(pb.Activity_ACTIVITY_CODE); err != nil {
 		return nil, err
 	}
-	isRepetition := shard.IsRepetition(request, redo.Step) && (request.GetWaitAny() == nil || t.waitSet.HasMember(ids.Thread(redo.Step.Outcome.Thread.Id)))
-	// All redo steps precede the loss, so a receive after it must not get the timeout of an omitted one.
-	if t.isOmittedPoll(request, redo.Step) {
-		// A commit discards the remaining inputs, so the thread diverges if it has a required step left.
-		if requiredStep, err := t.findRedoStep(&pb.Request{}); err != nil {
-			return nil, err
-		} else if requiredStep == nil {
-			if err := t.commitRewind(); err != nil {
-				return nil, err
-			}
-			return t.performCall(request)
-		}
-	} else if isRepetition {
-		return t.host.applyEffects(t.host.shard.RecordRedo(t.id, redo)), nil
+	if match.Verdict == shard.Repeat {
+		return t.host.applyEffects(t.host.shard.RecordRedo(t.id, match.Redo)), nil
 	}
-	if t.undoRewind() {
-		t.interpreter.AbortExecution()
-		return nil, errInterrupted
-	}
-	t.hasDiverged = true
 	operation := shard.GetOperation(request)
-	divergence := t.describeDivergence(redo.Step, t.describeCall(operation, request))
+	divergence := t.describeDivergence(match.Redo.Step, t.describeCall(operation, request))
 	return t.host.applyEffects(t.host.shard.RecordCall(t.id, &pb.CallRecord{Operation: operation, Outcome: &pb.Outcome{Error: divergence}})), nil
-}
-
-// checkOutputs returns nil, artifact.ErrLost or errInterrupted.
-func (t *threadRun) checkOutputs(outputs []*pb.CommandFile) error {
-	b := t.build
-	return t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) error {
-		for _, output := range outputs {
-			if err := b.node.artifacts.FetchArtifact(ctx, b.id, output.Artifact); errors.Is(err, artifact.ErrLost) {
-				return err
-			}
-		}
-		return nil
-	})
 }
 
 // describeDivergence explains that a restarted thread did actual where an earlier attempt did expected.

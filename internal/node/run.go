@@ -21,12 +21,10 @@ type threadRun struct {
 	timeReadingStepCount, failedJobStepCount uint64
 	// waitSet is nil until the run calls wait_any_thread.
 	waitSet *shard.WaitSet
-	// maxCPUCount and maxMemoryMiB cover all commands of the run, since a retry or rewind may repeat them after a move.
+	// maxCPUCount and maxMemoryMiB cover all commands of the run, since a retry may repeat them after a move.
 	maxCPUCount, maxMemoryMiB uint32
-	// readCommandHash is RewindRecord.read_command_hash for the present call.
-	readCommandHash uint64
-	// hasDiverged is set if the run's failure is a divergence, and not one of the program.
-	hasDiverged bool
+	// matcher relates the calls of the run to those of earlier attempts.
+	matcher shard.Matcher
 }
 
 func (t *threadRun) runInterpreter() interpreter.Exit {
@@ -51,11 +49,6 @@ func (t *threadRun) runInterpreter() interpreter.Exit {
 		// Ending the thread is an effect, so it must pass the gate.
 		t.endRecovery()
 		if t.passGate(pb.Activity_ACTIVITY_CODE) != nil {
-			return interpreter.Exit{Aborted: true}
-		}
-	}
-	if exit.Error != "" && !t.hasDiverged && !t.isInterrupted() && t.image.Redo.GetUndo().GetHasReachedLoss() {
-		if t.commitRewind() != nil {
 			return interpreter.Exit{Aborted: true}
 		}
 	}
@@ -85,19 +78,16 @@ func (t *threadRun) failAtReturn(exit interpreter.Exit, reason string) interpret
 
 // prepareResult does for the thread's return what performCall does for a call.
 func (t *threadRun) prepareResult(result *pb.Value) error {
-	t.readCommandHash = 0
-	if redo, err := t.findRedoStep(&pb.Request{}); err != nil {
-		return err
-	} else if redo != nil && t.undoRewind() {
-		return errInterrupted
-	} else if redo != nil {
-		return errors.New(t.describeDivergence(redo.Step, "ended"))
+	if match, err := t.matcher.MatchCall(shard.Call{}); err != nil {
+		return t.checkStoreError(err)
+	} else if match.Verdict == shard.Diverged {
+		return errors.New(t.describeDivergence(match.Redo.Step, "ended"))
 	}
 	artifacts := result.GetArtifacts()
-	if err := t.verifyOutputs(artifacts); err != nil || t.id != ids.MainThread || len(artifacts) == 0 {
-		return err
+	if t.id != ids.MainThread || len(artifacts) == 0 {
+		return nil
 	}
-	if err := t.rewindToLostOutput(t.syncArtifacts(artifacts...)); err != nil {
+	if err := t.syncArtifacts(artifacts...); err != nil {
 		return fmt.Errorf("sync the build's result: %w", err)
 	}
 	return nil

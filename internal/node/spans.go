@@ -57,15 +57,15 @@ func (t *thread) recordCommandEnd(span *pb.Span, result *pb.CommandResult) {
 	t.host.trace.EndSpan(span, detail)
 }
 
-// recordWarning returns the CallRecord.warning_hash of a command.
-func (t *thread) recordWarning(request *pb.CommandRequest, result *pb.CommandResult) uint64 {
+// recordWarning returns the CallRecord.text_hash of a command.
+func (t *thread) recordWarning(request *pb.CommandRequest, result *pb.CommandResult, site uint64) uint64 {
 	// The output of any other command is in the failure of its thread.
 	hasSucceeded := result.GetExitCode() == 0 && len(result.GetOutputs()) >= len(request.Outputs)
 	if !request.ReportsStderr || !hasSucceeded || len(bytes.TrimSpace(result.GetStderr())) == 0 {
 		return 0
 	}
-	hash, isRepeated := shard.HashWarning(t.image, result.Stderr)
-	if !isRepeated {
+	hash := shard.HashLine(site, result.Stderr)
+	if !shard.IsLineRepeated(t.image, hash) {
 		t.recordDiagnostic(pb.SpanKind_SPAN_KIND_WARNING, string(result.Stderr))
 	}
 	return hash

@@ -58,9 +58,8 @@ type thread struct {
 	isRecovering bool
 	// mayHaveBypassedGate is set if the thread was recovering when it last passed the gate, so that the gate may have been closed.
 	mayHaveBypassedGate bool
-	// Only the thread's goroutine changes replay and outputs.
-	replay  replay
-	outputs outputState
+	// Only the thread's goroutine changes replay.
+	replay replay
 
 	// hit is the unconsumed hit that holds the thread.
 	hit *pb.Hit
@@ -163,8 +162,8 @@ func (t *thread) runAttempt() *pb.ThreadResult {
 	case image.CrashCount >= maxCrashCount:
 		return t.failWithoutRunning(fmt.Sprintf("%d nodes in a row failed while they ran this thread at the same point", image.CrashCount))
 	default:
-		exit = (&threadRun{thread: t}).runInterpreter()
-		isFatal := exit.Error != "" && image.RetriesLeft == 0 && !shard.CanUndoRewind(image)
+		exit = (&threadRun{thread: t, matcher: shard.NewMatcher(image, threadStore{t})}).runInterpreter()
+		isFatal := exit.Error != "" && image.RetriesLeft == 0
 		if isFatal && !t.isInterrupted() {
 			// After an error the recording has fewer messages, and the thread's own failure stays the cause of its end.
 			t.archivedMessages, _ = shard.ReadArchivedMessages(image, threadStore{t})
@@ -192,8 +191,6 @@ func (t *thread) runAttempt() *pb.ThreadResult {
 	case image.RetriesLeft > 0:
 		t.restartAttempt(exit.Error)
 		return nil
-	case t.undoRewind():
-		return nil
 	}
 	return t.recordFailure(exit.Error)
 }
@@ -215,9 +212,17 @@ func (t *thread) failWithoutRunning(reason string) *pb.ThreadResult {
 // restartAttempt uses one of the thread's retries, unless failure is empty.
 func (t *thread) restartAttempt(failure string) {
 	t.move, t.isRestarting = nil, true
-	err := t.rewindHistory(&pb.RewindRecord{Offset: t.image.CheckpointOffset, NewAttempt: true, UsesRetry: failure != ""}, failure)
-	t.isRestarting = false
-	if err == nil && !t.task.HasPermit() {
+	attempt, err := shard.PlanAttempt(t.image, threadStore{t})
+	err = t.checkStoreError(err)
+	if t.isRestarting = false; err != nil {
+		return
+	}
+	if attempt.UsesRetry = failure != ""; attempt.UsesRetry {
+		t.recordDiagnostic(pb.SpanKind_SPAN_KIND_RETRY, failure)
+		t.attachSpans()
+	}
+	t.host.applyEffects(t.host.shard.BeginAttempt(t.id, attempt))
+	if !t.task.HasPermit() {
 		_ = t.passGate(pb.Activity_ACTIVITY_CODE)
 	}
 }

@@ -15,8 +15,8 @@ import (
 // This file is how a thread waits: for a condition, for the gate, for its congested shard, and for the scheduler's
 // permit to run Starlark. A thread that is parked or in an operation is at a safe point, where it counts as stopped.
 
-// errInterrupted ends each wait of a thread that is closed, cancelled, restarted, moved or out of memory. It also follows
-// a rewind. The interpreter has been aborted in all these cases, so the caller returns it without any further effect.
+// errInterrupted ends each wait of a thread that is closed, cancelled, restarted, moved or out of memory.
+// The interpreter has been aborted in all these cases, so the caller returns it without any further effect.
 var errInterrupted = errors.New("the thread was interrupted")
 
 // condition is what a thread waits for. The zero value is always met.

@@ -122,8 +122,7 @@ func TestTraceShowsANodeLossAndItsRegeneration(t *testing.T) {
 	p := startPool(t, poolOptions{nodeCount: 3})
 	build, producer := p.submitProgram(regenerationProgram), p.nodes[1]
 	p.waitForLog(build, "produced")
-	producer.killProcess()
-	require.NoError(t, os.RemoveAll(producer.getDataPath()))
+	p.loseOutput(t, producer)
 	producer.startProcess()
 	p.releaseThreads()
 	p.requireResult(build, `"content\n"`)

@@ -21,7 +21,7 @@ PRODUCER, CONSUMER = {"os": "macos"}, {"os": "windows"}
 def produce(script, inputs = {}):
     return run_command(["sh", "-c", script], inputs = inputs, outputs = ["out"]).outputs["out"]
 def produce_random():
-    return produce("head -c 20 /dev/urandom > out")
+    return produce("{ printf stamp; head -c 15 /dev/urandom; } > out")
 def run_producer(function, *arguments):
     return join_thread(spawn_thread(function, labels = PRODUCER, *arguments))
 def wait_for_loss():
@@ -50,6 +50,13 @@ func wipeProducer(t *testing.T, cluster *harness.Cluster, directory string) {
 	e2e.CreateFile(t, filepath.Join(directory, "go"))
 }
 
+// removeBackups deletes all copies of the outputs that begin with contentPrefix, which is more than one failure does.
+func removeBackups(t *testing.T, cluster *harness.Cluster, contentPrefix string) {
+	for _, member := range cluster.ListMembers() {
+		harness.RemoveArtifacts(t, member.DataDirectory, contentPrefix)
+	}
+}
+
 func TestEqualOutputsInOneValueKeepTheirOwnCommands(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	t.Parallel()
@@ -64,6 +71,7 @@ def consume():
 	cluster, directory := harness.StartCluster(t, 4), t.TempDir()
 	build := cluster.SubmitProgram(artifactLossPrelude+source, "directory="+directory)
 	cluster.WaitForLog(build, "ready")
+	removeBackups(t, cluster, "stamp")
 	wipeProducer(t, cluster, directory)
 	e2e.RequireResult(t, `"stamp\n"`, cluster.WaitForBuild(build))
 }
@@ -77,8 +85,8 @@ func TestArtifactsAfterTheLossOfTheirProducer(t *testing.T) {
 	cases := map[string]struct{ source, expected string }{
 		"synced tree keeps its files and parents": {`
 def write_layers():
-    parent = write_tree(get_source("tree"), {"/project/a": produce_random()})
-    return write_tree(parent, {"/project/b": produce_random()})
+    parent = write_tree(get_source("tree"), {"/project/a": produce("head -c 20 /dev/urandom > out")})
+    return write_tree(parent, {"/project/b": produce("head -c 20 /dev/urandom > out")})
 def consume():
     tree = sync_artifact(run_producer(write_layers))
     wait_for_loss()
@@ -123,12 +131,12 @@ def consume():
 def finish(content):
     return content
 def consume():
-    handled, _, regenerable = run_producer(produce_random), run_producer(produce_random), run_producer(produce, "echo kept > out")
+    handled, _, regenerable = run_producer(produce_random), run_producer(produce_random), run_producer(produce, "echo stamp3 > out")
     wait_for_loss()
     content = read_artifact(handled, check = False)
     save_checkpoint()
     continue_as(finish, [content, read_artifact(regenerable)])
-`, `[null, "kept\n"]`},
+`, `[null, "stamp3\n"]`},
 	}
 	cluster, directory := harness.StartCluster(t, 4), t.TempDir()
 	builds := map[string]string{}
@@ -136,6 +144,7 @@ def consume():
 		builds[name] = submitTreeProgram(t, cluster, artifactLossPrelude+c.source, directory)
 		cluster.WaitForLog(builds[name], "ready")
 	}
+	removeBackups(t, cluster, "stamp")
 	wipeProducer(t, cluster, directory)
 	for name, c := range cases {
 		t.Run(name, func(t *testing.T) { e2e.RequireResult(t, c.expected, cluster.WithTest(t).WaitForBuild(builds[name])) })
@@ -160,7 +169,7 @@ def main():
     return [len(read_artifact(join_thread(thread))) for thread in threads]
 `
 
-func TestMovedThreadGoesBackToACommandWhoseOutputIsLost(t *testing.T) {
+func TestMovedThreadKeepsTheOutputOfItsFirstNode(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	t.Parallel()
 	pool := harness.StartPool(t, nil, make([][]string, 4))

@@ -174,7 +174,7 @@ func TestWholeClusterRestart(t *testing.T) {
 	e2e.RequireFailure(t, cluster.WaitForBuild(interrupted), "cannot be proved complete")
 }
 
-func TestLostArtifacts(t *testing.T) {
+func TestOutputsSurviveTheLossOfTheirNode(t *testing.T) {
 	t.Parallel()
 	cluster, directory := harness.StartCluster(t, 8), t.TempDir()
 	build := cluster.SubmitProgram(e2e.WaitForFileFunction+`
@@ -190,7 +190,7 @@ def publish(parent):
         "synced": sync_artifact(produce("head -c 20 /dev/urandom > out")),
     })
     run_command(["sh", "-c", "echo ran >> %s/recorded" % DIRECTORY])
-    private = produce("echo ran >> %s/repeated; head -c 20 /dev/urandom > out" % DIRECTORY)
+    private = produce("echo ran >> %s/private; head -c 20 /dev/urandom > out" % DIRECTORY)
     print("produced on", node)
     wait_for_file(DIRECTORY + "/go")
     return len(read_artifact(private))
@@ -198,7 +198,7 @@ def consume():
     producer = spawn_thread(publish, get_current_thread(), labels = {"os": "macos"})
     artifacts = receive_message()
     private_size = join_thread(producer)
-    return [read_artifact(artifacts["derived"]), read_artifact(artifacts["random"], check = False), len(read_artifact(artifacts["synced"])), private_size]
+    return [read_artifact(artifacts["derived"]), read_artifact(artifacts["random"], check = False) != None, len(read_artifact(artifacts["synced"])), private_size]
 def main():
     return join_thread(spawn_thread(consume, labels = {"os": "windows"}))
 `, "directory="+directory)
@@ -207,9 +207,9 @@ def main():
 	cluster.KillMember(member.Name)
 	require.NoError(t, os.RemoveAll(member.DataDirectory))
 	e2e.CreateFile(t, filepath.Join(directory, "go"))
-	e2e.RequireResult(t, `["sourcesourcesourcesource", null, 20, 20]`, cluster.WaitForBuild(build))
+	e2e.RequireResult(t, `["sourcesourcesourcesource", true, 20, 20]`, cluster.WaitForBuild(build))
 	require.Equal(t, "ran\n", e2e.ReadFile(filepath.Join(directory, "recorded")))
-	require.Equal(t, "ran\nran\n", e2e.ReadFile(filepath.Join(directory, "repeated")))
+	require.Equal(t, "ran\n", e2e.ReadFile(filepath.Join(directory, "private")))
 	require.Equal(t, 1, strings.Count(cluster.RunAllstop("logs", build).RequireSuccess(t), "produced on"))
 }
 

@@ -16,9 +16,9 @@ func TestLossAtTheStartOfALongChainIsReportedAfterOneRun(t *testing.T) {
 	cluster, directory := harness.StartCluster(t, 4), t.TempDir()
 	build := cluster.SubmitProgram(artifactLossPrelude+`
 def produce_chain():
-    output = produce("echo run >> %s/runs; head -c 20 /dev/urandom > out" % get_param("directory"))
+    output = produce("echo run >> %s/runs; echo chain > out; head -c 20 /dev/urandom >> out" % get_param("directory"))
     for _ in range(150):
-        output = produce("cksum in > out", {"in": output})
+        output = produce("echo chain > out; cksum in >> out", {"in": output})
     return output
 def consume():
     output = run_producer(produce_chain)
@@ -26,6 +26,7 @@ def consume():
     read_artifact(output)
 `, "directory="+directory)
 	cluster.WaitForLog(build, "ready")
+	removeBackups(t, cluster, "chain")
 	wipeProducer(t, cluster, directory)
 	ended := cluster.WaitForBuild(build)
 	e2e.RequireFailure(t, ended, "did not produce the same digest")

@@ -1,10 +1,7 @@
 package recovery_test
 
 import (
-	"regexp"
 	"testing"
-
-	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
@@ -35,25 +32,30 @@ def main():
 	e2e.RequireResult(t, `[false, true, null]`, harness.StartCluster(t, 3).RunProgram(source, "directory="+t.TempDir()))
 }
 
-func TestRetryWithEarlierCheckpointsPrintsEachLineOnce(t *testing.T) {
+func TestRetryMayOmitAPollBeforeAnotherInput(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	t.Parallel()
-	const source = attemptCountFunction + `
-def compile():
-    attempt = count_attempts()
-    for index in range(4):
-        print("compiled_%d" % index)
-        if attempt == 2:
-            save_checkpoint()
-    if attempt == 1:
+	cluster := harness.StartCluster(t, 4)
+	for name, expression := range map[string]string{"receive": "receive_message(timeout_ms = 600000)", "time": "get_time_ms()"} {
+		t.Run(name, func(t *testing.T) {
+			build := cluster.SubmitProgram(attemptCountFunction+`
+def work(parent):
+    is_first_attempt = count_attempts() == 1
+    send_message(parent, "started")
+    if is_first_attempt:
+        receive_message(timeout_ms = 0)
+    run_command(["touch", get_param("directory") + "/polled"])
+    send_message(parent, `+expression+`)
+    sleep_ms(50)
+    if is_first_attempt:
         fail("transient failure")
-    print("compiled_0")
 def main():
-    join_thread(spawn_thread(compile, retries = 1))
-`
-	cluster := harness.BorrowCluster(t)
-	build := cluster.SubmitProgram(source, "directory="+t.TempDir())
-	e2e.RequireResult(t, `null`, cluster.WaitForBuild(build))
-	require.Equal(t, []string{"compiled_0", "compiled_1", "compiled_2", "compiled_3", "compiled_0"},
-		regexp.MustCompile(`compiled_\d`).FindAllString(cluster.RunAllstop("logs", build).RequireSuccess(t), -1))
+    worker = spawn_thread(work, get_current_thread(), retries = 1)
+    wait_for_file(get_param("directory") + "/polled")
+    send_message(worker, "job")
+    join_thread(worker)
+`+e2e.WaitForFileFunction, "directory="+t.TempDir())
+			e2e.RequireResult(t, `null`, cluster.WithTest(t).WaitForBuild(build))
+		})
+	}
 }

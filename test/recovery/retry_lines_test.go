@@ -8,7 +8,6 @@ import (
 
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
-	"allstop/test/harness/knownbug"
 )
 
 // listLinesAfterRetry runs the function compile of source with one retry, and returns the log lines that begin with "line_".
@@ -33,23 +32,9 @@ def compile():
     write_line("line_link")
     write_line("line_warning")
 `)
-			require.Contains(t, [][]string{{"line_warning", "line_link"}, {"line_warning", "line_link", "line_warning"}}, lines)
-			knownbug.ExpectFailure(t, "storage-7", []string{"line_warning", "line_link", "line_warning"}, lines)
+			require.Equal(t, []string{"line_warning", "line_link", "line_warning"}, lines)
 		})
 	}
-}
-
-func TestRetryWithAnEarlierContinueAsPrintsEachLineOnce(t *testing.T) {
-	require.Equal(t, []string{"line_0", "line_1", "line_2"}, listLinesAfterRetry(t, `
-def compile_from(first_index, attempt):
-    for index in range(first_index, 3):
-        print("line_%d" % index)
-        if attempt == 2:
-            continue_as(compile_from, index + 1, attempt)
-def compile():
-    compile_from(0, count_attempts())
-    fail("transient failure")
-`))
 }
 
 func TestRetryPrintsALineThatAnEarlierAttemptHasPrintedInAnotherIteration(t *testing.T) {
@@ -63,40 +48,31 @@ def compile():
             fail("transient failure")
         save_checkpoint()
 `)
-	require.NotEmpty(t, lines)
-	knownbug.ExpectFailure(t, "storage-7", []string{"line_warning", "line_warning"}, lines)
+	require.Equal(t, []string{"line_warning", "line_warning"}, lines)
 }
 
-func TestRetryPrintsNoLineAgainFromAnotherCaller(t *testing.T) {
-	require.Equal(t, []string{"line_0", "line_1", "line_2"}, listLinesAfterRetry(t, `
-def print_batch(batch):
-    for text in batch:
-        print(text)
-    batch.clear()
+func TestRetryPrintsNoLineAgainAfterANewLine(t *testing.T) {
+	require.Equal(t, []string{"line_0", "line_1", "line_new"}, listLinesAfterRetry(t, `
 def compile():
-    attempt, batch = count_attempts(), []
-    for index in range(3):
-        batch.append("line_%d" % index)
-        if attempt == 1:
-            print_batch(batch)
-        else:
-            save_checkpoint()
-    print_batch(batch)
+    attempt = count_attempts()
+    print("line_0")
+    if attempt == 2:
+        print("line_new")
+    print("line_1")
     if attempt == 1:
         fail("transient failure")
 `))
 }
 
-func TestRetryPrintsNoLineAgainAfterANewLine(t *testing.T) {
-	require.Equal(t, []string{"line_0", "line_1", "line_saved"}, listLinesAfterRetry(t, `
+func TestRetryPrintsAnEqualLineOfAnotherSite(t *testing.T) {
+	require.Equal(t, []string{"line_done", "line_link", "line_done"}, listLinesAfterRetry(t, `
+def report_end():
+    print("line_done")
 def compile():
-    attempt = count_attempts()
-    print("line_0")
-    if attempt == 2:
-        save_checkpoint()
-        print("line_saved")
-    print("line_1")
-    if attempt == 1:
+    if count_attempts() == 1:
+        report_end()
         fail("transient failure")
+    print("line_link")
+    report_end()
 `))
 }

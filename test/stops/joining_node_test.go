@@ -1,8 +1,6 @@
 package stops_test
 
 import (
-	"crypto/sha256"
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -35,7 +33,9 @@ def main():
     spawn_thread(consume, spawn_thread(produce, labels = {"role": "producer"}), labels = {"role": "consumer"})
 `, "directory="+directory)
 	cluster.WaitForLog(build, "produced")
-	require.NoError(t, os.Remove(filepath.Join(formerOwner.DataDirectory, "artifacts", "objects", fmt.Sprintf("%x", sha256.Sum256([]byte("content"))))))
+	for _, node := range pool.Nodes {
+		harness.RemoveArtifacts(t, node.DataDirectory, "content")
+	}
 	e2e.CreateFile(t, filepath.Join(directory, "lost"))
 	e2e.WaitForProcess(t, "tail", "-f", filepath.Join(directory, "lost"))
 	pool.AddNode(producerFlags...)

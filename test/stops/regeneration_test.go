@@ -1,14 +1,9 @@
 package stops_test
 
 import (
-	"crypto/sha256"
-	"fmt"
-	"os"
 	"path/filepath"
 	"strconv"
 	"testing"
-
-	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
@@ -35,7 +30,9 @@ def main():
     send_message(producer, None)
 `, "directory="+directory)
 	cluster.WaitForLog(build, "produced")
-	require.NoError(t, os.Remove(filepath.Join(formerOwner.DataDirectory, "artifacts", "objects", fmt.Sprintf("%x", sha256.Sum256([]byte("content"))))))
+	for _, node := range pool.Nodes {
+		harness.RemoveArtifacts(t, node.DataDirectory, "content")
+	}
 	e2e.CreateFile(t, filepath.Join(directory, "lost"))
 	pid := strconv.Itoa(e2e.WaitForProcess(t, "tail", "-f", filepath.Join(directory, "lost")))
 

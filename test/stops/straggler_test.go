@@ -1,8 +1,6 @@
 package stops_test
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
 	"io"
 	"os"
 	"os/exec"
@@ -125,8 +123,9 @@ func TestUnconfirmedCommandMarksOnlyItsThread(t *testing.T) {
 func TestUnconfirmedRegenerationMakesStopIncomplete(t *testing.T) {
 	t.Parallel()
 	cluster, build, directory := startStalledProgram(t, "regeneration")
-	digest := sha256.Sum256([]byte("content\n"))
-	require.NoError(t, os.Remove(filepath.Join(cluster.GetMember("node-2").DataDirectory, "artifacts", "objects", hex.EncodeToString(digest[:]))))
+	for _, member := range cluster.ListMembers() {
+		harness.RemoveArtifacts(t, member.DataDirectory, "content")
+	}
 	e2e.CreateFile(t, filepath.Join(directory, "stalled"))
 	waitForStop(t, cluster, build, func(snapshot dapclient.Snapshot) bool { return !snapshot.Complete })
 }

@@ -1100,7 +1100,9 @@ type ArtifactReplica struct {
 	// repeats its requests until all have confirmed.
 	CommittedPlacement uint64 `protobuf:"fixed64,4,opt,name=committed_placement,json=committedPlacement" json:"committed_placement,omitempty"`
 	// A draining node hands over an unsynced copy. The receiver pins it as produced, without fsync, and may evict it once its builds have ended.
-	IsHandover    bool `protobuf:"varint,5,opt,name=is_handover,json=isHandover" json:"is_handover,omitempty"`
+	IsHandover bool `protobuf:"varint,5,opt,name=is_handover,json=isHandover" json:"is_handover,omitempty"`
+	// The receiver keeps an unsynced copy for one running build, and restores the second copy if that is lost.
+	IsBackup      bool `protobuf:"varint,6,opt,name=is_backup,json=isBackup" json:"is_backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1166,6 +1168,13 @@ func (x *ArtifactReplica) GetCommittedPlacement() uint64 {
 func (x *ArtifactReplica) GetIsHandover() bool {
 	if x != nil {
 		return x.IsHandover
+	}
+	return false
+}
+
+func (x *ArtifactReplica) GetIsBackup() bool {
+	if x != nil {
+		return x.IsBackup
 	}
 	return false
 }
@@ -1667,14 +1676,15 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\x0fmissing_indexes\x18\x02 \x03(\rR\x0emissingIndexes\"\x7f\n" +
 	"\x0ePersistRequest\x127\n" +
 	"\breplicas\x18\x02 \x03(\v2\x1b.allstop.v1.ArtifactReplicaR\breplicas\x124\n" +
-	"\apurpose\x18\x03 \x01(\x0e2\x1a.allstop.v1.PersistPurposeR\apurpose\"\xd6\x01\n" +
+	"\apurpose\x18\x03 \x01(\x0e2\x1a.allstop.v1.PersistPurposeR\apurpose\"\xf3\x01\n" +
 	"\x0fArtifactReplica\x123\n" +
 	"\bartifact\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12\x1b\n" +
 	"\tbuild_set\x18\x02 \x01(\fR\bbuildSet\x12\x1f\n" +
 	"\acontent\x18\x03 \x01(\fB\x05\xaa\x01\x02\b\x01R\acontent\x12/\n" +
 	"\x13committed_placement\x18\x04 \x01(\x06R\x12committedPlacement\x12\x1f\n" +
 	"\vis_handover\x18\x05 \x01(\bR\n" +
-	"isHandover\"5\n" +
+	"isHandover\x12\x1b\n" +
+	"\tis_backup\x18\x06 \x01(\bR\bisBackup\"5\n" +
 	"\x14CheckDrainedResponse\x12\x1d\n" +
 	"\n" +
 	"is_drained\x18\x01 \x01(\bR\tisDrained\"I\n" +

@@ -940,6 +940,16 @@ func (m *ArtifactReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBackup {
+		i--
+		if m.IsBackup {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsHandover {
 		i--
 		if m.IsHandover {
@@ -1772,6 +1782,9 @@ func (m *ArtifactReplica) SizeVT() (n int) {
 		n += 9
 	}
 	if m.IsHandover {
+		n += 2
+	}
+	if m.IsBackup {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4195,6 +4208,26 @@ func (m *ArtifactReplica) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsHandover = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackup", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackup = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

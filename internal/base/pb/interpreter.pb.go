@@ -2523,11 +2523,9 @@ type Outcome struct {
 	NodeLabels   map[string]string `protobuf:"bytes,11,rep,name=node_labels,json=nodeLabels" json:"node_labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	ClientAnswer []byte            `protobuf:"bytes,30,opt,name=client_answer,json=clientAnswer" json:"client_answer,omitempty"`
 	// As in the Request.
-	MathCallHash uint64 `protobuf:"fixed64,31,opt,name=math_call_hash,json=mathCallHash" json:"math_call_hash,omitempty"`
-	// For a receive that timed out: identifies its stack and its timeout. It is 0 in the histories of earlier releases.
-	ReceiveCallHash uint32 `protobuf:"fixed32,32,opt,name=receive_call_hash,json=receiveCallHash" json:"receive_call_hash,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	MathCallHash  uint64 `protobuf:"fixed64,31,opt,name=math_call_hash,json=mathCallHash" json:"math_call_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -2647,13 +2645,6 @@ func (x *Outcome) GetClientAnswer() []byte {
 func (x *Outcome) GetMathCallHash() uint64 {
 	if x != nil {
 		return x.MathCallHash
-	}
-	return 0
-}
-
-func (x *Outcome) GetReceiveCallHash() uint32 {
-	if x != nil {
-		return x.ReceiveCallHash
 	}
 	return 0
 }
@@ -3392,7 +3383,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\n" +
 	"FileUpdate\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12*\n" +
-	"\rappend_offset\x18\x02 \x01(\x03B\x05\xaa\x01\x02\b\x01R\fappendOffset\"\xe3\x04\n" +
+	"\rappend_offset\x18\x02 \x01(\x03B\x05\xaa\x01\x02\b\x01R\fappendOffset\"\xbd\x04\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x05value\x12-\n" +
@@ -3408,11 +3399,10 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\vnode_labels\x18\v \x03(\v2#.allstop.v1.Outcome.NodeLabelsEntryR\n" +
 	"nodeLabels\x12#\n" +
 	"\rclient_answer\x18\x1e \x01(\fR\fclientAnswer\x12$\n" +
-	"\x0emath_call_hash\x18\x1f \x01(\x06R\fmathCallHash\x12*\n" +
-	"\x11receive_call_hash\x18  \x01(\aR\x0freceiveCallHash\x1a=\n" +
+	"\x0emath_call_hash\x18\x1f \x01(\x06R\fmathCallHash\x1a=\n" +
 	"\x0fNodeLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb1\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b \x10!\"\xb1\x01\n" +
 	"\rBreakpointSet\x12\x1a\n" +
 	"\battached\x18\x01 \x01(\bR\battached\x12&\n" +
 	"\x0fstop_on_failure\x18\x02 \x01(\bR\rstopOnFailure\x12\"\n" +

@@ -2365,14 +2365,6 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ReceiveCallHash != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ReceiveCallHash))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0x85
-	}
 	if m.MathCallHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MathCallHash))
@@ -4068,9 +4060,6 @@ func (m *Outcome) SizeVT() (n int) {
 	}
 	if m.MathCallHash != 0 {
 		n += 10
-	}
-	if m.ReceiveCallHash != 0 {
-		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10452,16 +10441,6 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MathCallHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 32:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReceiveCallHash", wireType)
-			}
-			m.ReceiveCallHash = 0
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ReceiveCallHash = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

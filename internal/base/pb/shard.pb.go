@@ -185,7 +185,7 @@ func (x SpillRecord_Log) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SpillRecord_Log.Descriptor instead.
 func (SpillRecord_Log) EnumDescriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{16, 0}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type RegenerateRequest struct {
@@ -753,10 +753,9 @@ type ThreadImage struct {
 	Cancelled bool   `protobuf:"varint,7,opt,name=cancelled" json:"cancelled,omitempty"`
 	// The HistoryStep values since entry.
 	History *TieredLog `protobuf:"bytes,8,opt,name=history" json:"history,omitempty"`
-	// Offsets in history: the restart point, and the end of the last step that another thread can observe.
+	// The offset in history of the restart point.
 	CheckpointOffset uint64 `protobuf:"varint,9,opt,name=checkpoint_offset,json=checkpointOffset" json:"checkpoint_offset,omitempty"`
-	EffectOffset     uint64 `protobuf:"varint,10,opt,name=effect_offset,json=effectOffset" json:"effect_offset,omitempty"`
-	// After a restart: what remains of earlier attempts, if anything, and the hashes of the lines and warnings that they have printed.
+	// After a restart: what remains of earlier attempts, if anything, and the hashes of the lines and warnings that they have printed since the checkpoint.
 	Redo    *Redo    `protobuf:"bytes,11,opt,name=redo" json:"redo,omitempty"`
 	Printed []uint64 `protobuf:"fixed64,12,rep,packed,name=printed" json:"printed,omitempty"`
 	// ExecutionPoint.site_count of the last hit that the node has reported since the thread's last step, or 0.
@@ -779,28 +778,22 @@ type ThreadImage struct {
 	ClientCallCount uint64 `protobuf:"varint,41,opt,name=client_call_count,json=clientCallCount" json:"client_call_count,omitempty"`
 	// The operation of the last one, until history has its outcome or is truncated.
 	OpenClientCall Operation `protobuf:"varint,42,opt,name=open_client_call,json=openClientCall,enum=allstop.v1.Operation" json:"open_client_call,omitempty"`
-	// The offset in history of the last one. The client may have seen what the earlier steps produced.
-	ClientCallOffset uint64 `protobuf:"varint,43,opt,name=client_call_offset,json=clientCallOffset" json:"client_call_offset,omitempty"`
 	// The hit at trap_site_count, until a directive has consumed it. A recovered thread repeats it.
 	UnconsumedHit *Hit `protobuf:"bytes,60,opt,name=unconsumed_hit,json=unconsumedHit" json:"unconsumed_hit,omitempty"`
 	// The passes since the thread's last step that have the highest site count.
 	Passes []*BreakpointPass `protobuf:"bytes,61,rep,name=passes" json:"passes,omitempty"`
-	// Set from a debugger's restart until the rewind for it.
+	// Set from a debugger's restart until the new attempt.
 	IsRestartRequested bool `protobuf:"varint,62,opt,name=is_restart_requested,json=isRestartRequested" json:"is_restart_requested,omitempty"`
-	// Set from a reported hit until the thread has run a command or is rewound. That command bypasses the action cache.
+	// Set from a reported hit until the thread has run a command or begins a new attempt. That command bypasses the action cache.
 	HasHitSinceCommand bool `protobuf:"varint,70,opt,name=has_hit_since_command,json=hasHitSinceCommand" json:"has_hit_since_command,omitempty"`
 	// By sender: the sequence of the last message that has reached the mailbox. Kept only if the thread has moved or still can.
 	AcceptedSequences map[uint32]uint64 `protobuf:"bytes,80,rep,name=accepted_sequences,json=acceptedSequences" json:"accepted_sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// By sender: the part of ThreadMessage.required_credit that has not been returned.
 	RequiredCredits map[uint32]uint64 `protobuf:"bytes,81,rep,name=required_credits,json=requiredCredits" json:"required_credits,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The offset in history up to which a debugger may have shown the outcomes.
-	ShownOffset uint64 `protobuf:"varint,90,opt,name=shown_offset,json=shownOffset" json:"shown_offset,omitempty"`
 	// The build clock when the thread began the sleep, or the receive with a timeout, that follows its last step.
-	WaitStartNs *int64 `protobuf:"varint,100,opt,name=wait_start_ns,json=waitStartNs" json:"wait_start_ns,omitempty"`
-	// The lowest offset in history to which the thread may be rewound for a lost output.
-	MinRewindOffset uint64 `protobuf:"varint,110,opt,name=min_rewind_offset,json=minRewindOffset" json:"min_rewind_offset,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	WaitStartNs   *int64 `protobuf:"varint,100,opt,name=wait_start_ns,json=waitStartNs" json:"wait_start_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ThreadImage) Reset() {
@@ -903,13 +896,6 @@ func (x *ThreadImage) GetCheckpointOffset() uint64 {
 	return 0
 }
 
-func (x *ThreadImage) GetEffectOffset() uint64 {
-	if x != nil {
-		return x.EffectOffset
-	}
-	return 0
-}
-
 func (x *ThreadImage) GetRedo() *Redo {
 	if x != nil {
 		return x.Redo
@@ -1001,13 +987,6 @@ func (x *ThreadImage) GetOpenClientCall() Operation {
 	return Operation_OPERATION_UNSPECIFIED
 }
 
-func (x *ThreadImage) GetClientCallOffset() uint64 {
-	if x != nil {
-		return x.ClientCallOffset
-	}
-	return 0
-}
-
 func (x *ThreadImage) GetUnconsumedHit() *Hit {
 	if x != nil {
 		return x.UnconsumedHit
@@ -1050,23 +1029,9 @@ func (x *ThreadImage) GetRequiredCredits() map[uint32]uint64 {
 	return nil
 }
 
-func (x *ThreadImage) GetShownOffset() uint64 {
-	if x != nil {
-		return x.ShownOffset
-	}
-	return 0
-}
-
 func (x *ThreadImage) GetWaitStartNs() int64 {
 	if x != nil && x.WaitStartNs != nil {
 		return *x.WaitStartNs
-	}
-	return 0
-}
-
-func (x *ThreadImage) GetMinRewindOffset() uint64 {
-	if x != nil {
-		return x.MinRewindOffset
 	}
 	return 0
 }
@@ -1213,18 +1178,12 @@ func (x *PassRecord) GetLine() *LogLine {
 // Redo holds the steps of earlier attempts that a restarted thread has yet to repeat.
 type Redo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// HistoryStep values. Those from offset to effect_offset must be repeated in order. Of the later ones only
+	// HistoryStep values. MatchCall answers from those between offset and effect_offset. Of the later ones only
 	// the message_count received messages matter, which precede those in the mailbox.
-	Steps        *TieredLog `protobuf:"bytes,1,opt,name=steps" json:"steps,omitempty"`
-	Offset       uint64     `protobuf:"varint,2,opt,name=offset" json:"offset,omitempty"`
-	EffectOffset uint64     `protobuf:"varint,3,opt,name=effect_offset,json=effectOffset" json:"effect_offset,omitempty"`
-	MessageCount uint64     `protobuf:"varint,4,opt,name=message_count,json=messageCount" json:"message_count,omitempty"`
-	// Set after a rewind within one attempt, or a retry that has kept its undo: steps then also marks where the thread slept.
-	HasSleepSteps bool `protobuf:"varint,20,opt,name=has_sleep_steps,json=hasSleepSteps" json:"has_sleep_steps,omitempty"`
-	// Set after a rewind within one attempt and in its retries, until offset reaches effect_offset, a client call, CallRecord.commits_rewind or RewindRecord.is_commit.
-	Undo *RewindUndo `protobuf:"bytes,21,opt,name=undo" json:"undo,omitempty"`
-	// The results of math functions before this offset in steps, or before offset, have been used or omitted.
-	NumberOffset  uint64 `protobuf:"varint,22,opt,name=number_offset,json=numberOffset" json:"number_offset,omitempty"`
+	Steps         *TieredLog `protobuf:"bytes,1,opt,name=steps" json:"steps,omitempty"`
+	Offset        uint64     `protobuf:"varint,2,opt,name=offset" json:"offset,omitempty"`
+	EffectOffset  uint64     `protobuf:"varint,3,opt,name=effect_offset,json=effectOffset" json:"effect_offset,omitempty"`
+	MessageCount  uint64     `protobuf:"varint,4,opt,name=message_count,json=messageCount" json:"message_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1287,176 +1246,6 @@ func (x *Redo) GetMessageCount() uint64 {
 	return 0
 }
 
-func (x *Redo) GetHasSleepSteps() bool {
-	if x != nil {
-		return x.HasSleepSteps
-	}
-	return false
-}
-
-func (x *Redo) GetUndo() *RewindUndo {
-	if x != nil {
-		return x.Undo
-	}
-	return nil
-}
-
-func (x *Redo) GetNumberOffset() uint64 {
-	if x != nil {
-		return x.NumberOffset
-	}
-	return 0
-}
-
-// RewindUndo is the state that reverts a RewindRecord.
-type RewindUndo struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// These fields of the ThreadImage before the rewind.
-	History          *TieredLog `protobuf:"bytes,1,opt,name=history" json:"history,omitempty"`
-	Redo             *Redo      `protobuf:"bytes,2,opt,name=redo" json:"redo,omitempty"`
-	Printed          []uint64   `protobuf:"fixed64,3,rep,packed,name=printed" json:"printed,omitempty"`
-	EffectOffset     uint64     `protobuf:"varint,4,opt,name=effect_offset,json=effectOffset" json:"effect_offset,omitempty"`
-	ShownOffset      uint64     `protobuf:"varint,5,opt,name=shown_offset,json=shownOffset" json:"shown_offset,omitempty"`
-	ClientCallOffset uint64     `protobuf:"varint,6,opt,name=client_call_offset,json=clientCallOffset" json:"client_call_offset,omitempty"`
-	// RewindRecord.offset.
-	RewindOffset uint64 `protobuf:"varint,7,opt,name=rewind_offset,json=rewindOffset" json:"rewind_offset,omitempty"`
-	// The number of messages at the front of the mailbox that history and redo also have.
-	ReturnedCount uint64 `protobuf:"varint,8,opt,name=returned_count,json=returnedCount" json:"returned_count,omitempty"`
-	// The failed threads that the thread has joined since the rewind. They count as collected once it cannot be undone.
-	JoinedFailures []uint32 `protobuf:"varint,9,rep,packed,name=joined_failures,json=joinedFailures" json:"joined_failures,omitempty"`
-	// ThreadImage.retries_left before the rewind.
-	RetriesLeft uint32 `protobuf:"varint,10,opt,name=retries_left,json=retriesLeft" json:"retries_left,omitempty"`
-	// RewindRecord.loss_frames.
-	LossFrames []uint32 `protobuf:"varint,11,rep,packed,name=loss_frames,json=lossFrames" json:"loss_frames,omitempty"`
-	// RewindRecord.read_command_hash.
-	ReadCommandHash uint64 `protobuf:"fixed64,12,opt,name=read_command_hash,json=readCommandHash" json:"read_command_hash,omitempty"`
-	// Set once the present attempt has had CallRecord.reaches_loss.
-	HasReachedLoss bool `protobuf:"varint,13,opt,name=has_reached_loss,json=hasReachedLoss" json:"has_reached_loss,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *RewindUndo) Reset() {
-	*x = RewindUndo{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RewindUndo) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RewindUndo) ProtoMessage() {}
-
-func (x *RewindUndo) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RewindUndo.ProtoReflect.Descriptor instead.
-func (*RewindUndo) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *RewindUndo) GetHistory() *TieredLog {
-	if x != nil {
-		return x.History
-	}
-	return nil
-}
-
-func (x *RewindUndo) GetRedo() *Redo {
-	if x != nil {
-		return x.Redo
-	}
-	return nil
-}
-
-func (x *RewindUndo) GetPrinted() []uint64 {
-	if x != nil {
-		return x.Printed
-	}
-	return nil
-}
-
-func (x *RewindUndo) GetEffectOffset() uint64 {
-	if x != nil {
-		return x.EffectOffset
-	}
-	return 0
-}
-
-func (x *RewindUndo) GetShownOffset() uint64 {
-	if x != nil {
-		return x.ShownOffset
-	}
-	return 0
-}
-
-func (x *RewindUndo) GetClientCallOffset() uint64 {
-	if x != nil {
-		return x.ClientCallOffset
-	}
-	return 0
-}
-
-func (x *RewindUndo) GetRewindOffset() uint64 {
-	if x != nil {
-		return x.RewindOffset
-	}
-	return 0
-}
-
-func (x *RewindUndo) GetReturnedCount() uint64 {
-	if x != nil {
-		return x.ReturnedCount
-	}
-	return 0
-}
-
-func (x *RewindUndo) GetJoinedFailures() []uint32 {
-	if x != nil {
-		return x.JoinedFailures
-	}
-	return nil
-}
-
-func (x *RewindUndo) GetRetriesLeft() uint32 {
-	if x != nil {
-		return x.RetriesLeft
-	}
-	return 0
-}
-
-func (x *RewindUndo) GetLossFrames() []uint32 {
-	if x != nil {
-		return x.LossFrames
-	}
-	return nil
-}
-
-func (x *RewindUndo) GetReadCommandHash() uint64 {
-	if x != nil {
-		return x.ReadCommandHash
-	}
-	return 0
-}
-
-func (x *RewindUndo) GetHasReachedLoss() bool {
-	if x != nil {
-		return x.HasReachedLoss
-	}
-	return false
-}
-
 // Channel is a sender's state for one receiver.
 type Channel struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1468,7 +1257,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[11]
+	mi := &file_allstop_v1_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1269,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[11]
+	mi := &file_allstop_v1_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1282,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Channel) GetSequence() uint64 {
@@ -1520,14 +1309,16 @@ type HistoryStep struct {
 	// For a receive, instead of outcome.value.
 	Message *ThreadMessage `protobuf:"bytes,4,opt,name=message" json:"message,omitempty"`
 	// For a print, and for a command with a warning.
-	TextHash      uint64 `protobuf:"fixed64,5,opt,name=text_hash,json=textHash" json:"text_hash,omitempty"`
+	TextHash uint64 `protobuf:"fixed64,5,opt,name=text_hash,json=textHash" json:"text_hash,omitempty"`
+	// For a call that MatchCall identifies by its site: a hash of the call stack.
+	Site          uint64 `protobuf:"fixed64,6,opt,name=site" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryStep) Reset() {
 	*x = HistoryStep{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[12]
+	mi := &file_allstop_v1_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1330,7 @@ func (x *HistoryStep) String() string {
 func (*HistoryStep) ProtoMessage() {}
 
 func (x *HistoryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[12]
+	mi := &file_allstop_v1_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1343,7 @@ func (x *HistoryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryStep.ProtoReflect.Descriptor instead.
 func (*HistoryStep) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HistoryStep) GetOperation() Operation {
@@ -1590,6 +1381,13 @@ func (x *HistoryStep) GetTextHash() uint64 {
 	return 0
 }
 
+func (x *HistoryStep) GetSite() uint64 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
 // Record is one entry of a shard's event log.
 type Record struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1601,7 +1399,7 @@ type Record struct {
 	//	*Record_Accept
 	//	*Record_Acknowledge
 	//	*Record_End
-	//	*Record_Rewind
+	//	*Record_Attempt
 	//	*Record_Watch
 	//	*Record_SavedLineCount
 	//	*Record_Start
@@ -1615,7 +1413,6 @@ type Record struct {
 	//	*Record_Pass
 	//	*Record_Restart
 	//	*Record_WaitStartNs
-	//	*Record_UndoRewind
 	Kind isRecord_Kind `protobuf_oneof:"kind"`
 	// With trap: the new ThreadImage.unconsumed_hit.
 	Hit *Hit `protobuf:"bytes,63,opt,name=hit" json:"hit,omitempty"`
@@ -1633,7 +1430,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[13]
+	mi := &file_allstop_v1_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1442,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[13]
+	mi := &file_allstop_v1_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1455,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Record) GetThread() uint32 {
@@ -1720,10 +1517,10 @@ func (x *Record) GetEnd() *ThreadResult {
 	return nil
 }
 
-func (x *Record) GetRewind() *RewindRecord {
+func (x *Record) GetAttempt() *AttemptRecord {
 	if x != nil {
-		if x, ok := x.Kind.(*Record_Rewind); ok {
-			return x.Rewind
+		if x, ok := x.Kind.(*Record_Attempt); ok {
+			return x.Attempt
 		}
 	}
 	return nil
@@ -1846,15 +1643,6 @@ func (x *Record) GetWaitStartNs() int64 {
 	return 0
 }
 
-func (x *Record) GetUndoRewind() bool {
-	if x != nil {
-		if x, ok := x.Kind.(*Record_UndoRewind); ok {
-			return x.UndoRewind
-		}
-	}
-	return false
-}
-
 func (x *Record) GetHit() *Hit {
 	if x != nil {
 		return x.Hit
@@ -1914,8 +1702,8 @@ type Record_End struct {
 	End *ThreadResult `protobuf:"bytes,6,opt,name=end,oneof"`
 }
 
-type Record_Rewind struct {
-	Rewind *RewindRecord `protobuf:"bytes,7,opt,name=rewind,oneof"`
+type Record_Attempt struct {
+	Attempt *AttemptRecord `protobuf:"bytes,7,opt,name=attempt,oneof"`
 }
 
 type Record_Watch struct {
@@ -1982,11 +1770,6 @@ type Record_WaitStartNs struct {
 	WaitStartNs int64 `protobuf:"varint,100,opt,name=wait_start_ns,json=waitStartNs,oneof"`
 }
 
-type Record_UndoRewind struct {
-	// Applies the thread's Redo.undo.
-	UndoRewind bool `protobuf:"varint,110,opt,name=undo_rewind,json=undoRewind,oneof"`
-}
-
 func (*Record_Call) isRecord_Kind() {}
 
 func (*Record_Redo) isRecord_Kind() {}
@@ -1997,7 +1780,7 @@ func (*Record_Acknowledge) isRecord_Kind() {}
 
 func (*Record_End) isRecord_Kind() {}
 
-func (*Record_Rewind) isRecord_Kind() {}
+func (*Record_Attempt) isRecord_Kind() {}
 
 func (*Record_Watch) isRecord_Kind() {}
 
@@ -2025,8 +1808,6 @@ func (*Record_Restart) isRecord_Kind() {}
 
 func (*Record_WaitStartNs) isRecord_Kind() {}
 
-func (*Record_UndoRewind) isRecord_Kind() {}
-
 type CallRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Operation Operation              `protobuf:"varint,1,opt,name=operation,enum=allstop.v1.Operation" json:"operation,omitempty"`
@@ -2044,23 +1825,16 @@ type CallRecord struct {
 	CollectsFailure bool `protobuf:"varint,7,opt,name=collects_failure,json=collectsFailure" json:"collects_failure,omitempty"`
 	// For a checkpoint: the LineageOffset.digest of each lineage record of a synced artifact.
 	SyncedDigests [][]byte `protobuf:"bytes,8,rep,name=synced_digests,json=syncedDigests" json:"synced_digests,omitempty"`
-	// For a command whose stderr is a warning.
-	WarningHash uint64 `protobuf:"fixed64,9,opt,name=warning_hash,json=warningHash" json:"warning_hash,omitempty"`
-	// For a command that repeats a redo step: the offset in Redo.steps after that step.
-	NextRedoOffset uint64 `protobuf:"varint,20,opt,name=next_redo_offset,json=nextRedoOffset" json:"next_redo_offset,omitempty"`
-	// Set with reaches_loss if the thread has no required redo step left.
-	CommitsRewind bool `protobuf:"varint,21,opt,name=commits_rewind,json=commitsRewind" json:"commits_rewind,omitempty"`
-	// For a math function: the new Redo.number_offset, or 0.
-	NextNumberOffset uint64 `protobuf:"varint,22,opt,name=next_number_offset,json=nextNumberOffset" json:"next_number_offset,omitempty"`
-	// Set if the call repeats the one that found the loss of RewindUndo.
-	ReachesLoss   bool `protobuf:"varint,23,opt,name=reaches_loss,json=reachesLoss" json:"reaches_loss,omitempty"`
+	// As in HistoryStep.
+	TextHash      uint64 `protobuf:"fixed64,9,opt,name=text_hash,json=textHash" json:"text_hash,omitempty"`
+	Site          uint64 `protobuf:"fixed64,10,opt,name=site" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CallRecord) Reset() {
 	*x = CallRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[14]
+	mi := &file_allstop_v1_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +1846,7 @@ func (x *CallRecord) String() string {
 func (*CallRecord) ProtoMessage() {}
 
 func (x *CallRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[14]
+	mi := &file_allstop_v1_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +1859,7 @@ func (x *CallRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallRecord.ProtoReflect.Descriptor instead.
 func (*CallRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CallRecord) GetOperation() Operation {
@@ -2144,46 +1918,25 @@ func (x *CallRecord) GetSyncedDigests() [][]byte {
 	return nil
 }
 
-func (x *CallRecord) GetWarningHash() uint64 {
+func (x *CallRecord) GetTextHash() uint64 {
 	if x != nil {
-		return x.WarningHash
+		return x.TextHash
 	}
 	return 0
 }
 
-func (x *CallRecord) GetNextRedoOffset() uint64 {
+func (x *CallRecord) GetSite() uint64 {
 	if x != nil {
-		return x.NextRedoOffset
+		return x.Site
 	}
 	return 0
 }
 
-func (x *CallRecord) GetCommitsRewind() bool {
-	if x != nil {
-		return x.CommitsRewind
-	}
-	return false
-}
-
-func (x *CallRecord) GetNextNumberOffset() uint64 {
-	if x != nil {
-		return x.NextNumberOffset
-	}
-	return 0
-}
-
-func (x *CallRecord) GetReachesLoss() bool {
-	if x != nil {
-		return x.ReachesLoss
-	}
-	return false
-}
-
-// RedoRecord moves a redo step back into the history.
+// RedoRecord copies a redo step into the history.
 type RedoRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Step  *HistoryStep           `protobuf:"bytes,1,opt,name=step" json:"step,omitempty"`
-	// The offset in Redo.steps after that step.
+	// The new Redo.offset.
 	NextOffset    uint64 `protobuf:"varint,2,opt,name=next_offset,json=nextOffset" json:"next_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2191,7 +1944,7 @@ type RedoRecord struct {
 
 func (x *RedoRecord) Reset() {
 	*x = RedoRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[15]
+	mi := &file_allstop_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +1956,7 @@ func (x *RedoRecord) String() string {
 func (*RedoRecord) ProtoMessage() {}
 
 func (x *RedoRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[15]
+	mi := &file_allstop_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +1969,7 @@ func (x *RedoRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoRecord.ProtoReflect.Descriptor instead.
 func (*RedoRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RedoRecord) GetStep() *HistoryStep {
@@ -2245,7 +1998,7 @@ type SpillRecord struct {
 
 func (x *SpillRecord) Reset() {
 	*x = SpillRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[16]
+	mi := &file_allstop_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2010,7 @@ func (x *SpillRecord) String() string {
 func (*SpillRecord) ProtoMessage() {}
 
 func (x *SpillRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[16]
+	mi := &file_allstop_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2023,7 @@ func (x *SpillRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpillRecord.ProtoReflect.Descriptor instead.
 func (*SpillRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SpillRecord) GetLog() SpillRecord_Log {
@@ -2298,7 +2051,7 @@ type AcceptRecord struct {
 
 func (x *AcceptRecord) Reset() {
 	*x = AcceptRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[17]
+	mi := &file_allstop_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2063,7 @@ func (x *AcceptRecord) String() string {
 func (*AcceptRecord) ProtoMessage() {}
 
 func (x *AcceptRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[17]
+	mi := &file_allstop_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2076,7 @@ func (x *AcceptRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRecord.ProtoReflect.Descriptor instead.
 func (*AcceptRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AcceptRecord) GetFromShard() uint32 {
@@ -2350,7 +2103,7 @@ type AcknowledgeRecord struct {
 
 func (x *AcknowledgeRecord) Reset() {
 	*x = AcknowledgeRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[18]
+	mi := &file_allstop_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2115,7 @@ func (x *AcknowledgeRecord) String() string {
 func (*AcknowledgeRecord) ProtoMessage() {}
 
 func (x *AcknowledgeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[18]
+	mi := &file_allstop_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2128,7 @@ func (x *AcknowledgeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRecord.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AcknowledgeRecord) GetToShard() uint32 {
@@ -2392,44 +2145,35 @@ func (x *AcknowledgeRecord) GetSequence() uint64 {
 	return 0
 }
 
-// RewindRecord truncates a thread's history.
-type RewindRecord struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Offset uint64                 `protobuf:"varint,1,opt,name=offset" json:"offset,omitempty"`
-	// Set for a restart.
-	NewAttempt bool `protobuf:"varint,2,opt,name=new_attempt,json=newAttempt" json:"new_attempt,omitempty"`
-	UsesRetry  bool `protobuf:"varint,3,opt,name=uses_retry,json=usesRetry" json:"uses_retry,omitempty"`
+// AttemptRecord truncates a thread's history at its checkpoint.
+type AttemptRecord struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	UsesRetry bool                   `protobuf:"varint,3,opt,name=uses_retry,json=usesRetry" json:"uses_retry,omitempty"`
 	// Replaces the thread's redo.
 	Redo *Redo `protobuf:"bytes,4,opt,name=redo" json:"redo,omitempty"`
 	// The messages that return to the front of the mailbox.
 	Returned []*ThreadMessage `protobuf:"bytes,5,rep,name=returned" json:"returned,omitempty"`
 	// The hashes of the lines and warnings that the truncated steps have printed.
-	Printed []uint64 `protobuf:"fixed64,6,rep,packed,name=printed" json:"printed,omitempty"`
-	// For a rewind to a lost output: a function index and a line for each frame of the call that found the loss.
-	LossFrames []uint32 `protobuf:"varint,7,rep,packed,name=loss_frames,json=lossFrames" json:"loss_frames,omitempty"`
-	// If that call is a read_artifact: the ArtifactRef.command_hash of its argument.
-	ReadCommandHash uint64 `protobuf:"fixed64,8,opt,name=read_command_hash,json=readCommandHash" json:"read_command_hash,omitempty"`
-	// Set if offset is the end of the history: the record commits an earlier rewind, and reduces its redo steps to those of a restart.
-	IsCommit      bool `protobuf:"varint,9,opt,name=is_commit,json=isCommit" json:"is_commit,omitempty"`
+	Printed       []uint64 `protobuf:"fixed64,6,rep,packed,name=printed" json:"printed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RewindRecord) Reset() {
-	*x = RewindRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[19]
+func (x *AttemptRecord) Reset() {
+	*x = AttemptRecord{}
+	mi := &file_allstop_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RewindRecord) String() string {
+func (x *AttemptRecord) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RewindRecord) ProtoMessage() {}
+func (*AttemptRecord) ProtoMessage() {}
 
-func (x *RewindRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[19]
+func (x *AttemptRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,72 +2184,37 @@ func (x *RewindRecord) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RewindRecord.ProtoReflect.Descriptor instead.
-func (*RewindRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{19}
+// Deprecated: Use AttemptRecord.ProtoReflect.Descriptor instead.
+func (*AttemptRecord) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
-func (x *RewindRecord) GetOffset() uint64 {
-	if x != nil {
-		return x.Offset
-	}
-	return 0
-}
-
-func (x *RewindRecord) GetNewAttempt() bool {
-	if x != nil {
-		return x.NewAttempt
-	}
-	return false
-}
-
-func (x *RewindRecord) GetUsesRetry() bool {
+func (x *AttemptRecord) GetUsesRetry() bool {
 	if x != nil {
 		return x.UsesRetry
 	}
 	return false
 }
 
-func (x *RewindRecord) GetRedo() *Redo {
+func (x *AttemptRecord) GetRedo() *Redo {
 	if x != nil {
 		return x.Redo
 	}
 	return nil
 }
 
-func (x *RewindRecord) GetReturned() []*ThreadMessage {
+func (x *AttemptRecord) GetReturned() []*ThreadMessage {
 	if x != nil {
 		return x.Returned
 	}
 	return nil
 }
 
-func (x *RewindRecord) GetPrinted() []uint64 {
+func (x *AttemptRecord) GetPrinted() []uint64 {
 	if x != nil {
 		return x.Printed
 	}
 	return nil
-}
-
-func (x *RewindRecord) GetLossFrames() []uint32 {
-	if x != nil {
-		return x.LossFrames
-	}
-	return nil
-}
-
-func (x *RewindRecord) GetReadCommandHash() uint64 {
-	if x != nil {
-		return x.ReadCommandHash
-	}
-	return 0
-}
-
-func (x *RewindRecord) GetIsCommit() bool {
-	if x != nil {
-		return x.IsCommit
-	}
-	return false
 }
 
 // ShardImage is the whole state of a shard. It does not outlive the node processes of its build.
@@ -2553,7 +2262,7 @@ type ShardImage struct {
 
 func (x *ShardImage) Reset() {
 	*x = ShardImage{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[20]
+	mi := &file_allstop_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2565,7 +2274,7 @@ func (x *ShardImage) String() string {
 func (*ShardImage) ProtoMessage() {}
 
 func (x *ShardImage) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[20]
+	mi := &file_allstop_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2578,7 +2287,7 @@ func (x *ShardImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardImage.ProtoReflect.Descriptor instead.
 func (*ShardImage) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardImage) GetFormatVersion() uint32 {
@@ -2761,7 +2470,7 @@ type LinkImage struct {
 
 func (x *LinkImage) Reset() {
 	*x = LinkImage{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[21]
+	mi := &file_allstop_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2773,7 +2482,7 @@ func (x *LinkImage) String() string {
 func (*LinkImage) ProtoMessage() {}
 
 func (x *LinkImage) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[21]
+	mi := &file_allstop_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +2495,7 @@ func (x *LinkImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkImage.ProtoReflect.Descriptor instead.
 func (*LinkImage) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LinkImage) GetAcknowledged() uint64 {
@@ -2822,7 +2531,7 @@ type LineageOffset struct {
 
 func (x *LineageOffset) Reset() {
 	*x = LineageOffset{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[22]
+	mi := &file_allstop_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +2543,7 @@ func (x *LineageOffset) String() string {
 func (*LineageOffset) ProtoMessage() {}
 
 func (x *LineageOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[22]
+	mi := &file_allstop_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +2556,7 @@ func (x *LineageOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageOffset.ProtoReflect.Descriptor instead.
 func (*LineageOffset) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{22}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LineageOffset) GetDigest() []byte {
@@ -2910,7 +2619,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"endClockNs\"8\n" +
 	"\x06Credit\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\rR\breceiver\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xc1\x0e\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xb7\r\n" +
 	"\vThreadImage\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12'\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.allstop.v1.EntryR\x05entry\x12#\n" +
@@ -2922,9 +2631,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\aattempt\x18\x06 \x01(\rR\aattempt\x12\x1c\n" +
 	"\tcancelled\x18\a \x01(\bR\tcancelled\x12/\n" +
 	"\ahistory\x18\b \x01(\v2\x15.allstop.v1.TieredLogR\ahistory\x12+\n" +
-	"\x11checkpoint_offset\x18\t \x01(\x04R\x10checkpointOffset\x12#\n" +
-	"\reffect_offset\x18\n" +
-	" \x01(\x04R\feffectOffset\x12$\n" +
+	"\x11checkpoint_offset\x18\t \x01(\x04R\x10checkpointOffset\x12$\n" +
 	"\x04redo\x18\v \x01(\v2\x10.allstop.v1.RedoR\x04redo\x12\x18\n" +
 	"\aprinted\x18\f \x03(\x06R\aprinted\x12&\n" +
 	"\x0ftrap_site_count\x18\r \x01(\x04R\rtrapSiteCount\x12-\n" +
@@ -2940,17 +2647,14 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"uncredited\x12\x1a\n" +
 	"\bwatchers\x18\x13 \x03(\rR\bwatchers\x12*\n" +
 	"\x11client_call_count\x18) \x01(\x04R\x0fclientCallCount\x12?\n" +
-	"\x10open_client_call\x18* \x01(\x0e2\x15.allstop.v1.OperationR\x0eopenClientCall\x12,\n" +
-	"\x12client_call_offset\x18+ \x01(\x04R\x10clientCallOffset\x126\n" +
+	"\x10open_client_call\x18* \x01(\x0e2\x15.allstop.v1.OperationR\x0eopenClientCall\x126\n" +
 	"\x0eunconsumed_hit\x18< \x01(\v2\x0f.allstop.v1.HitR\runconsumedHit\x122\n" +
 	"\x06passes\x18= \x03(\v2\x1a.allstop.v1.BreakpointPassR\x06passes\x120\n" +
 	"\x14is_restart_requested\x18> \x01(\bR\x12isRestartRequested\x121\n" +
 	"\x15has_hit_since_command\x18F \x01(\bR\x12hasHitSinceCommand\x12]\n" +
 	"\x12accepted_sequences\x18P \x03(\v2..allstop.v1.ThreadImage.AcceptedSequencesEntryR\x11acceptedSequences\x12W\n" +
-	"\x10required_credits\x18Q \x03(\v2,.allstop.v1.ThreadImage.RequiredCreditsEntryR\x0frequiredCredits\x12!\n" +
-	"\fshown_offset\x18Z \x01(\x04R\vshownOffset\x12)\n" +
-	"\rwait_start_ns\x18d \x01(\x03B\x05\xaa\x01\x02\b\x01R\vwaitStartNs\x12*\n" +
-	"\x11min_rewind_offset\x18n \x01(\x04R\x0fminRewindOffset\x1aP\n" +
+	"\x10required_credits\x18Q \x03(\v2,.allstop.v1.ThreadImage.RequiredCreditsEntryR\x0frequiredCredits\x12)\n" +
+	"\rwait_start_ns\x18d \x01(\x03B\x05\xaa\x01\x02\b\x01R\vwaitStartNs\x1aP\n" +
 	"\rChannelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.allstop.v1.ChannelR\x05value:\x028\x01\x1a=\n" +
@@ -2962,7 +2666,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aB\n" +
 	"\x14RequiredCreditsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd1\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\n" +
+	"\x10\vJ\x04\b+\x10,J\x04\bZ\x10[J\x04\bn\x10o\"\xd1\x01\n" +
 	"\x0eBreakpointPass\x12#\n" +
 	"\rbreakpoint_id\x18\x01 \x01(\rR\fbreakpointId\x12\x1d\n" +
 	"\n" +
@@ -2976,49 +2681,30 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"PassRecord\x12.\n" +
 	"\x04pass\x18\x01 \x01(\v2\x1a.allstop.v1.BreakpointPassR\x04pass\x12'\n" +
-	"\x04line\x18\x02 \x01(\v2\x13.allstop.v1.LogLineR\x04line\"\x8e\x02\n" +
+	"\x04line\x18\x02 \x01(\v2\x13.allstop.v1.LogLineR\x04line\"\x9b\x01\n" +
 	"\x04Redo\x12+\n" +
 	"\x05steps\x18\x01 \x01(\v2\x15.allstop.v1.TieredLogR\x05steps\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12#\n" +
 	"\reffect_offset\x18\x03 \x01(\x04R\feffectOffset\x12#\n" +
-	"\rmessage_count\x18\x04 \x01(\x04R\fmessageCount\x12&\n" +
-	"\x0fhas_sleep_steps\x18\x14 \x01(\bR\rhasSleepSteps\x12*\n" +
-	"\x04undo\x18\x15 \x01(\v2\x16.allstop.v1.RewindUndoR\x04undo\x12#\n" +
-	"\rnumber_offset\x18\x16 \x01(\x04R\fnumberOffset\"\x82\x04\n" +
-	"\n" +
-	"RewindUndo\x12/\n" +
-	"\ahistory\x18\x01 \x01(\v2\x15.allstop.v1.TieredLogR\ahistory\x12$\n" +
-	"\x04redo\x18\x02 \x01(\v2\x10.allstop.v1.RedoR\x04redo\x12\x18\n" +
-	"\aprinted\x18\x03 \x03(\x06R\aprinted\x12#\n" +
-	"\reffect_offset\x18\x04 \x01(\x04R\feffectOffset\x12!\n" +
-	"\fshown_offset\x18\x05 \x01(\x04R\vshownOffset\x12,\n" +
-	"\x12client_call_offset\x18\x06 \x01(\x04R\x10clientCallOffset\x12#\n" +
-	"\rrewind_offset\x18\a \x01(\x04R\frewindOffset\x12%\n" +
-	"\x0ereturned_count\x18\b \x01(\x04R\rreturnedCount\x12'\n" +
-	"\x0fjoined_failures\x18\t \x03(\rR\x0ejoinedFailures\x12!\n" +
-	"\fretries_left\x18\n" +
-	" \x01(\rR\vretriesLeft\x12\x1f\n" +
-	"\vloss_frames\x18\v \x03(\rR\n" +
-	"lossFrames\x12*\n" +
-	"\x11read_command_hash\x18\f \x01(\x06R\x0freadCommandHash\x12(\n" +
-	"\x10has_reached_loss\x18\r \x01(\bR\x0ehasReachedLoss\"P\n" +
+	"\rmessage_count\x18\x04 \x01(\x04R\fmessageCountJ\x04\b\x14\x10\x17\"P\n" +
 	"\aChannel\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12)\n" +
-	"\x10outstanding_size\x18\x02 \x01(\x04R\x0foutstandingSize\"\xf2\x01\n" +
+	"\x10outstanding_size\x18\x02 \x01(\x04R\x0foutstandingSize\"\x86\x02\n" +
 	"\vHistoryStep\x123\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x15.allstop.v1.OperationR\toperation\x12-\n" +
 	"\arequest\x18\x02 \x01(\v2\x13.allstop.v1.RequestR\arequest\x12-\n" +
 	"\aoutcome\x18\x03 \x01(\v2\x13.allstop.v1.OutcomeR\aoutcome\x123\n" +
 	"\amessage\x18\x04 \x01(\v2\x19.allstop.v1.ThreadMessageR\amessage\x12\x1b\n" +
-	"\ttext_hash\x18\x05 \x01(\x06R\btextHash\"\xc1\b\n" +
+	"\ttext_hash\x18\x05 \x01(\x06R\btextHash\x12\x12\n" +
+	"\x04site\x18\x06 \x01(\x06R\x04site\"\xa7\b\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x12,\n" +
 	"\x04call\x18\x02 \x01(\v2\x16.allstop.v1.CallRecordH\x00R\x04call\x12,\n" +
 	"\x04redo\x18\x03 \x01(\v2\x16.allstop.v1.RedoRecordH\x00R\x04redo\x122\n" +
 	"\x06accept\x18\x04 \x01(\v2\x18.allstop.v1.AcceptRecordH\x00R\x06accept\x12A\n" +
 	"\vacknowledge\x18\x05 \x01(\v2\x1d.allstop.v1.AcknowledgeRecordH\x00R\vacknowledge\x12,\n" +
-	"\x03end\x18\x06 \x01(\v2\x18.allstop.v1.ThreadResultH\x00R\x03end\x122\n" +
-	"\x06rewind\x18\a \x01(\v2\x18.allstop.v1.RewindRecordH\x00R\x06rewind\x12-\n" +
+	"\x03end\x18\x06 \x01(\v2\x18.allstop.v1.ThreadResultH\x00R\x03end\x125\n" +
+	"\aattempt\x18\a \x01(\v2\x19.allstop.v1.AttemptRecordH\x00R\aattempt\x12-\n" +
 	"\x05watch\x18\b \x01(\v2\x15.allstop.v1.ThreadRefH\x00R\x05watch\x12*\n" +
 	"\x10saved_line_count\x18\t \x01(\x04H\x00R\x0esavedLineCount\x12/\n" +
 	"\x05start\x18\n" +
@@ -3034,14 +2720,12 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x04pass\x18= \x01(\v2\x16.allstop.v1.PassRecordH\x00R\x04pass\x12\x1a\n" +
 	"\arestart\x18> \x01(\bH\x00R\arestart\x12$\n" +
 	"\rwait_start_ns\x18d \x01(\x03H\x00R\vwaitStartNs\x12!\n" +
-	"\vundo_rewind\x18n \x01(\bH\x00R\n" +
-	"undoRewind\x12!\n" +
 	"\x03hit\x18? \x01(\v2\x0f.allstop.v1.HitR\x03hit\x12%\n" +
 	"\x0eformat_version\x18\x0f \x01(\rR\rformatVersion\x129\n" +
 	"\trecording\x18\x19 \x01(\v2\x1b.allstop.v1.ThreadRecordingR\trecording\x12+\n" +
 	"\x05spans\x18\x11 \x01(\v2\x15.allstop.v1.SpanBatchR\x05spans\x12(\n" +
 	"\x10saved_span_count\x18\x12 \x01(\x04R\x0esavedSpanCountB\x06\n" +
-	"\x04kind\"\xb3\x04\n" +
+	"\x04kindJ\x04\bn\x10o\"\xa5\x03\n" +
 	"\n" +
 	"CallRecord\x123\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x15.allstop.v1.OperationR\toperation\x12-\n" +
@@ -3051,12 +2735,10 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x05child\x18\x05 \x01(\v2\x17.allstop.v1.ThreadImageR\x05child\x12'\n" +
 	"\x04line\x18\x06 \x01(\v2\x13.allstop.v1.LogLineR\x04line\x12)\n" +
 	"\x10collects_failure\x18\a \x01(\bR\x0fcollectsFailure\x12%\n" +
-	"\x0esynced_digests\x18\b \x03(\fR\rsyncedDigests\x12!\n" +
-	"\fwarning_hash\x18\t \x01(\x06R\vwarningHash\x12(\n" +
-	"\x10next_redo_offset\x18\x14 \x01(\x04R\x0enextRedoOffset\x12%\n" +
-	"\x0ecommits_rewind\x18\x15 \x01(\bR\rcommitsRewind\x12,\n" +
-	"\x12next_number_offset\x18\x16 \x01(\x04R\x10nextNumberOffset\x12!\n" +
-	"\freaches_loss\x18\x17 \x01(\bR\vreachesLoss\"Z\n" +
+	"\x0esynced_digests\x18\b \x03(\fR\rsyncedDigests\x12\x1b\n" +
+	"\ttext_hash\x18\t \x01(\x06R\btextHash\x12\x12\n" +
+	"\x04site\x18\n" +
+	" \x01(\x06R\x04siteJ\x04\b\x14\x10\x18\"Z\n" +
 	"\n" +
 	"RedoRecord\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.allstop.v1.HistoryStepR\x04step\x12\x1f\n" +
@@ -3078,20 +2760,14 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\benvelope\x18\x02 \x01(\v2\x14.allstop.v1.EnvelopeR\benvelope\"J\n" +
 	"\x11AcknowledgeRecord\x12\x19\n" +
 	"\bto_shard\x18\x01 \x01(\rR\atoShard\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xc7\x02\n" +
-	"\fRewindRecord\x12\x16\n" +
-	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1f\n" +
-	"\vnew_attempt\x18\x02 \x01(\bR\n" +
-	"newAttempt\x12\x1d\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xb7\x01\n" +
+	"\rAttemptRecord\x12\x1d\n" +
 	"\n" +
 	"uses_retry\x18\x03 \x01(\bR\tusesRetry\x12$\n" +
 	"\x04redo\x18\x04 \x01(\v2\x10.allstop.v1.RedoR\x04redo\x125\n" +
 	"\breturned\x18\x05 \x03(\v2\x19.allstop.v1.ThreadMessageR\breturned\x12\x18\n" +
-	"\aprinted\x18\x06 \x03(\x06R\aprinted\x12\x1f\n" +
-	"\vloss_frames\x18\a \x03(\rR\n" +
-	"lossFrames\x12*\n" +
-	"\x11read_command_hash\x18\b \x01(\x06R\x0freadCommandHash\x12\x1b\n" +
-	"\tis_commit\x18\t \x01(\bR\bisCommit\"\xd9\v\n" +
+	"\aprinted\x18\x06 \x03(\x06R\aprintedJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\a\x10\n" +
+	"\"\xd9\v\n" +
 	"\n" +
 	"ShardImage\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x121\n" +
@@ -3181,7 +2857,7 @@ func file_allstop_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_allstop_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_allstop_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_allstop_v1_shard_proto_goTypes = []any{
 	(Operation)(0),            // 0: allstop.v1.Operation
 	(SpillRecord_Log)(0),      // 1: allstop.v1.SpillRecord.Log
@@ -3195,123 +2871,119 @@ var file_allstop_v1_shard_proto_goTypes = []any{
 	(*BreakpointPass)(nil),    // 9: allstop.v1.BreakpointPass
 	(*PassRecord)(nil),        // 10: allstop.v1.PassRecord
 	(*Redo)(nil),              // 11: allstop.v1.Redo
-	(*RewindUndo)(nil),        // 12: allstop.v1.RewindUndo
-	(*Channel)(nil),           // 13: allstop.v1.Channel
-	(*HistoryStep)(nil),       // 14: allstop.v1.HistoryStep
-	(*Record)(nil),            // 15: allstop.v1.Record
-	(*CallRecord)(nil),        // 16: allstop.v1.CallRecord
-	(*RedoRecord)(nil),        // 17: allstop.v1.RedoRecord
-	(*SpillRecord)(nil),       // 18: allstop.v1.SpillRecord
-	(*AcceptRecord)(nil),      // 19: allstop.v1.AcceptRecord
-	(*AcknowledgeRecord)(nil), // 20: allstop.v1.AcknowledgeRecord
-	(*RewindRecord)(nil),      // 21: allstop.v1.RewindRecord
-	(*ShardImage)(nil),        // 22: allstop.v1.ShardImage
-	(*LinkImage)(nil),         // 23: allstop.v1.LinkImage
-	(*LineageOffset)(nil),     // 24: allstop.v1.LineageOffset
-	nil,                       // 25: allstop.v1.ThreadImage.ChannelsEntry
-	nil,                       // 26: allstop.v1.ThreadImage.UncreditedEntry
-	nil,                       // 27: allstop.v1.ThreadImage.AcceptedSequencesEntry
-	nil,                       // 28: allstop.v1.ThreadImage.RequiredCreditsEntry
-	nil,                       // 29: allstop.v1.ShardImage.ForwardsEntry
-	nil,                       // 30: allstop.v1.ShardImage.PassCountsEntry
-	nil,                       // 31: allstop.v1.ShardImage.AnsweredPassCountsEntry
-	nil,                       // 32: allstop.v1.ShardImage.SatisfiedPassCountsEntry
-	(*ArtifactRef)(nil),       // 33: allstop.v1.ArtifactRef
-	(*ThreadRef)(nil),         // 34: allstop.v1.ThreadRef
-	(*Value)(nil),             // 35: allstop.v1.Value
-	(*ThreadResult)(nil),      // 36: allstop.v1.ThreadResult
-	(*LogEntryRef)(nil),       // 37: allstop.v1.LogEntryRef
-	(*ThreadInfo)(nil),        // 38: allstop.v1.ThreadInfo
-	(*Entry)(nil),             // 39: allstop.v1.Entry
-	(*TieredLog)(nil),         // 40: allstop.v1.TieredLog
-	(*Hit)(nil),               // 41: allstop.v1.Hit
-	(*LogLine)(nil),           // 42: allstop.v1.LogLine
-	(*Request)(nil),           // 43: allstop.v1.Request
-	(*Outcome)(nil),           // 44: allstop.v1.Outcome
-	(*ThreadRecording)(nil),   // 45: allstop.v1.ThreadRecording
-	(*SpanBatch)(nil),         // 46: allstop.v1.SpanBatch
-	(*RecordingArchive)(nil),  // 47: allstop.v1.RecordingArchive
+	(*Channel)(nil),           // 12: allstop.v1.Channel
+	(*HistoryStep)(nil),       // 13: allstop.v1.HistoryStep
+	(*Record)(nil),            // 14: allstop.v1.Record
+	(*CallRecord)(nil),        // 15: allstop.v1.CallRecord
+	(*RedoRecord)(nil),        // 16: allstop.v1.RedoRecord
+	(*SpillRecord)(nil),       // 17: allstop.v1.SpillRecord
+	(*AcceptRecord)(nil),      // 18: allstop.v1.AcceptRecord
+	(*AcknowledgeRecord)(nil), // 19: allstop.v1.AcknowledgeRecord
+	(*AttemptRecord)(nil),     // 20: allstop.v1.AttemptRecord
+	(*ShardImage)(nil),        // 21: allstop.v1.ShardImage
+	(*LinkImage)(nil),         // 22: allstop.v1.LinkImage
+	(*LineageOffset)(nil),     // 23: allstop.v1.LineageOffset
+	nil,                       // 24: allstop.v1.ThreadImage.ChannelsEntry
+	nil,                       // 25: allstop.v1.ThreadImage.UncreditedEntry
+	nil,                       // 26: allstop.v1.ThreadImage.AcceptedSequencesEntry
+	nil,                       // 27: allstop.v1.ThreadImage.RequiredCreditsEntry
+	nil,                       // 28: allstop.v1.ShardImage.ForwardsEntry
+	nil,                       // 29: allstop.v1.ShardImage.PassCountsEntry
+	nil,                       // 30: allstop.v1.ShardImage.AnsweredPassCountsEntry
+	nil,                       // 31: allstop.v1.ShardImage.SatisfiedPassCountsEntry
+	(*ArtifactRef)(nil),       // 32: allstop.v1.ArtifactRef
+	(*ThreadRef)(nil),         // 33: allstop.v1.ThreadRef
+	(*Value)(nil),             // 34: allstop.v1.Value
+	(*ThreadResult)(nil),      // 35: allstop.v1.ThreadResult
+	(*LogEntryRef)(nil),       // 36: allstop.v1.LogEntryRef
+	(*ThreadInfo)(nil),        // 37: allstop.v1.ThreadInfo
+	(*Entry)(nil),             // 38: allstop.v1.Entry
+	(*TieredLog)(nil),         // 39: allstop.v1.TieredLog
+	(*Hit)(nil),               // 40: allstop.v1.Hit
+	(*LogLine)(nil),           // 41: allstop.v1.LogLine
+	(*Request)(nil),           // 42: allstop.v1.Request
+	(*Outcome)(nil),           // 43: allstop.v1.Outcome
+	(*ThreadRecording)(nil),   // 44: allstop.v1.ThreadRecording
+	(*SpanBatch)(nil),         // 45: allstop.v1.SpanBatch
+	(*RecordingArchive)(nil),  // 46: allstop.v1.RecordingArchive
 }
 var file_allstop_v1_shard_proto_depIdxs = []int32{
-	33, // 0: allstop.v1.RegenerateRequest.artifact:type_name -> allstop.v1.ArtifactRef
+	32, // 0: allstop.v1.RegenerateRequest.artifact:type_name -> allstop.v1.ArtifactRef
 	4,  // 1: allstop.v1.EnvelopeBatch.envelopes:type_name -> allstop.v1.Envelope
 	5,  // 2: allstop.v1.Envelope.message:type_name -> allstop.v1.ThreadMessage
 	8,  // 3: allstop.v1.Envelope.spawn:type_name -> allstop.v1.ThreadImage
 	6,  // 4: allstop.v1.Envelope.result:type_name -> allstop.v1.ResultEntry
 	7,  // 5: allstop.v1.Envelope.credit:type_name -> allstop.v1.Credit
-	34, // 6: allstop.v1.ThreadMessage.from:type_name -> allstop.v1.ThreadRef
-	35, // 7: allstop.v1.ThreadMessage.value:type_name -> allstop.v1.Value
-	36, // 8: allstop.v1.ResultEntry.result:type_name -> allstop.v1.ThreadResult
-	37, // 9: allstop.v1.ResultEntry.ref:type_name -> allstop.v1.LogEntryRef
-	38, // 10: allstop.v1.ThreadImage.info:type_name -> allstop.v1.ThreadInfo
-	39, // 11: allstop.v1.ThreadImage.entry:type_name -> allstop.v1.Entry
-	40, // 12: allstop.v1.ThreadImage.history:type_name -> allstop.v1.TieredLog
+	33, // 6: allstop.v1.ThreadMessage.from:type_name -> allstop.v1.ThreadRef
+	34, // 7: allstop.v1.ThreadMessage.value:type_name -> allstop.v1.Value
+	35, // 8: allstop.v1.ResultEntry.result:type_name -> allstop.v1.ThreadResult
+	36, // 9: allstop.v1.ResultEntry.ref:type_name -> allstop.v1.LogEntryRef
+	37, // 10: allstop.v1.ThreadImage.info:type_name -> allstop.v1.ThreadInfo
+	38, // 11: allstop.v1.ThreadImage.entry:type_name -> allstop.v1.Entry
+	39, // 12: allstop.v1.ThreadImage.history:type_name -> allstop.v1.TieredLog
 	11, // 13: allstop.v1.ThreadImage.redo:type_name -> allstop.v1.Redo
 	5,  // 14: allstop.v1.ThreadImage.mailbox:type_name -> allstop.v1.ThreadMessage
-	25, // 15: allstop.v1.ThreadImage.channels:type_name -> allstop.v1.ThreadImage.ChannelsEntry
-	26, // 16: allstop.v1.ThreadImage.uncredited:type_name -> allstop.v1.ThreadImage.UncreditedEntry
+	24, // 15: allstop.v1.ThreadImage.channels:type_name -> allstop.v1.ThreadImage.ChannelsEntry
+	25, // 16: allstop.v1.ThreadImage.uncredited:type_name -> allstop.v1.ThreadImage.UncreditedEntry
 	0,  // 17: allstop.v1.ThreadImage.open_client_call:type_name -> allstop.v1.Operation
-	41, // 18: allstop.v1.ThreadImage.unconsumed_hit:type_name -> allstop.v1.Hit
+	40, // 18: allstop.v1.ThreadImage.unconsumed_hit:type_name -> allstop.v1.Hit
 	9,  // 19: allstop.v1.ThreadImage.passes:type_name -> allstop.v1.BreakpointPass
-	27, // 20: allstop.v1.ThreadImage.accepted_sequences:type_name -> allstop.v1.ThreadImage.AcceptedSequencesEntry
-	28, // 21: allstop.v1.ThreadImage.required_credits:type_name -> allstop.v1.ThreadImage.RequiredCreditsEntry
+	26, // 20: allstop.v1.ThreadImage.accepted_sequences:type_name -> allstop.v1.ThreadImage.AcceptedSequencesEntry
+	27, // 21: allstop.v1.ThreadImage.required_credits:type_name -> allstop.v1.ThreadImage.RequiredCreditsEntry
 	9,  // 22: allstop.v1.PassRecord.pass:type_name -> allstop.v1.BreakpointPass
-	42, // 23: allstop.v1.PassRecord.line:type_name -> allstop.v1.LogLine
-	40, // 24: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
-	12, // 25: allstop.v1.Redo.undo:type_name -> allstop.v1.RewindUndo
-	40, // 26: allstop.v1.RewindUndo.history:type_name -> allstop.v1.TieredLog
-	11, // 27: allstop.v1.RewindUndo.redo:type_name -> allstop.v1.Redo
-	0,  // 28: allstop.v1.HistoryStep.operation:type_name -> allstop.v1.Operation
-	43, // 29: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
-	44, // 30: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
-	5,  // 31: allstop.v1.HistoryStep.message:type_name -> allstop.v1.ThreadMessage
-	16, // 32: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
-	17, // 33: allstop.v1.Record.redo:type_name -> allstop.v1.RedoRecord
-	19, // 34: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
-	20, // 35: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
-	36, // 36: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
-	21, // 37: allstop.v1.Record.rewind:type_name -> allstop.v1.RewindRecord
-	34, // 38: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
-	8,  // 39: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
-	18, // 40: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
-	0,  // 41: allstop.v1.Record.client_call:type_name -> allstop.v1.Operation
-	10, // 42: allstop.v1.Record.pass:type_name -> allstop.v1.PassRecord
-	41, // 43: allstop.v1.Record.hit:type_name -> allstop.v1.Hit
-	45, // 44: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
-	46, // 45: allstop.v1.Record.spans:type_name -> allstop.v1.SpanBatch
-	0,  // 46: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
-	43, // 47: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
-	44, // 48: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
-	8,  // 49: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
-	42, // 50: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
-	14, // 51: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
-	1,  // 52: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
-	40, // 53: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
-	4,  // 54: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
-	11, // 55: allstop.v1.RewindRecord.redo:type_name -> allstop.v1.Redo
-	5,  // 56: allstop.v1.RewindRecord.returned:type_name -> allstop.v1.ThreadMessage
-	8,  // 57: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
-	40, // 58: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
-	36, // 59: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
-	23, // 60: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
-	42, // 61: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
-	46, // 62: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
-	40, // 63: allstop.v1.ShardImage.lineage:type_name -> allstop.v1.TieredLog
-	24, // 64: allstop.v1.ShardImage.lineage_offsets:type_name -> allstop.v1.LineageOffset
-	47, // 65: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
-	29, // 66: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
-	30, // 67: allstop.v1.ShardImage.pass_counts:type_name -> allstop.v1.ShardImage.PassCountsEntry
-	31, // 68: allstop.v1.ShardImage.answered_pass_counts:type_name -> allstop.v1.ShardImage.AnsweredPassCountsEntry
-	32, // 69: allstop.v1.ShardImage.satisfied_pass_counts:type_name -> allstop.v1.ShardImage.SatisfiedPassCountsEntry
-	4,  // 70: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
-	13, // 71: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
-	2,  // 72: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
-	33, // 73: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
-	73, // [73:74] is the sub-list for method output_type
-	72, // [72:73] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	41, // 23: allstop.v1.PassRecord.line:type_name -> allstop.v1.LogLine
+	39, // 24: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
+	0,  // 25: allstop.v1.HistoryStep.operation:type_name -> allstop.v1.Operation
+	42, // 26: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
+	43, // 27: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
+	5,  // 28: allstop.v1.HistoryStep.message:type_name -> allstop.v1.ThreadMessage
+	15, // 29: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
+	16, // 30: allstop.v1.Record.redo:type_name -> allstop.v1.RedoRecord
+	18, // 31: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
+	19, // 32: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
+	35, // 33: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
+	20, // 34: allstop.v1.Record.attempt:type_name -> allstop.v1.AttemptRecord
+	33, // 35: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
+	8,  // 36: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
+	17, // 37: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
+	0,  // 38: allstop.v1.Record.client_call:type_name -> allstop.v1.Operation
+	10, // 39: allstop.v1.Record.pass:type_name -> allstop.v1.PassRecord
+	40, // 40: allstop.v1.Record.hit:type_name -> allstop.v1.Hit
+	44, // 41: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
+	45, // 42: allstop.v1.Record.spans:type_name -> allstop.v1.SpanBatch
+	0,  // 43: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
+	42, // 44: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
+	43, // 45: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
+	8,  // 46: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
+	41, // 47: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
+	13, // 48: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
+	1,  // 49: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
+	39, // 50: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
+	4,  // 51: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
+	11, // 52: allstop.v1.AttemptRecord.redo:type_name -> allstop.v1.Redo
+	5,  // 53: allstop.v1.AttemptRecord.returned:type_name -> allstop.v1.ThreadMessage
+	8,  // 54: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
+	39, // 55: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
+	35, // 56: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
+	22, // 57: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
+	41, // 58: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
+	45, // 59: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
+	39, // 60: allstop.v1.ShardImage.lineage:type_name -> allstop.v1.TieredLog
+	23, // 61: allstop.v1.ShardImage.lineage_offsets:type_name -> allstop.v1.LineageOffset
+	46, // 62: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
+	28, // 63: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
+	29, // 64: allstop.v1.ShardImage.pass_counts:type_name -> allstop.v1.ShardImage.PassCountsEntry
+	30, // 65: allstop.v1.ShardImage.answered_pass_counts:type_name -> allstop.v1.ShardImage.AnsweredPassCountsEntry
+	31, // 66: allstop.v1.ShardImage.satisfied_pass_counts:type_name -> allstop.v1.ShardImage.SatisfiedPassCountsEntry
+	4,  // 67: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
+	12, // 68: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
+	2,  // 69: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
+	32, // 70: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
+	70, // [70:71] is the sub-list for method output_type
+	69, // [69:70] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_shard_proto_init() }
@@ -3335,13 +3007,13 @@ func file_allstop_v1_shard_proto_init() {
 		(*Envelope_Credit)(nil),
 		(*Envelope_WatchConfirmation)(nil),
 	}
-	file_allstop_v1_shard_proto_msgTypes[13].OneofWrappers = []any{
+	file_allstop_v1_shard_proto_msgTypes[12].OneofWrappers = []any{
 		(*Record_Call)(nil),
 		(*Record_Redo)(nil),
 		(*Record_Accept)(nil),
 		(*Record_Acknowledge)(nil),
 		(*Record_End)(nil),
-		(*Record_Rewind)(nil),
+		(*Record_Attempt)(nil),
 		(*Record_Watch)(nil),
 		(*Record_SavedLineCount)(nil),
 		(*Record_Start)(nil),
@@ -3355,7 +3027,6 @@ func file_allstop_v1_shard_proto_init() {
 		(*Record_Pass)(nil),
 		(*Record_Restart)(nil),
 		(*Record_WaitStartNs)(nil),
-		(*Record_UndoRewind)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3363,7 +3034,7 @@ func file_allstop_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_shard_proto_rawDesc), len(file_allstop_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

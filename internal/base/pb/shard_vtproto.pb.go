@@ -493,26 +493,12 @@ func (m *ThreadImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MinRewindOffset != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinRewindOffset))
-		i--
-		dAtA[i] = 0x6
-		i--
-		dAtA[i] = 0xf0
-	}
 	if m.WaitStartNs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.WaitStartNs))
 		i--
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa0
-	}
-	if m.ShownOffset != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShownOffset))
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0xd0
 	}
 	if len(m.RequiredCredits) > 0 {
 		for k := range m.RequiredCredits {
@@ -597,13 +583,6 @@ func (m *ThreadImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe2
-	}
-	if m.ClientCallOffset != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClientCallOffset))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xd8
 	}
 	if m.OpenClientCall != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenClientCall))
@@ -758,11 +737,6 @@ func (m *ThreadImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x5a
-	}
-	if m.EffectOffset != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EffectOffset))
-		i--
-		dAtA[i] = 0x50
 	}
 	if m.CheckpointOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckpointOffset))
@@ -995,37 +969,6 @@ func (m *Redo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.NumberOffset != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NumberOffset))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb0
-	}
-	if m.Undo != nil {
-		size, err := m.Undo.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xaa
-	}
-	if m.HasSleepSteps {
-		i--
-		if m.HasSleepSteps {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa0
-	}
 	if m.MessageCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MessageCount))
 		i--
@@ -1043,154 +986,6 @@ func (m *Redo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Steps != nil {
 		size, err := m.Steps.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0xa
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *RewindUndo) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *RewindUndo) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *RewindUndo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.HasReachedLoss {
-		i--
-		if m.HasReachedLoss {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x68
-	}
-	if m.ReadCommandHash != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReadCommandHash))
-		i--
-		dAtA[i] = 0x61
-	}
-	if len(m.LossFrames) > 0 {
-		var pksize2 int
-		for _, num := range m.LossFrames {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.LossFrames {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x5a
-	}
-	if m.RetriesLeft != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetriesLeft))
-		i--
-		dAtA[i] = 0x50
-	}
-	if len(m.JoinedFailures) > 0 {
-		var pksize4 int
-		for _, num := range m.JoinedFailures {
-			pksize4 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize4
-		j3 := i
-		for _, num := range m.JoinedFailures {
-			for num >= 1<<7 {
-				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j3++
-			}
-			dAtA[j3] = uint8(num)
-			j3++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
-		i--
-		dAtA[i] = 0x4a
-	}
-	if m.ReturnedCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReturnedCount))
-		i--
-		dAtA[i] = 0x40
-	}
-	if m.RewindOffset != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RewindOffset))
-		i--
-		dAtA[i] = 0x38
-	}
-	if m.ClientCallOffset != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClientCallOffset))
-		i--
-		dAtA[i] = 0x30
-	}
-	if m.ShownOffset != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShownOffset))
-		i--
-		dAtA[i] = 0x28
-	}
-	if m.EffectOffset != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EffectOffset))
-		i--
-		dAtA[i] = 0x20
-	}
-	if len(m.Printed) > 0 {
-		for iNdEx := len(m.Printed) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Printed[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Printed)*8))
-		i--
-		dAtA[i] = 0x1a
-	}
-	if m.Redo != nil {
-		size, err := m.Redo.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x12
-	}
-	if m.History != nil {
-		size, err := m.History.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1274,6 +1069,12 @@ func (m *HistoryStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Site != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Site))
+		i--
+		dAtA[i] = 0x31
 	}
 	if m.TextHash != 0 {
 		i -= 8
@@ -1509,15 +1310,15 @@ func (m *Record_End) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Record_Rewind) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Record_Attempt) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Record_Rewind) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Record_Attempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Rewind != nil {
-		size, err := m.Rewind.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Attempt != nil {
+		size, err := m.Attempt.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1744,25 +1545,6 @@ func (m *Record_WaitStartNs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0xa0
 	return len(dAtA) - i, nil
 }
-func (m *Record_UndoRewind) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Record_UndoRewind) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	i--
-	if m.UndoRewind {
-		dAtA[i] = 1
-	} else {
-		dAtA[i] = 0
-	}
-	i--
-	dAtA[i] = 0x6
-	i--
-	dAtA[i] = 0xf0
-	return len(dAtA) - i, nil
-}
 func (m *CallRecord) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1793,47 +1575,15 @@ func (m *CallRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ReachesLoss {
-		i--
-		if m.ReachesLoss {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb8
-	}
-	if m.NextNumberOffset != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextNumberOffset))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb0
-	}
-	if m.CommitsRewind {
-		i--
-		if m.CommitsRewind {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa8
-	}
-	if m.NextRedoOffset != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextRedoOffset))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa0
-	}
-	if m.WarningHash != 0 {
+	if m.Site != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WarningHash))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Site))
+		i--
+		dAtA[i] = 0x51
+	}
+	if m.TextHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TextHash))
 		i--
 		dAtA[i] = 0x49
 	}
@@ -2101,7 +1851,7 @@ func (m *AcknowledgeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *RewindRecord) MarshalVT() (dAtA []byte, err error) {
+func (m *AttemptRecord) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2114,12 +1864,12 @@ func (m *RewindRecord) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *RewindRecord) MarshalToVT(dAtA []byte) (int, error) {
+func (m *AttemptRecord) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *RewindRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *AttemptRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2130,42 +1880,6 @@ func (m *RewindRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.IsCommit {
-		i--
-		if m.IsCommit {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x48
-	}
-	if m.ReadCommandHash != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReadCommandHash))
-		i--
-		dAtA[i] = 0x41
-	}
-	if len(m.LossFrames) > 0 {
-		var pksize2 int
-		for _, num := range m.LossFrames {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.LossFrames {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x3a
 	}
 	if len(m.Printed) > 0 {
 		for iNdEx := len(m.Printed) - 1; iNdEx >= 0; iNdEx-- {
@@ -2207,21 +1921,6 @@ func (m *RewindRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x18
-	}
-	if m.NewAttempt {
-		i--
-		if m.NewAttempt {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.Offset != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Offset))
-		i--
-		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -2938,9 +2637,6 @@ func (m *ThreadImage) SizeVT() (n int) {
 	if m.CheckpointOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CheckpointOffset))
 	}
-	if m.EffectOffset != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.EffectOffset))
-	}
 	if m.Redo != nil {
 		l = m.Redo.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3006,9 +2702,6 @@ func (m *ThreadImage) SizeVT() (n int) {
 	if m.OpenClientCall != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OpenClientCall))
 	}
-	if m.ClientCallOffset != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClientCallOffset))
-	}
 	if m.UnconsumedHit != nil {
 		l = m.UnconsumedHit.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3041,14 +2734,8 @@ func (m *ThreadImage) SizeVT() (n int) {
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
-	if m.ShownOffset != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShownOffset))
-	}
 	if m.WaitStartNs != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.WaitStartNs))
-	}
-	if m.MinRewindOffset != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinRewindOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3119,75 +2806,6 @@ func (m *Redo) SizeVT() (n int) {
 	if m.MessageCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MessageCount))
 	}
-	if m.HasSleepSteps {
-		n += 3
-	}
-	if m.Undo != nil {
-		l = m.Undo.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.NumberOffset != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.NumberOffset))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *RewindUndo) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.History != nil {
-		l = m.History.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Redo != nil {
-		l = m.Redo.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.Printed) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Printed)*8)) + len(m.Printed)*8
-	}
-	if m.EffectOffset != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.EffectOffset))
-	}
-	if m.ShownOffset != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShownOffset))
-	}
-	if m.ClientCallOffset != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClientCallOffset))
-	}
-	if m.RewindOffset != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RewindOffset))
-	}
-	if m.ReturnedCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReturnedCount))
-	}
-	if len(m.JoinedFailures) > 0 {
-		l = 0
-		for _, e := range m.JoinedFailures {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.RetriesLeft != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetriesLeft))
-	}
-	if len(m.LossFrames) > 0 {
-		l = 0
-		for _, e := range m.LossFrames {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.ReadCommandHash != 0 {
-		n += 9
-	}
-	if m.HasReachedLoss {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3230,6 +2848,9 @@ func (m *HistoryStep) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.TextHash != 0 {
+		n += 9
+	}
+	if m.Site != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -3330,14 +2951,14 @@ func (m *Record_End) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Record_Rewind) SizeVT() (n int) {
+func (m *Record_Attempt) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Rewind != nil {
-		l = m.Rewind.SizeVT()
+	if m.Attempt != nil {
+		l = m.Attempt.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -3471,15 +3092,6 @@ func (m *Record_WaitStartNs) SizeVT() (n int) {
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitStartNs))
 	return n
 }
-func (m *Record_UndoRewind) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	n += 3
-	return n
-}
 func (m *CallRecord) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3517,20 +3129,11 @@ func (m *CallRecord) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.WarningHash != 0 {
+	if m.TextHash != 0 {
 		n += 9
 	}
-	if m.NextRedoOffset != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextRedoOffset))
-	}
-	if m.CommitsRewind {
-		n += 3
-	}
-	if m.NextNumberOffset != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextNumberOffset))
-	}
-	if m.ReachesLoss {
-		n += 3
+	if m.Site != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3603,18 +3206,12 @@ func (m *AcknowledgeRecord) SizeVT() (n int) {
 	return n
 }
 
-func (m *RewindRecord) SizeVT() (n int) {
+func (m *AttemptRecord) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Offset != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Offset))
-	}
-	if m.NewAttempt {
-		n += 2
-	}
 	if m.UsesRetry {
 		n += 2
 	}
@@ -3630,19 +3227,6 @@ func (m *RewindRecord) SizeVT() (n int) {
 	}
 	if len(m.Printed) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Printed)*8)) + len(m.Printed)*8
-	}
-	if len(m.LossFrames) > 0 {
-		l = 0
-		for _, e := range m.LossFrames {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.ReadCommandHash != 0 {
-		n += 9
-	}
-	if m.IsCommit {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5087,25 +4671,6 @@ func (m *ThreadImage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EffectOffset", wireType)
-			}
-			m.EffectOffset = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.EffectOffset |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 11:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Redo", wireType)
@@ -5672,25 +5237,6 @@ func (m *ThreadImage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 43:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClientCallOffset", wireType)
-			}
-			m.ClientCallOffset = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ClientCallOffset |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnconsumedHit", wireType)
@@ -5999,25 +5545,6 @@ func (m *ThreadImage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RequiredCredits[mapkey] = mapvalue
 			iNdEx = postIndex
-		case 90:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ShownOffset", wireType)
-			}
-			m.ShownOffset = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ShownOffset |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 100:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WaitStartNs", wireType)
@@ -6038,25 +5565,6 @@ func (m *ThreadImage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WaitStartNs = &v
-		case 110:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MinRewindOffset", wireType)
-			}
-			m.MinRewindOffset = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MinRewindOffset |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6492,552 +6000,6 @@ func (m *Redo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 20:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasSleepSteps", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasSleepSteps = bool(v != 0)
-		case 21:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Undo", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Undo == nil {
-				m.Undo = &RewindUndo{}
-			}
-			if err := m.Undo.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 22:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NumberOffset", wireType)
-			}
-			m.NumberOffset = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.NumberOffset |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *RewindUndo) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: RewindUndo: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RewindUndo: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.History == nil {
-				m.History = &TieredLog{}
-			}
-			if err := m.History.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Redo", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Redo == nil {
-				m.Redo = &Redo{}
-			}
-			if err := m.Redo.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 3:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.Printed = append(m.Printed, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.Printed) == 0 {
-					m.Printed = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.Printed = append(m.Printed, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Printed", wireType)
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EffectOffset", wireType)
-			}
-			m.EffectOffset = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.EffectOffset |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ShownOffset", wireType)
-			}
-			m.ShownOffset = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ShownOffset |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClientCallOffset", wireType)
-			}
-			m.ClientCallOffset = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ClientCallOffset |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RewindOffset", wireType)
-			}
-			m.RewindOffset = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RewindOffset |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReturnedCount", wireType)
-			}
-			m.ReturnedCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReturnedCount |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 9:
-			if wireType == 0 {
-				var v uint32
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint32(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.JoinedFailures = append(m.JoinedFailures, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.JoinedFailures) == 0 {
-					m.JoinedFailures = make([]uint32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint32(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.JoinedFailures = append(m.JoinedFailures, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field JoinedFailures", wireType)
-			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RetriesLeft", wireType)
-			}
-			m.RetriesLeft = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RetriesLeft |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 11:
-			if wireType == 0 {
-				var v uint32
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint32(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.LossFrames = append(m.LossFrames, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.LossFrames) == 0 {
-					m.LossFrames = make([]uint32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint32(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.LossFrames = append(m.LossFrames, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field LossFrames", wireType)
-			}
-		case 12:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReadCommandHash", wireType)
-			}
-			m.ReadCommandHash = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ReadCommandHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 13:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasReachedLoss", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasReachedLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7314,6 +6276,16 @@ func (m *HistoryStep) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.TextHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Site", wireType)
+			}
+			m.Site = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Site = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -7592,7 +6564,7 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Rewind", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Attempt", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7619,16 +6591,16 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Kind.(*Record_Rewind); ok {
-				if err := oneof.Rewind.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Kind.(*Record_Attempt); ok {
+				if err := oneof.Attempt.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &RewindRecord{}
+				v := &AttemptRecord{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Kind = &Record_Rewind{Rewind: v}
+				m.Kind = &Record_Attempt{Attempt: v}
 			}
 			iNdEx = postIndex
 		case 8:
@@ -8125,27 +7097,6 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Kind = &Record_WaitStartNs{WaitStartNs: v}
-		case 110:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UndoRewind", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			b := bool(v != 0)
-			m.Kind = &Record_UndoRewind{UndoRewind: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8434,92 +7385,24 @@ func (m *CallRecord) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 9:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WarningHash", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TextHash", wireType)
 			}
-			m.WarningHash = 0
+			m.TextHash = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.WarningHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.TextHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 20:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NextRedoOffset", wireType)
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Site", wireType)
 			}
-			m.NextRedoOffset = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.NextRedoOffset |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			m.Site = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
 			}
-		case 21:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CommitsRewind", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.CommitsRewind = bool(v != 0)
-		case 22:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NextNumberOffset", wireType)
-			}
-			m.NextNumberOffset = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.NextNumberOffset |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 23:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReachesLoss", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ReachesLoss = bool(v != 0)
+			m.Site = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8949,7 +7832,7 @@ func (m *AcknowledgeRecord) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *RewindRecord) UnmarshalVT(dAtA []byte) error {
+func (m *AttemptRecord) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -8972,51 +7855,12 @@ func (m *RewindRecord) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: RewindRecord: wiretype end group for non-group")
+			return fmt.Errorf("proto: AttemptRecord: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RewindRecord: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: AttemptRecord: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Offset", wireType)
-			}
-			m.Offset = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Offset |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NewAttempt", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.NewAttempt = bool(v != 0)
 		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UsesRetry", wireType)
@@ -9159,112 +8003,6 @@ func (m *RewindRecord) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Printed", wireType)
 			}
-		case 7:
-			if wireType == 0 {
-				var v uint32
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint32(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.LossFrames = append(m.LossFrames, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.LossFrames) == 0 {
-					m.LossFrames = make([]uint32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint32(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.LossFrames = append(m.LossFrames, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field LossFrames", wireType)
-			}
-		case 8:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReadCommandHash", wireType)
-			}
-			m.ReadCommandHash = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ReadCommandHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsCommit", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsCommit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

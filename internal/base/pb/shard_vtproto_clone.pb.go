@@ -205,7 +205,6 @@ func (m *ThreadImage) CloneVT() *ThreadImage {
 	r.Cancelled = m.Cancelled
 	r.History = m.History.CloneVT()
 	r.CheckpointOffset = m.CheckpointOffset
-	r.EffectOffset = m.EffectOffset
 	r.Redo = m.Redo.CloneVT()
 	r.TrapSiteCount = m.TrapSiteCount
 	r.PassedBreakpoints = m.PassedBreakpoints
@@ -214,12 +213,9 @@ func (m *ThreadImage) CloneVT() *ThreadImage {
 	r.LastLineSequence = m.LastLineSequence
 	r.ClientCallCount = m.ClientCallCount
 	r.OpenClientCall = m.OpenClientCall
-	r.ClientCallOffset = m.ClientCallOffset
 	r.UnconsumedHit = m.UnconsumedHit.CloneVT()
 	r.IsRestartRequested = m.IsRestartRequested
 	r.HasHitSinceCommand = m.HasHitSinceCommand
-	r.ShownOffset = m.ShownOffset
-	r.MinRewindOffset = m.MinRewindOffset
 	if rhs := m.Printed; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -318,9 +314,6 @@ func (m *Redo) CloneVT() *Redo {
 	r.Offset = m.Offset
 	r.EffectOffset = m.EffectOffset
 	r.MessageCount = m.MessageCount
-	r.HasSleepSteps = m.HasSleepSteps
-	r.Undo = m.Undo.CloneVT()
-	r.NumberOffset = m.NumberOffset
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -329,47 +322,6 @@ func (m *Redo) CloneVT() *Redo {
 }
 
 func (m *Redo) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *RewindUndo) CloneVT() *RewindUndo {
-	if m == nil {
-		return (*RewindUndo)(nil)
-	}
-	r := new(RewindUndo)
-	r.History = m.History.CloneVT()
-	r.Redo = m.Redo.CloneVT()
-	r.EffectOffset = m.EffectOffset
-	r.ShownOffset = m.ShownOffset
-	r.ClientCallOffset = m.ClientCallOffset
-	r.RewindOffset = m.RewindOffset
-	r.ReturnedCount = m.ReturnedCount
-	r.RetriesLeft = m.RetriesLeft
-	r.ReadCommandHash = m.ReadCommandHash
-	r.HasReachedLoss = m.HasReachedLoss
-	if rhs := m.Printed; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.Printed = tmpContainer
-	}
-	if rhs := m.JoinedFailures; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
-		copy(tmpContainer, rhs)
-		r.JoinedFailures = tmpContainer
-	}
-	if rhs := m.LossFrames; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
-		copy(tmpContainer, rhs)
-		r.LossFrames = tmpContainer
-	}
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *RewindUndo) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -745,9 +697,6 @@ func (this *ThreadImage) EqualVT(that *ThreadImage) bool {
 	if this.CheckpointOffset != that.CheckpointOffset {
 		return false
 	}
-	if this.EffectOffset != that.EffectOffset {
-		return false
-	}
 	if !this.Redo.EqualVT(that.Redo) {
 		return false
 	}
@@ -842,9 +791,6 @@ func (this *ThreadImage) EqualVT(that *ThreadImage) bool {
 	if this.OpenClientCall != that.OpenClientCall {
 		return false
 	}
-	if this.ClientCallOffset != that.ClientCallOffset {
-		return false
-	}
 	if !this.UnconsumedHit.EqualVT(that.UnconsumedHit) {
 		return false
 	}
@@ -895,13 +841,7 @@ func (this *ThreadImage) EqualVT(that *ThreadImage) bool {
 			return false
 		}
 	}
-	if this.ShownOffset != that.ShownOffset {
-		return false
-	}
 	if p, q := this.WaitStartNs, that.WaitStartNs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
-		return false
-	}
-	if this.MinRewindOffset != that.MinRewindOffset {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -966,93 +906,11 @@ func (this *Redo) EqualVT(that *Redo) bool {
 	if this.MessageCount != that.MessageCount {
 		return false
 	}
-	if this.HasSleepSteps != that.HasSleepSteps {
-		return false
-	}
-	if !this.Undo.EqualVT(that.Undo) {
-		return false
-	}
-	if this.NumberOffset != that.NumberOffset {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Redo) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Redo)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *RewindUndo) EqualVT(that *RewindUndo) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if !this.History.EqualVT(that.History) {
-		return false
-	}
-	if !this.Redo.EqualVT(that.Redo) {
-		return false
-	}
-	if len(this.Printed) != len(that.Printed) {
-		return false
-	}
-	for i, vx := range this.Printed {
-		vy := that.Printed[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if this.EffectOffset != that.EffectOffset {
-		return false
-	}
-	if this.ShownOffset != that.ShownOffset {
-		return false
-	}
-	if this.ClientCallOffset != that.ClientCallOffset {
-		return false
-	}
-	if this.RewindOffset != that.RewindOffset {
-		return false
-	}
-	if this.ReturnedCount != that.ReturnedCount {
-		return false
-	}
-	if len(this.JoinedFailures) != len(that.JoinedFailures) {
-		return false
-	}
-	for i, vx := range this.JoinedFailures {
-		vy := that.JoinedFailures[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if this.RetriesLeft != that.RetriesLeft {
-		return false
-	}
-	if len(this.LossFrames) != len(that.LossFrames) {
-		return false
-	}
-	for i, vx := range this.LossFrames {
-		vy := that.LossFrames[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if this.ReadCommandHash != that.ReadCommandHash {
-		return false
-	}
-	if this.HasReachedLoss != that.HasReachedLoss {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *RewindUndo) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*RewindUndo)
 	if !ok {
 		return false
 	}

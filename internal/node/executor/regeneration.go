@@ -39,6 +39,11 @@ func (e *Executor) UseArtifacts(ctx context.Context, use ArtifactOperation, refs
 	return forEachInParallel(ctx, refs, func(ctx context.Context, ref *pb.ArtifactRef) error { return e.useArtifact(ctx, ref, use) })
 }
 
+// ForEachOutput calls use for the outputs of result concurrently, and returns the first error.
+func ForEachOutput(ctx context.Context, result *pb.CommandResult, use func(context.Context, *pb.CommandFile) error) error {
+	return forEachInParallel(ctx, result.Outputs, use)
+}
+
 // UseAvailableArtifacts is UseArtifacts, but returns the error of each artifact that stays lost in losses, and continues with the others.
 func (e *Executor) UseAvailableArtifacts(ctx context.Context, use ArtifactOperation, refs []*pb.ArtifactRef) (losses map[*pb.ArtifactRef]error, err error) {
 	var mutex sync.Mutex
@@ -167,5 +172,5 @@ func (e *Executor) repeatRequest(
 		}
 	}
 	err = fmt.Errorf("command %q exited with code %d and did not produce the same digest", request.GetCommand().Argv, result.ExitCode)
-	return nil, irreproducibleError{err, result.Outputs}
+	return nil, irreproducibleError{err}
 }

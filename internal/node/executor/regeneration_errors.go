@@ -16,31 +16,20 @@ import (
 const maxReasonSize = 8 << 10
 
 // irreproducibleError reports that no node can produce an artifact again.
-type irreproducibleError struct {
-	error
-	// outputs are those that the repeated command, if any, has produced.
-	outputs []*pb.CommandFile
-}
+type irreproducibleError struct{ error }
 
 // NewRegenerationStatus converts an error of RegenerateArtifact to the final answer of a regeneration.
 // Its code is codes.DataLoss if the artifact is lost, and codes.FailedPrecondition if the node was unable to try.
 func NewRegenerationStatus(err error) error {
-	code, result := codes.FailedPrecondition, &pb.CommandResult{}
-	if failure, isIrreproducible := errors.AsType[irreproducibleError](err); isIrreproducible || errors.Is(err, artifact.ErrLost) {
+	code := codes.FailedPrecondition
+	if _, isIrreproducible := errors.AsType[irreproducibleError](err); isIrreproducible || errors.Is(err, artifact.ErrLost) {
 		code = codes.DataLoss
-		for _, output := range failure.outputs {
-			result.Outputs = append(result.Outputs, &pb.CommandFile{Artifact: &pb.ArtifactRef{Digest: output.Artifact.Digest}})
-		}
 	}
 	reason := err.Error()
 	if len(reason) > maxReasonSize {
 		reason = strings.ToValidUTF8(reason[:maxReasonSize/2]+" ... "+reason[len(reason)-maxReasonSize/2:], "")
 	}
-	answer, err := status.New(code, "its regeneration failed: "+reason).WithDetails(result)
-	if err != nil {
-		return err
-	}
-	return answer.Err()
+	return status.Error(code, "its regeneration failed: "+reason)
 }
 
 // regenerationError reports that ref has no copy, and that its lineage record did not produce it again.
@@ -65,19 +54,4 @@ func (e *regenerationError) Unwrap() error {
 		return nil
 	}
 	return e.lostErr
-}
-
-// FindLostArtifact returns the artifact whose regeneration err reports as failed, or nil. repeatedOutputs has
-// the digests that its command has produced in that regeneration.
-func FindLostArtifact(err error) (lost *pb.ArtifactRef, repeatedOutputs []*pb.CommandFile) {
-	failure, found := errors.AsType[*regenerationError](err)
-	if !found {
-		return nil, nil
-	}
-	for _, detail := range failure.answer.Details() {
-		if result, isResult := detail.(*pb.CommandResult); isResult {
-			repeatedOutputs = result.Outputs
-		}
-	}
-	return failure.ref, repeatedOutputs
 }

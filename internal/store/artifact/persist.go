@@ -59,6 +59,13 @@ func (s *Service) persistReplicas(ctx context.Context, request *pb.PersistReques
 			})
 			continue
 		}
+		if replica.GetIsBackup() {
+			group.Go(func() error {
+				results[index] = s.acceptBackup(ctx, pins[index], replica)
+				return ctx.Err()
+			})
+			continue
+		}
 		if s.store.isDurable(pins[index]) {
 			continue
 		}

@@ -53,6 +53,7 @@ type Service struct {
 	fetches   fetchTable
 	staged    stagedFiles
 	repairer  *repairer
+	backups   backupTable
 	reads     *readServer
 	pool      NodePool
 	claims    sync.Map // claimKey -> *claim
@@ -106,6 +107,7 @@ func (s *Service) RunMaintenance(ctx context.Context) {
 	}
 	scrub := scrubber{store: s.store}
 	startTask(repairInterval, func() { s.repairer.repairReplicas(ctx) })
+	startTask(repairInterval, func() { s.repairBackups(ctx) })
 	startTask(scrubInterval, func() { scrub.scrubCopies(ctx) })
 	startTask(collectionInterval, func() { s.store.collectGarbage(s.remote.pool.IsPinExpired, false) })
 	evict := evictor{service: s}

@@ -136,7 +136,7 @@ type persistOutcome struct {
 	err      error
 }
 
-// syncReplicas returns once two failure domains hold each replica durably. It sends each node one
+// syncReplicas returns once two failure domains hold each replica, durably unless it is a backup. It sends each node one
 // request at a time for all its replicas, and hedges to further nodes. The references are valid.
 func (r *Remote) syncReplicas(ctx context.Context, replicas ...*pb.ArtifactReplica) error {
 	callContext, cancelCalls := context.WithCancel(context.WithoutCancel(ctx))
@@ -145,7 +145,7 @@ func (r *Remote) syncReplicas(ctx context.Context, replicas ...*pb.ArtifactRepli
 	tasks := make([]*syncTask, len(replicas))
 	for index, replica := range replicas {
 		tasks[index] = &syncTask{replica: replica, name: digest(replica.GetArtifact().GetDigest()), goal: 2}
-		if replica.GetArtifact().GetSize() <= eagerSize {
+		if replica.GetArtifact().GetSize() <= eagerSize && !replica.GetIsBackup() {
 			tasks[index].goal = replicaCount
 		}
 	}
@@ -159,8 +159,10 @@ func (r *Remote) syncReplicas(ctx context.Context, replicas ...*pb.ArtifactRepli
 	for hedgedGoal := replicaCount; ; {
 		view := r.getView()
 		if tasks = slices.DeleteFunc(tasks, func(t *syncTask) bool { return t.isSynced(view) }); len(tasks) == 0 {
-			linger = lingerDuration
-			syncDuration.Observe(time.Since(startTime).Seconds())
+			if !slices.ContainsFunc(replicas, (*pb.ArtifactReplica).GetIsBackup) {
+				linger = lingerDuration
+				syncDuration.Observe(time.Since(startTime).Seconds())
+			}
 			return nil
 		}
 		if err := r.startAttempts(callContext, view, tasks, outcomes); err != nil {
@@ -264,7 +266,7 @@ func (r *Remote) persistOnNode(ctx context.Context, target *member, request *pb.
 		hasFailed[failure.GetIndex()] = true
 	}
 	for index, replica := range replicas {
-		if r.local != nil && !hasFailed[index] {
+		if r.local != nil && !hasFailed[index] && !replica.GetIsBackup() {
 			r.local.store.recordConfirmation(replica, target)
 		}
 	}

@@ -7,7 +7,7 @@ import (
 
 // GetOperation returns the kind of request.
 func GetOperation(request *pb.Request) pb.Operation {
-	switch request.Kind.(type) {
+	switch request.GetKind().(type) {
 	case *pb.Request_Spawn:
 		return pb.Operation_OPERATION_SPAWN_THREAD
 	case *pb.Request_Join:
@@ -52,23 +52,9 @@ func GetOperation(request *pb.Request) pb.Operation {
 
 // applyCall executes the effect of a call, and appends it to the thread's history.
 func (s *state) applyCall(thread *pb.ThreadImage, call *pb.CallRecord) {
-	step := &pb.HistoryStep{Operation: call.Operation, Outcome: call.Outcome}
+	step := &pb.HistoryStep{Operation: call.Operation, Outcome: call.Outcome, Site: call.Site, TextHash: call.TextHash}
 	if call.Outcome.GetError() == "" {
 		s.applyEffect(thread, call, step)
-	}
-	if call.NextNumberOffset != 0 {
-		thread.Redo.NumberOffset = call.NextNumberOffset
-	}
-	if call.CommitsRewind {
-		s.commitRewind(thread)
-	} else if call.ReachesLoss && CanUndoRewind(thread) {
-		thread.Redo.Undo.HasReachedLoss = true
-	}
-	if call.NextRedoOffset != 0 {
-		s.advanceRedo(thread, call.NextRedoOffset)
-	} else if redo := thread.Redo; redo.GetHasSleepSteps() && isOrderedInRedo(call.Operation) && call.Outcome.GetError() == "" {
-		// Only optional steps remained before EffectOffset, and the thread has omitted them.
-		s.advanceRedo(thread, max(redo.Offset, redo.EffectOffset))
 	}
 	s.changes.outcome = GetOutcome(step)
 	s.appendStep(thread, step)
@@ -82,7 +68,7 @@ func (s *state) applyCall(thread *pb.ThreadImage, call *pb.CallRecord) {
 		s.setCheckpoint(thread, call)
 		s.countLog(thread.History, -1)
 		thread.Entry, thread.History, thread.HasContinued = call.Request.GetContinueAs(), nil, true
-		thread.CheckpointOffset, thread.EffectOffset, thread.ClientCallOffset, thread.ShownOffset, thread.MinRewindOffset = 0, 0, 0, 0, 0
+		thread.CheckpointOffset = 0
 	}
 }
 
@@ -100,19 +86,21 @@ func (s *state) applyEffect(thread *pb.ThreadImage, call *pb.CallRecord, step *p
 		s.sendMessage(thread, call.Request.GetSend())
 	case pb.Operation_OPERATION_RECEIVE_MESSAGE:
 		if call.TakesMessage {
-			step.Message = s.takeMessage(thread)
+			step.Message, step.Site = s.takeMessage(thread), 0
 		}
 	case pb.Operation_OPERATION_JOIN_THREAD:
-		if undo := thread.Redo.GetUndo(); call.CollectsFailure && undo != nil {
-			undo.JoinedFailures = append(undo.JoinedFailures, call.Request.GetJoin().Thread.Id)
-		} else if call.CollectsFailure {
+		if call.CollectsFailure {
 			s.collectFailure(ids.Thread(call.Request.GetJoin().Thread.Id))
 		}
 	case pb.Operation_OPERATION_PRINT:
-		step.TextHash = s.printLine(thread, call.Line)
+		// TextHash includes the site.
+		if step.Site = 0; !removePrintedHash(thread, call.TextHash) {
+			s.appendLine(thread, call.Line)
+			thread.LogSize += uint64(GetLineSize(call.Line))
+		}
 	case pb.Operation_OPERATION_RUN_COMMAND, pb.Operation_OPERATION_WRITE_ARTIFACT:
-		if step.TextHash = call.WarningHash; step.TextHash != 0 {
-			recordPrintedHash(thread, step.TextHash)
+		if call.TextHash != 0 {
+			removePrintedHash(thread, call.TextHash)
 		}
 		if call.Request != nil {
 			s.addLineage(listArtifacts(step), call.Request)
@@ -131,17 +119,6 @@ func (s *state) spawnThread(child *pb.ThreadImage, request *pb.SpawnRequest) {
 	s.getEvents().Spawned = []*pb.ThreadInfo{child.Info}
 }
 
-// printLine emits line, unless an earlier attempt of thread has printed its text. It returns the hash of the text.
-func (s *state) printLine(thread *pb.ThreadImage, line *pb.LogLine) uint64 {
-	hash := hashText(line.Text)
-	if recordPrintedHash(thread, hash) {
-		return hash
-	}
-	s.appendLine(thread, line)
-	thread.LogSize += uint64(GetLineSize(line))
-	return hash
-}
-
 func (s *state) appendLine(thread *pb.ThreadImage, line *pb.LogLine) {
 	s.lineCount++
 	line.Shard, line.Sequence, line.Thread, line.ThreadName = uint32(s.id), s.lineCount, thread.Info.Id, thread.Info.Name
@@ -152,8 +129,8 @@ func (s *state) appendLine(thread *pb.ThreadImage, line *pb.LogLine) {
 }
 
 // setCheckpoint moves the restart point of thread to its present step. The node has synced its artifacts.
-// thread.Printed stays, because a new attempt may save a checkpoint before it reaches the lines of an earlier one.
+// No earlier attempt has reached this checkpoint, so no later line repeats one of theirs.
 func (s *state) setCheckpoint(thread *pb.ThreadImage, call *pb.CallRecord) {
 	s.deleteLineage(call.SyncedDigests...)
-	thread.CheckpointOffset = GetHistorySize(thread)
+	thread.CheckpointOffset, thread.Printed = GetHistorySize(thread), nil
 }

@@ -9,7 +9,7 @@ import (
 
 // This file logs what a debugger does to a thread, so that a recovery or a handover neither loses nor repeats it.
 
-// RecordRestart notes that thread is to restart from its checkpoint. A rewind for a new attempt ends the request.
+// RecordRestart notes that thread is to restart from its checkpoint. BeginAttempt ends the request.
 func (s *Shard) RecordRestart(thread ids.Thread) Effects {
 	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Restart{Restart: true}})
 }
@@ -48,7 +48,6 @@ func GetPassedSiteCount(thread *pb.ThreadImage) uint64 {
 
 func (s *state) applyPass(thread *pb.ThreadImage, record *pb.PassRecord) {
 	pass := record.Pass
-	thread.ShownOffset = GetHistorySize(thread)
 	thread.Passes = append(slices.DeleteFunc(thread.Passes, func(other *pb.BreakpointPass) bool {
 		return other.SiteCount != pass.SiteCount || other.BreakpointId == pass.BreakpointId
 	}), pass)

@@ -12,7 +12,7 @@ import (
 
 func TestEntriesOfEndedThreadsLeaveMemory(t *testing.T) {
 	const threadCount = 100000
-	shard, _ := newShardWithHistory()
+	shard := newAttemptFixture(t).shard
 	shard.SetOpen(true)
 	for id := uint32(2); id < threadCount+2; id++ {
 		shard.RecordCall(ids.MainThread, &pb.CallRecord{

@@ -1,39 +1,27 @@
 package shard
 
 import (
+	"encoding/binary"
 	"hash/fnv"
 	"slices"
 
 	"allstop/internal/base/pb"
 )
 
-// A line or warning repeats one of an earlier attempt if it has the same text.
+// A line or warning repeats one of an earlier attempt if it has the same checkpoint, site and text, and the same
+// occurrence among those. ThreadImage.printed is the multiset of those that the present attempt has not repeated.
 
-func hashText(text []byte) uint64 {
+// HashLine returns the HistoryStep.text_hash of a line or warning.
+func HashLine(site uint64, text []byte) uint64 {
 	hasher := fnv.New64a()
+	hasher.Write(binary.LittleEndian.AppendUint64(nil, site))
 	hasher.Write(text)
 	return hasher.Sum64()
 }
 
-// HashWarning returns the CallRecord.warning_hash of text, which differs from the hash of a line with that text.
-// isRepeated is set if thread has shown the warning in steps that it now repeats.
-func HashWarning(thread *pb.ThreadImage, text []byte) (hash uint64, isRepeated bool) {
-	hash = ^hashText(text)
-	return hash, slices.Contains(thread.Printed, hash)
-}
-
-// IsLineRepeated reports whether an earlier run of thread has printed text, so that the log would not get it again.
-func IsLineRepeated(thread *pb.ThreadImage, text []byte) bool {
-	return slices.Contains(thread.Printed, hashText(text))
-}
-
-// recordPrintedHash notes that thread prints the line or warning with hash, and reports whether an earlier run has emitted it.
-func recordPrintedHash(thread *pb.ThreadImage, hash uint64) (isRepeated bool) {
-	if isRepeated = removePrintedHash(thread, hash); !isRepeated && CanUndoRewind(thread) {
-		// The text stays in the log after an undo.
-		thread.Redo.Undo.Printed = append(thread.Redo.Undo.Printed, hash)
-	}
-	return isRepeated
+// IsLineRepeated reports whether an earlier attempt of thread has emitted the line or warning with hash.
+func IsLineRepeated(thread *pb.ThreadImage, hash uint64) bool {
+	return slices.Contains(thread.Printed, hash)
 }
 
 // removePrintedHash removes one occurrence of hash from thread.Printed, and reports whether there was one.

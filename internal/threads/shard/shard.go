@@ -126,11 +126,6 @@ func (s *Shard) RecordCall(thread ids.Thread, call *pb.CallRecord) Effects {
 	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Call{Call: call}})
 }
 
-// RecordRedo completes a call that FindRedoStep found to repeat an earlier one.
-func (s *Shard) RecordRedo(thread ids.Thread, redo *pb.RedoRecord) Effects {
-	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Redo{Redo: redo}})
-}
-
 // RecordTrap notes that a hit of thread at siteCount has been reported. Until RecordConsumption, a recovery repeats hit, which may be nil.
 func (s *Shard) RecordTrap(thread ids.Thread, siteCount uint64, hit *pb.Hit) Effects {
 	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Trap{Trap: siteCount}, Hit: hit})
@@ -141,14 +136,9 @@ func (s *Shard) RecordWait(thread ids.Thread) Effects {
 	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Settle{Settle: true}})
 }
 
-// RecordWaitStart notes that thread has begun a sleep or a receive with a timeout at clockNs. Its next step or rewind ends that.
+// RecordWaitStart notes that thread has begun a sleep or a receive with a timeout at clockNs. Its next step or attempt ends that.
 func (s *Shard) RecordWaitStart(thread ids.Thread, clockNs int64) Effects {
 	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_WaitStartNs{WaitStartNs: clockNs}})
-}
-
-// RewindThread truncates the history of thread. rewind comes from PlanRewind, and belongs to the shard afterwards.
-func (s *Shard) RewindThread(thread ids.Thread, rewind *pb.RewindRecord) Effects {
-	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Rewind{Rewind: rewind}})
 }
 
 // EndThread ends result.Thread. recording has the fields that only the node knows, and belongs to the shard afterwards.
@@ -166,8 +156,7 @@ func (s *Shard) CanMove(thread *pb.ThreadImage) bool {
 // CanMoveAfterLogSave is CanMove, as it will be once the coordinator has saved the shard's log lines.
 // A saved line precedes all later ones, under any coordinator.
 func (s *Shard) CanMoveAfterLogSave(thread *pb.ThreadImage) bool {
-	return ids.Shard(thread.Info.Shard) == s.state.id && GetThreadID(thread) != ids.MainThread && len(thread.Channels) == 0 &&
-		thread.Redo.GetUndo().GetReturnedCount() == 0 // A move may split the mailbox.
+	return ids.Shard(thread.Info.Shard) == s.state.id && GetThreadID(thread) != ids.MainThread && len(thread.Channels) == 0
 }
 
 // MoveThread hands thread, which must have this shard's address, to another shard.

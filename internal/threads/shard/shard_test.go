@@ -46,22 +46,20 @@ func TestRestartedThreadMustRepeatItsSends(t *testing.T) {
 	shard.RecordCall(ids.MainThread, &pb.CallRecord{Operation: pb.Operation_OPERATION_SEND_MESSAGE, Request: newSend("first")})
 	thread := shard.state.threads[ids.MainThread]
 	owner.restartThread(thread)
-	findRedoStep := func(request *pb.Request) *pb.RedoRecord { return owner.simulation.findRedoStep(thread, request) }
+	matchCall := func(request *pb.Request) Match { return owner.simulation.matchCall(thread, request) }
 
 	for name, request := range map[string]*pb.Request{
 		"another value": newSend("second"),
-		"a receive":     {Kind: &pb.Request_Receive{Receive: &pb.ReceiveRequest{}}},
+		"a receive":     {Kind: &pb.Request_Receive{Receive: &pb.ReceiveRequest{TimeoutNs: -1}}},
 		"a checkpoint":  {Kind: &pb.Request_SaveCheckpoint{SaveCheckpoint: true}},
 	} {
-		redo := findRedoStep(request)
-		require.NotNil(t, redo, name)
-		require.False(t, IsRepetition(request, redo.Step), name)
+		require.Equal(t, Diverged, matchCall(request).Verdict, name)
 	}
-	require.Nil(t, findRedoStep(&pb.Request{Kind: &pb.Request_Command{Command: &pb.CommandRequest{}}}), "a command runs again")
+	require.Equal(t, Fresh, matchCall(&pb.Request{Kind: &pb.Request_Command{Command: &pb.CommandRequest{}}}).Verdict)
 
-	redo := findRedoStep(newSend("first"))
-	require.True(t, IsRepetition(newSend("first"), redo.Step))
-	shard.RecordRedo(ids.MainThread, redo)
+	match := matchCall(newSend("first"))
+	require.Equal(t, Repeat, match.Verdict)
+	shard.RecordRedo(ids.MainThread, match.Redo)
 	require.Nil(t, thread.Redo)
 	require.Equal(t, []uint64{0, 1}, shard.NewReport().Sent)
 }
@@ -126,7 +124,7 @@ func TestRestartKeepsSpilledMessagesOutOfMemoryAndInOrder(t *testing.T) {
 	receiveAll := func() {
 		for expected := range byte(messageCount) {
 			var outcome *pb.Outcome
-			if redo := w.findRedoStep(thread, receive); redo != nil {
+			if redo := w.matchCall(thread, receive).Redo; redo != nil {
 				outcome = shard.RecordRedo(ids.MainThread, redo).Outcome
 			} else {
 				outcome = shard.RecordCall(ids.MainThread, &pb.CallRecord{Operation: GetOperation(receive), TakesMessage: true}).Outcome
@@ -149,7 +147,7 @@ func TestRestartKeepsSpilledMessagesOutOfMemoryAndInOrder(t *testing.T) {
 		owner.restartThread(thread)
 		require.Less(t, len(shard.EncodeImage()), spillSize+2*messageSize)
 		require.EqualValues(t, messageCount, thread.Redo.MessageCount+uint64(len(thread.Mailbox)))
-		require.Nil(t, w.findRedoStep(thread, &pb.Request{}), "the thread need not receive them before it ends")
+		require.Equal(t, Fresh, w.matchCall(thread, nil).Verdict, "the thread need not receive them before it ends")
 		receiveAll()
 		require.Nil(t, thread.Redo)
 	}

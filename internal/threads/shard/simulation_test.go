@@ -142,10 +142,9 @@ func (i *instance) moveThread(thread *pb.ThreadImage) {
 }
 
 func (i *instance) restartThread(thread *pb.ThreadImage) {
-	rewind := &pb.RewindRecord{Offset: thread.CheckpointOffset, NewAttempt: true}
-	err := PlanRewind(thread, rewind, i.simulation)
+	attempt, err := PlanAttempt(thread, i.simulation)
 	assertf(err == nil, "plan the restart of thread %d: %v", thread.Info.Id, err)
-	i.applyEffects(i.shard.RewindThread(GetThreadID(thread), rewind))
+	i.applyEffects(i.shard.BeginAttempt(GetThreadID(thread), attempt))
 }
 
 // forwardPacket delivers, duplicates or loses any packet.

@@ -77,13 +77,19 @@ func (w *simulation) applySteps(v *variables, log *pb.TieredLog, offset uint64) 
 	assertf(err == nil, "read steps: %v", err)
 }
 
-func (w *simulation) findRedoStep(thread *pb.ThreadImage, request *pb.Request) *pb.RedoRecord {
-	if thread.Redo == nil {
-		return nil
+// getSite returns the site of request. The model's program has one for each builtin.
+func getSite(request *pb.Request) uint64 {
+	if NeedsSite(request) {
+		return 1 << 32
 	}
-	redo, err := FindRedoStep(thread, GetOperation(request), request.GetReceive().GetTimeoutNs() < 0, NewRedoReader(thread.Redo, w))
+	return 0
+}
+
+func (w *simulation) matchCall(thread *pb.ThreadImage, request *pb.Request) Match {
+	matcher := NewMatcher(thread, w)
+	match, err := matcher.MatchCall(Call{Request: request, Site: getSite(request)})
 	assertf(err == nil, "read the redo steps of thread %d: %v", thread.Info.Id, err)
-	return redo
+	return match
 }
 
 func (v *variables) applyStep(step *pb.HistoryStep) {
@@ -142,16 +148,16 @@ func (i *instance) runThread(thread *pb.ThreadImage) {
 	// A fenced owner mixes its own history with its successor's, but the result is never released.
 	assertf(v.orderError == nil || !i.isOwner(), "thread %d %v", id, v.orderError)
 	if thread.Cancelled || v.callCount >= callsPerThread {
-		assertf(thread.Cancelled || w.findRedoStep(thread, &pb.Request{}) == nil, "thread %d ends with redo steps", id)
+		assertf(thread.Cancelled || w.matchCall(thread, nil).Verdict == Fresh, "thread %d ends with redo steps", id)
 		i.endThread(thread)
 		return
 	}
 	request := w.chooseRequest(thread, v)
-	call := &pb.CallRecord{Operation: GetOperation(request), Request: request}
-	if redo := w.findRedoStep(thread, request); redo != nil {
-		assertf(IsRepetition(request, redo.Step), "thread %d diverged: it called %v, expected %v", id, call.Operation, redo.Step.Operation)
+	call := &pb.CallRecord{Operation: GetOperation(request), Request: request, Site: getSite(request)}
+	if match := w.matchCall(thread, request); match.Redo != nil {
+		assertf(match.Verdict == Repeat, "thread %d diverged: it called %v, expected %v", id, call.Operation, match.Redo.Step.Operation)
 		w.coverage["redo steps"]++
-		i.applyEffects(i.shard.RecordRedo(ids.Thread(id), redo))
+		i.applyEffects(i.shard.RecordRedo(ids.Thread(id), match.Redo))
 		return
 	}
 	switch kind := request.Kind.(type) {
@@ -182,6 +188,7 @@ func (i *instance) runThread(thread *pb.ThreadImage) {
 	case *pb.Request_Print:
 		// ClockNs carries the line's offset in its thread's log, by which the checks find gaps and reordering.
 		call.Line = &pb.LogLine{Text: kind.Print, ClockNs: int64(thread.LogSize)}
+		call.TextHash = HashLine(call.Site, kind.Print)
 	}
 	i.applyEffects(i.shard.RecordCall(ids.Thread(id), call))
 }

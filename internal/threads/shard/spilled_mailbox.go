@@ -9,7 +9,7 @@ import (
 	"allstop/internal/threads/tieredlog"
 )
 
-// SpilledMailbox is the start of a mailbox that PlanRewind has left in the redo steps of a thread.
+// SpilledMailbox is the start of a mailbox that PlanAttempt has left in the redo steps of a thread.
 // It is immutable, so it can be read while the shard changes.
 type SpilledMailbox struct {
 	// Steps has the messages, from offset on.

@@ -116,10 +116,8 @@ func (s *state) applyRecord(record *pb.Record) {
 	case *pb.Record_End:
 		s.archiveThread(thread, kind.End, record.Recording)
 		s.endThread(thread, kind.End)
-	case *pb.Record_Rewind:
-		s.rewindThread(thread, kind.Rewind)
-	case *pb.Record_UndoRewind:
-		s.undoRewind(thread)
+	case *pb.Record_Attempt:
+		s.beginAttempt(thread, kind.Attempt)
 	case *pb.Record_Watch:
 		s.watched[ids.Thread(kind.Watch.Id)], s.unansweredWatches[ids.Thread(kind.Watch.Id)] = true, true
 		s.enqueueEnvelope(ids.Shard(kind.Watch.Shard), &pb.Envelope{Thread: kind.Watch.Id, Kind: &pb.Envelope_Watch{Watch: uint32(s.id)}})
@@ -137,7 +135,6 @@ func (s *state) applyRecord(record *pb.Record) {
 		thread.WaitStartNs = &kind.WaitStartNs
 	case *pb.Record_Trap:
 		thread.TrapSiteCount, thread.UnconsumedHit, thread.HasHitSinceCommand = kind.Trap, record.Hit, true
-		thread.ShownOffset = GetHistorySize(thread)
 	case *pb.Record_Consume:
 		thread.UnconsumedHit = nil
 	case *pb.Record_Pass:
@@ -161,7 +158,6 @@ func (s *state) startThread(thread *pb.ThreadImage) {
 }
 
 func (s *state) endThread(thread *pb.ThreadImage, result *pb.ThreadResult) {
-	s.commitRewind(thread)
 	id := GetThreadID(thread)
 	delete(s.threads, id)
 	s.countThreadLogs(thread, -1)

@@ -51,13 +51,13 @@ var All = []Defect{
 		Replacement: "_ = c.id.checkMatch(actual)",
 	},
 	{
-		Promise: "P5", Name: "restart-repeats-sends", Path: "internal/threads/shard/rewind.go",
-		Original:    "thread.Redo = rewind.Redo",
+		Promise: "P5", Name: "restart-repeats-sends", Path: "internal/threads/shard/restart.go",
+		Original:    "thread.Redo = attempt.Redo",
 		Replacement: "thread.Redo = nil",
 	},
 	{
-		Promise: "P5", Name: "restart-repeats-log-lines", Path: "internal/threads/shard/rewind.go",
-		Original:    "thread.Printed = append(thread.Printed, rewind.Printed...)",
+		Promise: "P5", Name: "restart-repeats-log-lines", Path: "internal/threads/shard/restart.go",
+		Original:    "thread.Printed = slices.Concat(attempt.Printed, thread.Printed)",
 		Replacement: "",
 	},
 }
