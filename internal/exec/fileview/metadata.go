@@ -32,6 +32,9 @@ func (s *Session) checkMetadataUse(e *entry, effect intercept.Effect) error {
 	if effect&intercept.SetsMetadata != 0 && e.fact.GetKind() == pb.FileKind_FILE_KIND_DIRECTORY {
 		return fmt.Errorf("it sets the time or an extended attribute of the directory %q", e.path)
 	}
+	if effect&intercept.SetsOwner != 0 && e.fact != nil && !e.isRelinked {
+		return fmt.Errorf("it sets the owner or group of %q", e.path)
+	}
 	if err := s.userFiles.checkAttributes(e.fact); err != nil {
 		return err
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // lastKnownCall is the newest system call that callTable accounts for. Calls
-// with higher numbers fail with ENOSYS, as under Linux 6.10.
+// with higher numbers fail with ENOSYS, as under Linux 6.10, and those of a test are reported.
 const lastKnownCall = unix.SYS_MSEAL
 
 // multiplexedSocketCall is the key of socketcall in callTable. No native call has this number.
@@ -110,7 +110,12 @@ const (
 	executesFile       = Reads | Executes
 )
 
-var listedDescriptor = pathArgument{directoryIndex: 0, pathIndex: noArgument, effect: Lists}
+// newDescriptor describes a first argument that is an open descriptor.
+func newDescriptor(effect Effect) pathArgument {
+	return pathArgument{directoryIndex: 0, pathIndex: noArgument, effect: effect}
+}
+
+var listedDescriptor = newDescriptor(Lists)
 
 // callTable maps the number of each intercepted call to its description.
 var callTable = func() map[uint32]callDescription {
@@ -134,8 +139,11 @@ var callTable = func() map[uint32]callDescription {
 		unix.SYS_TRUNCATE:          describePaths(newPath(0, modifiesAttributes|FollowsLink)),
 		unix.SYS_FCHMODAT:          describePaths(newPathAt(0, modifiesAttributes|FollowsLink)),
 		unix.SYS_FCHMODAT2:         describePaths(newPathAt(0, modifiesAttributes).addFlags(3, applyNoFollowFlag)),
-		unix.SYS_FCHOWNAT:          {kindOwner, []pathArgument{newPathAt(0, modifiesAttributes).addFlags(4, applyNoFollowFlag)}},
-		unix.SYS_FCHOWN:            {kind: kindOwner},
+		unix.SYS_FCHOWNAT:          {kindOwner, []pathArgument{newPathAt(0, modifiesAttributes|SetsOwner).addFlags(4, applyNoFollowFlag)}},
+		unix.SYS_FCHOWN:            {kindOwner, []pathArgument{newDescriptor(modifiesAttributes | SetsOwner)}},
+		unix.SYS_FCHMOD:            describePaths(newDescriptor(modifiesAttributes)),
+		unix.SYS_FSETXATTR:         describePaths(newDescriptor(modifiesAttributes | SetsMetadata)),
+		unix.SYS_FREMOVEXATTR:      describePaths(newDescriptor(modifiesAttributes | SetsMetadata)),
 		unix.SYS_SHMGET:            {kind: kindSharedObject},
 		unix.SYS_SEMGET:            {kind: kindSharedObject},
 		unix.SYS_MSGGET:            {kind: kindSharedObject},

@@ -26,8 +26,8 @@ var legacyCalls = map[uint32]callDescription{
 	unix.SYS_RMDIR:     describePaths(newPath(0, removesName)),
 	unix.SYS_RENAME:    describePaths(newPath(0, movesName), newPath(1, removesName)),
 	unix.SYS_CHMOD:     describePaths(newPath(0, modifiesAttributes|FollowsLink)),
-	unix.SYS_CHOWN:     {kindOwner, []pathArgument{newPath(0, modifiesAttributes|FollowsLink)}},
-	unix.SYS_LCHOWN:    {kindOwner, []pathArgument{newPath(0, modifiesAttributes)}},
+	unix.SYS_CHOWN:     {kindOwner, []pathArgument{newPath(0, modifiesAttributes|SetsOwner|FollowsLink)}},
+	unix.SYS_LCHOWN:    {kindOwner, []pathArgument{newPath(0, modifiesAttributes|SetsOwner)}},
 	unix.SYS_UTIME:     describePaths(newPath(0, modifiesAttributes|SetsMetadata|FollowsLink)),
 	unix.SYS_UTIMES:    describePaths(newPath(0, modifiesAttributes|SetsMetadata|FollowsLink)),
 	unix.SYS_FUTIMESAT: describePaths(newPathAt(0, modifiesAttributes|SetsMetadata|FollowsLink)),
@@ -51,5 +51,38 @@ var compatCalls = map[uint32]uint32{
 	361: unix.SYS_BIND, 362: unix.SYS_CONNECT, 383: unix.SYS_STATX, 412: unix.SYS_UTIMENSAT, 425: unix.SYS_IO_URING_SETUP,
 	428: unix.SYS_OPEN_TREE, 429: unix.SYS_MOVE_MOUNT, 437: unix.SYS_OPENAT2, 439: unix.SYS_FACCESSAT2, 452: unix.SYS_FCHMODAT2,
 	207: unix.SYS_FCHOWN, 277: unix.SYS_MQ_OPEN, 393: unix.SYS_SEMGET, 395: unix.SYS_SHMGET, 399: unix.SYS_MSGGET,
+	94: unix.SYS_FCHMOD, 95: unix.SYS_FCHOWN, 228: unix.SYS_FSETXATTR, 237: unix.SYS_FREMOVEXATTR,
 	compatSocketCall: multiplexedSocketCall,
 }
+
+// legacyPrivilegedCalls and legacyDeviceCalls are the calls of testChecks that arm64 lacks.
+var (
+	legacyPrivilegedCalls = []uint32{unix.SYS_IOPL, unix.SYS_IOPERM}
+	legacyDeviceCalls     = []uint32{unix.SYS_MKNOD}
+)
+
+// compatTestCalls is compatCalls for testChecks.
+var compatTestCalls = func() map[uint32]uint32 {
+	calls := map[uint32]uint32{
+		213: unix.SYS_SETUID, 215: unix.SYS_SETFSUID, 203: unix.SYS_SETREUID, 208: unix.SYS_SETRESUID,
+		214: unix.SYS_SETGID, 216: unix.SYS_SETFSGID, 204: unix.SYS_SETREGID, 210: unix.SYS_SETRESGID,
+		120: unix.SYS_CLONE, 435: unix.SYS_CLONE3, 310: unix.SYS_UNSHARE, 340: unix.SYS_PRLIMIT64, 54: unix.SYS_IOCTL,
+	}
+	// The calls with one check share a native call. Those with 16-bit ids, and setrlimit with its 32-bit limits, count as privileged.
+	for native, numbers := range map[uint32][]uint32{
+		unix.SYS_KILL:        {37, 132, 147, 178, 238, 270, 335, 347, 348, 424},
+		unix.SYS_GETGROUPS:   {80, 81, 205, 206},
+		unix.SYS_SHMCTL:      {117, 278, 394, 396, 397, 400, 401, 402, 420},
+		unix.SYS_KEYCTL:      {286, 287, 288},
+		unix.SYS_SETPRIORITY: {34, 97, 154, 156, 289, 351},
+		unix.SYS_CAPSET: {
+			22, 23, 25, 46, 51, 52, 70, 71, 74, 75, 79, 87, 88, 101, 103, 110, 111, 115, 121, 124, 128, 129, 131, 138, 139, 152, 164, 170, 185,
+			264, 283, 336, 338, 342, 343, 346, 350, 357, 374, 404, 405, 430, 433, 442, 443, 457, 458,
+		},
+	} {
+		for _, number := range numbers {
+			calls[number] = native
+		}
+	}
+	return calls
+}()

@@ -9,6 +9,7 @@ const (
 )
 
 var (
-	legacyCalls map[uint32]callDescription
-	compatCalls map[uint32]uint32
+	legacyCalls                              map[uint32]callDescription
+	compatCalls, compatTestCalls             map[uint32]uint32
+	legacyPrivilegedCalls, legacyDeviceCalls []uint32
 )

@@ -4,7 +4,6 @@ package intercept
 
 import (
 	"errors"
-	"iter"
 	"maps"
 	"os"
 	"slices"
@@ -48,10 +47,10 @@ var (
 	refuseCall = returnAction(unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS))
 )
 
-// selectFirstArguments returns instructions that end with report if the call's
-// first argument is among values, and otherwise allow the call.
-func selectFirstArguments(report unix.SockFilter, values ...uint32) []unix.SockFilter {
-	block := []unix.SockFilter{loadWord(firstArgumentOffset)}
+// selectArguments returns instructions that end with report if the call's
+// argument at index is among values, and otherwise allow the call.
+func selectArguments(index uint32, report unix.SockFilter, values ...uint32) []unix.SockFilter {
+	block := []unix.SockFilter{loadWord(firstArgumentOffset + 8*index)}
 	for _, value := range values {
 		block = append(block, guardBlock(unix.BPF_JEQ, value, report)...)
 	}
@@ -64,57 +63,83 @@ func filterCall(number uint32, report unix.SockFilter) []unix.SockFilter {
 	case kindRefused:
 		return []unix.SockFilter{refuseCall}
 	case kindMultiplexedSocket:
-		return selectFirstArguments(report, slices.Sorted(maps.Keys(multiplexedSocketCalls))...)
+		return selectArguments(0, report, slices.Sorted(maps.Keys(multiplexedSocketCalls))...)
 	case kindTrace:
-		return selectFirstArguments(report, unix.PTRACE_TRACEME, unix.PTRACE_ATTACH, unix.PTRACE_SEIZE)
+		return selectArguments(0, report, unix.PTRACE_TRACEME, unix.PTRACE_ATTACH, unix.PTRACE_SEIZE)
 	default:
 		return append(filterMarkedCall(number), report)
 	}
 }
 
-// buildFilter returns a filter whose result is action for the calls that a Server handles:
-// all of callTable if reportsPaths is set, and otherwise only ptrace.
-func buildFilter(action uint32, reportsPaths bool) []unix.SockFilter {
+// filterScope is the set of calls that a filter reports. Each includes the previous one.
+type filterScope int
+
+const (
+	// scopeTrace has only ptrace, scopePaths all of callTable, and scopeTest also testChecks and all unknown calls.
+	scopeTrace filterScope = iota
+	scopePaths
+	scopeTest
+)
+
+// buildFilter returns a filter whose result is action for the calls of scope.
+func buildFilter(action uint32, scope filterScope) []unix.SockFilter {
 	report := returnAction(action)
-	filterArchitecture := func(architecture uint32, numbers iter.Seq[uint32]) []unix.SockFilter {
-		block := []unix.SockFilter{loadWord(numberOffset)}
-		if reportsPaths {
-			block = append(block, guardBlock(unix.BPF_JGT, lastKnownCall, refuseCall)...)
-		}
-		for _, number := range slices.Sorted(numbers) {
-			if native, _ := translateCall(architecture, number); reportsPaths || native == unix.SYS_PTRACE {
+	filterArchitecture := func(architecture uint32) []unix.SockFilter {
+		unknownResult := [...]unix.SockFilter{scopeTrace: allowCall, scopePaths: refuseCall, scopeTest: report}[scope]
+		block := append([]unix.SockFilter{loadWord(numberOffset)}, guardBlock(unix.BPF_JGT, lastKnownCall, unknownResult)...)
+		for number := range uint32(lastKnownCall + 1) {
+			native, isKnown := translateCall(architecture, number)
+			switch _, isInTable := callTable[native]; {
+			case !isKnown:
+			case scope == scopeTest && testChecks[native] != nil:
+				block = append(block, guardBlock(unix.BPF_JEQ, number, filterTestCall(native, report)...)...)
+			case scope != scopeTrace && isInTable, native == unix.SYS_PTRACE:
 				block = append(block, guardBlock(unix.BPF_JEQ, number, filterCall(native, report)...)...)
 			}
 		}
 		return guardArchitecture(architecture, append(block, allowCall))
 	}
-	filter := slices.Concat(filterArchitecture(nativeArchitecture, maps.Keys(callTable)), filterArchitecture(compatArchitecture, maps.Keys(compatCalls)))
-	if reportsPaths {
-		return append(filter, report)
+	filter := slices.Concat(filterArchitecture(nativeArchitecture), filterArchitecture(compatArchitecture))
+	if scope == scopeTrace {
+		return append(filter, allowCall)
 	}
-	return append(filter, allowCall)
+	return append(filter, report)
 }
 
-// translateCall returns the key of a call in callTable, and whether it has one.
+// translateCall returns the key of a call in callTable or testChecks, and whether it has one.
 func translateCall(architecture, number uint32) (native uint32, isKnown bool) {
 	if architecture == compatArchitecture {
-		native, isKnown = compatCalls[number]
+		if native, isKnown = compatCalls[number]; !isKnown {
+			native, isKnown = compatTestCalls[number]
+		}
 		return native, isKnown
 	}
 	_, isKnown = callTable[number]
-	return number, isKnown && architecture == nativeArchitecture
+	return number, (isKnown || testChecks[number] != nil) && architecture == nativeArchitecture && number <= lastKnownCall
 }
 
-var getListenerFilter = sync.OnceValue(func() []unix.SockFilter { return buildFilter(unix.SECCOMP_RET_USER_NOTIF, true) })
+var (
+	getListenerFilter     = sync.OnceValue(func() []unix.SockFilter { return buildFilter(unix.SECCOMP_RET_USER_NOTIF, scopePaths) })
+	getTestListenerFilter = sync.OnceValue(func() []unix.SockFilter { return buildFilter(unix.SECCOMP_RET_USER_NOTIF, scopeTest) })
+)
 
 // InstallFilter intercepts the system calls of the calling thread, which must have no_new_privs set, and of its
 // future children. The calls block until another process passes listener to Server.ServeListener. The kernel
 // allows only one listener for a thread. If the thread already has one, listener is nil, and a tracer with
 // PTRACE_O_TRACESECCOMP must handle the calls with Server.PrepareStoppedCall.
 func InstallFilter() (listener *os.File, err error) {
-	listener, err = installListener(getListenerFilter())
+	return installFilterOfScope(getListenerFilter(), scopePaths)
+}
+
+// InstallTestFilter is InstallFilter for a Server with Config.Test.
+func InstallTestFilter() (listener *os.File, err error) {
+	return installFilterOfScope(getTestListenerFilter(), scopeTest)
+}
+
+func installFilterOfScope(listenerFilter []unix.SockFilter, scope filterScope) (listener *os.File, err error) {
+	listener, err = installListener(listenerFilter)
 	if errors.Is(err, unix.EBUSY) {
-		_, err = installFilter(buildFilter(unix.SECCOMP_RET_TRACE, true), 0)
+		_, err = installFilter(buildFilter(unix.SECCOMP_RET_TRACE, scope), 0)
 	}
 	return listener, err
 }
@@ -122,7 +147,7 @@ func InstallFilter() (listener *os.File, err error) {
 // InstallTraceFilter intercepts only the ptrace calls that attach a tracer.
 // Unlike InstallFilter, it fails if it cannot get a listener.
 func InstallTraceFilter() (listener *os.File, err error) {
-	return installListener(buildFilter(unix.SECCOMP_RET_USER_NOTIF, false))
+	return installListener(buildFilter(unix.SECCOMP_RET_USER_NOTIF, scopeTrace))
 }
 
 func installListener(instructions []unix.SockFilter) (*os.File, error) {

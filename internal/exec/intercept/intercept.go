@@ -19,6 +19,18 @@ type Config struct {
 	// ReleaseThread must detach the agent from a thread that the command is about to trace. That thread is callerTID
 	// if innerTID is 0, and otherwise the thread with innerTID in the command's PID namespace.
 	ReleaseThread func(callerTID, innerTID int) error
+	// Test must be set if the filter is that of InstallTestFilter.
+	Test *TestSandbox
+	// LauncherTID is the thread that has installed that filter. Its calls are not those of the test.
+	LauncherTID int
+}
+
+// TestSandbox is what a test has on a node besides its files and variables.
+type TestSandbox struct {
+	// UserID and GroupID are the ids that the test has, and that it finds as the owner of every file.
+	UserID, GroupID uint32
+	// HasPrivateNetwork gives the test a network namespace with only a loopback. Otherwise it has the network of the node.
+	HasPrivateNetwork bool
 }
 
 // Effect is a set of things that a system call may do with its path, in addition to examining it.
@@ -47,6 +59,8 @@ const (
 	SetsMetadata
 	// AddsHardLink is set for both paths of a call of link.
 	AddsHardLink
+	// SetsOwner is set in addition to Writes if the call sets the owner or the group.
+	SetsOwner
 )
 
 // Handler receives the calls of one process tree, one at a time. If a method returns an error, the system call fails with EIO.
@@ -55,7 +69,7 @@ type Handler interface {
 	HandlePath(tid int, path string, effect Effect) error
 	// HandleNetwork reports the creation of a socket that can reach another process without a path that HandlePath receives.
 	HandleNetwork() error
-	// HandleMachineState reports a call, which cause describes, that depends on the accounts or the IPC objects of one machine.
+	// HandleMachineState reports a call, which cause describes, that depends on the accounts, IPC objects or other state of one machine.
 	HandleMachineState(cause error) error
 	// HandleUnobservable reports that paths may go unreported from now on, for the given cause.
 	HandleUnobservable(cause error) error

@@ -27,7 +27,8 @@ func (r *memoryReader) readMemory(tid int, address uint64, size int) ([]byte, er
 // readName returns the path argument of c as the caller has passed it. It fails
 // with EFAULT for a path that the kernel will refuse too.
 func (r *memoryReader) readName(c *call, argument pathArgument) (string, error) {
-	if argument.pathIndex == noArgument {
+	// With a null path, utimensat and futimesat apply to their descriptor.
+	if argument.pathIndex == noArgument || argument.directoryIndex != noArgument && c.arguments[argument.pathIndex] == 0 {
 		return "", nil
 	}
 	const typicalPathSize = 256

@@ -17,17 +17,17 @@ import (
 // call is one intercepted system call, in the terms of the native architecture.
 type call struct {
 	tid int
-	// number is a key of callTable if isKnown is set.
-	number  uint32
-	isKnown bool
+	// number is a key of callTable or testChecks if isKnown is set. isCompat is set for a 32-bit call.
+	number            uint32
+	isKnown, isCompat bool
 	// returnAddress is the address after the system call instruction.
 	returnAddress uint64
 	arguments     [6]uint64
 }
 
 func newCall(tid int, architecture, number uint32, returnAddress uint64, arguments [6]uint64) call {
-	c := call{tid: tid, returnAddress: returnAddress, arguments: arguments}
-	if c.number, c.isKnown = translateCall(architecture, number); architecture == compatArchitecture {
+	c := call{tid: tid, returnAddress: returnAddress, arguments: arguments, isCompat: architecture == compatArchitecture}
+	if c.number, c.isKnown = translateCall(architecture, number); c.isCompat {
 		for index := range c.arguments {
 			c.arguments[index] &= math.MaxUint32
 		}
@@ -46,11 +46,15 @@ type Server struct {
 	commonWorkingDirectory string
 	memory                 memoryReader
 	memos                  lookupMemos
+	// hasExecuted is set from the first execve on. The calls before it complete the sandbox.
+	hasExecuted bool
+	// ownPorts caches isOwnPort.
+	ownPorts map[uint16]bool
 }
 
 // NewServer returns a Server that holds no resource before it is used.
 func NewServer(config Config) *Server {
-	return &Server{config: config, commonWorkingDirectory: config.WorkingDirectory}
+	return &Server{config: config, commonWorkingDirectory: config.WorkingDirectory, ownPorts: map[uint16]bool{}}
 }
 
 // Close must follow the end of the process tree. It does not wait for a report in progress.
@@ -67,13 +71,22 @@ func (s *Server) reportCall(c call) error {
 	defer s.mutex.Unlock()
 	handler := s.config.Handler
 	if !c.isKnown {
-		return handler.HandleUnobservable(errors.New("it ran a program of another architecture"))
+		return handler.HandleUnobservable(errors.New("it ran a program of another architecture, or made an unknown system call"))
 	}
 	if c.number == multiplexedSocketCall {
 		c = s.memory.unpackSocketCall(c)
 	}
+	if check := testChecks[c.number]; check != nil && s.config.Test != nil && s.hasExecuted && c.tid != s.config.LauncherTID {
+		if err := check(s, &c); err != nil {
+			return err
+		}
+	}
+	s.hasExecuted = s.hasExecuted || c.number == unix.SYS_EXECVE
 	switch description := callTable[c.number]; description.kind {
 	case kindSocket:
+		if s.config.Test != nil {
+			return s.checkSocket(&c)
+		}
 		// A datagram needs no connect, which would report its receiver.
 		kind := c.arguments[1] &^ (unix.SOCK_CLOEXEC | unix.SOCK_NONBLOCK)
 		if int32(c.arguments[0]) != unix.AF_UNIX || kind != unix.SOCK_STREAM && kind != unix.SOCK_SEQPACKET {
@@ -81,11 +94,12 @@ func (s *Server) reportCall(c call) error {
 		}
 		return nil
 	case kindSocketAddress:
-		return s.reportSocketAddress(&c)
+		defer s.blockingCalls.recordCall(&c, "", "")
+		return s.reportSocketAddress(&c, c.arguments[1], c.arguments[2])
 	case kindTrace:
 		return s.reportTraceCall(&c)
 	case kindOwner:
-		if c.number != unix.SYS_FCHOWN || c.changesOwner() {
+		if s.config.Test != nil && !s.keepsOwnIDs(&c, description) || s.config.Test == nil && (c.number != unix.SYS_FCHOWN || c.changesOwner()) {
 			if err := handler.HandleMachineState(errors.New("it sets the owner or group of a file")); err != nil {
 				return err
 			}
@@ -186,18 +200,25 @@ func (s *Server) getAbsolutePath(tid int, directory int32, name string) (string,
 	return parent + "/" + name, err
 }
 
-func (s *Server) reportSocketAddress(c *call) error {
-	const familySize = 2
-	var path string
-	address, err := s.memory.readMemory(c.tid, c.arguments[1], int(min(uint32(c.arguments[2]), unix.SizeofSockaddrUnix)))
-	if len(address) > familySize && binary.NativeEndian.Uint16(address) == unix.AF_UNIX {
-		if name, _, _ := bytes.Cut(address[familySize:], []byte{0}); len(name) > 0 {
-			path, err = s.getAbsolutePath(c.tid, unix.AT_FDCWD, string(name))
-		} else if err := s.config.Handler.HandleNetwork(); err != nil {
-			// An abstract address belongs to the node's network.
-			return err
-		}
+// familySize is the size of the first field of a struct sockaddr.
+const familySize = 2
+
+// reportSocketAddress reports the struct sockaddr that c passes at pointer.
+func (s *Server) reportSocketAddress(c *call, pointer, size uint64) error {
+	address, err := s.memory.readMemory(c.tid, pointer, int(min(uint32(size), unix.SizeofSockaddrUnix)))
+	if len(address) <= familySize {
+		return s.reportPath(c.tid, "", err, 0)
 	}
-	defer s.blockingCalls.recordCall(c, "", "")
-	return s.reportPath(c.tid, path, err, FollowsLink|Writes)
+	isUnix := binary.NativeEndian.Uint16(address) == unix.AF_UNIX
+	switch name, _, _ := bytes.Cut(address[familySize:], []byte{0}); {
+	case isUnix && len(name) > 0:
+		path, err := s.getAbsolutePath(c.tid, unix.AT_FDCWD, string(name))
+		return s.reportPath(c.tid, path, err, FollowsLink|Writes)
+	case s.config.Test != nil && s.config.Test.HasPrivateNetwork:
+		return s.checkAddress(c, address)
+	case isUnix:
+		// An abstract address belongs to the node's network.
+		return s.config.Handler.HandleNetwork()
+	}
+	return nil
 }

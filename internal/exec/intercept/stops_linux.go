@@ -37,7 +37,8 @@ func (s *Server) isInterruptible(c call) bool {
 	if c.isKnown && c.number == multiplexedSocketCall {
 		c = memory.unpackSocketCall(c)
 	}
-	if !c.isKnown {
+	// The filter has not reported these calls.
+	if _, isInTable := callTable[c.number]; !c.isKnown || !isInTable && s.config.Test == nil || c.number == unix.SYS_IOCTL || c.number == unix.SYS_SENDTO && c.arguments[4] == 0 {
 		return true
 	}
 	lastCall := s.blockingCalls.getLastCall(c.tid)
