@@ -15,7 +15,7 @@ var idTypes = map[string]string{
 	"Build": "ids.Build", "Builds": "ids.Build", "LastBuild": "ids.Build", "BuildRecord.Id": "ids.Build",
 	"UnendedBuilds": "ids.Build", "RetainedBuilds": "ids.Build", "ExpiredBuilds": "ids.Build", "LastCommonBuild": "ids.Build",
 	"Term": "ids.Term", "PreviousTerm": "ids.Term",
-	"Epoch": "ids.Epoch", "EpochLimit": "ids.Epoch", "ResumedEpoch": "ids.Epoch", "DebugEvent.Running": "ids.Epoch",
+	"Epoch": "ids.Epoch", "EpochLimit": "ids.Epoch", "ResumedEpoch": "ids.Epoch", "EndedEpoch": "ids.Epoch", "DebugEvent.Running": "ids.Epoch",
 	"Node": "ids.Node", "NodeName": "ids.Node", "AvoidedNodes": "ids.Node", "RemovedNodes": "ids.Node", "UnlistedNodes": "ids.Node", "SlowestNode": "ids.Node",
 	"Peer.Name": "ids.Node", "SnapshotNode.Name": "ids.Node", "NodeSessionList.Nodes": "ids.Node",
 	"Holder": "ids.Node", "Reader": "ids.Node", "Redirect": "ids.Node", "ArtifactReferral.Parent": "ids.Node",

@@ -309,9 +309,11 @@ type WatchBuildRequest struct {
 	// If set, the stream carries the build's trace from its start.
 	Spans bool `protobuf:"varint,5,opt,name=spans" json:"spans,omitempty"`
 	// The logpoints whose messages the client gets among the lines.
-	LogpointIds   []uint32 `protobuf:"varint,20,rep,packed,name=logpoint_ids,json=logpointIds" json:"logpoint_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogpointIds []uint32 `protobuf:"varint,20,rep,packed,name=logpoint_ids,json=logpointIds" json:"logpoint_ids,omitempty"`
+	// With logs: also the lines of late nodes that the open stop shows, which enter the log after the resume.
+	IncludesHeldLines bool `protobuf:"varint,15,opt,name=includes_held_lines,json=includesHeldLines" json:"includes_held_lines,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WatchBuildRequest) Reset() {
@@ -384,6 +386,13 @@ func (x *WatchBuildRequest) GetLogpointIds() []uint32 {
 		return x.LogpointIds
 	}
 	return nil
+}
+
+func (x *WatchBuildRequest) GetIncludesHeldLines() bool {
+	if x != nil {
+		return x.IncludesHeldLines
+	}
+	return false
 }
 
 type BuildProgress struct {
@@ -1284,14 +1293,15 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\x11stop_time_unix_ms\x18\x10 \x01(\x03R\x0estopTimeUnixMs\x12\x1c\n" +
 	"\tdebuggers\x18\x11 \x03(\tR\tdebuggers\x12\x16\n" +
 	"\x06queued\x18\x12 \x01(\bR\x06queued\x12*\n" +
-	"\x11client_key_digest\x18\x1e \x01(\fR\x0fclientKeyDigest\"\xbe\x02\n" +
+	"\x11client_key_digest\x18\x1e \x01(\fR\x0fclientKeyDigest\"\xee\x02\n" +
 	"\x11WatchBuildRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04logs\x18\x02 \x01(\bR\x04logs\x12\x16\n" +
 	"\x06follow\x18\x03 \x01(\bR\x06follow\x12g\n" +
 	"\x14received_line_counts\x18\x04 \x03(\v25.allstop.v1.WatchBuildRequest.ReceivedLineCountsEntryR\x12receivedLineCounts\x12\x14\n" +
 	"\x05spans\x18\x05 \x01(\bR\x05spans\x12!\n" +
-	"\flogpoint_ids\x18\x14 \x03(\rR\vlogpointIds\x1aE\n" +
+	"\flogpoint_ids\x18\x14 \x03(\rR\vlogpointIds\x12.\n" +
+	"\x13includes_held_lines\x18\x0f \x01(\bR\x11includesHeldLines\x1aE\n" +
 	"\x17ReceivedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x98\x01\n" +

@@ -306,6 +306,16 @@ func (m *WatchBuildRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.IncludesHeldLines {
+		i--
+		if m.IncludesHeldLines {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Spans {
 		i--
 		if m.Spans {
@@ -1289,6 +1299,9 @@ func (m *WatchBuildRequest) SizeVT() (n int) {
 		}
 	}
 	if m.Spans {
+		n += 2
+	}
+	if m.IncludesHeldLines {
 		n += 2
 	}
 	if len(m.LogpointIds) > 0 {
@@ -2495,6 +2508,26 @@ func (m *WatchBuildRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Spans = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesHeldLines", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesHeldLines = bool(v != 0)
 		case 20:
 			if wireType == 0 {
 				var v uint32

@@ -663,8 +663,10 @@ type GateStatus struct {
 	HasStep  bool   `protobuf:"varint,7,opt,name=has_step,json=hasStep" json:"has_step,omitempty"`
 	// The directive to run has arrived late, and the gate stays closed until the coordinator repeats it.
 	NeedsClockReading bool `protobuf:"varint,8,opt,name=needs_clock_reading,json=needsClockReading" json:"needs_clock_reading,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The highest epoch of any directive to run or to step.
+	EndedEpoch    ids.Epoch `protobuf:"varint,9,opt,name=ended_epoch,json=endedEpoch" json:"ended_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GateStatus) Reset() {
@@ -751,6 +753,13 @@ func (x *GateStatus) GetNeedsClockReading() bool {
 		return x.NeedsClockReading
 	}
 	return false
+}
+
+func (x *GateStatus) GetEndedEpoch() ids.Epoch {
+	if x != nil {
+		return x.EndedEpoch
+	}
+	return 0
 }
 
 // StopRequest asks for an epoch. A node sends it at its first unconsumed hit, and again after each
@@ -2177,7 +2186,7 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05depth\x18\x02 \x01(\rR\x05depth\x12\x1d\n" +
 	"\n" +
-	"site_count\x18\x03 \x01(\x04R\tsiteCount\"\x82\x02\n" +
+	"site_count\x18\x03 \x01(\x04R\tsiteCount\"\xa3\x02\n" +
 	"\n" +
 	"GateStatus\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12$\n" +
@@ -2187,7 +2196,9 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\bclock_ns\x18\x05 \x01(\x03R\aclockNs\x12\x19\n" +
 	"\bhas_hits\x18\x06 \x01(\bR\ahasHits\x12\x19\n" +
 	"\bhas_step\x18\a \x01(\bR\ahasStep\x12.\n" +
-	"\x13needs_clock_reading\x18\b \x01(\bR\x11needsClockReading\"\x88\x01\n" +
+	"\x13needs_clock_reading\x18\b \x01(\bR\x11needsClockReading\x12\x1f\n" +
+	"\vended_epoch\x18\t \x01(\x04R\n" +
+	"endedEpoch\"\x88\x01\n" +
 	"\vStopRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +

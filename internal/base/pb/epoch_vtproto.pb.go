@@ -358,6 +358,11 @@ func (m *GateStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EndedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndedEpoch))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.NeedsClockReading {
 		i--
 		if m.NeedsClockReading {
@@ -1837,6 +1842,9 @@ func (m *GateStatus) SizeVT() (n int) {
 	if m.NeedsClockReading {
 		n += 2
 	}
+	if m.EndedEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndedEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3293,6 +3301,25 @@ func (m *GateStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsClockReading = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedEpoch", wireType)
+			}
+			m.EndedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndedEpoch |= ids.Epoch(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
