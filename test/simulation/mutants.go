@@ -17,13 +17,17 @@ var mutants = listMutants()
 // listMutants returns the defects that the product once had, and those that test the fault suite.
 func listMutants() map[string][]patch {
 	const epoch, agent = "allstop/internal/stop/epoch", "allstop/internal/client/clientagent"
+	const server = "allstop/internal/control/debugserver"
 	mutants := map[string][]patch{
 		"stop-before-main-is-placed":   {replaceText(epoch, "c.phase == PhaseStopping && len(c.shards) > 0", "c.phase == PhaseStopping")},
 		"stop-before-shard-state":      {replaceText(epoch, "len(c.unlistedShards) > 0 && ", "false && ")},
 		"refresh-beside-added-shard":   {replaceText(epoch, " && !r.usesAddedShard(m.report)", "")},
 		"report-after-deadline":        {replaceText("allstop/internal/node/gate", "case !isStopped && now.Before(deadline):", "case report.receiveTime.UnixMilli()%4 == 0 && now.Before(deadline):"), replaceText(epoch, "ReportTimeout = 170", "ReportTimeout = 270")},
 		"clock-runs-during-stop":       {replaceText("allstop/internal/node/gate", "g.config.Clock.StopClock()", "")},
-		"revision-before-save":         {replaceText("allstop/internal/control/debugserver", "stopped.Revision > 1", "false")},
+		"revision-before-save":         {replaceText(server, "stopped.Revision > 1", "false")},
+		"refresh-logs-late-lines":      {replaceText(server, "if o.frozenVersion != 0 {\n\t\treturn\n", "if false {\n\t\treturn\n")},
+		"successor-logs-late-lines":    {replaceText(server, "!s.ContinuesSavedStop()", "true")},
+		"partial-stop-before-save":     {replaceText(server, " || !stopped.Complete {", " {")},
 		"client-reports-before-freeze": {replaceText(agent, "case <-pendingStop.frozen:", "case <-time.After(0):")},
 		"client-reports-during-effect": {replaceText(agent, "pendingStop.idle != nil", "false")},
 		"client-repeats-call": {

@@ -35,7 +35,7 @@ func TestSimulation(t *testing.T) {
 			"event: stopped, complete=true", "event: stopped, complete=false", "threads moved or recovered", "request: step",
 			"check: pending message", "check: variable", "check: synced artifact", "fault: kill", "builds",
 			"check: counted and logged pass", "check: outcome of a step", "fault: drain", "check: stop without a fault",
-			"client calls", "fault: client: pause", "check: stop after a suspension of the client",
+			"check: frozen log", "client calls", "fault: client: pause", "check: stop after a suspension of the client",
 		} {
 			assert.Positive(t, totals[key], "count of %q", key)
 		}

@@ -33,10 +33,14 @@ func (c *Coordinator) WatchBuild(ctx context.Context, request *pb.WatchBuildRequ
 		var current *pb.BuildStatus
 		var content segmentedList[*pb.SpanBatch]
 		var sendsSpans bool
+		var heldLines []*pb.LogLine
 		c.loop.RunEvent(func() {
 			version, current, content = c.progressVersion, c.describeStatus(), c.copyTrace()
 			// The spans of a build that is ending wait for its end, so that the client does not show its failure twice.
 			sendsSpans = request.Spans && (c.pendingEnd == nil || c.end != nil)
+			if request.IncludesHeldLines {
+				heldLines = c.debug.ListReportedHeldLines()
+			}
 		})
 		if isOver && current.End == nil {
 			return eventloop.ErrStopped
@@ -45,10 +49,17 @@ func (c *Coordinator) WatchBuild(ctx context.Context, request *pb.WatchBuildRequ
 		var saveErr error
 		if request.Logs {
 			if current.End == nil && (!request.Follow || current.State == pb.BuildState_BUILD_STATE_STOPPED) {
-				saveErr = c.waitForSavedLines(ctx)
+				if saveErr = c.waitForSavedLines(ctx); saveErr == nil {
+					saveErr = c.debug.WaitForSavedLineCounts(ctx)
+				}
 			}
 			if err := w.sendNewLines(ctx, c.copyLog()); err != nil {
 				return err
+			}
+			if saveErr == nil {
+				if err := w.sendLines(heldLines); err != nil {
+					return err
+				}
 			}
 		}
 		if sendsSpans {

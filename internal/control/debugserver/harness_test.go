@@ -91,8 +91,8 @@ func runTest(t *testing.T, options *pb.BuildOptions, test func(t *testing.T, h *
 	})
 }
 
-// startNextTerm ends the present server, if any, and starts one from what Raft holds.
-func (h *harness) startNextTerm() {
+// startNextTerm ends the present server, if any, and starts one from what Raft holds. unsavedLines precede the reports, as those of real nodes do.
+func (h *harness) startNextTerm(unsavedLines ...*pb.LogLine) {
 	if h.cancel != nil {
 		h.cancel()
 		synctest.Wait()
@@ -111,6 +111,7 @@ func (h *harness) startNextTerm() {
 	require.NoError(h.t, h.server.RecoverState(ctx, h))
 	go h.loop.ServeEvents(ctx, h)
 	go h.server.RunStateCopier(ctx, h)
+	h.admitLines(unsavedLines)
 	h.applyTopology()
 	for _, shard := range h.record.Shards {
 		h.loop.RunEvent(func() { h.server.HandleShardState(ids.Shard(shard.Id), time.Now()) })

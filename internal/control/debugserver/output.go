@@ -1,6 +1,8 @@
 package debugserver
 
 import (
+	"context"
+	"maps"
 	"slices"
 
 	"allstop/internal/base/limits"
@@ -9,17 +11,27 @@ import (
 	"allstop/internal/threads/shard"
 )
 
-// heldOutput holds log lines, and the messages of logpoints among them, from the publication of a stop until its end.
+// The log is frozen from the announcement of a stop until its end, also across a failover. Three rules make that true:
+//
+//   - A read of a frozen log waits until its line counts are saved, so a successor knows every count that a client has seen.
+//   - A partial stop is announced only once those counts are saved. A successor that finds no saved stop
+//     therefore follows at most a complete one, after which no thread has printed.
+//   - A successor that continues a saved stop admits no line beyond its counts, and none at all after its own announcement.
+
+// heldOutput holds log lines, and the messages of logpoints among them, during a stop and during a takeover.
 // The limit on a build's log bounds the held lines.
 type heldOutput struct {
 	isHolding bool
 	heldLines []*pb.LogLine
+	// inheritedLineCounts holds, during a takeover, the line counts at which an earlier term froze the log.
+	inheritedLineCounts map[uint32]uint64
+	// frozenVersion is the first version of the debug state with the counts at which this term has frozen the log; 0 if it has not.
+	frozenVersion uint64
 	// logpointSize is as in pb.DebugState.
 	logpointSize int64
 	// unsentLines are in the log, but have not gone to the sessions.
 	unsentLines []*pb.LogLine
-	// publishedLineCounts holds, for each shard, the sequence of the last line that went to the sessions. It also covers
-	// lines that an earlier term published before the open stop, which are not held when the nodes send them again.
+	// publishedLineCounts holds, for each shard, the sequence of the last line of the log that went to the sessions.
 	publishedLineCounts map[uint32]uint64
 }
 
@@ -29,7 +41,7 @@ func (s *Server) AdmitLines(lines []*pb.LogLine) (admitted []*pb.LogLine) {
 		if line.LogpointId != 0 {
 			s.countLogpointLine(line)
 		}
-		if s.output.isHolding && !s.output.isPublished(line) {
+		if s.output.isHolding && line.Sequence > s.output.inheritedLineCounts[line.Shard] {
 			s.output.heldLines = append(s.output.heldLines, line)
 		} else {
 			admitted = append(admitted, line)
@@ -61,35 +73,59 @@ func (s *Server) countLogpointLine(line *pb.LogLine) {
 	}
 }
 
+// releaseOutput adds the held lines to the log.
 func (s *Server) releaseOutput() {
-	s.releaseLines(s.output.heldLines)
-	s.output.isHolding, s.output.heldLines = false, nil
+	o := &s.output
+	o.unsentLines, s.effects.Lines = append(o.unsentLines, o.heldLines...), append(s.effects.Lines, o.heldLines...)
+	o.isHolding, o.heldLines, o.inheritedLineCounts, o.frozenVersion = false, nil, nil, 0
 }
 
-func (s *Server) releaseLines(lines []*pb.LogLine) {
-	s.output.unsentLines, s.effects.Lines = append(s.output.unsentLines, lines...), append(s.effects.Lines, lines...)
-}
-
-// releaseReportedLines publishes the held lines that precede the reports of the present revision, as a refresh has admitted them.
-func (s *Server) releaseReportedLines() {
-	revision := s.GetRevision()
-	if revision == nil {
+// freezeLog precedes the announcement of each revision. Only this term's first one of a stop has an effect.
+func (s *Server) freezeLog() {
+	o := &s.output
+	if o.frozenVersion != 0 {
 		return
 	}
-	var reported []*pb.LogLine
-	s.output.heldLines = slices.DeleteFunc(s.output.heldLines, func(line *pb.LogLine) bool {
-		if int(line.Shard) >= len(revision.Shards) {
-			return false
+	if !s.ContinuesSavedStop() {
+		s.releaseOutput()
+	}
+	s.SendLines(o.unsentLines)
+	s.scheduleSave()
+	o.isHolding, o.inheritedLineCounts, o.frozenVersion = true, nil, s.saver.version
+}
+
+// exportLineCounts returns pb.DebugState.PublishedLineCounts.
+func (o *heldOutput) exportLineCounts() map[uint32]uint64 {
+	if o.frozenVersion != 0 {
+		return maps.Clone(o.publishedLineCounts)
+	}
+	return o.inheritedLineCounts
+}
+
+// WaitForSavedLineCounts returns once a successor would keep the log frozen at its present end, or at once if it is not frozen.
+func (s *Server) WaitForSavedLineCounts(ctx context.Context) error {
+	var version uint64
+	s.loop.RunEvent(func() {
+		if !s.isSaved(s.output.frozenVersion) {
+			version = s.requestSave()
 		}
-		shown := revision.Shards[line.Shard]
-		isReported := shown.State == pb.ThreadState_THREAD_STATE_STOPPED && shown.Report != nil && line.Sequence <= shown.Report.LineCount
-		if isReported {
-			reported = append(reported, line)
-		}
-		return isReported
 	})
-	s.releaseLines(reported)
-	s.SendLines(s.output.unsentLines)
+	if version == 0 {
+		return nil
+	}
+	return s.runAfterSave(ctx, version, doNothing)
+}
+
+// ListReportedHeldLines returns the held lines that precede the reports of the present revision. They are those of late nodes,
+// which sessions get with that revision, and again once they are in the log.
+func (s *Server) ListReportedHeldLines() []*pb.LogLine {
+	if !s.HasHeldLines() || !s.IsStopped() {
+		return nil
+	}
+	shards := s.GetRevision().Shards
+	return slices.DeleteFunc(slices.Clone(s.output.heldLines), func(line *pb.LogLine) bool {
+		return int(line.Shard) >= len(shards) || shards[line.Shard].Report == nil || line.Sequence > shards[line.Shard].Report.LineCount
+	})
 }
 
 // SendLines sends the sessions those of lines that they have not had. A line goes out once it is saved, or with
@@ -102,11 +138,15 @@ func (s *Server) SendLines(lines []*pb.LogLine) {
 		}
 	}
 	s.output.unsentLines = slices.DeleteFunc(s.output.unsentLines, s.output.isPublished)
+	s.enqueueLines(unsent)
+}
+
+func (s *Server) enqueueLines(lines []*pb.LogLine) {
 	for _, session := range s.sessions {
 		if session.stream == nil {
 			continue
 		}
-		selected := slices.DeleteFunc(slices.Clone(unsent), func(line *pb.LogLine) bool { return !isLineFor(session, line) })
+		selected := slices.DeleteFunc(slices.Clone(lines), func(line *pb.LogLine) bool { return !isLineFor(session, line) })
 		for _, batch := range transport.SplitBatches(selected, transport.BatchSize) {
 			s.enqueueEvent(session, &pb.DebugEvent{Kind: &pb.DebugEvent_Logs{Logs: &pb.LogSegment{Lines: batch}}})
 		}

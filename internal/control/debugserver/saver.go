@@ -3,7 +3,6 @@ package debugserver
 import (
 	"context"
 	"fmt"
-	"maps"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -108,9 +107,7 @@ func (s *Server) exportState() func() *pb.DebugState {
 	state, computeEpochState := s.exportSessions(), s.ExportState()
 	state.Term, state.Version, state.LogpointSize = s.config.Record.Term, s.saver.version, s.output.logpointSize
 	state.EpochLimit = s.saver.epochLimit
-	if s.output.isHolding {
-		state.PublishedLineCounts = maps.Clone(s.output.publishedLineCounts)
-	}
+	state.PublishedLineCounts = s.output.exportLineCounts()
 	return func() *pb.DebugState {
 		state.FormatVersion, state.Epoch = stateFormatVersion, computeEpochState()
 		return state

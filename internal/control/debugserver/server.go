@@ -113,9 +113,7 @@ func (s *Server) restoreState(state *pb.DebugState) {
 	record := s.config.Record
 	s.restoreSessions(state)
 	s.output.publishedLineCounts, s.output.logpointSize = maps.Collect(maps.All(record.SavedLineCounts)), state.LogpointSize
-	for shard, count := range state.PublishedLineCounts {
-		s.output.publishedLineCounts[shard] = max(s.output.publishedLineCounts[shard], count)
-	}
+	s.output.inheritedLineCounts = state.PublishedLineCounts
 	s.saver.epochLimit = max(record.EpochLimit, state.EpochLimit)
 	s.Coordinator = epoch.NewCoordinator(epoch.Config{
 		Build: record.Id, Term: record.Term, EpochLimit: s.saver.epochLimit, State: state.Epoch,
@@ -149,20 +147,21 @@ func (s *Server) TakeEffects() Effects {
 }
 
 func (s *Server) publishEvent(event *pb.DebugEvent) {
+	if event.GetRunning() != 0 {
+		s.releaseOutput()
+	}
 	if stopped := event.GetStopped(); stopped != nil {
+		s.freezeLog()
 		// PublishNs is 0 only in the first revision of an epoch, which no other goroutine has yet.
 		if timing := stopped.Timing; timing.PublishNs == 0 {
-			s.releaseOutput()
-			s.SendLines(s.output.unsentLines)
 			timing.PublishNs = max(time.Now().UnixNano()-timing.OpenUnixNs, 1)
 			observeStop(stopped)
 		}
-		if stopped.Revision > 1 {
-			s.releaseReportedLines()
+		if stopped.Revision > 1 || !stopped.Complete {
 			s.saver.stopVersion = s.requestSave()
 			s.areStreamsHeld.Store(true)
 		}
-		s.output.isHolding = true
+		s.enqueueLines(s.ListReportedHeldLines())
 		if len(stopped.CutViolations) > 0 {
 			cutViolationCounter.Inc()
 			s.log.Error("the stop is not a consistent cut", "epoch", stopped.Epoch, "violations", stopped.CutViolations)

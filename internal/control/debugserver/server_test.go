@@ -311,10 +311,9 @@ func TestStopSurvivesFailover(t *testing.T) {
 		require.NoError(t, err)
 		time.Sleep(time.Second)
 
-		h.startNextTerm()
+		h.startNextTerm(newLines(0, 2)...)
 		old.readEvents()
 		requireCode(t, codes.Unavailable, <-old.result)
-		h.admitLines([]*pb.LogLine{{Sequence: 1}, {Sequence: 2}})
 		require.Len(t, h.lines, 1, "the log is as it was at the stop")
 		require.Equal(t, []string{"stopped 1.1"}, h.attachSession("ada", "a").readEvents())
 		after, err := h.server.GetSnapshot(t.Context())

@@ -244,6 +244,7 @@ func (e *eventStream) repeatResume(ctx context.Context, resume *resumeRequest, s
 // recoverLines fetches the log lines that were published while the session had no connection, with the messages of its logpoints.
 func (e *eventStream) recoverLines(ctx context.Context) {
 	request := &pb.WatchBuildRequest{Build: e.session.GetBuild(), Logs: true, ReceivedLineCounts: maps.Clone(e.lineCounts), LogpointIds: e.session.listLogpointIDs()}
+	request.IncludesHeldLines = true
 	_, err := e.session.pool.WatchBuild(ctx, request, func(progress *pb.BuildProgress) { e.handleLines(progress.Lines) })
 	if err != nil {
 		e.handle(Event{Kind: EventNotice, Text: "Log lines may be missing here; `allstop logs` has all of them."})

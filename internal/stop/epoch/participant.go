@@ -34,6 +34,8 @@ type Participant struct {
 	mode  pb.Mode
 	epoch ids.Epoch
 	step  *pb.Step
+	// endedEpoch is the highest epoch of any directive to run or to step.
+	endedEpoch ids.Epoch
 
 	gate Gate
 	// runCount is equal in two reports only if no thread of this node has run between them.
@@ -106,6 +108,9 @@ func (p *Participant) ApplyDirective(term ids.Term, directive *pb.Directive, hos
 	p.sequence = directive.Sequence
 	if directive.Mode != pb.Mode_MODE_PROBE {
 		p.mode, p.epoch, p.step = directive.Mode, directive.Epoch, directive.Step
+		if p.mode != pb.Mode_MODE_STOP {
+			p.endedEpoch = max(p.endedEpoch, p.epoch)
+		}
 		effects.Consumed = p.consumeHits(directive.ConsumedHitId)
 		switch {
 		case p.mode == pb.Mode_MODE_STOP:
@@ -128,7 +133,7 @@ func (p *Participant) ApplyDirective(term ids.Term, directive *pb.Directive, hos
 	if directive.Mode == pb.Mode_MODE_PROBE || directive.Mode == pb.Mode_MODE_RUN || directive.Breakpoints != nil || awaitsPeers {
 		effects.GateStatus = &pb.GateStatus{
 			Sequence: p.sequence, Mode: p.mode, Epoch: p.epoch, RunCount: p.runCount, ClockNs: clockNs,
-			HasHits: len(p.hits) > 0, HasStep: p.step != nil,
+			HasHits: len(p.hits) > 0, HasStep: p.step != nil, EndedEpoch: p.endedEpoch,
 		}
 	}
 	return effects

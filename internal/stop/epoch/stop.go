@@ -40,6 +40,8 @@ type stop struct {
 	// inherited is set if an earlier term may have published this stop; record describes its revision, if known.
 	inherited bool
 	record    *pb.StopRecord
+	// continuesRecord is set if no probed node has had a directive that ended the epoch of record.
+	continuesRecord bool
 
 	// stepID names the step that this stop completes or cancels.
 	stepID        uint64

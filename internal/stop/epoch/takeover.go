@@ -93,6 +93,9 @@ func (c *Coordinator) IsTakingOver() bool {
 	return c.phase == PhaseProbing || c.phase == PhaseStopping && c.stop.inherited
 }
 
+// ContinuesSavedStop reports whether the open stop is one that an earlier term has saved, and that no resume or step has ended.
+func (c *Coordinator) ContinuesSavedStop() bool { return c.stop != nil && c.stop.continuesRecord }
+
 // isInterrupted reports whether the node is in a stop or step that no resume is known to have ended.
 func (c *Coordinator) isInterrupted(status *pb.GateStatus) bool {
 	if status.Mode == pb.Mode_MODE_RUN {
@@ -130,6 +133,7 @@ func (c *Coordinator) finishProbing(now time.Time) {
 	c.clock, c.takeover = buildClock{baseNs: c.estimateInheritedClock(record, now)}, nil
 
 	s := &stop{inherited: true, record: record, stepID: record.GetStepId(), pausedBy: c.heldBy}
+	s.continuesRecord = record != nil && !slices.ContainsFunc(statuses, func(status *pb.GateStatus) bool { return status.EndedEpoch >= record.Epoch })
 	interrupted := record != nil || c.heldBy != ""
 	for _, status := range statuses {
 		if c.isInterrupted(status) {

@@ -107,6 +107,7 @@ func (c *checker) checkVariables(b *build, interval *interval) {
 	}
 }
 
+// checkLogs compares the logs of consecutive inspections of one stop, which spans the new epoch of a failover.
 func (c *checker) checkLogs(b *build) {
 	var previous *record.Inspection
 	for _, entry := range b.inspections {
@@ -114,30 +115,22 @@ func (c *checker) checkLogs(b *build) {
 		if inspection.Log == nil {
 			continue
 		}
-		if previous != nil && previous.Epoch == inspection.Epoch {
+		if previous != nil && !b.isReleasedBetween(previous.Epoch, inspection.Epoch) {
 			changed := maps.Clone(inspection.Log)
 			maps.DeleteFunc(changed, func(id int, summary record.LogSummary) bool { return previous.Log[id] == summary })
-			isFrozen := maps.Equal(previous.Log, inspection.Log) || b.haveLateThreadsPrinted(previous, inspection, changed)
-			c.checkRule(isFrozen, RuleLogFrozen, entry, "epoch %d: between revisions %d and %d, the lines of threads %v changed",
-				inspection.Epoch, previous.Revision, inspection.Revision, slices.Sorted(maps.Keys(changed)))
+			c.checkRule(maps.Equal(previous.Log, inspection.Log), RuleLogFrozen, entry, "between revision %d of epoch %d and revision %d of epoch %d, the lines of threads %v changed",
+				previous.Revision, previous.Epoch, inspection.Revision, inspection.Epoch, slices.Sorted(maps.Keys(changed)))
 		}
 		previous = inspection
 	}
 }
 
-// haveLateThreadsPrinted reports whether only a refresh separates two inspections, and changed has no thread that the first showed as stopped.
-func (b *build) haveLateThreadsPrinted(previous, next *record.Inspection, changed map[int]record.LogSummary) bool {
-	for id, summary := range previous.Log {
-		if next.Log[id] != summary && next.Log[id].LineCount <= summary.LineCount {
-			return false // A refresh can only add lines.
-		}
-	}
-	shown := b.revisions[revisionKey{previous.Epoch, previous.Revision}]
-	return shown != nil && !shown.Complete && next.Revision > previous.Revision && len(changed) > 0 &&
-		!slices.ContainsFunc(shown.Threads, func(thread dapclient.Thread) bool {
-			_, hasChanged := changed[thread.ID]
-			return hasChanged && isStopped(thread)
-		})
+// isReleasedBetween reports whether a resume or step was requested in an epoch from first to before last.
+func (b *build) isReleasedBetween(first, last ids.Epoch) bool {
+	return slices.ContainsFunc(b.requests, func(entry record.Entry) bool {
+		epoch := entry.Request.Epoch
+		return epoch >= first && epoch < last && b.isReleased(epoch)
+	})
 }
 
 // collectTicks returns the executions in the tick file, and without a node those whose result a thread has printed.

@@ -17,7 +17,7 @@ var All = []Defect{
 	},
 	{
 		Promise: "P1", Name: "log-lines-not-held", Path: "internal/control/debugserver/output.go",
-		Original:    "if s.output.isHolding && !s.output.isPublished(line) {",
+		Original:    "if s.output.isHolding && line.Sequence > s.output.inheritedLineCounts[line.Shard] {",
 		Replacement: "if line.Sequence == 0 {",
 	},
 	{

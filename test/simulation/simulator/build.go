@@ -39,8 +39,11 @@ type build struct {
 	isObserved bool
 	// changed is notified after each event of the session.
 	changed wakeup.Signal
-	// stop is nil unless the session has been told of a stop, and has not asked to end it.
-	stop *reportedStop
+	// stop and frozenLog are nil unless the session has been told of a stop, and has not asked to end it.
+	stop      *reportedStop
+	frozenLog *frozenLog
+	// hasReconnected is set if the session has reconnected since it last asked to end a stop.
+	hasReconnected bool
 	// stoppedDuration is the time since launchTime that the build has spent in complete stops that have ended.
 	launchTime      time.Time
 	stoppedDuration time.Duration
@@ -160,6 +163,7 @@ func (b *build) handleEvent(event debugger.Event) {
 	default:
 		logEvent("EVENT notice: %s", event.Text)
 		b.hits.recordNotice(event.Text)
+		b.hasReconnected = b.hasReconnected || strings.HasPrefix(event.Text, "Reconnected")
 	}
 }
 
@@ -177,7 +181,7 @@ func (b *build) releaseStop() {
 	if b.stop != nil && !b.stop.completionTime.IsZero() {
 		b.stoppedDuration += time.Since(b.stop.completionTime)
 	}
-	b.stop = nil
+	b.stop, b.frozenLog, b.hasReconnected = nil, nil, false
 }
 
 func describeRevision(stop *debugger.Stop) string {

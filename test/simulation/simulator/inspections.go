@@ -80,15 +80,10 @@ func (b *build) inspectVariables(ctx context.Context) error {
 
 // inspectLog reads the log of a running, stopped or ended build.
 func (b *build) inspectLog(ctx context.Context) error {
-	s := b.stop
-	var lines, printedKeys []string
-	var revision *debugger.Stop
-	if s != nil {
-		printedKeys, revision = s.printedKeys, s.revision
-	}
-	var entries []*pb.LogLine
+	frozen := b.frozenLog
+	var lines []string
 	_, err := b.pool.client.WatchBuild(ctx, &pb.WatchBuildRequest{Build: b.id, Logs: true}, func(progress *pb.BuildProgress) {
-		lines, entries = appendTexts(lines, progress.Lines), append(entries, progress.Lines...)
+		lines = appendTexts(lines, progress.Lines)
 	})
 	if err != nil {
 		return err
@@ -96,38 +91,10 @@ func (b *build) inspectLog(ctx context.Context) error {
 	if !hasPrefix(lines, b.savedLines) {
 		reportViolation("P1 log lost lines", "the log was %q, and is now %q", b.savedLines, lines)
 	}
-	if b.savedLines = lines; s == nil || s != b.stop || b.hasEnded() {
-		return nil
-	}
-	if s.logRevision != nil && len(entries) > s.logLineCount {
-		b.checkAddedLines(ctx, s.logRevision, entries[s.logLineCount:])
-	}
-	s.logLineCount, s.logRevision = len(entries), revision
-	keys := listLineKeys(lines)
-	for _, key := range printedKeys {
-		if !slices.Contains(keys, key) {
-			reportViolation("P1 log incomplete", "the line %s was printed before a complete stop, and the log has only %q", key, keys)
-		}
+	if b.savedLines = lines; frozen != nil && frozen == b.frozenLog && !b.hasEnded() {
+		frozen.checkLines(lines)
 	}
 	return nil
-}
-
-// checkAddedLines takes the lines that the log has gained since it was read in the revision earlier, without a resume or step.
-// Only a later revision or epoch may add lines, and only those of threads that earlier did not show as stopped.
-func (b *build) checkAddedLines(ctx context.Context, earlier *debugger.Stop, added []*pb.LogLine) {
-	snapshot := earlier.GetSnapshot()
-	for _, thread := range earlier.ListThreads(debugger.Filter{}) {
-		for _, line := range added {
-			if thread.IsStopped() && line.Thread == thread.ID {
-				reportViolation("P1 log changed", "revision %d of epoch %d showed %s as stopped, and the log then gained its line %q", snapshot.Revision, snapshot.Epoch, thread.Name, line.Text)
-			}
-		}
-	}
-	present, err := debugger.GetStop(ctx, b.pool.client, b.id)
-	if snapshot.Complete || err == nil && present.GetSnapshot().Epoch == snapshot.Epoch && present.GetSnapshot().Revision == snapshot.Revision {
-		reportViolation("P1 log changed", "after revision %d of epoch %d the log gained %q", snapshot.Revision, snapshot.Epoch, appendTexts(nil, added))
-	}
-	counts["check: log line added to a partial stop"] += len(added)
 }
 
 // listLineKeys returns the sorted first words of lines.

@@ -23,15 +23,10 @@ type reportedStop struct {
 	revision *debugger.Stop
 	// stoppedThreads holds the threads that revision shows as stopped, by name.
 	stoppedThreads map[string]stoppedThread
-	// printedKeys holds the keys of the lines that must be in the log, once a revision is complete.
-	printedKeys []string
 	// completionTime is when the first revision arrived, if that was complete.
 	completionTime time.Time
 	// inspection is the first result of an inspection of revision.
 	inspection []byte
-	// logLineCount is the length of the log as it was last read, in logRevision.
-	logLineCount int
-	logRevision  *debugger.Stop
 }
 
 type stoppedThread struct {
@@ -64,10 +59,12 @@ func (b *build) checkRevision(revision *debugger.Stop) {
 		}
 	}
 	if snapshot.Complete {
-		if s.printedKeys = b.checkDescendantsListed("main", listedNames); isFirst {
+		if isFirst {
 			s.completionTime = time.Now()
 		}
+		b.freezeLog(b.checkDescendantsListed("main", listedNames))
 	} else {
+		b.freezeLog(nil)
 		b.checkKnownThreadsListed(listedNames, snapshot)
 	}
 	if len(snapshot.CutViolations) > 0 {
