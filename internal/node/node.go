@@ -97,6 +97,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	if config.Slots == 0 {
 		config.Slots = runtime.NumCPU()
 	}
+	config.Slots = health.LimitSlotCount(config.Slots)
 	guard.SetMemorySize(int64(health.GetMemorySize()))
 	credentials, err := identity.LoadCredentials(config.CredentialsFile)
 	if err != nil {

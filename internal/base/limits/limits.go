@@ -29,6 +29,10 @@ const (
 	// SlotThreadCount and MinSlotThreadCount bound the share of a node's native threads that a command gets for each CPU slot.
 	SlotThreadCount    = 4096
 	MinSlotThreadCount = 128
+	// CommandVolumeSize bounds the files that one command keeps in memory.
+	CommandVolumeSize = 2 << 30
+	// ShortageSeconds bounds how long a command that cannot move waits for the end of its node's shortage.
+	ShortageSeconds = 120
 	// BuildDiskSize bounds the files of one build's commands on a node whose disk is nearly full.
 	BuildDiskSize = 32 << 30
 	// ThreadDescriptionSize bounds the name and labels of a thread, which every stop reports.

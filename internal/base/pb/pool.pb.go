@@ -92,6 +92,8 @@ const (
 	ImpairmentKind_IMPAIRMENT_KIND_MEMORY ImpairmentKind = 3
 	// The agent gets the CPU so late that it delays stops. Its threads move away, unless many nodes lag.
 	ImpairmentKind_IMPAIRMENT_KIND_LAG ImpairmentKind = 4
+	// The agent lacks descriptors or processes to run commands. Its threads move away.
+	ImpairmentKind_IMPAIRMENT_KIND_RESOURCES ImpairmentKind = 5
 )
 
 // Enum value maps for ImpairmentKind.
@@ -102,6 +104,7 @@ var (
 		2: "IMPAIRMENT_KIND_DISK",
 		3: "IMPAIRMENT_KIND_MEMORY",
 		4: "IMPAIRMENT_KIND_LAG",
+		5: "IMPAIRMENT_KIND_RESOURCES",
 	}
 	ImpairmentKind_value = map[string]int32{
 		"IMPAIRMENT_KIND_UNSPECIFIED": 0,
@@ -109,6 +112,7 @@ var (
 		"IMPAIRMENT_KIND_DISK":        2,
 		"IMPAIRMENT_KIND_MEMORY":      3,
 		"IMPAIRMENT_KIND_LAG":         4,
+		"IMPAIRMENT_KIND_RESOURCES":   5,
 	}
 )
 
@@ -1818,13 +1822,14 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x17NODE_HEALTH_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11NODE_HEALTH_ALIVE\x10\x01\x12\x1b\n" +
 	"\x17NODE_HEALTH_UNREACHABLE\x10\x02\x12\x14\n" +
-	"\x10NODE_HEALTH_DEAD\x10\x03*\x9d\x01\n" +
+	"\x10NODE_HEALTH_DEAD\x10\x03*\xbc\x01\n" +
 	"\x0eImpairmentKind\x12\x1f\n" +
 	"\x1bIMPAIRMENT_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17IMPAIRMENT_KIND_NETWORK\x10\x01\x12\x18\n" +
 	"\x14IMPAIRMENT_KIND_DISK\x10\x02\x12\x1a\n" +
 	"\x16IMPAIRMENT_KIND_MEMORY\x10\x03\x12\x17\n" +
-	"\x13IMPAIRMENT_KIND_LAG\x10\x04*\xa9\x01\n" +
+	"\x13IMPAIRMENT_KIND_LAG\x10\x04\x12\x1d\n" +
+	"\x19IMPAIRMENT_KIND_RESOURCES\x10\x05*\xa9\x01\n" +
 	"\n" +
 	"BuildState\x12\x1b\n" +
 	"\x17BUILD_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +

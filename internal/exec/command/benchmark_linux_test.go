@@ -91,6 +91,15 @@ func BenchmarkRun(b *testing.B) {
 				command.Close()
 			}
 		})
+		b.Run("volume/"+freezer, func(b *testing.B) {
+			group := newTestRunner(b, Config{Freezer: freezer, Slots: 1}).NewGroup("build")
+			for b.Loop() {
+				command := newVolumeCommand(b, group, 1<<30)
+				require.NoError(b, command.StartProcess(b.Context(), Process{Argv: []string{"/bin/true"}}))
+				<-command.Done()
+				command.Close()
+			}
+		})
 		b.Run(freezer, func(b *testing.B) {
 			group := newTestRunner(b, Config{Freezer: freezer, Slots: 1}).NewGroup("build")
 			for b.Loop() {

@@ -60,6 +60,11 @@ type Process struct {
 	// Overlay, unless nil, adds directories to the sandbox. Observer, unless nil, gets each path that the command uses.
 	Overlay  *Overlay
 	Observer intercept.Handler
+	// LayerDirectory, unless empty, is the absent directory that must hold the upper and work directories of Overlay.
+	LayerDirectory string
+	// HandleRefusal, unless nil, makes the agent read the result of each system call of a command without a volume. It is called
+	// at most once, and must not block, when the kernel has refused a write for lack of space. The caller must then kill the command.
+	HandleRefusal func(cause error)
 	// CopyOverlay must be set if Overlay is. It sets the Overlay, Observer and HandleClose of process, which
 	// belongs to a Session, so that process sees the changes that this command has made so far.
 	CopyOverlay func(ctx context.Context, process *Process, killProcesses func()) error
@@ -69,6 +74,8 @@ type Process struct {
 	// session is nil unless the process examines another command. streams, unless nil, are stdout, stderr and stdin, in that order.
 	session *supervisor.SessionView
 	streams []*os.File
+	// volume is nil, or holds the files of this command, or of the one that session examines.
+	volume volume
 	// slotCount is 0 if the command holds no slot.
 	slotCount int
 	priority  kernel.Priority
@@ -87,6 +94,8 @@ type Command struct {
 	directoryMutex  sync.Mutex
 	directory       supervisor.Directory
 	unlockDirectory func()
+	// volume is nil if directory is on the disk.
+	volume volume
 	// directoryUserCount is a reference count: 1 for the command until Close, plus 1 for each unreleased RetainDirectory.
 	directoryUserCount int
 	// holdRequested and held belong to HoldProcesses, and holdReleased to ReleaseHold.
@@ -239,9 +248,12 @@ func (c *Command) markStarted(process *Process) error {
 	if c.slots != nil {
 		process.slotCount, process.priority = c.slots.count, c.slots.getPriority()
 	}
+	if c.volume != nil {
+		process.volume, process.HandleRefusal = c.volume, nil
+	}
 	c.isStarted, c.process = true, *process
-	// HandlePrepared refers to the build, and would keep it in memory while a failed command is retained.
-	c.process.HandlePrepared = nil
+	// These functions refer to the build, and would keep it in memory while a failed command is retained.
+	c.process.HandlePrepared, c.process.HandleRefusal = nil, nil
 	return nil
 }
 

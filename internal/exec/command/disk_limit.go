@@ -30,7 +30,7 @@ func (r *Runner) EnforceDiskLimit(limit DiskUsage) bool {
 	r.mutex.Lock()
 	for group := range r.groups {
 		groups = append(groups, slices.DeleteFunc(slices.Collect(maps.Keys(group.commands)), func(c *Command) bool {
-			return c.tree == nil || c.diskNotice != ""
+			return c.tree == nil || c.volume != nil || c.diskNotice != ""
 		}))
 	}
 	r.mutex.Unlock()

@@ -16,6 +16,8 @@ type platform interface {
 	describeSandbox() Sandbox
 	// createDirectory implements Command.CreateDirectory. unlock must follow the removal of directory.
 	createDirectory(getKey func() []byte) (directory supervisor.Directory, unlock func(), err error)
+	// createVolume returns nil and no error if the host cannot give commands volumes.
+	createVolume(limits VolumeLimits) (volume, error)
 	// prepareTree does the slow part of starting process. It runs no user code, so a freeze need not wait for it.
 	prepareTree(directory supervisor.Directory, process Process) (processTree, error)
 	// checkOutput refuses a file that a command cannot have written.

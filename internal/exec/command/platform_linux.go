@@ -25,7 +25,7 @@ const supervisorIdleTimeout = 10 * time.Second
 
 // linuxPlatform keeps a pool of supervisors, because starting one costs more than a short command.
 type linuxPlatform struct {
-	isInPlace bool
+	isInPlace, hasVolumes bool
 	// cgroups is nil with the signal freezer.
 	cgroups *cgroupFactory
 	// account is nil if commands run as the agent's user.
@@ -81,6 +81,10 @@ func newPlatform(config Config) (platform, error) {
 		if p.stableDirectories, err = openStableDirectories(); err != nil {
 			return nil, fmt.Errorf("prepare the directory of commands: %w", err)
 		}
+	}
+	err = p.checkVolumeSupport()
+	if p.hasVolumes = err == nil; err != nil {
+		slog.Info("commands write to the disk, and are slower because their system calls are traced", "reason", err)
 	}
 	return p, nil
 }

@@ -31,7 +31,7 @@ type Session struct {
 func (c *Command) newSessionProcess(ctx context.Context, argv []string, needsRoot bool, killProcesses func()) (process Process, closeView func(), err error) {
 	process = Process{
 		Argv: argv, Env: c.process.Env, WorkPath: c.process.WorkPath, MemoryLimit: c.process.MemoryLimit, HostName: c.process.HostName, HandleClose: func() {},
-		session: &supervisor.SessionView{Directory: c.directory, Argv: c.process.Argv, NeedsRoot: needsRoot},
+		session: &supervisor.SessionView{Directory: c.directory, Argv: c.process.Argv, NeedsRoot: needsRoot}, volume: c.volume,
 	}
 	if c.process.Overlay != nil {
 		err = c.process.CopyOverlay(ctx, &process, killProcesses)

@@ -67,10 +67,7 @@ func (s *supervisorHandle) exchangeMessages(request any, files ...*os.File) (rep
 	if err != nil {
 		return reply, fmt.Errorf("%w: %w", ErrSupervisorLost, err)
 	}
-	if reply.Error != "" {
-		return reply, errors.New(reply.Error)
-	}
-	return reply, nil
+	return reply, reply.GetError()
 }
 
 // requestNamespaces sets attributes so that the new process is the init process of a PID namespace, and has

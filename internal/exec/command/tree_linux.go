@@ -28,6 +28,7 @@ type supervisedTree struct {
 	directory  supervisor.Directory
 	program    string
 	overlay    *Overlay
+	volume     volume
 	supervisor *supervisorHandle
 	tracer     *tracing.Tracer
 	// stopsReleased is the result of tracer.ReleaseStops at the last thaw.
@@ -38,6 +39,8 @@ type supervisedTree struct {
 	// processGroupID, firstPID and startTime identify the core files of an in-place command.
 	processGroupID, firstPID int
 	startTime                time.Time
+	// handleRefusal passes Process.HandleRefusal to startWatcher.
+	handleRefusal func(error)
 	// server is nil unless the command has a watcher.
 	server *intercept.Server
 	// crashes is nil if the kernel writes the core files, or if none are written.
@@ -53,7 +56,7 @@ type supervisedTree struct {
 }
 
 func (p *linuxPlatform) prepareTree(directory supervisor.Directory, process Process) (processTree, error) {
-	tree := &supervisedTree{platform: p, directory: directory, program: process.Argv[0], overlay: process.Overlay, exit: make(chan Exit, 1)}
+	tree := &supervisedTree{platform: p, directory: directory, program: process.Argv[0], overlay: process.Overlay, volume: process.volume, exit: make(chan Exit, 1)}
 	prepare := tree.prepareSandboxed
 	if p.isInPlace {
 		prepare = tree.prepareInPlace
@@ -106,7 +109,7 @@ func (t *supervisedTree) sendPreparation(request *supervisor.PrepareRequest, str
 	if err := t.acquireSupervisor(); err != nil {
 		return reply, err
 	}
-	if reply, err = t.supervisor.exchangeMessages(supervisor.Request{Prepare: request}, streams...); err != nil {
+	if reply, err = t.supervisor.exchangePreparation(request, t.volume, streams); err != nil {
 		if t.isSupervisorBroken = true; reply.IsUnobservable {
 			err = fmt.Errorf("%w: %w", intercept.ErrUnavailable, err)
 		}
@@ -129,7 +132,7 @@ func (t *supervisedTree) prepareSandboxed(process Process) error {
 		Priority: process.priority, ProcessIDSeed: process.ProcessIDSeed, StackLimit: process.StackLimit, HostName: process.HostName,
 		OpenFileLimit: process.OpenFileLimit, OpenFileHardLimit: process.OpenFileHardLimit, Convention: process.Convention,
 		Overlay: process.Overlay, IsObserved: process.Observer != nil, ThreadLimits: t.platform.computeThreadLimits(process.slotCount),
-		CorePattern: kernel.ReadCorePattern(), DropsCapabilities: process.DropsCapabilities,
+		CorePattern: kernel.ReadCorePattern(), DropsCapabilities: process.DropsCapabilities, IsWatched: process.HandleRefusal != nil,
 	}
 	if !filepath.IsAbs(request.WorkPath) {
 		request.WorkPath = filepath.Join(view.WorkPath, request.WorkPath)
@@ -143,6 +146,7 @@ func (t *supervisedTree) prepareSandboxed(process Process) error {
 		return err
 	}
 	if reply.LauncherTID != 0 {
+		t.handleRefusal = process.HandleRefusal
 		return t.startWatcher(reply, request.WorkPath, process.Observer)
 	}
 	return nil
@@ -204,7 +208,7 @@ func (t *supervisedTree) receiveReplies(started chan<- error) {
 	}
 	if reply.Error != "" {
 		t.isSupervisorBroken = reply.IsUnusable
-		err := fmt.Errorf("start %q: %s", t.program, reply.Error)
+		err := fmt.Errorf("start %q: %w", t.program, reply.GetError())
 		if reply.Exit.Code != 0 {
 			err = ProgramError{err, reply.Exit.Code}
 		}

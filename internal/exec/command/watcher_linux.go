@@ -14,8 +14,8 @@ import (
 	"allstop/internal/exec/intercept"
 )
 
-// watcher keeps every thread of a command traced, in order to save its crashes or to hide the interception of its
-// calls. The agent is outside the command's PID namespace, so there TracerPid reads 0.
+// watcher keeps every thread of a command traced, in order to save its crashes, to hide the interception of its calls,
+// or to see its refused writes. The agent is outside the command's PID namespace, so there TracerPid reads 0.
 // journal/failed-commands.md and journal/transparent-recording.md have the alternatives.
 type watcher struct {
 	tracer *tracing.Tracer
@@ -27,14 +27,19 @@ type watcher struct {
 	isObserved, hasListener bool
 	// crashes is nil if the kernel writes the core files.
 	crashes *inspector.CrashRecorder
+	// handleRefusal is Process.HandleRefusal until that has been called.
+	handleRefusal func(error)
+	refusals      tracing.RefusalDetector
 }
 
 // watchOptions make the kernel trace the children of a traced thread, and stop each thread before its exit.
-const watchOptions = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEEXIT
+const watchOptions = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEEXIT | unix.PTRACE_O_TRACESYSGOOD
 
 // startWatcher follows the preparation of a command, and serves its calls until its launcher thread has exited.
 func (t *supervisedTree) startWatcher(reply supervisor.Reply, workPath string, observer intercept.Handler) error {
 	w := &watcher{tracer: t.tracer, launcherTID: t.supervisor.findThread(reply.LauncherTID), isObserved: observer != nil, hasListener: reply.HasListener}
+	w.handleRefusal = t.handleRefusal
+	t.handleRefusal = nil // It refers to the build, which t may outlive.
 	w.server = intercept.NewServer(intercept.Config{WorkingDirectory: workPath, Handler: observer, ReleaseThread: w.releaseThread})
 	if reply.NeedsCrashRecorder {
 		t.crashes = inspector.NewCrashRecorder(t.tracer, string(t.directory))
@@ -44,7 +49,7 @@ func (t *supervisedTree) startWatcher(reply supervisor.Reply, workPath string, o
 		listener := t.supervisor.socket.TakeLastFile()
 		if listener == nil {
 			t.isSupervisorBroken = true
-			return errors.New("the seccomp listener has not arrived; the agent may have too many open files")
+			return fmt.Errorf("the seccomp listener has not arrived: %w", unix.EMFILE)
 		}
 		go func() {
 			if err := w.server.ServeListener(listener); err != nil && observer != nil {
@@ -53,7 +58,7 @@ func (t *supervisedTree) startWatcher(reply supervisor.Reply, workPath string, o
 		}()
 	}
 	t.server = w.server
-	t.tracer.SetWatch(&tracing.Watch{LauncherTID: w.launcherTID, KeepsStoppedProcesses: w.isObserved, HandleStop: w.handleStop})
+	t.tracer.SetWatch(&tracing.Watch{LauncherTID: w.launcherTID, KeepsStoppedProcesses: w.isObserved, StopsAtSystemCalls: w.handleRefusal != nil, HandleStop: w.handleStop})
 	var err error
 	<-t.tracer.SubmitOperation(func() { err = tracing.CallPtrace(unix.PTRACE_SEIZE, w.launcherTID, w.getOptions()) })
 	if err == nil {
@@ -77,7 +82,15 @@ func (w *watcher) getOptions() int {
 
 // handleStop implements tracing.Watch.HandleStop.
 func (w *watcher) handleStop(stop tracing.Stop) (isHeld bool) {
+	if w.handleRefusal != nil {
+		if cause := w.refusals.FindRefusal(stop); cause != nil {
+			w.handleRefusal(cause)
+			w.handleRefusal = nil
+			return true // The command never sees the refusal.
+		}
+	}
 	switch event := stop.GetEvent(); {
+	case stop.IsSystemCall():
 	case event == unix.PTRACE_EVENT_SECCOMP:
 		report := w.server.PrepareStoppedCall(stop.TID)
 		go func() {

@@ -2,6 +2,7 @@ package commanddebug
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -45,6 +46,10 @@ func (s *Service) RetainSubject(subject *Subject) {
 		releaseDirectory()
 	}
 	go func() {
+		<-subject.Command.Done()
+		if err := subject.Command.MoveFilesToDisk(); err != nil {
+			slog.Warn("cannot keep all files of a failed command", "build", subject.Build, "thread", subject.Thread, "error", err)
+		}
 		expiryTime := time.Now().Add(RetentionDuration)
 		s.retention.addCommand(retainedCommand{subject.Build, subject.HasTree, subject.Command.MeasureDiskUsage(), expiryTime, release, func() { s.saveReport(subject, expiryTime) }})
 	}()

@@ -130,13 +130,15 @@ func removeDirectory(path string) {
 	}
 }
 
-// createOverlay gives a session that has a source its layers.
-func (s *Session) createOverlay() (_ *command.Overlay, err error) {
+// createOverlay gives a session that has a source its layers. layerDirectory is as in command.Process.
+func (s *Session) createOverlay(layerDirectory string) (_ *command.Overlay, err error) {
 	if s.layer, err = s.store.acquireLayer(layerKey{s.owner, s.tree == nil}); err != nil {
 		s.isLayerDamaged = true
 		return nil, err
 	}
-	s.directory = s.store.newPath("command")
+	if s.directory = layerDirectory; layerDirectory == "" {
+		s.directory = s.store.newPath("command")
+	}
 	overlay := &command.Overlay{LowerDirectories: []string{s.layer.top.diskPath}, UpperDirectory: s.getUpperLayer(), WorkDirectory: s.directory + "/work"}
 	if err := errors.Join(os.Mkdir(s.directory, 0o700), createDirectory(overlay.UpperDirectory, 0o755), os.Mkdir(overlay.WorkDirectory, 0o700)); err != nil {
 		return nil, err

@@ -165,7 +165,7 @@ func (s *Session) attachProcess(process *command.Process, killProcesses func()) 
 		return nil
 	}
 	process.CopyOverlay = s.startCopy
-	if process.Overlay, err = s.createOverlay(); err == nil {
+	if process.Overlay, err = s.createOverlay(process.LayerDirectory); err == nil {
 		err = s.materializeProgram(process)
 	}
 	if err != nil {

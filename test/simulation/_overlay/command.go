@@ -51,6 +51,8 @@ func (p simulatedPlatform) createDirectory(func() []byte) (supervisor.Directory,
 	return directory, func() {}, err
 }
 
+func (simulatedPlatform) createVolume(VolumeLimits) (volume, error) { return nil, nil }
+
 func (simulatedPlatform) prepareTree(directory supervisor.Directory, process Process) (processTree, error) {
 	time.Sleep(kernel.DrawDuration(time.Millisecond))
 	return &simulatedTree{directory: directory, argv: process.Argv, exit: make(chan Exit, 1), changed: wakeup.NewSignal()}, nil

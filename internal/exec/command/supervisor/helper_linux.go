@@ -52,7 +52,7 @@ func RunProcess() (err error) {
 		}()
 	}
 	if err := h.initializeProcess(); err != nil {
-		return h.socket.SendMessage(Reply{Error: err.Error()})
+		return h.socket.SendMessage(newErrorReply(err))
 	}
 	h.startLauncher()
 	h.sendReply(Reply{LauncherTID: h.launcher.TID})
@@ -136,6 +136,8 @@ func (h *helper) serveRequests() {
 			if current != nil {
 				current.handleSignalRequest(*request.Signal)
 			}
+		case request.CreatesVolume:
+			h.sendNewVolume()
 		case request.Prepare != nil:
 			endJob()
 			current = h.beginJob(request.Prepare, h.socket.TakeFiles())

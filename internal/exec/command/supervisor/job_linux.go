@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"errors"
+	"math"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -30,6 +31,8 @@ type job struct {
 	// preparation is the reply to the PrepareRequest, and replyFiles are the descriptors that are sent with it.
 	preparation Reply
 	replyFiles  []*os.File
+	// volume is nil, or the mount that has arrived with request. detachedVolume is the one that is returned for it.
+	volume, detachedVolume *os.File
 	// started and killed close at the agent's request, and done after the last reply.
 	started, killed, done chan struct{}
 	// finished delivers the exit of the first process, after awaitOutputEnd has
@@ -54,6 +57,10 @@ func (h *helper) beginJob(request *PrepareRequest, streams []*os.File) *job {
 		started: make(chan struct{}), killed: make(chan struct{}), done: make(chan struct{}),
 		finished: make(chan Reply, 1),
 	}
+	if j.memory.volumeMargin = math.MaxInt64; request.VolumePath != "" {
+		j.volume, streams = streams[len(streams)-1], streams[:len(streams)-1]
+		j.streams = streams
+	}
 	if request.AwaitsOutputEnd {
 		j.streams, j.outputReaders = streams[:2], streams[2:]
 	}
@@ -64,6 +71,7 @@ func (h *helper) beginJob(request *PrepareRequest, streams []*os.File) *job {
 func (j *job) superviseCommand() {
 	defer close(j.done)
 	defer j.memory.close()
+	defer j.volume.Close()
 	defer kernel.CloseFiles(j.outputReaders)
 	defer kernel.CloseFiles(j.streams)
 	launcher := j.launcher
@@ -97,7 +105,9 @@ func (j *job) superviseCommand() {
 	})
 	go func() {
 		if err := <-launched; err != nil {
-			j.finished <- Reply{Error: err.Error(), Exit: Exit{Code: getShellExitCode(err)}}
+			failure := newErrorReply(err)
+			failure.Exit.Code = getShellExitCode(err)
+			j.finished <- failure
 			return
 		}
 		j.firstPID.Store(int64(pid))
@@ -125,14 +135,16 @@ func (j *job) prepareSandbox() (isPrepared bool) {
 	if err == nil && j.IsIsolated {
 		err = <-j.launcher.SubmitOperation(j.mountView)
 	}
-	if err == nil && (j.request.IsObserved || j.preparation.NeedsCrashRecorder) {
+	if err == nil && (j.request.IsObserved || j.request.IsWatched || j.preparation.NeedsCrashRecorder) {
 		err = <-j.launcher.SubmitOperation(j.installFilter)
 	}
 	if err != nil {
-		j.sendReply(Reply{Error: err.Error(), IsUnobservable: j.preparation.IsUnobservable})
+		failure := newErrorReply(err)
+		failure.IsUnobservable = j.preparation.IsUnobservable
+		j.sendPreparationReply(failure)
 		return false
 	}
-	j.sendReply(j.preparation, j.replyFiles...)
+	j.sendPreparationReply(j.preparation, j.replyFiles...)
 	kernel.CloseFiles(j.replyFiles)
 	return true
 }
@@ -157,6 +169,11 @@ func (j *job) awaitOutputEnd() {
 }
 
 func (j *job) mountView() error {
+	if j.volume != nil {
+		if err := j.attachVolume(); err != nil {
+			return err
+		}
+	}
 	if err := mountRoots(j.request, j.Sandbox.mountView); err != nil {
 		j.preparation.IsUnobservable = j.request.Overlay != nil
 		return err
@@ -199,6 +216,11 @@ func (j *job) awaitEnd() Reply {
 				reply := j.killDescendants(nil)
 				// The first process may have outlived a killed child for long enough to report success.
 				reply.Exit = Exit{Code: KilledExitCode, IsOutOfMemory: true}
+				return reply
+			}
+			if j.hasOutgrownVolume() {
+				reply := j.killDescendants(nil)
+				reply.Exit = Exit{Code: KilledExitCode, HasOutgrownVolume: true}
 				return reply
 			}
 			timer.Reset(j.memory.getInterval())

@@ -26,7 +26,9 @@ const (
 // memoryMonitor compares the memory of a supervisor's descendants with a limit. It counts what the kernel cannot
 // drop: anonymous, shared and swapped pages. It needs no cgroup, so a limit means the same on every node.
 type memoryMonitor struct {
-	limit, usage   int64
+	limit, usage int64
+	// volumeMargin is how many more bytes the command's volume could take at the last sample.
+	volumeMargin   int64
 	isIsolated     bool
 	sampleDuration time.Duration
 	// sharedMemory is the command's own tmpfs, or nil.
@@ -57,7 +59,7 @@ func (m *memoryMonitor) close() {
 }
 
 func (m *memoryMonitor) getInterval() time.Duration {
-	fillTime := min(float64(m.limit-m.usage)/maxAllocationRate, maxSampleInterval.Seconds())
+	fillTime := min(float64(min(m.limit-m.usage, m.volumeMargin))/maxAllocationRate, maxSampleInterval.Seconds())
 	return max(time.Duration(fillTime*float64(time.Second)), minSampleInterval, sampleCostFactor*m.sampleDuration)
 }
 

@@ -1,6 +1,10 @@
 package supervisor
 
 import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/command/kernel"
 )
@@ -20,9 +24,11 @@ type Config struct {
 
 // Request prepares, starts or signals a command. The zero value kills a started command, or discards a prepared one.
 type Request struct {
-	Prepare *PrepareRequest
-	Start   bool
-	Signal  *SignalRequest
+	// CreatesVolume asks an idle supervisor for a new volume instead.
+	CreatesVolume bool
+	Prepare       *PrepareRequest
+	Start         bool
+	Signal        *SignalRequest
 }
 
 // PrepareRequest is accompanied by the descriptors of stdout and stderr, and then by that of stdin or, with
@@ -55,6 +61,11 @@ type PrepareRequest struct {
 	HostName string
 	// IsObserved requests the interception of all calls that name a path.
 	IsObserved bool
+	// VolumePath, unless empty, is the agent's path of a volume. A detached mount of it follows the other descriptors.
+	VolumePath   string
+	VolumeLimits VolumeLimits
+	// IsWatched asks for Reply.LauncherTID even if the command is not observed.
+	IsWatched bool
 	// Session is nil for a command of a build.
 	Session *SessionView
 }
@@ -63,6 +74,10 @@ type PrepareRequest struct {
 type Reply struct {
 	// Error is empty on success. If the program is missing or cannot be executed, Exit.Code is set too.
 	Error string
+	// Errno is the cause of Error, or 0.
+	Errno unix.Errno
+	// HasVolume is set if a detached mount of the volume follows all other descriptors of the reply.
+	HasVolume bool
 	// IsUnobservable accompanies the Error of a preparation if the host has refused the overlay or the filter.
 	IsUnobservable bool
 	// LauncherTID is the thread that forks the command. In the reply to a preparation, a value other than 0 asks the agent
@@ -84,6 +99,27 @@ type Reply struct {
 	// IsUnusable is set if the supervisor must not run another command.
 	IsUnusable bool
 }
+
+func newErrorReply(err error) Reply {
+	errno, _ := errors.AsType[unix.Errno](err)
+	return Reply{Error: err.Error(), Errno: errno}
+}
+
+// GetError returns nil, or an error that has the text r.Error and wraps r.Errno.
+func (r *Reply) GetError() error {
+	if r.Error == "" {
+		return nil
+	}
+	return replyError{r.Error, r.Errno}
+}
+
+type replyError struct {
+	text  string
+	errno unix.Errno
+}
+
+func (e replyError) Error() string { return e.text }
+func (e replyError) Unwrap() error { return e.errno }
 
 // ThreadLimits bound the threads of all processes of one command, and of all commands of the node.
 type ThreadLimits struct {

@@ -25,6 +25,8 @@ type Exit struct {
 	IsOutOfMemory bool
 	// IsKilledOnRequest is set if a request to kill the command has preceded its failure. In-place commands do not report it.
 	IsKilledOnRequest bool
+	// HasOutgrownVolume is set if the command was killed at its VolumeLimits.
+	HasOutgrownVolume bool
 	// IsSupervisorLost is set if the command was killed because its supervisor ended.
 	IsSupervisorLost bool
 	// HasLeftProcesses is set if processes have outlived a first process that no signal has ended. Only those of an in-place command keep running.
@@ -42,6 +44,11 @@ type SignalRequest struct {
 	// EndsWithFirstProcess makes the command end once its first process has exited, even if another one has its output open.
 	// Signal is then sent only if the first process still exists.
 	EndsWithFirstProcess bool
+}
+
+// VolumeLimits bound, in bytes, the files of a command's volume, and their sum with the memory of its processes.
+type VolumeLimits struct {
+	FileSize, TotalSize int64
 }
 
 // SessionView is what a supervisor must know about the examined command.

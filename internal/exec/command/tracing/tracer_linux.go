@@ -53,6 +53,8 @@ type Watch struct {
 	LauncherTID int
 	// KeepsStoppedProcesses keeps a process traced even while a signal has stopped it.
 	KeepsStoppedProcesses bool
+	// StopsAtSystemCalls stops each thread at the entry and the exit of each system call. It needs PTRACE_O_TRACESYSGOOD.
+	StopsAtSystemCalls bool
 	// HandleStop runs on the tracer's thread. If it returns true, all stops are held until a call of ReleaseStops.
 	HandleStop func(Stop) (isHeld bool)
 }
@@ -202,7 +204,10 @@ func (t *Tracer) endStops() {
 // receives its pending signal, or stays in its group stop.
 func (t *Tracer) endStopLocked(stop Stop) {
 	request, signal := unix.PTRACE_CONT, 0
-	if stop.GetEvent() == 0 {
+	if t.watch != nil && t.watch.StopsAtSystemCalls && stop.TID != t.watch.LauncherTID {
+		request = unix.PTRACE_SYSCALL
+	}
+	if stop.GetEvent() == 0 && !stop.IsSystemCall() {
 		signal = int(stop.Status.StopSignal())
 	}
 	isGroupStop := stop.GetEvent() == unix.PTRACE_EVENT_STOP && stop.Status.StopSignal() != unix.SIGTRAP

@@ -1,0 +1,155 @@
+package tracing
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"slices"
+	"unsafe"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// systemCallSignal is the signal of a stop at the entry or exit of a system call, with PTRACE_O_TRACESYSGOOD.
+const systemCallSignal = unix.SIGTRAP | 0x80
+
+// IsSystemCall reports whether the thread is at the entry or the exit of a system call.
+func (s Stop) IsSystemCall() bool { return s.Status.StopSignal() == systemCallSignal }
+
+// systemCall is struct ptrace_syscall_info. At an exit, numberOrResult is the result, and arguments has no meaning.
+type systemCall struct {
+	operation      uint8
+	architecture   uint32
+	_, _           uint64
+	numberOrResult int64
+	arguments      [6]uint64
+}
+
+// RefusalDetector finds the stops at which the kernel has refused a write for lack of space. The kernel
+// reports that in three ways: with an error, with a short count, and with SIGBUS for a store to a mapped file.
+// Its methods must run on the tracer's thread. The zero value is ready for use.
+type RefusalDetector struct {
+	// entries holds the call that each thread is in.
+	entries map[int]systemCall
+}
+
+// FindRefusal returns nil unless stop shows a refusal. It needs every stop of a Watch with StopsAtSystemCalls.
+func (d *RefusalDetector) FindRefusal(stop Stop) error {
+	if stop.GetEvent() == 0 && stop.Status.StopSignal() == unix.SIGBUS && isRefusedStore(stop.TID) {
+		return fmt.Errorf("a store of the command to a mapped file failed: %w", unix.ENOSPC)
+	}
+	var call systemCall
+	if !stop.IsSystemCall() || !readTraceData(unix.PTRACE_GET_SYSCALL_INFO, stop.TID, &call) {
+		return nil
+	}
+	if call.operation == unix.PTRACE_SYSCALL_INFO_ENTRY {
+		if d.entries == nil {
+			d.entries = map[int]systemCall{}
+		}
+		d.entries[stop.TID] = call
+		return nil
+	}
+	entry, result := d.entries[stop.TID], call.numberOrResult
+	delete(d.entries, stop.TID)
+	switch errno := unix.Errno(-result); {
+	case errno == unix.EDQUOT, errno == unix.ENFILE, errno == unix.ENOSPC && !entry.writesToDevice(stop.TID):
+		return fmt.Errorf("a system call of the command failed: %w", errno)
+	case result > 0 && entry.isShortWrite(stop.TID, uint64(result)):
+		return fmt.Errorf("a write of the command ended after %d bytes: %w", result, unix.ENOSPC)
+	}
+	return nil
+}
+
+// readTraceData returns false if the thread has been killed.
+func readTraceData[T any](request, tid int, data *T) bool {
+	_, _, errno := unix.Syscall6(unix.SYS_PTRACE, uintptr(request), uintptr(tid), unsafe.Sizeof(*data), uintptr(unsafe.Pointer(data)), 0, 0)
+	return errno == 0
+}
+
+// writeCalls lists the calls of one ABI whose first argument is the descriptor that they write to.
+type writeCalls struct {
+	// The third argument of a plain call is its size, and that of a vector call the length of its struct iovec array.
+	plain, vector, sendfile []int64
+	wordSize                uint64
+}
+
+var (
+	nativeWriteCalls = writeCalls{[]int64{unix.SYS_WRITE, unix.SYS_PWRITE64}, []int64{unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2}, []int64{unix.SYS_SENDFILE}, 8}
+	writeCallsByABI  = map[uint32]writeCalls{
+		unix.AUDIT_ARCH_X86_64:  nativeWriteCalls,
+		unix.AUDIT_ARCH_AARCH64: nativeWriteCalls,
+		unix.AUDIT_ARCH_I386:    {[]int64{4, 181}, []int64{146, 334, 379}, []int64{187, 239}, 4},
+		unix.AUDIT_ARCH_ARM:     {[]int64{4, 181}, []int64{146, 362, 393}, []int64{187, 239}, 4},
+	}
+)
+
+func (c *systemCall) getTargetPath(tid int) string {
+	return fmt.Sprintf("/proc/%d/fd/%d", tid, int32(c.arguments[0]))
+}
+
+// writesToDevice is true for a write to /dev/full, which fails on every node.
+func (c *systemCall) writesToDevice(tid int) bool {
+	calls := writeCallsByABI[c.architecture]
+	info, err := os.Stat(c.getTargetPath(tid))
+	return err == nil && info.Mode()&os.ModeDevice != 0 && slices.Contains(slices.Concat(calls.plain, calls.vector, calls.sendfile), c.numberOrResult)
+}
+
+// getRequestedSize returns 0 unless c is a write.
+func (c *systemCall) getRequestedSize(tid int) (size uint64) {
+	calls := writeCallsByABI[c.architecture]
+	if slices.Contains(calls.plain, c.numberOrResult) {
+		return c.arguments[2]
+	} else if !slices.Contains(calls.vector, c.numberOrResult) {
+		return 0
+	}
+	// The call has succeeded, so it has between 1 and IOV_MAX elements.
+	vector := make([]byte, uint64(uint32(c.arguments[2]))*2*calls.wordSize)
+	local := unix.Iovec{Base: &vector[0]}
+	local.SetLen(len(vector))
+	_, _ = unix.ProcessVMReadv(tid, []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(c.arguments[1]), Len: len(vector)}}, 0) // The thread may have been killed.
+	for element := range slices.Chunk(vector, int(2*calls.wordSize)) {
+		var length [8]byte
+		copy(length[:], element[calls.wordSize:])
+		size += binary.LittleEndian.Uint64(length[:])
+	}
+	return size
+}
+
+// isShortWrite reports whether c has written only writtenSize bytes to a file system with blocks, although no limit of the process demands that.
+func (c *systemCall) isShortWrite(tid int, writtenSize uint64) bool {
+	maxTransferSize := uint64(1<<31 - os.Getpagesize())
+	if writtenSize >= min(c.getRequestedSize(tid), maxTransferSize) {
+		return false
+	}
+	var file unix.Stat_t
+	var fileSystem unix.Statfs_t
+	var sizeLimit unix.Rlimit
+	path := c.getTargetPath(tid)
+	return unix.Stat(path, &file) == nil && file.Mode&unix.S_IFMT == unix.S_IFREG && unix.Statfs(path, &fileSystem) == nil && fileSystem.Blocks > 0 &&
+		(unix.Prlimit(tid, unix.RLIMIT_FSIZE, nil, &sizeLimit) != nil || uint64(file.Size) < sizeLimit.Cur)
+}
+
+// isRefusedStore reports whether the pending SIGBUS of tid is for a shared and writable
+// mapping of a file, and not known to be beyond the end of that file.
+func isRefusedStore(tid int) bool {
+	const addressErrorCode = 2 // BUS_ADRERR
+	// This is siginfo_t.
+	var signal struct {
+		_, _, code int32
+		address    uintptr
+		_          [104]byte
+	}
+	process, err := procfs.NewProc(tid)
+	if err != nil || !readTraceData(unix.PTRACE_GETSIGINFO, tid, &signal) || signal.code != addressErrorCode {
+		return false
+	}
+	mappings, _ := process.ProcMaps() // Without the mapping, the store counts as refused.
+	for _, mapping := range mappings {
+		if mapping.StartAddr <= signal.address && signal.address < mapping.EndAddr {
+			info, err := os.Stat(fmt.Sprintf("/proc/%d/root%s", tid, mapping.Pathname))
+			return mapping.Perms.Shared && mapping.Perms.Write && (err != nil || mapping.Offset+int64(signal.address-mapping.StartAddr) < info.Size())
+		}
+	}
+	return true
+}
