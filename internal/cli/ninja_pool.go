@@ -25,6 +25,8 @@ const (
 // runNinjaBuild also returns the last status of the build on the pool, or nil if there was none.
 func (app *application) runNinjaBuild(ctx context.Context, flags *ninjaFlags) (ninjabuild.Summary, *pb.BuildStatus, error) {
 	options := flags.options
+	exclusions := remotecompile.TrackExclusions(&options, flags.workspaces)
+	defer exclusions.Close()
 	if app.getConfigPath() == "" && !flags.isFlagSet("nodes") {
 		summary, err := ninjabuild.RunBuild(ctx, options, nil)
 		return summary, nil, err
@@ -36,7 +38,7 @@ func (app *application) runNinjaBuild(ctx context.Context, flags *ninjaFlags) (n
 	config.Labels, config.Workspaces = flags.labels, flags.workspaces
 	executor := remotecompile.NewExecutor(options, remotecompile.Config{
 		Config: config, RemotePatterns: flags.remotePatterns, IgnoresCache: flags.ignoresCache, CapturesConsole: flags.isBackgroundCopy,
-		DownloadsTargetsOnly: flags.downloadsTargetsOnly, LogsOutput: true,
+		DownloadsTargetsOnly: flags.downloadsTargetsOnly, LogsOutput: true, Exclusions: exclusions,
 	})
 	summary, err := ninjabuild.RunBuild(ctx, options, executor)
 	link.stopWatching()

@@ -175,6 +175,11 @@ func (app *application) runTestSuite(ctx context.Context, flags *testFlags, link
 		}
 		app.printNotice(err.Error() + "; running the tests on this machine")
 	}
+	endSuite, err := remotesuite.TrackLocalSuite(suite, flags.workspaces)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer endSuite()
 	results, err := testsuite.RunSuite(ctx, suite, &testsuite.LocalExecutor{}, options)
 	return results, nil, err
 }

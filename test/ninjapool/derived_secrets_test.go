@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 func TestArgumentsThatQuoteAnExcludedFileStayOnTheClient(t *testing.T) {
@@ -77,5 +76,5 @@ func TestCopyOfAnExcludedFileWithoutLineMarkersStaysOnTheClient(t *testing.T) {
 		".allstopignore": "/a.c\n", "a.c": "int EXCLUDED_MARKER_source;\n",
 	})
 	p.runNinja("--label", "os=linux").RequireSuccess(t)
-	knownbug.ExpectFailure(t, "clients-54", map[string]bool{}, listStoredMarkers(t, cluster))
+	require.Empty(t, listStoredMarkers(t, cluster))
 }

@@ -20,6 +20,7 @@ import (
 	"allstop/internal/base/pb"
 	"allstop/internal/client"
 	"allstop/internal/client/clientagent"
+	"allstop/internal/client/exclusion"
 	"allstop/internal/client/userfiles"
 	"allstop/internal/exec/command"
 	"allstop/internal/exec/userfilecache"
@@ -112,8 +113,11 @@ func (p *project) startBuild() {
 	}
 	require.NoError(p, os.MkdirAll(p.getPath(p.buildName), 0o755))
 	var build atomic.Uint64
+	exclusions, roots := exclusion.NewTracker(p.getPath(p.buildName), "build.ninja"), []string{p.getPath(p.buildName), p.getPath("src")}
+	p.Cleanup(exclusions.Close)
+	userfiles.ReadRules(exclusions, roots)
 	server := userfiles.NewServer(userfiles.Config{
-		User: p.pool.GetIdentity().Name, Roots: []string{p.getPath(p.buildName), p.getPath("src")}, StatePath: p.getPath("state"), SharedStatePath: p.getPath("shared"),
+		User: p.pool.GetIdentity().Name, Roots: roots, Exclusions: exclusions, StatePath: p.getPath("state"), SharedStatePath: p.getPath("shared"),
 		Upload: func(ctx context.Context, sources []artifact.Source) ([]*pb.ArtifactRef, error) {
 			p.uploadedSize.Add(sources[0].Artifact.Size)
 			return p.pool.UploadInputs(ctx, ids.Build(build.Load()), sources)

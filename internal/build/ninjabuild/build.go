@@ -49,6 +49,8 @@ type Options struct {
 	// Stdout gets status lines and the output of edges, and Stderr warnings and explanations. Console edges get all three. Stdin may be nil.
 	Stdin          io.Reader
 	Stdout, Stderr io.Writer
+	// Tracker is as in LocalExecutor.
+	Tracker JobTracker
 }
 
 // Summary counts the commands of the targets' plan that have succeeded, and the cache hits among them.
@@ -138,7 +140,7 @@ func newBuild(options Options, executor Executor) (b *build, err error) {
 }
 
 func (b *build) newLocalExecutor() Executor {
-	return &LocalExecutor{Stdin: b.Stdin, Stdout: b.Stdout, Stderr: b.Stderr}
+	return &LocalExecutor{Stdin: b.Stdin, Stdout: b.Stdout, Stderr: b.Stderr, Tracker: b.Tracker}
 }
 
 // getLocalJobCount returns -j, or else Ninja's default.

@@ -52,11 +52,19 @@ func (t *startTicket) waitForPredecessor() (releaseTicket func()) {
 	return sync.OnceFunc(func() { close(t.released) })
 }
 
+// JobTracker learns of the plans of a LocalExecutor, and of the start and end of each command. Its errors end the build.
+type JobTracker interface {
+	BeginPlan(plan *Plan) error
+	BeginJob(job *Job) (endJob func(), err error)
+}
+
 // LocalExecutor runs every job as a plain child process, as Ninja does.
 type LocalExecutor struct {
 	// The streams of console jobs. Each may be nil.
 	Stdin          io.Reader
 	Stdout, Stderr io.Writer
+	// Tracker may be nil.
+	Tracker JobTracker
 
 	plan *Plan
 	// null is the input of other jobs.
@@ -65,7 +73,11 @@ type LocalExecutor struct {
 
 // BeginPlan implements Executor.
 func (e *LocalExecutor) BeginPlan(_ context.Context, plan *Plan) (err error) {
-	e.plan = plan
+	if e.plan = plan; e.Tracker != nil {
+		if err := e.Tracker.BeginPlan(plan); err != nil {
+			return err
+		}
+	}
 	e.null, err = os.Open(os.DevNull)
 	return err
 }
@@ -96,6 +108,13 @@ func (e *LocalExecutor) RunJob(ctx context.Context, job *Job) (*Result, error) {
 	}
 	releaseTicket := job.ticket.waitForPredecessor()
 	defer releaseTicket()
+	if e.Tracker != nil {
+		endJob, err := e.Tracker.BeginJob(job)
+		if err != nil {
+			return nil, err
+		}
+		defer endJob()
+	}
 	state, err := run(ctx, []string{"/bin/sh", "-c", job.Command}, releaseTicket, result)
 	switch {
 	case ctx.Err() != nil && state != nil:

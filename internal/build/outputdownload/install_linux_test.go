@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/base/pb"
+	"allstop/internal/client/exclusion"
 	"allstop/internal/client/userfiles"
 	"allstop/internal/exec/userfilecache"
 )
@@ -35,7 +36,7 @@ type simulatedRun struct {
 func newInstallationFixture(t *testing.T, script string) *installationFixture {
 	f := &installationFixture{t: t, root: t.TempDir(), stateRoot: t.TempDir()}
 	f.runScript(script)
-	f.files, f.area = userfiles.NewServer(userfiles.Config{User: "alice", Roots: []string{f.root}}), NewStagingArea(f.stateRoot+"/staging")
+	f.files, f.area = userfiles.NewServer(userfiles.Config{User: "alice", Roots: []string{f.root}, Exclusions: exclusion.NewTracker(f.root, "build.ninja")}), NewStagingArea(f.stateRoot+"/staging")
 	f.table = NewWriteTable(f.files)
 	require.NoError(t, f.area.CreateDirectory())
 	return f

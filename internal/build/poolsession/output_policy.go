@@ -5,30 +5,16 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 
+	"allstop/internal/client/exclusion"
 	"allstop/internal/language/ninja"
 	"allstop/internal/store/workspace"
 )
 
-// outputPolicy decides whether the output of a command on the client may reach the pool. Nothing observes which files
-// such a command reads, so its output may quote any file that an .allstopignore excludes.
+// outputPolicy decides whether the output of a command on the client may reach the pool. It may quote any excluded file.
 type outputPolicy struct {
-	directory     string
-	hasIgnoreFile func() bool
-}
-
-// newOutputPolicy takes userfiles.Server.HasFoundRules as hasFoundRules.
-func newOutputPolicy(directory string, roots []string, hasFoundRules func() bool) outputPolicy {
-	scanner := workspace.NewIgnoreScanner(roots...)
-	// isFound stays set, since a running command may have read an excluded file before the removal of its rules.
-	var isFound atomic.Bool
-	return outputPolicy{directory, func() bool {
-		if !isFound.Load() && (hasFoundRules() || slices.ContainsFunc(roots, workspace.HasIgnoreFileAbove) || scanner.ScanRoots().ReachesIgnoreFile()) {
-			isFound.Store(true)
-		}
-		return isFound.Load()
-	}}
+	directory  string
+	exclusions *exclusion.Tracker
 }
 
 // canSendOutput implements clientagent.Config.CanSendOutput.
@@ -36,7 +22,7 @@ func (p outputPolicy) canSendOutput(argv []string, output []byte) bool {
 	if len(output) == 0 {
 		return true
 	}
-	if hasCredential, err := workspace.ContainsCredential(bytes.NewReader(output)); hasCredential || err != nil || p.hasIgnoreFile() {
+	if hasCredential, err := workspace.ContainsCredential(bytes.NewReader(output)); hasCredential || err != nil || p.exclusions.HasExclusions() {
 		return false
 	}
 	// A directory outside the project may have its own rules.

@@ -6,13 +6,17 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"allstop/internal/client/exclusion"
 )
 
 func TestOutputIsWithheldAfterAnIgnoreFileAppears(t *testing.T) {
 	directory := t.TempDir()
 	ignorePath := filepath.Join(directory, "vendor", ".allstopignore")
 	require.NoError(t, os.Mkdir(filepath.Dir(ignorePath), 0o755))
-	policy := newOutputPolicy(directory, []string{directory}, func() bool { return false })
+	policy := outputPolicy{directory, exclusion.NewTracker(directory, "build.ninja")}
+	defer policy.exclusions.Close()
+	policy.exclusions.AddRoots([]string{directory})
 	require.True(t, policy.canSendOutput(nil, []byte("text")))
 	require.NoError(t, os.WriteFile(ignorePath, []byte("key.h\n"), 0o644))
 	require.False(t, policy.canSendOutput(nil, []byte("text")))

@@ -34,6 +34,7 @@ import (
 	"allstop/internal/build/sourcecheck"
 	"allstop/internal/client"
 	"allstop/internal/client/clientagent"
+	"allstop/internal/client/exclusion"
 	"allstop/internal/client/userfiles"
 	"allstop/internal/exec/command"
 	"allstop/internal/exec/userfilecache"
@@ -87,6 +88,7 @@ type Session struct {
 	pool, downloadPool *client.Client
 	runner             *command.Runner
 	agent              *clientagent.Agent
+	exclusions         *exclusion.Tracker
 	Files              *userfiles.Server
 	Writes             *outputdownload.WriteTable
 	Staging            *outputdownload.StagingArea
@@ -109,8 +111,8 @@ type Session struct {
 type BuildDescription struct {
 	// Roots are as in userfiles.Config, and Outputs as for userfiles.Server.ExpectOutputs.
 	Roots, Outputs []string
-	// ExclusionHistory is as in userfiles.Config.
-	ExclusionHistory userfiles.ExclusionHistory
+	// Exclusions is as in userfiles.Config.
+	Exclusions *exclusion.Tracker
 	// Manifest is as in sourcecheck.Config.
 	Manifest string
 	// Variables is the environment of a remote step that has none of its own.
@@ -226,7 +228,7 @@ func (s *Session) prepareSubmission(description BuildDescription) (*client.Prepa
 
 func (s *Session) openFiles(description BuildDescription) {
 	config := userfiles.Config{
-		User: s.pool.GetIdentity().Name, Roots: description.Roots, ExclusionHistory: description.ExclusionHistory, StatePath: s.getStatePath("files"),
+		User: s.pool.GetIdentity().Name, Roots: description.Roots, Exclusions: description.Exclusions, StatePath: s.getStatePath("files"),
 		Upload: func(ctx context.Context, sources []artifact.Source) ([]*pb.ArtifactRef, error) {
 			return s.pool.UploadInputs(ctx, s.id, sources)
 		},
@@ -234,7 +236,7 @@ func (s *Session) openFiles(description BuildDescription) {
 	if directory, err := os.UserCacheDir(); err == nil {
 		config.SharedStatePath = path.Join(directory, "allstop", "files")
 	}
-	s.Files = userfiles.NewServer(config)
+	s.Files, s.exclusions = userfiles.NewServer(config), description.Exclusions
 	s.Files.ExpectOutputs(description.Outputs)
 	s.Writes, s.Staging = outputdownload.NewWriteTable(s.Files), outputdownload.NewStagingArea(s.getStatePath("staging"))
 }
@@ -253,7 +255,7 @@ func (s *Session) submitBuild(ctx context.Context, description BuildDescription,
 		Pool: s.pool, Commands: runner.NewGroup(s.Directory),
 		HandleCall: s.dispatcher.handleCall, HandleThreadEnd: s.dispatcher.handleThreadEnd,
 		HandleQuery: userfilecache.HandleSourceQueries(sources.MatchesModule, s.Files.AnswerQuery),
-		CanSendFile: s.Files.CanSendFile, CanSendOutput: newOutputPolicy(s.Directory, description.Roots, s.Files.HasFoundRules).canSendOutput,
+		CanSendFile: s.Files.CanSendFile, CanSendOutput: outputPolicy{s.Directory, s.exclusions}.canSendOutput,
 		MatchesModule: sources.MatchesModule,
 	})
 	if err != nil {

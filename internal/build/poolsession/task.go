@@ -13,6 +13,7 @@ import (
 	"allstop/internal/base/wakeup"
 	"allstop/internal/build/outputdownload"
 	"allstop/internal/client/clientagent"
+	"allstop/internal/client/exclusion"
 	"allstop/internal/exec/command"
 )
 
@@ -31,6 +32,8 @@ type Task struct {
 	withheldResult *clientagent.CommandResult
 	// HasInterruptedCommand is set if the last process that RunOnClient has started was ended by a restart or by the end of the build.
 	HasInterruptedCommand bool
+	// DeclaredPaths is empty for a test.
+	DeclaredPaths exclusion.Command
 	// Straggling tells the task to start a second thread.
 	Straggling wakeup.Signal
 	Downloads  *outputdownload.Group
@@ -148,6 +151,11 @@ func (t *Task) runCommand(ctx context.Context, call *ThreadCall, process command
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	endCommand, err := t.exclusions.BeginCommand(t.DeclaredPaths)
+	if err != nil {
+		return nil, err
+	}
+	defer endCommand()
 	defer context.AfterFunc(ctx, func() { t.abortBuild(ctx) })()
 	commandCtx, killCommand := context.WithCancel(context.WithoutCancel(ctx))
 	defer killCommand()

@@ -17,12 +17,13 @@ import (
 	"allstop/internal/build/poolsession"
 	"allstop/internal/build/projectroots"
 	"allstop/internal/client"
-	"allstop/internal/client/userfiles"
 )
 
 // Config adds to Config what only a Ninja build has.
 type Config struct {
 	poolsession.Config
+	// Exclusions is the result of TrackExclusions for the options of the build.
+	Exclusions *Exclusions
 	// RemotePatterns adds to the patterns in the project's files.
 	RemotePatterns []string
 	// IsLocalOnly keeps all commands on the client.
@@ -46,8 +47,6 @@ type Executor struct {
 	failureLimit int
 	// local runs the regeneration of the manifest, and whatever is left after the loss of the pool.
 	local *ninjabuild.LocalExecutor
-	// exclusionHistory spans the regenerations of the manifest.
-	exclusionHistory userfiles.ExclusionHistory
 	// build is nil until the plan of the targets has begun on the pool.
 	build *ninjaBuild
 }
@@ -56,23 +55,12 @@ type Executor struct {
 // Explains of config. It has not connected to anything.
 func NewExecutor(options ninjabuild.Options, config Config) *Executor {
 	config.Variables, config.Notices, config.Explains = options.Env, options.Stderr, options.Explains
-	local := &ninjabuild.LocalExecutor{Stdin: options.Stdin, Stdout: options.Stdout, Stderr: options.Stderr}
+	local := &ninjabuild.LocalExecutor{Stdin: options.Stdin, Stdout: options.Stdout, Stderr: options.Stderr, Tracker: options.Tracker}
 	return &Executor{config: config, failureLimit: options.FailureLimit, local: local}
 }
 
 // BeginPlan submits a build, unless plan only regenerates the manifest.
 func (e *Executor) BeginPlan(ctx context.Context, plan *ninjabuild.Plan) error {
-	roots, err := projectroots.FindRoots(plan.Directory, listInputDirectories(plan.Graph), e.config.Workspaces)
-	// The regeneration may create a missing workspace.
-	if err != nil && plan.IsRegeneration {
-		roots, err = projectroots.FindRoots(plan.Directory, listInputDirectories(plan.Graph), listExistingPaths(e.config.Workspaces))
-	}
-	if err != nil {
-		return &client.ProgramError{Err: err}
-	}
-	if e.exclusionHistory.FindExternalRules(roots, listCommandWords(plan, e.config.Variables)); plan.IsRegeneration {
-		e.exclusionHistory.RecordRules(roots)
-	}
 	if err := e.local.BeginPlan(ctx, plan); err != nil || plan.IsRegeneration {
 		e.Executor = e.local
 		return err
@@ -81,7 +69,7 @@ func (e *Executor) BeginPlan(ctx context.Context, plan *ninjabuild.Plan) error {
 		Session: poolsession.New(e.config.Config, plan.Directory), options: e.config, local: e.local, plan: plan, targets: newTargetTable(plan),
 		stragglers: newStragglers(), statistics: newStatistics(), failures: newFailureCounter(e.failureLimit), ruleHistory: ruleHistory{},
 		shortChains: newShortChains(), prefersClient: len(e.config.Labels) == 0 && isSmallRebuild(plan), runs: map[*ninjabuild.Job]*jobRun{},
-		roots: roots, exclusionHistory: e.exclusionHistory,
+		roots: e.config.Exclusions.roots,
 	}
 	if err := b.BeginPlan(ctx, plan); err != nil {
 		return errors.Join(err, e.local.EndPlan(ctx, err))
@@ -109,9 +97,8 @@ type ninjaBuild struct {
 	plan       *ninjabuild.Plan
 	targets    *targetTable
 	classifier *commandclassifier.Classifier
-	// roots and exclusionHistory are as in userfiles.Config.
-	roots            []string
-	exclusionHistory userfiles.ExclusionHistory
+	// roots is as in userfiles.Config.
+	roots []string
 	// environment is that of remote commands, as NAME=value.
 	environment []string
 	stragglers  *stragglers
@@ -138,7 +125,7 @@ func (b *ninjaBuild) BeginPlan(ctx context.Context, plan *ninjabuild.Plan) error
 		return &client.ProgramError{Err: err}
 	}
 	description := poolsession.BuildDescription{
-		Roots: b.roots, ExclusionHistory: b.exclusionHistory, Manifest: plan.Graph.Files[0], Variables: b.classifier.GetVariables(), EntryFunction: "run_edge",
+		Roots: b.roots, Exclusions: b.options.Exclusions.tracker, Manifest: plan.Graph.Files[0], Variables: b.classifier.GetVariables(), EntryFunction: "run_edge",
 		DescribeTargets: func(workspace *poolsession.Upload) (*pb.TargetTable, error) {
 			return b.targets.describeTargets(plan, workspace)
 		},

@@ -15,6 +15,7 @@ import (
 
 	"go.starlark.net/starlark"
 
+	"allstop/internal/base/filestamp"
 	"allstop/internal/base/ids"
 	"allstop/internal/base/limits"
 	"allstop/internal/build/commandclassifier"
@@ -107,6 +108,10 @@ func (b *ninjaBuild) RunJob(ctx context.Context, job *ninjabuild.Job) (*ninjabui
 	defer r.unregisterJob(ctx)
 	defer b.omission.trackJob(r)()
 	r.command, r.startTime = b.classifyJob(job), b.Clock.ReadTime()
+	if r.DeclaredPaths = describeCommand(job); job.ResponseFile != "" {
+		responsePath := r.ResolvePath(job.ResponseFile)
+		b.options.Exclusions.tracker.MarkPublic(responsePath, filestamp.ReadStamp(responsePath))
+	}
 	result, err := r.runWithThread(ctx)
 	if _, isLost := errors.AsType[*poolsession.PoolLossError](err); isLost && b.Config.Options.GetDebugSession() == "" && ctx.Err() == nil {
 		b.lossNotice.Do(func() {

@@ -25,9 +25,8 @@ import (
 	"allstop/internal/base/keyvalue"
 	"allstop/internal/base/pb"
 	"allstop/internal/build/poolsession"
-	"allstop/internal/build/projectroots"
 	"allstop/internal/build/testsuite"
-	"allstop/internal/client"
+	"allstop/internal/client/exclusion"
 	"allstop/internal/client/userfiles"
 	"allstop/internal/exec/command"
 	"allstop/internal/language/interpreter/value"
@@ -47,6 +46,7 @@ var nodeVariables = []string{"PATH", "HOME", "TMPDIR"}
 type Executor struct {
 	config poolsession.Config
 	*poolsession.Session
+	exclusions *exclusion.Tracker
 	// nodeEnvironment is the part of the client's that reaches nodes. The caller has added Config.Variables to the latter.
 	nodeEnvironment []string
 	withheld        *withheldVariables
@@ -83,20 +83,11 @@ func NewExecutor(config poolsession.Config) *Executor {
 
 // BeginSuite submits the build. Its error wraps ninjabuild.ErrUnavailable if the tests should run without the pool.
 func (e *Executor) BeginSuite(ctx context.Context, suite *testsuite.Suite) error {
-	directories := map[string]bool{}
-	for _, test := range suite.Tests {
-		if directories[path.Dir(cmp.Or(test.File, "."))] = false; test.LocalReason == "" {
-			directories[test.Directory] = false
-		}
-	}
-	if source := suite.SourceDirectory; source != "" {
-		directories[source] = true
-	}
-	roots, err := projectroots.FindRoots(suite.Directory, directories, e.config.Workspaces)
-	if err != nil {
-		return &client.ProgramError{Err: err}
-	}
 	e.nodeEnvironment, e.environmentProblem = selectNodeEnvironment(e.config.Variables)
+	exclusions, roots, err := readExclusions(suite, e.config.Workspaces, e.nodeEnvironment)
+	if err != nil {
+		return err
+	}
 	if e.openFileLimit, e.openFileHardLimit, err = readOpenFileLimits(ctx); err != nil {
 		e.environmentProblem = "RLIMIT_NOFILE is unknown: " + err.Error()
 	}
@@ -110,24 +101,16 @@ func (e *Executor) BeginSuite(ctx context.Context, suite *testsuite.Suite) error
 	e.lastProcessIDSeed.Store(1 + rand.Uint32N(1<<31))
 	s := poolsession.New(e.config, suite.Directory)
 	if err := s.StartBuild(ctx, poolsession.BuildDescription{
-		Roots: roots, ExclusionHistory: e.findExternalRules(suite, roots), Variables: map[string]string{}, EntryFunction: "run_test",
+		Roots: roots, Exclusions: exclusions, Variables: map[string]string{}, EntryFunction: "run_test",
 		DescribeTargets: func(workspace *poolsession.Upload) (*pb.TargetTable, error) {
 			return describeTests(suite, workspace), nil
 		},
 	}); err != nil {
+		exclusions.Close()
 		return err
 	}
-	e.Session = s
+	e.Session, e.exclusions = s, exclusions
 	return nil
-}
-
-func (e *Executor) findExternalRules(suite *testsuite.Suite, roots []string) (history userfiles.ExclusionHistory) {
-	jobs := []userfiles.JobConfig{{Directory: suite.Directory, Env: slices.DeleteFunc(slices.Clone(e.nodeEnvironment), isUserDirectoryVariable)}}
-	for _, test := range suite.Tests {
-		jobs = append(jobs, userfiles.JobConfig{Directory: test.Directory, Arguments: test.Argv, Env: test.Env})
-	}
-	history.FindExternalRules(roots, jobs...)
-	return history
 }
 
 // isUserDirectoryVariable reports whether entry, as NAME=value, names a directory that is unrelated to a test unless the test sets it.
@@ -184,6 +167,7 @@ func (e *Executor) EndSuite(ctx context.Context, summary *testsuite.Summary, out
 			end.Failure = outcome.Error()
 		}
 	}
+	defer e.exclusions.Close()
 	return e.EndBuild(ctx, end)
 }
 

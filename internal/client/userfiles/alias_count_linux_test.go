@@ -16,9 +16,9 @@ func canSendLinkedPackage(t *testing.T, rules string) bool {
 		}
 	}
 	writeTree(t, directory, files)
-	server := NewServer(Config{Roots: []string{directory}})
+	server := startServer(t, Config{Roots: []string{directory}})
 	for range packageCount {
-		server.refreshAliases(readClock())
+		server.config.Exclusions.Refresh()
 	}
 	return server.CanSendFile(directory + "/p0/a.c")
 }

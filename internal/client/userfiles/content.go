@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
+	"os"
 
 	"allstop/internal/base/filestamp"
 	"allstop/internal/base/pb"
@@ -77,14 +78,14 @@ func (a *answer) addContent(ctx context.Context, node *pathNode, query *pb.FileQ
 func (a *answer) uploadFile(ctx context.Context, file *upload, isLost bool) error {
 	source := artifact.Source{
 		Name: file.node.path, Artifact: &pb.ArtifactRef{Digest: file.digest, Size: file.fact.Size},
-		Open: func() (io.ReadCloser, error) { return filestamp.OpenFile(file.node.path) },
+		Open: file.openFile,
 	}
 	remembered := a.state.findFile(file.node.path, file.stamp)
 	if remembered != nil && !isLost {
 		source.Artifact = remembered.Artifact
 	}
 	refs, err := a.config.Upload(ctx, []artifact.Source{source})
-	if errors.Is(err, artifact.ErrCorrupt) || isAbsenceError(err) {
+	if errors.Is(err, artifact.ErrCorrupt) || errors.Is(err, filestamp.ErrChanged) || isAbsenceError(err) {
 		// The verification will find that the file has changed.
 		return nil
 	} else if err != nil {
@@ -122,6 +123,27 @@ func (a *answer) uploadGroup(ctx context.Context, candidates []*upload) error {
 		a.addLocation(members[index], refs[0])
 	}
 	return err
+}
+
+// judgedFile returns only bytes that its descriptor had with stamp, for which the file was found sendable.
+type judgedFile struct {
+	file  *os.File
+	stamp filestamp.Stamp
+}
+
+func (u *upload) openFile() (io.ReadCloser, error) {
+	file, err := filestamp.OpenFile(u.node.path)
+	return judgedFile{file, u.stamp}, err
+}
+
+func (f judgedFile) Close() error { return f.file.Close() }
+
+func (f judgedFile) Read(buffer []byte) (int, error) {
+	size, err := f.file.Read(buffer)
+	if info, statErr := f.file.Stat(); statErr != nil || filestamp.NewStamp(info) != f.stamp {
+		return 0, filestamp.ErrChanged
+	}
+	return size, err
 }
 
 // readContent returns nil if the file no longer has its digest.

@@ -1,6 +1,8 @@
 package userfiles
 
 import (
+	"context"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/base/pb"
+	"allstop/internal/store/artifact"
 )
 
 // writeTree creates a link for a text that begins with "-> ".
@@ -85,7 +88,7 @@ func TestExclusionsApplyByEveryPath(t *testing.T) {
 			}
 			writeTree(t, directory, test.files)
 			require.NoError(t, os.MkdirAll(directory+"/project/build", 0o755))
-			server := NewServer(Config{Roots: []string{directory + "/project/build", directory + "/project", directory + "/sdk"}})
+			server := startServer(t, Config{Roots: []string{directory + "/project/build", directory + "/project", directory + "/sdk"}})
 			for _, output := range test.outputs {
 				server.ExpectOutputs([]string{directory + "/" + output})
 			}
@@ -98,4 +101,26 @@ func TestExclusionsApplyByEveryPath(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestUploadSendsNothingOfAFileThatHasChangedSinceItWasJudged(t *testing.T) {
+	config := newTestConfig(t)
+	path, uploadCount := config.Roots[0]+"/large", 0
+	require.NoError(t, os.WriteFile(path, make([]byte, maxSiblingSize+1), 0o644))
+	config.Upload = func(_ context.Context, sources []artifact.Source) ([]*pb.ArtifactRef, error) {
+		uploadCount++
+		file, err := sources[0].Open()
+		require.NoError(t, err)
+		defer file.Close()
+		require.NoError(t, os.WriteFile(path, []byte("secret"), 0o644))
+		content, err := io.ReadAll(file)
+		require.Empty(t, content)
+		return nil, err
+	}
+	server := startServer(t, config)
+	query, err := (&pb.FileQuery{Kind: pb.FileQueryKind_FILE_QUERY_KIND_CONTENT, Path: path, FactId: queryFact(t, server, path).Id}).MarshalVT()
+	require.NoError(t, err)
+	_, err = server.AnswerQuery(t.Context(), query)
+	require.NoError(t, err)
+	require.Equal(t, 1, uploadCount)
 }

@@ -103,10 +103,7 @@ func (j *Job) EncodeHints() ([]byte, error) {
 		}
 	}
 	j.outputTimeNs, j.startNs, j.startTime = readFileClock()-1, time.Now().UnixNano(), readClock()
-	s.refreshAliases(j.startTime)
-	if err := s.linkScan.getError(); err != nil {
-		return nil, err
-	}
+	s.config.Exclusions.Refresh()
 	hints := &pb.FileHints{
 		Platform: runtime.GOOS + "/" + runtime.GOARCH, Umask: s.umask, Roots: s.roots,
 		UsesFileTimes: config.UsesFileTimes, IsRelocatable: config.IsRelocatable, PreprocessorArgv: config.PreprocessorArgv,

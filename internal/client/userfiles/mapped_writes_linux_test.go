@@ -23,13 +23,13 @@ func TestWriteThroughAMappingChangesTheFact(t *testing.T) {
 	require.NoError(t, file.Close())
 	copy(mapping, "GOOD")
 	require.Eventually(t, func() bool { return !filestamp.ReadStamp(path).IsRacy() }, time.Minute, filestamp.FineResolution)
-	server := NewServer(config)
+	server := startServer(t, config)
 	proof := queryFact(t, server, path).Proof
 	require.NoError(t, server.Close())
 	copy(mapping, "FAIL")
 	require.NoError(t, unix.Munmap(mapping))
 	require.NotEqual(t, proof, queryFact(t, server, path).Proof)
-	require.NotEqual(t, proof, queryFact(t, NewServer(config), path).Proof)
+	require.NotEqual(t, proof, queryFact(t, startServer(t, config), path).Proof)
 }
 
 func TestMappedWriteOnATmpfsChangesTheFact(t *testing.T) {
@@ -38,7 +38,7 @@ func TestMappedWriteOnATmpfsChangesTheFact(t *testing.T) {
 		t.Skip(err)
 	}
 	defer os.RemoveAll(directory)
-	path, server := directory+"/state", NewServer(Config{Roots: []string{directory}})
+	path, server := directory+"/state", startServer(t, Config{Roots: []string{directory}})
 	require.NoError(t, os.WriteFile(path, []byte("GOOD"), 0o644))
 	require.Eventually(t, func() bool { return !filestamp.ReadStamp(path).IsRacy() }, time.Minute, filestamp.FineResolution)
 	proof := queryFact(t, server, path).Proof

@@ -15,7 +15,6 @@ import (
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
-	"allstop/internal/store/workspace"
 )
 
 const (
@@ -51,14 +50,6 @@ type pathNode struct {
 	hasCachedFilter atomic.Bool
 	// access is nil unless the path was a directory at the last observation.
 	access atomic.Pointer[directoryAccess]
-	// alias is nil or merges the spellings of the path that end with a link.
-	alias atomic.Pointer[spelling]
-	// isLinkScanned is set once the rules of this directory have been applied to the links below it.
-	isLinkScanned atomic.Bool
-	// checkedFactID is the id of the last fact for which excludePreprocessedCopy has found no excluded source.
-	checkedFactID atomic.Uint32
-	// checkMutex lets concurrent calls of excludePreprocessedCopy share one read of the file.
-	checkMutex sync.Mutex
 
 	// uploadMutex serializes the uploads of a file, or of the groups in a directory.
 	uploadMutex sync.Mutex
@@ -69,8 +60,6 @@ type pathNode struct {
 	stamp           filestamp.Stamp
 	isRacy          bool
 	observationTime monotonicTime
-	// exclusions holds all rules that have applied in the directory during the build.
-	exclusions workspace.Exclusions
 	// isPending is set while fact describes an output that is not on the disk yet.
 	isPending bool
 	// hidingChanges maps each pending change that replaces what is below the path to the paths of the pending outputs that were there.
@@ -169,15 +158,6 @@ func (s *Server) walkPath(start *pathNode, name string, notBefore monotonicTime,
 
 // observeNode returns a fact that has been true at some time since notBefore. A path below anything but a directory is absent.
 func (s *Server) observeNode(node *pathNode, notBefore monotonicTime) *pb.FileFact {
-	fact := s.observePath(node, notBefore)
-	if s.excludePreprocessedCopy(node, fact, notBefore) {
-		return s.observePath(node, readClock())
-	}
-	return fact
-}
-
-// observePath is observeNode without the exclusions that depend on other files.
-func (s *Server) observePath(node *pathNode, notBefore monotonicTime) *pb.FileFact {
 	node.mutex.Lock()
 	if node.observationTime >= notBefore {
 		defer node.mutex.Unlock()
@@ -185,7 +165,7 @@ func (s *Server) observePath(node *pathNode, notBefore monotonicTime) *pb.FileFa
 	}
 	node.mutex.Unlock()
 	var access *directoryAccess
-	if node != s.top && s.observePath(node.parent, notBefore).Kind == pb.FileKind_FILE_KIND_DIRECTORY {
+	if node != s.top && s.observeNode(node.parent, notBefore).Kind == pb.FileKind_FILE_KIND_DIRECTORY {
 		access = node.parent.getAccess()
 	}
 	node.mutex.Lock()
@@ -267,11 +247,11 @@ func (s *Server) readFact(node *pathNode, parentAccess *directoryAccess) *pb.Fil
 		}
 		stamp := filestamp.NewStamp(info)
 		if stamp.IsLink() {
-			s.addLinkAliases(node, parentAccess)
+			s.config.Exclusions.AddLink(parentAccess.rules, node.path)
 		}
 		// A later job may have named a withheld path, and a later link may have excluded any other. A fact with an artifact has come from the pool.
 		if stamp == node.stamp && !node.isRacy && node.fact.Kind != pb.FileKind_FILE_KIND_WITHHELD &&
-			(node == s.top || node.fact.Artifact != nil || s.findExclusion(node, stamp.IsDirectory(), parentAccess) == "") {
+			(node == s.top || node.fact.Artifact != nil || s.findWithholdingReason(node, parentAccess) == "") {
 			return nil
 		}
 		if node.stamp, node.isRacy = stamp, stamp.IsRacy(); node == s.top {

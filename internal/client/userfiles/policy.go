@@ -8,8 +8,8 @@ import (
 	"strings"
 	"sync"
 
-	"allstop/internal/base/filestamp"
 	"allstop/internal/base/pb"
+	"allstop/internal/client/exclusion"
 	"allstop/internal/exec/command"
 	"allstop/internal/exec/userfilecache"
 	"allstop/internal/store/workspace"
@@ -36,9 +36,9 @@ type policy struct {
 	firstDirectories []string
 }
 
-func newPolicy() *policy {
+func newPolicy(handleNamedPath func(name string)) *policy {
 	homes := ListHomeDirectories()
-	return &policy{homes: NewDirectorySet(homes...), homeAncestors: NewAncestorSet(homes...), homeParents: NewDirectorySet("/home")}
+	return &policy{homes: NewDirectorySet(homes...), homeAncestors: NewAncestorSet(homes...), homeParents: NewDirectorySet("/home"), handleNamedPath: handleNamedPath}
 }
 
 func (p *policy) revealPath(name string) { p.revealedPaths.Store(name, nil) }
@@ -69,7 +69,7 @@ func (p *policy) revealNamedPath(name string, isProgram bool) {
 			name = path.Dir(directory)
 		}
 	}
-	if p.handleNamedPath != nil && !p.isRevealed(name) {
+	if !p.isRevealed(name) {
 		p.handleNamedPath(name)
 	}
 	p.revealPath(name)
@@ -168,56 +168,23 @@ func listNamedPaths(word string) (paths []string) {
 type directoryAccess struct {
 	// isPublic is set for a directory of the system that every local account can read.
 	isRevealed, isPublic bool
-	// spellings is as the result of listSpellings, with the rules of the directory's own .allstopignore.
-	spellings     []spelling
-	isPrivateName func(name string) bool
-	// externalRuleDirectories are those among the directory and its ancestors that may be sent, are outside the project, and have an .allstopignore.
-	externalRuleDirectories []*pathNode
-	// inputs determine spellings, unless isRacy is set: the .allstopignore could then still change without a change of its stamp.
-	inputs spellingInputs
-	isRacy bool
-}
-
-// spellingInputs holds the values from which the spellings of a directory are computed.
-type spellingInputs struct {
-	parent      *directoryAccess
-	alias       *spelling
-	ignoreStamp filestamp.Stamp
+	rules                *exclusion.Scope
+	isPrivateName        func(name string) bool
 }
 
 // computeAccess needs the lock of the directory node. parent is nil for "/".
 func (s *Server) computeAccess(node *pathNode, parent *directoryAccess) *directoryAccess {
 	isRevealed := parent != nil && parent.isRevealed || s.policy.isRevealed(node.getSystemPath())
 	isPublic := parent != nil && (parent.isPublic || node.parent == s.top && userfilecache.IsSystemPath(node.path)) && node.stamp.Mode&0o005 == 0o005
-	previous, inputs := node.getAccess(), spellingInputs{parent, node.alias.Load(), workspace.ReadIgnoreStamp(node.getSystemPath())}
-	if previous != nil && previous.isRevealed == isRevealed && previous.isPublic == isPublic && previous.inputs == inputs && !previous.isRacy {
+	var parentRules *exclusion.Scope
+	if parent != nil {
+		parentRules = parent.rules
+	}
+	previous, rules := node.getAccess(), s.config.Exclusions.EnterDirectory(parentRules, node.getSystemPath())
+	if previous != nil && previous.isRevealed == isRevealed && previous.isPublic == isPublic && previous.rules == rules {
 		return previous
 	}
-	access := &directoryAccess{
-		isRevealed: isRevealed, isPublic: isPublic, isPrivateName: workspace.NewPrivateNameFilter(node.getSystemPath()),
-		inputs: inputs, isRacy: inputs.ignoreStamp.IsRacy(),
-	}
-	if parent == nil {
-		access.spellings = append([]spelling{{}}, node.listAliases()...)
-	} else {
-		access.spellings, access.externalRuleDirectories = node.listSpellings(true, parent), parent.externalRuleDirectories
-	}
-	if inputs.ignoreStamp.Exists() {
-		if s.hasFoundRules.Store(true); (isRevealed || isPublic) && !isWithinRoots(node.path, s.roots) {
-			s.linkScan.scanner.AddExternalPath(node.getSystemPath())
-			access.externalRuleDirectories = append(slices.Clip(access.externalRuleDirectories), node)
-		}
-	}
-	// An .allstopignore that cannot be read excludes everything.
-	var err error
-	own := &access.spellings[0]
-	if own.exclusions, err = own.exclusions.EnterDirectory(node.getSystemPath()); err != nil {
-		own.reason = err.Error()
-	}
-	// Earlier rules stay in effect, since an .allstopignore is empty or absent while it is being rewritten.
-	own.exclusions, _ = own.exclusions.MergeRules(node.exclusions)
-	node.exclusions = own.exclusions
-	return access
+	return &directoryAccess{isRevealed, isPublic, rules, workspace.NewPrivateNameFilter(node.getSystemPath())}
 }
 
 // findWithholdingReason returns "" if the fact of node, which exists with its stamp, may be sent.
@@ -226,8 +193,11 @@ func (s *Server) findWithholdingReason(node *pathNode, parent *directoryAccess) 
 	if reason := s.findExclusion(node, stamp.IsDirectory(), parent); reason != "" {
 		return reason
 	}
-	if stamp.IsDirectory() || stamp.IsLink() || parent.isRevealed || parent.isPublic && stamp.Mode&0o004 != 0 || s.policy.isRevealed(node.path) {
+	if stamp.IsDirectory() || stamp.IsLink() {
 		return ""
+	}
+	if parent.isRevealed || parent.isPublic && stamp.Mode&0o004 != 0 || s.policy.isRevealed(node.path) {
+		return s.config.Exclusions.FindTaint(node.path, stamp)
 	}
 	return unnamedReason
 }
@@ -245,6 +215,6 @@ func (s *Server) canWrite(directory *pathNode, name string, isDeclared bool, not
 	if access == nil || !access.isRevealed && !s.policy.isRevealed(node.path) {
 		return false
 	}
-	reason := s.findExclusionAfterScan(node, false, access, nil)
-	return reason == "" || reason != privateReason && isDeclared
+	reason := s.findExclusion(node, false, access)
+	return reason == "" || reason != exclusion.PrivateReason && isDeclared
 }

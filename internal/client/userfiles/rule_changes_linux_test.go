@@ -23,7 +23,7 @@ func TestRulesThatChangeDuringABuildApplyToLaterJobs(t *testing.T) {
 			directory := t.TempDir()
 			writeTree(t, directory, files{"include/key.h": "", "include/public.h": ""})
 			writeTree(t, directory, test.initialFiles)
-			server := NewServer(Config{Roots: []string{directory}})
+			server := startServer(t, Config{Roots: []string{directory}})
 			require.Equal(t, pb.FileKind_FILE_KIND_REGULAR, queryFact(t, server, directory+"/include/key.h").Kind)
 			writeTree(t, directory, test.laterFiles)
 			_, err := server.BeginJob(JobConfig{Directory: directory}).EncodeHints()

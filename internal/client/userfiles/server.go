@@ -14,14 +14,13 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"allstop/internal/base/filestamp"
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
+	"allstop/internal/client/exclusion"
 	"allstop/internal/exec/userfilecache"
 	"allstop/internal/store/artifact"
-	"allstop/internal/store/workspace"
 )
 
 // recentInvalidationCount is how many invalidations a node may miss before it forgets all facts.
@@ -33,8 +32,8 @@ type Config struct {
 	User string
 	// Roots are the directories of the project: the build directory first, then those of the sources.
 	Roots []string
-	// ExclusionHistory may be empty.
-	ExclusionHistory ExclusionHistory
+	// Exclusions has been passed to ReadRules with Roots.
+	Exclusions *exclusion.Tracker
 	// StatePath is the file that keeps the digests of files below Roots between builds, and SharedStatePath the one for
 	// all other files, which build directories can share. Nothing is kept for an empty path.
 	StatePath, SharedStatePath string
@@ -52,9 +51,7 @@ type Server struct {
 	policy         *policy
 	state          *stateFiles
 	// top is the node of "/".
-	top           *pathNode
-	linkScan      linkScan
-	hasFoundRules atomic.Bool
+	top *pathNode
 
 	mutex sync.RWMutex
 	// records is indexed by the id of a fact.
@@ -70,7 +67,7 @@ type factRecord struct {
 
 // NewServer returns a server that has revealed nothing. Close must follow.
 func NewServer(config Config) *Server {
-	s := &Server{config: config, umask: readUmask(), policy: newPolicy(), top: &pathNode{}}
+	s := &Server{config: config, umask: readUmask(), policy: newPolicy(config.Exclusions.AddExternalPath), top: &pathNode{}}
 	s.top.fact = &pb.FileFact{Kind: pb.FileKind_FILE_KIND_DIRECTORY}
 	s.records = []factRecord{{s.top, s.top.fact}}
 	for index, root := range config.Roots {
@@ -87,10 +84,6 @@ func NewServer(config Config) *Server {
 		}
 	}
 	s.state = newStateFiles(config, s.roots)
-	s.linkScan.scanner, s.policy.handleNamedPath = workspace.NewIgnoreScanner(s.roots...), s.addNamedPath
-	s.linkScan.scanner.ExcludesTree = s.excludesTree
-	s.applyExclusionHistory(config.ExclusionHistory)
-	s.refreshAliases(readClock())
 	return s
 }
 
@@ -194,6 +187,7 @@ func (s *Server) MarkInstalled(name string) {
 		// The installer has verified the content. A later write would give the file a later time than that of the fact.
 		if info, err := os.Lstat(node.path); err == nil && matchesFile(node.fact, info) {
 			node.stamp, node.digest = filestamp.NewStamp(info), node.fact.Artifact.GetDigest()
+			s.config.Exclusions.MarkPublic(node.path, node.stamp)
 			if node.isRacy = !filestamp.HasReliableTimes(node.path); node.digest != nil && !node.isRacy {
 				s.state.rememberFile(node.path, node.stamp, node.fact.Proof, node.fact.Artifact)
 			}

@@ -10,6 +10,7 @@ import (
 
 	"allstop/internal/base/filestamp"
 	"allstop/internal/base/pb"
+	"allstop/internal/client/exclusion"
 	"allstop/internal/exec/userfilecache"
 )
 
@@ -17,6 +18,14 @@ func newTestConfig(t *testing.T) Config {
 	directory := t.TempDir()
 	require.NoError(t, os.Mkdir(directory+"/project", 0o755))
 	return Config{User: "alice", Roots: []string{directory + "/project"}, StatePath: directory + "/state"}
+}
+
+// startServer reads the rules as a build with jobs does at its start.
+func startServer(t *testing.T, config Config, jobs ...JobConfig) *Server {
+	config.Exclusions = exclusion.NewTracker(config.Roots[0], "build.ninja")
+	t.Cleanup(config.Exclusions.Close)
+	ReadRules(config.Exclusions, config.Roots, jobs...)
+	return NewServer(config)
 }
 
 func queryFact(t *testing.T, server *Server, path string) *pb.FileFact {
@@ -42,7 +51,7 @@ func hideWrite(t *testing.T, server *Server, path, content string) {
 
 func TestRacyFileIsHashedAgainAndNotRemembered(t *testing.T) {
 	config := newTestConfig(t)
-	server, path := NewServer(config), config.Roots[0]+"/file"
+	server, path := startServer(t, config), config.Roots[0]+"/file"
 	var first *pb.FileFact
 	for first == nil || !server.findNode(path).stamp.IsRacy() {
 		require.NoError(t, os.WriteFile(path, []byte("old"), 0o644))
@@ -57,7 +66,7 @@ func TestRacyFileIsHashedAgainAndNotRemembered(t *testing.T) {
 
 func TestInstalledLinkKeepsTheIDOfItsPendingFact(t *testing.T) {
 	config := newTestConfig(t)
-	server, path := NewServer(config), config.Roots[0]+"/link"
+	server, path := startServer(t, config), config.Roots[0]+"/link"
 	change := &pb.FileFact{Path: path, Kind: pb.FileKind_FILE_KIND_LINK, Text: "target", ModifiedNs: time.Now().UnixNano()}
 	server.AddPendingOutputs(&Verification{Changes: []*pb.FileFact{change}})
 	pending := queryFact(t, server, path)
@@ -71,20 +80,20 @@ func TestDigestsAreRememberedByStatus(t *testing.T) {
 	config := newTestConfig(t)
 	path := config.Roots[0] + "/file"
 	require.NoError(t, os.WriteFile(path, []byte("old"), 0o644))
-	server := NewServer(config)
+	server := startServer(t, config)
 	for queryFact(t, server, path); server.findNode(path).isRacy; queryFact(t, server, path) {
 		time.Sleep(filestamp.FineResolution)
 	}
 	stamp, proof := server.findNode(path).stamp, queryFact(t, server, path).Proof
 	require.NoError(t, server.Close())
-	require.Equal(t, proof, NewServer(config).state.findFile(path, stamp).GetProof())
+	require.Equal(t, proof, startServer(t, config).state.findFile(path, stamp).GetProof())
 
 	hideWrite(t, server, path, "new")
-	require.NotEqual(t, proof, queryFact(t, NewServer(config), path).Proof, "the size and modification time are the same")
+	require.NotEqual(t, proof, queryFact(t, startServer(t, config), path).Proof, "the size and modification time are the same")
 	config.User = "bob"
-	require.Nil(t, NewServer(config).state.findFile(path, stamp))
+	require.Nil(t, startServer(t, config).state.findFile(path, stamp))
 	require.NoError(t, os.WriteFile(config.StatePath, []byte("damaged"), 0o600))
-	require.Equal(t, pb.FileKind_FILE_KIND_REGULAR, queryFact(t, NewServer(config), path).Kind)
+	require.Equal(t, pb.FileKind_FILE_KIND_REGULAR, queryFact(t, startServer(t, config), path).Kind)
 }
 
 func TestNamedPathsRevealNeitherHomeNorWhatLinksHide(t *testing.T) {
@@ -105,7 +114,7 @@ func TestNamedPathsRevealNeitherHomeNorWhatLinksHide(t *testing.T) {
 	}
 	require.NoError(t, os.Symlink("..", config.Roots[0]+"/up"))
 	expectedKinds[config.Roots[0]+"/up/diary"] = pb.FileKind_FILE_KIND_UNSPECIFIED
-	server := NewServer(config)
+	server := startServer(t, config)
 	server.BeginJob(JobConfig{
 		Directory: config.Roots[0], Env: []string{"PATH=" + home + "/bin:" + home + "/tools/bin"}, Programs: []string{"cc", "ld", "../.cargo/bin/tool"},
 		Arguments: []string{"-I" + home, "-I..", "-include", home + "/named.h", "-isystem../vendor", "-I/"},
@@ -118,7 +127,7 @@ func TestNamedPathsRevealNeitherHomeNorWhatLinksHide(t *testing.T) {
 
 func TestMalformedReportsAreRefused(t *testing.T) {
 	config := newTestConfig(t)
-	job := NewServer(config).BeginJob(JobConfig{Directory: config.Roots[0]})
+	job := startServer(t, config).BeginJob(JobConfig{Directory: config.Roots[0]})
 	_, err := job.EncodeHints()
 	require.NoError(t, err)
 	for expected, report := range map[string]*pb.FileReport{
@@ -134,6 +143,6 @@ func TestMalformedReportsAreRefused(t *testing.T) {
 }
 
 func TestOnlyOutermostDirectoriesOfTheProjectAreRoots(t *testing.T) {
-	server := NewServer(Config{Roots: []string{"/absent/src/build", "/absent/src", "/usr/src/absent", "/absent/src/vendor", "/absent/other"}})
+	server := startServer(t, Config{Roots: []string{"/absent/src/build", "/absent/src", "/usr/src/absent", "/absent/src/vendor", "/absent/other"}})
 	require.Equal(t, []string{"/absent/src", "/absent/other"}, server.roots)
 }

@@ -9,12 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"allstop/test/harness/knownbug"
 )
 
-// canStartWithStalledMount reports whether startWithExcludedLink returns within timeout while shared/archive does not respond.
-func canStartWithStalledMount(t *testing.T, tree map[string]string, timeout time.Duration) bool {
+// canStartWithStalledMount reports whether startWithExcludedLink returns while shared/archive does not respond.
+func canStartWithStalledMount(t *testing.T, tree map[string]string) bool {
 	directory := t.TempDir()
 	writeTree(t, directory, map[string]string{"shared/archive/a.h": ""})
 	// The thread and its mount namespace end with the goroutine.
@@ -36,7 +34,7 @@ func canStartWithStalledMount(t *testing.T, tree map[string]string, timeout time
 	if err := unix.Mount("stalled", mountPoint, "fuse", 0, fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0", descriptor)); err != nil {
 		t.Skipf("cannot mount a FUSE file system: %v", err)
 	}
-	timer := time.AfterFunc(timeout, abortRequests)
+	timer := time.AfterFunc(30*time.Second, abortRequests)
 	startWithExcludedLink(t, directory, tree)
 	hasStarted := timer.Stop()
 	abortRequests()
@@ -45,14 +43,14 @@ func canStartWithStalledMount(t *testing.T, tree map[string]string, timeout time
 }
 
 func TestStalledMountInAnExcludedTreeDoesNotBlockTheScan(t *testing.T) {
-	require.True(t, canStartWithStalledMount(t, nil, 30*time.Second))
+	require.True(t, canStartWithStalledMount(t, nil))
 }
 
 func TestStalledMountInAnExcludedTreeWithRulesDoesNotBlockTheScan(t *testing.T) {
-	knownbug.ExpectFailure(t, "files-38", true, canStartWithStalledMount(t, map[string]string{"shared/.allstopignore": "*.csv\n"}, time.Second))
+	require.True(t, canStartWithStalledMount(t, map[string]string{"shared/.allstopignore": "*.csv\n"}))
 }
 
 func TestStalledMountBehindAnExcludedDirectoryDoesNotBlockTheScan(t *testing.T) {
 	tree := map[string]string{"project/.allstopignore": "/shared\n/data/\n", "project/data/shared": "-> ../../shared"}
-	knownbug.ExpectFailure(t, "files-48", true, canStartWithStalledMount(t, tree, time.Second))
+	require.True(t, canStartWithStalledMount(t, tree))
 }

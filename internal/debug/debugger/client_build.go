@@ -86,8 +86,10 @@ func runNinja(ctx context.Context, submission client.Submission, config poolsess
 		Directory: filepath.Dir(submission.File), File: filepath.Base(submission.File), Targets: submission.Targets, FailureLimit: 1,
 		Stdout: config.Notices, Stderr: config.Notices,
 	}
+	exclusions := remotecompile.TrackExclusions(&options, config.Workspaces)
+	defer exclusions.Close()
 	_, err := ninjabuild.RunBuild(ctx, options, remotecompile.NewExecutor(options, remotecompile.Config{
-		Config: config, IsLocalOnly: submission.IsPoolTemporary, CapturesConsole: true,
+		Config: config, IsLocalOnly: submission.IsPoolTemporary, CapturesConsole: true, Exclusions: exclusions,
 	}))
 	_, isInputError := errors.AsType[*ninjabuild.InputError](err)
 	if _, isRegeneration := errors.AsType[*ninjabuild.RegenerationError](err); isInputError || isRegeneration {

@@ -55,6 +55,14 @@ func ReadIgnoreStamp(directory string) filestamp.Stamp {
 	return filestamp.NewStamp(info)
 }
 
+// HasIgnoreFileAbove reports whether the absolute path or one of its ancestors is a directory with an .allstopignore.
+func HasIgnoreFileAbove(path string) bool {
+	if _, err := os.Lstat(filepath.Join(path, allstopIgnoreName)); err == nil {
+		return true
+	}
+	return path != filepath.Dir(path) && HasIgnoreFileAbove(filepath.Dir(path))
+}
+
 // IsEmpty reports whether there is no rule.
 func (e Exclusions) IsEmpty() bool { return len(e.rules) == 0 && len(e.mergedRules) == 0 }
 
@@ -102,33 +110,10 @@ func (e Exclusions) RebaseRules(linkPath, targetPath string) (rebased Exclusions
 	return rebased, hasAnchoredRule
 }
 
-// RemoveTreeWildcards returns e without the rules, such as "a/**", that match directory and any path below it.
-func (e Exclusions) RemoveTreeWildcards(directory string) Exclusions {
-	// Only a wildcard matches the invalid name NUL.
-	paths := []string{directory + "/\x00", directory + "/\x00/\x00", directory}
-	return e.mapRuleLists(func(rules []ignoreRule) []ignoreRule {
-		return slices.DeleteFunc(slices.Clone(rules), func(rule ignoreRule) bool {
-			return !slices.ContainsFunc(paths, func(path string) bool {
-				return len(path) >= len(rule.prefix) && !Exclusions{rules: []ignoreRule{rule}}.ExcludesPath(path, true)
-			})
-		})
-	})
-}
-
-// RemoveInheritedRules returns e without the rules that match below linkPath only what they also match below its target targetPath.
-func (e Exclusions) RemoveInheritedRules(linkPath, targetPath string) Exclusions {
-	linkPrefix, targetPrefix := linkPath+"/", targetPath+"/"
-	isInherited := func(rule ignoreRule) bool {
-		coversTarget := !rule.isNegated && strings.HasPrefix(targetPrefix, rule.prefix)
-		if !rule.isAnchored {
-			return coversTarget
-		}
-		// A suffix does not depend on linkPath if a leading "**/" has matched all of that path.
-		return !slices.ContainsFunc(rule.pattern.listSuffixes(linkPrefix[len(rule.prefix):]), func(suffix pattern) bool {
-			return !coversTarget || rule.pattern[0].kind != tokenDirectories || len(suffix) < len(rule.pattern)-1
-		})
-	}
-	return e.mapRuleLists(func(rules []ignoreRule) []ignoreRule { return slices.DeleteFunc(slices.Clone(rules), isInherited) })
+// ReleasesFile reports whether the last rule that matches an entry of the directory is a negation without a wildcard.
+func (e Exclusions) ReleasesFile(entryPath string) bool {
+	rule, _ := findRules(e.rules, entryPath, false)
+	return rule != nil && rule.admitsCredential
 }
 
 // ExcludesPath reports whether a rule excludes an entry of the directory.

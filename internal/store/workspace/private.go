@@ -23,8 +23,13 @@ func NewPrivateNameFilter(directory string) func(name string) bool {
 	// The target of a .git that is a link or a file may have any name.
 	isRepository := !slices.ContainsFunc(repositoryNames, func(name string) bool { return !hasEntry(directory, name) })
 	return func(name string) bool {
-		return isRepository || name == ".repo" || isMetadataName(name) || isCredentialName(name) || isCluster && isClusterDataName(name)
+		return isRepository || IsPrivateName(name) || isCluster && isClusterDataName(name)
 	}
+}
+
+// IsPrivateName reports whether name is that of credentials or of version control data in any directory.
+func IsPrivateName(name string) bool {
+	return name == ".repo" || isMetadataName(name) || isCredentialName(name)
 }
 
 func hasEntry(directory, name string) bool {

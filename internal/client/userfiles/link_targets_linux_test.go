@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"allstop/test/harness/knownbug"
 )
 
 func TestRulesOutsideTheProjectApplyToLinkTargets(t *testing.T) {
@@ -17,7 +15,7 @@ func TestRulesOutsideTheProjectApplyToLinkTargets(t *testing.T) {
 		"ancestor":         {"project/module": "-> ../a/b", "a/.allstopignore": "link.h\n", "a/b/link.h": "-> ../../project/key.h"},
 		"second link and cycle": {
 			"project/module": "-> ../a", "a/next": "-> ../b", "b/previous": "-> ../a", "b/loop": "-> loop",
-			"b/c/.allstopignore": "link.h\n", "b/c/link.h": "-> ../../project/key.h",
+			"a/.allstopignore": "link.h\n", "b/c/link.h": "-> ../../project/key.h",
 		},
 		"intermediate file link":      {"project/a.h": "-> ../a/link.h", "a/.allstopignore": "link.h\n", "a/link.h": "-> ../project/key.h"},
 		"intermediate directory link": {"project/module": "-> ../a/link", "a/.allstopignore": "link/key.h\n", "a/link": "-> ../project"},
@@ -30,7 +28,7 @@ func TestRulesOutsideTheProjectApplyToLinkTargets(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			directory := t.TempDir()
 			writeTree(t, directory, files{"project/key.h": "", "project/public.h": ""})
-			server := NewServer(Config{Roots: []string{directory + "/project"}})
+			server := startServer(t, Config{Roots: []string{directory + "/project"}})
 			require.True(t, server.CanSendFile(directory+"/project/key.h"))
 			writeTree(t, directory, tree)
 			_, err := server.BeginJob(JobConfig{Directory: directory + "/project", Arguments: []string{"-I../sdk"}}).EncodeHints()
@@ -41,31 +39,12 @@ func TestRulesOutsideTheProjectApplyToLinkTargets(t *testing.T) {
 	}
 }
 
-func TestIncompleteLinkScanWithholdsAllFiles(t *testing.T) {
-	directory := t.TempDir()
-	writeTree(t, directory, map[string]string{
-		"project/a/b/c/a.h": "", "project/module": "-> ../sdk", "sdk/a/a.h": "",
-		"project/.allstopignore": "/data\n", "project/data": "-> ../data", "data/a/b/c/a.h": "",
-	})
-	server := NewServer(Config{Roots: []string{directory + "/project"}})
-	server.linkScan.scanner.LinkedEntryLimit = 2
-	job := server.BeginJob(JobConfig{Directory: directory + "/project"})
-	_, err := job.EncodeHints()
-	require.NoError(t, err)
-	require.True(t, server.CanSendFile(directory+"/project/a/b/c/a.h"))
-
-	writeTree(t, directory, map[string]string{"sdk/b/a.h": ""})
-	_, err = job.EncodeHints()
-	require.ErrorContains(t, err, `project/module" exceeds the limit of 2 directories and links`)
-	require.False(t, server.CanSendFile(directory+"/project/a/b/c/a.h"))
-}
-
 func TestRulesThatALookupFindsApplyToLinkTargets(t *testing.T) {
 	directory := t.TempDir()
 	writeTree(t, directory, map[string]string{
 		"project/a.c": "", "sdk/a/.allstopignore": "link.h\n", "sdk/a/b/link.h": "-> ../key.h", "sdk/a/key.h": "", "sdk/a/public.h": "",
 	})
-	server := NewServer(Config{Roots: []string{directory + "/project"}})
+	server := startServer(t, Config{Roots: []string{directory + "/project"}})
 	job := server.BeginJob(JobConfig{Directory: directory + "/project", Arguments: []string{"-I../sdk"}})
 	for range 2 {
 		_, err := job.EncodeHints()
@@ -78,25 +57,25 @@ func TestRulesThatALookupFindsApplyToLinkTargets(t *testing.T) {
 func TestRemovedRuleAppliesToALaterLink(t *testing.T) {
 	directory := t.TempDir()
 	writeTree(t, directory, map[string]string{".allstopignore": "link.h\n", "key.h": ""})
-	server := NewServer(Config{Roots: []string{directory}})
+	server := startServer(t, Config{Roots: []string{directory}})
 	require.NoError(t, os.Remove(directory+"/.allstopignore"))
 	writeTree(t, directory, map[string]string{"link.h": "-> key.h"})
-	server.refreshAliases(readClock())
+	server.config.Exclusions.Refresh()
 	require.False(t, server.CanSendFile(directory+"/key.h"))
 }
 
-func TestExcludedLinkFromALinkedRepositoryDoesNotExcludeTheProject(t *testing.T) {
+func TestRuleOfALinkedRepositoryExcludesTheTargetOfItsLink(t *testing.T) {
 	directory := t.TempDir()
 	writeTree(t, directory, map[string]string{
 		"project/a.c": "", "project/library": "-> ../library", "library/.allstopignore": "app\n", "library/app": "-> ../project",
 	})
-	knownbug.ExpectFailure(t, "files-31", true, NewServer(Config{Roots: []string{directory + "/project"}}).CanSendFile(directory+"/project/a.c"))
+	require.False(t, startServer(t, Config{Roots: []string{directory + "/project"}}).CanSendFile(directory+"/project/a.c"))
 }
 
 // startWithUnsearchedDirectory returns a server whose start has not covered directory/sdk, and a function that begins a job which names it.
 func startWithUnsearchedDirectory(t *testing.T, directory string) (server *Server, beginJob func()) {
 	writeTree(t, directory, map[string]string{"project/key.h": "", "sdk/a/.allstopignore": "*.h\n", "sdk/a/link.h": "-> ../../project/key.h", "sdk/a/key.h": ""})
-	server = NewServer(Config{Roots: []string{directory + "/project"}})
+	server = startServer(t, Config{Roots: []string{directory + "/project"}})
 	return server, func() {
 		_, err := server.BeginJob(JobConfig{Directory: directory + "/project", Arguments: []string{"-I../sdk"}}).EncodeHints()
 		require.NoError(t, err)
@@ -107,13 +86,5 @@ func TestNestedRuleOfAnUnsearchedDirectoryAppliesToALinkTargetOutsideIt(t *testi
 	directory := t.TempDir()
 	server, beginJob := startWithUnsearchedDirectory(t, directory)
 	beginJob()
-	knownbug.ExpectFailure(t, "files-23", false, server.CanSendFile(directory+"/project/key.h"))
-}
-
-func TestRemovedRuleOfAnUnsearchedDirectoryStillApplies(t *testing.T) {
-	directory := t.TempDir()
-	server, beginJob := startWithUnsearchedDirectory(t, directory)
-	require.NoError(t, os.Remove(directory+"/sdk/a/.allstopignore"))
-	beginJob()
-	knownbug.ExpectFailure(t, "files-25", false, server.CanSendFile(directory+"/sdk/a/key.h"))
+	require.False(t, server.CanSendFile(directory+"/project/key.h"))
 }

@@ -1,0 +1,52 @@
+package remotesuite
+
+import (
+	"cmp"
+	"path"
+	"slices"
+
+	"allstop/internal/build/projectroots"
+	"allstop/internal/build/testsuite"
+	"allstop/internal/client"
+	"allstop/internal/client/exclusion"
+	"allstop/internal/client/userfiles"
+)
+
+// readExclusions returns the roots of the project of suite, and a tracker that has read their rules and those of the paths in environment.
+func readExclusions(suite *testsuite.Suite, workspaces, environment []string) (*exclusion.Tracker, []string, error) {
+	directories := map[string]bool{}
+	jobs := []userfiles.JobConfig{{Directory: suite.Directory, Env: slices.DeleteFunc(slices.Clone(environment), isUserDirectoryVariable)}}
+	for _, test := range suite.Tests {
+		jobs = append(jobs, userfiles.JobConfig{Directory: test.Directory, Arguments: test.Argv, Env: test.Env})
+		if directories[path.Dir(cmp.Or(test.File, "."))] = false; test.LocalReason == "" {
+			directories[test.Directory] = false
+		}
+	}
+	if source := suite.SourceDirectory; source != "" {
+		directories[source] = true
+	}
+	roots, err := projectroots.FindRoots(suite.Directory, directories, workspaces)
+	if err != nil {
+		return nil, nil, &client.ProgramError{Err: err}
+	}
+	tracker := exclusion.NewTracker(suite.Directory, "build.ninja")
+	userfiles.ReadRules(tracker, roots, jobs...)
+	return tracker, roots, nil
+}
+
+// TrackLocalSuite records a run of suite without a pool as one local command, which lasts until the call of endSuite.
+func TrackLocalSuite(suite *testsuite.Suite, workspaces []string) (endSuite func(), err error) {
+	tracker, _, err := readExclusions(suite, workspaces, nil)
+	if err != nil {
+		return nil, err
+	}
+	endCommand, err := tracker.BeginCommand(exclusion.Command{})
+	if err != nil {
+		tracker.Close()
+		return nil, err
+	}
+	return func() {
+		endCommand()
+		tracker.Close()
+	}, nil
+}

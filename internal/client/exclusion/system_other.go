@@ -1,0 +1,15 @@
+//go:build !linux
+
+package exclusion
+
+import "errors"
+
+// Only a client on Linux sends files to commands, so these exist only for the client to compile.
+
+type notifier struct{}
+
+func newNotifier() notifier                      { return notifier{} }
+func (notifier) Close() error                    { return nil }
+func (notifier) addWatch(string) (int, error)    { return 0, errors.ErrUnsupported }
+func (notifier) readEvents(func(int, bool)) bool { return false }
+func isMountPoint(string) bool                   { return false }

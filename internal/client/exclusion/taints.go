@@ -1,0 +1,228 @@
+package exclusion
+
+import (
+	"cmp"
+	"io/fs"
+	"math"
+	"path"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"allstop/internal/base/filestamp"
+)
+
+const (
+	releaseHint      = " (`!path` in an .allstopignore releases it)"
+	taintedReason    = "it changed while a local command may have read an excluded file" + releaseHint
+	unobservedReason = "it was built unobserved, and may derive from an excluded file" + releaseHint
+)
+
+// taintSet holds the files that are withheld although no rule excludes their paths. It is not safe for concurrent use.
+//
+// Each file that it has found to be withheld has a watch, so that taint passes on to the commands that read it.
+type taintSet struct {
+	rules   *Rules
+	record  *record
+	running *commandSet
+	watches watchSet
+	// files has the last entry of kindTainted, kindBuilt or kindPublic for each path.
+	files map[string]entry
+	// previousPaths maps the numbers of the earlier invocations' entries of kindWatched to their paths.
+	previousPaths map[numberPair]string
+	// periods are sorted and disjoint.
+	periods        []numberPair
+	isUnobserved   map[string]bool
+	hasTaintedFile bool
+}
+
+func getVersion(stamp filestamp.Stamp) numberPair {
+	return numberPair{int64(stamp.Inode), stamp.ChangedNs}
+}
+
+// getIdentity returns numbers that a rename or a hard link keeps.
+func getIdentity(stamp filestamp.Stamp) numberPair {
+	return numberPair{int64(stamp.Inode), stamp.ModifiedNs}
+}
+
+func loadTaintSet(rules *Rules, record *record, running *commandSet, manifest string) *taintSet {
+	s := &taintSet{
+		rules: rules, record: record, running: running, files: map[string]entry{}, previousPaths: map[numberPair]string{}, isUnobserved: map[string]bool{},
+		watches: watchSet{notifier: newNotifier(), inodes: map[int]inodeID{}, descriptors: map[inodeID]int{}, listings: map[string]listing{}},
+	}
+	files, unfinished, wasWatched := map[string]entry{}, map[numberPair]bool{}, map[string]bool{}
+	for _, e := range record.readEntries() {
+		switch e.kind {
+		case kindRunning:
+			unfinished[e.numbers] = true
+		case kindIdle:
+			delete(unfinished, e.numbers)
+		case kindPeriod:
+			s.addPeriod(e.numbers)
+		case kindWatched:
+			s.previousPaths[e.numbers], wasWatched[e.path] = e.path, true
+		default:
+			files[e.path] = e
+		}
+	}
+	for numbers := range unfinished {
+		s.addPeriod(numberPair{numbers[0], time.Now().UnixNano()})
+	}
+	// A file that a new rule excludes had no watch, so any command since unwatchedNs may have read it.
+	unwatchedNs := int64(math.MaxInt64)
+	s.watchExcludedFiles(func(name string, stamp filestamp.Stamp) {
+		if !wasWatched[name] {
+			unwatchedNs = min(unwatchedNs, stamp.ChangedNs)
+		}
+	})
+	for name, e := range files {
+		if stamp := filestamp.ReadStamp(name); e.kind == kindTainted && stamp.IsRegular() {
+			s.setFile(e)
+			s.judgeFile(name, stamp)
+		} else if e.numbers == getVersion(stamp) && (e.kind == kindPublic || e.kind == kindBuilt && stamp.ChangedNs < unwatchedNs) {
+			s.setFile(e)
+		}
+	}
+	if s.judgeAllFiles(); rules.HasRules() {
+		s.findUnobservedOutputs(manifest)
+	}
+	record.openForAppending()
+	return s
+}
+
+func (s *taintSet) setFile(e entry) {
+	if s.files[e.path] != e {
+		s.files[e.path], s.hasTaintedFile = e, s.hasTaintedFile || e.kind == kindTainted
+		s.record.addEntry(e)
+	}
+	delete(s.isUnobserved, e.path)
+}
+
+// findPeriod returns the index of the first period that does not end before timeNs.
+func (s *taintSet) findPeriod(timeNs int64) int {
+	index, _ := slices.BinarySearchFunc(s.periods, timeNs, func(period numberPair, timeNs int64) int { return cmp.Compare(period[1], timeNs) })
+	return index
+}
+
+func (s *taintSet) addPeriod(period numberPair) {
+	s.record.addEntry(entry{kind: kindPeriod, numbers: period})
+	index := s.findPeriod(period[0])
+	for ; index < len(s.periods) && s.periods[index][0] <= period[1]; s.periods = slices.Delete(s.periods, index, index+1) {
+		period = numberPair{min(period[0], s.periods[index][0]), max(period[1], s.periods[index][1])}
+	}
+	s.periods = slices.Insert(s.periods, index, period)
+}
+
+func (s *taintSet) watchExcludedFiles(handleNewFile func(string, filestamp.Stamp)) {
+	for top := range s.rules.excludedPaths.Range {
+		s.watches.addTree(top.(string), func(name string, stamp filestamp.Stamp) {
+			s.record.addEntry(entry{kindWatched, getIdentity(stamp), name})
+			handleNewFile(name, stamp)
+		})
+	}
+}
+
+func (s *taintSet) watchFile(name string, stamp filestamp.Stamp) (isNew bool) {
+	if isNew = !isClientFile(name) && s.watches.addFile(name, stamp); isNew {
+		s.record.addEntry(entry{kindWatched, getIdentity(stamp), name})
+	}
+	return isNew
+}
+
+// isObserved reports whether the file is as the pool, or a local command that has read no withheld file, has left it.
+func (s *taintSet) isObserved(name string, stamp filestamp.Stamp) bool {
+	return s.files[name].numbers == getVersion(stamp) && !s.watches.isWatched(stamp)
+}
+
+func (s *taintSet) isReleased(name string) bool {
+	return s.rules.newWalk().findScope(path.Dir(name)).own.ReleasesFile(name)
+}
+
+func (s *taintSet) isWithheld(w *walk, name string) bool {
+	stamp := filestamp.ReadStamp(name)
+	return stamp.IsRegular() && (w.isExcludedFile(name) || s.judgeFile(name, stamp) != "")
+}
+
+// judgeFile implements Tracker.FindTaint, and records what it finds.
+func (s *taintSet) judgeFile(name string, stamp filestamp.Stamp) string {
+	if !stamp.IsRegular() || s.isObserved(name, stamp) {
+		return ""
+	}
+	// latestNs is the latest time that the file system rounds down to that of stamp.
+	latestNs := stamp.ChangedNs
+	if !stamp.IsUnique() {
+		latestNs += int64(filestamp.CoarseResolution)
+	}
+	index := s.findPeriod(stamp.ChangedNs)
+	isTainted := s.files[name].kind == kindTainted || s.watches.isWatched(stamp) || cmp.Or(s.previousPaths[getIdentity(stamp)], name) != name ||
+		index < len(s.periods) && s.periods[index][0] <= latestNs || cmp.Or(s.running.taintStartNs, math.MaxInt64) <= latestNs
+	switch {
+	case s.isUnobserved[name]:
+		return unobservedReason
+	case !isTainted || s.isReleased(name):
+		return ""
+	case !isClientFile(name):
+		s.setFile(entry{kind: kindTainted, path: name})
+		// A running command may have read the file before it had a watch.
+		if s.watchFile(name, stamp) {
+			s.running.markRead()
+		}
+	}
+	return taintedReason
+}
+
+func (s *taintSet) judgeAllFiles() {
+	w, entryCount := s.rules.newWalk(), 0
+	judgePath := func(name string) { s.judgeFile(name, filestamp.ReadStamp(name)) }
+	for _, root := range s.rules.roots.listPaths() {
+		if !s.rules.isInProject(path.Dir(root)) {
+			w.walkTree(root, nil, judgePath)
+		}
+	}
+	for _, name := range s.rules.externalPaths.listPaths() {
+		w.walkTree(w.resolvePath("/", name), &entryCount, judgePath)
+	}
+}
+
+func (s *taintSet) markPublic(name string, stamp filestamp.Stamp) {
+	s.watches.removeWatch(s.watches.descriptors[inodeID{stamp.Device, stamp.Inode}])
+	s.setFile(entry{kindPublic, getVersion(stamp), name})
+}
+
+// addOutputs records the declared outputs of a command that has run from startNs until now.
+func (s *taintSet) addOutputs(outputs []string, startNs int64) {
+	w := s.rules.newWalk()
+	for _, output := range outputs {
+		w.visitOutput(s.record.directory, output, func(name string, stamp filestamp.Stamp) {
+			switch hasRead := s.running.taintStartNs != 0; {
+			case !hasRead && !s.watches.isWatched(stamp) && stamp.ChangedNs >= startNs:
+				s.setFile(entry{kindBuilt, getVersion(stamp), name})
+			case hasRead && !s.isObserved(name, stamp):
+				// This does not depend on the clock of the output's file system.
+				s.setFile(entry{kind: kindTainted, path: name})
+				s.judgeFile(name, stamp)
+			}
+		})
+	}
+}
+
+// closePeriod must follow the end of the last running command.
+func (s *taintSet) closePeriod() {
+	if s.running.taintStartNs != 0 {
+		_, endNs := s.record.readClocks()
+		s.addPeriod(numberPair{s.running.taintStartNs, endNs})
+		s.running.taintStartNs = 0
+		s.judgeAllFiles()
+	}
+}
+
+// visitOutput calls visit for the regular files at or below output, which is as name in resolvePath. It does not follow a final link.
+func (w *walk) visitOutput(directory, output string, visit func(string, filestamp.Stamp)) {
+	output = path.Join(w.resolvePath(directory, path.Dir(output)), path.Base(output))
+	_ = filepath.WalkDir(output, func(name string, _ fs.DirEntry, _ error) error { // The function returns no error.
+		if stamp := filestamp.ReadStamp(name); stamp.IsRegular() {
+			visit(name, stamp)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,204 @@
+package exclusion
+
+import (
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/internal/base/filestamp"
+)
+
+// project has the build directory "out", in which scripts run.
+type project struct {
+	*testing.T
+	root    string
+	tracker *Tracker
+}
+
+func newProject(t *testing.T, setupScript string) *project {
+	p := &project{T: t, root: t.TempDir() + "/project"}
+	require.NoError(t, os.MkdirAll(p.root+"/out", 0o755))
+	p.runScript(`cd ..; mkdir -p vendor/licensed ../external; printf '/key\n/vendor/licensed/\n*.key\n' >.allstopignore
+		echo 'int secret;' | tee key >vendor/licensed/a.c; echo 'int open;' >public; cd out; ` + setupScript)
+	p.startInvocation()
+	return p
+}
+
+// startInvocation abandons the running commands of the previous one, as a kill does.
+func (p *project) startInvocation() {
+	if p.tracker != nil {
+		p.tracker.Close()
+	}
+	p.tracker = NewTracker(p.root+"/out", "build.ninja")
+	p.Cleanup(p.tracker.Close)
+	p.tracker.AddRoots([]string{p.root + "/out", p.root})
+	p.tracker.AddExternalPath(strings.TrimSuffix(p.root, "project") + "external")
+	p.tracker.HasExclusions()
+}
+
+// runScript gives the changes of script other times than those before and after it, also if the kernel's clock is coarse.
+func (p *project) runScript(script string) {
+	command := exec.Command("sh", "-ec", script)
+	command.Dir = p.root + "/out"
+	time.Sleep(filestamp.FineResolution)
+	output, err := command.CombinedOutput()
+	require.NoError(p, err, string(output))
+	time.Sleep(filestamp.FineResolution)
+}
+
+func (p *project) beginCommand(outputs ...string) (endCommand func()) {
+	endCommand, err := p.tracker.BeginCommand(Command{Outputs: outputs})
+	require.NoError(p, err)
+	return endCommand
+}
+
+func (p *project) runCommand(script string, outputs ...string) {
+	defer p.beginCommand(outputs...)()
+	p.runScript(script)
+}
+
+func (p *project) requireFiles(withheld, sent string) {
+	p.Helper()
+	for isWithheld, names := range map[bool]string{true: withheld, false: sent} {
+		for name := range strings.FieldsSeq(names) {
+			name = p.tracker.newWalk().resolvePath(p.root+"/out", name)
+			require.FileExists(p, name)
+			reason := p.tracker.FindTaint(name, filestamp.ReadStamp(name))
+			require.Equal(p, isWithheld, reason != "", "%s: %s", name, reason)
+		}
+	}
+}
+
+func TestCopyIsTaintedAcrossInvocations(t *testing.T) {
+	t.Parallel()
+	for script, copyPath := range map[string]string{
+		"base64 ../key >a": "a", "cp -p ../key ../a": "../a", "ln ../key a": "a", "mv ../key a": "a", "mv ../vendor a": "a/licensed/a.c",
+		"cp ../key ../../external/a": "../../external/a", "echo secret >new.key; cp new.key a": "a",
+		"touch a.c; cd ../vendor/licensed; (echo '# 0 \"a.c\"'; cat a.c) >../../out/a.i": "a.i",
+	} {
+		for _, isKilled := range []bool{false, true} {
+			p := newProject(t, "")
+			endCommand := p.beginCommand()
+			if p.runScript(script); !isKilled {
+				endCommand()
+			}
+			p.startInvocation()
+			p.runCommand("cp ../public clean", "clean")
+			p.runCommand("cat "+copyPath+" >second", "second")
+			p.requireFiles(copyPath+" second", "../public clean")
+			p.runScript("chmod +x second")
+			p.startInvocation()
+			p.requireFiles(copyPath+" second", "../public clean")
+		}
+	}
+}
+
+func TestCopyIsWithheldWhileItsCommandRuns(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, "")
+	defer p.beginCommand()()
+	p.runScript("cp ../key a")
+	p.requireFiles("a", "../public")
+}
+
+func TestCopyPassesBetweenRunningCommands(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, "")
+	endCommand := p.beginCommand()
+	p.runScript("cp ../key a")
+	p.runCommand("cp a b", "b")
+	endCommand()
+	p.runCommand("cp ../public clean", "clean")
+	p.requireFiles("a b", "clean")
+}
+
+func TestNegationWithoutAWildcardReleasesAFile(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, "")
+	p.runCommand("cp ../key a; cp ../key b.h", "a")
+	p.runScript(`printf '!/out/a\n!*.h\n' >>../.allstopignore`)
+	p.startInvocation()
+	p.runCommand("cp a c", "c")
+	p.requireFiles("b.h", "a c")
+}
+
+func TestTaintEndsOnlyWithTheFile(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, "")
+	p.runCommand("tee a b c d <../key")
+	p.runCommand("rm a; echo >a", "a")
+	p.runCommand("echo >>b", "b")
+	p.runCommand("chmod +x c", "c")
+	p.runScript("rm d ../.allstopignore")
+	p.startInvocation()
+	p.runScript("touch d")
+	p.requireFiles("b c", "a d ../key")
+}
+
+func TestNewRuleWithholdsWhatWasBuiltWithoutItsWatch(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, `printf 'rule r\n command = true\nbuild a: r\n' >build.ninja`)
+	p.runCommand("cp ../public a", "a")
+	p.startInvocation()
+	p.requireFiles("", "a")
+	p.runScript("echo /public >>../.allstopignore")
+	p.startInvocation()
+	p.requireFiles("a", "")
+}
+
+func TestUnobservedOutputNeedsADepfileWithoutWithheldInputs(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, `printf 'rule r\n command = true\n depfile = $out.d\n' >build.ninja
+		for pair in clean:../public direct:../key indirect:direct absent:removed stale:changed plain:; do
+			echo "build ${pair%:*}: r" >>build.ninja; touch ${pair%:*}; echo "${pair%:*}: ${pair#*:}" >${pair%:*}.d
+		done
+		rm plain.d; touch -d tomorrow changed; printf '# ninja log v5\n0\t1\t1\tlogged\t1\n' >.ninja_log; touch logged configured`)
+	p.runCommand("cp plain copy")
+	p.requireFiles("direct indirect absent stale plain logged copy", "clean configured")
+}
+
+func TestPrecompiledHeaderIsJudgedByWhatItsCompilerHasRead(t *testing.T) {
+	t.Parallel()
+	for _, compiler := range []string{"gcc", "clang"} {
+		t.Run(compiler, func(t *testing.T) {
+			if _, err := exec.LookPath(compiler); err != nil {
+				t.Skip(err)
+			}
+			p := newProject(t, `touch a.c; echo '#include <stdlib.h>' >public.h; cd ../vendor/licensed; touch endian.h $(seq 0 9)`)
+			p.runCommand(compiler+" -x c-header public.h -o public.pch", "public.pch")
+			p.runCommand("cd ../vendor/licensed; "+compiler+" -x c-header a.c -o ../../out/secret.pch", "secret.pch")
+			p.requireFiles("secret.pch", "public.pch")
+		})
+	}
+}
+
+func TestMissingWatchCountsAsARead(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, "")
+	for index := range maxWatchedPathCount {
+		p.tracker.taints.watches.listings[strconv.Itoa(index)] = listing{}
+	}
+	p.runCommand("cp ../public a", "a")
+	p.requireFiles("a", "../public")
+}
+
+func TestDamagedRecordWithholdsAllFiles(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, "")
+	p.runCommand("cp ../key a")
+	p.runScript("printf 'tainted 0' >>" + recordName)
+	p.startInvocation()
+	p.requireFiles("a", "../public")
+	for _, script := range []string{"echo damage >>", "echo allstop exclusions 2 >"} {
+		p.runScript(script + recordName)
+		p.startInvocation()
+		p.requireFiles("a ../public", "")
+		_, err := p.tracker.BeginCommand(Command{})
+		require.ErrorContains(t, err, recordName)
+	}
+}
