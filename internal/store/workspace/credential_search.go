@@ -2,10 +2,10 @@ package workspace
 
 import (
 	"bytes"
-	"crypto/x509"
 	"encoding/asn1"
 	"errors"
 	"io"
+	"math/big"
 	"regexp"
 	"sync"
 )
@@ -38,15 +38,38 @@ func isKeyFile(head []byte) bool {
 	if len(head) == 0 || head[0] != sequenceTag {
 		return bytes.HasPrefix(head, []byte("PuTTY-User-Key-File-"))
 	}
-	var archive struct {
+	// Each type is a prefix of the fields of a container. Unmarshal ignores further ones.
+	var pkcs12 struct {
 		Version int
 		Content struct{ Type asn1.ObjectIdentifier }
 	}
-	_, archiveErr := asn1.Unmarshal(head, &archive)
-	_, genericErr := x509.ParsePKCS8PrivateKey(head)
-	_, rsaErr := x509.ParsePKCS1PrivateKey(head)
-	_, curveErr := x509.ParseECPrivateKey(head)
-	return archiveErr == nil && archive.Version == 3 || genericErr == nil || rsaErr == nil || curveErr == nil
+	var pkcs8 struct {
+		Version   int
+		Algorithm struct{ ID asn1.ObjectIdentifier }
+		Key       []byte
+	}
+	var encryptedPKCS8 struct {
+		Encryption struct {
+			ID         asn1.ObjectIdentifier
+			Parameters struct{}
+		}
+		Key []byte
+	}
+	var sec1 struct {
+		Version int
+		Key     []byte
+	}
+	// integers covers PKCS #1, and OpenSSL's format for DSA.
+	var integers struct {
+		Version       int
+		A, B, C, D, E *big.Int
+	}
+	hasFields := func(container any) bool {
+		_, err := asn1.Unmarshal(head, container)
+		return err == nil
+	}
+	return hasFields(&pkcs12) && pkcs12.Version == 3 || hasFields(&pkcs8) && pkcs8.Version <= 1 || hasFields(&encryptedPKCS8) ||
+		hasFields(&sec1) && sec1.Version == 1 || hasFields(&integers) && integers.Version <= 1
 }
 
 // contentFormat is what the start of a file says about the rest.

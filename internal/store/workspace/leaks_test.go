@@ -5,6 +5,7 @@ import (
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/x509"
+	"encoding/asn1"
 	"encoding/pem"
 	"os"
 	"path/filepath"
@@ -91,4 +92,19 @@ func TestPrivateKeyIsRecognizedInAnyText(t *testing.T) {
 		"a.p12":      "\x30\x10\x02\x01\x03\x30\x0b\x06\x09\x2a\x86\x48\x86\xf7\x0d\x01\x07\x01",
 		"public.der": string(public), "writer.py": `text = "-----BEGIN PRIVATE KEY-----\n" + encoded_body + footer`,
 	}), "public.der writer.py")
+}
+
+func TestKeyContainerIsRecognizedWithAnyAlgorithm(t *testing.T) {
+	algorithm, key := asn1.ObjectIdentifier{1, 2, 3, 4}, []byte("key")
+	files := map[string]string{}
+	for name, fields := range map[string][]any{
+		"pkcs8": {0, []any{algorithm}, key}, "pkcs8v2": {1, []any{algorithm, algorithm}, key, key}, "encrypted": {[]any{algorithm, []any{key, 2048}}, key},
+		"sec1": {1, key}, "dsa": {0, 2, 3, 5, 7, 11}, "rsa": {0, 2, 3, 5, 7, 11, 13, 17, 19},
+		"digest": {[]any{algorithm, asn1.NullRawValue}, key}, "parameters": {2, 3, 5}, "public": {[]any{algorithm, []any{2}}, asn1.BitString{Bytes: key, BitLength: 24}},
+	} {
+		content, err := asn1.Marshal(fields)
+		require.NoError(t, err)
+		files[name] = string(content)
+	}
+	requirePaths(t, writeFiles(t, t.TempDir(), files), "digest parameters public")
 }
