@@ -11,7 +11,7 @@ func (t *threadRun) CountHit(breakpointID uint32) bool {
 	b, h := t.build, t.host
 	b.Lock()
 	defer b.Unlock()
-	t.endRecovery()
+	t.endReplay()
 	pass := shard.CopyPass(t.image, breakpointID, t.interpreter.GetSiteCount())
 	if pass.IsAnswered {
 		return pass.IsSatisfied
@@ -54,7 +54,7 @@ func (b *build) HasConcurrentPasses() bool { return b.concurrentPassCount > 0 }
 func (t *threadRun) WriteLogpoint(breakpointID uint32, text string) {
 	t.build.Lock()
 	defer t.build.Unlock()
-	t.endRecovery()
+	t.endReplay()
 	pass := shard.CopyPass(t.image, breakpointID, t.interpreter.GetSiteCount())
 	if !pass.IsWritten && t.waitForLogCapacity() == nil {
 		pass.IsWritten = true

@@ -92,7 +92,7 @@ type build struct {
 	breakpoints *pb.BreakpointSet
 
 	threads map[ids.Thread]*thread
-	// recoveringCount is the number of threads with isRecovering, and concurrentPassCount of those with isPassConcurrent.
+	// recoveringCount is the number of threads in stateCatchingUp, and concurrentPassCount of those with isPassConcurrent.
 	recoveringCount, concurrentPassCount int
 	// stepper is the thread whose interpreter is set to step.
 	stepper *thread

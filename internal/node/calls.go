@@ -48,7 +48,7 @@ func newErrorOutcome(err error) *pb.Outcome {
 // performCall executes a builtin and records it. The failure of the builtin is an outcome like any other.
 func (t *threadRun) performCall(request *pb.Request) (*pb.Outcome, error) {
 	t.replay.passedSiteCount = 0
-	t.endRecovery()
+	t.endReplay()
 	if t.prepareFailedJob(request) != nil {
 		return nil, errInterrupted
 	}
@@ -199,7 +199,7 @@ func (t *threadRun) printLine(request *pb.Request, call *pb.CallRecord, match sh
 func (t *threadRun) YieldProcessor() {
 	t.build.Lock()
 	defer t.build.Unlock()
-	t.advanceRecovery()
+	t.advanceReplay()
 	if t.hasWholeSlice {
 		t.waker = waker{}
 		t.task.SetFresh(false)
@@ -208,7 +208,7 @@ func (t *threadRun) YieldProcessor() {
 	defer func() { t.hasWholeSlice = true }()
 	t.releasePermit()
 	t.task.AgeReservation()
-	if t.isReplayingPast() {
+	if t.getStopBehavior() == delaysStop {
 		t.awaitResumption()
 		return
 	}

@@ -51,7 +51,7 @@ func (b *build) newNodeDump(selected ids.Thread) *pb.NodeDump {
 		}
 	}
 	for id, t := range b.threads {
-		if (selected == 0 || selected == id) && t.host.isReported && t.getState() == pb.ThreadState_THREAD_STATE_STOPPED {
+		if (selected == 0 || selected == id) && t.host.isReported && t.getReportedState() == pb.ThreadState_THREAD_STATE_STOPPED {
 			dump.Threads = append(dump.Threads, shard.CompleteRecording(t.newRecording(""), t.image))
 		}
 	}

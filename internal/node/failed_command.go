@@ -85,7 +85,7 @@ func (t *thread) releaseFailedJob(hasThreadFailed bool) error {
 	switch {
 	case !job.HasProcesses():
 		return release(t.build.ctx)
-	case t.isClosed:
+	case t.storedState == stateClosed:
 		go executor.ReleaseJob(t.build.ctx, job, hasThreadFailed)
 		return nil
 	}

@@ -41,7 +41,7 @@ func (b *build) answerRequest(request *pb.NodeRequest) {
 
 // recordPosition makes a recovery return t to the statement whose variables a debugger is about to see.
 func (t *thread) recordPosition() {
-	if !t.hasCurrentStack() || t.isInterrupted() || t.getState() != pb.ThreadState_THREAD_STATE_STOPPED {
+	if !t.hasCurrentStack() || t.isInterrupted() || t.getReportedState() != pb.ThreadState_THREAD_STATE_STOPPED {
 		return
 	}
 	if siteCount := t.interpreter.GetSiteCount(); siteCount > shard.GetReachedSiteCount(t.image) {
@@ -65,16 +65,14 @@ func (b *build) restartThread(id ids.Thread, respond func(*pb.NodeResponse)) {
 
 func (b *build) answerQuery(query *pb.Query, respond func(*pb.NodeResponse)) {
 	switch t := b.threads[ids.Thread(query.Thread)]; {
-	case t == nil || t.getState() != pb.ThreadState_THREAD_STATE_STOPPED:
+	case t == nil || t.getReportedState() != pb.ThreadState_THREAD_STATE_STOPPED:
 		respond(&pb.NodeResponse{Error: fmt.Sprintf("thread %d is not stopped on %s", query.Thread, b.node.record.Peer.Name)})
 	case query.GetCommand() && t.client.failedCommand != nil:
 		respond(&pb.NodeResponse{Query: interpreter.QueryCommand(t.client.failedCommand, query)})
 	case query.GetCommand():
 		respond(&pb.NodeResponse{Query: b.executor.QueryJob(cmp.Or(t.job, t.failedJob), query)})
-	case t.hasOutdatedStack():
-		respond(&pb.NodeResponse{Query: &pb.QueryResult{Error: fmt.Sprintf("thread %d has moved or restarted, and has no stack until it has replayed its history", t.id)}})
-	case t.interpreter == nil:
-		respond(&pb.NodeResponse{Query: &pb.QueryResult{Error: fmt.Sprintf("thread %d has not started", t.id)}})
+	case !t.hasCurrentStack():
+		respond(&pb.NodeResponse{Query: &pb.QueryResult{Error: fmt.Sprintf("thread %d %s", t.id, stateRules[t.getState()].noStackReason)}})
 	default:
 		t.getFrames()
 		t.queryCount++

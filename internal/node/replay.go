@@ -11,9 +11,6 @@ import (
 	"allstop/internal/threads/tieredlog"
 )
 
-// maxAwaitedReplayStepCount is the computation, about 10 ms, that a stop lets the replay of a moved thread finish.
-const maxAwaitedReplayStepCount = 1 << 20
-
 // replay is the position of an interpreter in its thread's history.
 type replay struct {
 	// The steps from offset to end are still to be replayed.
@@ -22,8 +19,6 @@ type replay struct {
 	reader *tieredlog.Reader
 	// passedSiteCount keeps breakpoints off up to that site, or until the next new call. The thread has passed them after its last step.
 	passedSiteCount uint64
-	// followsMove is set until a thread that has moved is back at the call from which it moved.
-	followsMove bool
 }
 
 func (t *threadRun) beginReplay() {
@@ -32,71 +27,54 @@ func (t *threadRun) beginReplay() {
 		t.interpreter.RepeatTrap(t.image.TrapSiteCount, interpreter.Trap{Reason: hit.Reason, BreakpointIDs: hit.BreakpointIds, Text: hit.Text})
 	}
 	if t.image.PassedBreakpoints {
-		t.replay.passedSiteCount, t.replay.followsMove = math.MaxUint64, !t.isRecovering
+		t.replay.passedSiteCount = math.MaxUint64
 	}
 	if t.replay.end > 0 {
 		t.replay.reader = tieredlog.NewReader(t.image.History, threadStore{t.thread})
 	}
-	if t.isRecovering {
+	switch {
+	case t.storedState == stateCatchingUp:
 		t.interpreter.IgnoreStopRequests(math.MaxUint64)
+	case t.image.PassedBreakpoints:
+		t.setState(stateArriving)
+	default:
+		t.setState(stateReplaying)
 	}
-	t.advanceRecovery()
+	t.advanceReplay()
 }
 
-// advanceRecovery ends a recovery once the thread has replayed its history, and has reached the last position that a debugger may have shown.
-func (t *threadRun) advanceRecovery() {
-	if !t.isRecovering || t.replay.offset < t.replay.end {
+// advanceReplay makes the transitions that depend on the progress of the interpreter.
+func (t *threadRun) advanceReplay() {
+	if t.storedState == stateArriving && t.interpreter.GetStepCount() > maxAwaitedReplayStepCount {
+		t.setState(stateArrivingSlowly)
+	}
+	if t.replay.offset < t.replay.end {
+		return
+	}
+	if t.storedState == stateReplaying {
+		t.setState(stateLive)
+	}
+	if t.storedState != stateCatchingUp {
 		return
 	}
 	if siteCount := shard.GetReachedSiteCount(t.image); t.interpreter.GetSiteCount() < siteCount {
 		t.interpreter.IgnoreStopRequests(siteCount)
 	} else if t.image.UnconsumedHit == nil {
-		t.endRecovery()
+		t.endReplay()
 	}
 }
 
-func (t *thread) setRecovering(isRecovering bool) {
-	t.build.recoveringCount += toCount(isRecovering) - toCount(t.isRecovering)
-	t.isRecovering = isRecovering
-}
-
-// endRecovery makes the thread stop at its next statement if the gate is closed.
-func (t *threadRun) endRecovery() {
-	t.setRecovering(false)
-	t.replay.followsMove = false
+// endReplay makes the thread stop at its next statement if the gate is closed.
+func (t *threadRun) endReplay() {
+	if t.setState(stateLive); t.replay.offset < t.replay.end {
+		// The replay has failed, so the stack is from the past.
+		t.setState(stateReplaying)
+	}
 	t.interpreter.IgnoreStopRequests(0)
-}
-
-// mayReplayInStop reports whether the thread may pass a closed gate in order to replay its history. That
-// is safe, because replay has no effects and no stop shows a recovering thread as stopped. A build that
-// is stopped most of the time thus recovers as fast as a running one.
-func (t *thread) mayReplayInStop() bool {
-	return t.needsRecoveryReplay() && t.build.participant.IsStopOrdered()
-}
-
-// needsRecoveryReplay is false for a recovered thread that will restart, move or end instead of replaying. That is
-// an effect, for which it waits at the gate, so a stop shows it as queued.
-func (t *thread) needsRecoveryReplay() bool {
-	return t.isRecovering && !t.isInterrupted() && t.image.StartError == "" && t.image.CrashCount < maxCrashCount
 }
 
 func (t *threadRun) IsReplaying() bool {
 	return t.replay.offset < t.replay.end || t.replay.passedSiteCount != 0 && t.interpreter.GetSiteCount() <= t.replay.passedSiteCount
-}
-
-// hasOutdatedStack reports whether a restarted or moved thread is replaying. It then has a stack from
-// its past, which a stop must not show, so reports list it as queued.
-func (t *thread) hasOutdatedStack() bool {
-	return t.replay.followsMove || t.replay.offset < t.replay.end && !t.isRecovering || t.isRecovering && !t.needsRecoveryReplay()
-}
-
-// hasCurrentStack reports whether a debugger may see the interpreter.
-func (t *thread) hasCurrentStack() bool { return t.interpreter != nil && !t.hasOutdatedStack() }
-
-// isReplayingPast reports whether a thread with an outdated stack goes on despite a stop, which waits for it. That is
-// safe, because replay has no effects. After maxAwaitedReplayStepCount a moved thread stops like any other.
-func (t *thread) isReplayingPast() bool {
-	return t.hasOutdatedStack() && !t.isInterrupted() && (!t.replay.followsMove || t.interpreter.GetStepCount() <= maxAwaitedReplayStepCount)
 }
 
 // replayCall answers request from the next step of the history.
@@ -115,7 +93,7 @@ func (t *threadRun) replayCall(request *pb.Request) (*pb.Outcome, error) {
 	}
 	if r.offset = nextOffset; r.offset == r.end {
 		r.reader = nil
-		t.advanceRecovery()
+		t.advanceReplay()
 	}
 	return outcome, err
 }

@@ -45,7 +45,7 @@ func (b *build) DescribeState(report *pb.Report) {
 
 func (t *thread) newReport() *pb.ThreadReport {
 	report := &pb.ThreadReport{
-		Info: t.image.Info, State: t.getState(), Activity: t.activity, Attempt: t.image.Attempt,
+		Info: t.image.Info, State: t.getReportedState(), Activity: t.activity, Attempt: t.image.Attempt,
 		MailboxCount: uint32(shard.CountUnreceivedMessages(t.image)), IsOnClient: t.image.OpenClientCall == pb.Operation_OPERATION_RUN_ON_CLIENT,
 	}
 	if ids.Shard(t.image.Info.Shard) != t.host.id {
@@ -54,8 +54,11 @@ func (t *thread) newReport() *pb.ThreadReport {
 	if report.State != pb.ThreadState_THREAD_STATE_STOPPED {
 		return report
 	}
-	if t.hasOutdatedStack() {
-		report.Activity = pb.Activity_ACTIVITY_QUEUED
+	if !t.hasCurrentStack() {
+		// A queued thread has its own activity, which may be its failure to start.
+		if t.getState() != stateQueued {
+			report.Activity = pb.Activity_ACTIVITY_QUEUED
+		}
 		return report
 	}
 	report.Frames, report.Blocked, report.WaitsForSlot = t.getFrames(), t.isBlocked, t.waitsForSlot()
@@ -67,10 +70,10 @@ func (t *thread) newReport() *pb.ThreadReport {
 	return report
 }
 
-// getState returns stopped only if the thread has finished any replay and is at a safe point, and its command cannot run.
-func (t *thread) getState() pb.ThreadState {
+// getReportedState returns stopped only if the thread has finished any replay and is at a safe point, and its command cannot run.
+func (t *thread) getReportedState() pb.ThreadState {
 	switch {
-	case t.needsRecoveryReplay():
+	case t.getStopBehavior() == bypassesGate:
 		return pb.ThreadState_THREAD_STATE_LOST
 	case t.task.GetStatus() == scheduler.Active, !t.build.gate.IsFrozen() && t.hasUnconfirmedCommand():
 		return pb.ThreadState_THREAD_STATE_UNCONFIRMED

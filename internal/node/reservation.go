@@ -53,10 +53,10 @@ func (m *sharedMemory) runLoad(ctx context.Context, size int, load func() error)
 // The reservation lasts until the thread blocks, runs a command, hits or ends.
 func (t *thread) reserveMemory(activity pb.Activity, size int) error {
 	// During a step, and while a stop waits for a replay, no other thread would release its reservation.
-	if size < minReservationSize || t.isReplayingPast() || t.build.gate.IsStepping(t.id) {
+	if size < minReservationSize || t.getStopBehavior() == delaysStop || t.build.gate.IsStepping(t.id) {
 		return nil
 	}
-	if t.isRecovering {
+	if t.storedState == stateCatchingUp {
 		t.task.ReserveBackgroundMemory(size)
 	} else {
 		t.task.ReserveMemory(size)
@@ -75,5 +75,5 @@ func (t *thread) reserveMemory(activity pb.Activity, size int) error {
 // may need to complete the stop. Without room in the heap they must wait for the resume, or their values could fail the build.
 // The heap may have doubled since GetLiveSize was measured.
 func (t *thread) isBlockingRecovery() bool {
-	return t.task.HasBackgroundReservation() && !t.isRecovering && !t.isAdmittedByGate() && guard.GetLiveSize() < guard.GetHeapLimit()/3
+	return t.task.HasBackgroundReservation() && t.storedState != stateCatchingUp && !t.isAdmittedByGate() && guard.GetLiveSize() < guard.GetHeapLimit()/3
 }

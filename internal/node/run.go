@@ -44,15 +44,18 @@ func (t *threadRun) runInterpreter() interpreter.Exit {
 	b.Lock()
 	t.waitSet.Close()
 	t.frames, t.replay, t.memoryError = t.frames[:0], replay{}, nil
+	if t.storedState == stateArriving || t.storedState == stateArrivingSlowly || t.storedState == stateReplaying {
+		t.setState(stateQueued)
+	}
 	if t.mayHaveBypassedGate && !exit.Aborted {
 		// The replay has ended in the thread's last statement, perhaps behind a closed gate.
 		// Ending the thread is an effect, so it must pass the gate.
-		t.endRecovery()
+		t.endReplay()
 		if t.passGate(pb.Activity_ACTIVITY_CODE) != nil {
 			return interpreter.Exit{Aborted: true}
 		}
 	}
-	if t.isClosed || exit.Aborted || exit.Continued || exit.Error != "" {
+	if t.storedState == stateClosed || exit.Aborted || exit.Continued || exit.Error != "" {
 		return exit
 	}
 	if err := t.prepareResult(exit.Value); errors.Is(err, errInterrupted) {

@@ -68,7 +68,7 @@ func (s threadStore) ReadChunk(chunk *pb.LogChunk) (content []byte, err error) {
 // useSegments calls use at a safe point, and passes the gate afterwards.
 func (t *thread) useSegments(use func(segmentStore) error) error {
 	b := t.build
-	if t.isReplayingPast() {
+	if t.getStopBehavior() == delaysStop {
 		t.releasePermit()
 		b.Unlock()
 		defer b.Lock()

@@ -23,7 +23,7 @@ type stepProgress struct {
 func (t *thread) recordStepOrigin(step *pb.Step) {
 	if b := t.build; b.step.id != step.Id {
 		b.step = stepProgress{id: step.Id, origin: &pb.StepOrigin{Attempt: t.image.Attempt}}
-		if t.hasCurrentStack() && t.getState() == pb.ThreadState_THREAD_STATE_STOPPED {
+		if t.hasCurrentStack() && t.getReportedState() == pb.ThreadState_THREAD_STATE_STOPPED {
 			b.step.origin.Depth, b.step.origin.SiteCount = uint32(t.interpreter.GetCallDepth()), t.interpreter.GetSiteCount()
 		}
 	}

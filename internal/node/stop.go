@@ -20,7 +20,7 @@ func (t *threadRun) HandleTrap(trap interpreter.Trap) {
 	b := t.build
 	b.Lock()
 	defer b.Unlock()
-	t.endRecovery()
+	t.endReplay()
 	activity := pb.Activity_ACTIVITY_CODE
 	if trap.Reason == pb.HitReason_HIT_REASON_FAILURE {
 		activity = pb.Activity_ACTIVITY_FAILED
@@ -150,7 +150,7 @@ func (b *build) IsRecovering() bool {
 		return false
 	}
 	for _, t := range b.threads {
-		if t.needsRecoveryReplay() {
+		if t.getStopBehavior() == bypassesGate {
 			return true
 		}
 	}

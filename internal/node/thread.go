@@ -42,10 +42,8 @@ type thread struct {
 	// time slice, so it may yield immediately after one.
 	hasWholeSlice bool
 
-	// isClosed is set once the thread no longer belongs to its shard.
-	isClosed bool
-	// isRestarting is set while the thread reads its history for a restart, which the request for that restart must not interrupt.
-	isRestarting bool
+	// storedState is read through getState, unless a pending interruption must not count.
+	storedState threadState
 	// move is the order that the thread is carrying out. isPinned is set once it cannot move.
 	move     *pb.MoveOrder
 	isPinned bool
@@ -54,8 +52,6 @@ type thread struct {
 	hasExceededMemory, isReplaySuspended bool
 	// loadedSize is the content that read_artifact has loaded, and has yet to return.
 	loadedSize int
-	// isRecovering is set until a recovered thread has replayed its history. Only setRecovering changes it.
-	isRecovering bool
 	// mayHaveBypassedGate is set if the thread was recovering when it last passed the gate, so that the gate may have been closed.
 	mayHaveBypassedGate bool
 	// Only the thread's goroutine changes replay.
@@ -99,7 +95,9 @@ func (b *build) startThread(host *shardHost, image *pb.ThreadImage, isRecovered 
 		build: b, host: host, id: shard.GetThreadID(image), image: image,
 		isArriving: true, activity: pb.Activity_ACTIVITY_QUEUED,
 	}
-	t.setRecovering(isRecovered)
+	if isRecovered {
+		t.setState(stateCatchingUp)
+	}
 	t.task = b.scheduler.NewTask(t.runGoroutine, t.wakeIfRunnable)
 	t.span = host.trace.StartThreadSpan(image.Info)
 	b.executor.BeginArrival(t.id)
@@ -117,8 +115,7 @@ func (t *thread) getEntry() *pb.Entry {
 
 // close removes the thread from its shard host. Its goroutine ends without any further effect.
 func (t *thread) close() {
-	t.isClosed = true
-	t.setRecovering(false)
+	t.setState(stateClosed)
 	t.endArrival()
 	t.setBlocked(false)
 	delete(t.host.threads, t.id)
@@ -138,7 +135,7 @@ func (t *thread) runGoroutine() {
 	defer b.Unlock()
 	defer t.enterSafePoint(scheduler.Ended)
 	defer t.task.ReleaseMemory()
-	for isFirstRun := true; !t.isClosed; isFirstRun = false {
+	for isFirstRun := true; t.storedState != stateClosed; isFirstRun = false {
 		// A restart interrupts this wait, so the program may still be loading in a later run.
 		if isFirstRun || b.program == nil {
 			_ = t.waitUntil(pb.Activity_ACTIVITY_QUEUED, condition{isMet: func() bool { return b.program != nil }})
@@ -157,10 +154,8 @@ func (t *thread) runAttempt() *pb.ThreadResult {
 	var exit interpreter.Exit
 	switch {
 	case t.isInterrupted():
-	case image.StartError != "":
-		return t.failWithoutRunning(image.StartError)
-	case image.CrashCount >= maxCrashCount:
-		return t.failWithoutRunning(fmt.Sprintf("%d nodes in a row failed while they ran this thread at the same point", image.CrashCount))
+	case t.getStartError() != "":
+		return t.failWithoutRunning(t.getStartError())
 	default:
 		exit = (&threadRun{thread: t, matcher: shard.NewMatcher(image, threadStore{t})}).runInterpreter()
 		isFatal := exit.Error != "" && image.RetriesLeft == 0
@@ -174,7 +169,7 @@ func (t *thread) runAttempt() *pb.ThreadResult {
 		}
 	}
 	switch {
-	case t.isClosed:
+	case t.storedState == stateClosed:
 		return nil
 	case image.Cancelled:
 		return &pb.ThreadResult{Thread: t.image.Info.Id, Cancelled: true, Error: t.describeThread() + " was cancelled"}
@@ -195,11 +190,19 @@ func (t *thread) runAttempt() *pb.ThreadResult {
 	return t.recordFailure(exit.Error)
 }
 
+// getStartError returns why the thread must fail instead of running, or "".
+func (t *thread) getStartError() string {
+	if t.image.StartError == "" && t.image.CrashCount >= maxCrashCount {
+		return fmt.Sprintf("%d nodes in a row failed while they ran this thread at the same point", t.image.CrashCount)
+	}
+	return t.image.StartError
+}
+
 // failWithoutRunning stops for a debugger, as any failure does. Retries do not apply. It returns nil
 // if the thread is interrupted during that stop.
 func (t *thread) failWithoutRunning(reason string) *pb.ThreadResult {
 	if t.build.breakpoints.GetStopOnFailure() {
-		t.setRecovering(false)
+		t.setState(stateQueued)
 		t.hit = &pb.Hit{Thread: t.image.Info.Id, Reason: pb.HitReason_HIT_REASON_FAILURE, Text: reason}
 		t.addHit(t.hit)
 		if t.passGate(pb.Activity_ACTIVITY_FAILED) != nil {
@@ -211,10 +214,11 @@ func (t *thread) failWithoutRunning(reason string) *pb.ThreadResult {
 
 // restartAttempt uses one of the thread's retries, unless failure is empty.
 func (t *thread) restartAttempt(failure string) {
-	t.move, t.isRestarting = nil, true
+	t.move = nil
+	t.setState(stateRestarting)
 	attempt, err := shard.PlanAttempt(t.image, threadStore{t})
 	err = t.checkStoreError(err)
-	if t.isRestarting = false; err != nil {
+	if t.setState(stateQueued); err != nil {
 		return
 	}
 	if attempt.UsesRetry = failure != ""; attempt.UsesRetry {
@@ -223,7 +227,7 @@ func (t *thread) restartAttempt(failure string) {
 	}
 	t.host.applyEffects(t.host.shard.BeginAttempt(t.id, attempt))
 	if !t.task.HasPermit() {
-		_ = t.passGate(pb.Activity_ACTIVITY_CODE)
+		_ = t.passGate(pb.Activity_ACTIVITY_QUEUED)
 	}
 }
 

@@ -32,10 +32,6 @@ type condition struct {
 	listAwaited func() []ids.Thread
 }
 
-func (t *thread) isInterrupted() bool {
-	return t.isClosed || t.image.Cancelled || t.image.IsRestartRequested && !t.isRestarting || t.move != nil || t.memoryError != nil
-}
-
 func (t *thread) hasReasonToRun() bool {
 	hasReason := t.condition.isMet == nil || t.isInterrupted() || t.condition.isMet()
 	if !hasReason && t.condition.waiters != nil {
@@ -51,11 +47,12 @@ func (t *thread) mayRun() bool {
 	}
 	// A thread that has exceeded its memory runs despite a suspension, so that it fails and frees the memory before the next heap scan.
 	isSuspended := t.build.suspension.resumed != nil && !t.hasExceededMemory || t.build.suspension.isPermanent
-	return t.isClosed || !isSuspended && t.isAdmittedByGate()
+	return t.storedState == stateClosed || !isSuspended && t.isAdmittedByGate()
 }
 
 func (t *thread) isAdmittedByGate() bool {
-	return t.hit == nil && (t.build.gate.AdmitsThread(t.id, t.task.IsFresh() || t.isPassConcurrent) || t.mayReplayInStop())
+	return t.hit == nil && (t.build.gate.AdmitsThread(t.id, t.task.IsFresh() || t.isPassConcurrent) ||
+		t.getStopBehavior() == bypassesGate && t.build.participant.IsStopOrdered())
 }
 
 // wakeIfRunnable makes the thread active if it has a reason to run, now or as soon as the gate lets it.
@@ -126,17 +123,17 @@ func (t *thread) waitUntil(activity pb.Activity, awaited condition) error {
 			t.beginStep()
 			t.interruptExecution()
 			return errInterrupted
-		case !t.task.HasPermit() && t.isRecovering:
+		case !t.task.HasPermit() && t.storedState == stateCatchingUp:
 			t.task.AcquireBackgroundPermit()
 		case !t.task.HasPermit():
 			t.task.AcquirePermit()
-		case t.host.isCongested() && !t.isRecovering:
+		case t.host.isCongested() && t.storedState != stateCatchingUp:
 			t.beginWait(t.host.shard.IsOutboxFull())
 			t.host.congestionWaiters.AddTask(t.task)
 			t.parkGoroutine()
 		default:
 			t.beginStep()
-			t.frames, t.mayHaveBypassedGate = t.frames[:0], t.isRecovering
+			t.frames, t.mayHaveBypassedGate = t.frames[:0], t.storedState == stateCatchingUp
 			return nil
 		}
 	}
@@ -177,7 +174,7 @@ func (t *thread) parkGoroutine() {
 // gate afterwards. An interruption cancels ctx. A stop does not: a transfer goes on, and only the freezer holds a command.
 func (t *thread) runOperation(activity pb.Activity, operation func(ctx context.Context) error) error {
 	// A replay reads only replicated artifacts, which no command has to regenerate.
-	t.setNeedsBuild(!t.isReplayingPast())
+	t.setNeedsBuild(t.getStopBehavior() != delaysStop)
 	return t.runIndependentOperation(activity, operation)
 }
 
