@@ -79,13 +79,13 @@ func checkHistoryDigest(action, peer, digest string, histories map[string][]stri
 	}
 }
 
-// checkDurability is called when the sync of the artifact with a hexadecimal digest has returned.
-func (b *build) checkDurability(digest string) {
+// checkDurability is called when a thread has got the artifact with a hexadecimal digest from a sync or as an output, which kind names.
+func (b *build) checkDurability(kind, digest string) {
 	holders := slices.DeleteFunc(slices.Clone(b.pool.nodes), func(node *member) bool {
 		_, err := os.Stat(node.getArtifactPath(digest))
 		return err != nil
 	})
 	if len(holders) < 2 && b.pool.diskFailureTime.Before(b.launchTime) {
-		reportViolation("P4 not durable", "the sync of %s has returned, and %d nodes have it", digest, len(holders))
+		reportViolation("P4 not durable", "a thread has observed the %s of %s, and %d nodes have it", kind, digest, len(holders))
 	}
 }

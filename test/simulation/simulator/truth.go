@@ -71,8 +71,8 @@ func (r *threadRun) recordEvent(kind, detail string) {
 		r.printed = append(r.printed, detail)
 	case "wake":
 		r.build.checkBuildClock(r.thread.name, requireValue(time.ParseDuration(detail+"ms")))
-	case "sync":
-		r.build.checkDurability(detail)
+	case "sync", "output":
+		r.build.checkDurability(kind, detail)
 	case "breakpoint":
 		r.thread.hasTrapped = true
 	case "pass":

@@ -78,6 +78,7 @@ func runCompiler(directory string, argv []string, waitForThaw func() bool) (exit
 		} else if b.checkCommandMayRun(thread); remaining <= 0 {
 			input, _ := os.ReadFile(filepath.Join(directory, "input")) // A job has none.
 			requireSuccess(os.WriteFile(filepath.Join(directory, "output"), []byte(b.workload.compileText(string(input), label)), 0o644))
+			requireSuccess(os.WriteFile(filepath.Join(directory, "stamp"), fmt.Append(nil, rand.Uint64()), 0o644))
 			return 0
 		}
 		time.Sleep(min(remaining, commandTickInterval))
@@ -152,6 +153,7 @@ func (w workload) computeCleanRun() cleanRun {
 	}
 	for job := range w.jobCount {
 		name := fmt.Sprint("job-", job)
+		run.lineKeys = append(run.lineKeys, name+".stamp")
 		if run.reports = append(run.reports, w.compileText("", name)); w.drawNumber(name+" prints", 2) == 0 {
 			run.lineKeys = append(run.lineKeys, name)
 		}

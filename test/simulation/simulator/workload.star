@@ -92,9 +92,13 @@ def run_chain(name, chain, index, parent):
 
 # Jobs compete for CPU slots, so some of them move. The feeder sends messages to half of them meanwhile.
 
+# The output "stamp" differs in each run of a command, so nothing can replace it.
+
 def compile_file(name, label, inputs):
     argv = ["compile", str(BUILD), name, label, "%dms" % draw_number(label, 4 * ROUND_MS)]
-    return observe("command", label, run_command(argv, inputs = inputs, outputs = ["output"])).outputs["output"]
+    outputs = observe("command", label, run_command(argv, inputs = inputs, outputs = ["output", "stamp"])).outputs
+    observe("output", outputs["stamp"].digest)
+    return outputs["output"], outputs["stamp"]
 
 def list_feed_messages(name):
     return ["feeder %s %d" % (name, index) for index in range(FEED_COUNT * draw_number(name + " receives", 2))]
@@ -107,12 +111,14 @@ def run_feeder(_, jobs):
         observe("sleep", "", sleep_ms(draw_number("feeder", ROUND_MS)))
 
 def finish_job(name):
-    output = compile_file(name, name, {})
+    output, stamp = compile_file(name, name, {})
+    print_line(name + ".stamp", stamp.digest)
     record_pass(name, 1)
     for expected in list_feed_messages(name):
         message = observe("receive", receive_message())
         if message != expected:
             fail("received %r, expected %r" % (message, expected))
+    observe("read", "", read_artifact(stamp))
     return output
 
 def run_job(name):
@@ -129,7 +135,21 @@ def run_timeouts(name):
 
 # Tasks sync artifacts, fail once after each checkpoint, and are restarted by the debugger.
 
-def run_reader(name, artifact, parent):
+def read_time():
+    return observe("time", "", get_time_ms())
+
+def read_times(stamp):
+    """Makes other calls in each attempt, and returns the times that every attempt must get again."""
+    times = []
+    for digit in stamp.digest[:2].elems():
+        for _ in range(int(digit, 16) % 3):
+            read_time()
+            observe("poll", "", receive_message(0))
+        times.append(read_time())
+        observe("sleep", "", sleep_ms(2))
+    return times
+
+def run_reader(name, artifact, parent, _times):
     content = observe("read", "", read_artifact(artifact))
     observe("report", "", send_message(parent, "%s %s" % (name, content)))
 
@@ -138,10 +158,10 @@ def run_task(name, parent):
     for step in range(STEP_COUNT):
         begin_round(step)
         label = "%s.%d" % (name, step)
-        artifact = compile_file(name, label, {"input": artifact})
+        artifact, stamp = compile_file(name, label, {"input": artifact})
         observe("sync", artifact.digest, sync_artifact(artifact))
         print_line(label, "synced")
-        start_thread(run_reader, "reader-" + label, artifact, parent)
+        start_thread(run_reader, "reader-" + label, artifact, parent, read_times(stamp))
         observe("report", "", send_message(parent, label))
         if is_first_call(label):
             fail("intended failure")
