@@ -50,6 +50,10 @@ func restrictMode(path, replacedPath string) error {
 		return err
 	}
 	readBits := replaced.Mode() & 0o044
+	// With another group, each class has members of both earlier classes.
+	if readBits != 0o044 && getGroupID(info) != getGroupID(replaced) {
+		readBits = 0
+	}
 	if mode := info.Mode() & (0o700 | readBits | readBits>>1 | readBits>>2); mode != info.Mode() {
 		return os.Chmod(path, mode)
 	}

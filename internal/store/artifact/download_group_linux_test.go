@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/net/identity"
-	"allstop/test/harness/knownbug"
 )
 
 func TestDownloadGivesNoOtherGroupAccessToAReplacedFile(t *testing.T) {
@@ -24,6 +23,5 @@ func TestDownloadGivesNoOtherGroupAccessToAReplacedFile(t *testing.T) {
 	require.NoError(t, DownloadFile(c.ctx, alice, c.nodes[0].syncContent([]byte("content")), path))
 	var status syscall.Stat_t
 	require.NoError(t, syscall.Stat(path, &status))
-	// A umask that denies the group hides the bug.
-	knownbug.AllowFailure(t, "pool-15", false, status.Gid != groupID && status.Mode&0o040 != 0)
+	require.False(t, status.Gid != groupID && status.Mode&0o040 != 0)
 }
