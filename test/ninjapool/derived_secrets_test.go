@@ -78,3 +78,19 @@ func TestCopyOfAnExcludedFileWithoutLineMarkersStaysOnTheClient(t *testing.T) {
 	p.runNinja("--label", "os=linux").RequireSuccess(t)
 	require.Empty(t, listStoredMarkers(t, cluster))
 }
+
+func TestCopyByAProcessThatACommandHasLeftStaysOnTheClient(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, 3, "--controllers", "1")
+	p := newProject(t, cluster, `build started: run
+  script = sh ../start.sh
+build copied: run || started
+  script = sh ../request.sh
+build result: run || copied
+  script = ../read.tool
+`, map[string]string{
+		".allstopignore": "/key\n", "key": "secret", "read.tool": "cat copy >result", "request.sh": "touch requested; until [ -e copied ]; do sleep 0.02; done",
+		"start.sh": `touch started; timeout 300 sh -c 'until [ -e requested ]; do sleep 0.02; done; echo $0 >copy; touch copied' "$(cat ../key)" >/dev/null 2>&1 &`,
+	})
+	p.requireRuns(map[string]string{"started": "client", "copied": "client", "result": "client"}, "--label", "os=linux")
+}

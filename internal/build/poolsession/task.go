@@ -155,7 +155,7 @@ func (t *Task) runCommand(ctx context.Context, call *ThreadCall, process command
 	if err != nil {
 		return nil, err
 	}
-	defer endCommand()
+	defer func() { endCommand() }()
 	defer context.AfterFunc(ctx, func() { t.abortBuild(ctx) })()
 	commandCtx, killCommand := context.WithCancel(context.WithoutCancel(ctx))
 	defer killCommand()
@@ -178,6 +178,9 @@ func (t *Task) runCommand(ctx context.Context, call *ThreadCall, process command
 	startTime := t.Clock.ReadTime()
 	result, err := t.agent.RunCommandUntil(commandCtx, call.Call, process, expired)
 	t.HasInterruptedCommand = t.HasInterruptedCommand || result.HasStarted
+	if result.HasLeftProcesses {
+		endCommand = t.deferUntilEnd(endCommand)
+	}
 	switch {
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
@@ -193,6 +196,16 @@ func (t *Task) runCommand(ctx context.Context, call *ThreadCall, process command
 		t.withheldResult = &result
 	}
 	return &ClientRun{result, max(t.Clock.ReadTime()-startTime, time.Millisecond)}, nil
+}
+
+// deferUntilEnd returns a function that makes EndBuild call action.
+func (s *Session) deferUntilEnd(action func()) func() {
+	return func() {
+		s.Goroutines.Go(func() {
+			<-s.Background.Done()
+			action()
+		})
+	}
 }
 
 // StartError means that a command on the client has not started.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"allstop/internal/base/filestamp"
+	"allstop/internal/base/filetree"
 )
 
 const (
@@ -50,6 +51,7 @@ func loadTaintSet(rules *Rules, record *record, running *commandSet, manifest st
 		rules: rules, record: record, running: running, files: map[string]entry{}, previousPaths: map[numberPair]string{}, isUnobserved: map[string]bool{},
 		watches: watchSet{notifier: newNotifier(), inodes: map[int]inodeID{}, descriptors: map[inodeID]int{}, listings: map[string]listing{}},
 	}
+	s.watches.statePath = path.Dir(record.getPath())
 	files, unfinished, wasWatched := map[string]entry{}, map[numberPair]bool{}, map[string]bool{}
 	for _, e := range record.readEntries() {
 		switch e.kind {
@@ -123,7 +125,7 @@ func (s *taintSet) watchExcludedFiles(handleNewFile func(string, filestamp.Stamp
 }
 
 func (s *taintSet) watchFile(name string, stamp filestamp.Stamp) (isNew bool) {
-	if isNew = !isClientFile(name) && s.watches.addFile(name, stamp); isNew {
+	if isNew = !s.watches.isClientFile(name) && s.watches.addFile(name, stamp); isNew {
 		s.record.addEntry(entry{kindWatched, getIdentity(stamp), name})
 	}
 	return isNew
@@ -157,11 +159,13 @@ func (s *taintSet) judgeFile(name string, stamp filestamp.Stamp) string {
 	isTainted := s.files[name].kind == kindTainted || s.watches.isWatched(stamp) || cmp.Or(s.previousPaths[getIdentity(stamp)], name) != name ||
 		index < len(s.periods) && s.periods[index][0] <= latestNs || cmp.Or(s.running.taintStartNs, math.MaxInt64) <= latestNs
 	switch {
+	case filetree.IsWithin(name, s.watches.statePath):
+		return "the client's state may hold a copy of an excluded file"
 	case s.isUnobserved[name]:
 		return unobservedReason
 	case !isTainted || s.isReleased(name):
 		return ""
-	case !isClientFile(name):
+	case !s.watches.isClientFile(name):
 		s.setFile(entry{kind: kindTainted, path: name})
 		// A running command may have read the file before it had a watch.
 		if s.watchFile(name, stamp) {

@@ -202,3 +202,10 @@ func TestDamagedRecordWithholdsAllFiles(t *testing.T) {
 		require.ErrorContains(t, err, recordName)
 	}
 }
+
+func TestCopyThatTheClientMakesIsWithheld(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, "")
+	p.runScript("cp ../key .allstop/copy")
+	p.requireFiles(".allstop/copy", "")
+}

@@ -5,9 +5,9 @@ import (
 	"io/fs"
 	"path"
 	"slices"
-	"strings"
 
 	"allstop/internal/base/filestamp"
+	"allstop/internal/base/filetree"
 )
 
 // maxWatchedPathCount bounds the excluded files and directories that a watchSet visits.
@@ -18,6 +18,8 @@ type inodeID struct{ device, inode uint64 }
 // watchSet learns from the kernel whether any process opens or renames one of a set of inodes, by whichever path.
 type watchSet struct {
 	notifier notifier
+	// statePath is that of stateDirectory.
+	statePath string
 	// inodes is keyed by watch descriptor, and descriptors is its inverse.
 	inodes      map[int]inodeID
 	descriptors map[inodeID]int
@@ -27,8 +29,8 @@ type watchSet struct {
 }
 
 // isClientFile reports whether the client itself opens the file during a build. A watch on it would taint every command.
-func isClientFile(name string) bool {
-	return strings.Contains(name, "/"+stateDirectory+"/") ||
+func (s *watchSet) isClientFile(name string) bool {
+	return filetree.IsWithin(name, s.statePath) ||
 		slices.Contains([]string{".ninja_log", ".ninja_deps", ".ninja_lock", ignoreFileName}, path.Base(name))
 }
 
@@ -65,7 +67,7 @@ func (s *watchSet) addTree(top string, handleFile func(string, filestamp.Stamp))
 		return
 	}
 	current, stamp := s.listings[top], filestamp.ReadStamp(top)
-	if current.stamp != stamp && !isClientFile(top) {
+	if current.stamp != stamp && !s.isClientFile(top) {
 		if current = (listing{}); !stamp.IsRacy() {
 			current.stamp = stamp
 		}
