@@ -92,6 +92,7 @@ type NodeFrame struct {
 	//	*NodeFrame_LeaseRequest
 	//	*NodeFrame_Response
 	//	*NodeFrame_HitCountRequest
+	//	*NodeFrame_BreakpointStatus
 	//	*NodeFrame_Ended
 	//	*NodeFrame_SlotStatus
 	//	*NodeFrame_Cut
@@ -234,6 +235,15 @@ func (x *NodeFrame) GetHitCountRequest() *HitCountRequest {
 	return nil
 }
 
+func (x *NodeFrame) GetBreakpointStatus() *BreakpointStatus {
+	if x != nil {
+		if x, ok := x.Kind.(*NodeFrame_BreakpointStatus); ok {
+			return x.BreakpointStatus
+		}
+	}
+	return nil
+}
+
 func (x *NodeFrame) GetEnded() bool {
 	if x != nil {
 		if x, ok := x.Kind.(*NodeFrame_Ended); ok {
@@ -333,6 +343,10 @@ type NodeFrame_HitCountRequest struct {
 	HitCountRequest *HitCountRequest `protobuf:"bytes,13,opt,name=hit_count_request,json=hitCountRequest,oneof"`
 }
 
+type NodeFrame_BreakpointStatus struct {
+	BreakpointStatus *BreakpointStatus `protobuf:"bytes,70,opt,name=breakpoint_status,json=breakpointStatus,oneof"`
+}
+
 type NodeFrame_Ended struct {
 	// The node has killed the build's commands after an end frame.
 	Ended bool `protobuf:"varint,15,opt,name=ended,oneof"`
@@ -380,6 +394,8 @@ func (*NodeFrame_LeaseRequest) isNodeFrame_Kind() {}
 func (*NodeFrame_Response) isNodeFrame_Kind() {}
 
 func (*NodeFrame_HitCountRequest) isNodeFrame_Kind() {}
+
+func (*NodeFrame_BreakpointStatus) isNodeFrame_Kind() {}
 
 func (*NodeFrame_Ended) isNodeFrame_Kind() {}
 
@@ -1846,7 +1862,7 @@ var File_allstop_v1_coordination_proto protoreflect.FileDescriptor
 const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\n" +
 	"\x1dallstop/v1/coordination.proto\x12\n" +
-	"allstop.v1\x1a\x1callstop/v1/client_call.proto\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x16allstop/v1/trace.proto\"\xae\a\n" +
+	"allstop.v1\x1a\x1callstop/v1/client_call.proto\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x16allstop/v1/trace.proto\"\xfb\a\n" +
 	"\tNodeFrame\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
@@ -1860,7 +1876,8 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	" \x01(\v2\x17.allstop.v1.BuildEventsH\x00R\x06events\x12?\n" +
 	"\rlease_request\x18\v \x01(\v2\x18.allstop.v1.LeaseRequestH\x00R\fleaseRequest\x126\n" +
 	"\bresponse\x18\f \x01(\v2\x18.allstop.v1.NodeResponseH\x00R\bresponse\x12I\n" +
-	"\x11hit_count_request\x18\r \x01(\v2\x1b.allstop.v1.HitCountRequestH\x00R\x0fhitCountRequest\x12\x16\n" +
+	"\x11hit_count_request\x18\r \x01(\v2\x1b.allstop.v1.HitCountRequestH\x00R\x0fhitCountRequest\x12K\n" +
+	"\x11breakpoint_status\x18F \x01(\v2\x1c.allstop.v1.BreakpointStatusH\x00R\x10breakpointStatus\x12\x16\n" +
 	"\x05ended\x18\x0f \x01(\bH\x00R\x05ended\x129\n" +
 	"\vslot_status\x18\x10 \x01(\v2\x16.allstop.v1.SlotStatusH\x00R\n" +
 	"slotStatus\x12*\n" +
@@ -2046,19 +2063,20 @@ var file_allstop_v1_coordination_proto_goTypes = []any{
 	(*Report)(nil),             // 25: allstop.v1.Report
 	(*NodeResponse)(nil),       // 26: allstop.v1.NodeResponse
 	(*HitCountRequest)(nil),    // 27: allstop.v1.HitCountRequest
-	(*StoredPart)(nil),         // 28: allstop.v1.StoredPart
-	(*ClientRequest)(nil),      // 29: allstop.v1.ClientRequest
-	(*ClientAnswer)(nil),       // 30: allstop.v1.ClientAnswer
-	(*Directive)(nil),          // 31: allstop.v1.Directive
-	(*NodeRequest)(nil),        // 32: allstop.v1.NodeRequest
-	(*HitCountResponse)(nil),   // 33: allstop.v1.HitCountResponse
-	(*Shard)(nil),              // 34: allstop.v1.Shard
-	(*LogLine)(nil),            // 35: allstop.v1.LogLine
-	(*Program)(nil),            // 36: allstop.v1.Program
-	(*FreeSlots)(nil),          // 37: allstop.v1.FreeSlots
-	(*ThreadInfo)(nil),         // 38: allstop.v1.ThreadInfo
-	(*SpanBatch)(nil),          // 39: allstop.v1.SpanBatch
-	(*Value)(nil),              // 40: allstop.v1.Value
+	(*BreakpointStatus)(nil),   // 28: allstop.v1.BreakpointStatus
+	(*StoredPart)(nil),         // 29: allstop.v1.StoredPart
+	(*ClientRequest)(nil),      // 30: allstop.v1.ClientRequest
+	(*ClientAnswer)(nil),       // 31: allstop.v1.ClientAnswer
+	(*Directive)(nil),          // 32: allstop.v1.Directive
+	(*NodeRequest)(nil),        // 33: allstop.v1.NodeRequest
+	(*HitCountResponse)(nil),   // 34: allstop.v1.HitCountResponse
+	(*Shard)(nil),              // 35: allstop.v1.Shard
+	(*LogLine)(nil),            // 36: allstop.v1.LogLine
+	(*Program)(nil),            // 37: allstop.v1.Program
+	(*FreeSlots)(nil),          // 38: allstop.v1.FreeSlots
+	(*ThreadInfo)(nil),         // 39: allstop.v1.ThreadInfo
+	(*SpanBatch)(nil),          // 40: allstop.v1.SpanBatch
+	(*Value)(nil),              // 41: allstop.v1.Value
 }
 var file_allstop_v1_coordination_proto_depIdxs = []int32{
 	22, // 0: allstop.v1.NodeFrame.gate_status:type_name -> allstop.v1.GateStatus
@@ -2069,50 +2087,51 @@ var file_allstop_v1_coordination_proto_depIdxs = []int32{
 	8,  // 5: allstop.v1.NodeFrame.lease_request:type_name -> allstop.v1.LeaseRequest
 	26, // 6: allstop.v1.NodeFrame.response:type_name -> allstop.v1.NodeResponse
 	27, // 7: allstop.v1.NodeFrame.hit_count_request:type_name -> allstop.v1.HitCountRequest
-	10, // 8: allstop.v1.NodeFrame.slot_status:type_name -> allstop.v1.SlotStatus
-	28, // 9: allstop.v1.NodeFrame.cut:type_name -> allstop.v1.StoredPart
-	4,  // 10: allstop.v1.NodeFrame.last_lines:type_name -> allstop.v1.LastLines
-	28, // 11: allstop.v1.NodeFrame.partial_cut:type_name -> allstop.v1.StoredPart
-	29, // 12: allstop.v1.NodeFrame.client_request:type_name -> allstop.v1.ClientRequest
-	30, // 13: allstop.v1.NodeFrame.client_answer:type_name -> allstop.v1.ClientAnswer
-	31, // 14: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
-	7,  // 15: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
-	9,  // 16: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
-	32, // 17: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
-	33, // 18: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
-	12, // 19: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
-	11, // 20: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
-	3,  // 21: allstop.v1.ControllerFrame.last_lines_request:type_name -> allstop.v1.LastLinesRequest
-	6,  // 22: allstop.v1.ControllerFrame.tunnel_offer:type_name -> allstop.v1.TunnelOffer
-	30, // 23: allstop.v1.ControllerFrame.client_answer:type_name -> allstop.v1.ClientAnswer
-	29, // 24: allstop.v1.ControllerFrame.client_request:type_name -> allstop.v1.ClientRequest
-	5,  // 25: allstop.v1.ControllerFrame.ended_threads:type_name -> allstop.v1.EndedThreads
-	34, // 26: allstop.v1.LastLinesRequest.shard:type_name -> allstop.v1.Shard
-	0,  // 27: allstop.v1.LastLines.source:type_name -> allstop.v1.LastLinesSource
-	35, // 28: allstop.v1.LastLines.lines:type_name -> allstop.v1.LogLine
-	14, // 29: allstop.v1.LastLines.threads:type_name -> allstop.v1.ShardEvents
-	36, // 30: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
-	34, // 31: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
-	18, // 32: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
-	37, // 33: allstop.v1.SlotStatus.free_slots:type_name -> allstop.v1.FreeSlots
-	19, // 34: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
-	14, // 35: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
-	38, // 36: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
-	38, // 37: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
-	17, // 38: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
-	35, // 39: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
-	16, // 40: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
-	15, // 41: allstop.v1.ShardEvents.moved:type_name -> allstop.v1.MovedThread
-	39, // 42: allstop.v1.ShardEvents.spans:type_name -> allstop.v1.SpanBatch
-	20, // 43: allstop.v1.ShardEvents.answered_pass_counts:type_name -> allstop.v1.ShardEvents.AnsweredPassCountsEntry
-	21, // 44: allstop.v1.ShardEvents.satisfied_pass_counts:type_name -> allstop.v1.ShardEvents.SatisfiedPassCountsEntry
-	38, // 45: allstop.v1.MovedThread.info:type_name -> allstop.v1.ThreadInfo
-	40, // 46: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	28, // 8: allstop.v1.NodeFrame.breakpoint_status:type_name -> allstop.v1.BreakpointStatus
+	10, // 9: allstop.v1.NodeFrame.slot_status:type_name -> allstop.v1.SlotStatus
+	29, // 10: allstop.v1.NodeFrame.cut:type_name -> allstop.v1.StoredPart
+	4,  // 11: allstop.v1.NodeFrame.last_lines:type_name -> allstop.v1.LastLines
+	29, // 12: allstop.v1.NodeFrame.partial_cut:type_name -> allstop.v1.StoredPart
+	30, // 13: allstop.v1.NodeFrame.client_request:type_name -> allstop.v1.ClientRequest
+	31, // 14: allstop.v1.NodeFrame.client_answer:type_name -> allstop.v1.ClientAnswer
+	32, // 15: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
+	7,  // 16: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
+	9,  // 17: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
+	33, // 18: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
+	34, // 19: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
+	12, // 20: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
+	11, // 21: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
+	3,  // 22: allstop.v1.ControllerFrame.last_lines_request:type_name -> allstop.v1.LastLinesRequest
+	6,  // 23: allstop.v1.ControllerFrame.tunnel_offer:type_name -> allstop.v1.TunnelOffer
+	31, // 24: allstop.v1.ControllerFrame.client_answer:type_name -> allstop.v1.ClientAnswer
+	30, // 25: allstop.v1.ControllerFrame.client_request:type_name -> allstop.v1.ClientRequest
+	5,  // 26: allstop.v1.ControllerFrame.ended_threads:type_name -> allstop.v1.EndedThreads
+	35, // 27: allstop.v1.LastLinesRequest.shard:type_name -> allstop.v1.Shard
+	0,  // 28: allstop.v1.LastLines.source:type_name -> allstop.v1.LastLinesSource
+	36, // 29: allstop.v1.LastLines.lines:type_name -> allstop.v1.LogLine
+	14, // 30: allstop.v1.LastLines.threads:type_name -> allstop.v1.ShardEvents
+	37, // 31: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
+	35, // 32: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
+	18, // 33: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
+	38, // 34: allstop.v1.SlotStatus.free_slots:type_name -> allstop.v1.FreeSlots
+	19, // 35: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
+	14, // 36: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
+	39, // 37: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
+	39, // 38: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
+	17, // 39: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
+	36, // 40: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
+	16, // 41: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
+	15, // 42: allstop.v1.ShardEvents.moved:type_name -> allstop.v1.MovedThread
+	40, // 43: allstop.v1.ShardEvents.spans:type_name -> allstop.v1.SpanBatch
+	20, // 44: allstop.v1.ShardEvents.answered_pass_counts:type_name -> allstop.v1.ShardEvents.AnsweredPassCountsEntry
+	21, // 45: allstop.v1.ShardEvents.satisfied_pass_counts:type_name -> allstop.v1.ShardEvents.SatisfiedPassCountsEntry
+	39, // 46: allstop.v1.MovedThread.info:type_name -> allstop.v1.ThreadInfo
+	41, // 47: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_coordination_proto_init() }
@@ -2134,6 +2153,7 @@ func file_allstop_v1_coordination_proto_init() {
 		(*NodeFrame_LeaseRequest)(nil),
 		(*NodeFrame_Response)(nil),
 		(*NodeFrame_HitCountRequest)(nil),
+		(*NodeFrame_BreakpointStatus)(nil),
 		(*NodeFrame_Ended)(nil),
 		(*NodeFrame_SlotStatus)(nil),
 		(*NodeFrame_Cut)(nil),

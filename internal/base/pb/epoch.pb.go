@@ -902,7 +902,9 @@ type Hit struct {
 	StepId     uint64 `protobuf:"varint,6,opt,name=step_id,json=stepId" json:"step_id,omitempty"`
 	TimeUnixNs int64  `protobuf:"varint,7,opt,name=time_unix_ns,json=timeUnixNs" json:"time_unix_ns,omitempty"`
 	// Set if a recovered thread repeats a hit that no directive had consumed: the id that it had at first.
-	FirstId       uint64 `protobuf:"varint,8,opt,name=first_id,json=firstId" json:"first_id,omitempty"`
+	FirstId uint64 `protobuf:"varint,8,opt,name=first_id,json=firstId" json:"first_id,omitempty"`
+	// Set if a thread of the thread's command has hit.
+	Native        *NativeHit `protobuf:"bytes,30,opt,name=native" json:"native,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -993,6 +995,68 @@ func (x *Hit) GetFirstId() uint64 {
 	return 0
 }
 
+func (x *Hit) GetNative() *NativeHit {
+	if x != nil {
+		return x.Native
+	}
+	return nil
+}
+
+type NativeHit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in NativeThread.
+	Tid uint32 `protobuf:"varint,1,opt,name=tid" json:"tid,omitempty"`
+	// The position of the breakpoint, and then the inlined calls that lead to it. The address alone can stand for several
+	// positions. The last frame has no function, and there is none without debug information.
+	Frames        []*NativeFrame `protobuf:"bytes,2,rep,name=frames" json:"frames,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NativeHit) Reset() {
+	*x = NativeHit{}
+	mi := &file_allstop_v1_epoch_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NativeHit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NativeHit) ProtoMessage() {}
+
+func (x *NativeHit) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_epoch_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NativeHit.ProtoReflect.Descriptor instead.
+func (*NativeHit) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *NativeHit) GetTid() uint32 {
+	if x != nil {
+		return x.Tid
+	}
+	return 0
+}
+
+func (x *NativeHit) GetFrames() []*NativeFrame {
+	if x != nil {
+		return x.Frames
+	}
+	return nil
+}
+
 // ThreadInfo is the part of a thread that is fixed at its spawn.
 type ThreadInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1011,7 +1075,7 @@ type ThreadInfo struct {
 
 func (x *ThreadInfo) Reset() {
 	*x = ThreadInfo{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[9]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1087,7 @@ func (x *ThreadInfo) String() string {
 func (*ThreadInfo) ProtoMessage() {}
 
 func (x *ThreadInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[9]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1100,7 @@ func (x *ThreadInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThreadInfo.ProtoReflect.Descriptor instead.
 func (*ThreadInfo) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ThreadInfo) GetId() uint32 {
@@ -1107,7 +1171,7 @@ type ThreadReport struct {
 
 func (x *ThreadReport) Reset() {
 	*x = ThreadReport{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[10]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1183,7 @@ func (x *ThreadReport) String() string {
 func (*ThreadReport) ProtoMessage() {}
 
 func (x *ThreadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[10]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1196,7 @@ func (x *ThreadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThreadReport.ProtoReflect.Descriptor instead.
 func (*ThreadReport) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ThreadReport) GetInfo() *ThreadInfo {
@@ -1233,7 +1297,7 @@ type EnvelopeHeader struct {
 
 func (x *EnvelopeHeader) Reset() {
 	*x = EnvelopeHeader{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[11]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1309,7 @@ func (x *EnvelopeHeader) String() string {
 func (*EnvelopeHeader) ProtoMessage() {}
 
 func (x *EnvelopeHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[11]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1322,7 @@ func (x *EnvelopeHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnvelopeHeader.ProtoReflect.Descriptor instead.
 func (*EnvelopeHeader) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EnvelopeHeader) GetToShard() uint32 {
@@ -1327,7 +1391,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[12]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1403,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[12]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1416,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -1427,7 +1491,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1503,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1516,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Report) GetSequence() uint64 {
@@ -1545,7 +1609,7 @@ type PendingMessage struct {
 
 func (x *PendingMessage) Reset() {
 	*x = PendingMessage{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1621,7 @@ func (x *PendingMessage) String() string {
 func (*PendingMessage) ProtoMessage() {}
 
 func (x *PendingMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1634,7 @@ func (x *PendingMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingMessage.ProtoReflect.Descriptor instead.
 func (*PendingMessage) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PendingMessage) GetFrom() uint32 {
@@ -1654,7 +1718,7 @@ type NodeRequest struct {
 
 func (x *NodeRequest) Reset() {
 	*x = NodeRequest{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1730,7 @@ func (x *NodeRequest) String() string {
 func (*NodeRequest) ProtoMessage() {}
 
 func (x *NodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1743,7 @@ func (x *NodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRequest.ProtoReflect.Descriptor instead.
 func (*NodeRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeRequest) GetId() uint64 {
@@ -1779,7 +1843,7 @@ type DumpRequest struct {
 
 func (x *DumpRequest) Reset() {
 	*x = DumpRequest{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1855,7 @@ func (x *DumpRequest) String() string {
 func (*DumpRequest) ProtoMessage() {}
 
 func (x *DumpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1868,7 @@ func (x *DumpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DumpRequest.ProtoReflect.Descriptor instead.
 func (*DumpRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DumpRequest) GetThread() uint32 {
@@ -1825,7 +1889,7 @@ type StoredPart struct {
 
 func (x *StoredPart) Reset() {
 	*x = StoredPart{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1901,7 @@ func (x *StoredPart) String() string {
 func (*StoredPart) ProtoMessage() {}
 
 func (x *StoredPart) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1914,7 @@ func (x *StoredPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPart.ProtoReflect.Descriptor instead.
 func (*StoredPart) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoredPart) GetContent() []byte {
@@ -1884,7 +1948,7 @@ type MessageFilter struct {
 
 func (x *MessageFilter) Reset() {
 	*x = MessageFilter{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[18]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +1960,7 @@ func (x *MessageFilter) String() string {
 func (*MessageFilter) ProtoMessage() {}
 
 func (x *MessageFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[18]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +1973,7 @@ func (x *MessageFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageFilter.ProtoReflect.Descriptor instead.
 func (*MessageFilter) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{18}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MessageFilter) GetThread() uint32 {
@@ -1955,7 +2019,7 @@ type NodeResponse struct {
 
 func (x *NodeResponse) Reset() {
 	*x = NodeResponse{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[19]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2031,7 @@ func (x *NodeResponse) String() string {
 func (*NodeResponse) ProtoMessage() {}
 
 func (x *NodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[19]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2044,7 @@ func (x *NodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeResponse.ProtoReflect.Descriptor instead.
 func (*NodeResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{19}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeResponse) GetId() uint64 {
@@ -2039,7 +2103,7 @@ type HitCountRequest struct {
 
 func (x *HitCountRequest) Reset() {
 	*x = HitCountRequest{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[20]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2115,7 @@ func (x *HitCountRequest) String() string {
 func (*HitCountRequest) ProtoMessage() {}
 
 func (x *HitCountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[20]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2128,7 @@ func (x *HitCountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HitCountRequest.ProtoReflect.Descriptor instead.
 func (*HitCountRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{20}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HitCountRequest) GetId() uint64 {
@@ -2105,7 +2169,7 @@ type HitCountResponse struct {
 
 func (x *HitCountResponse) Reset() {
 	*x = HitCountResponse{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[21]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2181,7 @@ func (x *HitCountResponse) String() string {
 func (*HitCountResponse) ProtoMessage() {}
 
 func (x *HitCountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[21]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2194,7 @@ func (x *HitCountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HitCountResponse.ProtoReflect.Descriptor instead.
 func (*HitCountResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{21}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HitCountResponse) GetId() uint64 {
@@ -2152,7 +2216,7 @@ var File_allstop_v1_epoch_proto protoreflect.FileDescriptor
 const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/epoch.proto\x12\n" +
-	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\xb7\x03\n" +
+	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\x1a\x17allstop/v1/native.proto\"\xb7\x03\n" +
 	"\tDirective\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12$\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x10.allstop.v1.ModeR\x04mode\x12\x14\n" +
@@ -2207,7 +2271,7 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"wakerShardJ\x04\b\x04\x10\x05\"V\n" +
 	"\vStepBlocked\x12\x17\n" +
 	"\astep_id\x18\x01 \x01(\x04R\x06stepId\x12.\n" +
-	"\x06origin\x18\x02 \x01(\v2\x16.allstop.v1.StepOriginR\x06origin\"\xed\x01\n" +
+	"\x06origin\x18\x02 \x01(\v2\x16.allstop.v1.StepOriginR\x06origin\"\x9c\x02\n" +
 	"\x03Hit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06thread\x18\x02 \x01(\rR\x06thread\x12-\n" +
@@ -2217,7 +2281,11 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\astep_id\x18\x06 \x01(\x04R\x06stepId\x12 \n" +
 	"\ftime_unix_ns\x18\a \x01(\x03R\n" +
 	"timeUnixNs\x12\x19\n" +
-	"\bfirst_id\x18\b \x01(\x04R\afirstId\"\xa4\x01\n" +
+	"\bfirst_id\x18\b \x01(\x04R\afirstId\x12-\n" +
+	"\x06native\x18\x1e \x01(\v2\x15.allstop.v1.NativeHitR\x06native\"N\n" +
+	"\tNativeHit\x12\x10\n" +
+	"\x03tid\x18\x01 \x01(\rR\x03tid\x12/\n" +
+	"\x06frames\x18\x02 \x03(\v2\x17.allstop.v1.NativeFrameR\x06frames\"\xa4\x01\n" +
 	"\n" +
 	"ThreadInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -2366,7 +2434,7 @@ func file_allstop_v1_epoch_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_epoch_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_allstop_v1_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_allstop_v1_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_allstop_v1_epoch_proto_goTypes = []any{
 	(Mode)(0),                // 0: allstop.v1.Mode
 	(HitReason)(0),           // 1: allstop.v1.HitReason
@@ -2381,61 +2449,65 @@ var file_allstop_v1_epoch_proto_goTypes = []any{
 	(*StopRequest)(nil),      // 10: allstop.v1.StopRequest
 	(*StepBlocked)(nil),      // 11: allstop.v1.StepBlocked
 	(*Hit)(nil),              // 12: allstop.v1.Hit
-	(*ThreadInfo)(nil),       // 13: allstop.v1.ThreadInfo
-	(*ThreadReport)(nil),     // 14: allstop.v1.ThreadReport
-	(*EnvelopeHeader)(nil),   // 15: allstop.v1.EnvelopeHeader
-	(*ShardReport)(nil),      // 16: allstop.v1.ShardReport
-	(*Report)(nil),           // 17: allstop.v1.Report
-	(*PendingMessage)(nil),   // 18: allstop.v1.PendingMessage
-	(*NodeRequest)(nil),      // 19: allstop.v1.NodeRequest
-	(*DumpRequest)(nil),      // 20: allstop.v1.DumpRequest
-	(*StoredPart)(nil),       // 21: allstop.v1.StoredPart
-	(*MessageFilter)(nil),    // 22: allstop.v1.MessageFilter
-	(*NodeResponse)(nil),     // 23: allstop.v1.NodeResponse
-	(*HitCountRequest)(nil),  // 24: allstop.v1.HitCountRequest
-	(*HitCountResponse)(nil), // 25: allstop.v1.HitCountResponse
-	nil,                      // 26: allstop.v1.ThreadReport.AcceptedSequencesEntry
-	(*BreakpointSet)(nil),    // 27: allstop.v1.BreakpointSet
-	(StepKind)(0),            // 28: allstop.v1.StepKind
-	(*Value)(nil),            // 29: allstop.v1.Value
-	(*Query)(nil),            // 30: allstop.v1.Query
-	(*ArtifactRef)(nil),      // 31: allstop.v1.ArtifactRef
-	(*QueryResult)(nil),      // 32: allstop.v1.QueryResult
+	(*NativeHit)(nil),        // 13: allstop.v1.NativeHit
+	(*ThreadInfo)(nil),       // 14: allstop.v1.ThreadInfo
+	(*ThreadReport)(nil),     // 15: allstop.v1.ThreadReport
+	(*EnvelopeHeader)(nil),   // 16: allstop.v1.EnvelopeHeader
+	(*ShardReport)(nil),      // 17: allstop.v1.ShardReport
+	(*Report)(nil),           // 18: allstop.v1.Report
+	(*PendingMessage)(nil),   // 19: allstop.v1.PendingMessage
+	(*NodeRequest)(nil),      // 20: allstop.v1.NodeRequest
+	(*DumpRequest)(nil),      // 21: allstop.v1.DumpRequest
+	(*StoredPart)(nil),       // 22: allstop.v1.StoredPart
+	(*MessageFilter)(nil),    // 23: allstop.v1.MessageFilter
+	(*NodeResponse)(nil),     // 24: allstop.v1.NodeResponse
+	(*HitCountRequest)(nil),  // 25: allstop.v1.HitCountRequest
+	(*HitCountResponse)(nil), // 26: allstop.v1.HitCountResponse
+	nil,                      // 27: allstop.v1.ThreadReport.AcceptedSequencesEntry
+	(*BreakpointSet)(nil),    // 28: allstop.v1.BreakpointSet
+	(StepKind)(0),            // 29: allstop.v1.StepKind
+	(*NativeFrame)(nil),      // 30: allstop.v1.NativeFrame
+	(*Value)(nil),            // 31: allstop.v1.Value
+	(*Query)(nil),            // 32: allstop.v1.Query
+	(*ArtifactRef)(nil),      // 33: allstop.v1.ArtifactRef
+	(*QueryResult)(nil),      // 34: allstop.v1.QueryResult
 }
 var file_allstop_v1_epoch_proto_depIdxs = []int32{
 	0,  // 0: allstop.v1.Directive.mode:type_name -> allstop.v1.Mode
 	7,  // 1: allstop.v1.Directive.step:type_name -> allstop.v1.Step
-	27, // 2: allstop.v1.Directive.breakpoints:type_name -> allstop.v1.BreakpointSet
+	28, // 2: allstop.v1.Directive.breakpoints:type_name -> allstop.v1.BreakpointSet
 	5,  // 3: allstop.v1.Directive.delivery_round:type_name -> allstop.v1.DeliveryRound
 	6,  // 4: allstop.v1.DeliveryRound.awaited:type_name -> allstop.v1.LinkPosition
-	28, // 5: allstop.v1.Step.kind:type_name -> allstop.v1.StepKind
+	29, // 5: allstop.v1.Step.kind:type_name -> allstop.v1.StepKind
 	8,  // 6: allstop.v1.Step.origin:type_name -> allstop.v1.StepOrigin
 	0,  // 7: allstop.v1.GateStatus.mode:type_name -> allstop.v1.Mode
 	8,  // 8: allstop.v1.StepBlocked.origin:type_name -> allstop.v1.StepOrigin
 	1,  // 9: allstop.v1.Hit.reason:type_name -> allstop.v1.HitReason
-	13, // 10: allstop.v1.ThreadReport.info:type_name -> allstop.v1.ThreadInfo
-	3,  // 11: allstop.v1.ThreadReport.state:type_name -> allstop.v1.ThreadState
-	2,  // 12: allstop.v1.ThreadReport.activity:type_name -> allstop.v1.Activity
-	26, // 13: allstop.v1.ThreadReport.accepted_sequences:type_name -> allstop.v1.ThreadReport.AcceptedSequencesEntry
-	13, // 14: allstop.v1.EnvelopeHeader.spawn:type_name -> allstop.v1.ThreadInfo
-	14, // 15: allstop.v1.ShardReport.threads:type_name -> allstop.v1.ThreadReport
-	15, // 16: allstop.v1.ShardReport.unacknowledged:type_name -> allstop.v1.EnvelopeHeader
-	12, // 17: allstop.v1.Report.hits:type_name -> allstop.v1.Hit
-	16, // 18: allstop.v1.Report.shards:type_name -> allstop.v1.ShardReport
-	29, // 19: allstop.v1.PendingMessage.value:type_name -> allstop.v1.Value
-	30, // 20: allstop.v1.NodeRequest.query:type_name -> allstop.v1.Query
-	22, // 21: allstop.v1.NodeRequest.messages:type_name -> allstop.v1.MessageFilter
-	20, // 22: allstop.v1.NodeRequest.dump:type_name -> allstop.v1.DumpRequest
-	31, // 23: allstop.v1.StoredPart.artifact:type_name -> allstop.v1.ArtifactRef
-	18, // 24: allstop.v1.MessageFilter.after:type_name -> allstop.v1.PendingMessage
-	32, // 25: allstop.v1.NodeResponse.query:type_name -> allstop.v1.QueryResult
-	18, // 26: allstop.v1.NodeResponse.messages:type_name -> allstop.v1.PendingMessage
-	21, // 27: allstop.v1.NodeResponse.dump:type_name -> allstop.v1.StoredPart
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	13, // 10: allstop.v1.Hit.native:type_name -> allstop.v1.NativeHit
+	30, // 11: allstop.v1.NativeHit.frames:type_name -> allstop.v1.NativeFrame
+	14, // 12: allstop.v1.ThreadReport.info:type_name -> allstop.v1.ThreadInfo
+	3,  // 13: allstop.v1.ThreadReport.state:type_name -> allstop.v1.ThreadState
+	2,  // 14: allstop.v1.ThreadReport.activity:type_name -> allstop.v1.Activity
+	27, // 15: allstop.v1.ThreadReport.accepted_sequences:type_name -> allstop.v1.ThreadReport.AcceptedSequencesEntry
+	14, // 16: allstop.v1.EnvelopeHeader.spawn:type_name -> allstop.v1.ThreadInfo
+	15, // 17: allstop.v1.ShardReport.threads:type_name -> allstop.v1.ThreadReport
+	16, // 18: allstop.v1.ShardReport.unacknowledged:type_name -> allstop.v1.EnvelopeHeader
+	12, // 19: allstop.v1.Report.hits:type_name -> allstop.v1.Hit
+	17, // 20: allstop.v1.Report.shards:type_name -> allstop.v1.ShardReport
+	31, // 21: allstop.v1.PendingMessage.value:type_name -> allstop.v1.Value
+	32, // 22: allstop.v1.NodeRequest.query:type_name -> allstop.v1.Query
+	23, // 23: allstop.v1.NodeRequest.messages:type_name -> allstop.v1.MessageFilter
+	21, // 24: allstop.v1.NodeRequest.dump:type_name -> allstop.v1.DumpRequest
+	33, // 25: allstop.v1.StoredPart.artifact:type_name -> allstop.v1.ArtifactRef
+	19, // 26: allstop.v1.MessageFilter.after:type_name -> allstop.v1.PendingMessage
+	34, // 27: allstop.v1.NodeResponse.query:type_name -> allstop.v1.QueryResult
+	19, // 28: allstop.v1.NodeResponse.messages:type_name -> allstop.v1.PendingMessage
+	22, // 29: allstop.v1.NodeResponse.dump:type_name -> allstop.v1.StoredPart
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_epoch_proto_init() }
@@ -2444,7 +2516,8 @@ func file_allstop_v1_epoch_proto_init() {
 		return
 	}
 	file_allstop_v1_interpreter_proto_init()
-	file_allstop_v1_epoch_proto_msgTypes[15].OneofWrappers = []any{
+	file_allstop_v1_native_proto_init()
+	file_allstop_v1_epoch_proto_msgTypes[16].OneofWrappers = []any{
 		(*NodeRequest_Query)(nil),
 		(*NodeRequest_Messages)(nil),
 		(*NodeRequest_RestartThread)(nil),
@@ -2456,7 +2529,7 @@ func file_allstop_v1_epoch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_epoch_proto_rawDesc), len(file_allstop_v1_epoch_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,6 +28,7 @@ func (m *Hit) CloneVT() *Hit {
 	r.StepId = m.StepId
 	r.TimeUnixNs = m.TimeUnixNs
 	r.FirstId = m.FirstId
+	r.Native = m.Native.CloneVT()
 	if rhs := m.BreakpointIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -41,6 +42,30 @@ func (m *Hit) CloneVT() *Hit {
 }
 
 func (m *Hit) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *NativeHit) CloneVT() *NativeHit {
+	if m == nil {
+		return (*NativeHit)(nil)
+	}
+	r := new(NativeHit)
+	r.Tid = m.Tid
+	if rhs := m.Frames; rhs != nil {
+		tmpContainer := make([]*NativeFrame, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Frames = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *NativeHit) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -251,11 +276,50 @@ func (this *Hit) EqualVT(that *Hit) bool {
 	if this.FirstId != that.FirstId {
 		return false
 	}
+	if !this.Native.EqualVT(that.Native) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Hit) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Hit)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *NativeHit) EqualVT(that *NativeHit) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Tid != that.Tid {
+		return false
+	}
+	if len(this.Frames) != len(that.Frames) {
+		return false
+	}
+	for i, vx := range this.Frames {
+		vy := that.Frames[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &NativeFrame{}
+			}
+			if q == nil {
+				q = &NativeFrame{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *NativeHit) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*NativeHit)
 	if !ok {
 		return false
 	}

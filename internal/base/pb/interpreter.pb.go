@@ -2734,7 +2734,12 @@ type Breakpoint struct {
 	// Makes this a logpoint. Expressions in braces are interpolated.
 	LogMessage string `protobuf:"bytes,7,opt,name=log_message,json=logMessage" json:"log_message,omitempty"`
 	// Pairs of a first index of TargetMap.targets and one past the last. If set, the breakpoint stops at the start of those targets.
-	TargetRanges  []uint32 `protobuf:"varint,8,rep,packed,name=target_ranges,json=targetRanges" json:"target_ranges,omitempty"`
+	TargetRanges []uint32 `protobuf:"varint,8,rep,packed,name=target_ranges,json=targetRanges" json:"target_ranges,omitempty"`
+	// If set, the location is in the programs that commands run, and the condition is a C expression. A relative file selects
+	// each source whose path ends with it.
+	IsNative bool `protobuf:"varint,9,opt,name=is_native,json=isNative" json:"is_native,omitempty"`
+	// Further names that the debug information of a native program may have for file.
+	FileAliases   []string `protobuf:"bytes,10,rep,name=file_aliases,json=fileAliases" json:"file_aliases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2825,6 +2830,82 @@ func (x *Breakpoint) GetTargetRanges() []uint32 {
 	return nil
 }
 
+func (x *Breakpoint) GetIsNative() bool {
+	if x != nil {
+		return x.IsNative
+	}
+	return false
+}
+
+func (x *Breakpoint) GetFileAliases() []string {
+	if x != nil {
+		return x.FileAliases
+	}
+	return nil
+}
+
+// BreakpointStatus reports that a process has the code of a native breakpoint, or why one cannot stop there.
+type BreakpointStatus struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	BreakpointId uint32                 `protobuf:"varint,1,opt,name=breakpoint_id,json=breakpointId" json:"breakpoint_id,omitempty"`
+	// The line of that code, or 0 if it is unknown.
+	Line          uint32 `protobuf:"varint,2,opt,name=line" json:"line,omitempty"`
+	Problem       string `protobuf:"bytes,3,opt,name=problem" json:"problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BreakpointStatus) Reset() {
+	*x = BreakpointStatus{}
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BreakpointStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BreakpointStatus) ProtoMessage() {}
+
+func (x *BreakpointStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BreakpointStatus.ProtoReflect.Descriptor instead.
+func (*BreakpointStatus) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *BreakpointStatus) GetBreakpointId() uint32 {
+	if x != nil {
+		return x.BreakpointId
+	}
+	return 0
+}
+
+func (x *BreakpointStatus) GetLine() uint32 {
+	if x != nil {
+		return x.Line
+	}
+	return 0
+}
+
+func (x *BreakpointStatus) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
 // Query reads values of a stopped thread. It is stateless: a root and a path of child indexes name a value.
 type Query struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2852,7 +2933,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[29]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +2945,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[29]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +2958,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{29}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Query) GetThread() uint32 {
@@ -3038,7 +3119,7 @@ type QueryResult struct {
 
 func (x *QueryResult) Reset() {
 	*x = QueryResult{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[30]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3050,7 +3131,7 @@ func (x *QueryResult) String() string {
 func (*QueryResult) ProtoMessage() {}
 
 func (x *QueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[30]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3063,7 +3144,7 @@ func (x *QueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResult.ProtoReflect.Descriptor instead.
 func (*QueryResult) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{30}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *QueryResult) GetError() string {
@@ -3106,7 +3187,7 @@ type Variable struct {
 
 func (x *Variable) Reset() {
 	*x = Variable{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[31]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3199,7 @@ func (x *Variable) String() string {
 func (*Variable) ProtoMessage() {}
 
 func (x *Variable) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[31]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3212,7 @@ func (x *Variable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Variable.ProtoReflect.Descriptor instead.
 func (*Variable) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{31}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Variable) GetName() string {
@@ -3407,7 +3488,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\battached\x18\x01 \x01(\bR\battached\x12&\n" +
 	"\x0fstop_on_failure\x18\x02 \x01(\bR\rstopOnFailure\x12\"\n" +
 	"\rstop_on_entry\x18\x03 \x01(\bR\vstopOnEntry\x128\n" +
-	"\vbreakpoints\x18\x04 \x03(\v2\x16.allstop.v1.BreakpointR\vbreakpoints\"\xe9\x01\n" +
+	"\vbreakpoints\x18\x04 \x03(\v2\x16.allstop.v1.BreakpointR\vbreakpoints\"\xa9\x02\n" +
 	"\n" +
 	"Breakpoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -3418,7 +3499,14 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\rhit_condition\x18\x06 \x01(\tR\fhitCondition\x12\x1f\n" +
 	"\vlog_message\x18\a \x01(\tR\n" +
 	"logMessage\x12#\n" +
-	"\rtarget_ranges\x18\b \x03(\rR\ftargetRanges\"\xce\x02\n" +
+	"\rtarget_ranges\x18\b \x03(\rR\ftargetRanges\x12\x1b\n" +
+	"\tis_native\x18\t \x01(\bR\bisNative\x12!\n" +
+	"\ffile_aliases\x18\n" +
+	" \x03(\tR\vfileAliases\"e\n" +
+	"\x10BreakpointStatus\x12#\n" +
+	"\rbreakpoint_id\x18\x01 \x01(\rR\fbreakpointId\x12\x12\n" +
+	"\x04line\x18\x02 \x01(\rR\x04line\x12\x18\n" +
+	"\aproblem\x18\x03 \x01(\tR\aproblem\"\xce\x02\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x12\x14\n" +
 	"\x05frame\x18\x02 \x01(\rR\x05frame\x12\x18\n" +
@@ -3476,7 +3564,7 @@ func file_allstop_v1_interpreter_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_interpreter_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_allstop_v1_interpreter_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_allstop_v1_interpreter_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_allstop_v1_interpreter_proto_goTypes = []any{
 	(ArtifactKind)(0),         // 0: allstop.v1.ArtifactKind
 	(StepKind)(0),             // 1: allstop.v1.StepKind
@@ -3509,17 +3597,18 @@ var file_allstop_v1_interpreter_proto_goTypes = []any{
 	(*Outcome)(nil),           // 28: allstop.v1.Outcome
 	(*BreakpointSet)(nil),     // 29: allstop.v1.BreakpointSet
 	(*Breakpoint)(nil),        // 30: allstop.v1.Breakpoint
-	(*Query)(nil),             // 31: allstop.v1.Query
-	(*QueryResult)(nil),       // 32: allstop.v1.QueryResult
-	(*Variable)(nil),          // 33: allstop.v1.Variable
-	nil,                       // 34: allstop.v1.Program.ParamsEntry
-	nil,                       // 35: allstop.v1.SpawnRequest.LabelsEntry
-	nil,                       // 36: allstop.v1.Outcome.NodeLabelsEntry
+	(*BreakpointStatus)(nil),  // 31: allstop.v1.BreakpointStatus
+	(*Query)(nil),             // 32: allstop.v1.Query
+	(*QueryResult)(nil),       // 33: allstop.v1.QueryResult
+	(*Variable)(nil),          // 34: allstop.v1.Variable
+	nil,                       // 35: allstop.v1.Program.ParamsEntry
+	nil,                       // 36: allstop.v1.SpawnRequest.LabelsEntry
+	nil,                       // 37: allstop.v1.Outcome.NodeLabelsEntry
 }
 var file_allstop_v1_interpreter_proto_depIdxs = []int32{
 	7,  // 0: allstop.v1.Program.modules:type_name -> allstop.v1.Module
 	8,  // 1: allstop.v1.Program.functions:type_name -> allstop.v1.Function
-	34, // 2: allstop.v1.Program.params:type_name -> allstop.v1.Program.ParamsEntry
+	35, // 2: allstop.v1.Program.params:type_name -> allstop.v1.Program.ParamsEntry
 	12, // 3: allstop.v1.Program.workspace:type_name -> allstop.v1.ArtifactRef
 	3,  // 4: allstop.v1.Program.target_map:type_name -> allstop.v1.TargetMap
 	5,  // 5: allstop.v1.TargetMap.targets:type_name -> allstop.v1.Target
@@ -3551,7 +3640,7 @@ var file_allstop_v1_interpreter_proto_depIdxs = []int32{
 	13, // 31: allstop.v1.Request.attachment:type_name -> allstop.v1.Value
 	12, // 32: allstop.v1.Request.tree_members:type_name -> allstop.v1.ArtifactRef
 	14, // 33: allstop.v1.SpawnRequest.entry:type_name -> allstop.v1.Entry
-	35, // 34: allstop.v1.SpawnRequest.labels:type_name -> allstop.v1.SpawnRequest.LabelsEntry
+	36, // 34: allstop.v1.SpawnRequest.labels:type_name -> allstop.v1.SpawnRequest.LabelsEntry
 	11, // 35: allstop.v1.JoinRequest.thread:type_name -> allstop.v1.ThreadRef
 	11, // 36: allstop.v1.WaitAnyRequest.threads:type_name -> allstop.v1.ThreadRef
 	11, // 37: allstop.v1.SendRequest.to:type_name -> allstop.v1.ThreadRef
@@ -3569,10 +3658,10 @@ var file_allstop_v1_interpreter_proto_depIdxs = []int32{
 	11, // 49: allstop.v1.Outcome.thread:type_name -> allstop.v1.ThreadRef
 	12, // 50: allstop.v1.Outcome.artifact:type_name -> allstop.v1.ArtifactRef
 	26, // 51: allstop.v1.Outcome.command:type_name -> allstop.v1.CommandResult
-	36, // 52: allstop.v1.Outcome.node_labels:type_name -> allstop.v1.Outcome.NodeLabelsEntry
+	37, // 52: allstop.v1.Outcome.node_labels:type_name -> allstop.v1.Outcome.NodeLabelsEntry
 	30, // 53: allstop.v1.BreakpointSet.breakpoints:type_name -> allstop.v1.Breakpoint
-	33, // 54: allstop.v1.QueryResult.variable:type_name -> allstop.v1.Variable
-	33, // 55: allstop.v1.QueryResult.children:type_name -> allstop.v1.Variable
+	34, // 54: allstop.v1.QueryResult.variable:type_name -> allstop.v1.Variable
+	34, // 55: allstop.v1.QueryResult.children:type_name -> allstop.v1.Variable
 	56, // [56:56] is the sub-list for method output_type
 	56, // [56:56] is the sub-list for method input_type
 	56, // [56:56] is the sub-list for extension type_name
@@ -3613,7 +3702,7 @@ func file_allstop_v1_interpreter_proto_init() {
 		(*TreeEntry_Directory)(nil),
 		(*TreeEntry_Deleted)(nil),
 	}
-	file_allstop_v1_interpreter_proto_msgTypes[29].OneofWrappers = []any{
+	file_allstop_v1_interpreter_proto_msgTypes[30].OneofWrappers = []any{
 		(*Query_Locals)(nil),
 		(*Query_Globals)(nil),
 		(*Query_Expression)(nil),
@@ -3627,7 +3716,7 @@ func file_allstop_v1_interpreter_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_interpreter_proto_rawDesc), len(file_allstop_v1_interpreter_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -153,10 +153,16 @@ func (m *Breakpoint) CloneVT() *Breakpoint {
 	r.Condition = m.Condition
 	r.HitCondition = m.HitCondition
 	r.LogMessage = m.LogMessage
+	r.IsNative = m.IsNative
 	if rhs := m.TargetRanges; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.TargetRanges = tmpContainer
+	}
+	if rhs := m.FileAliases; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.FileAliases = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -378,6 +384,18 @@ func (this *Breakpoint) EqualVT(that *Breakpoint) bool {
 	}
 	for i, vx := range this.TargetRanges {
 		vy := that.TargetRanges[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.IsNative != that.IsNative {
+		return false
+	}
+	if len(this.FileAliases) != len(that.FileAliases) {
+		return false
+	}
+	for i, vx := range this.FileAliases {
+		vy := that.FileAliases[i]
 		if vx != vy {
 			return false
 		}

@@ -13,9 +13,12 @@ const systemDebugDirectory = "/usr/lib/debug"
 
 // debugFiles finds debug information outside a module, where GDB looks for it, below the root directory of a process.
 type debugFiles struct {
+	// root is nil if only openMissingFile may be used.
 	root *os.File
 	// openMissingFile is the argument of NewUnwinder.
 	openMissingFile func(path string) *os.File
+	// mappedFiles has the results of mapPath.
+	mappedFiles []*mappedFile
 }
 
 // mapPath returns nil unless filePath is an ELF file.
@@ -27,7 +30,10 @@ func (d *debugFiles) mapPath(filePath string) *mappedFile {
 		}
 	}
 	defer file.Close()
-	mapped, _ := mapFile(file)
+	mapped, err := mapFile(file)
+	if err == nil {
+		d.mappedFiles = append(d.mappedFiles, mapped)
+	}
 	return mapped
 }
 

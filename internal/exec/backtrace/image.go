@@ -59,6 +59,8 @@ type Mapping struct {
 	Start, End, Offset uint64
 	Path               string
 	Flags              elf.ProgFlag
+	// FileID has the device and the inode of the file. Only ParseMappings sets it.
+	FileID string
 	// HasOwnContent is set if the content may be neither all zeros nor that of a file which a debugger can open.
 	HasOwnContent bool
 	// IsShared is set for MAP_SHARED, and IsExcluded if the process or a device forbids dumps of the content.

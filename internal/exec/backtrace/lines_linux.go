@@ -19,6 +19,7 @@ type location struct {
 
 // debugInfo maps the addresses of one module to locations.
 type debugInfo struct {
+	file  *mappedFile
 	data  *dwarf.Data
 	units []compileUnit
 }
@@ -54,7 +55,7 @@ func newDebugInfo(file *mappedFile, files *debugFiles) *debugInfo {
 	if data == nil {
 		return nil
 	}
-	info := &debugInfo{data: data}
+	info := &debugInfo{file: file, data: data}
 	for reader := data.Reader(); ; reader.SkipChildren() {
 		entry, _ := reader.Next()
 		if entry == nil {
@@ -88,28 +89,30 @@ func (d *debugInfo) findLocations(address uint64) []location {
 	if lines == nil || tree.data == d.data && isEmptySkeleton(unit) {
 		return locations
 	}
-	directory, _ := unit.Val(dwarf.AttrCompDir).(string)
-	getPath := func(file *dwarf.LineFile) string {
-		switch {
-		case file == nil:
-			return ""
-		case path.IsAbs(file.Name) || !path.IsAbs(directory):
-			return path.Clean(file.Name)
-		}
-		return path.Join(directory, file.Name)
-	}
 	row := findLineRow(lines, address)
-	locations[0].file, locations[0].line = getPath(row.File), row.Line
+	locations[0].file, locations[0].line = getSourcePath(unit, row.File), row.Line
 	for _, call := range slices.Backward(tree.listInlinedCalls(address)) {
 		locations[len(locations)-1].function = tree.getFunctionName(call)
 		var caller location
 		if index, found := call.Val(dwarf.AttrCallFile).(int64); found && uint64(index) < uint64(len(lines.Files())) {
 			line, _ := call.Val(dwarf.AttrCallLine).(int64)
-			caller.file, caller.line = getPath(lines.Files()[index]), int(line)
+			caller.file, caller.line = getSourcePath(unit, lines.Files()[index]), int(line)
 		}
 		locations = append(locations, caller)
 	}
 	return locations
+}
+
+// getSourcePath returns the path of a file of the line table of unit, or "" if that is nil.
+func getSourcePath(unit *dwarf.Entry, file *dwarf.LineFile) string {
+	switch directory, _ := unit.Val(dwarf.AttrCompDir).(string); {
+	case file == nil:
+		return ""
+	case path.IsAbs(file.Name) || !path.IsAbs(directory):
+		return path.Clean(file.Name)
+	default:
+		return path.Join(directory, file.Name)
+	}
 }
 
 // findLineRow returns the zero value if no row covers address. LineReader.SeekPC requires sorted sequences, which

@@ -50,7 +50,7 @@ func parseMapping(line string) Mapping {
 	}
 	start, end, _ := strings.Cut(fields[0], "-")
 	mapping := Mapping{Start: parseHexadecimal(start), End: parseHexadecimal(end), Offset: parseHexadecimal(fields[2]), Path: strings.TrimLeft(fields[5], " ")}
-	mapping.IsShared = strings.HasSuffix(fields[1], "s")
+	mapping.IsShared, mapping.FileID = strings.HasSuffix(fields[1], "s"), fields[3]+" "+fields[4]
 	for letter, flag := range map[string]elf.ProgFlag{"r": elf.PF_R, "w": elf.PF_W, "x": elf.PF_X} {
 		if strings.Contains(fields[1], letter) {
 			mapping.Flags |= flag

@@ -28,7 +28,7 @@ type mappedFile struct {
 	content []byte
 }
 
-// mapFile never unmaps, because the process of an Unwinder serves one request.
+// mapFile leaves the unmapping to its caller. An Unwinder omits that, because its process serves one request.
 func mapFile(file *os.File) (*mappedFile, error) {
 	info, err := file.Stat()
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"allstop/internal/base/pb"
 	"allstop/internal/base/removal"
 	"allstop/internal/base/wakeup"
+	"allstop/internal/exec/breakpoints"
 	"allstop/internal/exec/command/kernel"
 	"allstop/internal/exec/command/supervisor"
 	"allstop/internal/exec/intercept"
@@ -55,6 +56,8 @@ type Process struct {
 	RecordsCrashes bool
 	// HandlePrepared, unless nil, is called once the sandbox is ready and only the execution of the program remains.
 	HandlePrepared func()
+	// HandleHit, unless nil, makes the command stop at the native breakpoints of its group.
+	HandleHit breakpoints.HitHandler
 	// WorkPath is where the process starts: an absolute path, or one relative to the command's working directory.
 	WorkPath string
 	// Overlay, unless nil, adds directories to the sandbox. Observer, unless nil, gets each path that the command uses.
@@ -76,6 +79,8 @@ type Process struct {
 	streams []*os.File
 	// volume is nil, or holds the files of this command, or of the one that session examines.
 	volume volume
+	// breakpoints is nil if HandleHit is.
+	breakpoints *breakpoints.Table
 	// slotCount is 0 if the command holds no slot.
 	slotCount int
 	priority  kernel.Priority
@@ -102,6 +107,8 @@ type Command struct {
 	holdRequested wakeup.Signal
 	held          chan struct{}
 	holdReleased  chan struct{}
+	// breakpointsChanged is pending while the processes may have other breakpoints than the group.
+	breakpointsChanged wakeup.Signal
 	// freezeRequested notifies controlTree that Group.freeze may have been set.
 	freezeRequested wakeup.Signal
 	signals         chan supervisor.SignalRequest
@@ -251,8 +258,12 @@ func (c *Command) markStarted(process *Process) error {
 	if c.volume != nil {
 		process.volume, process.HandleRefusal = c.volume, nil
 	}
+	if process.HandleHit != nil {
+		process.breakpoints = &c.group.breakpoints
+	}
 	c.isStarted, c.process = true, *process
 	// These functions refer to the build, and would keep it in memory while a failed command is retained.
+	c.process.HandleHit = nil
 	c.process.HandlePrepared, c.process.HandleRefusal = nil, nil
 	return nil
 }
@@ -300,6 +311,10 @@ func (c *Command) controlTree(tree processTree) Exit {
 					return exit
 				}
 			}
+		case <-c.breakpointsChanged:
+			if exit, hasExited := c.freezeForBreakpoints(tree); hasExited {
+				return exit
+			}
 		case <-c.holdRequested:
 			if exit, hasExited := c.holdUntilKilled(tree); hasExited {
 				return exit
@@ -325,6 +340,9 @@ func (c *Command) holdFrozen(tree processTree, thawed <-chan struct{}, confirmLo
 		case operation := <-operations:
 			operation()
 		case <-thawed:
+			if operations != nil {
+				c.applyChangedBreakpoints(tree)
+			}
 			return exit, false
 		case exit = <-tree.getExit():
 			return exit, true

@@ -7,13 +7,15 @@ import (
 	"sync"
 
 	"allstop/internal/base/wakeup"
+	"allstop/internal/exec/breakpoints"
 	"allstop/internal/exec/command/supervisor"
 )
 
 // Group holds the commands of one build, which freeze together. All methods are safe for concurrent use.
 type Group struct {
-	runner *Runner
-	name   string
+	runner      *Runner
+	name        string
+	breakpoints breakpoints.Table
 
 	// Runner.mutex guards the following.
 	account  slotAccount
@@ -134,6 +136,7 @@ func (g *Group) Close() {
 	}
 	g.runner.mutex.Unlock()
 	closing.Wait()
+	g.breakpoints.ReplaceBreakpoints(nil, nil, nil)
 
 	g.runner.mutex.Lock()
 	defer g.runner.mutex.Unlock()
@@ -152,6 +155,7 @@ func (g *Group) NewCommand() (*Command, error) {
 	command := &Command{
 		group:              g,
 		freezeRequested:    wakeup.NewSignal(),
+		breakpointsChanged: wakeup.NewSignal(),
 		holdRequested:      wakeup.NewSignal(),
 		held:               make(chan struct{}),
 		holdReleased:       make(chan struct{}),

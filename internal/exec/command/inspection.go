@@ -13,6 +13,7 @@ import (
 	"allstop/internal/base/pb"
 	"allstop/internal/base/wakeup"
 	"allstop/internal/exec/backtrace"
+	"allstop/internal/exec/breakpoints"
 	"allstop/internal/exec/command/inspector"
 )
 
@@ -25,7 +26,7 @@ var ErrRunning = errors.New("the command is running")
 // Unwinder is a helper process that computes stacks. It starts on first use, and parses each program only once. All
 // commands that share an Unwinder must belong to one build. It is safe for concurrent use.
 type Unwinder interface {
-	Close()
+	breakpoints.Locator
 }
 
 // stableState is a period in which no process of a command can run: one confirmed freeze, or the time after its end.

@@ -34,6 +34,14 @@ type fileProvider interface {
 	OpenProjectFile(ctx context.Context, path string) *os.File
 }
 
+// openProjectFile returns nil unless observer is a fileProvider.
+func openProjectFile(ctx context.Context, observer any, path string) *os.File {
+	if provider, isProvider := observer.(fileProvider); isProvider {
+		return provider.OpenProjectFile(ctx, path)
+	}
+	return nil
+}
+
 // capture holds the processes of a command during one stableState, parents first.
 type capture struct {
 	processes []*inspector.CapturedProcess
@@ -200,12 +208,7 @@ func (p *linuxPlatform) describeProcesses(ctx context.Context, c *Command, state
 	}
 	fileCtx, cancelFiles := context.WithTimeout(ctx, debugFileTimeout)
 	defer cancelFiles()
-	openMissingFile := func(path string) *os.File {
-		if provider, isProvider := c.process.Observer.(fileProvider); isProvider {
-			return provider.OpenProjectFile(fileCtx, path)
-		}
-		return nil
-	}
+	openMissingFile := func(path string) *os.File { return openProjectFile(fileCtx, c.process.Observer, path) }
 	for index, process := range capture.processes {
 		var reply inspector.UnwinderReply
 		request.Image = process.Image

@@ -49,6 +49,8 @@ type processTree interface {
 	freezeProcesses(thawed, killed <-chan struct{}, confirm func())
 	// hasProcesses is false for a frozen tree whose processes have all exited, even if getExit has not delivered yet.
 	hasProcesses() bool
+	// applyBreakpoints makes a frozen tree adopt the breakpoints of its group before it runs again.
+	applyBreakpoints()
 	thawProcesses()
 	signalProcesses(request supervisor.SignalRequest)
 	killProcesses()

@@ -24,13 +24,14 @@ import (
 
 // supervisedTree implements processTree with a supervisor from the pool.
 type supervisedTree struct {
-	platform   *linuxPlatform
-	directory  supervisor.Directory
-	program    string
-	overlay    *Overlay
-	volume     volume
-	supervisor *supervisorHandle
-	tracer     *tracing.Tracer
+	platform    *linuxPlatform
+	directory   supervisor.Directory
+	program     string
+	overlay     *Overlay
+	volume      volume
+	supervisor  *supervisorHandle
+	tracer      *tracing.Tracer
+	breakpoints treeBreakpoints
 	// stopsReleased is the result of tracer.ReleaseStops at the last thaw.
 	stopsReleased <-chan struct{}
 	// pendingPreparation and pendingStreams accompany the start of an in-place command.
@@ -57,6 +58,7 @@ type supervisedTree struct {
 
 func (p *linuxPlatform) prepareTree(directory supervisor.Directory, process Process) (processTree, error) {
 	tree := &supervisedTree{platform: p, directory: directory, program: process.Argv[0], overlay: process.Overlay, volume: process.volume, exit: make(chan Exit, 1)}
+	tree.breakpoints = newTreeBreakpoints(process)
 	prepare := tree.prepareSandboxed
 	if p.isInPlace {
 		prepare = tree.prepareInPlace
@@ -145,7 +147,7 @@ func (t *supervisedTree) prepareSandboxed(process Process) error {
 	if err != nil {
 		return err
 	}
-	if reply.LauncherTID != 0 {
+	if t.breakpoints.launcherTID = reply.LauncherTID; reply.NeedsWatcher {
 		t.handleRefusal = process.HandleRefusal
 		return t.startWatcher(reply, request.WorkPath, process.Observer)
 	}
@@ -153,6 +155,7 @@ func (t *supervisedTree) prepareSandboxed(process Process) error {
 }
 
 func (t *supervisedTree) startProcess(killed <-chan struct{}, freezeRequested wakeup.Signal) error {
+	t.followLauncher()
 	// If the supervisor is gone, receiveReplies notices.
 	_ = t.supervisor.socket.SendMessage(supervisor.Request{Prepare: t.pendingPreparation, Start: true}, t.pendingStreams...)
 	if t.awaitsOutputEnd {
@@ -334,6 +337,7 @@ func (t *supervisedTree) readOutput() (stdout, stderr []byte) {
 }
 
 func (t *supervisedTree) releaseResources() {
+	t.releaseBreakpoints()
 	if t.hasDaemons {
 		t.tracer.DetachThreads(func(int) bool { return true })
 	}

@@ -62,6 +62,7 @@ func (t *supervisedTree) startWatcher(reply supervisor.Reply, workPath string, o
 	var err error
 	<-t.tracer.SubmitOperation(func() { err = tracing.CallPtrace(unix.PTRACE_SEIZE, w.launcherTID, w.getOptions()) })
 	if err == nil {
+		t.breakpoints.config.WatchOptions = w.getOptions()
 		return nil
 	}
 	t.tracer.SetWatch(nil)

@@ -10,6 +10,7 @@ import (
 	"math"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -37,8 +38,9 @@ func newCall(tid int, architecture, number uint32, returnAddress uint64, argumen
 
 // Server decodes the calls of one process tree for its Handler. All methods are safe for concurrent use.
 type Server struct {
-	config        Config
-	blockingCalls blockingCalls
+	config             Config
+	blockingCalls      blockingCalls
+	hasStoppedPatching atomic.Bool
 
 	// mutex is held while a call is reported.
 	mutex sync.Mutex
@@ -65,6 +67,9 @@ func (s *Server) Close() {
 		s.memos.close()
 	}()
 }
+
+// StopPatching keeps the Server from changing the code of compilers any further, since breakpoints change it too.
+func (s *Server) StopPatching() { s.hasStoppedPatching.Store(true) }
 
 func (s *Server) reportCall(c call) error {
 	s.mutex.Lock()
@@ -157,7 +162,9 @@ func (s *Server) reportPaths(c *call, description callDescription) error {
 		if err := s.reportPath(c.tid, path, err, effect); err != nil {
 			return err
 		}
-		if err == nil {
+		if s.hasStoppedPatching.Load() {
+			s.memos.close()
+		} else if err == nil {
 			s.memos.recordCall(c, effect, name, path)
 		}
 		if description.kind == kindOpen {

@@ -39,7 +39,7 @@ func (s *Server) UndoInterruption(tid int, isIgnored func() bool) {
 	}
 	result := int64(r.Rax)
 	switch {
-	case result == restartWithFlag && !s.isInterruptible(c):
+	case result == restartWithFlag && s.config.Handler != nil && !s.isInterruptible(c):
 		result = restartAlways
 	case result == -int64(unix.EINTR) && isIgnored():
 		result = restartWithoutHandler

@@ -40,12 +40,18 @@ type UnwinderRequest struct {
 	WorkPath string
 	// HasUserFiles is set if the files are those of a user, who may have edited a source since its compilation.
 	HasUserFiles bool
+	// SiteQueries, if set, makes this a request for the sites in the module at ModulePath. Its
+	// descriptors are then that module and, optionally, the root directory.
+	SiteQueries []backtrace.SiteQuery
+	ModulePath  string
 }
 
 // UnwinderReply has the stacks, and their sources by path.
 type UnwinderReply struct {
 	Threads []*pb.NativeThread
 	Sources map[string][]byte
+	// SiteLists answers SiteQueries.
+	SiteLists []backtrace.SiteList
 	// MissingPath, if set, makes this a request for a file with debug information. The agent answers with a boolean, which is true if the
 	// file's descriptor accompanies it, and awaits another reply.
 	MissingPath string
@@ -109,6 +115,16 @@ func (u *Unwinder) ExchangeMessages(request UnwinderRequest, openMissingFile fun
 	return reply, nil
 }
 
+// LocateSites runs backtrace.Locator.LocateSites in the process.
+func (u *Unwinder) LocateSites(file *os.File, filePath string, root *os.File, queries []backtrace.SiteQuery, openMissingFile func(path string) *os.File) ([]backtrace.SiteList, error) {
+	files := []*os.File{file}
+	if root != nil {
+		files = append(files, root)
+	}
+	reply, err := u.ExchangeMessages(UnwinderRequest{SiteQueries: queries, ModulePath: filePath}, openMissingFile, files...)
+	return reply.SiteLists, err
+}
+
 // receiveReply serves the unwinder's requests for files until the stacks arrive.
 func (u *Unwinder) receiveReply(openMissingFile func(path string) *os.File) (UnwinderReply, error) {
 	for {
@@ -154,15 +170,23 @@ func RunProcess() error {
 	if err := kernel.LowerPriority(unix.Gettid(), kernel.PriorityNormal); err != nil {
 		return err
 	}
-	for unwinder := backtrace.NewUnwinder(func(path string) *os.File { return requestMissingFile(socket, path) }); ; {
+	openMissingFile := func(path string) *os.File { return requestMissingFile(socket, path) }
+	for unwinder, locator := backtrace.NewUnwinder(openMissingFile), backtrace.NewLocator(openMissingFile); ; {
 		var request UnwinderRequest
 		if socket.ReceiveMessage(&request) != nil {
 			return nil //nolint:nilerr // The agent has no further request.
 		}
 		files := socket.TakeFiles()
-		threads := unwinder.UnwindProcess(request.Image, files[1], files[0])
-		request.setModuleTimes(threads, files[0])
-		_ = socket.SendMessage(UnwinderReply{Threads: threads, Sources: request.readSources(threads, files[0])}) // The next receive fails as well.
+		var reply UnwinderReply
+		if request.SiteQueries != nil {
+			files = append(files, nil)
+			reply.SiteLists = locator.LocateSites(files[0], request.ModulePath, files[1], request.SiteQueries)
+		} else {
+			reply.Threads = unwinder.UnwindProcess(request.Image, files[1], files[0])
+			request.setModuleTimes(reply.Threads, files[0])
+			reply.Sources = request.readSources(reply.Threads, files[0])
+		}
+		_ = socket.SendMessage(reply) // The next receive fails as well.
 		kernel.CloseFiles(files)
 	}
 }

@@ -132,6 +132,7 @@ func (j *job) superviseCommand() {
 // prepareSandbox builds the command's sandbox, and sends the reply to the PrepareRequest.
 func (j *job) prepareSandbox() (isPrepared bool) {
 	err := <-j.launcherReady
+	j.preparation.LauncherTID = j.launcher.TID
 	if err == nil && j.IsIsolated {
 		err = <-j.launcher.SubmitOperation(j.mountView)
 	}

@@ -212,7 +212,7 @@ func (j *job) installFilter() error {
 		// The command then runs without a watcher.
 		return nil
 	}
-	j.preparation.LauncherTID, j.preparation.IsUnobservable = unix.Gettid(), err != nil
+	j.preparation.NeedsWatcher, j.preparation.IsUnobservable = true, err != nil
 	if j.preparation.HasListener = listener != nil; listener != nil {
 		j.replyFiles = append(j.replyFiles, listener)
 	}

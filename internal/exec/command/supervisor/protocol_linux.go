@@ -80,9 +80,10 @@ type Reply struct {
 	HasVolume bool
 	// IsUnobservable accompanies the Error of a preparation if the host has refused the overlay or the filter.
 	IsUnobservable bool
-	// LauncherTID is the thread that forks the command. In the reply to a preparation, a value other than 0 asks the agent
+	// LauncherTID is the thread that forks the command. In the reply to a preparation, NeedsWatcher asks the agent
 	// to trace that thread. With HasListener, the last descriptor of the reply is a seccomp listener.
 	LauncherTID                     int
+	NeedsWatcher                    bool
 	HasListener, NeedsCrashRecorder bool
 	// GroupLeaderPID is the id of the process group if the first process does not lead it, and otherwise 0.
 	GroupLeaderPID int

@@ -28,6 +28,10 @@ func ReadRegisters(t *Tracer, threads []kernel.ThreadStatus, killed <-chan struc
 	registers := map[int]backtrace.Thread{}
 	tryReadRegisters := func(thread kernel.ThreadStatus) bool {
 		general := readRegisterSet(thread.TID, elf.NT_PRSTATUS)
+		if general != nil && t.follower.IsFollowing(thread.TID) {
+			t.follower.RestoreRegisters(thread.TID)
+			general = readRegisterSet(thread.TID, elf.NT_PRSTATUS)
+		}
 		if general != nil {
 			registers[thread.TID] = backtrace.Thread{Registers: general, FloatRegisters: readRegisterSet(thread.TID, elf.NT_FPREGSET)}
 		}

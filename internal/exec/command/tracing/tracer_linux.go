@@ -45,6 +45,8 @@ type Tracer struct {
 	detachingTIDs map[int]bool
 	// exitingTIDs holds the threads that were detached at their exit. Only the tracer's thread uses it.
 	exitingTIDs map[int]bool
+	// Only the tracer's thread uses follower.
+	follower Follower
 }
 
 // Watch keeps the threads of a command traced between their stops.
@@ -70,7 +72,10 @@ func (s Stop) GetEvent() int { return int(s.Status >> 16) }
 
 // NewTracer returns a tracer for the descendants of supervisorPID. The caller must close it.
 func NewTracer(supervisorPID int) *Tracer {
-	return &Tracer{SupervisorPID: supervisorPID, hasOperations: wakeup.NewSignal(), interruptResults: map[int]bool{}, detachingTIDs: map[int]bool{}, exitingTIDs: map[int]bool{}}
+	return &Tracer{
+		SupervisorPID: supervisorPID, follower: absentFollower{},
+		hasOperations: wakeup.NewSignal(), interruptResults: map[int]bool{}, detachingTIDs: map[int]bool{}, exitingTIDs: map[int]bool{},
+	}
 }
 
 // CallPtrace performs a request without an address. It must run in an operation of a Tracer.
@@ -152,6 +157,7 @@ func (t *Tracer) serveEvents() error {
 			operation()
 		}
 		if isClosed {
+			t.follower.Close()
 			return nil
 		}
 		if t.endStops(); len(operations) > 0 {
@@ -174,11 +180,15 @@ func (t *Tracer) recordEvent(stop Stop) {
 	delete(t.exitingTIDs, stop.TID)
 	switch {
 	case !stop.Status.Stopped():
+		t.follower.ForgetThread(stop.TID)
 		delete(t.detachingTIDs, stop.TID)
 	case stop.GetEvent() == unix.PTRACE_EVENT_EXIT:
 		// The thread runs no more user code, and is detached now: the pidfd of a traced zombie is readable before its parent can reap it.
 		t.exitingTIDs[stop.TID] = CallPtrace(unix.PTRACE_DETACH, stop.TID, 0) == nil
 		delete(t.detachingTIDs, stop.TID)
+		t.follower.ForgetThread(stop.TID)
+	case t.follower.HandleStop(stop):
+		t.stops = append(t.stops, Stop{stop.TID, interruptionStatus})
 	case t.watch != nil && t.watch.HandleStop(stop):
 		t.stops, t.holdCount = append(t.stops, stop), t.holdCount+1
 	case t.watch != nil && stop.TID == t.watch.LauncherTID:
@@ -192,25 +202,21 @@ func (t *Tracer) recordEvent(stop Stop) {
 func (t *Tracer) endStops() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.holdCount == 0 {
-		for _, stop := range t.stops {
-			t.endStopLocked(stop)
-		}
-		t.stops = nil
+	// The follower may keep one thread stopped until another has been resumed.
+	for stopCount := 0; t.holdCount == 0 && stopCount != len(t.stops); {
+		stopCount = len(t.stops)
+		t.stops = slices.DeleteFunc(t.stops, t.resumeThreadLocked)
 	}
 }
 
 // endStopLocked resumes the thread of stop as if it had no tracer: the thread
 // receives its pending signal, or stays in its group stop.
 func (t *Tracer) endStopLocked(stop Stop) {
-	request, signal := unix.PTRACE_CONT, 0
+	request := unix.PTRACE_CONT
 	if t.watch != nil && t.watch.StopsAtSystemCalls && stop.TID != t.watch.LauncherTID {
 		request = unix.PTRACE_SYSCALL
 	}
-	if stop.GetEvent() == 0 && !stop.IsSystemCall() {
-		signal = int(stop.Status.StopSignal())
-	}
-	isGroupStop := stop.GetEvent() == unix.PTRACE_EVENT_STOP && stop.Status.StopSignal() != unix.SIGTRAP
+	isGroupStop := stop.IsGroupStop()
 	switch {
 	case isGroupStop && t.watch != nil && t.watch.KeepsStoppedProcesses && !t.detachingTIDs[stop.TID]:
 		request = unix.PTRACE_LISTEN
@@ -218,9 +224,10 @@ func (t *Tracer) endStopLocked(stop Stop) {
 	// /proc would otherwise show its state as "t" instead of "T".
 	case isGroupStop, t.watch == nil, t.detachingTIDs[stop.TID]:
 		request = unix.PTRACE_DETACH
+		t.follower.ForgetThread(stop.TID)
 		delete(t.detachingTIDs, stop.TID)
 	}
-	_ = CallPtrace(request, stop.TID, signal) // This fails if the thread has been killed.
+	_ = CallPtrace(request, stop.TID, stop.getPendingSignal()) // This fails if the thread has been killed.
 }
 
 // HoldStops keeps each stopped thread stopped until ReleaseStops.
@@ -252,7 +259,7 @@ func (t *Tracer) InterruptThreads(tids []int, isExcluded func(tid int) bool) (do
 		for _, tid := range tids {
 			isInterrupted, exists := false, true
 			// Only this thread writes interruptResults.
-			if !checksExclusion || interruptResults[tid] || !isExcluded(tid) {
+			if !checksExclusion || interruptResults[tid] || t.follower.IsFollowing(tid) || !isExcluded(tid) {
 				isInterrupted, exists = t.interruptThread(tid)
 			}
 			if exists {
@@ -271,6 +278,9 @@ func (t *Tracer) interruptThread(tid int) (isInterrupted, exists bool) {
 		return isInterrupted, isInterrupted
 	}
 	seizeErr := CallPtrace(unix.PTRACE_SEIZE, tid, unix.PTRACE_O_EXITKILL)
+	if seizeErr == nil {
+		t.follower.ExcludeThread(tid)
+	}
 	isInterrupted = unix.PtraceInterrupt(tid) == nil
 	return isInterrupted, isInterrupted || !errors.Is(seizeErr, unix.ESRCH)
 }
@@ -297,7 +307,7 @@ func (t *Tracer) DetachStoppedThreads(tids []int) (done <-chan struct{}) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		for _, tid := range tids {
-			if CallPtrace(unix.PTRACE_DETACH, tid, 0) == nil {
+			if !t.follower.IsFollowing(tid) && CallPtrace(unix.PTRACE_DETACH, tid, 0) == nil {
 				t.stops = slices.DeleteFunc(t.stops, func(stop Stop) bool { return stop.TID == tid })
 			}
 		}

@@ -1,0 +1,198 @@
+package backtrace
+
+import (
+	"bytes"
+	"cmp"
+	"debug/dwarf"
+	"debug/elf"
+	"fmt"
+	"math"
+	"os"
+	"path"
+	"regexp"
+	"runtime/debug"
+	"slices"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/unix"
+
+	"allstop/internal/exec/condition"
+)
+
+const maxInstructionSize = 15
+
+// fragmentPattern matches the symbols of code that GCC has split off a function, and that only the function itself enters.
+var fragmentPattern = regexp.MustCompile(`\.(part|cold)\b`)
+
+// Locator finds the sites of breakpoints, once for each query and each content of a module. It keeps only the
+// results. Like an Unwinder, it belongs in a process without privileges, and is not safe for concurrent use.
+type Locator struct {
+	openMissingFile func(path string) *os.File
+	results         map[[2]string]SiteList
+}
+
+// NewLocator takes the argument of NewUnwinder.
+func NewLocator(openMissingFile func(path string) *os.File) *Locator {
+	return &Locator{openMissingFile: openMissingFile, results: map[[2]string]SiteList{}}
+}
+
+// LocateSites returns one list for each of queries. A process with the root directory root has file at filePath. root may be nil.
+func (l *Locator) LocateSites(file *os.File, filePath string, root *os.File, queries []SiteQuery) []SiteList {
+	lists := make([]SiteList, len(queries))
+	mapped, err := mapFile(file)
+	if err != nil {
+		return lists
+	}
+	files := &debugFiles{root: root, openMissingFile: l.openMissingFile, mappedFiles: []*mappedFile{mapped}}
+	defer func() {
+		for _, file := range files.mappedFiles {
+			_ = unix.Munmap(file.content) // It is a whole mapping.
+		}
+	}()
+	if mapped.Machine != host.machine || mapped.Class != elf.ELFCLASS64 {
+		return slices.Repeat([]SiteList{{Problem: path.Base(filePath) + " is not a 64-bit program"}}, len(queries))
+	}
+	contentID := mapped.readBuildID()
+	if contentID == nil {
+		contentID = byteOrder.AppendUint64(nil, xxhash.Sum64(mapped.content))
+	}
+	loadModule := sync.OnceValue(func() *module { return newModule(mapped, files.findDebugFile(mapped, filePath), files) })
+	for index, query := range queries {
+		key := [2]string{fmt.Sprintf("%d %x", len(mapped.content), contentID), fmt.Sprintf("%#v", query)}
+		if _, isKnown := l.results[key]; !isKnown {
+			l.results[key] = (&siteSearch{module: loadModule(), query: query, moduleName: path.Base(filePath)}).findSites()
+		}
+		lists[index] = l.results[key]
+	}
+	return lists
+}
+
+// siteSearch answers one query for one module.
+type siteSearch struct {
+	SiteList
+	module     *module
+	moduleName string
+	query      SiteQuery
+}
+
+func (s *siteSearch) findSites() (list SiteList) {
+	// The parsers panic on some malformed files, and a command can truncate a file that is mapped.
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			list = SiteList{Problem: fmt.Sprintf("%s has invalid debug information: %v", s.moduleName, cause)}
+		}
+	}()
+	switch {
+	case s.query.Symbol != "":
+		s.addSymbols(func(name []byte) bool { return string(name) == s.query.Symbol })
+	case s.query.Function != "":
+		s.addFunctions()
+	default:
+		s.addLines()
+	}
+	return s.SiteList
+}
+
+// addSite ignores a second site at address. unit and scope are nil for code without debug information.
+func (s *siteSearch) addSite(address uint64, unit *unitIndex, scope *scope, row dwarf.LineEntry) {
+	index := slices.IndexFunc(s.module.Progs, func(program *elf.Prog) bool {
+		return program.Type == elf.PT_LOAD && program.Flags&elf.PF_X != 0 && address-program.Vaddr < program.Filesz
+	})
+	if index < 0 || slices.ContainsFunc(s.Sites, func(site Site) bool { return site.Address == address }) {
+		return
+	}
+	site := Site{Address: address, Offset: address - s.module.Progs[index].Vaddr + s.module.Progs[index].Off}
+	site.Code = bytes.Clone(s.module.content[site.Offset:min(site.Offset+maxInstructionSize, uint64(len(s.module.content)))])
+	if scope != nil && row.Line > 0 {
+		site.Frames = unit.listFrames(scope, row)
+	}
+	if s.query.Condition != "" {
+		err := fmt.Errorf("%s has no debug information for the variables here", s.moduleName)
+		if scope != nil {
+			site.Condition, err = condition.CompileText(s.query.Condition, &variableScope{s.module, unit, scope, address})
+		}
+		if err != nil {
+			site.Condition, site.ConditionError = nil, cleanText(err.Error())
+		}
+	}
+	s.Sites = append(s.Sites, site)
+}
+
+// addSymbols adds the first instruction of each selected function that has no site yet.
+func (s *siteSearch) addSymbols(isSelected func(name []byte) bool) {
+	table := s.module.getSymbols()
+	for _, symbol := range table.functions {
+		if isSelected(table.getName(symbol)) && !slices.ContainsFunc(s.Sites, func(site Site) bool { return site.Address-symbol.Value < symbol.Size }) {
+			s.addSite(symbol.Value, nil, nil, dwarf.LineEntry{})
+		}
+	}
+}
+
+func (s *siteSearch) addFunctions() {
+	identifier, table := []byte(GetPlainName(s.query.Function)), s.module.getSymbols()
+	isFragment := map[uint64]bool{}
+	for _, symbol := range table.functions {
+		if name := table.getName(symbol); bytes.Contains(name, identifier) && fragmentPattern.Match(name) {
+			isFragment[symbol.Value] = true
+		}
+	}
+	info := cmp.Or(s.module.getDebugInfo(), &debugInfo{})
+	hasIdentifier := sync.OnceValue(func() bool {
+		return bytes.Contains(info.file.readSection(".debug_str"), identifier) || bytes.Contains(info.file.readSection(".debug_info"), identifier)
+	})
+	for _, compiled := range info.units {
+		if !isEmptySkeleton(compiled.entry) && !hasIdentifier() {
+			continue
+		}
+		unit := newUnitIndex(info, compiled)
+		for _, function := range unit.listFunctions(s.query) {
+			if function.isInlined() || !isFragment[function.entryAddress] {
+				address, row := unit.findBodyStart(function)
+				s.addSite(address, unit, function, row)
+			}
+		}
+	}
+	s.addSymbols(func(name []byte) bool {
+		return bytes.Contains(name, identifier) && !fragmentPattern.Match(name) && s.query.matchesFunction(demangleName(string(name)))
+	})
+}
+
+// addLines adds the first statement of the line in each scope that has one. A line without code stands for the next one in its function.
+func (s *siteSearch) addLines() {
+	info := cmp.Or(s.module.getDebugInfo(), &debugInfo{})
+	bestLine, hasFile := math.MaxInt, false
+	for _, compiled := range info.units {
+		unit := newUnitIndex(info, compiled)
+		rows := unit.listFileRows(s.query)
+		hasFile = hasFile || len(rows) > 0
+		rows = slices.DeleteFunc(rows, func(row dwarf.LineEntry) bool { return row.Line < s.query.Line || row.Line > bestLine })
+		slices.SortStableFunc(rows, func(a, b dwarf.LineEntry) int { return a.Line - b.Line })
+		hasSite := map[*scope]bool{}
+		for _, row := range rows {
+			if row.Line != rows[0].Line {
+				break
+			}
+			scope := unit.findScope(row)
+			function := scope.getFunction()
+			if row.Line != s.query.Line && (function == nil || unit.getFirstLine(function, row.File) > s.query.Line) || hasSite[scope] {
+				continue
+			}
+			if hasSite[scope] = true; row.Line < bestLine {
+				bestLine, s.Sites = row.Line, nil
+			}
+			address := row.Address
+			if function != nil && !function.isInlined() && function.entryAddress == address {
+				// Arguments have no valid location within the prologue.
+				if bodyAddress, bodyRow := unit.findBodyStart(function); bodyAddress != address {
+					address, row = bodyAddress, bodyRow
+				}
+			}
+			s.addSite(address, unit, scope, row)
+		}
+	}
+	if hasFile && len(s.Sites) == 0 {
+		s.Problem = fmt.Sprintf("%s has code from %s, but none at line %d", s.moduleName, path.Base(s.query.File), s.query.Line)
+	}
+}

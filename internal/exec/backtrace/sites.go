@@ -1,0 +1,88 @@
+package backtrace
+
+import (
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/condition"
+)
+
+var operatorPattern = regexp.MustCompile(`\boperator\b`)
+
+// SiteQuery selects code by Symbol, by Function, or by File and Line. The fields other than Symbol are as in pb.Breakpoint.
+type SiteQuery struct {
+	// Symbol selects the first instruction of the function with exactly this name in the symbol table.
+	Symbol      string
+	Function    string
+	File        string
+	FileAliases []string
+	Line        int
+	Condition   string
+}
+
+// SiteList answers a SiteQuery for one module.
+type SiteList struct {
+	Sites []Site
+	// Problem explains why sites may be missing although the module has the file or cannot be read.
+	Problem string
+}
+
+// Site is an instruction at which a breakpoint stops.
+type Site struct {
+	// Address is as the ELF file counts it, and Offset is the position in that file.
+	Address, Offset uint64
+	// Code begins with the instruction.
+	Code []byte
+	// Frames is as pb.NativeHit.Frames.
+	Frames []*pb.NativeFrame
+	// Condition is nil if the query has none, or if ConditionError is set.
+	Condition      *condition.Expression
+	ConditionError string
+}
+
+// matchesFile reports whether q selects the source that debug information calls name, which is clean.
+func (q SiteQuery) matchesFile(name string) bool {
+	for name = TrimWorkDirectory(name); strings.HasPrefix(name, "../"); {
+		name = name[len("../"):]
+	}
+	return name == q.File || !path.IsAbs(q.File) && strings.HasSuffix(name, "/"+q.File) || slices.Contains(q.FileAliases, name)
+}
+
+// matchesFunction reports whether q selects the function with the demangled name. A query may omit outer scopes and template arguments.
+func (q SiteQuery) matchesFunction(name string) bool {
+	return slices.ContainsFunc([]string{name, removeBrackets(name)}, func(name string) bool {
+		return name == q.Function || strings.HasSuffix(name, "::"+q.Function)
+	})
+}
+
+// removeBrackets removes template arguments and ABI tags from the name of a function.
+func removeBrackets(name string) string {
+	var result []byte
+	for index, depth := 0, 0; index < len(name); index++ {
+		switch character := name[index]; {
+		case depth == 0 && strings.HasPrefix(name[index:], "operator"):
+			return string(result) + name[index:]
+		case character == '<' || character == '[':
+			depth++
+		case character == '>' || character == ']':
+			depth--
+		case depth == 0:
+			result = append(result, character)
+		}
+	}
+	return string(result)
+}
+
+// GetPlainName returns the name of a function without its scopes, template arguments, parameters and the suffixes of
+// optimized copies. Every mangled and demangled name of the function contains it. It is empty for an operator.
+func GetPlainName(function string) string {
+	name := removeBrackets(strings.ReplaceAll(function, "(anonymous namespace)", ""))
+	if operatorPattern.MatchString(name) {
+		return ""
+	}
+	name = name[:strings.IndexAny(name+"(", "(. ")]
+	return name[strings.LastIndexAny(name, ":~")+1:]
+}

@@ -1,0 +1,265 @@
+package backtrace
+
+import (
+	"cmp"
+	"debug/dwarf"
+	"slices"
+	"strings"
+	"sync"
+
+	"allstop/internal/base/pb"
+)
+
+// scope is a function, an inlined call or a block that has code.
+type scope struct {
+	entry  *dwarf.Entry
+	ranges [][2]uint64
+	// entryAddress is where execution enters a function. For an inlined call, it may lie outside ranges.
+	entryAddress uint64
+	// parent is nil for a function that is not inlined.
+	parent    *scope
+	variables []*dwarf.Entry
+}
+
+func (s *scope) isInlined() bool { return s.entry.Tag == dwarf.TagInlinedSubroutine }
+
+// getFunction returns the innermost function or inlined call around s, which may be nil.
+func (s *scope) getFunction() *scope {
+	for s != nil && s.entry.Tag == dwarf.TagLexDwarfBlock {
+		s = s.parent
+	}
+	return s
+}
+
+// global is a variable outside functions, or an enumerator of enumeration.
+type global struct{ entry, enumeration *dwarf.Entry }
+
+// unitEntries is the result of one walk over the entries of a unit.
+type unitEntries struct {
+	// scopes has each scope after its parent.
+	scopes  []*scope
+	globals []global
+	// qualifiers has the namespaces and classes around functions and globals, such as "std::chrono::".
+	qualifiers map[dwarf.Offset]string
+}
+
+// unitIndex maps the source positions of one unit to addresses. It parses each table on first use.
+type unitIndex struct {
+	compileUnit
+	// lines is nil if the unit has no line table.
+	lines *dwarf.LineReader
+	// getRows returns the rows that begin a statement.
+	getRows    func() []dwarf.LineEntry
+	getEntries func() *unitEntries
+}
+
+func newUnitIndex(info *debugInfo, unit compileUnit) *unitIndex {
+	u := &unitIndex{compileUnit: unit}
+	u.lines, _ = info.data.LineReader(unit.entry)
+	u.getRows, u.getEntries = sync.OnceValue(u.readRows), sync.OnceValue(u.readEntries)
+	return u
+}
+
+func (u *unitIndex) readRows() (rows []dwarf.LineEntry) {
+	var sequence []dwarf.LineEntry
+	for row := (dwarf.LineEntry{}); u.lines != nil && u.lines.Next(&row) == nil; {
+		if !row.EndSequence {
+			sequence = append(sequence, row)
+			continue
+		}
+		if len(sequence) > 0 && sequence[0].Address != 0 {
+			// In some optimized instances of templates, GCC marks no statement after the entry. Every row then counts.
+			hasMarks := slices.ContainsFunc(sequence[1:], func(row dwarf.LineEntry) bool { return row.IsStmt })
+			rows = append(rows, slices.DeleteFunc(sequence, func(row dwarf.LineEntry) bool { return row.Line == 0 || hasMarks && !row.IsStmt })...)
+		}
+		sequence = sequence[:0]
+	}
+	return rows
+}
+
+func (u *unitIndex) readEntries() *unitEntries {
+	type level struct {
+		entry     *dwarf.Entry
+		scope     *scope
+		qualifier string
+	}
+	tree, result := u.getTree(), &unitEntries{qualifiers: map[dwarf.Offset]string{}}
+	reader := tree.data.Reader()
+	reader.Seek(tree.offset)
+	for levels := []level{{}}; ; {
+		entry, _ := reader.Next()
+		if entry == nil {
+			return result
+		}
+		outer := levels[len(levels)-1]
+		inner := level{entry, outer.scope, outer.qualifier}
+		switch entry.Tag {
+		case 0:
+			levels = levels[:len(levels)-1]
+		case dwarf.TagSubprogram, dwarf.TagInlinedSubroutine, dwarf.TagLexDwarfBlock:
+			if entry.Tag == dwarf.TagSubprogram {
+				result.qualifiers[entry.Offset], inner.scope = outer.qualifier, nil
+			} else if outer.scope == nil {
+				break
+			}
+			if created := tree.newScope(entry, inner.scope); created != nil {
+				inner.scope, result.scopes = created, append(result.scopes, created)
+			}
+		case dwarf.TagVariable, dwarf.TagFormalParameter, dwarf.TagEnumerator:
+			if outer.scope != nil && outer.scope.entry == outer.entry {
+				outer.scope.variables = append(outer.scope.variables, entry)
+			} else if isQualifier(outer.entry) || len(levels) == 2 {
+				result.globals, result.qualifiers[entry.Offset] = append(result.globals, global{entry, outer.entry}), outer.qualifier
+			}
+		default:
+			if name, _ := entry.Val(dwarf.AttrName).(string); name != "" && isQualifier(entry) {
+				inner.qualifier += name + "::"
+			}
+		}
+		if entry.Children {
+			levels = append(levels, inner)
+		}
+		if len(levels) <= 1 {
+			return result
+		}
+	}
+}
+
+func isQualifier(entry *dwarf.Entry) bool {
+	return slices.Contains([]dwarf.Tag{dwarf.TagNamespace, dwarf.TagClassType, dwarf.TagStructType, dwarf.TagUnionType, dwarf.TagEnumerationType}, entry.Tag)
+}
+
+// newScope returns nil if entry has no code, or the linker has discarded it.
+func (t unitTree) newScope(entry *dwarf.Entry, parent *scope) *scope {
+	created := &scope{entry: entry, ranges: t.listRanges(entry), parent: parent}
+	if created.entryAddress, _ = entry.Val(dwarf.AttrEntrypc).(uint64); created.entryAddress == 0 && len(created.ranges) > 0 {
+		created.entryAddress = created.ranges[0][0]
+	}
+	if created.entryAddress == 0 {
+		return nil
+	}
+	return created
+}
+
+// findOwner returns the first entry that has attribute, among entry and the declarations to which it refers. Without one, it returns an empty entry.
+func (t unitTree) findOwner(entry *dwarf.Entry, attribute dwarf.Attr) *dwarf.Entry {
+	for depth := 0; entry != nil && depth < maxReferenceDepth; depth++ {
+		if entry.Val(attribute) != nil {
+			return entry
+		}
+		offset, found := cmp.Or(entry.Val(dwarf.AttrAbstractOrigin), entry.Val(dwarf.AttrSpecification)).(dwarf.Offset)
+		if !found {
+			break
+		}
+		reader := t.data.Reader()
+		reader.Seek(offset)
+		entry, _ = reader.Next()
+	}
+	return &dwarf.Entry{}
+}
+
+func (u *unitIndex) getQualifiedName(entry *dwarf.Entry) string {
+	owner := u.getTree().findOwner(entry, dwarf.AttrName)
+	name, _ := owner.Val(dwarf.AttrName).(string)
+	return u.getEntries().qualifiers[owner.Offset] + name
+}
+
+// listFunctions returns the functions and inlined calls that query selects.
+func (u *unitIndex) listFunctions(query SiteQuery) (functions []*scope) {
+	identifier, isSelected := GetPlainName(query.Function), map[any]bool{}
+	for _, candidate := range u.getEntries().scopes {
+		if candidate.getFunction() != candidate {
+			continue
+		}
+		origin := cmp.Or(candidate.entry.Val(dwarf.AttrAbstractOrigin), any(candidate.entry.Offset))
+		if _, isKnown := isSelected[origin]; !isKnown {
+			name := u.getQualifiedName(candidate.entry)
+			isSelected[origin] = strings.Contains(name, identifier) && (query.matchesFunction(name) || query.matchesFunction(u.getTree().getFunctionName(candidate.entry)))
+		}
+		if isSelected[origin] {
+			functions = append(functions, candidate)
+		}
+	}
+	return functions
+}
+
+// listFileRows returns the statements in the file that query selects.
+func (u *unitIndex) listFileRows(query SiteQuery) (rows []dwarf.LineEntry) {
+	if u.lines == nil {
+		return nil
+	}
+	files := slices.DeleteFunc(slices.Clone(u.lines.Files()), func(file *dwarf.LineFile) bool { return !query.matchesFile(getSourcePath(u.entry, file)) })
+	if len(files) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(u.getRows()), func(row dwarf.LineEntry) bool { return !slices.Contains(files, row.File) })
+}
+
+// getFilePath returns the source that attribute of entry names, or "".
+func (u *unitIndex) getFilePath(entry *dwarf.Entry, attribute dwarf.Attr) string {
+	if index, found := entry.Val(attribute).(int64); found && uint64(index) < uint64(len(u.lines.Files())) {
+		return getSourcePath(u.entry, u.lines.Files()[index])
+	}
+	return ""
+}
+
+// getFirstLine returns the line at which the definition of function begins, or 0 if that is not in file.
+func (u *unitIndex) getFirstLine(function *scope, file *dwarf.LineFile) int {
+	if u.getFilePath(u.getTree().findOwner(function.entry, dwarf.AttrDeclFile), dwarf.AttrDeclFile) != getSourcePath(u.entry, file) {
+		return 0
+	}
+	line, _ := u.getTree().findOwner(function.entry, dwarf.AttrDeclLine).Val(dwarf.AttrDeclLine).(int64)
+	return int(line)
+}
+
+// findScope returns the innermost scope of the statement at row, or nil. Statements of a caller and of its
+// inlined callees can share an address, so the function is the one whose definition most closely precedes the line.
+func (u *unitIndex) findScope(row dwarf.LineEntry) (found *scope) {
+	bestLine := -1
+	for _, candidate := range u.getEntries().scopes {
+		if candidate.entryAddress != row.Address && !containsAddress(candidate.ranges, row.Address) {
+			continue
+		}
+		line := u.getFirstLine(candidate.getFunction(), row.File)
+		if line > row.Line {
+			line = -1
+		}
+		if line >= bestLine {
+			found, bestLine = candidate, line
+		}
+	}
+	return found
+}
+
+// findBodyStart returns the first address after the prologue of function, and its statement. Clang marks that, and for GCC it is the second one.
+func (u *unitIndex) findBodyStart(function *scope) (uint64, dwarf.LineEntry) {
+	var rows []dwarf.LineEntry
+	for _, row := range u.getRows() {
+		if function.isInlined() && row.Address == function.entryAddress && u.findScope(row).getFunction() == function ||
+			!function.isInlined() && function.entryAddress <= row.Address && row.Address < function.ranges[0][1] {
+			rows = append(rows, row)
+		}
+	}
+	if len(rows) == 0 {
+		return function.entryAddress, dwarf.LineEntry{}
+	}
+	row := rows[min(1, len(rows)-1)]
+	if index := slices.IndexFunc(rows, func(row dwarf.LineEntry) bool { return row.PrologueEnd }); index >= 0 {
+		row = rows[index]
+	}
+	if u.findScope(row).getFunction() != function {
+		return row.Address, rows[0]
+	}
+	return row.Address, row
+}
+
+// listFrames returns pb.NativeHit.Frames for the statement at row in innermost.
+func (u *unitIndex) listFrames(innermost *scope, row dwarf.LineEntry) []*pb.NativeFrame {
+	frames := []*pb.NativeFrame{{File: cleanText(getSourcePath(u.entry, row.File)), Line: uint32(row.Line)}}
+	for call := innermost.getFunction(); call.isInlined(); call = call.parent.getFunction() {
+		frames[len(frames)-1].Function = cleanText(u.getTree().getFunctionName(call.entry))
+		line, _ := call.entry.Val(dwarf.AttrCallLine).(int64)
+		frames = append(frames, &pb.NativeFrame{File: cleanText(u.getFilePath(call.entry, dwarf.AttrCallFile)), Line: uint32(line)})
+	}
+	return frames
+}

@@ -1,0 +1,164 @@
+package backtrace
+
+import (
+	"bytes"
+	"cmp"
+	"debug/dwarf"
+	"debug/elf"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/go-delve/delve/pkg/dwarf/frame"
+	"github.com/go-delve/delve/pkg/dwarf/godwarf"
+	"github.com/go-delve/delve/pkg/dwarf/leb128"
+	"github.com/go-delve/delve/pkg/dwarf/loclist"
+	"github.com/go-delve/delve/pkg/dwarf/op"
+
+	"allstop/internal/exec/condition"
+)
+
+// The opcodes DW_OP_addrx and DW_OP_GNU_addr_index, which package op lacks.
+const addressIndexOpcode, gnuAddressIndexOpcode = 0xa1, 0xfb
+
+// variableScope implements condition.Scope for one address.
+type variableScope struct {
+	module    *module
+	unit      *unitIndex
+	innermost *scope
+	address   uint64
+}
+
+func (v *variableScope) FindLocal(name string) *condition.Variable {
+	for scope := v.innermost; scope != v.innermost.getFunction().parent; scope = scope.parent {
+		for _, entry := range scope.variables {
+			if v.unit.getTree().findOwner(entry, dwarf.AttrName).Val(dwarf.AttrName) == name && entry.Val(dwarf.AttrDeclaration) == nil {
+				return v.newVariable(name, entry, v.findProgram(entry))
+			}
+		}
+	}
+	return nil
+}
+
+func (v *variableScope) FindGlobal(name string) (*condition.Variable, error) {
+	var found global
+	var foundName string
+	for _, candidate := range v.unit.getEntries().globals {
+		qualifiedName := v.unit.getQualifiedName(candidate.entry)
+		spellings := []string{"::" + qualifiedName}
+		if enumerationName, _ := candidate.enumeration.Val(dwarf.AttrName).(string); candidate.entry.Tag == dwarf.TagEnumerator {
+			spellings = append(spellings, strings.Replace(spellings[0], "::"+enumerationName+"::", "::", 1))
+		}
+		if !slices.ContainsFunc(spellings, func(spelling string) bool { return strings.HasSuffix(spelling, "::"+name) }) {
+			continue
+		}
+		if found.entry != nil && qualifiedName != foundName {
+			return nil, fmt.Errorf("%s may mean %s or %s", name, foundName, qualifiedName)
+		}
+		// A definition follows its declaration.
+		found, foundName = candidate, qualifiedName
+	}
+	if found.entry == nil {
+		return nil, nil
+	}
+	program, tree := v.findProgram(found.entry), v.unit.getTree()
+	if found.entry.Tag == dwarf.TagEnumerator {
+		return v.newVariable(name, found.enumeration, program), nil
+	}
+	if tree.findOwner(found.entry, dwarf.AttrExternal).Tag == 0 {
+		return v.newVariable(name, found.entry, program), nil
+	}
+	symbolName := cmp.Or(tree.findOwner(found.entry, dwarf.AttrLinkageName).Val(dwarf.AttrLinkageName), any(foundName))
+	isDefinition := func(symbol elf.Symbol) bool {
+		return symbol.Name == symbolName && elf.ST_TYPE(symbol.Info) == elf.STT_OBJECT && elf.ST_BIND(symbol.Info) != elf.STB_LOCAL && symbol.Section != elf.SHN_UNDEF
+	}
+	// A module may lack either table.
+	exportedSymbols, _ := v.module.DynamicSymbols()
+	if v.module.Section(".interp") == nil && slices.ContainsFunc(exportedSymbols, isDefinition) {
+		return nil, fmt.Errorf("a condition cannot read %s, which a shared library exports, so that the dynamic linker chooses its address", name)
+	}
+	if program == nil {
+		symbols, _ := v.module.getDebugInfo().file.Symbols()
+		index := slices.IndexFunc(symbols, isDefinition)
+		if index < 0 {
+			return nil, fmt.Errorf("a condition cannot read %s, which is hidden or belongs to another library", name)
+		}
+		program = byteOrder.AppendUint64([]byte{byte(op.DW_OP_addr)}, symbols[index].Value)
+	}
+	return v.newVariable(name, found.entry, program), nil
+}
+
+// newVariable returns a variable with the type of entry.
+func (v *variableScope) newVariable(name string, entry *dwarf.Entry, program []byte) *condition.Variable {
+	tree, function := v.unit.getTree(), v.innermost
+	for function.parent != nil {
+		function = function.parent
+	}
+	frameBase, _ := function.entry.Val(dwarf.AttrFrameBase).([]byte)
+	return &condition.Variable{
+		Type: condition.FindType(tree.data, tree.findOwner(entry, dwarf.AttrType)),
+		// The result outlives the mapping of the module.
+		Location: condition.Location{Name: name, Program: bytes.Clone(program), FrameBase: bytes.Clone(frameBase), FrameAddress: v.findFrameAddress()},
+	}
+}
+
+// findFrameAddress returns the DWARF expression of the canonical frame address, or nil.
+func (v *variableScope) findFrameAddress() []byte {
+	entry := v.module.findFrameEntry(v.address)
+	if entry == nil {
+		return nil
+	}
+	rules, err := entry.EstablishFrame(v.address)
+	if err != nil {
+		return nil
+	} else if rules.CFA.Rule != frame.RuleCFA {
+		return bytes.Clone(rules.CFA.Expression)
+	}
+	program := bytes.NewBuffer(binary.AppendUvarint([]byte{byte(op.DW_OP_bregx)}, rules.CFA.Reg))
+	leb128.EncodeSigned(program, rules.CFA.Offset)
+	return program.Bytes()
+}
+
+// findProgram returns the DWARF expression that locates the variable entry, or nil if it has no value at the address.
+func (v *variableScope) findProgram(entry *dwarf.Entry) []byte {
+	tree := v.unit.getTree()
+	switch constant := tree.findOwner(entry, dwarf.AttrConstValue).Val(dwarf.AttrConstValue).(type) {
+	case int64:
+		return byteOrder.AppendUint64([]byte{byte(op.DW_OP_implicit_value), wordSize}, uint64(constant))
+	case []byte:
+		return append(binary.AppendUvarint([]byte{byte(op.DW_OP_implicit_value)}, uint64(len(constant))), constant...)
+	}
+	info, location := v.module.getDebugInfo(), tree.findOwner(entry, dwarf.AttrLocation).Val(dwarf.AttrLocation)
+	addressBase, _ := cmp.Or(v.unit.entry.Val(dwarf.AttrAddrBase), v.unit.entry.Val(gnuAddressBase)).(int64)
+	program, isSingle := location.([]byte)
+	// The lists of a split unit are in its own file, and are not read.
+	if location != nil && !isSingle && tree.data == info.data {
+		program = v.searchLocationList(info.file, location, uint64(addressBase))
+	}
+	if len(program) > 0 && (program[0] == addressIndexOpcode || program[0] == gnuAddressIndexOpcode) {
+		index, size := binary.Uvarint(program[1:])
+		return slices.Concat([]byte{byte(op.DW_OP_addr)}, info.file.readSection(".debug_addr")[uint64(addressBase)+index*wordSize:][:wordSize], program[1+size:])
+	}
+	return program
+}
+
+// searchLocationList takes the offset of a list as an int64, or its index as a uint64.
+func (v *variableScope) searchLocationList(file *mappedFile, list any, addressBase uint64) []byte {
+	// The header of a unit has 12 bytes in DWARF 5, and 11 before. The version follows its length.
+	const offsetSize, versionDistance = 4, 8
+	var reader loclist.Reader = loclist.NewDwarf2Reader(file.readSection(".debug_loc"), wordSize)
+	offset, _ := list.(int64)
+	if v.unit.entry.Offset >= versionDistance && byteOrder.Uint16(file.readSection(".debug_info")[v.unit.entry.Offset-versionDistance:]) == 5 {
+		lists := file.readSection(".debug_loclists")
+		if index, isIndex := list.(uint64); isIndex {
+			tableOffset, _ := v.unit.entry.Val(dwarf.AttrLoclistsBase).(int64)
+			offset = tableOffset + int64(byteOrder.Uint32(lists[uint64(tableOffset)+index*offsetSize:]))
+		}
+		reader = loclist.NewDwarf5Reader(lists)
+	}
+	baseAddress, _ := v.unit.entry.Val(dwarf.AttrLowpc).(uint64)
+	// A damaged list has no entry.
+	entry, _ := reader.Find(int(offset), 0, baseAddress, v.address, godwarf.ParseAddr(file.readSection(".debug_addr")).GetSubsection(addressBase))
+	return cmp.Or(entry, &loclist.Entry{}).Instr
+}

@@ -1,0 +1,23 @@
+package breakpoints
+
+import (
+	"context"
+	"os"
+
+	"allstop/internal/exec/command/tracing"
+)
+
+// Config connects a Follower to its command.
+type Config struct {
+	Table     *Table
+	Tracer    *tracing.Tracer
+	HandleHit HitHandler
+	// WatchOptions are the ptrace options that the tracer's watch needs, or 0 if it has none.
+	WatchOptions int
+	// UndoInterruption is as intercept.Server.UndoInterruption.
+	UndoInterruption func(tid int, isIgnored func() bool)
+	// OpenRoot returns the directory in which separate debug information for thread tid may be searched, or nil.
+	OpenRoot func(tid int) *os.File
+	// OpenMissingFile returns a file with debug information that is not in that directory, or nil.
+	OpenMissingFile func(ctx context.Context, path string) *os.File
+}

@@ -1,0 +1,22 @@
+//go:build !amd64
+
+package breakpoints
+
+import "runtime"
+
+// Follower only reports that this architecture has no native breakpoints.
+type Follower struct{ table *Table }
+
+// NewFollower traces nothing.
+func NewFollower(config Config) *Follower { return &Follower{config.Table} }
+
+// FollowLauncher is AttachThreads.
+func (f *Follower) FollowLauncher(int) { f.AttachThreads() }
+
+// AttachThreads reports the refusal.
+func (f *Follower) AttachThreads() {
+	f.table.current.Load().reportProblem("breakpoints in native code need amd64, and this machine is " + runtime.GOARCH)
+}
+
+// IsTracingLauncher is always false.
+func (f *Follower) IsTracingLauncher() bool { return false }

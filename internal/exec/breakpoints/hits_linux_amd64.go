@@ -1,0 +1,100 @@
+package breakpoints
+
+import (
+	"encoding/binary"
+	"errors"
+	"unsafe"
+
+	"github.com/go-delve/delve/pkg/dwarf/op"
+	"golang.org/x/sys/unix"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/command/kernel"
+	"allstop/internal/exec/condition"
+)
+
+// transferValue performs a ptrace request that reads or writes value, and takes its size as the address.
+func transferValue[Value any](request, tid int, value *Value) bool {
+	_, _, errno := unix.Syscall6(unix.SYS_PTRACE, uintptr(request), uintptr(tid), unsafe.Sizeof(*value), uintptr(unsafe.Pointer(value)), 0, 0)
+	return errno == 0
+}
+
+// handleTrapSignal returns false if the SIGTRAP at which t has stopped is the program's own.
+func (f *Follower) handleTrapSignal(t *thread) (isConsumed bool) {
+	if t.expectsStepTrap {
+		t.expectsStepTrap = false
+		return true
+	}
+	const sentByKernel = 0x80 // SI_KERNEL
+	var info unix.Siginfo
+	var registers unix.PtraceRegs
+	if !transferValue(unix.PTRACE_GETSIGINFO, t.tid, &info) || info.Code != sentByKernel || unix.PtraceGetRegs(t.tid, &registers) != nil {
+		return false
+	}
+	registers.Rip--
+	trap, isKnown := t.process.traps[registers.Rip]
+	if !isKnown {
+		return false
+	}
+	_ = unix.PtraceSetRegs(t.tid, &registers) // The thread may have been killed.
+	if trap.isInserted && !t.process.isReleased {
+		t.passedTrap = registers.Rip
+		f.handleHook(t, trap.hook, &registers)
+		f.reportHit(t, trap.site, &registers)
+	}
+	return true
+}
+
+// reportHit holds t and calls the HitHandler, if the condition of any breakpoint at site is true or fails.
+func (f *Follower) reportHit(t *thread, site *site, registers *unix.PtraceRegs) {
+	var hit *pb.Hit
+	for _, use := range site.uses {
+		if f.getVersion().findBreakpoint(use.breakpointID) == nil {
+			continue
+		}
+		isTrue, err := use.evaluateCondition(t, registers)
+		if !isTrue && err == nil {
+			continue
+		}
+		if hit == nil {
+			hit = &pb.Hit{Reason: pb.HitReason_HIT_REASON_BREAKPOINT, Native: &pb.NativeHit{Frames: use.Frames}}
+		}
+		if hit.BreakpointIds = append(hit.BreakpointIds, use.breakpointID); err != nil {
+			hit.Text = "error in the condition of the breakpoint: " + err.Error()
+		}
+	}
+	if hit == nil {
+		return
+	}
+	hit.Native.Tid, t.isAtHit = uint32(kernel.ParseInnerID(kernel.ReadThreadStatus(t.tid), "NSpid:")), true
+	go func(handleHit HitHandler) {
+		handleHit(f.ctx, hit)
+		f.config.Tracer.SubmitOperation(func() { t.isAtHit = false })
+	}(f.config.HandleHit)
+}
+
+func (u siteUse) evaluateCondition(t *thread, r *unix.PtraceRegs) (bool, error) {
+	if u.ConditionError != "" {
+		return false, errors.New(u.ConditionError)
+	} else if u.Condition == nil {
+		return true, nil
+	}
+	// The values are in the order of their DWARF numbers. The low halves of the 16 vector registers follow.
+	values := []uint64{r.Rax, r.Rdx, r.Rcx, r.Rbx, r.Rsi, r.Rdi, r.Rbp, r.Rsp, r.R8, r.R9, r.R10, r.R11, r.R12, r.R13, r.R14, r.R15, r.Rip}
+	// This is struct user_fpregs_struct.
+	var floatRegisters struct {
+		_       [20]uint64
+		vectors [16][2]uint64
+		_       [12]uint64
+	}
+	if transferValue(unix.PTRACE_GETFPREGS, t.tid, &floatRegisters) {
+		for _, vector := range floatRegisters.vectors {
+			values = append(values, vector[0])
+		}
+	}
+	registers := make([]*op.DwarfRegister, len(values))
+	for number, value := range values {
+		registers[number] = op.DwarfRegisterFromUint64(value)
+	}
+	return u.Condition.IsTrue(&condition.Thread{Registers: *op.NewDwarfRegisters(r.Rip-u.Address, registers, binary.LittleEndian, 0, 0, 0, 0), Memory: t.process.memory})
+}

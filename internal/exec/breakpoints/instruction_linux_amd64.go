@@ -1,0 +1,80 @@
+package breakpoints
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"golang.org/x/arch/x86/x86asm"
+	"golang.org/x/sys/unix"
+)
+
+// branchTargetCode is endbr64, which package x86asm lacks.
+const branchTargetCode = "\xf3\x0f\x1e\xfa"
+
+// The numbers of rbp, rsi and rdi in an instruction. None that has an operand in memory uses them implicitly.
+const numberRBP, numberRSI, numberRDI = 5, 6, 7
+
+// instruction is the original instruction of a site, in a form that can run at another address.
+type instruction struct {
+	// code has the size of the original.
+	code []byte
+	// isBranch is set if the next instruction need not be the following one. isAbsolute is set if its address does not depend on that of code.
+	isBranch, isAbsolute, isCall bool
+	// baseRegister, unless 0, replaces rip in an operand of code. It must hold the address after the original instruction.
+	baseRegister byte
+}
+
+// decodeInstruction decodes the instruction with which code begins.
+func decodeInstruction(code []byte) (instruction, error) {
+	if bytes.HasPrefix(code, []byte(branchTargetCode)) {
+		return instruction{code: []byte(branchTargetCode)}, nil
+	}
+	decoded, err := x86asm.Decode(code, 64)
+	// A system call may block, and the others would raise a signal or begin a transaction at the wrong address.
+	if err != nil || slices.Contains([]x86asm.Op{0, x86asm.SYSCALL, x86asm.SYSENTER, x86asm.INT, x86asm.ICEBP, x86asm.XBEGIN, x86asm.LCALL, x86asm.LJMP, x86asm.LRET, x86asm.IRETQ}, decoded.Op) {
+		return instruction{}, fmt.Errorf("the instruction at the start of %x cannot run at another address", code)
+	}
+	_, isRelative := decoded.Args[0].(x86asm.Rel)
+	result := instruction{code: bytes.Clone(code[:decoded.Len]), isCall: decoded.Op == x86asm.CALL}
+	result.isBranch = isRelative || result.isCall || decoded.Op == x86asm.JMP || decoded.Op == x86asm.RET
+	if result.isAbsolute = result.isBranch && !isRelative; !isRelative {
+		result.replaceRelativeOperand(decoded.PCRelOff - 1)
+	}
+	return result, nil
+}
+
+// replaceRelativeOperand turns an operand that is relative to rip, if there is one, into one that is relative to i.baseRegister.
+// operandIndex is the index of its ModRM byte in an instruction without a VEX or EVEX prefix, or negative.
+func (i *instruction) replaceRelativeOperand(operandIndex int) {
+	const modeMask, relativeMode, displacementMode = 0xc7, 0x05, 0x80
+	start := slices.IndexFunc(i.code, func(value byte) bool {
+		return !slices.Contains([]byte("\x26\x2e\x36\x3e\x64\x65\x66\x67\xf0\xf2\xf3"), value)
+	})
+	prefixSize := map[byte]int{0xc5: 2, 0xc4: 3, 0x62: 4}[i.code[start]]
+	if prefixSize > 0 {
+		operandIndex = start + prefixSize + 1
+	}
+	if operandIndex < 0 || operandIndex >= len(i.code) || i.code[operandIndex]&modeMask != relativeMode {
+		return
+	}
+	usedRegisters := []byte{i.code[operandIndex] >> 3 & 7}
+	if prefixSize > 0 {
+		usedRegisters = append(usedRegisters, ^i.code[start+min(prefixSize-1, 2)]>>3&7)
+	}
+	// The prefix bit B, which VEX and EVEX invert, would select one of the registers from r8 on.
+	if prefixSize > 2 {
+		i.code[start+1] |= 0x20
+	} else if i.code[start]&0xf0 == 0x40 {
+		i.code[start] &^= 1
+	}
+	for i.baseRegister = numberRBP; slices.Contains(usedRegisters, i.baseRegister); {
+		i.baseRegister++
+	}
+	i.code[operandIndex] = i.code[operandIndex]&^modeMask | displacementMode | i.baseRegister
+}
+
+// selectBaseRegister returns the field of registers for i.baseRegister, or an unrelated word if that is 0.
+func (i *instruction) selectBaseRegister(registers *unix.PtraceRegs) *uint64 {
+	return [...]*uint64{0: new(uint64), numberRBP: &registers.Rbp, numberRSI: &registers.Rsi, numberRDI: &registers.Rdi}[i.baseRegister]
+}

@@ -1,0 +1,148 @@
+package breakpoints
+
+import (
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"allstop/internal/exec/command/kernel"
+)
+
+// A thread can have only one tracer. This file decides which processes are followed: it attaches to those that already run, and
+// releases one before the command traces it itself. A released process has no traps, and passes all breakpoints.
+
+// The functions at which every process stops, whatever the breakpoints are.
+const (
+	// hookLoader is called by the dynamic linker before and after it changes the set of libraries.
+	hookLoader = "_dl_debug_state"
+	hookPtrace = "ptrace"
+	hookPrctl  = "prctl"
+	// LeakSanitizer makes its system calls without the C library, at some time after one of the next three.
+	hookExit                 = "exit"
+	hookLeakCheck            = "__lsan_do_leak_check"
+	hookRecoverableLeakCheck = "__lsan_do_recoverable_leak_check"
+)
+
+var hooks = []string{hookLoader, hookPtrace, hookPrctl, hookExit, hookLeakCheck, hookRecoverableLeakCheck}
+
+const tracedProcessProblem = "a process that has another tracer, or forbids tracing, passes all breakpoints"
+
+// AttachThreads brings a frozen command up to date with the table: each of its threads stops before it runs again.
+func (f *Follower) AttachThreads() {
+	tracer := f.config.Tracer
+	<-tracer.SubmitOperation(func() {
+		if f.isAttached || f.getVersion() == nil {
+			for tid, t := range f.threads {
+				if t.process != nil {
+					_ = unix.PtraceInterrupt(tid) // The thread may have been killed.
+				}
+			}
+			return
+		}
+		threads, err := kernel.ListDescendantThreads(tracer.SupervisorPID)
+		if err != nil {
+			f.getVersion().reportProblem("cannot list the processes of a command: " + err.Error())
+			return
+		}
+		threads = slices.DeleteFunc(threads, func(thread kernel.ThreadStatus) bool { return thread.State == kernel.StateExited })
+		isExcluded := findLeakChecks(threads)
+		for _, thread := range threads {
+			if !isExcluded[thread.PID] && !tracer.SeizeThread(thread.TID) {
+				isExcluded[thread.PID] = true
+				f.getVersion().reportProblem(tracedProcessProblem)
+			}
+		}
+		for _, status := range threads {
+			if t := f.threads[status.TID]; isExcluded[status.PID] {
+				f.ExcludeThread(status.TID)
+				continue
+			} else if t != nil && t.process == nil {
+				f.removeThread(status.TID)
+			}
+			t := f.getThread(status.TID)
+			t.mayCheckLeaks, t.process.isReleased, t.process.isOutdated = true, false, true
+		}
+		f.isAttached = true
+		tracer.SetFollower(f)
+	})
+}
+
+// findLeakChecks returns the pids of the processes that share their memory other than through vfork, as LeakSanitizer's tracer and its parent do.
+func findLeakChecks(threads []kernel.ThreadStatus) map[int]bool {
+	const compareMemory = 1 // KCMP_VM
+	isChecking, isInVfork := map[int]bool{}, map[int]bool{}
+	for _, thread := range threads {
+		isInVfork[thread.PID] = isInVfork[thread.PID] || thread.State == kernel.StateInVfork
+		order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(thread.PID), uintptr(thread.ParentPID), compareMemory, 0, 0, 0)
+		if errno == 0 && order == 0 && !isInVfork[thread.ParentPID] {
+			isChecking[thread.PID], isChecking[thread.ParentPID] = true, true
+		}
+	}
+	return isChecking
+}
+
+// handleHook runs when t enters the function hook.
+func (f *Follower) handleHook(t *thread, hook string, registers *unix.PtraceRegs) {
+	switch request := int32(registers.Rdi); {
+	case hook == hookLoader:
+		t.process.isOutdated = true
+	case hook == hookExit:
+		t.mayCheckLeaks = true
+	case hook == hookLeakCheck, hook == hookRecoverableLeakCheck:
+		t.mayCheckLeaks = true
+		f.getVersion().reportProblem("a process passes all breakpoints after its call of " + hook)
+	// The children of a process that is not dumpable would inherit traps which only root can remove.
+	case hook == hookPtrace && request == unix.PTRACE_TRACEME, hook == hookPrctl && request == unix.PR_SET_DUMPABLE && registers.Rsi == 0:
+		f.releaseProcess(t.process)
+		f.getVersion().reportProblem(tracedProcessProblem)
+	case hook == hookPtrace && (request == unix.PTRACE_ATTACH || request == unix.PTRACE_SEIZE):
+		threads, _ := kernel.ListDescendantThreads(f.config.Tracer.SupervisorPID) // The call fails if its target stays traced.
+		for _, target := range threads {
+			if kernel.ParseInnermostID(kernel.ReadThreadStatus(target.TID)) == int(int32(registers.Rsi)) && unix.PtraceInterrupt(target.TID) == nil {
+				t.awaitedPID = target.PID
+				f.releaseProcess(f.getThread(target.TID).process)
+				f.getVersion().reportProblem(tracedProcessProblem)
+			}
+		}
+	}
+}
+
+// handleSystemCall releases the process of t if LeakSanitizer is about to create its tracer.
+func (f *Follower) handleSystemCall(t *thread) {
+	var registers unix.PtraceRegs
+	if unix.PtraceGetRegs(t.tid, &registers) == nil && registers.Orig_rax == unix.SYS_CLONE && registers.Rdi&unix.CLONE_UNTRACED != 0 {
+		t.awaitedPID = t.process.pid
+		f.releaseProcess(t.process)
+	}
+}
+
+// releaseProcess makes each thread of p, which may be nil, stop. The first one removes the traps, and then they are no longer followed.
+func (f *Follower) releaseProcess(p *process) {
+	if p != nil && !p.isReleased {
+		p.isReleased, p.isOutdated, f.hasReleasedProcess = true, true, true
+		interruptThreads(p.pid, 0)
+	}
+}
+
+// awaitsRelease reports whether t must wait until other threads have been detached. A watch detaches them itself, at the call of ptrace.
+func (f *Follower) awaitsRelease(t *thread) bool {
+	if t.awaitedPID != 0 && (f.config.WatchOptions != 0 || !interruptThreads(t.awaitedPID, t.tid)) {
+		t.awaitedPID = 0
+	}
+	return t.awaitedPID != 0
+}
+
+// interruptThreads requests a stop of the traced threads of process pid other than skippedTID, and reports whether there are any.
+func interruptThreads(pid, skippedTID int) (isAnyTraced bool) {
+	tids, _ := kernel.ListThreadIDs(pid) // The process may have been killed.
+	for _, tid := range tids {
+		isAnyTraced = tid != skippedTID && unix.PtraceInterrupt(tid) == nil || isAnyTraced
+	}
+	return isAnyTraced
+}
+
+// hasPendingTrap reports whether the stopped thread tid will receive SIGTRAP next. It may have executed a trap just before that was removed.
+func hasPendingTrap(tid int) bool {
+	status := kernel.ReadThreadStatus(tid)
+	return kernel.HasSignal(status, "SigPnd:", unix.SIGTRAP) && !kernel.HasSignal(status, "SigBlk:", unix.SIGTRAP)
+}

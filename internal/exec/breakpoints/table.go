@@ -1,0 +1,130 @@
+// Package breakpoints stops the processes of commands at breakpoints in native code.
+//
+// A Table has the breakpoints of one build on one machine. While it has any, each command has a Follower, which traces all of
+// the command's threads and keeps a trap instruction at every site in their memory. journal/native-breakpoints.md has the design.
+package breakpoints
+
+import (
+	"context"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/backtrace"
+)
+
+// maxProblemCount bounds the problems that one machine reports for a breakpoint, since each program can have its own.
+const maxProblemCount = 3
+
+// HitHandler is called for a thread that has reached breakpoints whose conditions hold. The thread stays there until it
+// returns. ctx ends with the command. hit has neither an id nor a thread.
+type HitHandler func(ctx context.Context, hit *pb.Hit)
+
+// Locator runs backtrace.Locator in another process. It is safe for concurrent use.
+type Locator interface {
+	LocateSites(file *os.File, filePath string, root *os.File, queries []backtrace.SiteQuery, openMissingFile func(path string) *os.File) ([]backtrace.SiteList, error)
+	Close()
+}
+
+// Table is safe for concurrent use. Its zero value has no breakpoints.
+type Table struct {
+	// current is nil while there are no breakpoints.
+	current atomic.Pointer[version]
+	// mutex serializes ReplaceBreakpoints.
+	mutex sync.Mutex
+}
+
+// version is the content of a Table between two changes.
+type version struct {
+	breakpoints []*pb.Breakpoint
+	// locator passes from one version to the next, with its results.
+	locator      Locator
+	closeLocator context.CancelFunc
+	handleStatus func(*pb.BreakpointStatus)
+
+	mutex sync.Mutex
+	// reportedProblems is indexed by the id of a breakpoint. The problem "" stands for a site.
+	reportedProblems map[uint32][]string
+	// siteLists has the last answers of the locator, by the identity of their files. It saves each command a request for each system library.
+	siteLists map[any][]backtrace.SiteList
+}
+
+// ReplaceBreakpoints adopts the native breakpoints of set, which may be nil, and reports whether they have changed.
+// handleStatus runs in its own goroutine. ReplaceBreakpoints never blocks.
+func (t *Table) ReplaceBreakpoints(set *pb.BreakpointSet, newLocator func(context.Context) Locator, handleStatus func(*pb.BreakpointStatus)) (hasChanged bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	previous, next := t.current.Load(), &version{handleStatus: handleStatus, reportedProblems: map[uint32][]string{}}
+	next.breakpoints = slices.DeleteFunc(slices.Clone(set.GetBreakpoints()), func(breakpoint *pb.Breakpoint) bool { return !breakpoint.IsNative })
+	switch {
+	case slices.EqualFunc(previous.listBreakpoints(), next.breakpoints, (*pb.Breakpoint).EqualVT):
+		return false
+	case len(next.breakpoints) == 0:
+		defer previous.closeLocator()
+		next = nil
+	case previous != nil:
+		next.locator, next.closeLocator = previous.locator, previous.closeLocator
+	default:
+		ctx, cancel := context.WithCancel(context.Background())
+		next.locator, next.closeLocator = newLocator(ctx), cancel
+		context.AfterFunc(ctx, next.locator.Close)
+	}
+	t.current.Store(next)
+	return true
+}
+
+// IsEmpty reports whether there is no native breakpoint.
+func (t *Table) IsEmpty() bool { return t.current.Load() == nil }
+
+// The methods of a version accept nil as their receiver.
+
+func (v *version) listBreakpoints() []*pb.Breakpoint {
+	if v == nil {
+		return nil
+	}
+	return v.breakpoints
+}
+
+func (v *version) findBreakpoint(id uint32) *pb.Breakpoint {
+	for _, breakpoint := range v.listBreakpoints() {
+		if breakpoint.Id == id {
+			return breakpoint
+		}
+	}
+	return nil
+}
+
+// reportProblem tells the debuggers why a process can pass all breakpoints.
+func (v *version) reportProblem(problem string) {
+	for _, breakpoint := range v.listBreakpoints() {
+		v.reportStatus(breakpoint.Id, 0, problem)
+	}
+}
+
+func (v *version) reportStatus(id, line uint32, problem string) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if reported := v.reportedProblems[id]; !slices.Contains(reported, problem) && (problem == "" || len(reported) < maxProblemCount) {
+		v.reportedProblems[id] = append(reported, problem)
+		go v.handleStatus(&pb.BreakpointStatus{BreakpointId: id, Line: line, Problem: strings.ToValidUTF8(problem, "\uFFFD")})
+	}
+}
+
+func (v *version) findSiteLists(fileKey any) []backtrace.SiteList {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.siteLists[fileKey]
+}
+
+func (v *version) addSiteLists(fileKey any, lists []backtrace.SiteList) {
+	const maxFileCount = 1024
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if len(v.siteLists)%maxFileCount == 0 {
+		v.siteLists = map[any][]backtrace.SiteList{}
+	}
+	v.siteLists[fileKey] = lists
+}

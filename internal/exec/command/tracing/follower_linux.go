@@ -1,0 +1,91 @@
+package tracing
+
+import "golang.org/x/sys/unix"
+
+// interruptionStatus is the status of a stop after which the thread receives no signal.
+const interruptionStatus = unix.WaitStatus(unix.PTRACE_EVENT_STOP<<16 | unix.SIGTRAP<<8 | 0x7f)
+
+// Resumption says how a thread leaves its stop.
+type Resumption int
+
+// These are the values of Resumption.
+const (
+	// ResumeLater keeps the thread stopped. The tracer asks again after each event and each operation.
+	ResumeLater Resumption = iota
+	// ResumeUnfollowed treats the thread as if the tracer had no follower.
+	ResumeUnfollowed
+	ResumeTraced
+	ResumeOneInstruction
+	ResumeUntilSystemCall
+)
+
+// Follower changes how the threads of a command run, which a Watch only observes. Its methods are called on the tracer's
+// thread, and must neither block nor call the Tracer.
+type Follower interface {
+	// HandleStop precedes Watch.HandleStop. If it returns true, neither the watch nor the thread gets the signal of stop.
+	HandleStop(stop Stop) (isConsumed bool)
+	// PrepareResume is called while no stops are held. isDetaching is set if DetachThreads has selected the thread.
+	PrepareResume(stop Stop, isDetaching bool) Resumption
+	// RestoreRegisters precedes a read of the registers of tid, whose stop HandleStop may not have seen yet.
+	RestoreRegisters(tid int)
+	// ExcludeThread reports a thread that has been seized only in order to stop it.
+	ExcludeThread(tid int)
+	// ForgetThread reports a thread that has exited or been detached.
+	ForgetThread(tid int)
+	// IsFollowing reports whether tid must stay traced.
+	IsFollowing(tid int) bool
+	Close()
+}
+
+// absentFollower is the Follower of a tracer before SetFollower.
+type absentFollower struct{}
+
+func (absentFollower) HandleStop(Stop) bool                { return false }
+func (absentFollower) PrepareResume(Stop, bool) Resumption { return ResumeUnfollowed }
+func (absentFollower) RestoreRegisters(int)                {}
+func (absentFollower) ExcludeThread(int)                   {}
+func (absentFollower) ForgetThread(int)                    {}
+func (absentFollower) IsFollowing(int) bool                { return false }
+func (absentFollower) Close()                              {}
+
+// IsGroupStop reports whether a signal such as SIGSTOP has stopped the whole process.
+func (s Stop) IsGroupStop() bool {
+	return s.GetEvent() == unix.PTRACE_EVENT_STOP && s.Status.StopSignal() != unix.SIGTRAP
+}
+
+// SetFollower must run in an operation of t.
+func (t *Tracer) SetFollower(follower Follower) { t.follower = follower }
+
+// SeizeThread traces tid unless t does already, and reports whether it will stop before it runs user code. It must run in an operation of t.
+func (t *Tracer) SeizeThread(tid int) bool {
+	isInterrupted, _ := t.interruptThread(tid)
+	return isInterrupted
+}
+
+// resumeThreadLocked ends stop as the follower decides, and returns false if that keeps the thread stopped.
+func (t *Tracer) resumeThreadLocked(stop Stop) bool {
+	request := unix.PTRACE_CONT
+	switch resumption := t.follower.PrepareResume(stop, t.detachingTIDs[stop.TID]); {
+	case resumption == ResumeLater:
+		return false
+	case resumption == ResumeUnfollowed:
+		t.endStopLocked(stop)
+		return true
+	case stop.IsGroupStop():
+		request = unix.PTRACE_LISTEN
+	case resumption == ResumeOneInstruction:
+		request = unix.PTRACE_SINGLESTEP
+	case resumption == ResumeUntilSystemCall, t.watch != nil && t.watch.StopsAtSystemCalls:
+		request = unix.PTRACE_SYSCALL
+	}
+	_ = CallPtrace(request, stop.TID, stop.getPendingSignal()) // This fails if the thread has been killed.
+	return true
+}
+
+// getPendingSignal returns the signal that the thread is about to receive, or 0.
+func (s Stop) getPendingSignal() int {
+	if s.GetEvent() != 0 || s.IsSystemCall() {
+		return 0
+	}
+	return int(s.Status.StopSignal())
+}
