@@ -119,3 +119,29 @@ def work():
 		t.Run(name, func(t *testing.T) { e2e.RequireResult(t, `true`, cluster.WithTest(t).WaitForBuild(builds[name])) })
 	}
 }
+
+func TestOutputOfACacheHitSurvivesTheLossOfItsHolder(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	t.Parallel()
+	const source = artifactLossPrelude + `
+def consume():
+    return run_producer(work)
+def work():
+    result = run_command(["sh", "-c", "date +stamp%s%N | tee out"], outputs = ["out"], cache = True)
+    if result.cached:
+        wait_for_loss()
+    return [result.cached, read_artifact(result.outputs["out"]) == result.stdout]
+`
+	cluster, directory := harness.StartCluster(t, 4), t.TempDir()
+	e2e.RequireResult(t, `[false, true]`, cluster.RunProgram(source, "directory="+directory))
+	// The backup of an ended build may be evicted.
+	for _, member := range cluster.ListMembers() {
+		if member.Name != "node-3" {
+			harness.RemoveArtifacts(t, member.DataDirectory, "stamp")
+		}
+	}
+	build := cluster.SubmitProgram(source, "directory="+directory)
+	cluster.WaitForLog(build, "ready")
+	wipeProducer(t, cluster, directory)
+	e2e.RequireResult(t, `[true, true]`, cluster.WaitForBuild(build))
+}

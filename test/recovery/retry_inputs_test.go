@@ -59,3 +59,21 @@ def main():
 		})
 	}
 }
+
+func TestRetryMayAddPollsAndTimeReadings(t *testing.T) {
+	t.Parallel()
+	const source = attemptCountFunction + `
+def work(parent):
+    attempt = count_attempts()
+    polls = [(get_time_ms(), receive_message(timeout_ms = 2))[1] for _ in range(2 * attempt)]
+    send_message(parent, get_time_ms())
+    answer = receive_message()
+    return [polls, answer] if attempt == 2 else fail("transient failure")
+def main():
+    worker = spawn_thread(work, get_current_thread(), retries = 1)
+    receive_message()
+    send_message(worker, "answer")
+    return join_thread(worker)
+`
+	e2e.RequireResult(t, `[[null, null, null, null], "answer"]`, harness.BorrowCluster(t).RunProgram(source, "directory="+t.TempDir()))
+}

@@ -37,6 +37,9 @@ func listMutants() map[string][]patch {
 		"stop-ignores-client":      {replaceText(epoch, "r.SetClient(uint32(index), r.nodes[index].state,", "r.SetClient(uint32(index), stateStopped,")},
 		"recovery-begins-new-call": {replaceText("allstop/internal/node", "; !isRepeated {", "; !isRepeated || true {")},
 		"client-stays-unreachable": {replaceText("allstop/internal/control/coordinator", "Swap(0) >= unreachableTickCount", "Swap(0) < 0")},
+		"output-without-backup":    {replaceText("allstop/internal/node", "err = b.backUpOutputs(ctx, result)", "_ = b.backUpOutputs")},
+		"call-ignores-site":        {replaceText("allstop/internal/threads/shard", "return site + uint64(operation)", "return uint64(operation)")},
+		"call-ignores-occurrence":  {replaceText("allstop/internal/threads/shard", "entries[0].usedCount++", "")},
 		"main-listed-in-first-term": {
 			replaceMatches("allstop/internal/control/coordinator", `c.threads.PlaceThread\(shard.NewMainInfo.*`, "if c.record.Term == 1 { ${0} }"),
 		},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -41,7 +42,13 @@ func (s *Service) BackUpArtifact(ctx context.Context, build ids.Build, ref *pb.A
 // acceptBackup makes this node a holder of replica, which names one build. The pin is that of a producer, so the copy is not evicted.
 func (s *Service) acceptBackup(ctx context.Context, pins replicaPins, replica *pb.ArtifactReplica) error {
 	pin, fingerprint := pinKey{pins.builds.getNewestBuild(), pins.group}, s.remote.getView().fingerprint
-	if s.store.findCopy(pins.id) == nil {
+	var modifiedTime time.Time
+	s.store.visitObject(pins.id.digest, func(o *object) {
+		if o.copy != nil {
+			modifiedTime = o.copy.modifiedTime
+		}
+	})
+	if !s.store.isUnchanged(pins.id, modifiedTime) {
 		err := s.admitCopy(pins.id, pb.PersistPurpose_PERSIST_PURPOSE_OPTIONAL_REPAIR, func() error {
 			return s.ensureCopy(ctx, pins.id, pin.build, replica, pb.PersistPurpose_PERSIST_PURPOSE_UNSPECIFIED)
 		})
