@@ -65,7 +65,7 @@ func (t *thread) recordWarning(request *pb.CommandRequest, result *pb.CommandRes
 		return 0
 	}
 	hash := shard.HashLine(site, result.Stderr)
-	if !shard.IsLineRepeated(t.image, hash) {
+	if !shard.IsLineRepeated(t.image, site, hash) {
 		t.recordDiagnostic(pb.SpanKind_SPAN_KIND_WARNING, string(result.Stderr))
 	}
 	return hash

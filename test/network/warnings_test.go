@@ -90,7 +90,7 @@ func TestSummaryReportsSpansThatAKilledBuildCouldNotCollect(t *testing.T) {
 	require.Contains(t, pool.Client.RunAllstop("wait", build).Stderr, "the trace is incomplete")
 }
 
-func TestCommandThatRunsAgainForALostOutputWarnsOnce(t *testing.T) {
+func TestCommandsOfARecoveredThreadWarnOnce(t *testing.T) {
 	t.Parallel()
 	pool, directory := harness.StartPool(t, nil, make([][]string, 4)), t.TempDir()
 	build := pool.Client.SubmitProgram(`
@@ -105,6 +105,6 @@ def main():
 	output := pool.Client.RunAllstop("wait", build).Stderr
 	runs, err := os.ReadFile(filepath.Join(directory, "runs"))
 	require.NoError(t, err)
-	require.Equal(t, "run\nrun\n", string(runs))
+	require.Equal(t, "run\n", string(runs))
 	require.Equal(t, 2, strings.Count(output, "\nWARNING\n"), "expected one warning of each command in:\n%s", output)
 }

@@ -76,3 +76,26 @@ def compile():
     report_end()
 `))
 }
+
+func TestRetryWithEarlierCheckpointsPrintsEachLineOnce(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	t.Parallel()
+	const source = attemptCountFunction + `
+def compile():
+    attempt = count_attempts()
+    for index in range(4):
+        print("compiled_%d" % index)
+        if attempt == 2:
+            save_checkpoint()
+    if attempt == 1:
+        fail("transient failure")
+    print("compiled_0")
+def main():
+    join_thread(spawn_thread(compile, retries = 1))
+`
+	cluster := harness.BorrowCluster(t)
+	build := cluster.SubmitProgram(source, "directory="+t.TempDir())
+	e2e.RequireResult(t, `null`, cluster.WaitForBuild(build))
+	require.Equal(t, []string{"compiled_0", "compiled_1", "compiled_2", "compiled_3", "compiled_0"},
+		regexp.MustCompile(`compiled_\d`).FindAllString(cluster.RunAllstop("logs", build).RequireSuccess(t), -1))
+}

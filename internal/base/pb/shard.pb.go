@@ -185,7 +185,7 @@ func (x SpillRecord_Log) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SpillRecord_Log.Descriptor instead.
 func (SpillRecord_Log) EnumDescriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{15, 0}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type RegenerateRequest struct {
@@ -755,9 +755,9 @@ type ThreadImage struct {
 	History *TieredLog `protobuf:"bytes,8,opt,name=history" json:"history,omitempty"`
 	// The offset in history of the restart point.
 	CheckpointOffset uint64 `protobuf:"varint,9,opt,name=checkpoint_offset,json=checkpointOffset" json:"checkpoint_offset,omitempty"`
-	// After a restart: what remains of earlier attempts, if anything, and the hashes of the lines and warnings that they have printed since the checkpoint.
-	Redo    *Redo    `protobuf:"bytes,11,opt,name=redo" json:"redo,omitempty"`
-	Printed []uint64 `protobuf:"fixed64,12,rep,packed,name=printed" json:"printed,omitempty"`
+	// After a restart: what remains of earlier attempts, if anything, and by site the lines and warnings that the thread has not repeated.
+	Redo    *Redo                    `protobuf:"bytes,11,opt,name=redo" json:"redo,omitempty"`
+	Printed map[uint64]*PrintedLines `protobuf:"bytes,111,rep,name=printed" json:"printed,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// ExecutionPoint.site_count of the last hit that the node has reported since the thread's last step, or 0.
 	TrapSiteCount uint64 `protobuf:"varint,13,opt,name=trap_site_count,json=trapSiteCount" json:"trap_site_count,omitempty"`
 	// Set if the thread has moved since its last step, and so has passed the breakpoints before its command once already.
@@ -903,7 +903,7 @@ func (x *ThreadImage) GetRedo() *Redo {
 	return nil
 }
 
-func (x *ThreadImage) GetPrinted() []uint64 {
+func (x *ThreadImage) GetPrinted() map[uint64]*PrintedLines {
 	if x != nil {
 		return x.Printed
 	}
@@ -1246,6 +1246,60 @@ func (x *Redo) GetMessageCount() uint64 {
 	return 0
 }
 
+// PrintedLines has the HistoryStep.text_hash values of one site.
+type PrintedLines struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Hashes []uint64               `protobuf:"fixed64,1,rep,packed,name=hashes" json:"hashes,omitempty"`
+	// Set if the thread has repeated a line of that site since its checkpoint.
+	IsRepeating   bool `protobuf:"varint,2,opt,name=is_repeating,json=isRepeating" json:"is_repeating,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrintedLines) Reset() {
+	*x = PrintedLines{}
+	mi := &file_allstop_v1_shard_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrintedLines) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrintedLines) ProtoMessage() {}
+
+func (x *PrintedLines) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_shard_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrintedLines.ProtoReflect.Descriptor instead.
+func (*PrintedLines) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PrintedLines) GetHashes() []uint64 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *PrintedLines) GetIsRepeating() bool {
+	if x != nil {
+		return x.IsRepeating
+	}
+	return false
+}
+
 // Channel is a sender's state for one receiver.
 type Channel struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1257,7 +1311,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[10]
+	mi := &file_allstop_v1_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1323,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[10]
+	mi := &file_allstop_v1_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1336,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Channel) GetSequence() uint64 {
@@ -1318,7 +1372,7 @@ type HistoryStep struct {
 
 func (x *HistoryStep) Reset() {
 	*x = HistoryStep{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[11]
+	mi := &file_allstop_v1_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1384,7 @@ func (x *HistoryStep) String() string {
 func (*HistoryStep) ProtoMessage() {}
 
 func (x *HistoryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[11]
+	mi := &file_allstop_v1_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1397,7 @@ func (x *HistoryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryStep.ProtoReflect.Descriptor instead.
 func (*HistoryStep) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HistoryStep) GetOperation() Operation {
@@ -1430,7 +1484,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[12]
+	mi := &file_allstop_v1_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1496,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[12]
+	mi := &file_allstop_v1_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1509,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Record) GetThread() uint32 {
@@ -1834,7 +1888,7 @@ type CallRecord struct {
 
 func (x *CallRecord) Reset() {
 	*x = CallRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[13]
+	mi := &file_allstop_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1900,7 @@ func (x *CallRecord) String() string {
 func (*CallRecord) ProtoMessage() {}
 
 func (x *CallRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[13]
+	mi := &file_allstop_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1913,7 @@ func (x *CallRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallRecord.ProtoReflect.Descriptor instead.
 func (*CallRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CallRecord) GetOperation() Operation {
@@ -1944,7 +1998,7 @@ type RedoRecord struct {
 
 func (x *RedoRecord) Reset() {
 	*x = RedoRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[14]
+	mi := &file_allstop_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2010,7 @@ func (x *RedoRecord) String() string {
 func (*RedoRecord) ProtoMessage() {}
 
 func (x *RedoRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[14]
+	mi := &file_allstop_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2023,7 @@ func (x *RedoRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoRecord.ProtoReflect.Descriptor instead.
 func (*RedoRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RedoRecord) GetStep() *HistoryStep {
@@ -1998,7 +2052,7 @@ type SpillRecord struct {
 
 func (x *SpillRecord) Reset() {
 	*x = SpillRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[15]
+	mi := &file_allstop_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2064,7 @@ func (x *SpillRecord) String() string {
 func (*SpillRecord) ProtoMessage() {}
 
 func (x *SpillRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[15]
+	mi := &file_allstop_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2077,7 @@ func (x *SpillRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpillRecord.ProtoReflect.Descriptor instead.
 func (*SpillRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SpillRecord) GetLog() SpillRecord_Log {
@@ -2051,7 +2105,7 @@ type AcceptRecord struct {
 
 func (x *AcceptRecord) Reset() {
 	*x = AcceptRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[16]
+	mi := &file_allstop_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2117,7 @@ func (x *AcceptRecord) String() string {
 func (*AcceptRecord) ProtoMessage() {}
 
 func (x *AcceptRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[16]
+	mi := &file_allstop_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2130,7 @@ func (x *AcceptRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRecord.ProtoReflect.Descriptor instead.
 func (*AcceptRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AcceptRecord) GetFromShard() uint32 {
@@ -2103,7 +2157,7 @@ type AcknowledgeRecord struct {
 
 func (x *AcknowledgeRecord) Reset() {
 	*x = AcknowledgeRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[17]
+	mi := &file_allstop_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2169,7 @@ func (x *AcknowledgeRecord) String() string {
 func (*AcknowledgeRecord) ProtoMessage() {}
 
 func (x *AcknowledgeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[17]
+	mi := &file_allstop_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2182,7 @@ func (x *AcknowledgeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRecord.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AcknowledgeRecord) GetToShard() uint32 {
@@ -2153,15 +2207,15 @@ type AttemptRecord struct {
 	Redo *Redo `protobuf:"bytes,4,opt,name=redo" json:"redo,omitempty"`
 	// The messages that return to the front of the mailbox.
 	Returned []*ThreadMessage `protobuf:"bytes,5,rep,name=returned" json:"returned,omitempty"`
-	// The hashes of the lines and warnings that the truncated steps have printed.
-	Printed       []uint64 `protobuf:"fixed64,6,rep,packed,name=printed" json:"printed,omitempty"`
+	// By site: the lines and warnings that the truncated steps have printed.
+	Printed       map[uint64]*PrintedLines `protobuf:"bytes,10,rep,name=printed" json:"printed,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AttemptRecord) Reset() {
 	*x = AttemptRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[18]
+	mi := &file_allstop_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2227,7 @@ func (x *AttemptRecord) String() string {
 func (*AttemptRecord) ProtoMessage() {}
 
 func (x *AttemptRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[18]
+	mi := &file_allstop_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2240,7 @@ func (x *AttemptRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptRecord.ProtoReflect.Descriptor instead.
 func (*AttemptRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AttemptRecord) GetUsesRetry() bool {
@@ -2210,7 +2264,7 @@ func (x *AttemptRecord) GetReturned() []*ThreadMessage {
 	return nil
 }
 
-func (x *AttemptRecord) GetPrinted() []uint64 {
+func (x *AttemptRecord) GetPrinted() map[uint64]*PrintedLines {
 	if x != nil {
 		return x.Printed
 	}
@@ -2262,7 +2316,7 @@ type ShardImage struct {
 
 func (x *ShardImage) Reset() {
 	*x = ShardImage{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[19]
+	mi := &file_allstop_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2328,7 @@ func (x *ShardImage) String() string {
 func (*ShardImage) ProtoMessage() {}
 
 func (x *ShardImage) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[19]
+	mi := &file_allstop_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2341,7 @@ func (x *ShardImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardImage.ProtoReflect.Descriptor instead.
 func (*ShardImage) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardImage) GetFormatVersion() uint32 {
@@ -2470,7 +2524,7 @@ type LinkImage struct {
 
 func (x *LinkImage) Reset() {
 	*x = LinkImage{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[20]
+	mi := &file_allstop_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2536,7 @@ func (x *LinkImage) String() string {
 func (*LinkImage) ProtoMessage() {}
 
 func (x *LinkImage) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[20]
+	mi := &file_allstop_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2549,7 @@ func (x *LinkImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkImage.ProtoReflect.Descriptor instead.
 func (*LinkImage) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LinkImage) GetAcknowledged() uint64 {
@@ -2531,7 +2585,7 @@ type LineageOffset struct {
 
 func (x *LineageOffset) Reset() {
 	*x = LineageOffset{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[21]
+	mi := &file_allstop_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2597,7 @@ func (x *LineageOffset) String() string {
 func (*LineageOffset) ProtoMessage() {}
 
 func (x *LineageOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[21]
+	mi := &file_allstop_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2610,7 @@ func (x *LineageOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageOffset.ProtoReflect.Descriptor instead.
 func (*LineageOffset) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LineageOffset) GetDigest() []byte {
@@ -2619,7 +2673,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"endClockNs\"8\n" +
 	"\x06Credit\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\rR\breceiver\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xb7\r\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xb9\x0e\n" +
 	"\vThreadImage\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12'\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.allstop.v1.EntryR\x05entry\x12#\n" +
@@ -2632,8 +2686,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\tcancelled\x18\a \x01(\bR\tcancelled\x12/\n" +
 	"\ahistory\x18\b \x01(\v2\x15.allstop.v1.TieredLogR\ahistory\x12+\n" +
 	"\x11checkpoint_offset\x18\t \x01(\x04R\x10checkpointOffset\x12$\n" +
-	"\x04redo\x18\v \x01(\v2\x10.allstop.v1.RedoR\x04redo\x12\x18\n" +
-	"\aprinted\x18\f \x03(\x06R\aprinted\x12&\n" +
+	"\x04redo\x18\v \x01(\v2\x10.allstop.v1.RedoR\x04redo\x12>\n" +
+	"\aprinted\x18o \x03(\v2$.allstop.v1.ThreadImage.PrintedEntryR\aprinted\x12&\n" +
 	"\x0ftrap_site_count\x18\r \x01(\x04R\rtrapSiteCount\x12-\n" +
 	"\x12passed_breakpoints\x18( \x01(\bR\x11passedBreakpoints\x12\x1f\n" +
 	"\vcrash_count\x18\x0e \x01(\rR\n" +
@@ -2654,7 +2708,10 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x15has_hit_since_command\x18F \x01(\bR\x12hasHitSinceCommand\x12]\n" +
 	"\x12accepted_sequences\x18P \x03(\v2..allstop.v1.ThreadImage.AcceptedSequencesEntryR\x11acceptedSequences\x12W\n" +
 	"\x10required_credits\x18Q \x03(\v2,.allstop.v1.ThreadImage.RequiredCreditsEntryR\x0frequiredCredits\x12)\n" +
-	"\rwait_start_ns\x18d \x01(\x03B\x05\xaa\x01\x02\b\x01R\vwaitStartNs\x1aP\n" +
+	"\rwait_start_ns\x18d \x01(\x03B\x05\xaa\x01\x02\b\x01R\vwaitStartNs\x1aT\n" +
+	"\fPrintedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12.\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.allstop.v1.PrintedLinesR\x05value:\x028\x01\x1aP\n" +
 	"\rChannelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.allstop.v1.ChannelR\x05value:\x028\x01\x1a=\n" +
@@ -2667,7 +2724,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x14RequiredCreditsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\n" +
-	"\x10\vJ\x04\b+\x10,J\x04\bZ\x10[J\x04\bn\x10o\"\xd1\x01\n" +
+	"\x10\vJ\x04\b\f\x10\rJ\x04\b+\x10,J\x04\bZ\x10[J\x04\bn\x10o\"\xd1\x01\n" +
 	"\x0eBreakpointPass\x12#\n" +
 	"\rbreakpoint_id\x18\x01 \x01(\rR\fbreakpointId\x12\x1d\n" +
 	"\n" +
@@ -2686,7 +2743,10 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x05steps\x18\x01 \x01(\v2\x15.allstop.v1.TieredLogR\x05steps\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12#\n" +
 	"\reffect_offset\x18\x03 \x01(\x04R\feffectOffset\x12#\n" +
-	"\rmessage_count\x18\x04 \x01(\x04R\fmessageCountJ\x04\b\x14\x10\x17\"P\n" +
+	"\rmessage_count\x18\x04 \x01(\x04R\fmessageCountJ\x04\b\x14\x10\x17\"I\n" +
+	"\fPrintedLines\x12\x16\n" +
+	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12!\n" +
+	"\fis_repeating\x18\x02 \x01(\bR\visRepeating\"P\n" +
 	"\aChannel\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12)\n" +
 	"\x10outstanding_size\x18\x02 \x01(\x04R\x0foutstandingSize\"\x86\x02\n" +
@@ -2760,13 +2820,17 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\benvelope\x18\x02 \x01(\v2\x14.allstop.v1.EnvelopeR\benvelope\"J\n" +
 	"\x11AcknowledgeRecord\x12\x19\n" +
 	"\bto_shard\x18\x01 \x01(\rR\atoShard\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xb7\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xb5\x02\n" +
 	"\rAttemptRecord\x12\x1d\n" +
 	"\n" +
 	"uses_retry\x18\x03 \x01(\bR\tusesRetry\x12$\n" +
 	"\x04redo\x18\x04 \x01(\v2\x10.allstop.v1.RedoR\x04redo\x125\n" +
-	"\breturned\x18\x05 \x03(\v2\x19.allstop.v1.ThreadMessageR\breturned\x12\x18\n" +
-	"\aprinted\x18\x06 \x03(\x06R\aprintedJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\a\x10\n" +
+	"\breturned\x18\x05 \x03(\v2\x19.allstop.v1.ThreadMessageR\breturned\x12@\n" +
+	"\aprinted\x18\n" +
+	" \x03(\v2&.allstop.v1.AttemptRecord.PrintedEntryR\aprinted\x1aT\n" +
+	"\fPrintedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12.\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.allstop.v1.PrintedLinesR\x05value:\x028\x01J\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x06\x10\n" +
 	"\"\xd9\v\n" +
 	"\n" +
 	"ShardImage\x12%\n" +
@@ -2857,7 +2921,7 @@ func file_allstop_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_allstop_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_allstop_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_allstop_v1_shard_proto_goTypes = []any{
 	(Operation)(0),            // 0: allstop.v1.Operation
 	(SpillRecord_Log)(0),      // 1: allstop.v1.SpillRecord.Log
@@ -2871,119 +2935,126 @@ var file_allstop_v1_shard_proto_goTypes = []any{
 	(*BreakpointPass)(nil),    // 9: allstop.v1.BreakpointPass
 	(*PassRecord)(nil),        // 10: allstop.v1.PassRecord
 	(*Redo)(nil),              // 11: allstop.v1.Redo
-	(*Channel)(nil),           // 12: allstop.v1.Channel
-	(*HistoryStep)(nil),       // 13: allstop.v1.HistoryStep
-	(*Record)(nil),            // 14: allstop.v1.Record
-	(*CallRecord)(nil),        // 15: allstop.v1.CallRecord
-	(*RedoRecord)(nil),        // 16: allstop.v1.RedoRecord
-	(*SpillRecord)(nil),       // 17: allstop.v1.SpillRecord
-	(*AcceptRecord)(nil),      // 18: allstop.v1.AcceptRecord
-	(*AcknowledgeRecord)(nil), // 19: allstop.v1.AcknowledgeRecord
-	(*AttemptRecord)(nil),     // 20: allstop.v1.AttemptRecord
-	(*ShardImage)(nil),        // 21: allstop.v1.ShardImage
-	(*LinkImage)(nil),         // 22: allstop.v1.LinkImage
-	(*LineageOffset)(nil),     // 23: allstop.v1.LineageOffset
-	nil,                       // 24: allstop.v1.ThreadImage.ChannelsEntry
-	nil,                       // 25: allstop.v1.ThreadImage.UncreditedEntry
-	nil,                       // 26: allstop.v1.ThreadImage.AcceptedSequencesEntry
-	nil,                       // 27: allstop.v1.ThreadImage.RequiredCreditsEntry
-	nil,                       // 28: allstop.v1.ShardImage.ForwardsEntry
-	nil,                       // 29: allstop.v1.ShardImage.PassCountsEntry
-	nil,                       // 30: allstop.v1.ShardImage.AnsweredPassCountsEntry
-	nil,                       // 31: allstop.v1.ShardImage.SatisfiedPassCountsEntry
-	(*ArtifactRef)(nil),       // 32: allstop.v1.ArtifactRef
-	(*ThreadRef)(nil),         // 33: allstop.v1.ThreadRef
-	(*Value)(nil),             // 34: allstop.v1.Value
-	(*ThreadResult)(nil),      // 35: allstop.v1.ThreadResult
-	(*LogEntryRef)(nil),       // 36: allstop.v1.LogEntryRef
-	(*ThreadInfo)(nil),        // 37: allstop.v1.ThreadInfo
-	(*Entry)(nil),             // 38: allstop.v1.Entry
-	(*TieredLog)(nil),         // 39: allstop.v1.TieredLog
-	(*Hit)(nil),               // 40: allstop.v1.Hit
-	(*LogLine)(nil),           // 41: allstop.v1.LogLine
-	(*Request)(nil),           // 42: allstop.v1.Request
-	(*Outcome)(nil),           // 43: allstop.v1.Outcome
-	(*ThreadRecording)(nil),   // 44: allstop.v1.ThreadRecording
-	(*SpanBatch)(nil),         // 45: allstop.v1.SpanBatch
-	(*RecordingArchive)(nil),  // 46: allstop.v1.RecordingArchive
+	(*PrintedLines)(nil),      // 12: allstop.v1.PrintedLines
+	(*Channel)(nil),           // 13: allstop.v1.Channel
+	(*HistoryStep)(nil),       // 14: allstop.v1.HistoryStep
+	(*Record)(nil),            // 15: allstop.v1.Record
+	(*CallRecord)(nil),        // 16: allstop.v1.CallRecord
+	(*RedoRecord)(nil),        // 17: allstop.v1.RedoRecord
+	(*SpillRecord)(nil),       // 18: allstop.v1.SpillRecord
+	(*AcceptRecord)(nil),      // 19: allstop.v1.AcceptRecord
+	(*AcknowledgeRecord)(nil), // 20: allstop.v1.AcknowledgeRecord
+	(*AttemptRecord)(nil),     // 21: allstop.v1.AttemptRecord
+	(*ShardImage)(nil),        // 22: allstop.v1.ShardImage
+	(*LinkImage)(nil),         // 23: allstop.v1.LinkImage
+	(*LineageOffset)(nil),     // 24: allstop.v1.LineageOffset
+	nil,                       // 25: allstop.v1.ThreadImage.PrintedEntry
+	nil,                       // 26: allstop.v1.ThreadImage.ChannelsEntry
+	nil,                       // 27: allstop.v1.ThreadImage.UncreditedEntry
+	nil,                       // 28: allstop.v1.ThreadImage.AcceptedSequencesEntry
+	nil,                       // 29: allstop.v1.ThreadImage.RequiredCreditsEntry
+	nil,                       // 30: allstop.v1.AttemptRecord.PrintedEntry
+	nil,                       // 31: allstop.v1.ShardImage.ForwardsEntry
+	nil,                       // 32: allstop.v1.ShardImage.PassCountsEntry
+	nil,                       // 33: allstop.v1.ShardImage.AnsweredPassCountsEntry
+	nil,                       // 34: allstop.v1.ShardImage.SatisfiedPassCountsEntry
+	(*ArtifactRef)(nil),       // 35: allstop.v1.ArtifactRef
+	(*ThreadRef)(nil),         // 36: allstop.v1.ThreadRef
+	(*Value)(nil),             // 37: allstop.v1.Value
+	(*ThreadResult)(nil),      // 38: allstop.v1.ThreadResult
+	(*LogEntryRef)(nil),       // 39: allstop.v1.LogEntryRef
+	(*ThreadInfo)(nil),        // 40: allstop.v1.ThreadInfo
+	(*Entry)(nil),             // 41: allstop.v1.Entry
+	(*TieredLog)(nil),         // 42: allstop.v1.TieredLog
+	(*Hit)(nil),               // 43: allstop.v1.Hit
+	(*LogLine)(nil),           // 44: allstop.v1.LogLine
+	(*Request)(nil),           // 45: allstop.v1.Request
+	(*Outcome)(nil),           // 46: allstop.v1.Outcome
+	(*ThreadRecording)(nil),   // 47: allstop.v1.ThreadRecording
+	(*SpanBatch)(nil),         // 48: allstop.v1.SpanBatch
+	(*RecordingArchive)(nil),  // 49: allstop.v1.RecordingArchive
 }
 var file_allstop_v1_shard_proto_depIdxs = []int32{
-	32, // 0: allstop.v1.RegenerateRequest.artifact:type_name -> allstop.v1.ArtifactRef
+	35, // 0: allstop.v1.RegenerateRequest.artifact:type_name -> allstop.v1.ArtifactRef
 	4,  // 1: allstop.v1.EnvelopeBatch.envelopes:type_name -> allstop.v1.Envelope
 	5,  // 2: allstop.v1.Envelope.message:type_name -> allstop.v1.ThreadMessage
 	8,  // 3: allstop.v1.Envelope.spawn:type_name -> allstop.v1.ThreadImage
 	6,  // 4: allstop.v1.Envelope.result:type_name -> allstop.v1.ResultEntry
 	7,  // 5: allstop.v1.Envelope.credit:type_name -> allstop.v1.Credit
-	33, // 6: allstop.v1.ThreadMessage.from:type_name -> allstop.v1.ThreadRef
-	34, // 7: allstop.v1.ThreadMessage.value:type_name -> allstop.v1.Value
-	35, // 8: allstop.v1.ResultEntry.result:type_name -> allstop.v1.ThreadResult
-	36, // 9: allstop.v1.ResultEntry.ref:type_name -> allstop.v1.LogEntryRef
-	37, // 10: allstop.v1.ThreadImage.info:type_name -> allstop.v1.ThreadInfo
-	38, // 11: allstop.v1.ThreadImage.entry:type_name -> allstop.v1.Entry
-	39, // 12: allstop.v1.ThreadImage.history:type_name -> allstop.v1.TieredLog
+	36, // 6: allstop.v1.ThreadMessage.from:type_name -> allstop.v1.ThreadRef
+	37, // 7: allstop.v1.ThreadMessage.value:type_name -> allstop.v1.Value
+	38, // 8: allstop.v1.ResultEntry.result:type_name -> allstop.v1.ThreadResult
+	39, // 9: allstop.v1.ResultEntry.ref:type_name -> allstop.v1.LogEntryRef
+	40, // 10: allstop.v1.ThreadImage.info:type_name -> allstop.v1.ThreadInfo
+	41, // 11: allstop.v1.ThreadImage.entry:type_name -> allstop.v1.Entry
+	42, // 12: allstop.v1.ThreadImage.history:type_name -> allstop.v1.TieredLog
 	11, // 13: allstop.v1.ThreadImage.redo:type_name -> allstop.v1.Redo
-	5,  // 14: allstop.v1.ThreadImage.mailbox:type_name -> allstop.v1.ThreadMessage
-	24, // 15: allstop.v1.ThreadImage.channels:type_name -> allstop.v1.ThreadImage.ChannelsEntry
-	25, // 16: allstop.v1.ThreadImage.uncredited:type_name -> allstop.v1.ThreadImage.UncreditedEntry
-	0,  // 17: allstop.v1.ThreadImage.open_client_call:type_name -> allstop.v1.Operation
-	40, // 18: allstop.v1.ThreadImage.unconsumed_hit:type_name -> allstop.v1.Hit
-	9,  // 19: allstop.v1.ThreadImage.passes:type_name -> allstop.v1.BreakpointPass
-	26, // 20: allstop.v1.ThreadImage.accepted_sequences:type_name -> allstop.v1.ThreadImage.AcceptedSequencesEntry
-	27, // 21: allstop.v1.ThreadImage.required_credits:type_name -> allstop.v1.ThreadImage.RequiredCreditsEntry
-	9,  // 22: allstop.v1.PassRecord.pass:type_name -> allstop.v1.BreakpointPass
-	41, // 23: allstop.v1.PassRecord.line:type_name -> allstop.v1.LogLine
-	39, // 24: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
-	0,  // 25: allstop.v1.HistoryStep.operation:type_name -> allstop.v1.Operation
-	42, // 26: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
-	43, // 27: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
-	5,  // 28: allstop.v1.HistoryStep.message:type_name -> allstop.v1.ThreadMessage
-	15, // 29: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
-	16, // 30: allstop.v1.Record.redo:type_name -> allstop.v1.RedoRecord
-	18, // 31: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
-	19, // 32: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
-	35, // 33: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
-	20, // 34: allstop.v1.Record.attempt:type_name -> allstop.v1.AttemptRecord
-	33, // 35: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
-	8,  // 36: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
-	17, // 37: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
-	0,  // 38: allstop.v1.Record.client_call:type_name -> allstop.v1.Operation
-	10, // 39: allstop.v1.Record.pass:type_name -> allstop.v1.PassRecord
-	40, // 40: allstop.v1.Record.hit:type_name -> allstop.v1.Hit
-	44, // 41: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
-	45, // 42: allstop.v1.Record.spans:type_name -> allstop.v1.SpanBatch
-	0,  // 43: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
-	42, // 44: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
-	43, // 45: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
-	8,  // 46: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
-	41, // 47: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
-	13, // 48: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
-	1,  // 49: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
-	39, // 50: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
-	4,  // 51: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
-	11, // 52: allstop.v1.AttemptRecord.redo:type_name -> allstop.v1.Redo
-	5,  // 53: allstop.v1.AttemptRecord.returned:type_name -> allstop.v1.ThreadMessage
-	8,  // 54: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
-	39, // 55: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
-	35, // 56: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
-	22, // 57: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
-	41, // 58: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
-	45, // 59: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
-	39, // 60: allstop.v1.ShardImage.lineage:type_name -> allstop.v1.TieredLog
-	23, // 61: allstop.v1.ShardImage.lineage_offsets:type_name -> allstop.v1.LineageOffset
-	46, // 62: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
-	28, // 63: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
-	29, // 64: allstop.v1.ShardImage.pass_counts:type_name -> allstop.v1.ShardImage.PassCountsEntry
-	30, // 65: allstop.v1.ShardImage.answered_pass_counts:type_name -> allstop.v1.ShardImage.AnsweredPassCountsEntry
-	31, // 66: allstop.v1.ShardImage.satisfied_pass_counts:type_name -> allstop.v1.ShardImage.SatisfiedPassCountsEntry
-	4,  // 67: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
-	12, // 68: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
-	2,  // 69: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
-	32, // 70: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
-	70, // [70:71] is the sub-list for method output_type
-	69, // [69:70] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	25, // 14: allstop.v1.ThreadImage.printed:type_name -> allstop.v1.ThreadImage.PrintedEntry
+	5,  // 15: allstop.v1.ThreadImage.mailbox:type_name -> allstop.v1.ThreadMessage
+	26, // 16: allstop.v1.ThreadImage.channels:type_name -> allstop.v1.ThreadImage.ChannelsEntry
+	27, // 17: allstop.v1.ThreadImage.uncredited:type_name -> allstop.v1.ThreadImage.UncreditedEntry
+	0,  // 18: allstop.v1.ThreadImage.open_client_call:type_name -> allstop.v1.Operation
+	43, // 19: allstop.v1.ThreadImage.unconsumed_hit:type_name -> allstop.v1.Hit
+	9,  // 20: allstop.v1.ThreadImage.passes:type_name -> allstop.v1.BreakpointPass
+	28, // 21: allstop.v1.ThreadImage.accepted_sequences:type_name -> allstop.v1.ThreadImage.AcceptedSequencesEntry
+	29, // 22: allstop.v1.ThreadImage.required_credits:type_name -> allstop.v1.ThreadImage.RequiredCreditsEntry
+	9,  // 23: allstop.v1.PassRecord.pass:type_name -> allstop.v1.BreakpointPass
+	44, // 24: allstop.v1.PassRecord.line:type_name -> allstop.v1.LogLine
+	42, // 25: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
+	0,  // 26: allstop.v1.HistoryStep.operation:type_name -> allstop.v1.Operation
+	45, // 27: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
+	46, // 28: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
+	5,  // 29: allstop.v1.HistoryStep.message:type_name -> allstop.v1.ThreadMessage
+	16, // 30: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
+	17, // 31: allstop.v1.Record.redo:type_name -> allstop.v1.RedoRecord
+	19, // 32: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
+	20, // 33: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
+	38, // 34: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
+	21, // 35: allstop.v1.Record.attempt:type_name -> allstop.v1.AttemptRecord
+	36, // 36: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
+	8,  // 37: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
+	18, // 38: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
+	0,  // 39: allstop.v1.Record.client_call:type_name -> allstop.v1.Operation
+	10, // 40: allstop.v1.Record.pass:type_name -> allstop.v1.PassRecord
+	43, // 41: allstop.v1.Record.hit:type_name -> allstop.v1.Hit
+	47, // 42: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
+	48, // 43: allstop.v1.Record.spans:type_name -> allstop.v1.SpanBatch
+	0,  // 44: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
+	45, // 45: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
+	46, // 46: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
+	8,  // 47: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
+	44, // 48: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
+	14, // 49: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
+	1,  // 50: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
+	42, // 51: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
+	4,  // 52: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
+	11, // 53: allstop.v1.AttemptRecord.redo:type_name -> allstop.v1.Redo
+	5,  // 54: allstop.v1.AttemptRecord.returned:type_name -> allstop.v1.ThreadMessage
+	30, // 55: allstop.v1.AttemptRecord.printed:type_name -> allstop.v1.AttemptRecord.PrintedEntry
+	8,  // 56: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
+	42, // 57: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
+	38, // 58: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
+	23, // 59: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
+	44, // 60: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
+	48, // 61: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
+	42, // 62: allstop.v1.ShardImage.lineage:type_name -> allstop.v1.TieredLog
+	24, // 63: allstop.v1.ShardImage.lineage_offsets:type_name -> allstop.v1.LineageOffset
+	49, // 64: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
+	31, // 65: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
+	32, // 66: allstop.v1.ShardImage.pass_counts:type_name -> allstop.v1.ShardImage.PassCountsEntry
+	33, // 67: allstop.v1.ShardImage.answered_pass_counts:type_name -> allstop.v1.ShardImage.AnsweredPassCountsEntry
+	34, // 68: allstop.v1.ShardImage.satisfied_pass_counts:type_name -> allstop.v1.ShardImage.SatisfiedPassCountsEntry
+	4,  // 69: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
+	12, // 70: allstop.v1.ThreadImage.PrintedEntry.value:type_name -> allstop.v1.PrintedLines
+	13, // 71: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
+	12, // 72: allstop.v1.AttemptRecord.PrintedEntry.value:type_name -> allstop.v1.PrintedLines
+	2,  // 73: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
+	35, // 74: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
+	74, // [74:75] is the sub-list for method output_type
+	73, // [73:74] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_shard_proto_init() }
@@ -3007,7 +3078,7 @@ func file_allstop_v1_shard_proto_init() {
 		(*Envelope_Credit)(nil),
 		(*Envelope_WatchConfirmation)(nil),
 	}
-	file_allstop_v1_shard_proto_msgTypes[12].OneofWrappers = []any{
+	file_allstop_v1_shard_proto_msgTypes[13].OneofWrappers = []any{
 		(*Record_Call)(nil),
 		(*Record_Redo)(nil),
 		(*Record_Accept)(nil),
@@ -3034,7 +3105,7 @@ func file_allstop_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_shard_proto_rawDesc), len(file_allstop_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -217,8 +217,10 @@ func (m *ThreadImage) CloneVT() *ThreadImage {
 	r.IsRestartRequested = m.IsRestartRequested
 	r.HasHitSinceCommand = m.HasHitSinceCommand
 	if rhs := m.Printed; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
+		tmpContainer := make(map[uint64]*PrintedLines, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
 		r.Printed = tmpContainer
 	}
 	if rhs := m.Mailbox; rhs != nil {
@@ -322,6 +324,28 @@ func (m *Redo) CloneVT() *Redo {
 }
 
 func (m *Redo) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *PrintedLines) CloneVT() *PrintedLines {
+	if m == nil {
+		return (*PrintedLines)(nil)
+	}
+	r := new(PrintedLines)
+	r.IsRepeating = m.IsRepeating
+	if rhs := m.Hashes; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Hashes = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *PrintedLines) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -700,15 +724,6 @@ func (this *ThreadImage) EqualVT(that *ThreadImage) bool {
 	if !this.Redo.EqualVT(that.Redo) {
 		return false
 	}
-	if len(this.Printed) != len(that.Printed) {
-		return false
-	}
-	for i, vx := range this.Printed {
-		vy := that.Printed[i]
-		if vx != vy {
-			return false
-		}
-	}
 	if this.TrapSiteCount != that.TrapSiteCount {
 		return false
 	}
@@ -844,6 +859,26 @@ func (this *ThreadImage) EqualVT(that *ThreadImage) bool {
 	if p, q := this.WaitStartNs, that.WaitStartNs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if len(this.Printed) != len(that.Printed) {
+		return false
+	}
+	for i, vx := range this.Printed {
+		vy, ok := that.Printed[i]
+		if !ok {
+			return false
+		}
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &PrintedLines{}
+			}
+			if q == nil {
+				q = &PrintedLines{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -911,6 +946,34 @@ func (this *Redo) EqualVT(that *Redo) bool {
 
 func (this *Redo) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Redo)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *PrintedLines) EqualVT(that *PrintedLines) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Hashes) != len(that.Hashes) {
+		return false
+	}
+	for i, vx := range this.Hashes {
+		vy := that.Hashes[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.IsRepeating != that.IsRepeating {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *PrintedLines) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*PrintedLines)
 	if !ok {
 		return false
 	}

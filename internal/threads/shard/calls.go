@@ -93,14 +93,13 @@ func (s *state) applyEffect(thread *pb.ThreadImage, call *pb.CallRecord, step *p
 			s.collectFailure(ids.Thread(call.Request.GetJoin().Thread.Id))
 		}
 	case pb.Operation_OPERATION_PRINT:
-		// TextHash includes the site.
-		if step.Site = 0; !removePrintedHash(thread, call.TextHash) {
+		if !removePrintedHash(thread, call) {
 			s.appendLine(thread, call.Line)
 			thread.LogSize += uint64(GetLineSize(call.Line))
 		}
 	case pb.Operation_OPERATION_RUN_COMMAND, pb.Operation_OPERATION_WRITE_ARTIFACT:
 		if call.TextHash != 0 {
-			removePrintedHash(thread, call.TextHash)
+			removePrintedHash(thread, call)
 		}
 		if call.Request != nil {
 			s.addLineage(listArtifacts(step), call.Request)
@@ -129,8 +128,8 @@ func (s *state) appendLine(thread *pb.ThreadImage, line *pb.LogLine) {
 }
 
 // setCheckpoint moves the restart point of thread to its present step. The node has synced its artifacts.
-// No earlier attempt has reached this checkpoint, so no later line repeats one of theirs.
 func (s *state) setCheckpoint(thread *pb.ThreadImage, call *pb.CallRecord) {
 	s.deleteLineage(call.SyncedDigests...)
-	thread.CheckpointOffset, thread.Printed = GetHistorySize(thread), nil
+	thread.CheckpointOffset = GetHistorySize(thread)
+	discardPrintedHashes(thread)
 }

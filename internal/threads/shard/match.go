@@ -65,12 +65,14 @@ func isOrderedStep(step *pb.HistoryStep) bool {
 	return step.Request != nil || step.Message != nil || step.Operation == pb.Operation_OPERATION_WAIT_ANY_THREAD && step.Outcome.GetError() == ""
 }
 
-// getStepSite returns 0 unless step is an input step.
+// getStepSite returns 0 unless step is an input step or a print.
 func getStepSite(step *pb.HistoryStep) uint64 {
 	return cmp.Or(step.Site, step.Outcome.GetMathCallHash())
 }
 
-func isInputStep(step *pb.HistoryStep) bool { return getStepSite(step) != 0 }
+func isInputStep(step *pb.HistoryStep) bool {
+	return getStepSite(step) != 0 && step.Operation != pb.Operation_OPERATION_PRINT
+}
 
 // isOrderedCall reports whether request may not overtake an ordered step. request is nil for the end of the thread.
 func isOrderedCall(request *pb.Request) bool {
@@ -121,7 +123,7 @@ func (m *Matcher) MatchCall(call Call) (Match, error) {
 	request := call.Request
 	switch operation := GetOperation(request); {
 	case operation == pb.Operation_OPERATION_PRINT:
-		if len(m.thread.Printed) > 0 && IsLineRepeated(m.thread, HashLine(call.Site, request.GetPrint())) {
+		if len(m.thread.Printed) > 0 && IsLineRepeated(m.thread, call.Site, HashLine(call.Site, request.GetPrint())) {
 			return Match{Verdict: Repeat}, nil
 		}
 		return Match{}, nil

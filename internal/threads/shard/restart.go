@@ -17,7 +17,7 @@ func PlanAttempt(thread *pb.ThreadImage, store tieredlog.Store) (*pb.AttemptReco
 	redo := &pb.Redo{Steps: &pb.TieredLog{}}
 	err := VisitSteps(thread.History, thread.CheckpointOffset, store, func(step *pb.HistoryStep, _ uint64) error {
 		if step.TextHash != 0 {
-			attempt.Printed = append(attempt.Printed, step.TextHash)
+			attempt.Printed = addPrintedHashes(attempt.Printed, step.Site, step.TextHash)
 		}
 		if hasPendingEffects(thread) {
 			return nil
@@ -103,7 +103,9 @@ func (s *state) beginAttempt(thread *pb.ThreadImage, attempt *pb.AttemptRecord) 
 	thread.History = tieredlog.TruncateLog(thread.History, thread.CheckpointOffset)
 	thread.Redo = attempt.Redo
 	s.countThreadLogs(thread, 1)
-	thread.Printed = slices.Concat(attempt.Printed, thread.Printed)
+	for site, lines := range attempt.Printed {
+		thread.Printed = addPrintedHashes(thread.Printed, site, lines.Hashes...)
+	}
 	thread.Mailbox = slices.Concat(attempt.Returned, thread.Mailbox)
 	clearBreakpointState(thread)
 	thread.HasHitSinceCommand, thread.WaitStartNs, thread.OpenClientCall = false, nil, pb.Operation_OPERATION_UNSPECIFIED
