@@ -8,7 +8,6 @@ import (
 
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
-	"allstop/internal/node/buildclock"
 	"allstop/internal/store/artifact"
 	"allstop/internal/threads/shard"
 )
@@ -110,9 +109,9 @@ func (t *threadRun) prepareCall(request *pb.Request, call *pb.CallRecord) (err e
 		call.Outcome.Thread, err = t.waitForAny(t.waitSet)
 		return err
 	case *pb.Request_SleepNs:
-		return t.sleepFrom(t.beginSleep(kind.SleepNs), kind.SleepNs)
+		return t.sleepFor(kind.SleepNs)
 	case *pb.Request_SleepUntilNs:
-		return t.sleepFrom(0, kind.SleepUntilNs)
+		return t.sleepUntil(kind.SleepUntilNs)
 	case *pb.Request_ClientCall:
 		return t.callClient(kind.ClientCall, call)
 	case *pb.Request_WriteArtifact:
@@ -149,20 +148,11 @@ func (t *threadRun) prepareCall(request *pb.Request, call *pb.CallRecord) (err e
 		call.Request = request
 	case *pb.Request_GetTime:
 		t.countPoll()
-		call.Outcome = &pb.Outcome{Number: uint64(max(b.clock.ReadNs(), t.lastTimeReadingNs))}
+		call.Outcome = &pb.Outcome{Number: uint64(t.readTime())}
 	case *pb.Request_GetNode:
 		call.Outcome = &pb.Outcome{NodeName: b.node.record.Peer.Name, NodeLabels: b.node.record.Labels}
 	}
 	return err
-}
-
-func (t *threadRun) sleepFrom(startNs, delayNs int64) error {
-	if buildclock.AddDelayNs(startNs, delayNs) <= t.build.clock.ReadNs() {
-		return t.passGate(pb.Activity_ACTIVITY_CODE)
-	}
-	timeout := t.build.clock.SetAlarmAfter(startNs, delayNs, t.wakeIfRunnable)
-	defer t.build.clock.CancelAlarm(timeout)
-	return t.waitUntil(pb.Activity_ACTIVITY_SLEEP, condition{isMet: timeout.HasFired, needsBuild: true})
 }
 
 // prepareCommand is prepareCall for a command, which runs even if it is a repetition.

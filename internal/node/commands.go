@@ -74,16 +74,23 @@ func (t *thread) waitsForSlot() bool {
 	return t.job != nil && t.build.participant.GetRunCount() < t.commandRunCount
 }
 
-// StartTimeout implements executor.Host.
+// StartTimeout implements executor.Host. The timeout expires once the command has run for delayNs, and the build clock has advanced as far.
 func (b *build) StartTimeout(delayNs int64, expire func()) (stop func() bool) {
 	b.Lock()
 	defer b.Unlock()
-	timeout := b.commandClock.SetAlarm(delayNs, expire)
+	pendingCount := 2
+	countAlarm := func() {
+		if pendingCount--; pendingCount == 0 {
+			expire()
+		}
+	}
+	commandAlarm, buildAlarm := b.commandClock.SetAlarm(delayNs, countAlarm), b.clock.SetAlarm(delayNs, countAlarm)
 	return func() bool {
 		b.Lock()
 		defer b.Unlock()
-		defer b.commandClock.CancelAlarm(timeout)
-		return timeout.HasFired()
+		b.commandClock.CancelAlarm(commandAlarm)
+		b.clock.CancelAlarm(buildAlarm)
+		return pendingCount == 0
 	}
 }
 

@@ -3,7 +3,6 @@ package node
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
@@ -97,5 +96,3 @@ func (t *thread) getFrames() []uint32 {
 	}
 	return t.frames
 }
-
-func (b *build) GetSustainedDelay() time.Duration { return b.link.session.GetSustainedDelay() }

@@ -7,6 +7,7 @@ import (
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/language/interpreter"
+	"allstop/internal/node/buildclock"
 	"allstop/internal/threads/shard"
 )
 
@@ -17,6 +18,8 @@ type threadRun struct {
 	// timeReadingNs is the result of get_time_ms until the thread's next call, and otherwise 0. A sleep counts
 	// from it, so sleep_ms(deadline - get_time_ms()) ends on time although the process was descheduled between the calls.
 	timeReadingNs int64
+	// timeReadingInstant is the moment of the last get_time_ms that was not repeated from a history.
+	timeReadingInstant buildclock.Instant
 	// timeReadingStepCount and failedJobStepCount are the interpreter's step counts when it got timeReadingNs and failedJob.
 	timeReadingStepCount, failedJobStepCount uint64
 	// waitSet is nil until the run calls wait_any_thread.

@@ -4,9 +4,10 @@ import (
 	"time"
 
 	"allstop/internal/base/pb"
+	"allstop/internal/node/buildclock"
 )
 
-// This file determines the clock reading from which a sleep or the timeout of a receive counts, also in a replay or a new attempt.
+// This file determines the moment from which a sleep or the timeout of a receive counts, also in a replay or a new attempt.
 
 const (
 	// maxTimeReadingStepCount is the computation after get_time_ms, about 1 ms, up to which a sleep counts from that reading.
@@ -23,16 +24,40 @@ func (t *threadRun) updateTimeReading(request *pb.Request, outcome *pb.Outcome) 
 	}
 }
 
-// beginSleep returns the reading from which a sleep of durationNs counts.
-func (t *threadRun) beginSleep(durationNs int64) int64 {
-	nowNs := t.build.clock.ReadNs()
+// readTime returns a new result for get_time_ms.
+func (t *threadRun) readTime() int64 {
+	t.timeReadingInstant = t.build.clock.ReadInstant()
+	return max(t.timeReadingInstant.ReadingNs, t.lastTimeReadingNs)
+}
+
+func (t *threadRun) sleepFor(durationNs int64) error {
+	return t.waitForAlarm(t.build.clock.SetAlarmAfter(t.beginSleep(durationNs), durationNs, t.wakeIfRunnable))
+}
+
+func (t *threadRun) sleepUntil(deadlineNs int64) error {
+	return t.waitForAlarm(t.build.clock.SetAlarmAt(deadlineNs, t.wakeIfRunnable))
+}
+
+func (t *threadRun) waitForAlarm(alarm *buildclock.Alarm) error {
+	defer t.build.clock.CancelAlarm(alarm)
+	if t.build.clock.IsDue(alarm) {
+		return t.passGate(pb.Activity_ACTIVITY_CODE)
+	}
+	return t.waitUntil(pb.Activity_ACTIVITY_SLEEP, condition{isMet: alarm.HasFired, needsBuild: true})
+}
+
+// beginSleep returns the moment from which a sleep of durationNs counts.
+func (t *threadRun) beginSleep(durationNs int64) buildclock.Instant {
+	clock := t.build.clock
 	switch {
 	case durationNs == 0:
-		return nowNs
-	case t.timeReadingNs != 0 && t.interpreter.GetStepCount()-t.timeReadingStepCount <= maxTimeReadingStepCount:
-		return min(t.timeReadingNs, nowNs)
+		return clock.ReadInstant()
+	case t.timeReadingNs == 0 || t.interpreter.GetStepCount()-t.timeReadingStepCount > maxTimeReadingStepCount:
+		return clock.EstimateInstant(t.beginTimedWait(clock.ReadNs()))
+	case t.timeReadingNs == t.timeReadingInstant.ReadingNs:
+		return t.timeReadingInstant
 	}
-	return t.beginTimedWait(nowNs)
+	return clock.EstimateInstant(t.timeReadingNs)
 }
 
 // beginReceiveTimeout returns the part of timeoutNs that remains.

@@ -7,9 +7,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"allstop/test/harness/knownbug"
-	"allstop/test/simulation/report"
 )
 
 func TestSimulation(t *testing.T) {
@@ -35,7 +32,8 @@ func TestSimulation(t *testing.T) {
 			"event: stopped, complete=true", "event: stopped, complete=false", "threads moved or recovered", "request: step",
 			"check: pending message", "check: variable", "check: synced artifact", "fault: kill", "builds",
 			"check: counted and logged pass", "check: outcome of a step", "fault: drain", "check: stop without a fault",
-			"check: frozen log", "client calls", "fault: client: pause", "check: stop after a suspension of the client",
+			"check: frozen log", "check: timed wait across a stop", "check: failover beside a silent node",
+			"client calls", "fault: client: pause", "check: stop after a suspension of the client",
 		} {
 			assert.Positive(t, totals[key], "count of %q", key)
 		}
@@ -44,15 +42,12 @@ func TestSimulation(t *testing.T) {
 	t.Run("FindsStopBeforeShardState", func(t *testing.T) {
 		patches, err := findMutantPatches("stop-before-shard-state")
 		require.NoError(t, err)
-		mutant := runOptions{scheduleCount: 20, extraArguments: []string{"--failure-interval=1"}}
+		mutant := runOptions{scheduleCount: 1}
 		mutant.binaryPath, err = buildSimulator(t.Context(), t.TempDir(), patches...)
 		require.NoError(t, err)
-		result := mutant.runSeed(t.Context(), 1)
-		require.NotContains(t, result.Violation, "P0 crash")
-		isFound := result.Violation != ""
-		require.True(t, isFound || result.Counts[report.Schedules] == mutant.scheduleCount, "counts: %v", result.Counts)
-		// Any change of the product changes the schedules of a seed, so one may find the mutant by chance.
-		knownbug.AllowFailure(t, "K36", true, isFound)
+		var violations []string
+		mutant.runSeeds(t.Context(), 1, 12, *parallelCount, func(result seedResult) { violations = append(violations, result.Violation) })
+		require.Contains(t, strings.Join(violations, "\n"), "P3 omitted thread")
 	})
 
 	t.Run("ReplaysExactly", func(t *testing.T) {

@@ -21,9 +21,6 @@ type DelayEstimator struct {
 	offsetNs                int64
 	minRoundTripNs          int64
 	hasOffset, hasRoundTrip bool
-	// lastDelayNs is the delay of the answer that ended the last counted round trip, at lastAnswerTimeNs.
-	lastDelayNs, lastAnswerTimeNs int64
-	sustainedDelayNs              int64
 }
 
 // AddSample takes a message that the peer sent at its peerTimeNs. requestTimeNs is the local timestamp of the request
@@ -42,19 +39,6 @@ func (e *DelayEstimator) AddSample(requestTimeNs, peerTimeNs int64, now time.Tim
 		e.minRoundTripNs, e.hasRoundTrip = nowNs-requestTimeNs, true
 	}
 	e.offsetNs = max(e.offsetNs, requestTimeNs+e.minRoundTripNs-peerTimeNs)
-	delayNs := nowNs - peerTimeNs - e.offsetNs
-	if requestTimeNs >= e.lastAnswerTimeNs {
-		// Overlapping round trips do not count, because one stall delays them all.
-		e.sustainedDelayNs, e.lastDelayNs, e.lastAnswerTimeNs = e.lastDelayNs, delayNs, nowNs
-	}
-	e.sustainedDelayNs = min(e.sustainedDelayNs, delayNs)
-}
-
-// GetSustainedDelay returns the lower delay of the answers in the last two consecutive round trips. A new request would not avoid it.
-func (e *DelayEstimator) GetSustainedDelay() time.Duration {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	return time.Duration(e.sustainedDelayNs)
 }
 
 // EstimateDelay returns how long before now a message with peerTimeNs would have arrived at the link's lowest latency.

@@ -26,17 +26,3 @@ func TestDelayExcludesLatencyAndClockOffset(t *testing.T) {
 		require.Zero(t, exchangeMessages(time.Second, 0))
 	}
 }
-
-func TestSustainedDelayRequiresTwoConsecutiveRoundTrips(t *testing.T) {
-	var estimator DelayEstimator
-	for index, sample := range []struct{ requestMs, delayMs, expectedMs int64 }{
-		{400, 0, 0},
-		{800, 1400, 0}, {1200, 1000, 0}, {1600, 600, 0}, {2400, 0, 0},
-		{2800, 300, 0}, {3200, 310, 300}, {3600, 2000, 310},
-		{6000, 0, 0},
-	} {
-		requestTimeNs := sample.requestMs * int64(time.Millisecond)
-		estimator.AddSample(requestTimeNs, requestTimeNs, GetOrigin().Add(time.Duration(sample.requestMs+sample.delayMs)*time.Millisecond))
-		require.Equal(t, sample.expectedMs, estimator.GetSustainedDelay().Milliseconds(), "sample %d", index)
-	}
-}

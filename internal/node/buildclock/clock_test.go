@@ -44,6 +44,10 @@ func (c *lockedClock) SetAlarm(name string, delay time.Duration) *Alarm {
 	return c.clock.SetAlarm(int64(delay), func() { c.fired = append(c.fired, name) })
 }
 
+func (c *lockedClock) setAlarmAt(name string, reading time.Duration) {
+	c.clock.SetAlarmAt(int64(reading), func() { c.fired = append(c.fired, name) })
+}
+
 func (c *lockedClock) readTime() time.Duration { return time.Duration(c.clock.ReadNs()) }
 
 func TestClockExcludesStops(t *testing.T) {
@@ -83,9 +87,9 @@ func TestClockThatStoppedLateWaitsForTheBuild(t *testing.T) {
 func TestClockAdvancesOnlyForwards(t *testing.T) {
 	runClockTest(t, func(t *testing.T, c *lockedClock) {
 		c.clock.StartAt(int64(time.Second))
-		c.SetAlarm("second", 2*time.Second)
-		c.SetAlarm("third", 3*time.Second)
-		c.SetAlarm("first", time.Second)
+		c.setAlarmAt("second", 3*time.Second)
+		c.setAlarmAt("third", 4*time.Second)
+		c.setAlarmAt("first", 2*time.Second)
 		c.clock.AdvanceTo(0)
 		require.Equal(t, time.Second, c.readTime())
 
@@ -98,7 +102,7 @@ func TestClockAdvancesOnlyForwards(t *testing.T) {
 
 func TestStoppedClockFiresNoAlarm(t *testing.T) {
 	runClockTest(t, func(t *testing.T, c *lockedClock) {
-		c.SetAlarm("timeout", time.Second)
+		c.setAlarmAt("timeout", time.Second)
 		c.clock.AdvanceTo(int64(time.Minute))
 		c.passTime(time.Hour)
 		require.Empty(t, c.fired)
@@ -117,6 +121,6 @@ func TestCancelledAndUnboundedAlarmsDoNotFire(t *testing.T) {
 		require.Equal(t, []string{"kept"}, c.fired)
 
 		c.clock.CancelAlarm(kept)
-		require.Equal(t, 1, c.clock.alarms.Len())
+		require.Equal(t, 1, c.clock.alarms.byReading.Len())
 	})
 }

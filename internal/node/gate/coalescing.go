@@ -31,6 +31,8 @@ const (
 // coalescing is the state of a gate in Coalescing and Closing.
 type coalescing struct {
 	windowEnd, deadline, lastEventTime time.Time
+	// isWindowExtended is set once windowEnd includes the wait for sleeps that are due on the build clock, but lack running time.
+	isWindowExtended bool
 	// runTime is that of the present phase.
 	runTime time.Duration
 	// hasWaker is set if Coalescing waits for the waker's marker, which follows its last envelope.
@@ -90,6 +92,11 @@ func (g *Gate) advanceCoalescing(now time.Time) {
 	c := &g.coalescing
 	c.runTime, c.lastEventTime = c.runTime+min(now.Sub(c.lastEventTime), maxEventGap), now
 	if g.phase == Coalescing {
+		if !now.Before(c.windowEnd) && !c.isWindowExtended {
+			extension := g.config.Clock.HoldReadingForAlarms(min(maxRunTime, c.deadline.Sub(now)))
+			now = time.Now()
+			c.windowEnd, c.isWindowExtended = now.Add(extension), true
+		}
 		if now.Before(c.windowEnd) {
 			g.setTimer(c.windowEnd)
 			return

@@ -41,8 +41,6 @@ type Host interface {
 	ApplyPhase(phase Phase)
 	// EstimateDelay returns how late a directive is, compared with one that has the lowest latency of its link.
 	EstimateDelay(directive *pb.Directive) time.Duration
-	// GetSustainedDelay returns the part of that delay which a repeated directive would have too.
-	GetSustainedDelay() time.Duration
 	// HasThreads reports whether any thread is on this node.
 	HasThreads() bool
 	// IsRecovering reports whether any thread has yet to replay its history, which it does also behind a closed gate.
@@ -93,7 +91,6 @@ type Gate struct {
 
 	phase      Phase
 	coalescing coalescing
-	deferral   runDeferral
 	// resumedEpoch is the last epoch that had ended when the gate last opened.
 	resumedEpoch ids.Epoch
 	// timer calls AdvanceStop at timerDeadline.

@@ -27,7 +27,6 @@ type fixture struct {
 	reportCount    int
 	lastStatus     *pb.GateStatus
 	directiveDelay time.Duration
-	sustainedDelay time.Duration
 	// The node hosts shard 0.
 	hasUnreleasedEnvelopes bool
 	isEnvelopePending      bool
@@ -45,7 +44,6 @@ func (f *fixture) DescribeState(*pb.Report)                 {}
 func (f *fixture) ThawCommands()                            {}
 
 func (f *fixture) EstimateDelay(*pb.Directive) time.Duration { return f.directiveDelay }
-func (f *fixture) GetSustainedDelay() time.Duration          { return f.sustainedDelay }
 
 func (f *fixture) FreezeCommands() <-chan struct{} {
 	f.confirmation = make(chan struct{})

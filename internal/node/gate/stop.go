@@ -61,30 +61,26 @@ func (g *Gate) ApplyDirective(term ids.Term, directive *pb.Directive, hostsStep 
 	}
 	g.config.Host.AcceptDirective(directive, effects.Consumed)
 	if directive.Mode != pb.Mode_MODE_PROBE {
-		hasDroppedLead := false
+		readingNs := g.estimateReading(directive)
 		if directive.Mode != pb.Mode_MODE_RUN || directive.Epoch != g.resumedEpoch || !g.config.Host.HasThreads() {
 			// The clock has run during a stop if the node learns of that late, or had no shard and so got no directives.
 			// A step, a replay or a probe reads it before the gate opens.
-			hasDroppedLead = g.config.Clock.DropLead(directive.ClockNs)
+			g.config.Clock.DropLead(readingNs)
 		}
-		if g.deferral.isPending && directive.Coalesce {
-			g.coalesceDeferredRun(directive)
-		}
-		g.deferStaleRun(directive, hasDroppedLead)
 		g.pendingReport = nil
 		if effects.ReportDue {
 			g.pendingReport = &pendingReport{receiveTime: receiveTime}
 		}
-		if g.moveGate(directive); g.phase == Closed || g.phase == Stepping {
+		if g.moveGate(directive, readingNs); g.phase == Closed || g.phase == Stepping {
 			// A step or a replay reads the clock before the next resume, also on a node that has joined the build during this stop.
-			g.config.Clock.SkipTo(directive.ClockNs)
+			g.config.Clock.AdvanceTo(readingNs)
 		}
 		if effects.DeliveryRound != nil {
 			g.beginDeliveryRound(effects.DeliveryRound)
 		}
 	}
 	if effects.GateStatus != nil {
-		effects.GateStatus.ClockNs, effects.GateStatus.NeedsClockReading = g.config.Clock.ReadNs(), g.deferral.isPending
+		effects.GateStatus.ClockNs = g.config.Clock.ReadNs()
 		g.config.SendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_GateStatus{GateStatus: effects.GateStatus}})
 	}
 	g.sendStopRequest(effects.StopRequest)
@@ -92,17 +88,25 @@ func (g *Gate) ApplyDirective(term ids.Term, directive *pb.Directive, hostsStep 
 	g.AdvanceStop()
 }
 
+// estimateReading returns the present reading of the build clock, which has advanced since a directive to run was sent.
+func (g *Gate) estimateReading(directive *pb.Directive) int64 {
+	if directive.Mode != pb.Mode_MODE_RUN {
+		return directive.ClockNs
+	}
+	return directive.ClockNs + int64(g.config.Host.EstimateDelay(directive))
+}
+
 // moveGate starts the change to the state that the participant requires. A gate that is already on its way to Closed goes on.
-func (g *Gate) moveGate(directive *pb.Directive) {
+func (g *Gate) moveGate(directive *pb.Directive, readingNs int64) {
 	switch g.config.Participant.GetGate() {
 	case epoch.GateOpen:
 		if g.phase != Open {
 			// The clock may have gained a lead between the directive to stop and the end of Coalescing.
-			g.config.Clock.DropLead(directive.ClockNs)
+			g.config.Clock.DropLead(readingNs)
 		}
 		g.resumedEpoch = directive.Epoch
 		g.setPhase(Open)
-		g.startClock(directive)
+		g.config.Clock.StartAt(readingNs)
 	case epoch.GateStepping:
 		g.setPhase(Stepping)
 	case epoch.GateClosed:

@@ -15,8 +15,8 @@ const (
 	maxClockCorrectionCount = 5
 )
 
-// buildClock is the coordinator's estimate of the build clock. A node starts its clock after the
-// coordinator has, so the estimate bounds the clock of every node that also stopped on time.
+// buildClock is the coordinator's estimate of the build clock. A node adds at most the true delay to the reading of
+// a directive, so the estimate bounds the clock of every node that also stopped on time.
 type buildClock struct {
 	baseNs int64
 	// startTime is zero while the clock does not advance.
@@ -44,12 +44,10 @@ func (c *Coordinator) limitHitClock(hitClockNs int64, now time.Time) int64 {
 	return hitClockNs
 }
 
-// correctClock repeats a directive to run that has arrived late. The node waits for a new reading, or has started its clock from the stale one.
+// correctClock repeats a directive to run whose delay the node may have underestimated, as in a new session.
 func (c *Coordinator) correctClock(m *member, status *pb.GateStatus, now time.Time) {
 	isRunning := m.mode == pb.Mode_MODE_RUN && status.Sequence >= m.modeSequence && !status.HasHits && !m.isClient()
-	if isRunning && status.NeedsClockReading {
-		c.directMembers([]*member{m}, now)
-	} else if isRunning && c.clock.readNs(now)-status.ClockNs > int64(maxClockLag) && m.clockCorrectionCount < maxClockCorrectionCount {
+	if isRunning && c.clock.readNs(now)-status.ClockNs > int64(maxClockLag) && m.clockCorrectionCount < maxClockCorrectionCount {
 		m.clockCorrectionCount++
 		c.directMembers([]*member{m}, now)
 	}

@@ -32,13 +32,3 @@ func TestNodeThatStartsLateGetsANewClockReading(t *testing.T) {
 	deliverDirective(time.Millisecond)
 	require.Empty(t, f.directedNodes)
 }
-
-func TestEveryRequestForAClockReadingIsAnswered(t *testing.T) {
-	f := newFixture(t, 1)
-	for range 20 {
-		directive := f.getDirective(0)
-		f.HandleGateStatus(getNodeName(0), &pb.GateStatus{Sequence: directive.Sequence, ClockNs: directive.ClockNs, NeedsClockReading: true}, f.now)
-		f.collectEffects()
-		require.Len(t, f.directedNodes, 1)
-	}
-}

@@ -16,9 +16,6 @@ func TestSuccessorIgnoresTheClocksOfLateNodes(t *testing.T) {
 	}
 	const stop, run = pb.Mode_MODE_STOP, pb.Mode_MODE_RUN
 	const saved, expected, late = time.Second, 2 * time.Second, 5 * time.Second
-	newDeferredStatus := func() *pb.GateStatus {
-		return &pb.GateStatus{Mode: run, Epoch: 1, RunCount: 1, ClockNs: int64(saved), NeedsClockReading: true}
-	}
 	for name, c := range map[string]struct {
 		savedReading time.Duration
 		statuses     []*pb.GateStatus
@@ -34,10 +31,6 @@ func TestSuccessorIgnoresTheClocksOfLateNodes(t *testing.T) {
 		"a node resumed late and another has hit": {saved, []*pb.GateStatus{newStatus(run, 1, saved), {Mode: run, Epoch: 1, RunCount: 1, ClockNs: int64(expected), HasHits: true}}},
 		"a node missed the stop and the resume":   {saved, []*pb.GateStatus{newStatus(run, 1, expected), newStatus(run, 0, late)}},
 		"a node missed an unsaved stop":           {saved, []*pb.GateStatus{newStatus(stop, 2, expected), newStatus(run, 1, late)}},
-
-		"a node waits for a reading":                     {saved, []*pb.GateStatus{newDeferredStatus(), newStatus(run, 1, expected)}},
-		"a node waits for a reading and missed a stop":   {saved, []*pb.GateStatus{newDeferredStatus(), newStatus(stop, 2, expected)}},
-		"a node waits for a reading and another has hit": {saved, []*pb.GateStatus{newDeferredStatus(), {Mode: run, Epoch: 1, RunCount: 1, ClockNs: int64(expected), HasHits: true}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 2)

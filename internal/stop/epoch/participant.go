@@ -156,9 +156,6 @@ func (p *Participant) AddHit(hit *pb.Hit, clockNs int64) *pb.StopRequest {
 	return p.newStopRequest()
 }
 
-// CloseGate keeps the gate closed until the next directive.
-func (p *Participant) CloseGate() { p.setGate(GateClosed) }
-
 // BlockStep notes that the stepping thread must wait for the rest of the build. It returns a
 // request to send, or nil if there is no need for one.
 func (p *Participant) BlockStep() *pb.StepBlocked {

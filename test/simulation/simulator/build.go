@@ -47,6 +47,8 @@ type build struct {
 	// stoppedDuration is the time since launchTime that the build has spent in complete stops that have ended.
 	launchTime      time.Time
 	stoppedDuration time.Duration
+	// requiredThreadNames holds the threads that every revision must list, while a scenario knows that none can be missing.
+	requiredThreadNames []string
 	// stopCount counts the epochs that the session has seen.
 	stopCount int
 	// resumeTime is when the session sent its last successful resume, and hasStepped is set if it has asked for a step since.
@@ -178,6 +180,9 @@ func (b *build) acceptRevision(kind string, stop *debugger.Stop) {
 
 // releaseStop precedes each request that lets a thread run.
 func (b *build) releaseStop() {
+	if b.stop != nil {
+		b.recordStoppedTime()
+	}
 	if b.stop != nil && !b.stop.completionTime.IsZero() {
 		b.stoppedDuration += time.Since(b.stop.completionTime)
 	}

@@ -22,9 +22,7 @@ const (
 
 // checkStopsWithoutFaults waits for the repair of all faults, and then pauses new builds.
 func (d *driver) checkStopsWithoutFaults() {
-	d.activeFaults.Wait()
-	d.pool.waitForMembers()
-	time.Sleep(max(time.Until(d.pool.controlRecoveryTime), failureDetectionTimeout))
+	d.waitForHealthyPool()
 	for counts["check: stop without a fault"] < faultFreeStopCount {
 		d.build = launchBuild(d.pool, func(*pb.BuildStatus) {})
 		for d.build.startBuild(); !d.build.hasEnded(); d.build.resumeBuild() {

@@ -41,6 +41,7 @@ func main() {
 	}
 	d.finishBuild()
 	d.checkStopsWithoutFaults()
+	d.checkFailovers()
 	exitWithReport("")
 }
 

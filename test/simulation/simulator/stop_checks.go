@@ -19,8 +19,9 @@ const maxClockSkew = 250 * time.Millisecond
 
 // reportedStop is a stop that the debugger has reported, joined with the ground truth.
 type reportedStop struct {
-	// revision is the newest one.
-	revision *debugger.Stop
+	// revision is the newest one, which arrived at revisionTime.
+	revision     *debugger.Stop
+	revisionTime time.Time
 	// stoppedThreads holds the threads that revision shows as stopped, by name.
 	stoppedThreads map[string]stoppedThread
 	// completionTime is when the first revision arrived, if that was complete.
@@ -44,7 +45,7 @@ func (b *build) checkRevision(revision *debugger.Stop) {
 			reportViolation("P1 revision order", "revision %d of epoch %d follows revision %d", snapshot.Revision, snapshot.Epoch, previous.Revision)
 		}
 	}
-	s.revision, s.inspection, s.stoppedThreads = revision, nil, map[string]stoppedThread{}
+	s.revision, s.revisionTime, s.inspection, s.stoppedThreads = revision, time.Now(), nil, map[string]stoppedThread{}
 	listedNames := map[string]bool{}
 	for _, thread := range revision.ListThreads(debugger.Filter{}) {
 		listedNames[thread.Name] = true
@@ -107,7 +108,7 @@ func (b *build) checkDescendantsListed(name string, listedNames map[string]bool)
 // checkKnownThreadsListed requires that even a partial stop lists main, and each peer whose line has reached the session.
 // A successor gives up on a shard's threads only if their node stays silent, and the stop must then say so.
 func (b *build) checkKnownThreadsListed(listedNames map[string]bool, snapshot *pb.Snapshot) {
-	knownNames := []string{"main"}
+	knownNames := append([]string{"main"}, b.requiredThreadNames...)
 	if len(snapshot.UnlistedNodes) == 0 || !slices.ContainsFunc(b.pool.nodes, func(node *member) bool { return node.rejoinTime.After(b.launchTime) }) {
 		for _, line := range b.streamedLines {
 			if peer, _, isPeer := strings.Cut(line, "/"); isPeer {

@@ -33,6 +33,7 @@ type threadRun struct {
 	hasEnded                          bool
 	// lastPassKey is the argument of the last call of record_pass.
 	lastPassKey string
+	wait        timedWait
 }
 
 func (b *build) getThread(name string) *threadTruth {

@@ -55,6 +55,17 @@ func installWorkload() {
 			time.Sleep(duration)
 			return starlark.None
 		},
+		"begin_wait": func(thread *starlark.Thread, arguments starlark.Tuple) starlark.Value {
+			thread.Local(runKey).(*threadRun).beginWait(time.Duration(requireValue(starlark.AsInt32(arguments[0]))) * time.Millisecond)
+			return arguments[0]
+		},
+		// end_wait takes the result of a sleep or a receive, which is false if the wait has expired.
+		"end_wait": func(thread *starlark.Thread, arguments starlark.Tuple) starlark.Value {
+			if !arguments[0].Truth() {
+				thread.Local(runKey).(*threadRun).checkWaitDuration()
+			}
+			return arguments[0]
+		},
 		"is_first_call": func(thread *starlark.Thread, arguments starlark.Tuple) starlark.Value {
 			callCounts := thread.Local(runKey).(*threadRun).build.callCounts
 			callCounts[getText(arguments[0])]++

@@ -1,4 +1,4 @@
-"""The build of the simulation. The simulator predeclares begin_run, observe, compute_for_ms and is_first_call.
+"""The build of the simulation. The simulator predeclares begin_run, observe, begin_wait, end_wait, compute_for_ms and is_first_call.
 
 Each builtin with an effect is an argument of observe. No stop falls inside a statement, so the simulator knows
 exactly which effects each thread has had.
@@ -48,7 +48,7 @@ def digest_history(history):
     return "%d:%s" % (len(history), compute_sha256(",".join(history))[:8])
 
 def receive_numbered(history, timeout_ms):
-    history.extend([message for message in [observe("receive", receive_message(timeout_ms, ""))] if message])
+    history.extend([message for message in [observe("receive", end_wait(receive_message(timeout_ms and begin_wait(timeout_ms), "")))] if message])
 
 def run_peer(name, directory):
     peers = observe("join", "", join_thread(directory))
@@ -77,8 +77,10 @@ def run_chain(name, chain, index, parent):
     duration_ms = draw_number(name, 2 * ROUND_MS)
     if draw_number(name + " is slow", 16) == 0:
         observe("compute", "", compute_for_ms(6 * duration_ms))
+    elif draw_number(name + " reads the time", 2) == 0:
+        observe("sleep", "", end_wait(sleep_ms((begin_wait(duration_ms), get_time_ms())[0])))
     else:
-        observe("sleep", "", sleep_ms(duration_ms))
+        observe("sleep", "", end_wait(sleep_ms(begin_wait(duration_ms))))
     if index + 1 < ROUND_COUNT:
         labels = [{}, {}, {"zone": "0"}, {"zone": "1"}][draw_number(name + " labels", 4)]
         start_thread(run_chain, "chain-%d.%d" % (chain, index + 1), chain, index + 1, parent, labels = labels)
@@ -108,7 +110,7 @@ def run_feeder(_, jobs):
         for name, job in jobs.items():
             for message in list_feed_messages(name)[index:index + 1]:
                 observe("send", message, send_message(job, message))
-        observe("sleep", "", sleep_ms(draw_number("feeder", ROUND_MS)))
+        observe("sleep", "", end_wait(sleep_ms(begin_wait(draw_number("feeder", ROUND_MS)))))
 
 def finish_job(name):
     output, stamp = compile_file(name, name, {})
@@ -130,8 +132,9 @@ def run_job(name):
     return finish_job(name)
 
 def run_timeouts(name):
-    observe("wake", str(ROUND_MS), receive_message(ROUND_MS))
-    observe("wake", str(2 * ROUND_MS), run_command(["compile", str(BUILD), name, name, "1h"], timeout_ms = ROUND_MS, check = False))
+    observe("wake", str(ROUND_MS), end_wait(receive_message(begin_wait(ROUND_MS))))
+    observe("wake", str(2 * ROUND_MS), run_command(["compile", str(BUILD), name, name, "1h"], timeout_ms = begin_wait(ROUND_MS), check = False))
+    end_wait(None)
 
 # Tasks sync artifacts, fail once after each checkpoint, and are restarted by the debugger.
 
