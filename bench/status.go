@@ -38,7 +38,9 @@ func (e *environment) countSlots(ctx context.Context) (slotCount int, err error)
 // buildStatus is an element of the output of `allstop ps`.
 type buildStatus struct{ Build, Name, State, Coordinator string }
 
-func (b buildStatus) isActive() bool { return b.State == "running" || b.State == "stopped" }
+func (b buildStatus) isActive() bool {
+	return b.State == "queued" || b.State == "running" || b.State == "stopped"
+}
 
 func (e *environment) listBuilds(ctx context.Context) ([]buildStatus, error) {
 	var output struct{ Builds []buildStatus }

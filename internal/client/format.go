@@ -29,7 +29,7 @@ func FormatBuildID(build ids.Build) string {
 	return buildIDPrefix + strconv.FormatUint(uint64(build), 10)
 }
 
-// FormatBuildState returns "running", "stopped", "succeeded", "failed" or "cancelled".
+// FormatBuildState returns "queued", "running", "stopped", "succeeded", "failed" or "cancelled".
 func FormatBuildState(state pb.BuildState) string {
 	return strings.ToLower(strings.TrimPrefix(state.String(), "BUILD_STATE_"))
 }

@@ -58,6 +58,12 @@ func (f *revocationFetcher) connectController(address string) (grpc.ClientConnIn
 			return nil, err
 		}
 	}
+	return f.getConnection(address)
+}
+
+// getConnection resolves address first, so that the timeout of a request does not include the lookup.
+func (f *revocationFetcher) getConnection(address string) (grpc.ClientConnInterface, error) {
+	transport.WaitForFirstLookup(address)
 	return f.dialer.GetConnection(transport.Target{Address: address, Role: identity.RoleController})
 }
 
@@ -100,7 +106,7 @@ func (f *revocationFetcher) listUnconfiguredAddresses() []string {
 // requestRevocations adds the answer of the controller at address. Concurrent calls share one request.
 func (f *revocationFetcher) requestRevocations(address string) error {
 	_, err, _ := f.requests.Do(address, func() (any, error) {
-		connection, err := f.dialer.GetConnection(transport.Target{Address: address, Role: identity.RoleController})
+		connection, err := f.getConnection(address)
 		if err != nil {
 			return nil, err
 		}

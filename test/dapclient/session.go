@@ -154,7 +154,7 @@ func (c *Client) WaitForEnd(ctx context.Context) (Build, error) {
 			return Build{}, fmt.Errorf("the build stopped instead of ending: %s", event.Body)
 		}
 		var build Build
-		if err := json.Unmarshal(event.Body, &build); err != nil || build.State != "running" && build.State != "stopped" {
+		if err := json.Unmarshal(event.Body, &build); err != nil || build.State != "queued" && build.State != "running" && build.State != "stopped" {
 			return build, err
 		}
 	}

@@ -127,8 +127,6 @@ type BuildStatus struct {
 	StopTimeUnixMs int64     `protobuf:"varint,16,opt,name=stop_time_unix_ms,json=stopTimeUnixMs" json:"stop_time_unix_ms,omitempty"`
 	// The users with a debug session.
 	Debuggers []string `protobuf:"bytes,17,rep,name=debuggers" json:"debuggers,omitempty"`
-	// Set while the build waits for others to end.
-	Queued bool `protobuf:"varint,18,opt,name=queued" json:"queued,omitempty"`
 	// That of BuildOptions. It also names the local socket of the client agent.
 	ClientKeyDigest []byte `protobuf:"bytes,30,opt,name=client_key_digest,json=clientKeyDigest" json:"client_key_digest,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -282,13 +280,6 @@ func (x *BuildStatus) GetDebuggers() []string {
 		return x.Debuggers
 	}
 	return nil
-}
-
-func (x *BuildStatus) GetQueued() bool {
-	if x != nil {
-		return x.Queued
-	}
-	return false
 }
 
 func (x *BuildStatus) GetClientKeyDigest() []byte {
@@ -1270,7 +1261,7 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/snapshot.proto\x1a\x16allstop/v1/trace.proto\"\a\n" +
 	"\x05Empty\"$\n" +
 	"\fBuildRequest\x12\x14\n" +
-	"\x05build\x18\x01 \x01(\x04R\x05build\"\xb7\x05\n" +
+	"\x05build\x18\x01 \x01(\x04R\x05build\"\xa5\x05\n" +
 	"\vBuildStatus\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1291,9 +1282,8 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\n" +
 	"stopped_by\x18\x0f \x01(\tR\tstoppedBy\x12)\n" +
 	"\x11stop_time_unix_ms\x18\x10 \x01(\x03R\x0estopTimeUnixMs\x12\x1c\n" +
-	"\tdebuggers\x18\x11 \x03(\tR\tdebuggers\x12\x16\n" +
-	"\x06queued\x18\x12 \x01(\bR\x06queued\x12*\n" +
-	"\x11client_key_digest\x18\x1e \x01(\fR\x0fclientKeyDigest\"\xee\x02\n" +
+	"\tdebuggers\x18\x11 \x03(\tR\tdebuggers\x12*\n" +
+	"\x11client_key_digest\x18\x1e \x01(\fR\x0fclientKeyDigestJ\x04\b\x12\x10\x13\"\xee\x02\n" +
 	"\x11WatchBuildRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04logs\x18\x02 \x01(\bR\x04logs\x12\x16\n" +

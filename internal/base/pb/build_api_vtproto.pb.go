@@ -129,18 +129,6 @@ func (m *BuildStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
-	if m.Queued {
-		i--
-		if m.Queued {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x90
-	}
 	if len(m.Debuggers) > 0 {
 		for iNdEx := len(m.Debuggers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Debuggers[iNdEx])
@@ -1264,9 +1252,6 @@ func (m *BuildStatus) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Queued {
-		n += 3
-	}
 	l = len(m.ClientKeyDigest)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2225,26 +2210,6 @@ func (m *BuildStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Debuggers = append(m.Debuggers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-		case 18:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Queued", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Queued = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClientKeyDigest", wireType)

@@ -37,7 +37,6 @@ func (m *BuildStatus) CloneVT() *BuildStatus {
 	r.Epoch = m.Epoch
 	r.StoppedBy = m.StoppedBy
 	r.StopTimeUnixMs = m.StopTimeUnixMs
-	r.Queued = m.Queued
 	if rhs := m.Debuggers; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -121,9 +120,6 @@ func (this *BuildStatus) EqualVT(that *BuildStatus) bool {
 		if vx != vy {
 			return false
 		}
-	}
-	if this.Queued != that.Queued {
-		return false
 	}
 	if string(this.ClientKeyDigest) != string(that.ClientKeyDigest) {
 		return false

@@ -152,6 +152,8 @@ const (
 	BuildState_BUILD_STATE_SUCCEEDED   BuildState = 3
 	BuildState_BUILD_STATE_FAILED      BuildState = 4
 	BuildState_BUILD_STATE_CANCELLED   BuildState = 5
+	// The build waits for admission.
+	BuildState_BUILD_STATE_QUEUED BuildState = 6
 )
 
 // Enum value maps for BuildState.
@@ -163,6 +165,7 @@ var (
 		3: "BUILD_STATE_SUCCEEDED",
 		4: "BUILD_STATE_FAILED",
 		5: "BUILD_STATE_CANCELLED",
+		6: "BUILD_STATE_QUEUED",
 	}
 	BuildState_value = map[string]int32{
 		"BUILD_STATE_UNSPECIFIED": 0,
@@ -171,6 +174,7 @@ var (
 		"BUILD_STATE_SUCCEEDED":   3,
 		"BUILD_STATE_FAILED":      4,
 		"BUILD_STATE_CANCELLED":   5,
+		"BUILD_STATE_QUEUED":      6,
 	}
 )
 
@@ -1829,7 +1833,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x14IMPAIRMENT_KIND_DISK\x10\x02\x12\x1a\n" +
 	"\x16IMPAIRMENT_KIND_MEMORY\x10\x03\x12\x17\n" +
 	"\x13IMPAIRMENT_KIND_LAG\x10\x04\x12\x1d\n" +
-	"\x19IMPAIRMENT_KIND_RESOURCES\x10\x05*\xa9\x01\n" +
+	"\x19IMPAIRMENT_KIND_RESOURCES\x10\x05*\xc1\x01\n" +
 	"\n" +
 	"BuildState\x12\x1b\n" +
 	"\x17BUILD_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
@@ -1837,7 +1841,8 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x13BUILD_STATE_STOPPED\x10\x02\x12\x19\n" +
 	"\x15BUILD_STATE_SUCCEEDED\x10\x03\x12\x16\n" +
 	"\x12BUILD_STATE_FAILED\x10\x04\x12\x19\n" +
-	"\x15BUILD_STATE_CANCELLED\x10\x05B!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x15BUILD_STATE_CANCELLED\x10\x05\x12\x16\n" +
+	"\x12BUILD_STATE_QUEUED\x10\x06B!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_allstop_v1_pool_proto_rawDescOnce sync.Once

@@ -85,6 +85,8 @@ type Config struct {
 	StateMachine       StateMachine
 	// History is nil if all states of StateMachine count as one history.
 	History History
+	// CheckProgress, if set, returns an error while the application is blocked. The member then votes, but is not ready. It must not block.
+	CheckProgress func() error
 	// GetWallTime reads the clock of this member. It defaults to time.Now.
 	GetWallTime func() time.Time
 }

@@ -122,6 +122,11 @@ func (n *Node) buildPeerStatus(isReady bool) *pb.RaftStatus {
 
 // getWaitingReason returns an empty string if this member is ready.
 func (n *Node) getWaitingReason() string {
+	if n.config.CheckProgress != nil {
+		if err := n.config.CheckProgress(); err != nil {
+			return err.Error()
+		}
+	}
 	members := n.getNewestConfiguration().GetMembers()
 	switch {
 	case !n.recovery.complete:

@@ -61,6 +61,8 @@ type Config struct {
 
 	// getWallTime is consensus.Config.GetWallTime.
 	getWallTime func() time.Time
+	// observeStart, if set, receives the controller before it serves.
+	observeStart func(*controller)
 }
 
 type controller struct {
@@ -73,6 +75,7 @@ type controller struct {
 	registry    *membership.Registry
 	router      *mesh.Router
 	auditWrites auditWrites
+	stalls      stallDetector
 	peers       *transport.Peers
 	debugCopies debugCopies
 	artifacts   *artifact.Remote
@@ -125,13 +128,16 @@ func serveRequests(ctx context.Context, config Config, credentials *identity.Cre
 	if err != nil {
 		return err
 	}
+	if config.observeStart != nil {
+		config.observeStart(c)
+	}
 	slog.Info("controller is listening", "controller", c.name, "address", c.config.AdvertiseAddress)
 	group.Go(func() error { return c.raft.RunMember(ctx) })
 	group.Go(func() error { return server.ServeConnections(ctx) })
 	group.Go(func() error {
 		return metrics.ServeMetrics(ctx, config.MetricsAddress, c.checkHealth, metrics.NewExpiryGauge(credentials.GetExpiryTime))
 	})
-	for _, run := range []func(context.Context){c.registry.MonitorNodes, c.runReconciliation, c.runMaintenance, c.runGauges, c.monitorPeerSessions, c.proposeStoredAuditCopies} {
+	for _, run := range []func(context.Context){c.registry.MonitorNodes, c.runReconciliation, c.runMaintenance, c.runGauges, c.monitorPeerSessions, c.monitorProgress, c.proposeStoredAuditCopies} {
 		group.Go(func() error {
 			run(ctx)
 			return nil
@@ -175,6 +181,7 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 		Dialer:           dialer,
 		StateMachine:     c.state,
 		History:          c.state,
+		CheckProgress:    c.stalls.checkProgress,
 		GetWallTime:      config.getWallTime,
 		AdvertiseAddress: config.AdvertiseAddress,
 	})

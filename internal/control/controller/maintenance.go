@@ -76,14 +76,15 @@ func (c *controller) applyCommands(ctx context.Context, commands []*pb.PoolComma
 }
 
 // planFailovers gives a new term to the builds whose term on this controller is over and, on the
-// leader, to those of controllers that have failed or were removed.
+// leader, to those of controllers that have failed or were removed. If the leader is blocked, every controller does that.
 func (c *controller) planFailovers(status *consensus.Status) []*pb.PoolCommand {
 	var commands []*pb.PoolCommand
+	leader, _ := status.FindMember(status.Leader)
 	for _, record := range c.state.ListUnendedBuilds() {
 		switch member, found := status.FindMember(record.Coordinator); {
 		case c.coordinators.isTermOver(record):
 			commands = append(commands, buildAssignment(record, []string{c.name}))
-		case status.Leader == c.name && (!found || member.Failed):
+		case (status.Leader == c.name || leader.Failed) && (!found || member.Failed):
 			commands = append(commands, buildAssignment(record, c.listCoordinatorCandidates(status)))
 		}
 	}

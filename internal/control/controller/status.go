@@ -34,7 +34,10 @@ func (c *controller) describeBuild(record *pb.BuildRecord) *pb.BuildStatus {
 	}
 	buildStatus := c.addCoordinatorAddress(coordinator.DescribeBuild(record))
 	if record.Queued {
-		buildStatus.Queued, buildStatus.WaitingReason = true, "queued, because the pool is at its limit of running builds"
+		buildStatus.State, buildStatus.WaitingReason = pb.BuildState_BUILD_STATE_QUEUED, "queued, because the pool is at its limit of running builds"
+		if c.state.IsHistoryUnconfirmed() {
+			buildStatus.WaitingReason = "queued, because the controllers have restarted and wait for the nodes"
+		}
 	}
 	return buildStatus
 }

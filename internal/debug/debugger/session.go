@@ -72,7 +72,7 @@ func LaunchBuild(ctx context.Context, pool Pool, submission client.Submission, h
 	if err != nil {
 		return nil, err
 	}
-	if session.status.Queued {
+	if session.status.State == pb.BuildState_BUILD_STATE_QUEUED {
 		announce(fmt.Sprintf("Build %s is %s. It starts when another ends.", client.FormatBuildID(session.GetBuild()), session.status.WaitingReason))
 	}
 	if err := session.openStream(ctx, handle); err != nil {

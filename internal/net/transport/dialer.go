@@ -57,7 +57,7 @@ type sharedClient struct {
 func NewDialer(credentials *identity.Credentials) *Dialer {
 	return &Dialer{
 		connectionSet: newConnectionSet(credentials),
-		dialSocket:    (&net.Dialer{Timeout: connectTimeout, KeepAliveConfig: tcpKeepAlive}).DialContext,
+		dialSocket:    processResolver.dialSocket,
 		dialPermits:   semaphore.NewWeighted(maxDialCount),
 		clients:       map[Target]*sharedClient{},
 	}

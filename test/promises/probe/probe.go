@@ -116,7 +116,7 @@ func (s *session) handleEvents(ctx context.Context) error {
 			return err
 		}
 		s.build = build.Build
-		if build.State != "running" && build.State != "stopped" {
+		if build.State != "queued" && build.State != "running" && build.State != "stopped" {
 			return s.checkEnd(ctx, build)
 		}
 	}
