@@ -158,7 +158,7 @@ inline runEvent() {
 	}
 
 #ifdef DELIVERY_ROUNDS
-	:: deliveryRoundCount < DELIVERY_ROUNDS && C.phase == STOPPING && C.stop.requester != 0 && !C.stop.isInherited && M(node).hasReport -> d_step {
+	:: deliveryRoundCount < DELIVERY_ROUNDS && C.phase == STOPPING && !C.stop.isOverdue && C.stop.requester != 0 && !C.stop.isInherited && M(node).hasReport -> d_step {
 		deliveryRoundCount++;
 		beginDeliveryRound()
 	}

@@ -258,6 +258,7 @@ inline abandonStop() {
 #define IS_STOP_REQUIRED (C.stop.isRequired || C.stop.isInherited)
 #endif
 
+/* The guard is chooseWait, in which isOverdue stands for the end of the budget, and the branches are chooseOutcome. */
 inline publishIfReady() {
 	do
 	:: C.phase == STOPPING && (C.stop.isOverdue || !M(0).isAwaited && !M(1).isAwaited) ->

@@ -19,11 +19,12 @@ func listMutants() map[string][]patch {
 	const epoch, agent = "allstop/internal/stop/epoch", "allstop/internal/client/clientagent"
 	const server = "allstop/internal/control/debugserver"
 	mutants := map[string][]patch{
-		"stop-before-main-is-placed":   {replaceText(epoch, "c.phase == PhaseStopping && len(c.shards) > 0", "c.phase == PhaseStopping")},
-		"stop-before-shard-state":      {replaceText(epoch, "len(c.unlistedShards) > 0 && ", "false && ")},
+		"stop-before-main-is-placed":   {replaceText(epoch, "lacksShards: len(c.shards) == 0", "lacksShards: false"), replaceText(epoch, "c.shards = make([]shardEntry, 1)", "")},
+		"stop-before-shard-state":      {replaceText(epoch, "case f.lacksThreadLists && ", "case false && ")},
 		"refresh-beside-added-shard":   {replaceText(epoch, " && !r.usesAddedShard(m.report)", "")},
 		"report-after-deadline":        {replaceText("allstop/internal/node/gate", "case !isStopped && now.Before(deadline):", "case report.receiveTime.UnixMilli()%4 == 0 && now.Before(deadline):"), replaceText(epoch, "ReportTimeout = 170", "ReportTimeout = 270")},
 		"clock-runs-during-stop":       {replaceText("allstop/internal/node/gate", "g.config.Clock.StopClock()", "")},
+		"sleep-ignores-running-time":   {replaceText("allstop/internal/node/buildclock", "addDelayNs(start.runningNs, delayNs)", "0")},
 		"revision-before-save":         {replaceText(server, "stopped.Revision > 1", "false")},
 		"refresh-logs-late-lines":      {replaceText(server, "if o.frozenVersion != 0 {\n\t\treturn\n", "if false {\n\t\treturn\n")},
 		"successor-logs-late-lines":    {replaceText(server, "!s.ContinuesSavedStop()", "true")},

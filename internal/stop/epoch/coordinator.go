@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// StopTimeout bounds the wait for reports, so that a client has a partial stop within 300 ms.
+	// StopTimeout is the budget of a stop for all its reports and delivery rounds, so that a client has a partial stop within 300 ms.
 	StopTimeout = 230 * time.Millisecond
 	// pingInterval separates the pings to a node whose report is outstanding, and maxPingCount bounds them for each stop.
 	// TCP retransmits a lost packet after one round trip if another follows it, and otherwise after 200 ms.
@@ -193,15 +193,11 @@ func (c *Coordinator) GetDeadline() time.Time {
 	switch {
 	case c.phase == PhaseProbing:
 		return c.takeover.deadline
-	case c.phase == PhaseStopping && c.stop.overdue:
-		return c.stop.extendedDeadline
-	case c.phase == PhaseStopping && len(c.shards) > 0:
-		if c.stop.pingCount < maxPingCount && c.stop.nextPingTime.Before(c.stop.deadline) {
-			return c.stop.nextPingTime
-		}
-		return c.stop.deadline
 	case c.phase == PhaseStopping:
-		return c.stop.openTime.Add(PlacementTimeout)
+		if s := c.stop; s.state == awaitingReports && s.pingCount < maxPingCount && s.nextPingTime.Before(s.stateDeadline) {
+			return s.nextPingTime
+		}
+		return c.stop.stateDeadline
 	case c.phase == PhaseStopped && c.config.MaxStopDuration > 0 && !c.stop.expired:
 		return c.GetStopTime().Add(c.config.MaxStopDuration)
 	}
@@ -217,18 +213,11 @@ func (c *Coordinator) HandleTimeout(now time.Time) {
 	case PhaseProbing:
 		c.finishProbing(now)
 	case PhaseStopping:
-		if now.Before(c.stop.deadline) {
+		if now.Before(c.stop.stateDeadline) {
 			c.pingAwaitedMembers(now)
 			return
 		}
-		if len(c.shards) == 0 && now.Sub(c.stop.openTime) >= PlacementTimeout {
-			// The stop lists main in a shard without an owner, as after the loss of its node.
-			c.shards = make([]shardEntry, 1)
-			c.emitNotice("The thread main has no node yet. It will not start before the resume.")
-		}
-		if !c.stop.overdue {
-			c.stop.overdue, c.effects.LateNodes = true, c.listLateNodes()
-		}
+		c.stop.expiryTime = now
 		c.publishIfReady(now)
 	default:
 		c.stop.expired, c.effects.ExpiredEpoch = true, c.stop.epoch

@@ -11,30 +11,9 @@ import (
 // would lead to another hit, the coordinator does not publish the cut: the nodes of its sender and its receiver run a
 // delivery round and report again. The other nodes stay closed, so their reports remain part of a consistent cut, as in a step.
 
-const (
-	// maxDeliveryRoundCount covers a binary tree of 2,047 threads.
-	maxDeliveryRoundCount = 10
-	// spareDuration is the start of a stop in which any further round still ends within 300 ms, even if one of its nodes is silent.
-	spareDuration = 60 * time.Millisecond
-)
-
-// beginDeliveryRound returns false if r is to be published. A round needs a pending wakeup, and two of the following:
-// the last one has added a hit, there have been fewer than maxDeliveryRoundCount, and spareDuration has not passed.
-func (c *Coordinator) beginDeliveryRound(r *revision, now time.Time) bool {
-	s, hitCount := c.stop, len(r.Snapshot.Hits)
-	if !s.isCoalesced || s.inherited || c.isAnyMemberAwaited() {
-		return false
-	}
-	// One hit alone is no sign of a storm.
-	hasSpareTime := hitCount > 1 && now.Sub(s.openTime) < spareDuration
-	hasNewHit, isBelowLimit := hitCount > s.deliveryHitCount, s.deliveryRoundCount < maxDeliveryRoundCount
-	if mayContinue := hasNewHit && isBelowLimit || hasSpareTime && (hasNewHit || isBelowLimit); !mayContinue {
-		return false
-	}
-	wakeups := r.ListPendingWakeups(hasSpareTime)
-	if len(wakeups) == 0 {
-		return false
-	}
+// beginDeliveryRound directs the nodes of wakeups, which are pending in a cut with hitCount hits.
+func (c *Coordinator) beginDeliveryRound(wakeups []*pb.LinkPosition, hitCount int, now time.Time) {
+	s := c.stop
 	rounds := map[*member]*pb.DeliveryRound{}
 	for _, position := range wakeups {
 		sender, receiver := c.findOwner(ids.Shard(position.FromShard)), c.findOwner(ids.Shard(position.ToShard))
@@ -46,15 +25,14 @@ func (c *Coordinator) beginDeliveryRound(r *revision, now time.Time) bool {
 		rounds[receiver].Awaited = append(rounds[receiver].Awaited, position)
 	}
 	s.deliveryRoundCount, s.deliveryHitCount = s.deliveryRoundCount+1, hitCount
-	s.deadline, s.overdue, s.pingCount, s.nextPingTime = now.Add(StopTimeout), false, 0, now.Add(pingInterval)
+	s.state, s.stateDeadline, s.pingCount, s.nextPingTime = awaitingReports, s.budgetEnd, 0, now.Add(pingInterval)
 	c.sequence++
 	for _, m := range c.members {
 		if round := rounds[m]; round != nil {
-			m.modeSequence, m.report, m.awaited, m.reportDeadline = c.sequence, nil, true, time.Time{}
+			m.modeSequence, m.report, m.awaited = c.sequence, nil, true
 			directive := c.newDirective(directiveVariant{mode: pb.Mode_MODE_STOP, needsBreakpoints: !m.hasBreakpoints}, now)
 			directive.DeliveryRound = round
 			c.effects.Directives = append(c.effects.Directives, Broadcast{Nodes: []ids.Node{m.name}, Directive: directive})
 		}
 	}
-	return true
 }

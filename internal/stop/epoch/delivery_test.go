@@ -30,7 +30,7 @@ func (f *fixture) newReceiverReport(function uint32) *pb.Report {
 func stopWithMessageInFlight(t *testing.T, receiverFunction uint32) *fixture {
 	f := newFixture(t, 3)
 	f.requestStop(0)
-	f.advanceTime(epoch.StopTimeout - 1)
+	f.advanceTime(epoch.StopTimeout / 2)
 	f.confirmNodes(2)
 	f.sendReport(0, f.newSenderReport())
 	f.sendReport(1, f.newReceiverReport(receiverFunction))
@@ -41,7 +41,7 @@ func TestDeliveryRoundAddsTheHitOfAMessageInFlight(t *testing.T) {
 	f := stopWithMessageInFlight(t, 0)
 	require.Equal(t, []ids.Node{"node-0", "node-1"}, f.directedNodes)
 	require.Len(t, f.getDirective(1).DeliveryRound.Awaited, 1)
-	f.advanceTime(epoch.StopTimeout - 1)
+	f.advanceTime(epoch.StopTimeout/2 - 1)
 	f.sendReport(0, f.newSenderReport())
 	stale := f.newReceiverReport(0)
 	stale.Sequence--
@@ -63,10 +63,10 @@ func TestDeliveryRoundWithoutANewHitIsTheLast(t *testing.T) {
 	f.requireStop(1, 1, "sss")
 }
 
-func TestNodeThatIsSilentInADeliveryRoundIsUnconfirmed(t *testing.T) {
+func TestNodeThatFallsSilentInADeliveryRoundDoesNotDelayTheStop(t *testing.T) {
 	f := stopWithMessageInFlight(t, 0)
 	f.sendReport(0, f.newSenderReport())
-	f.advanceTime(epoch.StopTimeout)
+	f.advanceTime(epoch.StopTimeout / 2)
 	f.requireStop(1, 1, "s?s")
 }
 
@@ -81,23 +81,6 @@ func TestRepeatedDirectiveDoesNotRepeatItsDeliveryRound(t *testing.T) {
 	require.NotNil(t, participant.ApplyDirective(1, directive, false, 0).DeliveryRound)
 	require.Nil(t, participant.ApplyDirective(1, directive, false, 0).DeliveryRound)
 	require.EqualValues(t, 1, participant.GetRunCount())
-}
-
-func TestWaitForPeersDoesNotCountAsSilence(t *testing.T) {
-	for _, expectedStates := range []string{"ss", "s?"} {
-		f := newFixture(t, 2)
-		f.requestStop(0)
-		f.sendReport(0, f.newReport(0, newHit(1, 1)))
-		f.HandleGateStatus("node-1", &pb.GateStatus{Sequence: f.getDirective(1).Sequence, Mode: pb.Mode_MODE_STOP}, f.now)
-		f.advanceTime(epoch.ReportTimeout + epoch.StopTimeout - 1)
-		require.Equal(t, epoch.PhaseStopping, f.GetPhase())
-		if expectedStates == "ss" {
-			f.confirmNodes(1)
-		} else {
-			f.advanceTime(1)
-		}
-		f.requireStop(1, 1, expectedStates)
-	}
 }
 
 // newStormReport is newSenderReport with hitCount threads at a hit, and one more that waits in their function.
@@ -131,6 +114,10 @@ func countDeliveryRounds(t *testing.T, receiverFunction uint32, roundDuration ti
 func TestFastDeliveryRoundsCoverMoreThanTenLevels(t *testing.T) {
 	require.EqualValues(t, 30, countDeliveryRounds(t, 0, time.Millisecond, func(round uint32) uint32 { return min(round+1, 30) }))
 	require.EqualValues(t, 10, countDeliveryRounds(t, 0, 20*time.Millisecond, func(round uint32) uint32 { return round + 1 }))
+}
+
+func TestSlowDeliveryRoundsEndWithTheBudget(t *testing.T) {
+	require.EqualValues(t, 4, countDeliveryRounds(t, 0, epoch.StopTimeout/5, func(round uint32) uint32 { return round + 1 }))
 }
 
 func TestFastDeliveryRoundsPassThroughOtherFunctions(t *testing.T) {

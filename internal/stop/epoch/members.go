@@ -47,8 +47,6 @@ type member struct {
 	// awaited is set while the open epoch waits for a report of the node that has all its threads, stopped.
 	// It decides when the stop is published, not whether it is complete.
 	awaited bool
-	// reportDeadline is zero unless the node has acknowledged the directive whose report is awaited.
-	reportDeadline time.Time
 }
 
 func (m *member) isAlive() bool { return m.health == pb.NodeHealth_NODE_HEALTH_ALIVE }
@@ -87,9 +85,9 @@ func (c *Coordinator) SetTopology(shards []*pb.Shard, nodes []*pb.NodeStatus, no
 	if c.phase == PhaseEnded {
 		return
 	}
-	if c.phase == PhaseStopping && len(c.shards) == 0 {
-		// The time for reports begins when main is placed.
-		c.stop.deadline = now.Add(StopTimeout)
+	if c.phase == PhaseStopping && c.stop.state == awaitingPlacement && len(shards) > 0 {
+		// The budget begins when main is placed.
+		c.stop.budgetEnd = now.Add(StopTimeout)
 	}
 	c.updateOwnership(shards)
 	c.directMembers(c.updateMembers(nodes), now)
@@ -239,7 +237,7 @@ func (c *Coordinator) directMembers(members []*member, now time.Time) {
 		}
 		if variant.mode != m.mode {
 			m.mode, m.modeSequence, m.report, m.awaited = variant.mode, c.sequence, nil, false
-			m.clockCorrectionCount, m.reportDeadline = 0, time.Time{}
+			m.clockCorrectionCount = 0
 		}
 		m.awaited = c.phase == PhaseStopping && m.isAlive() && (m.report == nil || m.awaited)
 		if variant.needsBreakpoints && variant.mode != pb.Mode_MODE_PROBE {

@@ -10,14 +10,6 @@ import (
 	"allstop/test/harness/knownbug"
 )
 
-func TestNodeThatFallsSilentInADeliveryRoundDoesNotDelayTheStop(t *testing.T) {
-	f := stopWithMessageInFlight(t, 0)
-	require.NotNil(t, f.getDirective(1).DeliveryRound)
-	f.sendReport(0, f.newSenderReport())
-	f.advanceTime(1)
-	knownbug.ExpectFailure(t, "stops-8", true, f.IsStopped())
-}
-
 func TestStormBesideASilentNodeIsOneEpochWithoutARefresh(t *testing.T) {
 	f := newFixture(t, 2)
 	f.requestStop(0)

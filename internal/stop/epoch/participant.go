@@ -129,8 +129,7 @@ func (p *Participant) ApplyDirective(term ids.Term, directive *pb.Directive, hos
 			p.setGate(GateClosed)
 		}
 	}
-	awaitsPeers := directive.WakerShard != nil || directive.DeliveryRound != nil
-	if directive.Mode == pb.Mode_MODE_PROBE || directive.Mode == pb.Mode_MODE_RUN || directive.Breakpoints != nil || awaitsPeers {
+	if directive.Mode == pb.Mode_MODE_PROBE || directive.Mode == pb.Mode_MODE_RUN || directive.Breakpoints != nil {
 		effects.GateStatus = &pb.GateStatus{
 			Sequence: p.sequence, Mode: p.mode, Epoch: p.epoch, RunCount: p.runCount, ClockNs: clockNs,
 			HasHits: len(p.hits) > 0, HasStep: p.step != nil, EndedEpoch: p.endedEpoch,

@@ -15,14 +15,17 @@ type stop struct {
 	// epoch is the number in directives. After a failover, the snapshot may keep the number that the predecessor published.
 	epoch    ids.Epoch
 	openTime time.Time
-	// deadline ends the wait for reports, and overdue is set once it has passed.
-	deadline time.Time
-	overdue  bool
+	// budgetEnd ends the wait for reports, including those of delivery rounds.
+	budgetEnd time.Time
+	// state ends at stateDeadline at the latest, unless that is zero.
+	state         stopState
+	stateDeadline time.Time
+	// expiryTime is the time up to which waits have expired. In awaitingReports only HandleTimeout advances it,
+	// so a coordinator that was descheduled past budgetEnd still takes the reports in its queue.
+	expiryTime time.Time
 	// pingCount is the number of rounds of pings so far.
 	pingCount    int
 	nextPingTime time.Time
-	// extendedDeadline is zero unless the stop waits beyond deadline, for thread lists, for its requester or until a reportDeadline.
-	extendedDeadline time.Time
 	// clock is a copy of the build clock that keeps running during the stop. advanceClock ignores reported clocks above it.
 	clock buildClock
 
@@ -95,9 +98,9 @@ func (c *Coordinator) HoldStop(user string) {
 func (c *Coordinator) openEpoch(s *stop, now time.Time) {
 	s.epoch, s.clock = c.nextEpoch, c.clock
 	s.inherited = s.inherited || slices.ContainsFunc(c.members, func(m *member) bool { return m.unprobed && m.isAlive() })
-	s.openTime, s.deadline, s.nextPingTime = now, now.Add(StopTimeout), now.Add(pingInterval)
+	s.openTime, s.expiryTime, s.budgetEnd, s.nextPingTime = now, now, now.Add(StopTimeout), now.Add(pingInterval)
 	if c.phase == PhaseProbing {
-		s.deadline = now.Add(TakeoverTimeout)
+		s.budgetEnd = now.Add(TakeoverTimeout)
 	}
 	s.timing = &pb.StopTiming{OpenUnixNs: now.UnixNano()}
 	if c.step != nil {
@@ -131,13 +134,6 @@ func (c *Coordinator) pingAwaitedMembers(now time.Time) {
 		for _, m := range awaited {
 			c.effects.Pings = append(c.effects.Pings, m.name)
 		}
-	}
-}
-
-// recordStopAcknowledgement keeps the time for which a node waits for its peers, at most ReportTimeout, from counting as its silence.
-func (c *Coordinator) recordStopAcknowledgement(m *member, status *pb.GateStatus, now time.Time) {
-	if c.phase == PhaseStopping && c.stop.isCoalesced && m.awaited && !m.isClient() && status.Sequence >= m.modeSequence && m.reportDeadline.IsZero() {
-		m.reportDeadline = now.Add(ReportTimeout + StopTimeout)
 	}
 }
 
@@ -185,75 +181,6 @@ func (s *stop) recordReport(node ids.Node, report *snapshot.Report, now time.Tim
 	timing.MedianReportNs = int64(s.reportDurations[len(s.reportDurations)/2])
 	timing.LastReportNs, timing.SlowestNode = int64(now.Sub(s.openTime)), node
 	timing.SlowestParkNs, timing.SlowestFreezeNs, timing.SlowestTotalNs = report.ParkNs, report.FreezeNs, report.TotalNs
-}
-
-// publishIfReady publishes the first revision once no member is awaited or the deadline has passed.
-// It abandons the stop instead if all its hits are stale, as when their breakpoints have been removed.
-func (c *Coordinator) publishIfReady(now time.Time) {
-	s := c.stop
-	// Until the deadline, the stop waits for every report, and in a new build for the placement of main.
-	if c.phase != PhaseStopping || !s.overdue && (len(c.shards) == 0 || c.isAnyMemberAwaited()) {
-		return
-	}
-	s.extendedDeadline = time.Time{}
-	for _, m := range c.members {
-		if m.awaited && m.report == nil && now.Before(m.reportDeadline) {
-			s.extendedDeadline = m.reportDeadline
-			return
-		}
-	}
-	// After a failover, the thread table and the log are incomplete until every shard has sent its state.
-	if len(c.unlistedShards) > 0 && now.Before(c.listingDeadline) {
-		s.extendedDeadline = c.listingDeadline
-		return
-	}
-	r := c.buildFirstRevision()
-	if c.step != nil && !s.required && !s.inherited && r.HasLastThreadEnded() {
-		// No thread is left to show, so the step continues to the end of the build. A hold from before the step has had its stop.
-		c.step.blocked = true
-		c.abandonStop(r, now)
-		return
-	}
-	lacksCause := len(r.Snapshot.Hits) == 0 && !c.isStopRequired()
-	if m := s.requester; lacksCause && (m == nil || !m.awaited || c.membersByName[m.name] != m) {
-		c.abandonStop(r, now)
-		return
-	}
-	// The requester's report, which has the hit, is still missing. After a resume, that hit would only cause this stop again.
-	if deadline := s.openTime.Add(RequesterTimeout); lacksCause && now.Before(deadline) {
-		s.extendedDeadline = deadline
-		return
-	}
-	if c.beginDeliveryRound(r, now) {
-		return
-	}
-	if s.epoch > c.epochLimit {
-		// The controllers have not reserved this number yet. HandleReservation tries again.
-		return
-	}
-	c.advanceClock(r, now)
-	c.describeStop(r.Snapshot)
-	if s.record != nil {
-		restoreRevision(r, s.record)
-		c.clock.baseNs = r.Snapshot.ClockNs
-	}
-	c.nextEpoch++
-	c.phase, c.step, s.revision = PhaseStopped, nil, r
-	shown := r.NewSummary()
-	if shown == nil {
-		shown = r.ListThreads().Snapshot
-	}
-	c.emitStopped(shown)
-	if r.Snapshot.StepCancelled {
-		c.emitNotice("This stop cancelled the step in progress.")
-	}
-	if lacksCause {
-		c.emitNotice("A thread on %s caused this stop, but that node has not confirmed it within %v.", s.requester.name, RequesterTimeout)
-	}
-	c.announceMissingClient(r)
-	if names := r.Snapshot.UnlistedNodes; len(names) > 0 {
-		c.emitNotice("The threads on %s may be missing from this stop until the new coordinator has learned of them.", formatNodeNames(names))
-	}
 }
 
 // isAnyMemberAwaited scans backwards, because the member that was directed last usually reports last.

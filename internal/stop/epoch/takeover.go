@@ -48,7 +48,6 @@ func (c *Coordinator) HandleGateStatus(node ids.Node, status *pb.GateStatus, now
 		c.confirmBreakpoints(m)
 	}
 	c.correctClock(m, status, now)
-	c.recordStopAcknowledgement(m, status, now)
 	if !m.unprobed || m.mode != pb.Mode_MODE_PROBE || status.Sequence < m.modeSequence {
 		return
 	}

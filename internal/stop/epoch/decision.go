@@ -1,0 +1,100 @@
+package epoch
+
+import "time"
+
+// This file decides, from facts alone, what an unpublished stop does next. publication.go gathers the facts and acts.
+//
+// A stop has one budget, StopTimeout, for all its reports and delivery rounds, and no event extends it. It waits
+// beyond that only while it would have nothing true to show: no shard, no list of a shard's threads, or no cause.
+
+// stopState is the state of a stop in PhaseStopping.
+type stopState uint8
+
+const (
+	// awaitingPlacement lasts until main has a node.
+	awaitingPlacement stopState = iota
+	// awaitingReports lasts until every member that is in contact has reported all its threads as stopped.
+	awaitingReports
+	// awaitingThreadLists lasts until every shard of an earlier term has sent its threads and log lines.
+	awaitingThreadLists
+	// awaitingCause lasts until the requester has reported its hit, which would otherwise only cause this stop again.
+	awaitingCause
+	// awaitingReservation lasts until the controllers have reserved the number of the epoch. It has no deadline.
+	awaitingReservation
+
+	// A stop leaves the following states at once.
+	merging
+	delivering
+	abandoning
+	publishing
+)
+
+const (
+	// maxDeliveryRoundCount covers a binary tree of 2,047 threads.
+	maxDeliveryRoundCount = 10
+	// minSpareBudget is the remaining budget above which a stop also runs delivery rounds that may add no hit.
+	// Each node of such a round has its whole ReportTimeout.
+	minSpareBudget = ReportTimeout
+)
+
+// waitFacts holds what a stop lacks before its reports are worth merging, each with the time at which it stops waiting for that.
+type waitFacts struct {
+	lacksShards, lacksReports, lacksThreadLists   bool
+	placementDeadline, budgetEnd, listingDeadline time.Time
+}
+
+// chooseWait returns the first state whose wait is not over, with its deadline, or merging.
+func chooseWait(f waitFacts, now time.Time) (state stopState, deadline time.Time) {
+	switch {
+	case f.lacksShards && now.Before(f.placementDeadline):
+		return awaitingPlacement, f.placementDeadline
+	case f.lacksReports && now.Before(f.budgetEnd):
+		return awaitingReports, f.budgetEnd
+	case f.lacksThreadLists && now.Before(f.listingDeadline):
+		return awaitingThreadLists, f.listingDeadline
+	}
+	return merging, time.Time{}
+}
+
+// cutFacts describes the merged reports.
+type cutFacts struct {
+	// hasStepEndedBuild is set if the stop is only for a step that has ended the last thread.
+	hasStepEndedBuild bool
+	// hasCause is set if a hit is current, or the stop needs none.
+	hasCause, isRequesterAwaited bool
+	// mayDeliver is set if a hit opened the epoch while the whole build ran, and no member is awaited.
+	mayDeliver bool
+	// hitCountBeforeRound is the number of hits before the last of roundCount delivery rounds.
+	hitCount, hitCountBeforeRound, roundCount int
+	// hasPendingWakeups is a function because it scans all messages in flight. Its argument is that of ListPendingWakeups.
+	hasPendingWakeups            func(isSpeculative bool) bool
+	isEpochReserved              bool
+	budgetEnd, requesterDeadline time.Time
+}
+
+// chooseOutcome returns the state that follows merging, with its deadline if it has one.
+func chooseOutcome(f cutFacts, now time.Time) (state stopState, deadline time.Time) {
+	switch {
+	case f.hasStepEndedBuild, !f.hasCause && !f.isRequesterAwaited:
+		return abandoning, time.Time{}
+	case !f.hasCause && now.Before(f.requesterDeadline):
+		return awaitingCause, f.requesterDeadline
+	case f.allowsRound(now) && f.hasPendingWakeups(f.hasSpareBudget(now)):
+		return delivering, time.Time{}
+	case !f.isEpochReserved:
+		return awaitingReservation, time.Time{}
+	}
+	return publishing, time.Time{}
+}
+
+// hasSpareBudget is false for one hit alone, which is no sign of a storm.
+func (f cutFacts) hasSpareBudget(now time.Time) bool {
+	return f.hitCount > 1 && f.budgetEnd.Sub(now) > minSpareBudget
+}
+
+// allowsRound requires some budget, and two of the following: the last round has added a hit,
+// there have been fewer than maxDeliveryRoundCount, and the stop has spare budget.
+func (f cutFacts) allowsRound(now time.Time) bool {
+	hasNewHit, isBelowLimit := f.hitCount > f.hitCountBeforeRound, f.roundCount < maxDeliveryRoundCount
+	return f.mayDeliver && now.Before(f.budgetEnd) && (hasNewHit && isBelowLimit || f.hasSpareBudget(now) && (hasNewHit || isBelowLimit))
+}

@@ -1,0 +1,90 @@
+package epoch
+
+import "time"
+
+// publishIfReady moves an unpublished stop to the state that decision.go chooses. It follows every event that can change a fact.
+func (c *Coordinator) publishIfReady(now time.Time) {
+	if c.phase != PhaseStopping {
+		return
+	}
+	s := c.stop
+	wasAwaitingReports := s.state == awaitingReports
+	if !wasAwaitingReports {
+		s.expiryTime = now
+	}
+	s.state, s.stateDeadline = chooseWait(waitFacts{
+		lacksShards: len(c.shards) == 0, placementDeadline: s.openTime.Add(PlacementTimeout),
+		lacksReports: c.isAnyMemberAwaited(), budgetEnd: s.budgetEnd,
+		lacksThreadLists: c.HasUnlistedShards(), listingDeadline: c.listingDeadline,
+	}, s.expiryTime)
+	if wasAwaitingReports && s.state != awaitingReports {
+		c.effects.LateNodes = append(c.effects.LateNodes, c.listLateNodes()...)
+	}
+	if s.state != merging {
+		return
+	}
+	if len(c.shards) == 0 {
+		// The stop lists main in a shard without an owner, as after the loss of its node.
+		c.shards = make([]shardEntry, 1)
+		c.emitNotice("The thread main has no node yet. It will not start before the resume.")
+	}
+	r := c.buildFirstRevision()
+	facts := c.describeCut(r)
+	switch s.state, s.stateDeadline = chooseOutcome(facts, now); s.state {
+	case abandoning:
+		if facts.hasStepEndedBuild {
+			// No thread is left to show, so the step continues to the end of the build. A hold from before the step has had its stop.
+			c.step.blocked = true
+		}
+		c.abandonStop(r, now)
+	case delivering:
+		c.beginDeliveryRound(r.ListPendingWakeups(facts.hasSpareBudget(now)), facts.hitCount, now)
+	case publishing:
+		c.publishFirstRevision(r, facts.hasCause, now)
+	default:
+	}
+}
+
+func (c *Coordinator) describeCut(r *revision) cutFacts {
+	s := c.stop
+	return cutFacts{
+		hasStepEndedBuild:   c.step != nil && !s.required && !s.inherited && r.HasLastThreadEnded(),
+		hasCause:            len(r.Snapshot.Hits) > 0 || c.isStopRequired(),
+		isRequesterAwaited:  s.requester != nil && s.requester.awaited && c.membersByName[s.requester.name] == s.requester,
+		mayDeliver:          s.isCoalesced && !s.inherited && !c.isAnyMemberAwaited(),
+		hitCount:            len(r.Snapshot.Hits),
+		hitCountBeforeRound: s.deliveryHitCount,
+		roundCount:          s.deliveryRoundCount,
+		hasPendingWakeups:   func(isSpeculative bool) bool { return len(r.ListPendingWakeups(isSpeculative)) > 0 },
+		isEpochReserved:     s.epoch <= c.epochLimit,
+		budgetEnd:           s.budgetEnd,
+		requesterDeadline:   s.openTime.Add(RequesterTimeout),
+	}
+}
+
+func (c *Coordinator) publishFirstRevision(r *revision, hasCause bool, now time.Time) {
+	s := c.stop
+	c.advanceClock(r, now)
+	c.describeStop(r.Snapshot)
+	if s.record != nil {
+		restoreRevision(r, s.record)
+		c.clock.baseNs = r.Snapshot.ClockNs
+	}
+	c.nextEpoch++
+	c.phase, c.step, s.revision = PhaseStopped, nil, r
+	shown := r.NewSummary()
+	if shown == nil {
+		shown = r.ListThreads().Snapshot
+	}
+	c.emitStopped(shown)
+	if r.Snapshot.StepCancelled {
+		c.emitNotice("This stop cancelled the step in progress.")
+	}
+	if !hasCause {
+		c.emitNotice("A thread on %s caused this stop, but that node has not confirmed it within %v.", s.requester.name, RequesterTimeout)
+	}
+	c.announceMissingClient(r)
+	if names := r.Snapshot.UnlistedNodes; len(names) > 0 {
+		c.emitNotice("The threads on %s may be missing from this stop until the new coordinator has learned of them.", formatNodeNames(names))
+	}
+}
