@@ -1,6 +1,6 @@
 # core-60: a restarted thread diverges on a `math` result of another processor
 
-Ids: core-60. Tier 2. Status: partly fixed (unless the new attempt omits a call and over 256 steps after it)
+Ids: core-60. Tier 2. Status: fixed
 
 **Found by** an independent model that tested the core.
 
@@ -19,3 +19,5 @@ They have their own offset: as ordinary optional steps, an added call could have
 
 **Left.** The search ends 256 steps after the first unused result. `TestNumberIsRepeatedAfterManyOmittedCalls` (internal/threads/shard) is expected to fail.
 A line with such a number that follows the last effect can also appear twice, with different digits.
+
+**Closed.** Fixed by [matching calls by site and occurrence](../call-matching.md). The expected failures are ordinary tests.

@@ -1,6 +1,6 @@
 # storage-7: a retry prints lines twice
 
-Ids: storage-7. Tier 1. Status: partly fixed (a line with the text of one that only an earlier attempt has printed)
+Ids: storage-7. Tier 1. Status: fixed
 
 **Found by** an independent model that tested artifacts and recovery
 
@@ -23,3 +23,5 @@ Ids: storage-7. Tier 1. Status: partly fixed (a line with the text of one that o
 **Rejected on paper** Hashing only the innermost frame repeats the lines of a program that has two `print` statements for one batch, and still omits those of a program that prints through one helper. Using the stack only after a checkpoint repeats the lines of a retry that saves a checkpoint before it prints its batch, as in `TestRetryPrintsNoLineAgainFromAnotherCaller`.
 
 Whether two equal texts report one event depends on what the program means. That test and the first expected failure have the same structure: the first attempt prints a text and fails, and the second saves a checkpoint and prints the text from another call stack. One line is right in the former, and two in the latter. Texts, stacks and checkpoints therefore do not tell which is meant. Tracking the data from which each text was computed was not tried. It cannot help where the text is a literal, as in the second expected failure: that program can equally mean a warning for each iteration, or one notice that a retry prints an iteration later.
+
+**Closed.** Fixed by [matching calls by site and occurrence](../call-matching.md). The expected failures are ordinary tests.

@@ -1,6 +1,6 @@
 # threads-25: an earlier iteration of a loop commits a rewind, and one crash fails a good build
 
-Ids: threads-25. Tier 2. Status: open
+Ids: threads-25. Tier 2. Status: fixed
 
 **Found by** an independent model that tested the fixes of recovery and of the interpreter.
 
@@ -15,3 +15,5 @@ Ids: threads-25. Tier 2. Status: open
 **Test.** `TestEarlierIterationDoesNotCommitARewind` and `TestEarlierIterationOverEqualCommandsDoesNotCommitARewind` (test/recovery) are expected to fail.
 
 **Left.** The first iteration counts, and the build reports its failure. Release d0559017 has no undo.
+
+**Closed.** Fixed: [outputs have a backup](../output-backups.md), and no thread goes back for one. That file names the test.

@@ -1,6 +1,6 @@
 # threads-32: an earlier read of another output of the command disables the undo
 
-Ids: threads-32. Tier 2. Status: open
+Ids: threads-32. Tier 2. Status: fixed
 
 **Found by** an independent model that tested the fixes of recovery.
 
@@ -11,3 +11,5 @@ Ids: threads-32. Tier 2. Status: open
 **Rejected on paper.** Counting only reads of the lost output. The rewind replaces all outputs of the command, so the undo would discard a failure that results from another one, as in [threads-35](threads-35.md).
 
 **Test.** `TestEarlierReadOfAnotherOutputDoesNotCommitARewind` (test/recovery) is expected to fail.
+
+**Closed.** Fixed: [outputs have a backup](../output-backups.md), and no thread goes back for one. That file names the test.

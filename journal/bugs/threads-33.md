@@ -1,6 +1,6 @@
 # threads-33: a retry that omits a poll gets its timeout at another receive, or a new time
 
-Ids: threads-33. Tier 1. Status: open
+Ids: threads-33. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the fixes of recovery.
 
@@ -12,3 +12,5 @@ A thread that has gone back for a lost output is affected too: before the call t
 **Not attempted.** The search could skip a step with another `Outcome.receive_call_hash`. A retry that polls on another line, or computes another timeout, would then diverge, although it succeeds today.
 
 **Test.** `TestRetryMayOmitAPollBeforeAnotherInput` (test/recovery) is expected to fail.
+
+**Closed.** Fixed by [matching calls by site and occurrence](../call-matching.md). The expected failures are ordinary tests.

@@ -1,6 +1,6 @@
 # threads-37: after one crash, printed poll results and times change
 
-Ids: threads-37. Tier 1. Status: open
+Ids: threads-37. Tier 1. Status: fixed
 
 **Found by** an independent model that tested the fixes of recovery.
 
@@ -13,3 +13,5 @@ Ids: threads-37. Tier 1. Status: open
 **Test.** `TestChangedPollAfterAnEarlierReadRepeatsItsResult` and `TestChangedPollInAReadLoopRepeatsItsResult` (test/recovery) are expected to fail.
 
 **Cost.** None.
+
+**Closed.** Fixed: [outputs have a backup](../output-backups.md), and no thread goes back for one. That file names the test.

@@ -1,6 +1,6 @@
 # threads-38: after one crash, a poll with another line or timeout fails a good build
 
-Ids: threads-38. Tier 2. Status: open
+Ids: threads-38. Tier 2. Status: fixed
 
 **Found by** an independent model that tested the fixes of recovery.
 
@@ -13,3 +13,5 @@ Ids: threads-38. Tier 2. Status: open
 **Test.** `TestChangedPollAfterAnEarlierReadDoesNotUndoARewind` and `TestChangedPollInAReadLoopDoesNotUndoARewind` (test/recovery) are expected to fail.
 
 **Cost.** None.
+
+**Closed.** Fixed: [outputs have a backup](../output-backups.md), and no thread goes back for one. That file names the test.

@@ -1,0 +1,54 @@
+# A command returns once its outputs have a backup
+
+**Rule.** Only a retry or `restart` takes a thread back past anything that another thread, the log or a debugger has seen. One crash loses no output of a command.
+
+## Problem
+
+An output had one copy. A thread that found it lost went back to the command (a rewind), and returned to where it had been if it then diverged (an undo).
+Both had to recognize "the call that found the loss" in a run that could differ, and every test for that had a counterexample: [threads-25](bugs/threads-25.md), [-32](bugs/threads-32.md), [-37](bugs/threads-37.md) and [-38](bugs/threads-38.md).
+Other paths missed the loss: the output of a cache hit on another node, and a checkpoint after a send of another output.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Hold back the shard's commits until the copy exists | Not built. One large output would delay the messages and lines of every thread of the shard. |
+| Copy at the thread's next call, hit or inspection, and cut the history in a recovery before that | Not built. A thread that returns its output at once would pay nothing. But it keeps one kind of rewind, makes a debugger's query wait for a transfer, and still loses a returned output that is not reproducible. It is the design to try if the costs below matter. |
+| `SyncUntilBuildEnd` for each output | Not built. It adds three copies with `fsync`, on nodes that the digest selects. |
+| **One unsynced copy before the result is logged** | Chosen. Nothing has seen the result until then, so a recovery just runs the command, and no rewind is left. |
+
+The copy uses the code of a sync, with its choice of nodes, batches and hedging. The command has released its CPU slot by then. Each holder restores the other copy when the pool changes.
+If the only copy is lost before its backup, as for a cache hit on a node that has just died, the command runs again. If no other disk has room, the thread goes on with one copy and the lineage record.
+Edges and tests of `allstop ninja` and `allstop test` have no such outputs, and pay nothing.
+
+A first version trusted the store's index for a copy that a node already had. A test that deleted the file showed that, so the holder now checks its size and time, as for a sync.
+
+## Cost
+
+Four nodes with two slots each, on six cores of one host with a load average of about 200 from other work, so the figures are noisy. Milliseconds on the build clock, five alternating runs each.
+Separate machines add a round trip and the transfer of each output; that was not measured.
+
+| Program | 814fc310 | With backups | Ratio of medians |
+|---|---|---|---|
+| 200 commands in turn, 10 kB each | 2044, 2256, 1728, 1915, 1555 | 2061, 2341, 4159, 2075, 2008 | 1.08 |
+| 600 threads, 200 kB each | 2695, 2618, 2308, 2553, 2579 | 3012, 2523, 2849, 3288, 3430 | 1.17 |
+| 3 commands in turn, 64 MiB of `/dev/urandom` each | 1205, 1672, 1527, 1389, 2746 | 1716, 2742, 2566, 2423, 3291 | 1.68 |
+| 300 cache hits, 100 kB each | 82, 95, 83, 125, 98 | 167, 171, 197, 162, 261 | 1.80 |
+
+Outputs also take twice the disk space until their build ends.
+
+## Tests
+
+| Bug | End | Test in `test/recovery` |
+|---|---|---|
+| threads-25 | Fixed | `TestThreadDoesNotGoBackAfterTheLossOfItsNode/read_in_a_later_iteration` |
+| threads-32 | Fixed | `…/read_after_another_output` |
+| threads-37 | Fixed | `…/read_after_a_poll` |
+| threads-38 | Fixed | `…/read_after_a_message` |
+| A checkpoint gives up a private output | Fixed | `…/checkpoint_after_a_send`, `…/continue_as_after_a_send` |
+| The output of a cache hit is lost | Fixed | `TestOutputOfACacheHitSurvivesTheLossOfItsHolder` |
+
+The tests of the rewind and its undo went with them. Tests of regeneration now delete both copies.
+
+In the simulation, each command now has a random output, whose digest its job prints and which it reads later. Two disks must hold it when the command returns.
+The mutant `output-without-backup` fails seeds 1 and 2, in schedules 10 and 4.
