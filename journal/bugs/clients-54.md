@@ -12,3 +12,5 @@ Ids: clients-54. Tier 1. Status: partly fixed (open for a copy without line mark
 **Test.** `TestPreprocessedCopyOfAnExcludedFileStaysOnTheClient`, `TestPrecompiledCopyOfAnExcludedHeaderStaysOnTheClient`, and the expected failure `TestCopyOfAnExcludedFileWithoutLineMarkersStaysOnTheClient` (test/ninjapool).
 
 **Cost.** In a project with rules, each build reads the first 4 KiB of each file that it describes, and preprocessed files whole. That time was not measured. Checking a precompiled header took 0.8 s for 101 MB from GCC and 0.2 s for 15 MB from Clang, once each on a host with a load above 100.
+
+**End.** Fixed by [the rules of exclusion](../exclusion.md); that entry names the test.

@@ -12,3 +12,5 @@ Ids: files-23. Tier 1. Status: partly fixed (open for a nested rule that the sea
 **Test.** `TestRulesOutsideTheProjectApplyToLinkTargets`, `TestRulesThatALookupFindsApplyToLinkTargets`, and the expected failure `TestNestedRuleOfAnUnsearchedDirectoryAppliesToALinkTargetOutsideIt` (internal/client/userfiles).
 
 **Cost.** A command whose lookup is the first to find such a rule runs on the client.
+
+**End.** Impossible in general; the entry on [the rules of exclusion](../exclusion.md) has the two runs.

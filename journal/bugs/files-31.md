@@ -12,3 +12,5 @@ Ids: files-31. Tier 3. Status: open
 **Test.** `TestExcludedLinkFromALinkedRepositoryDoesNotExcludeTheProject` (internal/client/userfiles) is expected to fail.
 
 **Cost.** None.
+
+**End.** The behaviour stays, because [the rules of exclusion](../exclusion.md) require it.

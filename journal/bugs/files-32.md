@@ -12,3 +12,5 @@ Ids: files-32. Tier 1. Status: partly fixed (open for a link that the search of 
 **Test.** `TestRuleForALinkInAnExcludedDirectoryAppliesToItsTarget`, `TestRuleBeyondTheEntryLimitOfAnExcludedTreeAppliesToALinkTarget`, and the expected failure `TestRuleForALinkInAnUnsearchedExcludedTreeAppliesToItsTarget` (internal/client/userfiles).
 
 **Cost.** One search of each such tree in each build.
+
+**End.** Impossible in general; the entry on [the rules of exclusion](../exclusion.md) has the two runs.

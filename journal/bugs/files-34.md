@@ -14,3 +14,5 @@ A draft that ignored such a directory until some rule is known was dropped. It w
 **Test.** `TestUnlistableDirectoryDoesNotRejectWrites`, `TestIncompleteLinkScanRecordsExcludedLinks`, and the expected failure `TestUnlistableDirectoryDoesNotWithholdAProjectWithoutRules` (internal/client/userfiles).
 
 **Cost.** None.
+
+**End.** Fixed by [the rules of exclusion](../exclusion.md); that entry names the test.

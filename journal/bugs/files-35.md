@@ -12,3 +12,5 @@ Ids: files-35. Tier 3. Status: partly fixed (open for a tree with an `.allstopig
 **Test.** `TestExcludedDirectoriesDoNotCountAgainstTheEntryLimit` (internal/client/userfiles), whose last two cases are expected to fail.
 
 **Cost.** Such a build visits the first 100,000 entries twice. The time was not measured.
+
+**End.** Fixed by [the rules of exclusion](../exclusion.md); that entry names the test.

@@ -12,3 +12,5 @@ Ids: files-36. Tier 1. Status: partly fixed (open if each such marker also names
 **Test.** `TestLineMarkersRelativeToAnotherDirectoryWithholdTheFile`, and the expected failure `TestLineMarkerOfAnExcludedFileThatAlsoNamesABuildFileWithholdsTheCopy` (internal/client/userfiles).
 
 **Cost.** In a project with rules, a command that reads such a file, e.g. a lexer that was generated in another directory, runs on the client.
+
+**End.** Fixed by [the rules of exclusion](../exclusion.md); that entry names the test.

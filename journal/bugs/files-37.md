@@ -12,3 +12,5 @@ Ids: files-37. Tier 3. Status: open
 **Test.** `TestExcludedLinkFromAnUnusedCheckoutDoesNotExcludeTheProject` (internal/client/userfiles) is expected to fail.
 
 **Cost.** None.
+
+**End.** Fixed by [the rules of exclusion](../exclusion.md); that entry names the test.

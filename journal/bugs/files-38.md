@@ -12,3 +12,5 @@ Ids: files-38. Tier 2. Status: partly fixed (open if an `.allstopignore` is in o
 **Test.** `TestStalledMountInAnExcludedTreeDoesNotBlockTheScan`, and the expected failure `TestStalledMountInAnExcludedTreeWithRulesDoesNotBlockTheScan`. Both need permission to mount FUSE (internal/client/userfiles).
 
 **Cost.** files-32 is open again for the trees that are not entered.
+
+**End.** Fixed by [the rules of exclusion](../exclusion.md); that entry names the test.

@@ -12,3 +12,5 @@ Ids: files-40. Tier 3. Status: partly fixed (open if an `.allstopignore` is in o
 **Test.** `TestCheckoutInAnExcludedTreeDoesNotExcludeTheProject`, and the expected failure `TestCheckoutInAnExcludedTreeWithRulesDoesNotExcludeTheProject` (internal/client/userfiles).
 
 **Cost.** See files-38.
+
+**End.** Fixed by [the rules of exclusion](../exclusion.md); that entry names the test.

@@ -12,3 +12,5 @@ Ids: files-43. Tier 1. Status: partly fixed (open if the relative path also name
 **Test.** `TestExcludedHeaderPrecompiledInAnotherDirectoryIsWithheld`, and the expected failure `TestPrecompiledPathOfAnExcludedFileThatAlsoNamesABuildFileWithholdsTheCopy` (internal/client/userfiles).
 
 **Cost.** In a project with rules, each check of a precompiled header lists those directories. The time was not measured. A public header that is precompiled in another directory is withheld if an excluded file has its base name.
+
+**End.** Fixed by [the rules of exclusion](../exclusion.md); that entry names the test.

@@ -12,3 +12,5 @@ Ids: files-48. Tier 2. Status: open
 **Test.** The expected failure `TestStalledMountBehindAnExcludedDirectoryDoesNotBlockTheScan`. The attempt fails `TestExclusionOfADirectoryKeepsRulesBelowItsExternalLinks` (internal/client/userfiles).
 
 **Cost.** None.
+
+**End.** Fixed by [the rules of exclusion](../exclusion.md); that entry names the test.

@@ -12,3 +12,5 @@ Ids: files-49. Tier 3. Status: partly fixed (open if the target is outside the d
 **Test.** `TestLinkInAnExcludedDirectoryDoesNotOverrideANegation`, and the expected failure `TestLinkInAnExcludedDirectoryDoesNotExcludeAnExternalLibrary` (internal/client/userfiles).
 
 **Cost.** A link for which rules remain is resolved twice in a pass.
+
+**End.** Fixed by [the rules of exclusion](../exclusion.md); that entry names the test.

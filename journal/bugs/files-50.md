@@ -12,3 +12,5 @@ Ids: files-50. Tier 3. Status: partly fixed (still about twice as slow as b6c9d7
 **Test.** `TestLinkInAnExcludedDirectoryAddsNoAliasForInheritedRules`, and the expected failure `TestScanCostOfAnExcludedDirectoryIsIndependentOfTheRuleCount` (internal/client/userfiles).
 
 **Cost.** See files-49.
+
+**End.** Fixed by [the rules of exclusion](../exclusion.md); that entry names the test.

@@ -12,3 +12,5 @@ Ids: files-51. Tier 3. Status: open
 **Test.** The expected failure `TestBinaryFieldWithTheBaseNameOfAnExcludedFileDoesNotWithholdAClangHeader` (internal/client/userfiles).
 
 **Cost.** None.
+
+**End.** Fixed by [the rules of exclusion](../exclusion.md); that entry names the test.

@@ -12,3 +12,5 @@ Ids: files-52. Tier 3. Status: open
 **Test.** The expected failure `TestUnlistableDirectoryBehindAnExcludedDirectoryDoesNotWithholdTheProject` (internal/client/userfiles).
 
 **Cost.** None.
+
+**End.** Fixed by [the rules of exclusion](../exclusion.md); that entry names the test.

@@ -12,3 +12,5 @@ Ids: files-53. Tier 1. Status: fixed
 **Test.** `TestExcludedTreeAboveTheEntryLimitKeepsTheLinksOfOtherTrees` (internal/client/userfiles).
 
 **Cost.** All commands of such a project run on the client.
+
+**End.** Withdrawn by [the rules of exclusion](../exclusion.md): rules and links in an excluded directory no longer count.

@@ -10,3 +10,5 @@ Ids: files-55. Tier 3. Status: open
 **Fix.** None was attempted.
 
 **Test.** The expected failure `TestExcludedCopyOfASystemHeaderDoesNotWithholdAGCCHeader` (internal/client/userfiles).
+
+**End.** Fixed by [the rules of exclusion](../exclusion.md); that entry names the test.

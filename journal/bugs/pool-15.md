@@ -13,3 +13,5 @@ Ids: pool-15, pool-25. Tier 3. Status: open
 **Test.** `TestDownloadGivesNoOtherGroupAccessToAReplacedFile` (internal/store/artifact) is expected to fail.
 
 **Cost.** None.
+
+**End.** Fixed: with another group, only the owner can read the new file, unless all could read the old one. The test is an ordinary assertion.

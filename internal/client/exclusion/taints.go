@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	releaseHint      = " (`!path` in an .allstopignore releases it)"
-	taintedReason    = "it changed while a local command may have read an excluded file" + releaseHint
-	unobservedReason = "it was built unobserved, and may derive from an excluded file" + releaseHint
+	derivedReason    = ignoredReason + " until `!path` releases it: "
+	taintedReason    = derivedReason + "it changed while a local command may have read an excluded file"
+	unobservedReason = derivedReason + "it was built unobserved, and may derive from an excluded file"
 )
 
 // taintSet holds the files that are withheld although no rule excludes their paths. It is not safe for concurrent use.
