@@ -102,7 +102,7 @@ func (app *application) setSessionRun(command *cobra.Command, start *pb.SessionS
 				return err
 			}
 		} else if thread, err := stop.FindThread(arguments[0]); err == nil {
-			if start.Target.Thread, start.Target.Node = thread.ID, thread.Node; start.Kind == pb.SessionKind_SESSION_KIND_GDB {
+			if start.Target.Thread, start.Target.Node = thread.ID, thread.CommandNode; start.Kind == pb.SessionKind_SESSION_KIND_GDB {
 				start.Sources = listSources(ctx, stop, thread)
 			}
 		} else if nameErr != nil || errors.Is(err, debugger.ErrAmbiguousNumber) {

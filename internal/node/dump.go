@@ -29,7 +29,7 @@ const (
 // newRecording returns the fields of the thread's recording that its shard does not hold. errorText is that of its result, if any.
 func (t *thread) newRecording(errorText string) *pb.ThreadRecording {
 	recording := &pb.ThreadRecording{Node: t.build.node.record.Peer.Name, Command: t.build.executor.RecordJob(cmp.Or(t.job, t.failedJob, t.fatalJob))}
-	recording.Command = cmp.Or(t.client.failedCommand, recording.Command)
+	recording.Command, recording.IsLastCommandOnClient = cmp.Or(t.client.failedCommand, recording.Command), t.image.IsLastCommandOnClient
 	recording.Error = interpreter.ShortenText(errorText, limits.RecordedErrorSize)
 	if command := recording.Command; command != nil {
 		command.Stdout = []byte(interpreter.ShortenText(string(command.Stdout), limits.RecordedOutputSize))

@@ -46,6 +46,7 @@ func (t *thread) newReport() *pb.ThreadReport {
 	report := &pb.ThreadReport{
 		Info: t.image.Info, State: t.getReportedState(), Activity: t.activity, Attempt: t.image.Attempt,
 		MailboxCount: uint32(shard.CountUnreceivedMessages(t.image)), IsOnClient: t.image.OpenClientCall == pb.Operation_OPERATION_RUN_ON_CLIENT,
+		IsLastCommandOnClient: t.image.IsLastCommandOnClient,
 	}
 	if ids.Shard(t.image.Info.Shard) != t.host.id {
 		report.AcceptedSequences = maps.Clone(t.image.AcceptedSequences)

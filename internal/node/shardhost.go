@@ -170,6 +170,9 @@ func (h *shardHost) close() {
 		h.writer.Close()
 	}
 	for _, t := range h.threads {
+		if t.hit != nil {
+			t.hit.IsWithdrawn = true
+		}
 		t.close()
 	}
 	h.set.link.cancelRequirements(h.id)

@@ -72,7 +72,7 @@ func (t *thread) recordWarning(request *pb.CommandRequest, result *pb.CommandRes
 }
 
 func (t *thread) recordDiagnostic(kind pb.SpanKind, text string) {
-	t.host.trace.AddDiagnostic(kind, t.image.Info, t.image.Attempt, interpreter.ShortenText(text, limits.DiagnosticSize))
+	t.host.trace.AddDiagnostic(kind, t.image, interpreter.ShortenText(text, limits.DiagnosticSize))
 }
 
 // TraceRegeneration implements executor.Host.

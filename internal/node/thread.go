@@ -247,7 +247,11 @@ func (t *thread) endWithResult(result *pb.ThreadResult) {
 }
 
 func (t *thread) describeThread() string {
-	return fmt.Sprintf("thread %d (%s) on %s", t.id, t.image.Info.Name, t.build.node.record.Peer.Name)
+	location := t.build.node.record.Peer.Name
+	if t.image.IsLastCommandOnClient {
+		location = ids.ClientNode
+	}
+	return fmt.Sprintf("thread %d (%s) on %s", t.id, t.image.Info.Name, location)
 }
 
 // recordFailure returns the result of the thread, and adds reason to the trace unless it quotes the failure of another thread.

@@ -904,7 +904,9 @@ type Hit struct {
 	// Set if a recovered thread repeats a hit that no directive had consumed: the id that it had at first.
 	FirstId uint64 `protobuf:"varint,8,opt,name=first_id,json=firstId" json:"first_id,omitempty"`
 	// Set if a thread of the thread's command has hit.
-	Native        *NativeHit `protobuf:"bytes,30,opt,name=native" json:"native,omitempty"`
+	Native *NativeHit `protobuf:"bytes,30,opt,name=native" json:"native,omitempty"`
+	// Set once the thread's shard has left the node. If the shard returns, its thread is no longer at this hit.
+	IsWithdrawn   bool `protobuf:"varint,90,opt,name=is_withdrawn,json=isWithdrawn" json:"is_withdrawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1000,6 +1002,13 @@ func (x *Hit) GetNative() *NativeHit {
 		return x.Native
 	}
 	return nil
+}
+
+func (x *Hit) GetIsWithdrawn() bool {
+	if x != nil {
+		return x.IsWithdrawn
+	}
+	return false
 }
 
 type NativeHit struct {
@@ -1163,6 +1172,8 @@ type ThreadReport struct {
 	WaitsForSlot bool `protobuf:"varint,9,opt,name=waits_for_slot,json=waitsForSlot" json:"waits_for_slot,omitempty"`
 	// Set while the thread is in run_on_client. It is then stopped only if the client agent has confirmed too.
 	IsOnClient bool `protobuf:"varint,20,opt,name=is_on_client,json=isOnClient" json:"is_on_client,omitempty"`
+	// As in ThreadImage.
+	IsLastCommandOnClient bool `protobuf:"varint,70,opt,name=is_last_command_on_client,json=isLastCommandOnClient" json:"is_last_command_on_client,omitempty"`
 	// For a thread that has moved, by sender: the sequence of the last message that has reached its mailbox.
 	AcceptedSequences map[uint32]uint64 `protobuf:"bytes,40,rep,name=accepted_sequences,json=acceptedSequences" json:"accepted_sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields     protoimpl.UnknownFields
@@ -1265,6 +1276,13 @@ func (x *ThreadReport) GetWaitsForSlot() bool {
 func (x *ThreadReport) GetIsOnClient() bool {
 	if x != nil {
 		return x.IsOnClient
+	}
+	return false
+}
+
+func (x *ThreadReport) GetIsLastCommandOnClient() bool {
+	if x != nil {
+		return x.IsLastCommandOnClient
 	}
 	return false
 }
@@ -2271,7 +2289,7 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"wakerShardJ\x04\b\x04\x10\x05\"V\n" +
 	"\vStepBlocked\x12\x17\n" +
 	"\astep_id\x18\x01 \x01(\x04R\x06stepId\x12.\n" +
-	"\x06origin\x18\x02 \x01(\v2\x16.allstop.v1.StepOriginR\x06origin\"\x9c\x02\n" +
+	"\x06origin\x18\x02 \x01(\v2\x16.allstop.v1.StepOriginR\x06origin\"\xbf\x02\n" +
 	"\x03Hit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06thread\x18\x02 \x01(\rR\x06thread\x12-\n" +
@@ -2282,7 +2300,8 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\ftime_unix_ns\x18\a \x01(\x03R\n" +
 	"timeUnixNs\x12\x19\n" +
 	"\bfirst_id\x18\b \x01(\x04R\afirstId\x12-\n" +
-	"\x06native\x18\x1e \x01(\v2\x15.allstop.v1.NativeHitR\x06native\"N\n" +
+	"\x06native\x18\x1e \x01(\v2\x15.allstop.v1.NativeHitR\x06native\x12!\n" +
+	"\fis_withdrawn\x18Z \x01(\bR\visWithdrawn\"N\n" +
 	"\tNativeHit\x12\x10\n" +
 	"\x03tid\x18\x01 \x01(\rR\x03tid\x12/\n" +
 	"\x06frames\x18\x02 \x03(\v2\x17.allstop.v1.NativeFrameR\x06frames\"\xa4\x01\n" +
@@ -2294,7 +2313,7 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\x06parent\x18\x04 \x01(\rR\x06parent\x12%\n" +
 	"\x0espawn_function\x18\x05 \x01(\rR\rspawnFunction\x12\x1d\n" +
 	"\n" +
-	"spawn_line\x18\x06 \x01(\rR\tspawnLine\"\x97\x04\n" +
+	"spawn_line\x18\x06 \x01(\rR\tspawnLine\"\xd1\x04\n" +
 	"\fThreadReport\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.allstop.v1.ThreadStateR\x05state\x120\n" +
@@ -2306,7 +2325,8 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\ablocked\x18\b \x01(\bR\ablocked\x12$\n" +
 	"\x0ewaits_for_slot\x18\t \x01(\bR\fwaitsForSlot\x12 \n" +
 	"\fis_on_client\x18\x14 \x01(\bR\n" +
-	"isOnClient\x12^\n" +
+	"isOnClient\x128\n" +
+	"\x19is_last_command_on_client\x18F \x01(\bR\x15isLastCommandOnClient\x12^\n" +
 	"\x12accepted_sequences\x18( \x03(\v2/.allstop.v1.ThreadReport.AcceptedSequencesEntryR\x11acceptedSequences\x1aD\n" +
 	"\x16AcceptedSequencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +

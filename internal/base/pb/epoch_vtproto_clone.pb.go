@@ -29,6 +29,7 @@ func (m *Hit) CloneVT() *Hit {
 	r.TimeUnixNs = m.TimeUnixNs
 	r.FirstId = m.FirstId
 	r.Native = m.Native.CloneVT()
+	r.IsWithdrawn = m.IsWithdrawn
 	if rhs := m.BreakpointIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -104,6 +105,7 @@ func (m *ThreadReport) CloneVT() *ThreadReport {
 	r.Blocked = m.Blocked
 	r.WaitsForSlot = m.WaitsForSlot
 	r.IsOnClient = m.IsOnClient
+	r.IsLastCommandOnClient = m.IsLastCommandOnClient
 	if rhs := m.Frames; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -279,6 +281,9 @@ func (this *Hit) EqualVT(that *Hit) bool {
 	if !this.Native.EqualVT(that.Native) {
 		return false
 	}
+	if this.IsWithdrawn != that.IsWithdrawn {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -418,6 +423,9 @@ func (this *ThreadReport) EqualVT(that *ThreadReport) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsLastCommandOnClient != that.IsLastCommandOnClient {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }

@@ -105,9 +105,11 @@ type ThreadRecording struct {
 	// The command that the thread is in, or that has made it fail.
 	Command *RecordedCommand `protobuf:"bytes,11,opt,name=command" json:"command,omitempty"`
 	// Set if entry is that of a continue_as, and not that of the spawn.
-	HasContinued  bool `protobuf:"varint,12,opt,name=has_continued,json=hasContinued" json:"has_continued,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasContinued bool `protobuf:"varint,12,opt,name=has_continued,json=hasContinued" json:"has_continued,omitempty"`
+	// As in ThreadImage.
+	IsLastCommandOnClient bool `protobuf:"varint,70,opt,name=is_last_command_on_client,json=isLastCommandOnClient" json:"is_last_command_on_client,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ThreadRecording) Reset() {
@@ -227,6 +229,13 @@ func (x *ThreadRecording) GetCommand() *RecordedCommand {
 func (x *ThreadRecording) GetHasContinued() bool {
 	if x != nil {
 		return x.HasContinued
+	}
+	return false
+}
+
+func (x *ThreadRecording) GetIsLastCommandOnClient() bool {
+	if x != nil {
+		return x.IsLastCommandOnClient
 	}
 	return false
 }
@@ -439,7 +448,7 @@ var File_allstop_v1_recording_proto protoreflect.FileDescriptor
 const file_allstop_v1_recording_proto_rawDesc = "" +
 	"\n" +
 	"\x1aallstop/v1/recording.proto\x12\n" +
-	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x1ballstop/v1/tiered_log.proto\"\x8b\x04\n" +
+	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x1ballstop/v1/tiered_log.proto\"\xc5\x04\n" +
 	"\x0fThreadRecording\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12'\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.allstop.v1.EntryR\x05entry\x12/\n" +
@@ -455,7 +464,8 @@ const file_allstop_v1_recording_proto_rawDesc = "" +
 	"\amailbox\x18\n" +
 	" \x03(\v2\x1a.allstop.v1.PendingMessageR\amailbox\x125\n" +
 	"\acommand\x18\v \x01(\v2\x1b.allstop.v1.RecordedCommandR\acommand\x12#\n" +
-	"\rhas_continued\x18\f \x01(\bR\fhasContinued\"\x8f\x02\n" +
+	"\rhas_continued\x18\f \x01(\bR\fhasContinued\x128\n" +
+	"\x19is_last_command_on_client\x18F \x01(\bR\x15isLastCommandOnClient\"\x8f\x02\n" +
 	"\x0eExecutionPoint\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.allstop.v1.ExecutionPoint.KindR\x04kind\x12\x1d\n" +
 	"\n" +

@@ -778,6 +778,8 @@ type ThreadImage struct {
 	ClientCallCount uint64 `protobuf:"varint,41,opt,name=client_call_count,json=clientCallCount" json:"client_call_count,omitempty"`
 	// The operation of the last one, until history has its outcome or is truncated.
 	OpenClientCall Operation `protobuf:"varint,42,opt,name=open_client_call,json=openClientCall,enum=allstop.v1.Operation" json:"open_client_call,omitempty"`
+	// Set if the last command that the thread has finished was one of run_on_client.
+	IsLastCommandOnClient bool `protobuf:"varint,144,opt,name=is_last_command_on_client,json=isLastCommandOnClient" json:"is_last_command_on_client,omitempty"`
 	// The hit at trap_site_count, until a directive has consumed it. A recovered thread repeats it.
 	UnconsumedHit *Hit `protobuf:"bytes,60,opt,name=unconsumed_hit,json=unconsumedHit" json:"unconsumed_hit,omitempty"`
 	// The passes since the thread's last step that have the highest site count.
@@ -985,6 +987,13 @@ func (x *ThreadImage) GetOpenClientCall() Operation {
 		return x.OpenClientCall
 	}
 	return Operation_OPERATION_UNSPECIFIED
+}
+
+func (x *ThreadImage) GetIsLastCommandOnClient() bool {
+	if x != nil {
+		return x.IsLastCommandOnClient
+	}
+	return false
 }
 
 func (x *ThreadImage) GetUnconsumedHit() *Hit {
@@ -2673,7 +2682,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"endClockNs\"8\n" +
 	"\x06Credit\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\rR\breceiver\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xb9\x0e\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xf4\x0e\n" +
 	"\vThreadImage\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12'\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.allstop.v1.EntryR\x05entry\x12#\n" +
@@ -2701,7 +2710,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"uncredited\x12\x1a\n" +
 	"\bwatchers\x18\x13 \x03(\rR\bwatchers\x12*\n" +
 	"\x11client_call_count\x18) \x01(\x04R\x0fclientCallCount\x12?\n" +
-	"\x10open_client_call\x18* \x01(\x0e2\x15.allstop.v1.OperationR\x0eopenClientCall\x126\n" +
+	"\x10open_client_call\x18* \x01(\x0e2\x15.allstop.v1.OperationR\x0eopenClientCall\x129\n" +
+	"\x19is_last_command_on_client\x18\x90\x01 \x01(\bR\x15isLastCommandOnClient\x126\n" +
 	"\x0eunconsumed_hit\x18< \x01(\v2\x0f.allstop.v1.HitR\runconsumedHit\x122\n" +
 	"\x06passes\x18= \x03(\v2\x1a.allstop.v1.BreakpointPassR\x06passes\x120\n" +
 	"\x14is_restart_requested\x18> \x01(\bR\x12isRestartRequested\x121\n" +

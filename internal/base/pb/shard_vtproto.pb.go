@@ -493,6 +493,18 @@ func (m *ThreadImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLastCommandOnClient {
+		i--
+		if m.IsLastCommandOnClient {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Printed) > 0 {
 		for k := range m.Printed {
 			v := m.Printed[k]
@@ -2824,6 +2836,9 @@ func (m *ThreadImage) SizeVT() (n int) {
 			mapEntrySize := 1 + 8 + l
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.IsLastCommandOnClient {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5733,6 +5748,26 @@ func (m *ThreadImage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Printed[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 144:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLastCommandOnClient", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLastCommandOnClient = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

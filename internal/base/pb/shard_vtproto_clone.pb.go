@@ -213,6 +213,7 @@ func (m *ThreadImage) CloneVT() *ThreadImage {
 	r.LastLineSequence = m.LastLineSequence
 	r.ClientCallCount = m.ClientCallCount
 	r.OpenClientCall = m.OpenClientCall
+	r.IsLastCommandOnClient = m.IsLastCommandOnClient
 	r.UnconsumedHit = m.UnconsumedHit.CloneVT()
 	r.IsRestartRequested = m.IsRestartRequested
 	r.HasHitSinceCommand = m.HasHitSinceCommand
@@ -878,6 +879,9 @@ func (this *ThreadImage) EqualVT(that *ThreadImage) bool {
 				return false
 			}
 		}
+	}
+	if this.IsLastCommandOnClient != that.IsLastCommandOnClient {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }

@@ -237,12 +237,14 @@ type SnapshotThread struct {
 	Attempt      uint32      `protobuf:"varint,6,opt,name=attempt" json:"attempt,omitempty"`
 	PendingCount uint32      `protobuf:"varint,7,opt,name=pending_count,json=pendingCount" json:"pending_count,omitempty"`
 	// Index into Snapshot.stacks.
-	Stack         uint32   `protobuf:"varint,8,opt,name=stack" json:"stack,omitempty"`
-	WaitsFor      []uint32 `protobuf:"varint,9,rep,packed,name=waits_for,json=waitsFor" json:"waits_for,omitempty"`
-	Blocked       bool     `protobuf:"varint,10,opt,name=blocked" json:"blocked,omitempty"`
-	WaitsForSlot  bool     `protobuf:"varint,11,opt,name=waits_for_slot,json=waitsForSlot" json:"waits_for_slot,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stack        uint32   `protobuf:"varint,8,opt,name=stack" json:"stack,omitempty"`
+	WaitsFor     []uint32 `protobuf:"varint,9,rep,packed,name=waits_for,json=waitsFor" json:"waits_for,omitempty"`
+	Blocked      bool     `protobuf:"varint,10,opt,name=blocked" json:"blocked,omitempty"`
+	WaitsForSlot bool     `protobuf:"varint,11,opt,name=waits_for_slot,json=waitsForSlot" json:"waits_for_slot,omitempty"`
+	// As in ThreadImage.
+	IsLastCommandOnClient bool `protobuf:"varint,70,opt,name=is_last_command_on_client,json=isLastCommandOnClient" json:"is_last_command_on_client,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *SnapshotThread) Reset() {
@@ -348,6 +350,13 @@ func (x *SnapshotThread) GetBlocked() bool {
 func (x *SnapshotThread) GetWaitsForSlot() bool {
 	if x != nil {
 		return x.WaitsForSlot
+	}
+	return false
+}
+
+func (x *SnapshotThread) GetIsLastCommandOnClient() bool {
+	if x != nil {
+		return x.IsLastCommandOnClient
 	}
 	return false
 }
@@ -604,7 +613,7 @@ const file_allstop_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"run_digest\x18\x11 \x01(\fR\trunDigest\x12%\n" +
 	"\x0eunlisted_nodes\x18( \x03(\tR\runlistedNodes\x12\"\n" +
-	"\rhas_next_page\x182 \x01(\bR\vhasNextPage\"\xf5\x02\n" +
+	"\rhas_next_page\x182 \x01(\bR\vhasNextPage\"\xaf\x03\n" +
 	"\x0eSnapshotThread\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12-\n" +
@@ -617,7 +626,8 @@ const file_allstop_v1_snapshot_proto_rawDesc = "" +
 	"\twaits_for\x18\t \x03(\rR\bwaitsFor\x12\x18\n" +
 	"\ablocked\x18\n" +
 	" \x01(\bR\ablocked\x12$\n" +
-	"\x0ewaits_for_slot\x18\v \x01(\bR\fwaitsForSlot\"\xca\x01\n" +
+	"\x0ewaits_for_slot\x18\v \x01(\bR\fwaitsForSlot\x128\n" +
+	"\x19is_last_command_on_client\x18F \x01(\bR\x15isLastCommandOnClient\"\xca\x01\n" +
 	"\fSnapshotNode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12<\n" +
 	"\x06labels\x18\x02 \x03(\v2$.allstop.v1.SnapshotNode.LabelsEntryR\x06labels\x12-\n" +

@@ -250,6 +250,18 @@ func (m *SnapshotThread) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLastCommandOnClient {
+		i--
+		if m.IsLastCommandOnClient {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.WaitsForSlot {
 		i--
 		if m.WaitsForSlot {
@@ -676,6 +688,9 @@ func (m *SnapshotThread) SizeVT() (n int) {
 	}
 	if m.WaitsForSlot {
 		n += 2
+	}
+	if m.IsLastCommandOnClient {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1626,6 +1641,26 @@ func (m *SnapshotThread) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WaitsForSlot = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLastCommandOnClient", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLastCommandOnClient = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -31,6 +31,7 @@ func (m *SnapshotThread) CloneVT() *SnapshotThread {
 	r.Stack = m.Stack
 	r.Blocked = m.Blocked
 	r.WaitsForSlot = m.WaitsForSlot
+	r.IsLastCommandOnClient = m.IsLastCommandOnClient
 	if rhs := m.WaitsFor; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -90,6 +91,9 @@ func (this *SnapshotThread) EqualVT(that *SnapshotThread) bool {
 		return false
 	}
 	if this.WaitsForSlot != that.WaitsForSlot {
+		return false
+	}
+	if this.IsLastCommandOnClient != that.IsLastCommandOnClient {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

@@ -131,9 +131,11 @@ type Span struct {
 	// THREAD: the parent. WAKEUP: the thread that ended or sent.
 	SourceThread uint32 `protobuf:"varint,8,opt,name=source_thread,json=sourceThread" json:"source_thread,omitempty"`
 	// FAILURE and RETRY: the attempt that failed, from 1.
-	Attempt       uint32 `protobuf:"varint,9,opt,name=attempt" json:"attempt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Attempt uint32 `protobuf:"varint,9,opt,name=attempt" json:"attempt,omitempty"`
+	// WARNING, FAILURE and RETRY: the last command of the thread ran on the client.
+	IsLastCommandOnClient bool `protobuf:"varint,70,opt,name=is_last_command_on_client,json=isLastCommandOnClient" json:"is_last_command_on_client,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Span) Reset() {
@@ -227,6 +229,13 @@ func (x *Span) GetAttempt() uint32 {
 		return x.Attempt
 	}
 	return 0
+}
+
+func (x *Span) GetIsLastCommandOnClient() bool {
+	if x != nil {
+		return x.IsLastCommandOnClient
+	}
+	return false
 }
 
 // SpanBatch holds consecutive records of one shard.
@@ -358,7 +367,7 @@ var File_allstop_v1_trace_proto protoreflect.FileDescriptor
 const file_allstop_v1_trace_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/trace.proto\x12\n" +
-	"allstop.v1\"\x87\x02\n" +
+	"allstop.v1\"\xc1\x02\n" +
 	"\x04Span\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.allstop.v1.SpanKindR\x04kind\x12\x16\n" +
@@ -368,7 +377,8 @@ const file_allstop_v1_trace_proto_rawDesc = "" +
 	"\vend_unix_us\x18\x06 \x01(\x03R\tendUnixUs\x12\x16\n" +
 	"\x06detail\x18\a \x01(\tR\x06detail\x12#\n" +
 	"\rsource_thread\x18\b \x01(\rR\fsourceThread\x12\x18\n" +
-	"\aattempt\x18\t \x01(\rR\aattempt\"\x84\x01\n" +
+	"\aattempt\x18\t \x01(\rR\aattempt\x128\n" +
+	"\x19is_last_command_on_client\x18F \x01(\bR\x15isLastCommandOnClient\"\x84\x01\n" +
 	"\tSpanBatch\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12&\n" +

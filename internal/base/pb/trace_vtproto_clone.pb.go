@@ -30,6 +30,7 @@ func (m *Span) CloneVT() *Span {
 	r.Detail = m.Detail
 	r.SourceThread = m.SourceThread
 	r.Attempt = m.Attempt
+	r.IsLastCommandOnClient = m.IsLastCommandOnClient
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -72,6 +73,9 @@ func (this *Span) EqualVT(that *Span) bool {
 		return false
 	}
 	if this.Attempt != that.Attempt {
+		return false
+	}
+	if this.IsLastCommandOnClient != that.IsLastCommandOnClient {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

@@ -23,7 +23,7 @@ func (s *Stop) ListCommands(ctx context.Context, threads []*Thread, detail pb.Na
 	for _, thread := range threads {
 		// A thread at a breakpoint may still have the command that has just failed.
 		if thread.MayHaveCommand() || thread.Hit {
-			request.Targets = append(request.Targets, &pb.CommandTarget{Thread: thread.ID, Node: thread.Node})
+			request.Targets = append(request.Targets, &pb.CommandTarget{Thread: thread.ID, Node: thread.CommandNode})
 		}
 	}
 	if len(request.Targets) == 0 {

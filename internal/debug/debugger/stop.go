@@ -29,11 +29,12 @@ func (f Frame) String() string {
 
 // Thread is a thread as one revision shows it. Its slices and maps are shared and must not be mutated.
 type Thread struct {
-	ID     uint32
-	Name   string
-	Node   ids.Node
-	Labels map[string]string
-	State  pb.ThreadState
+	ID   uint32
+	Name string
+	// Node is where users see the thread: the client if its command runs or has failed there. Requests about its command go to CommandNode.
+	Node, CommandNode ids.Node
+	Labels            map[string]string
+	State             pb.ThreadState
 	// Parent is 0 for main. SpawnSite is zero for main and for a target, which the user's files do not spawn.
 	Parent    uint32
 	SpawnSite Frame
@@ -257,10 +258,13 @@ func (s *Stop) decodeThreads() {
 		thread := &storage[index]
 		*thread = Thread{
 			ID: encoded.Info.GetId(), Name: encoded.Info.GetName(), Parent: encoded.Info.GetParent(),
-			Node: node.GetName(), Labels: node.GetLabels(), State: encoded.State,
+			Node: node.GetName(), CommandNode: node.GetName(), Labels: node.GetLabels(), State: encoded.State,
 			Activity: encoded.Activity, Hit: encoded.Hit, Attempt: encoded.Attempt, PendingCount: encoded.PendingCount,
 			Frames: getElement(stacks, encoded.Stack), merged: getElement(mergedStacks, encoded.Stack),
 			WaitsFor: encoded.WaitsFor, Blocked: encoded.Blocked, WaitsForSlot: encoded.WaitsForSlot,
+		}
+		if encoded.IsLastCommandOnClient && thread.Activity == pb.Activity_ACTIVITY_FAILED {
+			thread.Node, thread.Labels = ids.ClientNode, nil
 		}
 		if thread.Parent != 0 && s.program.GetTargetMap() == nil {
 			thread.SpawnSite = s.decodeFrame(encoded.Info.SpawnFunction, encoded.Info.SpawnLine)

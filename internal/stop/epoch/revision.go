@@ -172,6 +172,8 @@ func (n revisionNode) getLastHitID() uint64 {
 func isHitOnNode(hit *pb.Hit, report *snapshot.Report, nodeIndex uint32, shards []snapshot.Shard) bool {
 	if hit.Reason == pb.HitReason_HIT_REASON_STEP_ENDED {
 		return true
+	} else if hit.IsWithdrawn {
+		return false
 	}
 	for _, reported := range report.Shards {
 		if int(reported.Shard) >= len(shards) {

@@ -23,6 +23,7 @@ func PlaceRecordedThread(snapshot *pb.Snapshot, recording *pb.ThreadRecording, f
 	}
 	thread := &pb.SnapshotThread{
 		Info: recording.Info, Node: uint32(node), State: stateStopped, Activity: pb.Activity_ACTIVITY_CODE, Attempt: recording.Attempt, Stack: uint32(stack),
+		IsLastCommandOnClient: recording.IsLastCommandOnClient,
 	}
 	index, isListed := slices.BinarySearchFunc(snapshot.Threads, recording.Info.GetId(), func(listed *pb.SnapshotThread, id uint32) int {
 		return cmp.Compare(listed.Info.GetId(), id)

@@ -46,11 +46,11 @@ type reportedThread struct {
 	waitsFor              []uint32
 	attempt, mailboxCount uint32
 	// stack is an index into ShardReport.stacks.
-	stack                 uint32
-	state                 pb.ThreadState
-	activity              pb.Activity
-	blocked, waitsForSlot bool
-	isOnClient            bool
+	stack                             uint32
+	state                             pb.ThreadState
+	activity                          pb.Activity
+	blocked, waitsForSlot             bool
+	isOnClient, isLastCommandOnClient bool
 }
 
 // threadInfo holds the fields of a pb.ThreadInfo by value.
@@ -148,7 +148,7 @@ func prepareShard(shard *pb.ShardReport) ShardReport {
 		prepared.threads[index] = reportedThread{
 			info: newThreadInfo(thread.Info), waitsFor: thread.WaitsFor, attempt: thread.Attempt, mailboxCount: thread.MailboxCount,
 			stack: stackIndex, state: thread.State, activity: thread.Activity, blocked: thread.Blocked, waitsForSlot: thread.WaitsForSlot,
-			isOnClient: thread.IsOnClient,
+			isOnClient: thread.IsOnClient, isLastCommandOnClient: thread.IsLastCommandOnClient,
 		}
 	}
 	for index, header := range shard.Unacknowledged {

@@ -60,7 +60,7 @@ func fillReportedThread(thread *pb.SnapshotThread, reported *reportedThread, sta
 	thread.State, thread.Activity, thread.PendingCount = reported.state, reported.activity, reported.mailboxCount
 	if thread.State == stateStopped {
 		thread.Stack, thread.WaitsFor, thread.Blocked = stackIndexes[reported.stack], reported.waitsFor, reported.blocked
-		thread.WaitsForSlot = reported.waitsForSlot
+		thread.WaitsForSlot, thread.IsLastCommandOnClient = reported.waitsForSlot, reported.isLastCommandOnClient
 	}
 }
 

@@ -15,7 +15,7 @@ func (s *state) appendStep(thread *pb.ThreadImage, step *pb.HistoryStep) {
 	s.appendEntry(thread.History, step)
 	clearBreakpointState(thread)
 	if step.Operation == pb.Operation_OPERATION_RUN_COMMAND || step.Operation == pb.Operation_OPERATION_RUN_ON_CLIENT {
-		thread.HasHitSinceCommand = false
+		thread.HasHitSinceCommand, thread.IsLastCommandOnClient = false, step.Operation == pb.Operation_OPERATION_RUN_ON_CLIENT
 	}
 	thread.CrashCount, thread.WaitStartNs = 0, nil
 	thread.OpenClientCall = pb.Operation_OPERATION_UNSPECIFIED

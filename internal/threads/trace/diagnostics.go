@@ -14,6 +14,14 @@ type Diagnostic struct {
 	Node ids.Node
 }
 
+// newDiagnostic takes the node that has recorded span.
+func newDiagnostic(span *pb.Span, node ids.Node) Diagnostic {
+	if span.IsLastCommandOnClient {
+		node = ids.ClientNode
+	}
+	return Diagnostic{span, node}
+}
+
 func isDiagnostic(span *pb.Span) bool {
 	return span.Kind == pb.SpanKind_SPAN_KIND_WARNING || span.Kind == pb.SpanKind_SPAN_KIND_FAILURE || span.Kind == pb.SpanKind_SPAN_KIND_RETRY
 }

@@ -80,7 +80,7 @@ func (m *Monitor) AddBatches(batches []*pb.SpanBatch) (diagnostics []Diagnostic)
 			if m.spans[key] == nil && record.Kind != pb.SpanKind_SPAN_KIND_UNSPECIFIED {
 				m.startSpan(key, mergedSpan{record, batch.Node})
 				if isDiagnostic(record) {
-					diagnostics = append(diagnostics, Diagnostic{record, batch.Node})
+					diagnostics = append(diagnostics, newDiagnostic(record, batch.Node))
 				}
 			}
 			if span := m.spans[key]; span != nil && record.EndUnixUs != 0 {

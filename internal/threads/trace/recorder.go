@@ -53,9 +53,9 @@ func (r *Recorder) StartThreadSpan(thread *pb.ThreadInfo) *pb.Span {
 }
 
 // AddDiagnostic records a warning, a failure or a retry. text must be valid UTF-8.
-func (r *Recorder) AddDiagnostic(kind pb.SpanKind, thread *pb.ThreadInfo, attempt uint32, text string) {
-	span := r.StartSpan(kind, thread.Id, thread.Name)
-	span.EndUnixUs, span.Attempt, span.Detail = span.StartUnixUs, attempt, text
+func (r *Recorder) AddDiagnostic(kind pb.SpanKind, thread *pb.ThreadImage, text string) {
+	span := r.StartSpan(kind, thread.Info.Id, thread.Info.Name)
+	span.EndUnixUs, span.Attempt, span.Detail, span.IsLastCommandOnClient = span.StartUnixUs, thread.Attempt, text, thread.IsLastCommandOnClient
 	r.diagnosticSize += limitDiagnostic(span, limits.TraceDiagnosticSize-r.diagnosticSize)
 }
 
