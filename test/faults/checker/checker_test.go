@@ -127,6 +127,33 @@ func TestLastingNetworkFaultNeedsBothRunningAndNewBuildToEnd(t *testing.T) {
 	}
 }
 
+func TestPauseBesideAControllerFaultGetsOnlyTheTimeOfTheFailover(t *testing.T) {
+	for endSeconds, expectedCount := range map[float64]int{55.9: 0, 56.1: 1} {
+		s := createScenario()
+		s.extra = []record.Entry{
+			createEntry(49, record.Entry{Fault: &record.Fault{Member: "ctl-0", DownStart: getTime(49), DownEnd: getTime(60), Failover: 2 * time.Second}}),
+			createEntry(50, record.Entry{Request: &record.Request{Action: record.ActionPause, Epoch: 1}}),
+		}
+		s.extra[0].End, s.extra[1].End = getTime(60), getTime(endSeconds)
+		require.Len(t, s.listViolatedRules(t), expectedCount, "the pause ends at %v s", endSeconds)
+	}
+}
+
+func TestLogIsFrozenAcrossRevisionsAndFailovers(t *testing.T) {
+	for _, later := range []record.Inspection{{Epoch: 1, Revision: 3}, {Epoch: 1001, Revision: 1}} {
+		s := createScenario()
+		shown := s.snapshots[2]
+		shown.Epoch, shown.Revision = later.Epoch, later.Revision
+		later.Log = map[int]record.LogSummary{4: record.LogSummary{}.AppendText("late")}
+		s.extra = []record.Entry{
+			createEntry(12, record.Entry{Inspection: &record.Inspection{Epoch: 1, Revision: 2, Log: map[int]record.LogSummary{}}}),
+			createEntry(13, record.Entry{Snapshot: &shown}),
+			createEntry(14, record.Entry{Inspection: &later}),
+		}
+		require.Contains(t, s.listViolatedRules(t), RuleLogFrozen)
+	}
+}
+
 func TestEachRuleDetectsItsDefect(t *testing.T) {
 	stopped := createEntry(1.5, record.Entry{Stopped: &dapclient.Stopped{Epoch: 9}})
 	notStopped := createEntry(12, record.Entry{Request: &record.Request{Action: record.ActionInspect, Epoch: 1, Error: "the build is not stopped"}})

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -107,7 +108,25 @@ func (b *build) findStopLatency(pause record.Entry) (time.Duration, bool) {
 	return 0, false
 }
 
-// checkPauses bounds the pauses. Beside the fault of a controller, the failover and the thread lists of the successor each get another listingBound.
+// findFailoverEnd returns when the last failover of the controller faults between start and end was over, or start if that is later.
+// A failover that was not measured lasts as long as its outage. None may take more than listingBound.
+func (c *checker) findFailoverEnd(start, end time.Time) time.Time {
+	for _, entry := range c.faults {
+		fault, faultStart := entry.Fault, entry.Start
+		if fault.IsNode || entry.Start.After(end) {
+			continue
+		}
+		if !fault.DownStart.IsZero() {
+			faultStart = fault.DownStart
+		}
+		if failoverEnd := faultStart.Add(min(cmp.Or(fault.Failover, fault.DownEnd.Sub(fault.DownStart), listingBound), listingBound)); failoverEnd.After(start) {
+			start = failoverEnd
+		}
+	}
+	return start
+}
+
+// checkPauses requires each stop within listingBound of its pause, or of the end of a failover if that is later.
 func (c *checker) checkPauses(b *build) {
 	for _, entry := range b.requests {
 		if entry.Request.Action != record.ActionPause {
@@ -120,7 +139,8 @@ func (c *checker) checkPauses(b *build) {
 			c.addDuration("pause, beside unknown faults", latency)
 		case c.hasFault(entry.Start, entry.Start.Add(latency), func(fault *record.Fault) bool { return !fault.IsNode }):
 			c.addDuration("pause, beside a controller fault", latency)
-			c.checkRule(latency <= 3*listingBound, RuleStopCompletes, entry, "%+v took %v beside the fault of a controller", *entry.Request, latency)
+			failoverDuration := c.findFailoverEnd(entry.Start, entry.Start.Add(latency)).Sub(entry.Start)
+			c.checkRule(latency-failoverDuration <= listingBound, RuleStopCompletes, entry, "%+v took %v, of which a failover explains %v", *entry.Request, latency, failoverDuration)
 		default:
 			c.addDuration("pause, beside a node fault or none", latency)
 			c.checkRule(latency <= listingBound, RuleStopCompletes, entry, "%+v took %v", *entry.Request, latency)
