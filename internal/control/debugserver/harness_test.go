@@ -26,6 +26,9 @@ import (
 
 // fakeNode hosts the shard with its index, and in it the thread index+1, which has messageCount messages.
 type fakeNode struct {
+	// ignoresRequests makes the node answer only directives.
+	ignoresRequests bool
+
 	participant  *epoch.Participant
 	breakpoints  *pb.BreakpointSet
 	silent       bool
@@ -157,7 +160,7 @@ func (h *harness) sendFrame(name ids.Node, frame *pb.ControllerFrame) {
 			h.applyDirective(index, kind.Directive)
 		}
 	case *pb.ControllerFrame_Request:
-		if !node.silent {
+		if !node.silent && !node.ignoresRequests {
 			h.answerRequest(index, kind.Request)
 		}
 	case *pb.ControllerFrame_HitCountResponse:

@@ -1,67 +1,81 @@
 package debugserver
 
 import (
-	"slices"
+	"time"
 
+	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
+	"allstop/internal/stop/epoch"
 	"allstop/internal/stop/snapshot"
 )
 
 // A node without threads can hold messages in flight, whose senders have ended or moved. Its failure changes no thread, so it
-// must not change the snapshot. The coordinator therefore fetches those messages as soon as a stop is published.
+// must not change the snapshot. Its report therefore counts only once the coordinator has fetched those messages.
 
-// maxRetainedSize bounds the memory of the messages that are fetched in one epoch.
+// maxRetainedSize bounds the memory of the messages that are fetched between two resumes. Beyond it, a report counts without them.
 const maxRetainedSize = 32 << 20
 
 // messageRetention is the state of those fetches.
 type messageRetention struct {
-	revision   *snapshot.Revision
-	fetches    []*messageFetch
+	fetches    map[ids.Node]*messageFetch
 	memorySize int
 }
 
 type messageFetch struct {
-	nodeIndex uint32
-	messages  []*pb.PendingMessage
-	// nextPage is nil until the first page is requested.
+	report   *snapshot.Report
+	messages []*pb.PendingMessage
 	nextPage *nodeRequest
 }
 
-// retainMessages begins the fetches of a new revision, which is nil while the build runs, and takes the pages that have arrived.
-func (s *Server) retainMessages(revision *snapshot.Revision) {
-	r := &s.retention
-	if revision == nil {
-		*r = messageRetention{}
+// HandleReport passes report to the state machine, after the fetch of its messages if it has no thread.
+func (s *Server) HandleReport(node ids.Node, report *snapshot.Report, now time.Time) {
+	s.endFetch(node)
+	if !report.HasOnlyMessages() || s.retention.memorySize > maxRetainedSize {
+		s.Coordinator.HandleReport(node, report, now)
 		return
 	}
-	if revision != r.revision {
-		r.revision, r.fetches = revision, nil
-		for _, nodeIndex := range revision.ListHoldersWithoutThreads() {
-			if s.GetRetainedMessages(nodeIndex) == nil {
-				r.fetches = append(r.fetches, &messageFetch{nodeIndex: nodeIndex})
-			}
-		}
-	}
-	r.fetches = slices.DeleteFunc(r.fetches, s.advanceFetch)
+	s.retention.fetches[node] = &messageFetch{report: report}
+	s.requestRetainedPage(node, nil)
 }
 
-// advanceFetch reports whether fetch has ended. After an error, listings ask the node itself.
-func (s *Server) advanceFetch(fetch *messageFetch) (hasEnded bool) {
-	filter := &pb.MessageFilter{}
-	if page := fetch.nextPage; page != nil {
-		if !page.isAnswered() {
-			return false
-		}
-		if s.retention.memorySize += page.memorySize; s.retention.memorySize > maxRetainedSize || len(page.response.Messages) == 0 {
-			return true
-		}
-		if fetch.messages = append(fetch.messages, page.response.Messages...); !page.response.More {
-			s.RetainMessages(fetch.nodeIndex, fetch.messages)
-			return true
-		}
-		filter.After = newPageCursor(fetch.messages)
+func (s *Server) requestRetainedPage(node ids.Node, after *pb.PendingMessage) {
+	fetch, filter := s.retention.fetches[node], &pb.MessageFilter{After: after, PageMemorySize: uint32(choosePageSize(len(s.retention.fetches)))}
+	fetch.nextPage = &nodeRequest{node: node, request: &pb.NodeRequest{RunCount: fetch.report.RunCount, Kind: &pb.NodeRequest_Messages{Messages: filter}}}
+	s.sendRequest(fetch.nextPage)
+}
+
+// advanceFetch follows each response of node.
+func (s *Server) advanceFetch(node ids.Node, now time.Time) {
+	fetch := s.retention.fetches[node]
+	if fetch == nil || !fetch.nextPage.isAnswered() {
+		return
 	}
-	var err error
-	fetch.nextPage, err = s.inspectNode(fetch.nodeIndex, &pb.NodeRequest{Kind: &pb.NodeRequest_Messages{Messages: filter}}, choosePageSize(len(s.retention.fetches)))
-	return err != nil
+	response := fetch.nextPage.response
+	if s.retention.memorySize += fetch.nextPage.memorySize; s.retention.memorySize <= maxRetainedSize && len(response.Messages) > 0 {
+		if fetch.messages = append(fetch.messages, response.Messages...); response.More {
+			s.requestRetainedPage(node, newPageCursor(fetch.messages))
+			return
+		}
+		fetch.report.RetainedMessages = fetch.messages
+	}
+	s.endFetch(node)
+	s.Coordinator.HandleReport(node, fetch.report, now)
+}
+
+func (s *Server) endFetch(node ids.Node) {
+	if fetch := s.retention.fetches[node]; fetch != nil {
+		s.requests.removePending(fetch.nextPage)
+		delete(s.retention.fetches, node)
+	}
+}
+
+// endRetentionIfRunning drops the fetches once the whole build runs, which voids all reports.
+func (s *Server) endRetentionIfRunning() {
+	if s.GetPhase() != epoch.PhaseRunning {
+		return
+	}
+	for node := range s.retention.fetches {
+		s.endFetch(node)
+	}
+	s.retention.memorySize = 0
 }

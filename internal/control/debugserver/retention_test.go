@@ -8,6 +8,20 @@ import (
 	"allstop/internal/base/pb"
 )
 
+func TestStopIsCompleteOnlyWithTheMessagesOfANodeWithoutThreads(t *testing.T) {
+	runTest(t, nil, func(t *testing.T, h *harness) {
+		h.modifyState(func() { h.nodes[1].hasEndedSender, h.nodes[1].ignoresRequests = true, true })
+		require.False(t, h.pauseBuild().Complete)
+
+		h.modifyState(func() { h.nodes[1].ignoresRequests = false })
+		h.startNodeSession("node-1")
+		refreshed, err := h.server.Refresh(t.Context())
+		require.NoError(t, err)
+		require.True(t, refreshed.Complete)
+		require.EqualValues(t, 2, refreshed.Threads[0].PendingCount)
+	})
+}
+
 func TestMessageOfAnEndedSenderStaysPendingWhenItsNodeFails(t *testing.T) {
 	runTest(t, nil, func(t *testing.T, h *harness) {
 		h.modifyState(func() { h.nodes[1].hasEndedSender = true })

@@ -92,7 +92,7 @@ func New(config Config) *Server {
 		config: config, loop: config.Loop, threads: config.Threads, options: record.Options, log: slog.With("build", record.Id, "term", record.Term),
 		inspectionCounts: map[string]int{},
 		requests:         newRequestTable(), saver: saver{wake: wakeup.NewSignal(), copySignal: wakeup.NewSignal()},
-		output: heldOutput{isHolding: record.Term > 1},
+		output: heldOutput{isHolding: record.Term > 1}, retention: messageRetention{fetches: map[ids.Node]*messageFetch{}},
 	}
 	state, err := loadState(record)
 	if err != nil {
@@ -136,7 +136,7 @@ func (s *Server) TakeEffects() Effects {
 		s.releaseStreams()
 	}
 	s.requests.retainRevision(s.GetRevision())
-	s.retainMessages(s.GetRevision())
+	s.endRetentionIfRunning()
 	if epochLimit := s.GetRequiredEpochLimit(); epochLimit > s.saver.epochLimit {
 		s.saver.epochLimit = epochLimit
 		s.requestSave()
@@ -219,6 +219,7 @@ func (s *Server) HandleFrame(node ids.Node, frame *pb.NodeFrame, now time.Time) 
 		s.HandleGateStatus(node, kind.GateStatus, now)
 	case *pb.NodeFrame_Response:
 		s.requests.handleResponse(node, kind.Response)
+		s.advanceFetch(node, now)
 	case *pb.NodeFrame_HitCountRequest:
 		s.hitCountRequests = append(s.hitCountRequests, hitCountRequest{node, kind.HitCountRequest})
 	}

@@ -166,7 +166,7 @@ func (c *Coordinator) buildNextRevision(nodes []revisionNode) *revision {
 		default:
 			shards[id] = c.describeShard(ids.Shard(id), old.Node, node)
 		}
-		shards[id].HasRetainedMessages = c.stop.hasRetainedMessages(ids.Shard(id), shards[id], nodes[old.Node])
+		shards[id].HasRetainedMessages = nodes[old.Node].hasRetainedMessages(ids.Shard(id), shards[id])
 		// A late node may have spawned on the shard since the last listing.
 		if hasNewReport || c.isNewlyListed(ids.Shard(id), shards[id]) {
 			c.listKnownThreads(ids.Shard(id), &shards[id])

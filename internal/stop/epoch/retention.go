@@ -6,20 +6,12 @@ import (
 	"allstop/internal/stop/snapshot"
 )
 
-// RetainMessages takes all messages of a node of the published revision. They stay pending in this epoch even if that node fails.
-func (c *Coordinator) RetainMessages(nodeIndex uint32, messages []*pb.PendingMessage) {
-	if c.stop.retainedMessages == nil {
-		c.stop.retainedMessages = map[*snapshot.Report][]*pb.PendingMessage{}
-	}
-	c.stop.retainedMessages[c.stop.revision.nodes[nodeIndex].report] = messages
-}
-
-// GetRetainedMessages returns the argument of RetainMessages for a node of the published revision, or nil.
+// GetRetainedMessages returns snapshot.Report.RetainedMessages for a node of the published revision.
 func (c *Coordinator) GetRetainedMessages(nodeIndex uint32) []*pb.PendingMessage {
-	return c.stop.retainedMessages[c.stop.revision.nodes[nodeIndex].report]
+	return c.stop.revision.nodes[nodeIndex].report.RetainedMessages
 }
 
-// hasRetainedMessages reports whether the retained messages of node belong to the report that shard has.
-func (s *stop) hasRetainedMessages(id ids.Shard, shard snapshot.Shard, node revisionNode) bool {
-	return s.retainedMessages[node.report] != nil && shard.Report != nil && node.report.FindShard(id) == shard.Report
+// hasRetainedMessages reports whether the node's report has retained messages, and is the one that shard has.
+func (n revisionNode) hasRetainedMessages(id ids.Shard, shard snapshot.Shard) bool {
+	return shard.Report != nil && n.report.RetainedMessages != nil && n.report.FindShard(id) == shard.Report
 }

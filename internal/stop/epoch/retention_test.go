@@ -28,7 +28,8 @@ func failNodeBeforeFetch(t *testing.T) (*fixture, *pb.Report) {
 	return f, report
 }
 
-func TestMessageKeepsItsValueIfItsNodeFailsBeforeItIsFetched(t *testing.T) {
+// The debug server passes on a report without its messages only beyond its limit on their size.
+func TestMessageBeyondTheRetainedSizeKeepsItsValueIfItsNodeFails(t *testing.T) {
 	f, _ := failNodeBeforeFetch(t)
 	knownbug.ExpectFailure(t, "K14", 0, f.GetRevision().CountUnavailableMessages())
 }

@@ -53,8 +53,6 @@ type stop struct {
 	reportDurations []time.Duration
 	timing          *pb.StopTiming
 	revision        *revision // in PhaseStopped
-	// retainedMessages holds the arguments of RetainMessages, by the report of their node.
-	retainedMessages map[*snapshot.Report][]*pb.PendingMessage
 	// lateNoticeSent is set once the sessions know that a refresh would show more.
 	lateNoticeSent bool
 	// expired is set once the stop has reached MaxStopDuration.

@@ -26,10 +26,15 @@ func (r *Revision) ListMessageHolders() []uint32 {
 	return slices.Compact(nodes)
 }
 
-// ListHoldersWithoutThreads returns the results of ListMessageHolders whose reports have no thread.
-func (r *Revision) ListHoldersWithoutThreads() []uint32 {
-	hasThreads := r.collectNodesWithThreads()
-	return slices.DeleteFunc(r.ListMessageHolders(), func(node uint32) bool { return hasThreads[node] })
+// HasOnlyMessages reports whether the node has a message in flight, and no thread.
+func (r *Report) HasOnlyMessages() (hasMessage bool) {
+	for _, shard := range r.Shards {
+		if len(shard.Threads) > 0 {
+			return false
+		}
+		hasMessage = hasMessage || slices.ContainsFunc(shard.Unacknowledged, func(header *pb.EnvelopeHeader) bool { return header.MessageSequence != 0 || header.MailboxCount > 0 })
+	}
+	return hasMessage
 }
 
 // collectNodesWithThreads returns the set of the indexes of the nodes whose reports have a thread.

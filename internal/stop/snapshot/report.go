@@ -22,6 +22,8 @@ import (
 // Report is a node's report, prepared for merging. It is immutable.
 type Report struct {
 	*pb.Report
+	// RetainedMessages holds all pending messages of the node, or is nil. They stay pending even if the node fails.
+	RetainedMessages []*pb.PendingMessage
 	// UnconfirmedCount is the number of threads that were slow to stop, or were still replaying.
 	UnconfirmedCount int
 	shards           []ShardReport
