@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -36,7 +35,8 @@ func (app *application) newTestCommand() *cobra.Command {
 configuration, each is a thread on the pool, and one that hangs or crashes can be debugged afterwards.
 
 With --json, the lines for the tests go to stderr, and the output is that of run. Its result is
-{"passed", "failed", "skipped", "flaky", "tests"}, also if a test has failed.`,
+{"passed", "failed", "skipped", "ran_on_nodes", "ran_on_client", "flaky", "passed_only_on_client", "masked_variables", "tests"},
+also if a test has failed.`,
 		Example: `  allstop test -C build
   allstop test -C build -R '^parser' --timeout 30s --retries 2 --junit results.xml`,
 		Args: cobra.NoArgs,
@@ -116,7 +116,7 @@ func (app *application) runTestCommand(ctx context.Context, flags *testFlags) (e
 		}
 	}
 	results, status, err := app.runTestSuite(ctx, flags, link, suite, options)
-	summary := testsuite.SummarizeResults(results)
+	summary := suite.SummarizeResults(results)
 	if _, _ = io.WriteString(output, summary.FormatText(time.Since(start))); junitErr != nil {
 		return junitErr
 	}
@@ -168,9 +168,6 @@ func (app *application) runTestSuite(ctx context.Context, flags *testFlags, link
 		executor := remotesuite.NewExecutor(config)
 		results, err := testsuite.RunSuite(ctx, suite, executor, options)
 		if link.stopWatching(); !errors.Is(err, ninjabuild.ErrUnavailable) {
-			if slices.ContainsFunc(results, func(r *testsuite.Result) bool { return r.Status == testsuite.StatusFailed && r.GetLastRun().Node != "" }) {
-				app.printNotice("A test on a node gets only part of your environment; --env KEY=VALUE adds to it.")
-			}
 			return results, executor.GetStatus(), explainEarlyEnd(err, executor.GetStatus())
 		}
 		app.printNotice(err.Error() + "; running the tests on this machine")

@@ -31,6 +31,17 @@ func TestUserIDOfANodeChangesNoOutcome(t *testing.T) {
 	require.Contains(t, log, "ordinary: it ran on node-")
 }
 
+func TestTestHasTheIDsOfItsUserOnANodeOfAnotherUnprivilegedAccount(t *testing.T) {
+	c := newRootClientComparison(t)
+	const script = `test "$(id -u) $(id -g) $(stat -c %u:%g input)" = "4321 8765 4321:8765" && cp input output && chmod 444 output && ! echo 2 >output`
+	directory := c.createCMakeProject("", "echo 1 >input; cp "+c.configPath+" ..", scriptTest{name: "unit", script: script})
+	harness.RunCommand(t, c.newCommand(directory, "chown", "-R", "4321:8765", "..")).RequireSuccess(t)
+	c.wrapper, c.variables = []string{"setpriv", "--reuid=4321", "--regid=8765", "--clear-groups"}, []string{"PATH=" + getUnprivilegedSearchPath(t)}
+	c.configPath = directory + "/client.json"
+	_, log := c.runOnPool(directory)
+	harness.RequireInOrder(t, log, "1 passed", "1 ran on nodes")
+}
+
 func TestUnprivilegedUserHasNoFileCapabilitiesOnANode(t *testing.T) {
 	log := newAccountComparison(t).requireResultsOfCTest("", "", scriptTest{name: "unit", script: "echo 1 >file; chmod 444 file; ! echo 2 >file"})
 	require.Contains(t, log, "unit: it ran on node-")
@@ -39,7 +50,8 @@ func TestUnprivilegedUserHasNoFileCapabilitiesOnANode(t *testing.T) {
 func TestFileOwnerOnANodeChangesNoOutcome(t *testing.T) {
 	harness.SkipWithoutPrograms(t, "cc")
 	const setupScript = `echo 'int main(void) { struct stat s; return stat(".", &s) || s.st_uid; }' | cc -include sys/stat.h -xc -o ../program -`
-	newAccountComparison(t).expectStatusMismatch("clients-38", setupScript, "../program", "failed")
+	log := newAccountComparison(t).requireStatus(setupScript, "! ../program", "passed")
+	require.Contains(t, log, "1 ran on nodes")
 }
 
 func TestUserIDVariableOnANodeChangesNoOutcome(t *testing.T) {
@@ -99,5 +111,5 @@ func TestPrivilegedFunctionOfARootUserChangesNoOutcome(t *testing.T) {
 func TestPrivilegedSystemCallOfARootUserChangesNoOutcome(t *testing.T) {
 	harness.SkipWithoutPrograms(t, "cc")
 	const setupScript = `echo 'int main(void) { return !syscall(SYS_setgid, 1); }' | cc -include unistd.h -include sys/syscall.h -xc -o ../program -`
-	newRootClientComparison(t).expectStatusMismatch("recheck-10", setupScript, "../program", "failed")
+	newRootClientComparison(t).requireStatus(setupScript, "../program", "failed")
 }

@@ -81,7 +81,7 @@ func TestDirectoryHasTheLinkCountOfTheClient(t *testing.T) {
 	if harness.ReadFile(t, c.createProject(map[string]string{"unused": ""}, setupScript)+"/count") != "5\n" {
 		t.Skip("the file system does not count subdirectories in st_nlink")
 	}
-	c.expectStatusMismatch("clients-30", setupScript, `test "$(stat -c %h parent)" = 5`, "passed")
+	c.requireStatus(setupScript, `test "$(stat -c %h parent)" = 5`, "passed")
 }
 
 func TestDependentSeesASystemVObject(t *testing.T) {

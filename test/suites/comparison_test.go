@@ -38,13 +38,16 @@ func newComparisonOn(t *testing.T, cluster *harness.Cluster) *comparison {
 	if os.Geteuid() != 0 {
 		return &comparison{t: t, configPath: cluster.ConfigPath}
 	}
-	// A test runs on the client if its PATH has a directory that the account cannot read.
-	searchPath := slices.DeleteFunc(filepath.SplitList(os.Getenv("PATH")), func(directory string) bool {
-		return harness.WrapCommand(t, exec.Command("test", "-x", directory), harness.GetAccountChange()).Run() != nil
-	})
-	c := &comparison{t: t, wrapper: harness.GetAccountChange(), variables: []string{"PATH=" + strings.Join(searchPath, ":")}}
+	c := &comparison{t: t, wrapper: harness.GetAccountChange(), variables: []string{"PATH=" + getUnprivilegedSearchPath(t)}}
 	c.configPath = c.createProject(map[string]string{"client.json": harness.ReadFile(t, cluster.ConfigPath)}, "chmod 600 client.json") + "/client.json"
 	return c
+}
+
+// getUnprivilegedSearchPath returns PATH without the directories that only root can search, for which a test would run on the client.
+func getUnprivilegedSearchPath(t *testing.T) string {
+	return strings.Join(slices.DeleteFunc(filepath.SplitList(os.Getenv("PATH")), func(directory string) bool {
+		return harness.WrapCommand(t, exec.Command("test", "-x", directory), harness.GetAccountChange()).Run() != nil
+	}), ":")
 }
 
 func (c *comparison) newCommand(directory string, argv ...string) *exec.Cmd {
@@ -124,6 +127,15 @@ func (c *comparison) requireResultsOfCTest(definitions, setupScript string, test
 	statuses, log := c.runOnPool(project)
 	require.Equal(c.t, expected, statuses, log)
 	require.Equal(c.t, describeTree(c.t, reference+"/data"), describeTree(c.t, project+"/data"), log)
+	return log
+}
+
+// requireStatus requires expectedStatus of one test both from ctest and on the pool, and returns the output of allstop.
+func (c *comparison) requireStatus(setupScript, script, expectedStatus string) string {
+	directory := c.createCMakeProject("", setupScript, scriptTest{name: "unit", script: script})
+	require.Equal(c.t, map[string]string{"unit": expectedStatus}, c.runCTest(directory))
+	statuses, log := c.runOnPool(directory)
+	require.Equal(c.t, map[string]string{"unit": expectedStatus}, statuses, log)
 	return log
 }
 

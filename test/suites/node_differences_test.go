@@ -44,16 +44,18 @@ func TestSecondRunHidesNoFailureAndRepeatsNoRequest(t *testing.T) {
 	require.EqualValues(t, []int64{1, 1}, []int64{firstCount.Load(), secondCount.Load()})
 
 	// With a label, the test may use the network of a node.
-	readThird, _ := startCountingServer(t)
-	_, log = c.runOnPool(c.createCMakeProject("", "", scriptTest{name: "fails_once", script: "test " + readThird + " != 1"}), "--label", "os=linux")
-	require.Contains(t, log, "fails_once: passed in run 2, after exit code 1")
+	readThird, thirdCount := startCountingServer(t)
+	statuses, log = c.runOnPool(c.createCMakeProject("", "", scriptTest{name: "fails_once", script: "test " + readThird + " != 1"}), "--label", "os=linux")
+	require.Equal(t, map[string]string{"fails_once": "failed"}, statuses, log)
+	require.EqualValues(t, 1, thirdCount.Load())
 }
 
 func TestRetryDoesNotMeetTheProcessesOfATimedOutRun(t *testing.T) {
 	c := newComparison(t)
 	readNumber, _ := startCountingServer(t)
-	marker := fmt.Sprintf("600.%d", os.Getpid())
-	script := fmt.Sprintf(`test %s != 1 || exec sleep %s; ! cat /proc/[0-9]*/cmdline | grep -qa 'slee[p].%[2]s'`, readNumber, marker)
+	harness.SkipWithoutPrograms(t, "perl")
+	// The first run keeps an abstract address, which belongs to the network of its node.
+	script := fmt.Sprintf(`exec perl -MSocket -e 'socket(S, AF_UNIX, SOCK_STREAM, 0); bind(S, pack_sockaddr_un("\0%s")) or die $!; sleep 600 if $ARGV[0] == 1' %s`, rand.Text(), readNumber)
 	statuses, log := c.runOnPool(c.createCMakeProject("", "", scriptTest{name: "server", script: script, properties: "TIMEOUT 5"}), "--label", "os=linux", "--retries", "1")
 	require.Equal(t, "passed", statuses["server"], log)
 }
@@ -145,9 +147,9 @@ func TestInputsHaveOneLinkAndTheirDirectoriesStayUnchanged(t *testing.T) {
 	require.Equal(t, 2, strings.Count(log, "it ran on node-"), log)
 }
 
-func TestVariableThatNodesLackChangesNoOutcome(t *testing.T) {
+func TestMaskedVariableChangesNoOutcome(t *testing.T) {
 	c := newComparison(t)
-	c.variables = append(c.variables, "STRICT_MODE=1")
+	c.variables = append(c.variables, "STRICT_MODE=possibly-secret")
 	const setupScript = `echo 'test -z "$STRICT_MODE"' >library; echo '#include <stdlib.h>
 int main(void) { return getenv("STRICT_MODE") != 0; }' | cc -xc -o ../program -`
 	log := c.requireResultsOfCTest("", setupScript, scriptTest{name: "script", script: `test -z "$STRICT_MODE"`}, scriptTest{name: "library", script: ". ./library"},

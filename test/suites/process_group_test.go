@@ -39,5 +39,5 @@ func TestCTestTestIsNotAProcessGroupLeader(t *testing.T) {
 func TestCTestTestCanReturnToItsProcessGroup(t *testing.T) {
 	harness.SkipWithoutPrograms(t, "cc")
 	const setupScript = `echo 'int main(void) { int group_id = getpgrp(); return setpgid(0, 0) || setpgid(0, group_id); }' | cc -include unistd.h -xc -o ../program -`
-	newComparison(t).expectStatusMismatch("recheck-5", setupScript, "exec ../program", "passed")
+	newComparison(t).requireStatus(setupScript, "exec ../program", "passed")
 }

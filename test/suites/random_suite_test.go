@@ -6,6 +6,9 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net"
+	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -68,6 +71,84 @@ func TestRandomSuiteHasTheResultsOfCTestDespiteANodeFailure(t *testing.T) {
 	_ = blocked.releaseUntilExit(t, command) // Some tests fail.
 	require.Equal(t, expected, harness.DecodeJSON[summary](t, stdout.String()).getStatuses(), &log)
 	require.Equal(t, describeTree(t, reference+"/data"), describeTree(t, project+"/data"), &log)
+}
+
+// nodeProbes print what a test has on a node too, and clientProbes what only its client has.
+var (
+	nodeProbes = []string{
+		`id -u; id -g; ls -lnd . | cut -d' ' -f3,4`, `echo "$TMPDIR"`, `eval "echo \$$(echo strict | tr a-z A-Z)"`, `env | grep -i ^editor=`,
+		`d=$(mktemp -d) && echo 1 >"$d/a" && mv "$d/a" moved && rmdir "$d"`, `echo 1 >"$TMPDIR/${PWD##*/}.$STEP"`,
+		`perl -MIO::Socket::INET -e '$s = IO::Socket::INET->new(Listen => 1, LocalAddr => "127.0.0.1"); print !!IO::Socket::INET->new("127.0.0.1:" . $s->sockport)'`,
+	}
+	clientProbes = []string{
+		`echo "$DEPLOY_TOKEN"`, `cat "$TMPDIR/existing"`, `id -G`, fmt.Sprintf("cat /proc/%d/comm", os.Getpid()),
+		`mkdir -p tree; perl -e 'open(D, "tree"); utime(86400, 86400, \*D)'`, `bash -c ': </dev/tcp/127.0.0.1/PORT'`,
+	}
+)
+
+func TestRandomSuiteSeesTheMachineOfItsUser(t *testing.T) {
+	const testCount = 32
+	harness.SkipWithoutPrograms(t, "bash", "perl", "meson")
+	for _, tool := range []string{"ctest", "meson"} {
+		t.Run(tool, func(t *testing.T) {
+			c, g := newComparison(t), newSuiteGenerator()
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			require.NoError(t, err)
+			defer listener.Close()
+			temporaryDirectory := c.createProject(nil, "true")
+			c.variables = append(c.variables, "TMPDIR="+temporaryDirectory, "STRICT=1", "EDITOR=vim -f", "DEPLOY_TOKEN=possibly-secret")
+			// Each probe occurs at least once, and alone.
+			probes, tests, needsClient := slices.Concat(nodeProbes, clientProbes), []scriptTest{}, map[string]bool{}
+			for index := range testCount {
+				name, selected := fmt.Sprint("test", index), []string{g.chooseText(probes...), g.chooseText(nodeProbes...), g.createFileOperations()}
+				end := g.chooseText("", "", "exit 1", "exit 77", "test ! -d /allstop", "test ! -d /allstop || exit 77")
+				if needsClient[name] = index >= len(nodeProbes); index < len(probes) {
+					selected, end = probes[index:index+1], ""
+				}
+				script := fmt.Sprintf("cd %d\n", index)
+				for step, probe := range selected {
+					script += fmt.Sprintf("STEP=%d; { (%s); echo $?; } >probe$STEP 2>/dev/null\n", step, probe)
+				}
+				script = strings.ReplaceAll(script, "PORT", fmt.Sprint(listener.Addr().(*net.TCPAddr).Port))
+				tests = append(tests, scriptTest{name: name, script: script + end, properties: "SKIP_RETURN_CODE 77"})
+			}
+			setupScript := fmt.Sprintf("for index in $(seq 0 %d); do mkdir -p $index/tree; echo 1 >$index/first; done", testCount-1)
+			createProject, runReference := c.createCMakeProject, func(directory string) map[string]string { return c.runCTest(directory, "-j4") }
+			if tool == "meson" {
+				createProject, runReference = c.createMesonProject, func(directory string) map[string]string { return c.runMesonTest(directory) }
+			}
+			// collectFiles describes what a suite has left, and resets TMPDIR.
+			collectFiles := func(directory string) []any {
+				defer func() {
+					harness.RunCommand(t, c.newCommand(temporaryDirectory, "sh", "-c", "rm -rf ./* && echo 1 >existing")).RequireSuccess(t)
+				}()
+				oldPaths := harness.RunCommand(t, c.newCommand(directory, "sh", "-c", "find data -mtime +1 | sort")).RequireSuccess(t)
+				return []any{describeTree(t, directory+"/data"), describeTree(t, temporaryDirectory), oldPaths}
+			}
+			reference, project := createProject("", setupScript, tests...), createProject("", setupScript, tests...)
+			collectFiles(reference)
+			expectedStatuses, expectedFiles := runReference(reference), collectFiles(reference)
+			require.Len(t, expectedStatuses, testCount)
+
+			result := harness.RunCommand(t, c.newTestCommand(project))
+			actual := harness.DecodeJSON[summary](t, result.Stdout)
+			require.Equal(t, expectedStatuses, actual.getStatuses(), result.Stderr)
+			require.Equal(t, expectedFiles, collectFiles(project), result.Stderr)
+			for _, test := range actual.Result.Tests {
+				require.True(t, needsClient[test.Name] || test.Node != "", "%s has run on the client\n%s", test.Name, result.Stderr)
+			}
+		})
+	}
+}
+
+// createMesonProject is createCMakeProject for Meson. It ignores the properties of tests.
+func (c *comparison) createMesonProject(definitions, setupScript string, tests ...scriptTest) string {
+	files := map[string]string{"meson.build": "project('p')\n" + definitions + "\n"}
+	for _, test := range tests {
+		files[test.name+".sh"] = "#!/bin/sh\n" + test.script + "\n"
+		files["meson.build"] += fmt.Sprintf("test('%s', find_program('%[1]s.sh'), workdir: meson.project_source_root() / 'data')\n", test.name)
+	}
+	return c.createProject(files, "mkdir data; meson setup build; cd data; "+setupScript)
 }
 
 func TestRandomSuiteHasTheResultsOfMeson(t *testing.T) {

@@ -14,18 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
-
-// expectStatusMismatch requires expectedStatus from ctest, and marks another status on the pool as the known bug bugID.
-func (c *comparison) expectStatusMismatch(bugID, setupScript, script, expectedStatus string) {
-	directory := c.createCMakeProject("", setupScript, scriptTest{name: "unit", script: script})
-	require.Equal(c.t, map[string]string{"unit": expectedStatus}, c.runCTest(directory))
-	statuses, log := c.runOnPool(directory)
-	require.Contains(c.t, []string{"passed", "failed"}, statuses["unit"], log)
-	c.t.Log(log)
-	knownbug.ExpectFailure(c.t, bugID, expectedStatus, statuses["unit"])
-}
 
 func TestVariableWithAComposedNameChangesNoOutcome(t *testing.T) {
 	c := newComparison(t)
@@ -93,7 +82,7 @@ func TestVariableWhoseNameAProgramDecodesChangesNoOutcome(t *testing.T) {
 	c := newComparison(t)
 	c.variables = append(c.variables, "STRICT=1")
 	const setupScript = `echo 'int main(int n, char **a) { for (char *c = a[1]; *c; c++) --*c; return !!getenv(a[1]); }' | cc -include stdlib.h -xc -o ../program -`
-	c.expectStatusMismatch("review-1", setupScript, "../program TUSJDU", "failed")
+	c.requireStatus(setupScript, "../program TUSJDU", "failed")
 }
 
 func TestExecutableInputHasOneLink(t *testing.T) {
@@ -138,9 +127,9 @@ func TestPassedTestWithALabelRepeatsNoRequestIfItsOutputCannotBeInstalled(t *tes
 	harness.RequireInOrder(t, log, "is not repeated because it has used the network", "data/output")
 }
 
-func TestPassedTestWithALabelRepeatsNoRequestIfItNamesAWithheldVariable(t *testing.T) {
+func TestPassedTestWithALabelRepeatsNoRequestIfItNamesAMaskedVariable(t *testing.T) {
 	c := newComparison(t)
-	c.variables = append(c.variables, "STRICT_MODE=1")
+	c.variables = append(c.variables, "STRICT_MODE=possibly-secret")
 	readNumber, requestCount := startCountingServer(t)
 	directory := c.createCMakeProject("", `echo 'test -z "$STRICT_MODE"' >library`, scriptTest{name: "unit", script: "echo " + readNumber + "; . ./library"})
 	statuses, log := c.runOnPool(directory, "--label", "os=linux")

@@ -27,7 +27,7 @@ func newZeroCoreLimitComparison(t *testing.T) *comparison {
 }
 
 func TestCrashedChildLeavesNoCoreFileInItsDirectory(t *testing.T) {
-	newZeroCoreLimitComparison(t).expectStatusMismatch("clients-43", "", `mkdir scratch; sh -c 'cd scratch; kill -ABRT $$'; rmdir scratch`, "passed")
+	newZeroCoreLimitComparison(t).requireStatus("", `mkdir scratch; sh -c 'cd scratch; kill -ABRT $$'; rmdir scratch`, "passed")
 }
 
 // The agent writes the core files of a command whose RLIMIT_CORE is 1. Unlike the kernel, it ignores a limit that the test sets, and omits siginfo.
@@ -37,7 +37,7 @@ func TestKernelWritesTheCoreFilesOfATest(t *testing.T) {
 }
 
 func TestProcessOfTheClientIsVisibleToATest(t *testing.T) {
-	newComparison(t).expectStatusMismatch("clients-43", "", fmt.Sprintf("grep -q suites /proc/%d/comm", os.Getpid()), "passed")
+	newComparison(t).requireStatus("", fmt.Sprintf("grep -q suites /proc/%d/comm", os.Getpid()), "passed")
 }
 
 func TestParentProcessIDOnANodeChangesNoOutcome(t *testing.T) {

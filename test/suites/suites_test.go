@@ -21,7 +21,10 @@ type summary struct {
 	State  string
 	Result struct {
 		Flaky []string
-		Tests []struct{ Name, Status string }
+		Tests []struct {
+			Name, Status, Node string
+			RunCount           int `json:"run_count"`
+		}
 	}
 }
 
@@ -216,7 +219,7 @@ script(slow "sleep 100")`)
 		require.NoError(t, err)
 		require.NoError(t, xml.Unmarshal(content, &document))
 		require.Equal(t, 2, document.Failures)
-		require.Len(t, document.Cases[0].Flaky, 1)
+		require.Len(t, document.Cases[0].Flaky, harness.DecodeJSON[summary](t, result.Stdout).Result.Tests[0].RunCount-1)
 		require.Equal(t, "<b>\uFFFD[2J", document.Cases[1].Output)
 	})
 }

@@ -4,13 +4,12 @@ package suites_test
 
 import (
 	"os"
-	"path/filepath"
-	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"allstop/test/harness/knownbug"
+	"allstop/test/harness"
 )
 
 func TestTestsShareTheTemporaryDirectoryOfTheUser(t *testing.T) {
@@ -37,28 +36,24 @@ func TestTemporaryFileOfAFailedTestReachesTheClient(t *testing.T) {
 	c := newComparison(t)
 	temporaryDirectory := c.createProject(nil, "true")
 	c.variables = append(c.variables, "TMPDIR="+temporaryDirectory)
-	const script = `cd "$TMPDIR"; mkdir -m 700 logs; echo leak >logs/report; : >empty; ln -s "$TMPDIR/logs" latest; mkfifo pipe; false`
-	statuses, log := c.runOnPool(c.createCMakeProject("", "", scriptTest{name: "unit", script: script},
-		scriptTest{name: "inverted", script: `echo 1 >"$TMPDIR/inverted"`, properties: "WILL_FAIL TRUE"}))
-	require.Equal(t, map[string]string{"unit": "failed", "inverted": "failed"}, statuses, log)
-	require.Contains(t, log, "unit: it ran on node-")
-	unitCopy, invertedCopy := findTemporaryCopy(t, log, "unit"), findTemporaryCopy(t, log, "inverted")
-	require.Equal(t, temporaryDirectory, filepath.Dir(unitCopy))
-	for path, expected := range map[string]string{unitCopy + "/latest/report": "leak\n", unitCopy + "/empty": "", invertedCopy + "/inverted": "1\n"} {
-		content, err := os.ReadFile(path)
-		require.NoError(t, err, log)
-		require.Equal(t, expected, string(content))
+	const script = `cd "$TMPDIR"; mkdir -m 700 logs; echo leak >logs/report; ln -s "$TMPDIR/logs" latest; false`
+	directory := c.createCMakeProject("", "", scriptTest{name: "unit", script: script})
+	c.runCTest(directory)
+	expected := describeTree(t, temporaryDirectory)
+	// With a label, the files are those of the run on a node.
+	for _, arguments := range [][]string{nil, {"--label", "os=linux"}} {
+		harness.RunCommand(t, c.newCommand(temporaryDirectory, "rm", "-r", "logs", "latest")).RequireSuccess(t)
+		statuses, log := c.runOnPool(directory, arguments...)
+		require.Equal(t, map[string]string{"unit": "failed"}, statuses, log)
+		require.Equal(t, expected, describeTree(t, temporaryDirectory), log)
+		require.Equal(t, arguments != nil, strings.Contains(log, "1 ran on nodes"), log)
 	}
-	info, err := os.Stat(unitCopy + "/logs")
-	require.NoError(t, err)
-	require.Equal(t, os.ModeDir|0o700, info.Mode())
 }
 
-// findTemporaryCopy returns the directory that log names as the copy of the TMPDIR of testName.
-func findTemporaryCopy(t *testing.T, log, testName string) string {
-	match := regexp.MustCompile(testName + `: its TMPDIR on \S+ was copied to (.+)`).FindStringSubmatch(log)
-	require.NotNil(t, match, log)
-	return match[1]
+func TestTestsFindNoDirectoryOfAllstopInTheTemporaryDirectory(t *testing.T) {
+	c := newComparison(t)
+	c.variables = append(c.variables, "TMPDIR="+c.createProject(nil, "mkdir empty")+"/empty")
+	c.requireStatus("", `test -z "$(ls -A "$TMPDIR")"`, "passed")
 }
 
 func TestTemporaryFilesOfAFailedTestDoNotFailLaterRuns(t *testing.T) {
@@ -82,26 +77,14 @@ func TestTemporaryFilesOfAFailedTestDoNotFailLaterRuns(t *testing.T) {
 
 func TestFailedTestsWithOneTemporaryNameKeepAllReports(t *testing.T) {
 	c := newComparison(t)
-	c.variables = append(c.variables, "TMPDIR="+c.createProject(nil, "true"))
-	var tests []scriptTest
-	for _, name := range []string{"first", "second", "third"} {
+	temporaryDirectory := c.createProject(nil, "true")
+	c.variables = append(c.variables, "TMPDIR="+temporaryDirectory)
+	names, tests := []string{"first", "second", "third"}, []scriptTest{}
+	for _, name := range names {
 		tests = append(tests, scriptTest{name: name, script: "! echo " + name + ` >>"$TMPDIR/log"`})
 	}
-	_, log := c.runOnPool(c.createCMakeProject("", "", tests...))
-	for _, test := range tests {
-		content, err := os.ReadFile(findTemporaryCopy(t, log, test.name) + "/log")
-		require.NoError(t, err, log)
-		require.Equal(t, test.name+"\n", string(content))
-	}
-}
-
-func TestUnreadableTemporaryFileDoesNotEndTheCopy(t *testing.T) {
-	c := newRootClientComparison(t)
-	c.variables = append(c.variables, "TMPDIR="+c.createProject(nil, "true"))
-	const script = `(umask 777; : >"$TMPDIR/denied"; mkdir "$TMPDIR/locked"); ! echo leak >"$TMPDIR/report"`
-	_, log := c.runOnPool(c.createCMakeProject("", "", scriptTest{name: "unit", script: script}))
-	require.Contains(t, log, "not all files that it left in TMPDIR were copied")
-	require.FileExists(t, findTemporaryCopy(t, log, "unit")+"/report", log)
+	_, log := c.runOnPool(c.createCMakeProject("", "", tests...), "--label", "os=linux")
+	require.ElementsMatch(t, names, strings.Fields(harness.ReadFile(t, temporaryDirectory+"/log")), log)
 }
 
 func TestTemporaryFileOfALabelledTestWithASocketReachesTheClient(t *testing.T) {
@@ -112,8 +95,7 @@ func TestTemporaryFileOfALabelledTestWithASocketReachesTheClient(t *testing.T) {
 	directory := c.createCMakeProject("", "", scriptTest{name: "unit", script: "echo " + readNumber + `; echo leak >"$TMPDIR/report"`})
 	statuses, log := c.runOnPool(directory, "--label", "os=linux")
 	require.Equal(t, map[string]string{"unit": "passed"}, statuses, log)
-	_, err := os.Stat(temporaryDirectory + "/report")
-	knownbug.ExpectFailure(t, "clients-37", true, err == nil)
+	require.FileExists(t, temporaryDirectory+"/report", log)
 }
 
 func TestLabelledTestWithASocketPassesBesideAnExistingTemporaryDirectory(t *testing.T) {
@@ -123,5 +105,5 @@ func TestLabelledTestWithASocketPassesBesideAnExistingTemporaryDirectory(t *test
 	directory := c.createCMakeProject("", "", scriptTest{name: "unit", script: "echo " + readNumber + `; mkdir -p "$TMPDIR/suite"`})
 	statuses, log := c.runOnPool(directory, "--label", "os=linux")
 	require.EqualValues(t, 1, requestCount.Load(), log)
-	knownbug.ExpectFailure(t, "recheck-7", map[string]string{"unit": "passed"}, statuses)
+	require.Equal(t, map[string]string{"unit": "passed"}, statuses)
 }

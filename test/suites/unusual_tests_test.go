@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 func TestNameThatIsNotUTF8AffectsOnlyItsSelection(t *testing.T) {
@@ -29,5 +28,5 @@ func TestLabelledTestWithASocketPassesBesideAnUnusedVariable(t *testing.T) {
 	directory := c.createCMakeProject("", `echo 'check_mode() { test -z "$UNUSED_MODE"; }' >library`, scriptTest{name: "unit", script: "echo " + readNumber + "; . ./library"})
 	statuses, log := c.runOnPool(directory, "--label", "os=linux")
 	require.EqualValues(t, 1, requestCount.Load(), log)
-	knownbug.ExpectFailure(t, "recheck-1", map[string]string{"unit": "passed"}, statuses)
+	require.Equal(t, map[string]string{"unit": "passed"}, statuses, log)
 }

@@ -172,8 +172,6 @@ const (
 	CoreFileSize = 2 << 30
 	// SavedMemorySize bounds the memory of a timed-out command whose core files are written, which delays the end of its thread.
 	SavedMemorySize = 256 << 20
-	// TemporaryCopySize bounds the content that one `allstop test` copies from the TMPDIR of all its failed tests.
-	TemporaryCopySize = 256 << 20
 	// RetainedCommandCount and RetainedSize bound the commands of failed threads whose files one node keeps.
 	RetainedCommandCount = 16
 	RetainedSize         = 4 << 30

@@ -10,6 +10,7 @@
 package pb
 
 import (
+	ids "allstop/internal/base/ids"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -708,8 +709,12 @@ func (x *FileHints) GetOutputDirectories() []string {
 // TestOptions brings a test on a node closer to one on its client.
 type TestOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// If set, the node ends the test before it opens a network socket.
-	ForbidsNetwork bool `protobuf:"varint,1,opt,name=forbids_network,json=forbidsNetwork" json:"forbids_network,omitempty"`
+	// As in intercept.TestSandbox.
+	HasPrivateNetwork bool   `protobuf:"varint,1,opt,name=has_private_network,json=hasPrivateNetwork" json:"has_private_network,omitempty"`
+	UserId            uint32 `protobuf:"varint,11,opt,name=user_id,json=userId" json:"user_id,omitempty"`
+	GroupId           uint32 `protobuf:"varint,12,opt,name=group_id,json=groupId" json:"group_id,omitempty"`
+	// As in TestQuery.
+	RunId uint64 `protobuf:"varint,13,opt,name=run_id,json=runId" json:"run_id,omitempty"`
 	// As in command.Process.
 	SplitsOutput      bool              `protobuf:"varint,2,opt,name=splits_output,json=splitsOutput" json:"splits_output,omitempty"`
 	ProcessIdSeed     uint32            `protobuf:"varint,3,opt,name=process_id_seed,json=processIdSeed" json:"process_id_seed,omitempty"`
@@ -717,12 +722,11 @@ type TestOptions struct {
 	OpenFileLimit     uint64            `protobuf:"varint,5,opt,name=open_file_limit,json=openFileLimit" json:"open_file_limit,omitempty"`
 	OpenFileHardLimit uint64            `protobuf:"varint,6,opt,name=open_file_hard_limit,json=openFileHardLimit" json:"open_file_hard_limit,omitempty"`
 	Convention        ProcessConvention `protobuf:"varint,8,opt,name=convention,enum=allstop.v1.ProcessConvention" json:"convention,omitempty"`
-	DropsCapabilities bool              `protobuf:"varint,9,opt,name=drops_capabilities,json=dropsCapabilities" json:"drops_capabilities,omitempty"`
 	HostName          []byte            `protobuf:"bytes,10,opt,name=host_name,json=hostName" json:"host_name,omitempty"`
-	// If set, the node ends the test before it uses its TMPDIR, which lacks the files of earlier tests on the client.
-	ForbidsTemporaryDirectory bool `protobuf:"varint,7,opt,name=forbids_temporary_directory,json=forbidsTemporaryDirectory" json:"forbids_temporary_directory,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// Directories that are on another file system of the client than the build directory, whereas a node has only one.
+	SeparateFileSystems []string `protobuf:"bytes,14,rep,name=separate_file_systems,json=separateFileSystems" json:"separate_file_systems,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *TestOptions) Reset() {
@@ -755,11 +759,32 @@ func (*TestOptions) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *TestOptions) GetForbidsNetwork() bool {
+func (x *TestOptions) GetHasPrivateNetwork() bool {
 	if x != nil {
-		return x.ForbidsNetwork
+		return x.HasPrivateNetwork
 	}
 	return false
+}
+
+func (x *TestOptions) GetUserId() uint32 {
+	if x != nil {
+		return x.UserId
+	}
+	return 0
+}
+
+func (x *TestOptions) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *TestOptions) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
 }
 
 func (x *TestOptions) GetSplitsOutput() bool {
@@ -804,13 +829,6 @@ func (x *TestOptions) GetConvention() ProcessConvention {
 	return ProcessConvention_PROCESS_CONVENTION_UNSPECIFIED
 }
 
-func (x *TestOptions) GetDropsCapabilities() bool {
-	if x != nil {
-		return x.DropsCapabilities
-	}
-	return false
-}
-
 func (x *TestOptions) GetHostName() []byte {
 	if x != nil {
 		return x.HostName
@@ -818,11 +836,136 @@ func (x *TestOptions) GetHostName() []byte {
 	return nil
 }
 
-func (x *TestOptions) GetForbidsTemporaryDirectory() bool {
+func (x *TestOptions) GetSeparateFileSystems() []string {
 	if x != nil {
-		return x.ForbidsTemporaryDirectory
+		return x.SeparateFileSystems
+	}
+	return nil
+}
+
+// TestQuery precedes each execution of a test on a node, and that execution's first use of the node's network.
+type TestQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The client assigns it to a run, which the pool may execute several times.
+	RunId uint64 `protobuf:"varint,1,opt,name=run_id,json=runId" json:"run_id,omitempty"`
+	// A random number for each execution.
+	ExecutionId   uint64   `protobuf:"fixed64,2,opt,name=execution_id,json=executionId" json:"execution_id,omitempty"`
+	NodeName      ids.Node `protobuf:"bytes,3,opt,name=node_name,json=nodeName" json:"node_name,omitempty"`
+	UsesNetwork   bool     `protobuf:"varint,4,opt,name=uses_network,json=usesNetwork" json:"uses_network,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TestQuery) Reset() {
+	*x = TestQuery{}
+	mi := &file_allstop_v1_user_files_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TestQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TestQuery) ProtoMessage() {}
+
+func (x *TestQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_user_files_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TestQuery.ProtoReflect.Descriptor instead.
+func (*TestQuery) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TestQuery) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *TestQuery) GetExecutionId() uint64 {
+	if x != nil {
+		return x.ExecutionId
+	}
+	return 0
+}
+
+func (x *TestQuery) GetNodeName() ids.Node {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
+}
+
+func (x *TestQuery) GetUsesNetwork() bool {
+	if x != nil {
+		return x.UsesNetwork
 	}
 	return false
+}
+
+type TestAnswer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not empty, why the execution must not continue.
+	Refusal string `protobuf:"bytes,1,opt,name=refusal" json:"refusal,omitempty"`
+	// The NAME=value entries that the test gets besides those of its request.
+	PrivateEnvironment []string `protobuf:"bytes,2,rep,name=private_environment,json=privateEnvironment" json:"private_environment,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *TestAnswer) Reset() {
+	*x = TestAnswer{}
+	mi := &file_allstop_v1_user_files_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TestAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TestAnswer) ProtoMessage() {}
+
+func (x *TestAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_user_files_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TestAnswer.ProtoReflect.Descriptor instead.
+func (*TestAnswer) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TestAnswer) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *TestAnswer) GetPrivateEnvironment() []string {
+	if x != nil {
+		return x.PrivateEnvironment
+	}
+	return nil
 }
 
 // FileQuery goes from a node to the coordinator, and on to the client unless the coordinator has the answer.
@@ -844,13 +987,15 @@ type FileQuery struct {
 	IsPrivate bool `protobuf:"varint,9,opt,name=is_private,json=isPrivate" json:"is_private,omitempty"`
 	// If set, the query is private, and asks only for FileAnswer.matches_module.
 	SourceCandidate *SourceCandidate `protobuf:"bytes,12,opt,name=source_candidate,json=sourceCandidate" json:"source_candidate,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If set, the query is private, and asks only for FileAnswer.test.
+	Test          *TestQuery `protobuf:"bytes,20,opt,name=test" json:"test,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileQuery) Reset() {
 	*x = FileQuery{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[6]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +1007,7 @@ func (x *FileQuery) String() string {
 func (*FileQuery) ProtoMessage() {}
 
 func (x *FileQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[6]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +1020,7 @@ func (x *FileQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileQuery.ProtoReflect.Descriptor instead.
 func (*FileQuery) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FileQuery) GetKind() FileQueryKind {
@@ -948,6 +1093,13 @@ func (x *FileQuery) GetSourceCandidate() *SourceCandidate {
 	return nil
 }
 
+func (x *FileQuery) GetTest() *TestQuery {
+	if x != nil {
+		return x.Test
+	}
+	return nil
+}
+
 // SourceCandidate is the content of a user's file that a native frame would show.
 type SourceCandidate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -963,7 +1115,7 @@ type SourceCandidate struct {
 
 func (x *SourceCandidate) Reset() {
 	*x = SourceCandidate{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[7]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1127,7 @@ func (x *SourceCandidate) String() string {
 func (*SourceCandidate) ProtoMessage() {}
 
 func (x *SourceCandidate) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[7]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1140,7 @@ func (x *SourceCandidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceCandidate.ProtoReflect.Descriptor instead.
 func (*SourceCandidate) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SourceCandidate) GetPath() string {
@@ -1027,14 +1179,15 @@ type FileAnswer struct {
 	Filters           []*NameFilter          `protobuf:"bytes,2,rep,name=filters" json:"filters,omitempty"`
 	InvalidationCount uint32                 `protobuf:"varint,3,opt,name=invalidation_count,json=invalidationCount" json:"invalidation_count,omitempty"`
 	// Whether the module of FileQuery.source_candidate can have been compiled from that content.
-	MatchesModule bool `protobuf:"varint,6,opt,name=matches_module,json=matchesModule" json:"matches_module,omitempty"`
+	MatchesModule bool        `protobuf:"varint,6,opt,name=matches_module,json=matchesModule" json:"matches_module,omitempty"`
+	Test          *TestAnswer `protobuf:"bytes,20,opt,name=test" json:"test,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileAnswer) Reset() {
 	*x = FileAnswer{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[8]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1199,7 @@ func (x *FileAnswer) String() string {
 func (*FileAnswer) ProtoMessage() {}
 
 func (x *FileAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[8]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1212,7 @@ func (x *FileAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileAnswer.ProtoReflect.Descriptor instead.
 func (*FileAnswer) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FileAnswer) GetFacts() []*FileFact {
@@ -1090,6 +1243,13 @@ func (x *FileAnswer) GetMatchesModule() bool {
 	return false
 }
 
+func (x *FileAnswer) GetTest() *TestAnswer {
+	if x != nil {
+		return x.Test
+	}
+	return nil
+}
+
 // FileAnswerBatch is what a node receives. The coordinator logs the answers that several nodes have needed.
 type FileAnswerBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1103,7 +1263,7 @@ type FileAnswerBatch struct {
 
 func (x *FileAnswerBatch) Reset() {
 	*x = FileAnswerBatch{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[9]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1275,7 @@ func (x *FileAnswerBatch) String() string {
 func (*FileAnswerBatch) ProtoMessage() {}
 
 func (x *FileAnswerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[9]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1288,7 @@ func (x *FileAnswerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileAnswerBatch.ProtoReflect.Descriptor instead.
 func (*FileAnswerBatch) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FileAnswerBatch) GetAnswers() [][]byte {
@@ -1166,29 +1326,19 @@ type FileReport struct {
 	MissedNames        []string `protobuf:"bytes,5,rep,name=missed_names,json=missedNames" json:"missed_names,omitempty"`
 	// What it has written or removed, parents first. A regular file has an artifact, except for the depfile, which has content.
 	Changes []*FileFact `protobuf:"bytes,6,rep,name=changes" json:"changes,omitempty"`
-	// Set if a signal has ended the command, and if it has opened a network socket.
+	// Set if a signal has ended the command, and if it has used the network of its node.
 	IsSignaled  bool `protobuf:"varint,20,opt,name=is_signaled,json=isSignaled" json:"is_signaled,omitempty"`
 	UsedNetwork bool `protobuf:"varint,21,opt,name=used_network,json=usedNetwork" json:"used_network,omitempty"`
 	// The result's stdout has this many bytes of the command's stdout, and then its stderr, unless the two were merged.
-	StdoutSize uint32 `protobuf:"varint,30,opt,name=stdout_size,json=stdoutSize" json:"stdout_size,omitempty"`
-	// Set if the command has left a process, or a file in its TMPDIR.
-	HasLeftState bool `protobuf:"varint,31,opt,name=has_left_state,json=hasLeftState" json:"has_left_state,omitempty"`
-	// The entries of its TMPDIR that a test has looked up or created.
-	TemporaryNames [][]byte `protobuf:"bytes,32,rep,name=temporary_names,json=temporaryNames" json:"temporary_names,omitempty"`
-	// The account under which the command has run.
-	UserId  uint32 `protobuf:"varint,33,opt,name=user_id,json=userId" json:"user_id,omitempty"`
-	GroupId uint32 `protobuf:"varint,34,opt,name=group_id,json=groupId" json:"group_id,omitempty"`
-	// What a test that has not used the network has left in its TMPDIR, parents first. Each path follows that of TMPDIR.
-	TemporaryFiles []*FileFact `protobuf:"bytes,35,rep,name=temporary_files,json=temporaryFiles" json:"temporary_files,omitempty"`
-	// If not empty, why temporary_files is incomplete.
-	TemporaryFilesError string `protobuf:"bytes,36,opt,name=temporary_files_error,json=temporaryFilesError" json:"temporary_files_error,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	StdoutSize       uint32 `protobuf:"varint,30,opt,name=stdout_size,json=stdoutSize" json:"stdout_size,omitempty"`
+	HasLeftProcesses bool   `protobuf:"varint,31,opt,name=has_left_processes,json=hasLeftProcesses" json:"has_left_processes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FileReport) Reset() {
 	*x = FileReport{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[10]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1350,7 @@ func (x *FileReport) String() string {
 func (*FileReport) ProtoMessage() {}
 
 func (x *FileReport) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[10]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1363,7 @@ func (x *FileReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileReport.ProtoReflect.Descriptor instead.
 func (*FileReport) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FileReport) GetFallbackReason() string {
@@ -1279,46 +1429,11 @@ func (x *FileReport) GetStdoutSize() uint32 {
 	return 0
 }
 
-func (x *FileReport) GetHasLeftState() bool {
+func (x *FileReport) GetHasLeftProcesses() bool {
 	if x != nil {
-		return x.HasLeftState
+		return x.HasLeftProcesses
 	}
 	return false
-}
-
-func (x *FileReport) GetTemporaryNames() [][]byte {
-	if x != nil {
-		return x.TemporaryNames
-	}
-	return nil
-}
-
-func (x *FileReport) GetUserId() uint32 {
-	if x != nil {
-		return x.UserId
-	}
-	return 0
-}
-
-func (x *FileReport) GetGroupId() uint32 {
-	if x != nil {
-		return x.GroupId
-	}
-	return 0
-}
-
-func (x *FileReport) GetTemporaryFiles() []*FileFact {
-	if x != nil {
-		return x.TemporaryFiles
-	}
-	return nil
-}
-
-func (x *FileReport) GetTemporaryFilesError() string {
-	if x != nil {
-		return x.TemporaryFilesError
-	}
-	return ""
 }
 
 // FileState is what a client keeps about its files between builds. The file holds it as one Zstandard frame.
@@ -1337,7 +1452,7 @@ type FileState struct {
 
 func (x *FileState) Reset() {
 	*x = FileState{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[11]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1464,7 @@ func (x *FileState) String() string {
 func (*FileState) ProtoMessage() {}
 
 func (x *FileState) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[11]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1477,7 @@ func (x *FileState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileState.ProtoReflect.Descriptor instead.
 func (*FileState) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FileState) GetFormatVersion() uint32 {
@@ -1410,7 +1525,7 @@ type HashedFile struct {
 
 func (x *HashedFile) Reset() {
 	*x = HashedFile{}
-	mi := &file_allstop_v1_user_files_proto_msgTypes[12]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1537,7 @@ func (x *HashedFile) String() string {
 func (*HashedFile) ProtoMessage() {}
 
 func (x *HashedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_user_files_proto_msgTypes[12]
+	mi := &file_allstop_v1_user_files_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1550,7 @@ func (x *HashedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashedFile.ProtoReflect.Descriptor instead.
 func (*HashedFile) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HashedFile) GetPath() string {
@@ -1540,9 +1655,12 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x0fhas_client_slot\x18\x16 \x01(\bR\rhasClientSlot\x12:\n" +
 	"\ftest_options\x18\x1e \x01(\v2\x17.allstop.v1.TestOptionsR\vtestOptions\x120\n" +
 	"\afilters\x18\v \x03(\v2\x16.allstop.v1.NameFilterR\afilters\x12-\n" +
-	"\x12output_directories\x18\f \x03(\tR\x11outputDirectories\"\xc8\x03\n" +
-	"\vTestOptions\x12'\n" +
-	"\x0fforbids_network\x18\x01 \x01(\bR\x0eforbidsNetwork\x12#\n" +
+	"\x12output_directories\x18\f \x03(\tR\x11outputDirectories\"\xdf\x03\n" +
+	"\vTestOptions\x12.\n" +
+	"\x13has_private_network\x18\x01 \x01(\bR\x11hasPrivateNetwork\x12\x17\n" +
+	"\auser_id\x18\v \x01(\rR\x06userId\x12\x19\n" +
+	"\bgroup_id\x18\f \x01(\rR\agroupId\x12\x15\n" +
+	"\x06run_id\x18\r \x01(\x04R\x05runId\x12#\n" +
 	"\rsplits_output\x18\x02 \x01(\bR\fsplitsOutput\x12&\n" +
 	"\x0fprocess_id_seed\x18\x03 \x01(\rR\rprocessIdSeed\x12\x1f\n" +
 	"\vstack_limit\x18\x04 \x01(\x04R\n" +
@@ -1551,11 +1669,19 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x14open_file_hard_limit\x18\x06 \x01(\x04R\x11openFileHardLimit\x12=\n" +
 	"\n" +
 	"convention\x18\b \x01(\x0e2\x1d.allstop.v1.ProcessConventionR\n" +
-	"convention\x12-\n" +
-	"\x12drops_capabilities\x18\t \x01(\bR\x11dropsCapabilities\x12\x1b\n" +
+	"convention\x12\x1b\n" +
 	"\thost_name\x18\n" +
-	" \x01(\fR\bhostName\x12>\n" +
-	"\x1bforbids_temporary_directory\x18\a \x01(\bR\x19forbidsTemporaryDirectory\"\x98\x03\n" +
+	" \x01(\fR\bhostName\x122\n" +
+	"\x15separate_file_systems\x18\x0e \x03(\tR\x13separateFileSystems\"\x85\x01\n" +
+	"\tTestQuery\x12\x15\n" +
+	"\x06run_id\x18\x01 \x01(\x04R\x05runId\x12!\n" +
+	"\fexecution_id\x18\x02 \x01(\x06R\vexecutionId\x12\x1b\n" +
+	"\tnode_name\x18\x03 \x01(\tR\bnodeName\x12!\n" +
+	"\fuses_network\x18\x04 \x01(\bR\vusesNetwork\"W\n" +
+	"\n" +
+	"TestAnswer\x12\x18\n" +
+	"\arefusal\x18\x01 \x01(\tR\arefusal\x12/\n" +
+	"\x13private_environment\x18\x02 \x03(\tR\x12privateEnvironment\"\xc3\x03\n" +
 	"\tFileQuery\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.allstop.v1.FileQueryKindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12%\n" +
@@ -1568,23 +1694,25 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"log_length\x18\b \x01(\rR\tlogLength\x12\x1d\n" +
 	"\n" +
 	"is_private\x18\t \x01(\bR\tisPrivate\x12F\n" +
-	"\x10source_candidate\x18\f \x01(\v2\x1b.allstop.v1.SourceCandidateR\x0fsourceCandidate\"\x83\x01\n" +
+	"\x10source_candidate\x18\f \x01(\v2\x1b.allstop.v1.SourceCandidateR\x0fsourceCandidate\x12)\n" +
+	"\x04test\x18\x14 \x01(\v2\x15.allstop.v1.TestQueryR\x04test\"\x83\x01\n" +
 	"\x0fSourceCandidate\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x16\n" +
 	"\x06module\x18\x03 \x01(\tR\x06module\x12,\n" +
-	"\x12module_modified_ns\x18\x04 \x01(\x03R\x10moduleModifiedNs\"\xc0\x01\n" +
+	"\x12module_modified_ns\x18\x04 \x01(\x03R\x10moduleModifiedNs\"\xec\x01\n" +
 	"\n" +
 	"FileAnswer\x12*\n" +
 	"\x05facts\x18\x01 \x03(\v2\x14.allstop.v1.FileFactR\x05facts\x120\n" +
 	"\afilters\x18\x02 \x03(\v2\x16.allstop.v1.NameFilterR\afilters\x12-\n" +
 	"\x12invalidation_count\x18\x03 \x01(\rR\x11invalidationCount\x12%\n" +
-	"\x0ematches_module\x18\x06 \x01(\bR\rmatchesModule\"a\n" +
+	"\x0ematches_module\x18\x06 \x01(\bR\rmatchesModule\x12*\n" +
+	"\x04test\x18\x14 \x01(\v2\x16.allstop.v1.TestAnswerR\x04test\"a\n" +
 	"\x0fFileAnswerBatch\x12\x18\n" +
 	"\aanswers\x18\x01 \x03(\fR\aanswers\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12\x1d\n" +
 	"\n" +
-	"log_length\x18\x03 \x01(\rR\tlogLength\"\xcd\x04\n" +
+	"log_length\x18\x03 \x01(\rR\tlogLength\"\x85\x03\n" +
 	"\n" +
 	"FileReport\x12'\n" +
 	"\x0ffallback_reason\x18\x01 \x01(\tR\x0efallbackReason\x12\x1b\n" +
@@ -1597,13 +1725,8 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"isSignaled\x12!\n" +
 	"\fused_network\x18\x15 \x01(\bR\vusedNetwork\x12\x1f\n" +
 	"\vstdout_size\x18\x1e \x01(\rR\n" +
-	"stdoutSize\x12$\n" +
-	"\x0ehas_left_state\x18\x1f \x01(\bR\fhasLeftState\x12'\n" +
-	"\x0ftemporary_names\x18  \x03(\fR\x0etemporaryNames\x12\x17\n" +
-	"\auser_id\x18! \x01(\rR\x06userId\x12\x19\n" +
-	"\bgroup_id\x18\" \x01(\rR\agroupId\x12=\n" +
-	"\x0ftemporary_files\x18# \x03(\v2\x14.allstop.v1.FileFactR\x0etemporaryFiles\x122\n" +
-	"\x15temporary_files_error\x18$ \x01(\tR\x13temporaryFilesError\"\x99\x01\n" +
+	"stdoutSize\x12,\n" +
+	"\x12has_left_processes\x18\x1f \x01(\bR\x10hasLeftProcesses\"\x99\x01\n" +
 	"\tFileState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12,\n" +
@@ -1651,7 +1774,7 @@ func file_allstop_v1_user_files_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_user_files_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_allstop_v1_user_files_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_allstop_v1_user_files_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_allstop_v1_user_files_proto_goTypes = []any{
 	(FileKind)(0),           // 0: allstop.v1.FileKind
 	(ProcessConvention)(0),  // 1: allstop.v1.ProcessConvention
@@ -1662,19 +1785,21 @@ var file_allstop_v1_user_files_proto_goTypes = []any{
 	(*Invalidations)(nil),   // 6: allstop.v1.Invalidations
 	(*FileHints)(nil),       // 7: allstop.v1.FileHints
 	(*TestOptions)(nil),     // 8: allstop.v1.TestOptions
-	(*FileQuery)(nil),       // 9: allstop.v1.FileQuery
-	(*SourceCandidate)(nil), // 10: allstop.v1.SourceCandidate
-	(*FileAnswer)(nil),      // 11: allstop.v1.FileAnswer
-	(*FileAnswerBatch)(nil), // 12: allstop.v1.FileAnswerBatch
-	(*FileReport)(nil),      // 13: allstop.v1.FileReport
-	(*FileState)(nil),       // 14: allstop.v1.FileState
-	(*HashedFile)(nil),      // 15: allstop.v1.HashedFile
-	(*ArtifactRef)(nil),     // 16: allstop.v1.ArtifactRef
+	(*TestQuery)(nil),       // 9: allstop.v1.TestQuery
+	(*TestAnswer)(nil),      // 10: allstop.v1.TestAnswer
+	(*FileQuery)(nil),       // 11: allstop.v1.FileQuery
+	(*SourceCandidate)(nil), // 12: allstop.v1.SourceCandidate
+	(*FileAnswer)(nil),      // 13: allstop.v1.FileAnswer
+	(*FileAnswerBatch)(nil), // 14: allstop.v1.FileAnswerBatch
+	(*FileReport)(nil),      // 15: allstop.v1.FileReport
+	(*FileState)(nil),       // 16: allstop.v1.FileState
+	(*HashedFile)(nil),      // 17: allstop.v1.HashedFile
+	(*ArtifactRef)(nil),     // 18: allstop.v1.ArtifactRef
 }
 var file_allstop_v1_user_files_proto_depIdxs = []int32{
 	0,  // 0: allstop.v1.FileFact.kind:type_name -> allstop.v1.FileKind
 	4,  // 1: allstop.v1.FileFact.entries:type_name -> allstop.v1.DirectoryEntry
-	16, // 2: allstop.v1.FileFact.artifact:type_name -> allstop.v1.ArtifactRef
+	18, // 2: allstop.v1.FileFact.artifact:type_name -> allstop.v1.ArtifactRef
 	0,  // 3: allstop.v1.DirectoryEntry.kind:type_name -> allstop.v1.FileKind
 	3,  // 4: allstop.v1.FileHints.facts:type_name -> allstop.v1.FileFact
 	6,  // 5: allstop.v1.FileHints.invalidations:type_name -> allstop.v1.Invalidations
@@ -1682,19 +1807,20 @@ var file_allstop_v1_user_files_proto_depIdxs = []int32{
 	5,  // 7: allstop.v1.FileHints.filters:type_name -> allstop.v1.NameFilter
 	1,  // 8: allstop.v1.TestOptions.convention:type_name -> allstop.v1.ProcessConvention
 	2,  // 9: allstop.v1.FileQuery.kind:type_name -> allstop.v1.FileQueryKind
-	16, // 10: allstop.v1.FileQuery.lost_artifact:type_name -> allstop.v1.ArtifactRef
-	10, // 11: allstop.v1.FileQuery.source_candidate:type_name -> allstop.v1.SourceCandidate
-	3,  // 12: allstop.v1.FileAnswer.facts:type_name -> allstop.v1.FileFact
-	5,  // 13: allstop.v1.FileAnswer.filters:type_name -> allstop.v1.NameFilter
-	3,  // 14: allstop.v1.FileReport.changes:type_name -> allstop.v1.FileFact
-	3,  // 15: allstop.v1.FileReport.temporary_files:type_name -> allstop.v1.FileFact
-	15, // 16: allstop.v1.FileState.files:type_name -> allstop.v1.HashedFile
-	16, // 17: allstop.v1.HashedFile.artifact:type_name -> allstop.v1.ArtifactRef
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	18, // 10: allstop.v1.FileQuery.lost_artifact:type_name -> allstop.v1.ArtifactRef
+	12, // 11: allstop.v1.FileQuery.source_candidate:type_name -> allstop.v1.SourceCandidate
+	9,  // 12: allstop.v1.FileQuery.test:type_name -> allstop.v1.TestQuery
+	3,  // 13: allstop.v1.FileAnswer.facts:type_name -> allstop.v1.FileFact
+	5,  // 14: allstop.v1.FileAnswer.filters:type_name -> allstop.v1.NameFilter
+	10, // 15: allstop.v1.FileAnswer.test:type_name -> allstop.v1.TestAnswer
+	3,  // 16: allstop.v1.FileReport.changes:type_name -> allstop.v1.FileFact
+	17, // 17: allstop.v1.FileState.files:type_name -> allstop.v1.HashedFile
+	18, // 18: allstop.v1.HashedFile.artifact:type_name -> allstop.v1.ArtifactRef
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_user_files_proto_init() }
@@ -1709,7 +1835,7 @@ func file_allstop_v1_user_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_user_files_proto_rawDesc), len(file_allstop_v1_user_files_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,7 +12,6 @@ import (
 	"allstop/internal/base/pb"
 	"allstop/internal/build/outputdownload"
 	"allstop/internal/client/userfiles"
-	"allstop/internal/exec/userfilecache"
 	"allstop/internal/store/artifact"
 )
 
@@ -59,14 +58,8 @@ type NodeRun struct {
 	runTime             time.Time
 	// Accepted is nil unless the changes of a run count as present.
 	Accepted *outputdownload.Acceptance
-	// LastCall is the result of the last attempt, even if RunAndVerify has rejected it. It is nil if that attempt had none.
-	LastCall *ThreadCall
-}
-
-// HasUsedNetwork reports whether the command of r.LastCall has opened a network socket.
-func (r *NodeRun) HasUsedNetwork() bool {
-	report := &pb.FileReport{}
-	return r.LastCall != nil && userfilecache.DecodeMessage([]byte(r.LastCall.GetText("report")), report) == nil && report.UsedNetwork
+	// LastOutput is that of the last attempt, even if RunAndVerify has rejected it.
+	LastOutput []byte
 }
 
 // RepeatAttempt calls attempt until it succeeds. It returns the reason instead if the command must run on the client.
@@ -102,9 +95,10 @@ func (r *NodeRun) RunAndVerify(ctx context.Context, waitForInputs func(context.C
 		r.fileJob = r.Files.BeginJob(r.FileConfig)
 	}
 	call, err := r.runOnNode(ctx)
-	if r.LastCall = call; err != nil {
+	if err != nil {
 		return nil, nil, err
 	}
+	r.LastOutput = []byte(call.GetText("stdout"))
 	verification, err := r.fileJob.VerifyReport([]byte(call.GetText("report")))
 	switch {
 	case err != nil:
@@ -125,10 +119,8 @@ func (r *NodeRun) RunAndVerify(ctx context.Context, waitForInputs func(context.C
 
 // runOnNode gives a command that runs out of memory twice the CPU slots, up to a whole node.
 func (r *NodeRun) runOnNode(ctx context.Context) (*ThreadCall, error) {
-	if r.thread == nil {
-		if _, err := r.takeStep(ctx, Step{kind: stepAsk}); err != nil {
-			return nil, err
-		}
+	if err := r.EnsureThread(ctx); err != nil {
+		return nil, err
 	}
 	for {
 		r.hintTime, r.runTime = r.Writes.ReadClock(), r.ReadFileClock()

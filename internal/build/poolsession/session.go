@@ -103,8 +103,6 @@ type Session struct {
 
 	abortion    sync.Once
 	withheldLog withheldLog
-
-	temporaryCopyQuota temporaryCopyQuota
 }
 
 // BuildDescription is what a session submits.
@@ -119,6 +117,8 @@ type BuildDescription struct {
 	Variables map[string]string
 	// EntryFunction is that of threads.star with which the threads start.
 	EntryFunction string
+	// AnswerTestQuery is nil unless the build runs tests.
+	AnswerTestQuery func(*pb.TestQuery) *pb.TestAnswer
 	// DescribeTargets adds the files of its table to workspace.
 	DescribeTargets func(workspace *Upload) (*pb.TargetTable, error)
 }
@@ -254,7 +254,7 @@ func (s *Session) submitBuild(ctx context.Context, description BuildDescription,
 	s.agent, err = clientagent.New(clientagent.Config{
 		Pool: s.pool, Commands: runner.NewGroup(s.Directory),
 		HandleCall: s.dispatcher.handleCall, HandleThreadEnd: s.dispatcher.handleThreadEnd,
-		HandleQuery: userfilecache.HandleSourceQueries(sources.MatchesModule, s.Files.AnswerQuery),
+		HandleQuery: userfilecache.HandleSourceQueries(sources.MatchesModule, userfilecache.HandleTestQueries(description.AnswerTestQuery, s.Files.AnswerQuery)),
 		CanSendFile: s.Files.CanSendFile, CanSendOutput: outputPolicy{s.Directory, s.exclusions}.canSendOutput,
 		MatchesModule: sources.MatchesModule,
 	})

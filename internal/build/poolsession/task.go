@@ -34,6 +34,8 @@ type Task struct {
 	HasInterruptedCommand bool
 	// DeclaredPaths is empty for a test.
 	DeclaredPaths exclusion.Command
+	// IsRepetition makes the thread pass the breakpoints of its target.
+	IsRepetition bool
 	// Straggling tells the task to start a second thread.
 	Straggling wakeup.Signal
 	Downloads  *outputdownload.Group
@@ -76,7 +78,7 @@ func (t *Task) CloseTask(ctx context.Context) {
 // thread if the task is straggling. The first of the two to call remains. Only a step without fields can be a thread's first.
 func (t *Task) takeStep(ctx context.Context, next Step) (*ThreadCall, error) {
 	if t.thread == nil {
-		t.thread = t.spawnThread(next.kind, false)
+		t.thread = t.spawnThread(next.kind, t.IsRepetition)
 	}
 	if next.kind == stepRemote {
 		t.withheldResult = nil
@@ -121,6 +123,14 @@ func (t *Task) takeStep(ctx context.Context, next Step) (*ThreadCall, error) {
 			return call, nil
 		}
 	}
+}
+
+// EnsureThread gives the task a thread that waits for its next step, unless it has one.
+func (t *Task) EnsureThread(ctx context.Context) (err error) {
+	if t.thread == nil {
+		_, err = t.takeStep(ctx, Step{kind: stepAsk})
+	}
+	return err
 }
 
 // ClientRun is the end of a command on the client.

@@ -41,9 +41,6 @@ def take_steps(start, argv, directory):
             node_exit_code = run.exit_code
             step = call_client((serial, step.kind, run), activity = "artifact")
         elif step.kind == "local":
-            # A test that has timed out on the node still has its ports.
-            if node_exit_code and SETTINGS["entry_function"] == "run_test":
-                release_failed_command()
             step = run_on_client((serial, step.kind, None))
         else:
             step = call_client((serial, step.kind, None), activity = "artifact")

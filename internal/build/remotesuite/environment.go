@@ -1,34 +1,85 @@
 package remotesuite
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"allstop/internal/base/keyvalue"
 	"allstop/internal/build/commandclassifier"
 )
 
-// testVariablePattern matches the variables that reach the tests on nodes in addition to those that reach compilers: those of the
-// account, shell and terminal, and the families that configure sanitizers, coverage, allocators, test frameworks and language runtimes.
-var testVariablePattern = regexp.MustCompile(`^(HOME|USER|LOGNAME|SHELL|PWD|OLDPWD|SHLVL|TERM|COLORTERM|COLUMNS|LINES|` +
-	`[A-Z]+SAN_(OPTIONS|SYMBOLIZER_PATH)|VALGRIND_OPTS|LLVM_PROFILE_FILE|` +
-	`(LC|GCOV|MALLOC|GTEST|BOOST_TEST|CK|CMOCKA|QTEST|RUST_TEST|OMP|GOMP|KMP|GFORTRAN)_\w+|G_(DEBUG|SLICE|MESSAGES_DEBUG)|QT_(QPA_PLATFORM|FATAL_\w+)|` +
-	`PYTHON[A-Z0-9]+|PYTEST_ADDOPTS|PERL5OPT|RUST_(BACKTRACE|MIN_STACK)|GO(DEBUG|RACE|TRACEBACK))$`)
+// maskedValue is the value that a variable has on a node if it could be a credential.
+const maskedValue = "masked-by-allstop"
 
-// selectNodeEnvironment returns the part of the user's environment that reaches nodes, and the reason if no test can run there.
-func selectNodeEnvironment(addedVariables map[string]string) (environment []string, problem string) {
-	variables, problem := commandclassifier.SelectVariables(commandclassifier.Config{Environment: os.Environ(), AddedVariables: addedVariables})
-	for _, entry := range os.Environ() {
-		if name, value, _ := strings.Cut(entry, "="); variables[name] == "" && testVariablePattern.MatchString(name) {
-			variables[name] = value
+var (
+	// recordedNamePattern matches the variables that a shell or an export needs in order to repeat a test, besides those of compilers: those of
+	// the account, shell and terminal, and the families that configure sanitizers, coverage, allocators, test frameworks and language runtimes.
+	recordedNamePattern = regexp.MustCompile(`^(HOME|TMPDIR|USER|LOGNAME|SHELL|PWD|OLDPWD|SHLVL|TERM|COLORTERM|COLUMNS|LINES|` +
+		`[A-Z]+SAN_(OPTIONS|SYMBOLIZER_PATH)|VALGRIND_OPTS|LLVM_PROFILE_FILE|` +
+		`(LC|GCOV|MALLOC|GTEST|BOOST_TEST|CK|CMOCKA|QTEST|RUST_TEST|OMP|GOMP|KMP|GFORTRAN)_\w+|G_(DEBUG|SLICE|MESSAGES_DEBUG)|QT_(QPA_PLATFORM|FATAL_\w+)|` +
+		`PYTHON[A-Z0-9]+|PYTEST_ADDOPTS|PERL5OPT|RUST_(BACKTRACE|MIN_STACK)|GO(DEBUG|RACE|TRACEBACK))$`)
+	// loginNamePattern matches the usual variables of a login, a desktop, a developer's shell and the dynamic loader.
+	loginNamePattern = regexp.MustCompile(`^(_|HOST|HOSTNAME|HOSTTYPE|OSTYPE|MACHTYPE|USERNAME|MAIL|MOTD_SHOWN|PS[0-4]|PROMPT_COMMAND|HIST[A-Z]+|INPUTRC|CDPATH|` +
+		`(GIT_)?(EDITOR|PAGER)|VISUAL|BROWSER|MAN(PAGER|PATH)|INFOPATH|LS_?COLORS|GREP_COLORS?|LESS|LESS(OPEN|CLOSE|CHARSET)|LESS_TERMCAP_\w+|` +
+		`SSH_(CLIENT|CONNECTION|TTY|AUTH_SOCK|AGENT_PID)|GPG_(TTY|AGENT_INFO)|SUDO_(USER|UID|GID)|SYSTEMD_EXEC_PID|INVOCATION_ID|JOURNAL_STREAM|MANAGERPID|` +
+		`TERM_PROGRAM(_VERSION)?|TERMINFO(_DIRS)?|TERMCAP|COLORFGBG|VTE_VERSION|TMUX(_PANE)?|STY|WINDOW(ID|PATH)?|INSIDE_EMACS|` +
+		`(WAYLAND_)?DISPLAY|XAUTHORITY|XMODIFIERS|XCURSOR_\w+|DESKTOP_SESSION|GDMSESSION|SESSION_MANAGER|DBUS_SESSION_BUS_ADDRESS|` +
+		`XDG_(\w+_(HOME|DIRS?)|SESSION_(ID|TYPE|CLASS|DESKTOP|PATH)|CURRENT_DESKTOP|MENU_PREFIX|SEAT(_PATH)?|VTNR)|` +
+		`GNOME_(TERMINAL_\w+|DESKTOP_SESSION_ID|SHELL_SESSION_MODE|SETUP_DISPLAY)|(GTK|QT)_IM_MODULE|GTK_MODULES|` +
+		`CC|CXX|FC|CPP|AR|AS|LD|NM|RANLIB|STRIP|(C|CXX|CPP|F|LD|MAKE)FLAGS|CMAKE_(GENERATOR|BUILD_TYPE|PREFIX_PATH)|NINJA_STATUS|DEBIAN_FRONTEND|` +
+		`LD_(PRELOAD|AUDIT|BIND_NO[WT]|DEBUG(_OUTPUT)?|PROFILE(_OUTPUT)?|DYNAMIC_WEAK|HWCAP_MASK|ORIGIN_PATH)|GLIBC_TUNABLES)$`)
+	// trivialValuePattern matches the values that are too short to be secret.
+	trivialValuePattern = regexp.MustCompile(`^(?i:|true|false|yes|no|on|off|y|n|-?\d{1,3})$`)
+)
+
+// nodeEnvironment is the user's environment as a test has it on a node. Each of the user's variables is in recorded or in private.
+type nodeEnvironment struct {
+	// recorded becomes a part of the test's thread, and so reaches event logs and debuggers.
+	recorded []string
+	// private goes from the client to the test's process, and is stored nowhere.
+	private []string
+	// maskedNames are the variables of private that have maskedValue, sorted.
+	maskedNames []string
+}
+
+// newNodeEnvironment divides userEnvironment, which includes the addedVariables of --env.
+func newNodeEnvironment(userEnvironment []string, addedVariables map[string]string) (environment nodeEnvironment) {
+	// A variable that keeps compilers from the pool does not affect tests, whose results are not cached.
+	recorded, _ := commandclassifier.SelectVariables(commandclassifier.Config{Environment: userEnvironment})
+	for _, entry := range userEnvironment {
+		name, value, _ := strings.Cut(entry, "=")
+		_, isRecorded := recorded[name]
+		switch _, isAdded := addedVariables[name]; {
+		case isRecorded || recordedNamePattern.MatchString(name):
+			recorded[name] = value
+		case isAdded || loginNamePattern.MatchString(name) || !canHoldSecret(value):
+			environment.private = append(environment.private, entry)
+		default:
+			environment.private, environment.maskedNames = append(environment.private, name+"="+maskedValue), append(environment.maskedNames, name)
 		}
 	}
-	return keyvalue.FormatEntries(variables), cmp.Or(problem, commandclassifier.FindToolVariableProblem(os.Environ(), variables), findLimitProblem())
+	environment.recorded = keyvalue.FormatEntries(recorded)
+	slices.Sort(environment.maskedNames)
+	return environment
+}
+
+// canHoldSecret is false for a trivial value, and for a list of absolute paths and programs that exist.
+func canHoldSecret(value string) bool {
+	return !trivialValuePattern.MatchString(value) && slices.ContainsFunc(filepath.SplitList(value), func(element string) bool {
+		var err error
+		if filepath.IsAbs(element) {
+			_, err = os.Lstat(element)
+		} else if element != "" {
+			_, err = exec.LookPath(element)
+		}
+		return err != nil
+	})
 }
 
 // readOpenFileLimits returns the user's RLIMIT_NOFILE. The Go runtime has raised the soft limit, and restores it only in a child process.

@@ -90,7 +90,18 @@ func quoteCMakeArgument(text string) string {
 
 // createCTestDirectory also returns the directory with an error, so that the caller can remove it.
 func createCTestDirectory(buildDirectory string) (*ctestDirectory, error) {
-	path, err := os.MkdirTemp("", "allstop-ctest-")
+	// Tests may list TMPDIR, so it serves only an account without a cache directory.
+	parent, err := os.UserCacheDir()
+	if parent = filepath.Join(parent, "allstop"); err == nil {
+		err = os.MkdirAll(parent, 0o700)
+	}
+	var path string
+	if err == nil {
+		path, err = os.MkdirTemp(parent, "ctest-")
+	}
+	if err != nil {
+		path, err = os.MkdirTemp("", "allstop-ctest-")
+	}
 	if err != nil {
 		return nil, err
 	}

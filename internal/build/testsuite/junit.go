@@ -45,16 +45,16 @@ func (s *Suite) FormatJUnit(results []*Result, elapsed time.Duration) ([]byte, e
 	results = slices.Clip(results)
 	for _, test := range s.Tests {
 		if !hasResult[test] {
-			results = append(results, &Result{Test: test, Outcome: newFailure("the suite was aborted before this test ended")})
+			results = append(results, &Result{Test: test, Verdict: Verdict{Outcome: newFailure("the suite was aborted before this test ended")}})
 		}
 	}
 	document := junitSuite{Name: filepath.Base(s.Directory), Tests: len(results), Time: getSeconds(elapsed)}
 	for _, result := range results {
-		run := result.GetLastRun()
+		run := result.GetDecidingRun()
 		entry := junitCase{Name: result.Test.Name, ClassName: document.Name, Time: getSeconds(run.Duration), Output: string(run.Output)}
 		var repeated []junitMessage
-		for index, reason := range result.Failures {
-			repeated = append(repeated, junitMessage{reason, string(result.Runs[index].Output)})
+		for _, failure := range result.ListOtherFailures() {
+			repeated = append(repeated, junitMessage{failure.Reason, string(failure.Output)})
 		}
 		switch result.Status {
 		case StatusFailed:

@@ -44,7 +44,7 @@ func (e *LocalExecutor) EndSuite(context.Context, *Summary, error) error {
 // RunTest implements Executor.
 func (e *LocalExecutor) RunTest(ctx context.Context, test *Test, decide func(*Run) Decision) error {
 	for {
-		if run := e.runProcess(ctx, test); ctx.Err() != nil || !decide(run).Repeats {
+		if run := e.runProcess(ctx, test); ctx.Err() != nil || decide(run).Next == NextNone {
 			return ctx.Err()
 		}
 	}

@@ -37,7 +37,7 @@ func (s *Suite) saveDurations(results []*Result) error {
 	stored, isMeasured := s.readHistory(), map[string]bool{}
 	for _, result := range results {
 		if name := result.Test.Name; len(result.Runs) > 0 {
-			if durationMs := result.GetLastRun().Duration.Milliseconds(); !isMeasured[name] || durationMs > stored.DurationsMs[name] {
+			if durationMs := result.GetDecidingRun().Duration.Milliseconds(); !isMeasured[name] || durationMs > stored.DurationsMs[name] {
 				stored.DurationsMs[name], isMeasured[name] = durationMs, true
 			}
 		}

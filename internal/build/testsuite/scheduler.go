@@ -15,21 +15,22 @@ const maxQueuedDuration = time.Second
 // Result is the end of one test.
 type Result struct {
 	Test *Test
-	Outcome
-	// Runs is empty for a test that has not run. Failures has the reason of each run that was repeated.
-	Runs     []*Run
-	Failures []string
+	Verdict
+	// Runs is empty for a test that has not run.
+	Runs []*Run
 }
 
-// IsFlaky reports whether the test has passed after a failure.
-func (r *Result) IsFlaky() bool { return r.Status == StatusPassed && len(r.Failures) > 0 }
-
-// GetLastRun returns an empty run for a test that has none.
-func (r *Result) GetLastRun() *Run {
+// GetDecidingRun returns the run that has given the outcome, or an empty run for a test that has none.
+func (r *Result) GetDecidingRun() *Run {
 	if len(r.Runs) == 0 {
 		return &Run{}
 	}
-	return r.Runs[len(r.Runs)-1]
+	return r.Runs[r.RunIndex]
+}
+
+// ListOtherFailures returns the failed runs apart from that of GetDecidingRun.
+func (r *Result) ListOtherFailures() []*Run {
+	return slices.DeleteFunc(slices.Clone(r.Runs), func(run *Run) bool { return run.Status != StatusFailed || run == r.GetDecidingRun() })
 }
 
 // Options configure RunSuite.
@@ -89,7 +90,7 @@ func RunSuite(ctx context.Context, suite *Suite, executor Executor, options Opti
 	}
 	// The durations only order the next run, and a build directory may be read-only.
 	_ = suite.saveDurations(results)
-	endErr := executor.EndSuite(context.WithoutCancel(ctx), SummarizeResults(results), outcome)
+	endErr := executor.EndSuite(context.WithoutCancel(ctx), suite.SummarizeResults(results), outcome)
 	return results, cmp.Or(outcome, endErr)
 }
 
@@ -132,7 +133,7 @@ func (s *scheduler) startTests(ctx context.Context) {
 		}
 		s.waiting = slices.Delete(s.waiting, index, index+1)
 		s.changeUse(test, 1)
-		result := &Result{Test: test, Outcome: s.checkPreconditions(test)}
+		result := &Result{Test: test, Verdict: Verdict{Outcome: s.checkPreconditions(test)}}
 		go func() { s.ends <- testEnd{result, s.runTest(ctx, result)} }()
 	}
 }
@@ -168,20 +169,11 @@ func (s *scheduler) runTest(ctx context.Context, result *Result) error {
 	if result.Status != "" {
 		return nil
 	}
-	test, retryCount := result.Test, s.RetryCount
-	return s.executor.RunTest(ctx, test, func(run *Run) Decision {
-		if result.Status == StatusFailed {
-			result.Failures = append(result.Failures, result.Reason)
+	return s.executor.RunTest(ctx, result.Test, func(run *Run) Decision {
+		run.Outcome, result.Runs = result.Test.EvaluateRun(run), append(result.Runs, run)
+		if result.Verdict = decideVerdict(result.Runs, s.RetryCount); result.Next == NextNone && result.Status == StatusFailed {
+			return Decision{Failure: result.GetDecidingRun()}
 		}
-		result.Runs = append(result.Runs, run)
-		if result.Outcome = test.EvaluateRun(run); run.IsInconclusive {
-			retryCount++
-		}
-		if result.Status != StatusFailed {
-			return Decision{}
-		} else if len(result.Runs) <= retryCount {
-			return Decision{Repeats: true}
-		}
-		return Decision{Failure: result.Reason}
+		return Decision{Next: result.Next}
 	})
 }

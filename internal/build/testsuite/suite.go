@@ -29,6 +29,8 @@ type Suite struct {
 	SourceDirectory string
 	// Tests is in the order in which they should start, the longest first.
 	Tests []*Test
+	// MaskedVariables are the names of the variables that have a placeholder on nodes. Executor.BeginSuite may set it.
+	MaskedVariables []string
 
 	// isSequential is set if the user has asked the project's tool for one test at a time, in its own order.
 	isSequential bool
@@ -66,7 +68,7 @@ type Test struct {
 	SplitsOutput bool
 	// Convention selects the process group of the test, and the signals that end it.
 	Convention pb.ProcessConvention
-	// HasDependents is set if a later test may rely on the processes or temporary files that this one leaves.
+	// HasDependents is set if a later test may rely on the processes that this one leaves.
 	HasDependents bool
 
 	// defaultTimeout applies unless the test has a timeout of its own.
@@ -81,9 +83,6 @@ type Test struct {
 	isSerial             bool
 	evaluateRun          func(*Run) Outcome
 }
-
-// NeedsFixture reports whether the test requires one that has IsSetup.
-func (t *Test) NeedsFixture() bool { return len(t.setups) > 0 }
 
 // ListPredecessors returns the tests that end before t starts, apart from their own predecessors.
 func (t *Test) ListPredecessors() []*Test { return t.predecessors }
@@ -103,6 +102,8 @@ func (t *Test) EvaluateRun(run *Run) Outcome {
 
 // Run is the end of one run of a test's command.
 type Run struct {
+	// Outcome is set by the function decide of Executor.RunTest.
+	Outcome
 	// ExitCode is 128 plus the signal's number if IsSignaled.
 	ExitCode             int
 	IsSignaled, TimedOut bool
@@ -112,9 +113,9 @@ type Run struct {
 	RejectionReason string
 	// Output is stdout and stderr, merged. If Test.SplitsOutput is set, it is Stdout followed by stderr.
 	Output, Stdout []byte
-	// IsInconclusive is set for a failed run that the executor repeats on this machine. That uses up no retry.
-	IsInconclusive bool
-	Duration       time.Duration
+	// IsConclusive is set for a run on a node that stands even if it has not passed. IsConfirmation is set for the run after NextConfirmation.
+	IsConclusive, IsConfirmation bool
+	Duration                     time.Duration
 	// Node is where the command ran, and empty for this machine. Thread is 0 without a pool.
 	Node   ids.Node
 	Thread uint32
@@ -122,9 +123,9 @@ type Run struct {
 
 // Decision is what the thread of a test does after a run.
 type Decision struct {
-	Repeats bool
-	// Failure, unless empty, fails the thread, which keeps the command for debuggers.
-	Failure string
+	Next NextRun
+	// Failure, unless nil, is the run whose failure stands. It fails the thread, which keeps the command for debuggers.
+	Failure *Run
 }
 
 // Executor runs the commands of a suite.

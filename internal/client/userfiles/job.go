@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/fnv"
-	"os"
 	"path"
 	"runtime"
 	"slices"
@@ -50,6 +49,8 @@ type JobConfig struct {
 	IsTest bool
 	// TestOptions is set with IsTest.
 	TestOptions *pb.TestOptions
+	// TemporaryDirectories have no links. The command may create paths in them, although it may not read those that exist.
+	TemporaryDirectories []string
 	// IsLookupOnly is set for a command that runs on the client unless the cache has its result.
 	IsLookupOnly bool
 	// HasClientSlot is set if the client has reserved a core for the command. The node then ends one that recording slows severalfold.
@@ -193,14 +194,9 @@ type Verification struct {
 	UsedPaths, UsedDirectories, MissedPaths []string
 	// Listings are the facts of the directories that it listed.
 	Listings []*pb.FileFact
-	// The next seven are as in pb.FileReport.
-	IsSignaled, UsedNetwork, HasLeftState bool
-	StdoutSize                            int
-	TemporaryNames                        [][]byte
-	TemporaryFiles                        []*pb.FileFact
-	TemporaryFilesError                   string
-	// HasOtherAccount is set if the command's uid or gid was not that of the client.
-	HasOtherAccount bool
+	// The next four are as in pb.FileReport.
+	IsSignaled, UsedNetwork, HasLeftProcesses bool
+	StdoutSize                                int
 
 	server *Server
 	// factIDs is sorted.
@@ -245,9 +241,7 @@ func (j *Job) VerifyReport(encoded []byte) (*Verification, error) {
 		}
 	}
 	v.Time, v.IsSignaled, v.UsedNetwork = time.Unix(0, j.outputTimeNs), report.IsSignaled, report.UsedNetwork
-	v.HasLeftState, v.StdoutSize, v.TemporaryNames = report.HasLeftState, int(report.StdoutSize), report.TemporaryNames
-	v.TemporaryFiles, v.TemporaryFilesError = report.TemporaryFiles, report.TemporaryFilesError
-	v.HasOtherAccount = report.UserId != uint32(os.Geteuid()) || report.GroupId != uint32(os.Getegid())
+	v.HasLeftProcesses, v.StdoutSize = report.HasLeftProcesses, int(report.StdoutSize)
 	v.server, v.factIDs = j.server, report.FactIds
 	slices.Sort(v.factIDs)
 	return v, nil
@@ -321,7 +315,7 @@ func (j *Job) checkChange(change *pb.FileFact) (fallbackReason string, err error
 		isFile && change.Artifact == nil && change.Content == nil || change.Permissions > 0o777 {
 		return "", fmt.Errorf("the report changes %q to a %v, expected a clean absolute path and a file, directory or link", change.Path, change.Kind)
 	}
-	if resolved := s.findNode(directory); !s.canWrite(resolved, name, j.replacedOutputs[resolved.getChild(name)], j.startTime) {
+	if resolved := s.findNode(directory); !s.canWrite(resolved, name, j.replacedOutputs[resolved.getChild(name)], j.startTime) && !j.isNewTemporaryPath(change.Path) {
 		return fmt.Sprintf("it wrote to %q, which is outside the directories that it may use on a node", change.Path), nil
 	}
 	return findWriteRestriction(change.Path), nil

@@ -115,6 +115,6 @@ func runTests(ctx context.Context, submission client.Submission, config poolsess
 	if _, isFailure := errors.AsType[*testsuite.FailureError](err); err != nil && !isFailure {
 		return err
 	}
-	_, err = io.WriteString(config.Notices, testsuite.SummarizeResults(results).FormatText(time.Since(startTime)))
+	_, err = io.WriteString(config.Notices, suite.SummarizeResults(results).FormatText(time.Since(startTime)))
 	return err
 }

@@ -44,8 +44,10 @@ type Process struct {
 	GetWaitDuration func() time.Duration
 	// HostName, unless empty, replaces the default host name of an isolated command.
 	HostName string
-	// DropsCapabilities leaves an isolated command without any capability, even if it runs as root.
-	DropsCapabilities bool
+	// Test, which needs an Observer, is nil unless the command is a test. TestEnv then replaces Env, which remains that of sessions,
+	// and TMPDIR has no default.
+	Test    *intercept.TestSandbox
+	TestEnv []string
 	// IsConsole gives an in-place command the stdin, stdout, stderr and process group of the
 	// calling process. The command ends when its first process exits.
 	IsConsole bool
@@ -149,15 +151,6 @@ func (c *Command) CreateDirectory(getKey func() []byte) (err error) {
 func (c *Command) GetDirectory() string {
 	return c.directory.GetWorkPath()
 }
-
-// HasTemporaryFiles reports whether the command's own temporary directory has an entry.
-func (c *Command) HasTemporaryFiles() bool {
-	entries, err := os.ReadDir(c.directory.GetTemporaryPath())
-	return err != nil || len(entries) > 0
-}
-
-// GetTemporaryPath returns the agent's path of the command's default TMPDIR.
-func (c *Command) GetTemporaryPath() string { return c.directory.GetTemporaryPath() }
 
 // GetVisibleDirectory returns the path under which the command sees GetDirectory.
 func (c *Command) GetVisibleDirectory() string {

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"allstop/internal/base/keyvalue"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/wakeup"
 	"allstop/internal/exec/command/inspector"
@@ -29,6 +30,7 @@ type supervisedTree struct {
 	program     string
 	overlay     *Overlay
 	volume      volume
+	test        *intercept.TestSandbox
 	supervisor  *supervisorHandle
 	tracer      *tracing.Tracer
 	breakpoints treeBreakpoints
@@ -57,7 +59,7 @@ type supervisedTree struct {
 }
 
 func (p *linuxPlatform) prepareTree(directory supervisor.Directory, process Process) (processTree, error) {
-	tree := &supervisedTree{platform: p, directory: directory, program: process.Argv[0], overlay: process.Overlay, volume: process.volume, exit: make(chan Exit, 1)}
+	tree := &supervisedTree{platform: p, directory: directory, program: process.Argv[0], overlay: process.Overlay, volume: process.volume, test: process.Test, exit: make(chan Exit, 1)}
 	tree.breakpoints = newTreeBreakpoints(process)
 	prepare := tree.prepareSandboxed
 	if p.isInPlace {
@@ -134,7 +136,12 @@ func (t *supervisedTree) prepareSandboxed(process Process) error {
 		Priority: process.priority, ProcessIDSeed: process.ProcessIDSeed, StackLimit: process.StackLimit, HostName: process.HostName,
 		OpenFileLimit: process.OpenFileLimit, OpenFileHardLimit: process.OpenFileHardLimit, Convention: process.Convention,
 		Overlay: process.Overlay, IsObserved: process.Observer != nil, ThreadLimits: t.platform.computeThreadLimits(process.slotCount),
-		CorePattern: kernel.ReadCorePattern(), DropsCapabilities: process.DropsCapabilities, IsWatched: process.HandleRefusal != nil,
+		CorePattern: kernel.ReadCorePattern(), Test: process.Test, IsWatched: process.HandleRefusal != nil,
+	}
+	if process.Test != nil {
+		if request.Env = view.BuildEnvironment(process.TestEnv); !keyvalue.HasKey(process.TestEnv, "TMPDIR") {
+			request.Env = keyvalue.RemoveKeys(request.Env, "TMPDIR")
+		}
 	}
 	if !filepath.IsAbs(request.WorkPath) {
 		request.WorkPath = filepath.Join(view.WorkPath, request.WorkPath)

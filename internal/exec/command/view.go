@@ -9,6 +9,9 @@ import (
 // SandboxPath holds the command's own directories.
 const SandboxPath = supervisor.SandboxPath
 
+// FirstProcessID is the lowest pid of an isolated command. Lower ones belong to its supervisor.
+const FirstProcessID = supervisor.FirstProcessID
+
 // KernelDirectories are the directories that every sandbox takes from the node.
 var KernelDirectories = supervisor.KernelDirectories
 

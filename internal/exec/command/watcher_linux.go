@@ -40,7 +40,7 @@ func (t *supervisedTree) startWatcher(reply supervisor.Reply, workPath string, o
 	w := &watcher{tracer: t.tracer, launcherTID: t.supervisor.findThread(reply.LauncherTID), isObserved: observer != nil, hasListener: reply.HasListener}
 	w.handleRefusal = t.handleRefusal
 	t.handleRefusal = nil // It refers to the build, which t may outlive.
-	w.server = intercept.NewServer(intercept.Config{WorkingDirectory: workPath, Handler: observer, ReleaseThread: w.releaseThread})
+	w.server = intercept.NewServer(intercept.Config{WorkingDirectory: workPath, Handler: observer, ReleaseThread: w.releaseThread, Test: t.test, LauncherTID: w.launcherTID})
 	if reply.NeedsCrashRecorder {
 		t.crashes = inspector.NewCrashRecorder(t.tracer, string(t.directory))
 		w.crashes = t.crashes

@@ -77,6 +77,8 @@ type Session struct {
 	// sideEffect describes the command's first action that neither its dependencies nor its outputs account for.
 	sideEffect  string
 	usedNetwork bool
+	// executionID is as in pb.TestQuery.
+	executionID uint64
 	// renamedEntry is the source of a rename whose destination is the next path, or nil.
 	renamedEntry *entry
 	// separatedEntries have copies in layer, which the file cache does not account for.
@@ -134,6 +136,9 @@ func (u *UserFiles) StartSession(ctx context.Context, process *command.Process, 
 	session.tracer = newTracer(u.Hints.Roots, process.ListSearchPath())
 	if !u.Hints.IsTest {
 		process.Env = keyvalue.SetEntries(process.Env, "PATH="+SearchMarker+":"+strings.Join(session.tracer.searchPath, ":"))
+	} else if err := session.prepareTest(process); err != nil {
+		session.Close()
+		return session, err
 	}
 	if !keyvalue.HasKey(process.Env, "TMPDIR") {
 		// In this view, /tmp is the directory of the user's machine.
@@ -226,7 +231,7 @@ func (s *Session) HandlePath(tid int, name string, effect intercept.Effect) erro
 		return err
 	}
 	e, err := s.observePath(tid, name, effect)
-	err = cmp.Or(err, s.countCall(), s.checkRename(e, effect), s.checkDirectoryMode(e), s.checkTemporaryPath(e, effect), s.checkRootPermissions(tid, e, effect))
+	err = cmp.Or(err, s.countCall(), s.checkRename(e, effect), s.checkDirectoryMode(e), s.checkProcessPath(tid, e, effect))
 	if err != nil && s.ctx.Err() == nil {
 		s.failCommand(err)
 	}

@@ -4,26 +4,22 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"allstop/internal/base/filestamp"
 	"allstop/internal/base/filetree"
+	"allstop/internal/base/keyvalue"
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/command"
 	"allstop/internal/exec/intercept"
 )
 
-// A test's failure on a node is its outcome. A test that is about to do what differs there from its client is therefore ended, before
-// that has any effect, and starts again on the client.
-
-const (
-	temporaryPath = command.SandboxPath + "/tmp"
-	// maxTemporaryNameCount bounds pb.FileReport.TemporaryNames.
-	maxTemporaryNameCount = 10_000
-)
+// A test that is about to do what differs on a node from its client is ended, before that has any effect, and starts again on the client.
 
 // getTestOptions returns nil unless the command is a test.
 func (s *Session) getTestOptions() *pb.TestOptions {
@@ -33,24 +29,44 @@ func (s *Session) getTestOptions() *pb.TestOptions {
 	return s.userFiles.Hints.TestOptions
 }
 
-// checkNetworkUse returns an error if the command must not open a socket.
-func (s *Session) checkNetworkUse() error {
-	if s.getTestOptions().GetForbidsNetwork() {
-		return errors.New("it opens a network socket")
-	}
-	return nil
+// sendTestQuery fails if the client refuses the test's start, or with usesNetwork its use of the node's network.
+func (s *Session) sendTestQuery(usesNetwork bool) (*pb.TestAnswer, error) {
+	defer s.userFiles.waits.beginWait()()
+	return s.userFiles.SendTestQuery(s.ctx, &pb.TestQuery{RunId: s.getTestOptions().GetRunId(), ExecutionId: s.executionID, NodeName: s.userFiles.NodeName, UsesNetwork: usesNetwork})
 }
 
-// checkRename returns an error if a test's call with effect on e, which may be nil, is a rename that fails with EXDEV only on a node.
+// prepareTest gives process the variables, ids and network of a test.
+func (s *Session) prepareTest(process *command.Process) error {
+	s.executionID = rand.Uint64()
+	answer, err := s.sendTestQuery(false)
+	options := s.getTestOptions()
+	process.TestEnv = keyvalue.SetEntries(answer.GetPrivateEnvironment(), process.Env...)
+	process.Test = &intercept.TestSandbox{UserID: options.GetUserId(), GroupID: options.GetGroupId(), HasPrivateNetwork: options.GetHasPrivateNetwork()}
+	return err
+}
+
+// checkNetworkUse returns an error if the command must not use the node's network.
+func (s *Session) checkNetworkUse() (err error) {
+	if s.getTestOptions() != nil && s.tracer != nil && !s.usedNetwork {
+		_, err = s.sendTestQuery(true)
+	}
+	return err
+}
+
+// checkRename returns an error if a test's call with effect on e, which may be nil, is a rename or a link that fails with EXDEV
+// only on a node, or only on the client.
 func (s *Session) checkRename(e *entry, effect intercept.Effect) error {
 	// The destination of a rename directly follows its source.
 	source := s.renamedEntry
-	if s.renamedEntry = nil; s.getTestOptions() == nil || e == nil || effect&intercept.Relinks == 0 {
+	if s.renamedEntry = nil; s.getTestOptions() == nil || e == nil || effect&(intercept.Relinks|intercept.AddsHardLink) == 0 {
 		return nil
 	}
+	separatesPaths := func(directory string) bool {
+		return filetree.IsWithin(source.path, directory) != filetree.IsWithin(e.path, directory)
+	}
 	switch {
-	case source != nil && source.zone != e.zone:
-		return fmt.Errorf("it renames %s to %s, which are on two file systems of a node", source.path, e.path)
+	case source != nil && (source.zone != e.zone || slices.ContainsFunc(s.getTestOptions().SeparateFileSystems, separatesPaths)):
+		return fmt.Errorf("it renames or links %s to %s, which are on two file systems", source.path, e.path)
 	case effect&intercept.Reads == 0:
 	case e.fact.GetKind() == pb.FileKind_FILE_KIND_DIRECTORY:
 		return fmt.Errorf("it renames the directory %s, which a node can only copy", e.path)
@@ -60,38 +76,27 @@ func (s *Session) checkRename(e *entry, effect intercept.Effect) error {
 	return nil
 }
 
-// checkTemporaryPath returns an error if e, which may be nil, is in TMPDIR, and a test's call with effect on it may differ on the client.
-func (s *Session) checkTemporaryPath(e *entry, effect intercept.Effect) error {
-	switch options := s.getTestOptions(); {
-	case options == nil || e == nil || !filetree.IsWithin(e.path, temporaryPath):
-	case options.ForbidsTemporaryDirectory:
-		return errors.New("it uses TMPDIR, in which a fixture or an earlier test may have left files on the client")
-	case e.path == temporaryPath && effect&intercept.Lists != 0:
-		return errors.New("it lists TMPDIR, which has other files on the client")
-	case e.parent.path == temporaryPath && len(e.parent.children) > maxTemporaryNameCount:
-		return fmt.Errorf("it uses more than %d entries of TMPDIR", maxTemporaryNameCount)
-	case effect&intercept.AddsHardLink != 0:
-		return fmt.Errorf("it creates a hard link with %s, which is on another file system of a node", e.path)
+// checkProcessPath returns an error if thread tid of a test lists /proc, or if e, which may be nil, belongs to a process other than the test's.
+func (s *Session) checkProcessPath(tid int, e *entry, effect intercept.Effect) error {
+	if s.getTestOptions() == nil || s.tracer == nil || e == nil || !filetree.IsWithin(e.path, "/proc") {
+		return nil
+	}
+	if e.path == "/proc" && effect&intercept.Lists != 0 {
+		return errors.New("it lists the processes of its machine")
+	}
+	name, _, _ := strings.Cut(strings.TrimPrefix(e.path, "/proc/"), "/")
+	if pid, parseErr := strconv.Atoi(name); parseErr == nil {
+		if _, err := os.Lstat(getSandboxPath(tid, "/proc/"+name)); pid < command.FirstProcessID || errors.Is(err, fs.ErrNotExist) && hasRoot(tid) {
+			return fmt.Errorf("it uses process %d, which is not its own", pid)
+		}
 	}
 	return nil
 }
 
-// listTemporaryNames returns pb.FileReport.TemporaryNames.
-func (s *Session) listTemporaryNames() (names [][]byte) {
-	if directory := s.findEntry(temporaryPath); directory != nil && s.getTestOptions() != nil {
-		for name := range directory.children {
-			names = append(names, []byte(name))
-		}
-	}
-	return names
-}
-
-// getAccountIDs returns the effective uid and gid of the command.
-func (s *Session) getAccountIDs() (uid, gid uint32) {
-	if sandbox := s.store.Sandbox; sandbox.HasOwnAccount {
-		return uint32(sandbox.UID), uint32(sandbox.GID)
-	}
-	return uint32(os.Geteuid()), uint32(os.Getegid())
+// hasRoot is false once thread tid has been killed.
+func hasRoot(tid int) bool {
+	_, err := os.Stat(getSandboxPath(tid, "/"))
+	return err == nil
 }
 
 // checkDirectoryMode returns an error if a test examines e, which may be nil, and that is a directory of its project whose mode a node cannot show.
@@ -113,7 +118,7 @@ func (s *Session) CheckTestOutputs() error {
 		switch name := strings.TrimPrefix(layerPath, s.getUpperLayer()); {
 		case info == nil || name == "":
 		// A directory inherits the setgid bit from the node's own.
-		case info.Mode()&(fs.ModeNamedPipe|fs.ModeSticky|fs.ModeSetuid) != 0, info.Mode().IsRegular() && info.Mode()&fs.ModeSetgid != 0:
+		case info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket|fs.ModeSticky|fs.ModeSetuid) != 0, info.Mode().IsRegular() && info.Mode()&fs.ModeSetgid != 0:
 			return fmt.Errorf("it leaves %q with the mode %v, which a node cannot send", name, info.Mode())
 		case info.Mode().IsRegular() && filestamp.CountLinks(info) > 1:
 			return fmt.Errorf("it leaves the hard link %q, which a node cannot send", name)

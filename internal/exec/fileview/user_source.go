@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"allstop/internal/base/filestamp"
+	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/base/sparse"
 	"allstop/internal/exec/userfilecache"
@@ -25,9 +26,11 @@ var errOtherContent = errors.New("its content does not match the client's proof"
 // UserFiles is a user's file system, as one run of a command sees it. It is safe for concurrent use.
 type UserFiles struct {
 	*userfilecache.View
-	store *Store
-	owner string
-	waits waitMeter
+	// NodeName goes into the queries of a test.
+	NodeName ids.Node
+	store    *Store
+	owner    string
+	waits    waitMeter
 }
 
 // OpenUserFiles returns the file system that hints describes. hints is the argument of run_on_user_files with that name.
@@ -173,8 +176,7 @@ func writeCopy(input *os.File, target string) error {
 func (s *Session) ListUses() *pb.FileReport {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	report := &pb.FileReport{FactIds: make([]uint32, 0, len(s.entries)), UsedNetwork: s.usedNetwork, TemporaryNames: s.listTemporaryNames()}
-	report.UserId, report.GroupId = s.getAccountIDs()
+	report := &pb.FileReport{FactIds: make([]uint32, 0, len(s.entries)), UsedNetwork: s.usedNetwork}
 	s.addUses(report)
 	return report
 }

@@ -23,12 +23,9 @@ type userRun struct {
 	// unconfirmedResult, unless nil, is a cached result that needs confirmation. The job then runs the preprocessor instead of its command.
 	unconfirmedResult *pb.CommandResult
 	// The next four fields describe the job's last process. outputs is nil if its changes are to be discarded.
-	isSignaled, hasLeftState bool
-	session                  *fileview.Session
-	outputs                  *actioncache.Outputs
-	// temporaryFiles and temporaryFilesErr are the results of StoreTemporaryFiles, if hasLeftState is set.
-	temporaryFiles    []*pb.FileFact
-	temporaryFilesErr error
+	isSignaled, hasLeftProcesses bool
+	session                      *fileview.Session
+	outputs                      *actioncache.Outputs
 }
 
 // runOnUserFiles runs job on the files of its client. If the command cannot run on this node, the reason
@@ -62,11 +59,9 @@ func (e *Executor) runOnUserFiles(ctx context.Context, job *Job) (*pb.CommandRes
 		}
 		report.FallbackReason = err.Error()
 	} else if report.IsSignaled = run.isSignaled; run.outputs != nil && (result.ExitCode == 0 || run.files.Hints.IsTest) {
-		if report.Changes, report.TemporaryFiles = run.outputs.Changes, run.temporaryFiles; run.temporaryFilesErr != nil {
-			report.TemporaryFilesError = run.temporaryFilesErr.Error()
-		}
+		report.Changes = run.outputs.Changes
 	}
-	report.HasLeftState, report.StdoutSize = run.hasLeftState, uint32(len(result.Stdout))
+	report.HasLeftProcesses, report.StdoutSize = run.hasLeftProcesses, uint32(len(result.Stdout))
 	result.Stdout, result.Stderr, result.Report = append(result.Stdout, result.Stderr...), nil, userfilecache.EncodeMessage(report)
 	return result, nil
 }
@@ -78,6 +73,7 @@ func (e *Executor) prepareUserRun(ctx context.Context, job *Job) (result *pb.Com
 	if run.files, err = e.views.OpenUserFiles(job.Request.View.Hints); err != nil {
 		return nil, err
 	}
+	run.files.NodeName = e.Node.Peer.Name
 	run.action = e.Shared.Cache.NewSharedAction(e.Build, job.Request, run.files)
 	if result, job.runReason = run.action.FindResult(ctx, job.ForceReason); result != nil && !run.action.NeedsConfirmation() {
 		return result, nil
@@ -115,7 +111,6 @@ func (r *userRun) startSession(ctx context.Context, process *command.Command, de
 	description.SplitsOutput, description.ProcessIDSeed, description.StackLimit = options.GetSplitsOutput(), options.GetProcessIdSeed(), options.GetStackLimit()
 	description.OpenFileLimit, description.OpenFileHardLimit = options.GetOpenFileLimit(), options.GetOpenFileHardLimit()
 	description.Convention, description.GetWaitDuration = options.GetConvention(), r.files.GetWaitDuration
-	description.DropsCapabilities = options.GetDropsCapabilities()
 	description.HostName = string(options.GetHostName())
 	r.session, err = r.files.StartSession(ctx, description, process.KillProcesses)
 	return r.session, err
@@ -126,7 +121,7 @@ func (r *userRun) startSession(ctx context.Context, process *command.Command, de
 func (e *Executor) storeUserChanges(ctx context.Context, job *Job, process *command.Command, result *pb.CommandResult) (err error) {
 	run := job.userRun
 	result.DurationMs, run.isSignaled = uint32(time.Since(job.startTime).Milliseconds()), process.GetExit().Signal != 0
-	run.hasLeftState = run.files.Hints.IsTest && (process.GetExit().HasLeftProcesses || process.HasTemporaryFiles())
+	run.hasLeftProcesses = process.GetExit().HasLeftProcesses
 	switch {
 	case process.GetExit().IsOutputTruncated:
 		return fmt.Errorf("its output exceeds the limit of %d bytes", limits.CommandOutputSize)
@@ -144,9 +139,6 @@ func (e *Executor) storeUserChanges(ctx context.Context, job *Job, process *comm
 	// A command whose files the node has removed has not succeeded.
 	if run.outputs, err = run.action.StoreOutputs(run.session, result.Stdout, e.storeFile); err == nil && !run.files.Hints.IsTest && process.GetDiskNotice() == "" && !job.mayBeTruncated {
 		run.action.AddResult(ctx, run.session, run.outputs, result)
-	}
-	if run.temporaryFiles, run.temporaryFilesErr = nil, nil; err == nil && run.hasLeftState {
-		run.temporaryFiles, run.temporaryFilesErr = run.session.StoreTemporaryFiles(process.GetTemporaryPath(), e.storeFile)
 	}
 	return cmp.Or(err, ctx.Err())
 }

@@ -15,6 +15,9 @@ const (
 	sandboxTemporaryPath = "/tmp"
 )
 
+// FirstProcessID is the pid of a command's first process.
+const FirstProcessID = 100
+
 // DefaultPath is the PATH of a command unless its env sets another.
 const DefaultPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 
@@ -48,9 +51,6 @@ func (d Directory) CreateChildren() error {
 func (d Directory) GetWorkPath() string { return filepath.Join(string(d), "work") }
 
 func (d Directory) getHomePath() string { return filepath.Join(string(d), "home") }
-
-// GetTemporaryPath returns the temporary directory.
-func (d Directory) GetTemporaryPath() string { return d.getTemporaryPath() }
 
 func (d Directory) getTemporaryPath() string { return filepath.Join(string(d), "tmp") }
 

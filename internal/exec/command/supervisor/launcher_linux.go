@@ -61,8 +61,10 @@ func (j *job) startProcess() (pid int, err error) {
 		j.groupLeaderPID.Store(int64(attributes.Sys.Pgid))
 		defer waitForChild(attributes.Sys.Pgid, 0)
 	}
-	if j.IsIsolated && request.DropsCapabilities {
-		if err := dropFileCapabilities(); err != nil {
+	if request.Test != nil {
+		restore, err := j.requestTestIdentity(attributes.Sys)
+		defer restore()
+		if err != nil {
 			return 0, err
 		}
 	}
@@ -204,7 +206,13 @@ func (j *job) limitOpenFiles() error {
 // installFilter runs on the launcher thread, and must be its last step before the start.
 func (j *job) installFilter() error {
 	install := intercept.InstallTraceFilter
-	if j.request.IsObserved {
+	if test := j.request.Test; test != nil {
+		if install = intercept.InstallTestFilter; test.HasPrivateNetwork {
+			if err := enterPrivateNetwork(); err != nil {
+				return err
+			}
+		}
+	} else if j.request.IsObserved {
 		install = intercept.InstallFilter
 	}
 	listener, err := install()

@@ -16,8 +16,6 @@ import (
 
 const (
 	firstSupervisorThreadID = 2
-	// FirstProcessID is the pid of a command's first process.
-	FirstProcessID = 100
 	// reservedThreadCount covers the supervisor's GOMAXPROCS, the network poller, and the goroutines of a job that block in system calls.
 	reservedThreadCount = 10
 )

@@ -7,6 +7,7 @@ import (
 
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/command/kernel"
+	"allstop/internal/exec/intercept"
 )
 
 // The agent and a supervisor run the same executable, so their protocol has no version. The agent sends a
@@ -54,9 +55,9 @@ type PrepareRequest struct {
 	StackLimit    uint64
 	// OpenFileLimit and OpenFileHardLimit are as in command.Process.
 	OpenFileLimit, OpenFileHardLimit uint64
-	// Convention and DropsCapabilities are as in command.Process.
-	Convention        pb.ProcessConvention
-	DropsCapabilities bool
+	// Convention and Test are as in command.Process.
+	Convention pb.ProcessConvention
+	Test       *intercept.TestSandbox
 	// HostName is as in command.Process.
 	HostName string
 	// IsObserved requests the interception of all calls that name a path.

@@ -310,13 +310,3 @@ func dropCapabilities() error {
 	sets[0].Inheritable, sets[1].Inheritable = 0, 0
 	return os.NewSyscallError("capset", unix.Capset(&header, &sets[0]))
 }
-
-// dropFileCapabilities follows dropCapabilities, and removes the capabilities that it has kept.
-func dropFileCapabilities() error {
-	for _, capability := range fileCapabilities {
-		if err := unix.Prctl(unix.PR_CAPBSET_DROP, uintptr(capability), 0, 0, 0); err != nil {
-			return fmt.Errorf("drop capability %d: %w", capability, err)
-		}
-	}
-	return nil
-}
