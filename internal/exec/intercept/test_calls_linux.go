@@ -34,7 +34,7 @@ var machineCalls = map[string][]uint32{
 	},
 	"uses a keyring of the kernel":       {unix.SYS_ADD_KEY, unix.SYS_REQUEST_KEY, unix.SYS_KEYCTL},
 	"uses io_uring or openat2":           {unix.SYS_IO_URING_SETUP, unix.SYS_OPENAT2},
-	"changes its priority or its policy": {unix.SYS_SETPRIORITY, unix.SYS_SCHED_SETSCHEDULER, unix.SYS_SCHED_SETPARAM, unix.SYS_SCHED_SETATTR, unix.SYS_IOPRIO_SET},
+	"changes its priority or its policy": {unix.SYS_SETPRIORITY, unix.SYS_SCHED_SETSCHEDULER, unix.SYS_SCHED_SETPARAM, unix.SYS_IOPRIO_SET},
 	// The filter reports ioctl only with the requests that do so.
 	"sets the flags of a file": {unix.SYS_IOCTL},
 	"makes a system call that depends on its privileges": append([]uint32{
@@ -53,8 +53,8 @@ var testChecks = func() map[uint32]testCheck {
 		unix.SYS_SETGID: checkGroupIDs(1), unix.SYS_SETFSGID: checkGroupIDs(1), unix.SYS_SETREGID: checkGroupIDs(2), unix.SYS_SETRESGID: checkGroupIDs(3),
 		unix.SYS_CLONE: checkNamespaces, unix.SYS_CLONE3: checkNamespaces, unix.SYS_UNSHARE: checkNamespaces,
 		unix.SYS_SETRLIMIT: checkResourceLimit, unix.SYS_PRLIMIT64: checkResourceLimit,
-		unix.SYS_MKNODAT: checkDeviceMode(2),
-		unix.SYS_SENDTO:  checkMessageAddresses, unix.SYS_SENDMSG: checkMessageAddresses, unix.SYS_SENDMMSG: checkMessageAddresses,
+		unix.SYS_MKNODAT: checkDeviceMode(2), unix.SYS_SCHED_SETATTR: checkSchedulingAttributes,
+		unix.SYS_SENDTO: checkMessageAddresses, unix.SYS_SENDMSG: checkMessageAddresses, unix.SYS_SENDMMSG: checkMessageAddresses,
 		unix.SYS_PTRACE: func(s *Server, c *call) error { return s.reportProcess(c, c.arguments[1]) },
 	}
 	for _, number := range legacyDeviceCalls {
@@ -191,6 +191,23 @@ func readHardLimit(tid, resource int) uint64 {
 		return unix.RLIM_INFINITY
 	}
 	return limit
+}
+
+// checkSchedulingAttributes allows the attributes that the caller has, which a thread pool copies to its threads.
+func checkSchedulingAttributes(s *Server, c *call) error {
+	var requested struct {
+		_, Policy uint32
+		_         uint64
+		Nice      int32
+		Priority  uint32
+	}
+	content, _ := s.memory.readMemory(c.tid, c.arguments[1], binary.Size(requested))
+	_, decodeErr := binary.Decode(content, binary.NativeEndian, &requested)
+	present, err := unix.SchedGetAttr(c.tid, 0)
+	if decodeErr == nil && err == nil && (requested.Policy != present.Policy || requested.Nice != present.Nice || requested.Priority != present.Priority) {
+		return s.reportNeed("it changes its scheduling attributes")
+	}
+	return s.reportProcess(c, c.arguments[0])
 }
 
 func checkDeviceMode(modeIndex int) testCheck {
