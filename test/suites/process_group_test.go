@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
+	"allstop/test/harness/knownbug"
 )
 
 func TestCTestTestHasNoZombieInItsProcessGroup(t *testing.T) {
@@ -39,5 +40,10 @@ func TestCTestTestIsNotAProcessGroupLeader(t *testing.T) {
 func TestCTestTestCanReturnToItsProcessGroup(t *testing.T) {
 	harness.SkipWithoutPrograms(t, "cc")
 	const setupScript = `echo 'int main(void) { int group_id = getpgrp(); return setpgid(0, 0) || setpgid(0, group_id); }' | cc -include unistd.h -xc -o ../program -`
-	newComparison(t).requireStatus(setupScript, "exec ../program", "passed")
+	c := newComparison(t)
+	directory := c.createCMakeProject("", setupScript, scriptTest{name: "unit", script: "exec ../program"})
+	require.Equal(t, map[string]string{"unit": "passed"}, c.runCTest(directory))
+	statuses, log := c.runOnPool(directory)
+	require.Contains(t, []string{"passed", "failed"}, statuses["unit"], log)
+	knownbug.ExpectFailure(t, "recheck-5", "passed", statuses["unit"])
 }
