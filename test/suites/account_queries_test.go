@@ -22,7 +22,7 @@ func TestGroupIDVariableOnANodeChangesNoOutcome(t *testing.T) {
 		scriptTest{name: "long", script: `perl -MEnglish -e 'exit(${REAL_GROUP_ID} != 0)'`},
 		scriptTest{name: "braces", script: `perl -e 'exit(${>} != 0)'`},
 		scriptTest{name: "program", script: "../program"})
-	require.NotContains(t, log, "it ran on node-")
+	require.Contains(t, log, "program: it runs on this machine, because it uses its supplementary groups")
 }
 
 func TestIndirectAccountQueryOnANodeChangesNoOutcome(t *testing.T) {
