@@ -94,3 +94,21 @@ build result: run || copied
 	})
 	p.requireRuns(map[string]string{"started": "client", "copied": "client", "result": "client"}, "--label", "os=linux")
 }
+
+func TestCopyThatATestHasMadeStaysOnTheClient(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t, "ctest")
+	cluster := harness.StartCluster(t, 3, "--controllers", "1")
+	for _, usesPool := range []bool{true, false} {
+		p := newProject(t, cluster, "build result: run ../read.tool\n  script = ../read.tool\n", map[string]string{
+			".allstopignore": "/key\n", "key": "secret", "CMakeLists.txt": "", "read.tool": "cat copy >result",
+			"out/CMakeCache.txt": "CMAKE_HOME_DIRECTORY:INTERNAL=..\n", "out/CTestTestfile.cmake": `add_test(unit sh -c "base64 ../key >copy")`,
+		})
+		command := harness.NewCommand(t.Context(), "test", "-C", p.getPath("out"))
+		if usesPool {
+			command = p.newCommand("test", "-C", p.getPath("out"))
+		}
+		harness.RunCommand(t, command).RequireSuccess(t)
+		require.Contains(t, p.requireRuns(map[string]string{"result": "client"}, "--label", "os=linux"), "may have read an excluded file")
+	}
+}
