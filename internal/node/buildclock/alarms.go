@@ -18,6 +18,7 @@ type Alarm struct {
 	fire           func()
 	sequence       uint64
 	hasFired       bool
+	isTimeout      bool
 }
 
 // alarmQueues holds each pending alarm in byReading until the reading has reached its deadline, and then in byRunningTime.
@@ -61,12 +62,14 @@ func addDelayNs(startNs, delayNs int64) int64 {
 	return startNs + min(delayNs, math.MaxInt64-max(startNs, 0))
 }
 
-// SetAlarm calls fire after delayNs.
+// SetAlarm begins a timeout, which calls fire after delayNs.
 func (c *Clock) SetAlarm(delayNs int64, fire func()) *Alarm {
-	return c.SetAlarmAfter(c.ReadInstant(), delayNs, fire)
+	a := c.SetAlarmAfter(c.ReadInstant(), delayNs, fire)
+	a.isTimeout = true
+	return a
 }
 
-// SetAlarmAfter calls fire delayNs after start.
+// SetAlarmAfter begins a sleep, which calls fire delayNs after start.
 func (c *Clock) SetAlarmAfter(start Instant, delayNs int64, fire func()) *Alarm {
 	readingNs := min(start.ReadingNs, c.ReadNs()) // DropLead may have followed start.
 	return c.addAlarm(&Alarm{deadline: Instant{addDelayNs(readingNs, delayNs), addDelayNs(start.runningNs, delayNs)}, startReadingNs: readingNs, fire: fire})
@@ -140,17 +143,19 @@ func (c *Clock) resetTimer(now Instant) {
 	}
 }
 
-// HoldReadingForAlarms makes the reading stand still until those alarms have fired that lack only running time, and at most
+// HoldReadingForSleeps makes the reading stand still until those sleeps have ended that lack only running time, and at most
 // maxDuration of it. It returns that duration. A reading that advanced meanwhile would make all other nodes skip as much at the resume.
-func (c *Clock) HoldReadingForAlarms(maxDuration time.Duration) (duration time.Duration) {
+func (c *Clock) HoldReadingForSleeps(maxDuration time.Duration) (duration time.Duration) {
 	if !c.isRunning() {
 		return 0
 	}
 	c.FireAlarms()
 	now := c.ReadInstant()
 	c.alarms.byRunningTime.DescendLessOrEqual(&Alarm{deadline: Instant{runningNs: now.runningNs + int64(maxDuration)}, sequence: math.MaxUint64}, func(a *Alarm) bool {
-		duration = time.Duration(max(a.deadline.runningNs-now.runningNs, 0))
-		return false
+		if !a.isTimeout {
+			duration = time.Duration(max(a.deadline.runningNs-now.runningNs, 0))
+		}
+		return a.isTimeout
 	})
 	c.minReadingNs, c.offsetNs = now.ReadingNs, min(c.offsetNs, now.ReadingNs-now.runningNs-int64(duration))
 	return duration

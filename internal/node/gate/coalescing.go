@@ -93,7 +93,7 @@ func (g *Gate) advanceCoalescing(now time.Time) {
 	c.runTime, c.lastEventTime = c.runTime+min(now.Sub(c.lastEventTime), maxEventGap), now
 	if g.phase == Coalescing {
 		if !now.Before(c.windowEnd) && !c.isWindowExtended {
-			extension := g.config.Clock.HoldReadingForAlarms(min(maxRunTime, c.deadline.Sub(now)))
+			extension := g.config.Clock.HoldReadingForSleeps(min(maxRunTime, c.deadline.Sub(now)))
 			now = time.Now()
 			c.windowEnd, c.isWindowExtended = now.Add(extension), true
 		}

@@ -107,7 +107,8 @@ func TestCoalescingWaitsForTheRunningTimeOfConcurrentSleeps(t *testing.T) {
 	const delay = 20 * time.Millisecond
 	runGateTest(t, func(t *testing.T, f *fixture) {
 		clock := f.gate.config.Clock
-		sleep := clock.SetAlarm(int64(time.Second), func() {})
+		sleep := clock.SetAlarmAfter(clock.ReadInstant(), int64(time.Second), func() {})
+		clock.SetAlarm(int64(time.Second+time.Millisecond), func() { t.Error("the stop waited for a timeout") })
 		f.sendLateDirectives(1, 0, delay, stopMode, runMode)
 		f.passTime(time.Second - delay)
 		f.directiveDelay = 0
