@@ -59,7 +59,7 @@ def main():
 			name, content string
 			expected      cachedRun
 		}{
-			{"second/n.h", "#define N 1", cachedRun{"/project/main.c 1", "the cache has no run of this command with this environment", false}},
+			{"second/n.h", "#define N 1", cachedRun{"/project/main.c 1", "the cache has no run of this command with the same directory, environment, declared files, user and processor", false}},
 			{"first/other.h", "unused", cachedRun{"/project/main.c 1", "", true}},
 			{"second/n.h", "#define N 2", cachedRun{"/project/main.c 2", `"/project/second/n.h" changed`, false}},
 			{"second/n.h", "#define N 1", cachedRun{"/project/main.c 1", "", true}},

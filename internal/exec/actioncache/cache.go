@@ -111,7 +111,7 @@ func (c *Cache) findEntry(ctx context.Context, request *pb.ListEntriesRequest, b
 		}
 	}
 	missCount.Inc()
-	return nil, cmp.Or(reason, "the cache has no run of this command with this environment")
+	return nil, cmp.Or(reason, "the cache has no run of this command with the same directory, environment, declared files, user and processor")
 }
 
 func unpackEntry(packed *pb.PackedEntry) (*pb.CacheEntry, error) {
