@@ -2,6 +2,7 @@ package command
 
 import (
 	"cmp"
+	"errors"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -12,6 +13,7 @@ import (
 
 	"allstop/internal/exec/command/kernel"
 	"allstop/internal/exec/command/supervisor"
+	"allstop/internal/exec/intercept"
 )
 
 func newInPlacePlatform(freezer string) (platform, error) {
@@ -41,14 +43,20 @@ func (t *supervisedTree) prepareInPlace(process Process) error {
 		return err
 	}
 	t.processGroupID, t.startTime = request.ProcessGroupID, time.Now()
-	if !process.RecordsCrashes {
+	if request.IsObserved = process.Observer != nil; !process.RecordsCrashes && !request.IsObserved {
 		t.pendingPreparation = request
 		return t.acquireSupervisor()
 	}
 	reply, err := t.sendPreparation(request, t.pendingStreams)
-	if t.pendingStreams = nil; err != nil {
+	if t.pendingStreams = nil; err == nil {
+		reply.LauncherTID, reply.NeedsCrashRecorder = t.supervisor.inPlaceLauncherTID, process.RecordsCrashes
+		err = t.startWatcher(reply, workPath, process.Observer)
+	}
+	if !request.IsObserved || !errors.Is(err, intercept.ErrUnavailable) {
 		return err
 	}
-	reply.LauncherTID, reply.NeedsCrashRecorder = t.supervisor.inPlaceLauncherTID, true
-	return t.startWatcher(reply, workPath, nil)
+	// The user's own files need no interception, so the command runs on a host that refuses it. Its Observer then gets no call.
+	t.releaseResources()
+	*t, process.Observer = supervisedTree{platform: t.platform, directory: t.directory, program: t.program, exit: t.exit}, nil
+	return t.prepareInPlace(process)
 }

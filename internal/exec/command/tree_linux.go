@@ -360,8 +360,8 @@ func (t *supervisedTree) releaseResources() {
 	switch {
 	case t.hasSurvivors:
 		t.platform.abandonSupervisor(t.supervisor)
-	// The launcher thread of an in-place supervisor would pass the tracer on to the next command.
-	case t.isSupervisorBroken, t.platform.isInPlace && t.crashes != nil:
+	// The launcher thread of an in-place supervisor would pass the tracer and the filter on to the next command.
+	case t.isSupervisorBroken, t.platform.isInPlace && t.server != nil:
 		t.platform.closeSupervisor(t.supervisor)
 	case t.supervisor != nil:
 		t.platform.releaseSupervisor(t.supervisor)
