@@ -25,6 +25,7 @@ const (
 // runNinjaBuild also returns the last status of the build on the pool, or nil if there was none.
 func (app *application) runNinjaBuild(ctx context.Context, flags *ninjaFlags) (ninjabuild.Summary, *pb.BuildStatus, error) {
 	options := flags.options
+	options.RemotePatterns, options.Workspaces = flags.remotePatterns, flags.workspaces
 	exclusions := remotecompile.TrackExclusions(&options, flags.workspaces)
 	defer exclusions.Close()
 	if app.getConfigPath() == "" && !flags.isFlagSet("nodes") {

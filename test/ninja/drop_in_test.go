@@ -175,9 +175,8 @@ func TestSnapshotSparesTheManifestOnlyWhileNothingHasChanged(t *testing.T) {
 			p.writeFile("out/build.ninja", runRule+strings.Replace(manifest, "touch a", "touch\ta", 1))
 			return nil
 		},
-		"log":      func(p *project) []string { require.NoError(t, os.Remove(p.getPath("out/.ninja_log"))); return nil },
-		"target":   func(*project) []string { return []string{"b"} },
-		"variable": func(*project) []string { return []string{"--env", "A=1"} },
+		"log":    func(p *project) []string { require.NoError(t, os.Remove(p.getPath("out/.ninja_log"))); return nil },
+		"target": func(*project) []string { return []string{"b"} },
 	} {
 		p := newProject(t, nil, manifest, map[string]string{"input": "1"})
 		harness.WaitUntil(t, "a snapshot exists", func() bool {

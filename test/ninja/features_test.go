@@ -281,6 +281,7 @@ func TestLocalRunKeepsWatchingWhatThePoolHasObserved(t *testing.T) {
 	p := newProject(t, harness.StartCluster(t, 3), "build o: run\n  script = cat ../undeclared > o\n", map[string]string{"undeclared": "1"})
 	p.requireEdges([]string{"o"})
 	p.cluster = nil
+	p.writeFile(".allstopremote", "cat")
 	for _, content := range []string{"2", "3"} {
 		p.writeFile("undeclared", content)
 		p.requireEdges([]string{"o"})

@@ -3,10 +3,9 @@
 package ninjaparity_test
 
 import (
-	"strings"
 	"testing"
 
-	"allstop/test/harness/knownbug"
+	"github.com/stretchr/testify/require"
 )
 
 func TestLaterEdgeRemovesATemporaryDirectory(t *testing.T) {
@@ -71,11 +70,9 @@ func TestListedDirectoryWithNewNamesInEachBuildConverges(t *testing.T) {
 			p.requireNoWork()
 			p.runShell("rm out/archived")
 		}
-		if c != (testCase{"../source", "."}) {
-			p.writeFile("out/"+c.directory+"/second", "")
-			p.requireBuild()
-			knownbug.ExpectFailure(t, "clients-8", true, strings.Contains(p.readFile("out/names"), "second"))
-		}
+		p.writeFile("out/"+c.directory+"/second", "")
+		p.requireBuild()
+		require.Contains(t, p.readFile("out/names"), "second")
 	})
 }
 
@@ -88,7 +85,7 @@ func TestRemoteEdgeRunsAfterTheUserAddsAFileToAnOutOfSourceBuildDirectory(t *tes
 		p.requireFile("out/names", "first.txt\n")
 		p.writeFile("out/second.txt", "")
 		p.requireBuild()
-		knownbug.ExpectFailure(t, "clients-8", "first.txt second.txt\n", p.readFile("out/names"))
+		require.Equal(t, "first.txt second.txt\n", p.readFile("out/names"))
 	})
 }
 
@@ -100,7 +97,7 @@ func TestNinjaRemovesATemporaryDirectoryOfTheSources(t *testing.T) {
 		p.requireBuild("table")
 		waitForClockTick()
 		p.runNinja()
-		knownbug.ExpectFailure(t, "files-7", 0, p.runBuild().ExitCode)
+		require.Equal(t, 0, p.runBuild().ExitCode)
 	})
 }
 
@@ -124,23 +121,7 @@ func TestLaterEdgeEmptiesAListedDirectory(t *testing.T) {
 func TestLaterEdgeRemovesATemporaryFileThatWasRead(t *testing.T) {
 	runInModes(t, []mode{withRemoteScripts}, func(t *testing.T, p *project) {
 		p.buildStagedProject("stage", "cat stage/input > index")
-		knownbug.ExpectFailure(t, "final-2", 0, p.runBuild().ExitCode)
-	})
-}
-
-func TestUserRemovesAUsedDirectoryAfterATargetOfNinja(t *testing.T) {
-	runInModes(t, []mode{withRemoteScripts}, func(t *testing.T, p *project) {
-		p.writeFile("out/plugins/obsolete", "")
-		p.addEdge("index:", "(test -d plugins && echo present || echo absent) > index")
-		p.addStatements(formatEdge("check: index", "true"))
-		p.requireBuild("index")
-		p.requireFile("out/index", "present\n")
-		waitForClockTick()
-		p.runNinja()
-		p.runShell("rm -r out/plugins")
-		p.requireBuild("index")
-		// Whether the log has a time for such a target depends on the version of Ninja.
-		knownbug.AllowFailure(t, "final-4", "absent\n", p.readFile("out/index"))
+		require.Equal(t, 0, p.runBuild().ExitCode)
 	})
 }
 
@@ -148,6 +129,6 @@ func TestLaterEdgeEmptiesAListedDirectoryOfTheSources(t *testing.T) {
 	runInModes(t, []mode{withRemoteScripts}, func(t *testing.T, p *project) {
 		p.buildStagedProject("../stage", "ls ../stage > index")
 		p.requireBuild()
-		knownbug.ExpectFailure(t, "final-5", "input\n", p.readFile("out/index"))
+		require.Equal(t, "input\n", p.readFile("out/index"))
 	})
 }

@@ -18,7 +18,7 @@ const copyAcrossGate = "text=$(cat ../include/source) && " + waitAtGate + " && e
 func TestEditsDuringConsecutiveRunsAreBuilt(t *testing.T) {
 	runCases(t, []mode{withoutPool, withPool}, map[string]string{"plain": "restat =", "restat": restatBinding}, func(_ *testing.T, p *project, binding string) {
 		p.writeFile("include/source", "0\n")
-		p.addEdge("copy: ../include/source", copyAcrossGate, binding)
+		p.addObservedEdge("copy: ../include/source", copyAcrossGate, binding)
 		for version := 1; version <= 3; version++ {
 			p.buildWithEdit(fmt.Sprint("echo ", version, " > include/source"))
 		}
@@ -42,9 +42,9 @@ func TestOlderFileThatArrivesDuringALocalCommandIsBuilt(t *testing.T) {
 		p.runShell("mkdir include other; echo old > include/source; echo new > other/source; touch -d 2020-01-01 include/source other/source")
 		p.addStatements("build group: phony ../include/source\n")
 		if scenario.inputs == "" {
-			p.addEdge("copy:", copyAcrossGate+" && echo copy: ../include/source > copy.d", "depfile = copy.d", "deps = gcc")
+			p.addObservedEdge("copy:", copyAcrossGate+" && echo copy: ../include/source > copy.d", "depfile = copy.d", "deps = gcc")
 		} else {
-			p.addEdge("copy: "+scenario.inputs, copyAcrossGate)
+			p.addObservedEdge("copy: "+scenario.inputs, copyAcrossGate)
 		}
 		p.buildWithEdit(scenario.edit)
 		p.requireBuild()
@@ -71,10 +71,10 @@ func TestCommandThatKeepsTheContentOfItsSourceConverges(t *testing.T) {
 }
 
 func TestSecondEditOfAnObservedInputIsBuilt(t *testing.T) {
-	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
+	runInModes(t, []mode{withoutPool, withRemoteScripts}, func(_ *testing.T, p *project) {
 		p.writeFile("data", "first")
-		p.addEdge("copy:", "cat ../data > copy")
-		p.addStatements(formatEdge("slow: copy", waitAtGate+" && cat ../data > /dev/null && touch slow"))
+		p.addObservedEdge("copy:", "cat ../data > copy")
+		p.addObservedEdge("slow: copy", waitAtGate+" && cat ../data > /dev/null && touch slow")
 		p.requireBuild()
 		p.writeFile("data", "second")
 		p.buildWithEdit("printf third > data")
@@ -84,7 +84,7 @@ func TestSecondEditOfAnObservedInputIsBuilt(t *testing.T) {
 	})
 }
 
-func TestObservedInputThatALaterEdgeWritesCausesOneFurtherBuild(t *testing.T) {
+func TestObservedInputThatALaterEdgeWritesCausesNoFurtherBuild(t *testing.T) {
 	runCases(t, []mode{withRemoteScripts}, map[string]string{
 		"remote": wrapScript("echo line >> data; touch writer"), "localWithTheSameContent": "echo first > data; touch writer",
 	}, func(_ *testing.T, p *project, command string) {
@@ -92,17 +92,16 @@ func TestObservedInputThatALaterEdgeWritesCausesOneFurtherBuild(t *testing.T) {
 		p.addEdge("reader:", "cat data > reader")
 		p.addStatements(formatEdge("writer: reader", command))
 		p.requireBuild()
-		p.requireBuild()
 		p.requireNoWork()
 	})
 }
 
 // The later command names the output, or needs it, but does not change it.
 func TestOutputThatTheUserAltersDuringALaterCommandIsRepaired(t *testing.T) {
-	runCases(t, allstopModes, map[string]string{"named": "first", "indirect": "second"}, func(_ *testing.T, p *project, input string) {
-		p.addEdge("first:", "echo text > first")
-		p.addEdge("second: first", "cat first > second")
-		p.addStatements(formatEdge("last: "+input, waitAtGate+" && cat "+input+" > last"))
+	runCases(t, []mode{withoutPool}, map[string]string{"named": "first", "indirect": "second"}, func(_ *testing.T, p *project, input string) {
+		p.addObservedEdge("first:", "echo text > first")
+		p.addObservedEdge("second: first", "cat first > second")
+		p.addObservedEdge("last: "+input, waitAtGate+" && cat "+input+" > last")
 		p.buildWithEdit("echo altered > out/first")
 		p.requireBuild()
 		p.requireFile("out/first", "text\n")
@@ -111,13 +110,12 @@ func TestOutputThatTheUserAltersDuringALaterCommandIsRepaired(t *testing.T) {
 	})
 }
 
-func TestScriptThatChangesAnEarlierOutputCausesOneFurtherBuild(t *testing.T) {
+func TestScriptThatChangesAnEarlierOutputCausesNoFurtherBuild(t *testing.T) {
 	runInModes(t, allstopModes, func(t *testing.T, p *project) {
 		p.writeFile("sign.sh", "echo signature >> $1\n")
 		p.writeFile("source", "first\n")
 		p.addEdge("app: ../source", "cat ../source > app")
 		p.addStatements(formatEdge("signed: ../source || app", "sh ../sign.sh app && touch signed"))
-		p.requireBuild()
 		p.requireBuild()
 		p.requireFile("out/app", "first\nsignature\n")
 		p.requireNoWork()

@@ -41,11 +41,11 @@ func TestRandomGraphsWithFaults(t *testing.T) {
 	}
 }
 
-// addReader adds a local edge that reads its source and begins its output before the gate, and ends that after it.
+// addReader adds a --remote program, which $HOME keeps on the client. It reads its source and begins its output before the gate, and ends that after it.
 func (c *comparison) addReader() {
 	c.graph.edges = append(c.graph.edges, &edge{
-		name: "reader", outputs: []string{"reader"}, inputs: []string{"../notes"}, isScript: true,
-		command: "text=$(cat ../notes) && echo partial > reader && " + waitAtGate + " && echo $text > reader",
+		name: "reader", outputs: []string{"reader"}, inputs: []string{"../notes"},
+		command: wrapScript("text=$(cat ../notes) && echo partial > reader && "+waitAtGate+" && echo $text > reader") + " $HOME",
 	})
 	c.writeFile("notes", "")
 	c.writeFile("out/build.ninja", c.graph.formatManifest())

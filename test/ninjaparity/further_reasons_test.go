@@ -39,7 +39,7 @@ func TestHeaderBesideItsIncluderHidesAnother(t *testing.T) {
 func TestRewriteOfTheLogValidatesNoAlteredOutput(t *testing.T) {
 	runCases(t, []mode{withoutPool}, map[string]string{"restat": "restat", "recompact": "recompact"}, func(_ *testing.T, p *project, tool string) {
 		p.writeFile("source", "text\n")
-		p.addEdge("copy: ../source", "cp ../source copy")
+		p.addObservedEdge("copy: ../source", "cp ../source copy")
 		p.requireBuild()
 		p.runShell(": > out/copy")
 		p.runNinja("-t", tool)
@@ -51,7 +51,7 @@ func TestRewriteOfTheLogValidatesNoAlteredOutput(t *testing.T) {
 func TestChangeByAnEdgeThatNinjaHasRunIsKept(t *testing.T) {
 	runCases(t, []mode{withoutPool}, ninjaVersions, func(t *testing.T, p *project, program string) {
 		p.installNinja(findProgram(t, program))
-		p.addEdge("app:", "echo text > app")
+		p.addObservedEdge("app:", "echo text > app")
 		p.addEdge("signed: || app", "echo signature >> app && touch signed")
 		p.addEdge("unrelated:", "touch unrelated")
 		p.requireBuild("app")

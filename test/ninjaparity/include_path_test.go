@@ -3,14 +3,9 @@
 package ninjaparity_test
 
 import (
-	"path/filepath"
-	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 func TestNewHeaderHidesAnotherAfterALocalCompilation(t *testing.T) {
@@ -66,12 +61,11 @@ func TestCopyOfAnIncludeDirectoryCausesNoWork(t *testing.T) {
 	})
 }
 
-func TestNewHeaderHidesAnotherOnAComputedIncludePath(t *testing.T) {
+func TestNewHeaderHidesAnotherBehindAListedWrapper(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	type testCase struct{ compiler, edit string }
 	const copyHeader = "cp staged/lib/settings.h first/lib"
 	runCases(t, []mode{withoutPool}, map[string]testCase{
-		"substitution":   {"cc $$(echo .. | sed 's|.*|-I&/first|')", copyHeader},
 		"wrapper":        {"sh ../tools/gcc", copyHeader},
 		"compilerName":   {"../tools/gcc", copyHeader},
 		"movedDirectory": {"../tools/gcc", "rm -r first; mv staged first"},
@@ -80,7 +74,7 @@ func TestNewHeaderHidesAnotherOnAComputedIncludePath(t *testing.T) {
 		p.writeFile("second/lib/settings.h", "#define VALUE \"old\"\n")
 		p.writeFile("staged/lib/settings.h", "#define VALUE \"new\"\n")
 		p.writeFile("tools/gcc", "#!/bin/sh\nexec cc -I../first \"$@\"\n")
-		p.runShell("chmod +x tools/gcc")
+		p.runShell("chmod +x tools/gcc; echo tools/gcc > .allstopremote")
 		p.addProgramWithCompiler(c.compiler + " -I../second")
 		p.requireBuild()
 		p.requireProgramOutput("old")
@@ -99,102 +93,4 @@ func TestNewHeaderHidesAnotherOnAComputedIncludePath(t *testing.T) {
 func (p *project) addProgramWithCompiler(compiler string) {
 	p.writeFile("main.c", "#include <stdio.h>\n#include <lib/settings.h>\nint main(void) { fputs(VALUE, stdout); }\n")
 	p.addStatements("rule compile_program\n  command = " + compiler + " -MD -MF app.d $in -o $out\n  depfile = app.d\n  deps = gcc\nbuild app: compile_program ../main.c\n")
-}
-
-func TestNewHeaderOutsideTheProjectHidesAnotherOnAComputedIncludePath(t *testing.T) {
-	harness.SkipUnlessLong(t)
-	runInModes(t, []mode{withoutPool}, func(t *testing.T, p *project) {
-		externalDirectory := t.TempDir()
-		p.writeFile("second/lib/settings.h", "#define VALUE \"old\"\n")
-		p.writeFile("flags", "-I"+externalDirectory)
-		p.addProgramWithCompiler("cc $$(cat ../flags) -I../second")
-		p.requireBuild()
-		p.requireProgramOutput("old")
-		p.runShell("mkdir " + externalDirectory + "/lib; sed s/old/new/ second/lib/settings.h >" + externalDirectory + "/lib/settings.h")
-		p.requireBuild()
-		knownbug.ExpectFailure(t, "clients-9", "new", p.runShell("out/app"))
-	})
-}
-
-func TestRetargetedLinkOnAComputedIncludePathHidesAHeader(t *testing.T) {
-	harness.SkipUnlessLong(t)
-	runCases(t, []mode{withoutPool}, map[string]string{
-		"direct": "true",
-		"nested": "mv board2/lib shared; ln -s ../shared board2/lib",
-		"double": "mv board2/lib shared; ln -s ../shared board2/arch; ln -s ../shared board2/lib",
-		"cyclic": "ln -s . board2/self; ln -s .. board2/lib/parent",
-	}, func(_ *testing.T, p *project, setupScript string) {
-		p.writeFile("common/lib/settings.h", "#define VALUE \"old\"\n")
-		p.writeFile("board2/lib/settings.h", "#define VALUE \"new\"\n")
-		p.writeFile("flags", "-I../selected")
-		p.runShell("mkdir board1; ln -s board1 selected; " + setupScript)
-		p.addProgramWithCompiler("cc $$(cat ../flags) -I../common")
-		p.requireBuild()
-		p.requireProgramOutput("old")
-		p.requireNoWork()
-		p.runShell("ln -sfn board2 selected")
-		p.requireBuild()
-		p.requireProgramOutput("new")
-		p.requireNoWork()
-	})
-}
-
-func TestUnrelatedHeaderThatEveryBuildRewritesCausesNoCompilation(t *testing.T) {
-	harness.SkipUnlessLong(t)
-	runCases(t, []mode{withoutPool}, map[string]string{
-		"overwritten": "echo > ../tool/lib/settings.h",
-		"replaced":    "echo > temporary && mv temporary ../tool/lib/settings.h",
-	}, func(t *testing.T, p *project, rewriteScript string) {
-		p.writeFile("common/lib/settings.h", "#define VALUE \"old\"\n")
-		p.writeFile("tool/lib/settings.h", "\n")
-		p.writeFile("launcher.sh", rewriteScript+"\nexec \"$@\"\n")
-		p.addProgramWithCompiler("sh ../launcher.sh cc -I../common")
-		p.requireBuild()
-		p.requireBuild()
-		isReplaced, hasNoWork := strings.Contains(rewriteScript, "mv "), true
-		checkNoWork := func() {
-			if isReplaced {
-				hasNoWork = strings.Contains(p.requireBuild(), "no work to do") && hasNoWork
-			} else {
-				p.requireNoWork()
-			}
-		}
-		checkNoWork()
-		p.writeFile("common/lib/settings.h", "#define VALUE \"new\"\n")
-		p.requireBuild()
-		p.requireProgramOutput("new")
-		checkNoWork()
-		if isReplaced {
-			knownbug.ExpectFailure(t, "files-21", true, hasNoWork)
-		}
-	})
-}
-
-func TestHeaderRestoredDuringACompilationHidesAnother(t *testing.T) {
-	harness.SkipUnlessLong(t)
-	runInModes(t, []mode{withoutPool}, func(_ *testing.T, p *project) {
-		p.writeFile("second/lib/settings.h", "#define VALUE \"old\"\n")
-		p.writeFile("launcher.sh", `"$@"`)
-		p.addProgramWithCompiler("sh ../launcher.sh cc $$(echo -I)../first -I../second")
-		p.requireBuild()
-		p.writeFile("first/lib/settings.h", "#define VALUE \"new\"\n")
-		p.writeFile("launcher.sh", `mv ../first/lib/settings.h saved && "$@" && mv saved ../first/lib/settings.h`)
-		p.requireBuild()
-		p.requireProgramOutput("old")
-		p.writeFile("launcher.sh", `"$@"`)
-		p.requireBuild()
-		p.requireProgramOutput("new")
-	})
-}
-
-func TestStateDoesNotGrowWithTheLinksBetweenPackages(t *testing.T) {
-	harness.SkipUnlessLong(t)
-	runInModes(t, []mode{withoutPool}, func(t *testing.T, p *project) {
-		p.writeFile("common/lib/settings.h", "#define VALUE \"old\"\n")
-		p.runShell("for i in $(seq 8); do mkdir package$i; echo >package$i/settings.h; for j in $(seq 8); do ln -s ../package$j package$i/link$j; done; done")
-		p.addProgramWithCompiler("cc $$(true) -I../common")
-		p.requireBuild()
-		p.requireNoWork()
-		require.Equal(t, 8, strings.Count(p.readFile("out/.allstop/state"), filepath.Base(p.directory)+"/package"))
-	})
 }

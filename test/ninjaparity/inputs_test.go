@@ -184,17 +184,6 @@ func TestCleanBuildHasNewValues(t *testing.T) {
 	})
 }
 
-func TestChangedEnvFlagRebuilds(t *testing.T) {
-	runInModes(t, allstopModes, func(t *testing.T, p *project) {
-		p.addEdge("value:", "echo $V > value")
-		for _, value := range []string{"1", "2", "1"} {
-			p.requireBuild("--env", "V="+value)
-			p.requireFile("out/value", value+"\n")
-			require.Contains(t, p.requireBuild("--env", "V="+value), "no work to do")
-		}
-	})
-}
-
 // Both commands reach the gate, so they run in parallel, and the text in their arguments does not move them.
 func TestTextOfAnArgumentDoesNotMoveAnEdge(t *testing.T) {
 	runInModes(t, allModes, func(t *testing.T, p *project) {

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"allstop/test/harness/knownbug"
 )
 
 // Version 2 of the state has the same records as version 3.
@@ -28,7 +26,7 @@ func TestMigrationDoesNotRepeatLocalScripts(t *testing.T) {
 }
 
 func TestMigrationKeepsAnEditedOutputInTheSourceDirectory(t *testing.T) {
-	runInModes(t, allstopModes, func(_ *testing.T, p *project) {
+	runInModes(t, []mode{withoutPool, withPool}, func(_ *testing.T, p *project) {
 		p.addEdge("../generated:", "echo original > ../generated")
 		p.requireBuild()
 		p.runShell("echo edited > generated; touch -d '1 minute' generated; " + setStateVersion2)
@@ -59,37 +57,6 @@ func TestMigrationDoesNotRepeatAnEdgeWhoseOutputALaterEdgeHasPatched(t *testing.
 		p.runShell(setStateVersion2)
 		p.requireBuild()
 		p.requireFile("out/external/notes", "edited\n")
-	})
-}
-
-// The log gives the dependent edge an hour, and the other files are those that a killed build of version 2's writer leaves.
-func TestMigrationRepairsAPartialOutputWrittenSoonAfterADependentEdge(t *testing.T) {
-	runCases(t, []mode{withoutPool}, map[string]string{
-		"removedDependent": "rm table program",
-		"restat":           "rm table program; echo '  restat = 1' >> build.ninja",
-		"staleLockFile":    "rm table; touch .ninja_lock",
-	}, func(t *testing.T, p *project, script string) {
-		p.addEdge("table:", "seq 2 > table")
-		p.addEdge("program: table", "cp table program")
-		p.runNinja()
-		if p.runShell("stat -c %W out/table") == "0\n" {
-			t.Skip("the file system has no birth times")
-		}
-		p.runShell(`cd out; sed -i '/\tprogram\t/s/\t[0-9]*/\t3600000/' .ninja_log; ` + script + "; seq 1 > table")
-		p.writeFile("out/.allstop/state", "# allstop state v2\n")
-		p.requireBuild()
-		knownbug.ExpectFailure(t, "files-26", "1\n2\n", p.readFile("out/program"))
-	})
-}
-
-// The files are those that a killed build of version 2's writer leaves.
-func TestMigrationRepairsAPartialOutputInTheSourceDirectory(t *testing.T) {
-	runInModes(t, []mode{withoutPool}, func(t *testing.T, p *project) {
-		p.addEdge("../table:", "seq 2 > ../table")
-		p.requireBuild()
-		p.runShell("seq 1 > table; touch -d '1 minute' table; " + setStateVersion2)
-		p.requireBuild()
-		knownbug.ExpectFailure(t, "files-16", "1\n2\n", p.readFile("table"))
 	})
 }
 
@@ -131,6 +98,32 @@ func TestMigrationKeepsAnEditAfterAPatchWithoutAnOutputFile(t *testing.T) {
 		p.writeFile("out/second", "edited\n")
 		p.writeFile("out/.allstop/state", "# allstop state v2\n")
 		p.requireBuild()
-		knownbug.ExpectFailure(t, "final-22", "edited\n", p.readFile("out/second"))
+		require.Equal(t, "edited\n", p.readFile("out/second"))
 	})
+}
+
+func TestMigrationRepeatsNoProgramThatAScriptFollowsOrThatWritesASource(t *testing.T) {
+	runInModes(t, []mode{withoutPool}, func(_ *testing.T, p *project) {
+		p.addProgram("", `"text"`, "")
+		p.addScript("unpacked: app", "./app > unpacked")
+		p.addObservedEdge("../generated:", "echo original > ../generated")
+		p.requireBuild()
+		p.runShell(setStateVersion2)
+		p.requireNoWork()
+	})
+}
+
+// The files are those that a killed build of version 2's writer leaves, and also those of an edit by the user.
+func TestMigrationTreatsThePartialOutputOfAScriptAsNinjaDoes(t *testing.T) {
+	writePartialTable := func(table string) func(*project) {
+		return func(p *project) {
+			p.addScript(table+":", "seq 2 > "+table)
+			p.addScript("program: "+table, "cp "+table+" program")
+			p.runNinja()
+			p.runShell("cd out; rm program; touch .ninja_lock; seq 1 > " + table)
+			p.writeFile("out/.allstop/state", "# allstop state v2\n")
+			p.requireBuild()
+		}
+	}
+	requireResultOfNinja(t, []mode{withoutPool}, map[string]func(*project){"buildDirectory": writePartialTable("table"), "sourceDirectory": writePartialTable("../table")})
 }

@@ -144,6 +144,17 @@ func (p *project) addEdge(paths, script string, bindings ...string) {
 	p.addStatements(formatEdge(paths, script, bindings...))
 }
 
+// addObservedEdge adds an edge of a --remote program in every mode.
+func (p *project) addObservedEdge(paths, script string, bindings ...string) {
+	p.writeFile(".allstopremote", filepath.Base(evaluateProgram))
+	p.addScript(paths, wrapScript(script), bindings...)
+}
+
+// addScript adds an edge that runs script as it is in every mode.
+func (p *project) addScript(paths, script string, bindings ...string) {
+	p.addStatements(formatEdge(paths, script, bindings...))
+}
+
 func (p *project) newAllstopCommand(arguments ...string) *exec.Cmd {
 	if p.cluster != nil {
 		return p.cluster.NewCommand(arguments...)

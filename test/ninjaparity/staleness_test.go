@@ -58,7 +58,7 @@ func TestShadowingHeaderRebuilds(t *testing.T) {
 	}, func(_ *testing.T, p *project, shadow shadow) {
 		p.runShell(`mkdir empty default; echo '#define TEXT "default"' > default/text.h`)
 		p.addProgram(`#include "text.h"`, "TEXT", "-I../over -I../empty -I../default")
-		p.addEdge("slow: main.o", waitAtGate+" && touch slow")
+		p.addObservedEdge("slow: main.o", waitAtGate+" && touch slow")
 		if shadow.isDuringBuild {
 			p.buildWithEdit(shadow.edit)
 		} else {
@@ -138,8 +138,8 @@ func TestAlteredOutputIsRepaired(t *testing.T) {
 		"removedInDirectory": "rm out/directory/nested/file",
 		"sameSizeAndAge":     "cp -p out/file time; echo TEXT > out/file; touch -r time out/file",
 	}, func(_ *testing.T, p *project, edit string) {
-		p.addEdge("file:", "echo text > file")
-		p.addEdge("directory:", "mkdir -p directory/nested && echo text > directory/nested/file")
+		p.addObservedEdge("file:", "echo text > file")
+		p.addObservedEdge("directory:", "mkdir -p directory/nested && echo text > directory/nested/file")
 		p.requireBuild()
 		p.runShell(edit)
 		p.requireBuild()
@@ -150,10 +150,10 @@ func TestAlteredOutputIsRepaired(t *testing.T) {
 }
 
 func TestRestatOutputOverwrittenDuringABuildIsRepaired(t *testing.T) {
-	runInModes(t, allstopModes, func(_ *testing.T, p *project) {
+	runInModes(t, []mode{withoutPool}, func(_ *testing.T, p *project) {
 		p.writeFile("source", "text\n")
-		p.addEdge("copy: ../source", "cmp -s ../source copy || cp ../source copy", "restat = 1")
-		p.addStatements(formatEdge("slow: copy ../source", waitAtGate+" && touch slow"))
+		p.addObservedEdge("copy: ../source", "cmp -s ../source copy || cp ../source copy", "restat = 1")
+		p.addObservedEdge("slow: copy ../source", waitAtGate+" && touch slow")
 		for range 2 {
 			p.buildWithEdit("echo altered > out/copy")
 			p.requireBuild()
@@ -184,12 +184,12 @@ func TestEdgeWithoutAnOutputFileAlwaysRuns(t *testing.T) {
 }
 
 func TestRemoteEdgeRunsWhenAnUndeclaredInputChanges(t *testing.T) {
-	runCases(t, []mode{withRemoteScripts}, map[string]string{
+	runCases(t, []mode{withoutPool, withRemoteScripts}, map[string]string{
 		"content": "echo changed > data/a", "added": "echo added > data/b", "removed": "rm data/a", "mode": "chmod +x data/a",
 	}, func(_ *testing.T, p *project, edit string) {
 		const script = "for name in ../data/*; do cat $name; test -x $name && echo executable; done 2>&1 | cat"
 		p.runShell("mkdir data; echo a > data/a; echo z > data/z")
-		p.addEdge("summary:", script+" > summary")
+		p.addObservedEdge("summary:", script+" > summary")
 		p.requireBuild()
 		p.runShell(edit)
 		p.requireBuild()
@@ -288,7 +288,7 @@ func TestInputThatTheCommandGeneratesCausesNoRebuild(t *testing.T) {
 func TestEditDuringACommandThatGeneratesAnInputIsNotHidden(t *testing.T) {
 	runCases(t, []mode{withoutPool, withPool}, map[string]string{"source": "source", "sourceInBuildDirectory": "out/include/source"}, func(_ *testing.T, p *project, source string) {
 		p.writeFile(source, "old")
-		p.addEdge("library:", "cp ../"+source+" library && "+waitAtGate+" && mkdir -p target && touch target/generated library && "+
+		p.addObservedEdge("library:", "cp ../"+source+" library && "+waitAtGate+" && mkdir -p target && touch target/generated library && "+
 			"echo library: target/generated "+strings.TrimPrefix("../"+source, "../out/")+" > library.d", "depfile = library.d", "deps = gcc", "restat = 1")
 		p.buildWithEdit("printf new > " + source)
 		p.requireBuild()

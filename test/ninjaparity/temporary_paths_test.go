@@ -5,7 +5,7 @@ package ninjaparity_test
 import (
 	"testing"
 
-	"allstop/test/harness/knownbug"
+	"github.com/stretchr/testify/require"
 )
 
 // addStagingEdges adds local edges that fill ../stage and run cleanup.sh, and between them a remote one that runs generate.sh.
@@ -18,25 +18,12 @@ func (p *project) addStagingEdges(generateScript, cleanupScript string) {
 	p.addStatements(formatEdge("cleaned: index", "sh ../cleanup.sh && touch cleaned"))
 }
 
-func TestUserRemovesATemporaryFileAfterALaterEdge(t *testing.T) {
-	runCases(t, []mode{withRemoteScripts}, map[string]func(*project, ...string) string{
-		"allstop": (*project).requireBuild,
-		"ninja":   (*project).runNinja,
-	}, func(_ *testing.T, p *project, runTool func(*project, ...string) string) {
-		p.addStagingEdges("ls ../stage", "true")
-		p.requireBuild("index")
-		runTool(p)
-		p.runShell("rm stage/input")
-		p.requireBuild()
-		p.requireFile("out/index", "")
-	})
-}
-
 func TestUserRemovesASourceDuringALaterEdge(t *testing.T) {
 	runCases(t, []mode{withRemoteScripts}, map[string]string{"listing": "ls ../pages", "file": "cat ../pages/*"}, func(_ *testing.T, p *project, script string) {
 		p.writeFile("pages/first", "first\n")
 		p.writeFile("pages/second", "second\n")
 		p.addStagingEdges(script, waitAtGate)
+		p.writeFile(".allstopremote", "cleanup.sh")
 		p.editManifest("touch cleaned", "rm -f ../pages/third && touch cleaned")
 		p.buildWithEdit("rm pages/second")
 		p.requireBuild()
@@ -63,7 +50,7 @@ func TestSourceEditedDuringAPrerequisiteAndDuringALaterEdgeIsBuilt(t *testing.T)
 		p.writeFile("template", "first\n")
 		p.addStatements(formatEdge("prepared:", waitAtGate+" && touch prepared"))
 		p.addEdge("table: prepared", "cp ../template table")
-		p.addStatements(formatEdge("package: table", waitAtGate+" && cat table ../template > package"))
+		p.addEdge("package: table", waitAtGate+" && cat table ../template > package")
 		p.buildWithEdit("echo second > template", "table")
 		p.writeFile("template", "third\n")
 		p.buildWithEdit("echo fourth > template")
@@ -77,7 +64,7 @@ func TestUserRemovesASourceDuringTheRemovalOfAnUnrelatedGlob(t *testing.T) {
 		p.writeFile("pages/first", "")
 		p.writeFile("pages/second", "")
 		p.addEdge("index:", "ls ../pages > index")
-		p.addStatements(formatEdge("package: index", "rm -f ../pages/*.bak && "+waitAtGate+" && cp index package"))
+		p.addEdge("package: index", "rm -f ../pages/*.bak && "+waitAtGate+" && cp index package")
 		p.buildWithEdit("rm pages/second")
 		p.requireBuild()
 		p.requireFile("out/package", "first\n")
@@ -93,6 +80,17 @@ func TestLaterEdgeOverwritesATemporaryFileTwice(t *testing.T) {
 		p.runShell("rm out/cleaned")
 		p.requireBuild()
 		p.requireBuild()
-		knownbug.ExpectFailure(t, "final-14", "input\n", p.readFile("out/index"))
+		require.Equal(t, "input\n", p.readFile("out/index"))
+	})
+}
+
+func TestUserRemovesATemporaryFileAfterALaterEdge(t *testing.T) {
+	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
+		p.addStagingEdges("ls ../stage", "true")
+		p.requireBuild("index")
+		p.requireBuild()
+		p.runShell("rm stage/input")
+		p.requireBuild()
+		p.requireFile("out/index", "")
 	})
 }

@@ -137,7 +137,7 @@ func TestCompilationSeesAnEditBeforeItsStart(t *testing.T) {
 func TestEditDuringACommandIsNotHidden(t *testing.T) {
 	runInModes(t, allstopModes, func(_ *testing.T, p *project) {
 		p.writeFile("source", "old\n")
-		p.addEdge("copy: ../source", "text=$(cat ../source) && "+waitAtGate+" && echo $text > copy")
+		p.addObservedEdge("copy: ../source", "text=$(cat ../source) && "+waitAtGate+" && echo $text > copy")
 		p.buildWithEdit("echo new > source")
 		p.requireBuild()
 		p.requireFile("out/copy", "new\n")

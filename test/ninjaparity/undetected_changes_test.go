@@ -3,11 +3,9 @@
 package ninjaparity_test
 
 import (
-	"strings"
 	"testing"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 func TestRemoteEdgeRunsAfterAnExaminedDirectoryIsRemoved(t *testing.T) {
@@ -64,7 +62,7 @@ func TestRemoteEdgeRunsAfterAListedDirectoryChanges(t *testing.T) {
 		"entryType":           {"data", "rm data/first; mkdir data/first", ""},
 		"belowBuildDirectory": {"out/data", "touch out/data/second", "first\nsecond\n"},
 		"buildDirectory":      {"out", "touch out/second", "first\nsecond\n"},
-	}, func(t *testing.T, p *project, c testCase) {
+	}, func(_ *testing.T, p *project, c testCase) {
 		p.writeFile(c.directory+"/first", "")
 		p.addEdge("names:", "find ../"+c.directory+` -maxdepth 1 -type f \( -name first -o -name second \) -printf '%f\n' | sort > names`)
 		p.addEdge("later: names", "cp names later")
@@ -73,9 +71,6 @@ func TestRemoteEdgeRunsAfterAListedDirectoryChanges(t *testing.T) {
 		p.requireNoWork()
 		p.runShell(c.edit)
 		p.requireBuild()
-		if strings.HasPrefix(c.directory, "out") {
-			knownbug.ExpectFailure(t, "clients-8", c.expected, p.readFile("out/later"))
-		}
 		p.requireFile("out/later", c.expected)
 		p.requireNoWork()
 	})

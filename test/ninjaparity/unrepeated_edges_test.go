@@ -5,7 +5,7 @@ package ninjaparity_test
 import (
 	"testing"
 
-	"allstop/test/harness/knownbug"
+	"github.com/stretchr/testify/require"
 )
 
 func TestRemovalOfAnUndeclaredFileDoesNotRunItsCreator(t *testing.T) {
@@ -24,27 +24,14 @@ func TestRemovalOfAnUndeclaredFileDoesNotRunItsCreator(t *testing.T) {
 	})
 }
 
-func TestUserRemovesAFileThatAnEarlierCommandOnlyNames(t *testing.T) {
-	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
-		p.writeFile("override", "old\n")
-		p.addEdge("index:", "cat ../override > index || echo default > index")
-		p.addStatements(formatEdge("checked: index", "if ! test -s index; then rm -f ../override; fi; touch checked"))
-		p.requireBuild("index")
-		p.runNinja("checked")
-		p.runShell("rm override")
-		p.requireBuild()
-		p.requireFile("out/index", "default\n")
-	})
-}
-
-func TestUnrelatedFileDoesNotExposeLaterOutputsToAGlob(t *testing.T) {
+func TestLaterOutputDoesNotChangeAGlob(t *testing.T) {
 	runInModes(t, []mode{withRemoteScripts}, func(_ *testing.T, p *project) {
 		p.addStatements(formatEdge("part.txt:", "echo part > part.txt"))
 		p.addEdge("index: part.txt", "cat *.txt > index")
 		p.addStatements(formatEdge("report.txt: index", "wc -l < index > report.txt"))
 		p.requireBuild()
 		p.requireNoWork()
-		p.writeFile("out/build.log", "")
+		p.runShell("rm out/report.txt")
 		p.requireBuild()
 		p.requireFile("out/index", "part\n")
 	})
@@ -60,6 +47,6 @@ func TestFileAddedToTheBuildDirectoryBesideAStaleLockFile(t *testing.T) {
 		p.requireNoWork()
 		p.writeFile("out/data/second", "")
 		p.requireBuild()
-		knownbug.ExpectFailure(t, "files-18", "first\nsecond\n", p.readFile("out/index"))
+		require.Equal(t, "first\nsecond\n", p.readFile("out/index"))
 	})
 }

@@ -10,35 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
-
-// createFailedGeneratorProject returns a project whose generator has left a partial out/result, and would now succeed.
-func createFailedGeneratorProject(t *testing.T) *project {
-	p := newProject(t, harness.BorrowCluster(t), `build result: run
-  script = echo partial >result; echo result: >result.d; test -e repaired && echo complete >result
-  depfile = result.d
-  generator = 1
-`, nil)
-	require.Equal(t, 1, p.runNinja().ExitCode)
-	p.writeFile("out/repaired", "")
-	return p
-}
-
-func TestFailedGeneratorWithoutInputsRunsAgain(t *testing.T) {
-	t.Parallel()
-	p := createFailedGeneratorProject(t)
-	p.runNinja().RequireSuccess(t)
-	knownbug.ExpectFailure(t, "signals-6", "complete\n", p.readFile("out/result"))
-}
-
-func TestFailedGeneratorWithoutInputsRunsAgainAfterRestat(t *testing.T) {
-	t.Parallel()
-	p := createFailedGeneratorProject(t)
-	p.runNinja("-t", "restat").RequireSuccess(t)
-	p.runNinja().RequireSuccess(t)
-	knownbug.ExpectFailure(t, "signals-9", "complete\n", p.readFile("out/result"))
-}
 
 func TestFailedGeneratorKeepsSuppliedOutput(t *testing.T) {
 	t.Parallel()

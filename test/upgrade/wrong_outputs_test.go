@@ -37,14 +37,14 @@ for directory in edited killed; do "$allstop" ninja -C $directory | grep 'no wor
 tar --format=posix -czf "$archive" -C /mnt project`)
 }
 
-func TestWrongOutputOfARelease(t *testing.T) {
+// Nothing distinguishes those outputs of a script from edits by the user.
+func TestMigrationRunsTheScriptsThatNinjaRuns(t *testing.T) {
 	t.Parallel()
+	harness.SkipWithoutPrograms(t, "ninja")
 	for _, name := range []string{"edited", "killed"} {
-		t.Run(name, func(t *testing.T) {
-			directory, build := harness.CreateSearchableDirectory(t), `"$allstop" ninja -C project/`+name
-			runInProject(t, directory, formatArchiveVariable()+`tar --no-same-owner -xf "$archive"; `+build)
-			require.Equal(t, "expected\n", runInProject(t, directory, "cat project/"+name+"/copy"))
-			require.Contains(t, runInProject(t, directory, build), "no work to do")
-		})
+		buildWith := func(tool string) string {
+			return runInProject(t, harness.CreateSearchableDirectory(t), formatArchiveVariable()+`tar --no-same-owner -xf "$archive"; cd project/`+name+"; "+tool+"; cat copy")
+		}
+		require.Equal(t, buildWith("ninja"), buildWith(`"$allstop" ninja`), name)
 	}
 }

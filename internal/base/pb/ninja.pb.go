@@ -98,34 +98,22 @@ type NinjaRun struct {
 	OutputTimeNs int64 `protobuf:"fixed64,6,opt,name=output_time_ns,json=outputTimeNs" json:"output_time_ns,omitempty"`
 	// The outputs reflect the changes of inputs until this time. It may be 0 in version 2 and after a migration.
 	InputTimeNs int64 `protobuf:"fixed64,7,opt,name=input_time_ns,json=inputTimeNs" json:"input_time_ns,omitempty"`
-	// Of the values of --env; 0 without any.
-	EnvironmentHash uint64 `protobuf:"fixed64,8,opt,name=environment_hash,json=environmentHash" json:"environment_hash,omitempty"`
-	// The regular files that the edge has created in the build directory.
+	// The regular files that the command has written. The run of a script has neither outputs nor versions.
 	Outputs []*NinjaOutput `protobuf:"bytes,9,rep,name=outputs" json:"outputs,omitempty"`
 	// These extend the list of versions, to which all records of the file contribute.
 	NewVersions []*NinjaPathVersion `protobuf:"bytes,10,rep,name=new_versions,json=newVersions" json:"new_versions,omitempty"`
 	// The paths that the command used or missed, as the differences between ascending indexes into that list.
 	VersionDeltas []uint32 `protobuf:"varint,11,rep,packed,name=version_deltas,json=versionDeltas" json:"version_deltas,omitempty"`
-	// Set if those paths come from a run of this command on the pool, and not only from a depfile.
+	// Set if those paths come from a node or the filter, and not only from a depfile.
 	IsObserved bool `protobuf:"varint,12,opt,name=is_observed,json=isObserved" json:"is_observed,omitempty"`
-	// The latest modification time after input_time_ns of a source whose version a local command is known to have read, or 0.
-	SourceTimeNs int64 `protobuf:"fixed64,13,opt,name=source_time_ns,json=sourceTimeNs" json:"source_time_ns,omitempty"`
-	// If not empty, a path that has changed while the command ran, so that the edge is out of date.
+	// If not empty, a path that has changed while the command ran. Only earlier releases write it.
 	ChangedPath []byte `protobuf:"bytes,14,opt,name=changed_path,json=changedPath" json:"changed_path,omitempty"`
-	// The first outputs of the other edges whose files were altered while the command ran. If that recurs, the command is the cause.
-	AlteredEdges [][]byte `protobuf:"bytes,15,rep,name=altered_edges,json=alteredEdges" json:"altered_edges,omitempty"`
-	// If not empty, an output was altered during a later local command that may not be the cause. The next build of the targets
-	// with targets_hash runs this edge again, and then the edges with these first outputs.
-	RepeatedEdges [][]byte `protobuf:"bytes,16,rep,name=repeated_edges,json=repeatedEdges" json:"repeated_edges,omitempty"`
-	TargetsHash   uint64   `protobuf:"fixed64,17,opt,name=targets_hash,json=targetsHash" json:"targets_hash,omitempty"`
 	// The include path of a local compilation, with a NUL between its directories. Empty if the text of the command gives the same.
 	IncludePath []byte `protobuf:"bytes,18,opt,name=include_path,json=includePath" json:"include_path,omitempty"`
-	// Set until a change of the content of an output is accepted, which another run of the edge would destroy.
-	HasOriginalOutputs bool `protobuf:"varint,19,opt,name=has_original_outputs,json=hasOriginalOutputs" json:"has_original_outputs,omitempty"`
-	// When the job ended, including the download of its outputs, or 0 if that is unknown.
-	EndTimeNs int64 `protobuf:"fixed64,20,opt,name=end_time_ns,json=endTimeNs" json:"end_time_ns,omitempty"`
 	// If is_observed is set, the build directory to which the absolute paths belong. Empty in version 2.
-	Directory     []byte `protobuf:"bytes,25,opt,name=directory" json:"directory,omitempty"`
+	Directory []byte `protobuf:"bytes,25,opt,name=directory" json:"directory,omitempty"`
+	// If not empty, why the edge is out of date, unless it is a script.
+	Reason        []byte `protobuf:"bytes,27,opt,name=reason" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,13 +197,6 @@ func (x *NinjaRun) GetInputTimeNs() int64 {
 	return 0
 }
 
-func (x *NinjaRun) GetEnvironmentHash() uint64 {
-	if x != nil {
-		return x.EnvironmentHash
-	}
-	return 0
-}
-
 func (x *NinjaRun) GetOutputs() []*NinjaOutput {
 	if x != nil {
 		return x.Outputs
@@ -244,39 +225,11 @@ func (x *NinjaRun) GetIsObserved() bool {
 	return false
 }
 
-func (x *NinjaRun) GetSourceTimeNs() int64 {
-	if x != nil {
-		return x.SourceTimeNs
-	}
-	return 0
-}
-
 func (x *NinjaRun) GetChangedPath() []byte {
 	if x != nil {
 		return x.ChangedPath
 	}
 	return nil
-}
-
-func (x *NinjaRun) GetAlteredEdges() [][]byte {
-	if x != nil {
-		return x.AlteredEdges
-	}
-	return nil
-}
-
-func (x *NinjaRun) GetRepeatedEdges() [][]byte {
-	if x != nil {
-		return x.RepeatedEdges
-	}
-	return nil
-}
-
-func (x *NinjaRun) GetTargetsHash() uint64 {
-	if x != nil {
-		return x.TargetsHash
-	}
-	return 0
 }
 
 func (x *NinjaRun) GetIncludePath() []byte {
@@ -286,20 +239,6 @@ func (x *NinjaRun) GetIncludePath() []byte {
 	return nil
 }
 
-func (x *NinjaRun) GetHasOriginalOutputs() bool {
-	if x != nil {
-		return x.HasOriginalOutputs
-	}
-	return false
-}
-
-func (x *NinjaRun) GetEndTimeNs() int64 {
-	if x != nil {
-		return x.EndTimeNs
-	}
-	return 0
-}
-
 func (x *NinjaRun) GetDirectory() []byte {
 	if x != nil {
 		return x.Directory
@@ -307,7 +246,14 @@ func (x *NinjaRun) GetDirectory() []byte {
 	return nil
 }
 
-// NinjaOutput is a declared output, a file in one that is a directory, or a discovered input that the command has written.
+func (x *NinjaRun) GetReason() []byte {
+	if x != nil {
+		return x.Reason
+	}
+	return nil
+}
+
+// NinjaOutput is a declared output, a file in one that is a directory, or another file in the build directory that the command has written.
 type NinjaOutput struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for the first output.
@@ -709,7 +655,7 @@ var File_allstop_v1_ninja_proto protoreflect.FileDescriptor
 const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/ninja.proto\x12\n" +
-	"allstop.v1\"\x9b\x06\n" +
+	"allstop.v1\"\xb3\x04\n" +
 	"\bNinjaRun\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x19\n" +
 	"\bstart_ms\x18\x02 \x01(\x05R\astartMs\x12\x15\n" +
@@ -717,23 +663,17 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\vlog_time_ns\x18\x04 \x01(\x10R\tlogTimeNs\x12!\n" +
 	"\fcommand_hash\x18\x05 \x01(\x06R\vcommandHash\x12$\n" +
 	"\x0eoutput_time_ns\x18\x06 \x01(\x10R\foutputTimeNs\x12\"\n" +
-	"\rinput_time_ns\x18\a \x01(\x10R\vinputTimeNs\x12)\n" +
-	"\x10environment_hash\x18\b \x01(\x06R\x0fenvironmentHash\x121\n" +
+	"\rinput_time_ns\x18\a \x01(\x10R\vinputTimeNs\x121\n" +
 	"\aoutputs\x18\t \x03(\v2\x17.allstop.v1.NinjaOutputR\aoutputs\x12?\n" +
 	"\fnew_versions\x18\n" +
 	" \x03(\v2\x1c.allstop.v1.NinjaPathVersionR\vnewVersions\x12%\n" +
 	"\x0eversion_deltas\x18\v \x03(\rR\rversionDeltas\x12\x1f\n" +
 	"\vis_observed\x18\f \x01(\bR\n" +
-	"isObserved\x12$\n" +
-	"\x0esource_time_ns\x18\r \x01(\x10R\fsourceTimeNs\x12!\n" +
-	"\fchanged_path\x18\x0e \x01(\fR\vchangedPath\x12#\n" +
-	"\raltered_edges\x18\x0f \x03(\fR\falteredEdges\x12%\n" +
-	"\x0erepeated_edges\x18\x10 \x03(\fR\rrepeatedEdges\x12!\n" +
-	"\ftargets_hash\x18\x11 \x01(\x06R\vtargetsHash\x12!\n" +
-	"\finclude_path\x18\x12 \x01(\fR\vincludePath\x120\n" +
-	"\x14has_original_outputs\x18\x13 \x01(\bR\x12hasOriginalOutputs\x12\x1e\n" +
-	"\vend_time_ns\x18\x14 \x01(\x10R\tendTimeNs\x12\x1c\n" +
-	"\tdirectory\x18\x19 \x01(\fR\tdirectoryJ\x04\b\x15\x10\x19J\x04\b\x1a\x10\x1b\"\x97\x01\n" +
+	"isObserved\x12!\n" +
+	"\fchanged_path\x18\x0e \x01(\fR\vchangedPath\x12!\n" +
+	"\finclude_path\x18\x12 \x01(\fR\vincludePath\x12\x1c\n" +
+	"\tdirectory\x18\x19 \x01(\fR\tdirectory\x12\x16\n" +
+	"\x06reason\x18\x1b \x01(\fR\x06reasonJ\x04\b\b\x10\tJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x12J\x04\b\x13\x10\x19J\x04\b\x1a\x10\x1b\"\x97\x01\n" +
 	"\vNinjaOutput\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x17\n" +

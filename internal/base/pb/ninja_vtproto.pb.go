@@ -49,6 +49,15 @@ func (m *NinjaRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Reason) > 0 {
+		i -= len(m.Reason)
+		copy(dAtA[i:], m.Reason)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Reason)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xda
+	}
 	if len(m.Directory) > 0 {
 		i -= len(m.Directory)
 		copy(dAtA[i:], m.Directory)
@@ -57,26 +66,6 @@ func (m *NinjaRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xca
-	}
-	if m.EndTimeNs != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EndTimeNs))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa1
-	}
-	if m.HasOriginalOutputs {
-		i--
-		if m.HasOriginalOutputs {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x98
 	}
 	if len(m.IncludePath) > 0 {
 		i -= len(m.IncludePath)
@@ -87,46 +76,12 @@ func (m *NinjaRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
-	if m.TargetsHash != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TargetsHash))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x89
-	}
-	if len(m.RepeatedEdges) > 0 {
-		for iNdEx := len(m.RepeatedEdges) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.RepeatedEdges[iNdEx])
-			copy(dAtA[i:], m.RepeatedEdges[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RepeatedEdges[iNdEx])))
-			i--
-			dAtA[i] = 0x1
-			i--
-			dAtA[i] = 0x82
-		}
-	}
-	if len(m.AlteredEdges) > 0 {
-		for iNdEx := len(m.AlteredEdges) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.AlteredEdges[iNdEx])
-			copy(dAtA[i:], m.AlteredEdges[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AlteredEdges[iNdEx])))
-			i--
-			dAtA[i] = 0x7a
-		}
-	}
 	if len(m.ChangedPath) > 0 {
 		i -= len(m.ChangedPath)
 		copy(dAtA[i:], m.ChangedPath)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ChangedPath)))
 		i--
 		dAtA[i] = 0x72
-	}
-	if m.SourceTimeNs != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SourceTimeNs))
-		i--
-		dAtA[i] = 0x69
 	}
 	if m.IsObserved {
 		i--
@@ -181,12 +136,6 @@ func (m *NinjaRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x4a
 		}
-	}
-	if m.EnvironmentHash != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EnvironmentHash))
-		i--
-		dAtA[i] = 0x41
 	}
 	if m.InputTimeNs != 0 {
 		i -= 8
@@ -381,9 +330,6 @@ func (m *NinjaRun) SizeVT() (n int) {
 	if m.InputTimeNs != 0 {
 		n += 9
 	}
-	if m.EnvironmentHash != 0 {
-		n += 9
-	}
 	if len(m.Outputs) > 0 {
 		for _, e := range m.Outputs {
 			l = e.SizeVT()
@@ -406,39 +352,19 @@ func (m *NinjaRun) SizeVT() (n int) {
 	if m.IsObserved {
 		n += 2
 	}
-	if m.SourceTimeNs != 0 {
-		n += 9
-	}
 	l = len(m.ChangedPath)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.AlteredEdges) > 0 {
-		for _, b := range m.AlteredEdges {
-			l = len(b)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.RepeatedEdges) > 0 {
-		for _, b := range m.RepeatedEdges {
-			l = len(b)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if m.TargetsHash != 0 {
-		n += 10
 	}
 	l = len(m.IncludePath)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.HasOriginalOutputs {
-		n += 3
-	}
-	if m.EndTimeNs != 0 {
-		n += 10
-	}
 	l = len(m.Directory)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Reason)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -636,16 +562,6 @@ func (m *NinjaRun) UnmarshalVT(dAtA []byte) error {
 			}
 			m.InputTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 8:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EnvironmentHash", wireType)
-			}
-			m.EnvironmentHash = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.EnvironmentHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 9:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Outputs", wireType)
@@ -810,16 +726,6 @@ func (m *NinjaRun) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsObserved = bool(v != 0)
-		case 13:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SourceTimeNs", wireType)
-			}
-			m.SourceTimeNs = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SourceTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 14:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChangedPath", wireType)
@@ -854,80 +760,6 @@ func (m *NinjaRun) UnmarshalVT(dAtA []byte) error {
 				m.ChangedPath = []byte{}
 			}
 			iNdEx = postIndex
-		case 15:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AlteredEdges", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.AlteredEdges = append(m.AlteredEdges, make([]byte, postIndex-iNdEx))
-			copy(m.AlteredEdges[len(m.AlteredEdges)-1], dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 16:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RepeatedEdges", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RepeatedEdges = append(m.RepeatedEdges, make([]byte, postIndex-iNdEx))
-			copy(m.RepeatedEdges[len(m.RepeatedEdges)-1], dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 17:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TargetsHash", wireType)
-			}
-			m.TargetsHash = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.TargetsHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 18:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IncludePath", wireType)
@@ -962,36 +794,6 @@ func (m *NinjaRun) UnmarshalVT(dAtA []byte) error {
 				m.IncludePath = []byte{}
 			}
 			iNdEx = postIndex
-		case 19:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasOriginalOutputs", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasOriginalOutputs = bool(v != 0)
-		case 20:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EndTimeNs", wireType)
-			}
-			m.EndTimeNs = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.EndTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 25:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Directory", wireType)
@@ -1024,6 +826,40 @@ func (m *NinjaRun) UnmarshalVT(dAtA []byte) error {
 			m.Directory = append(m.Directory[:0], dAtA[iNdEx:postIndex]...)
 			if m.Directory == nil {
 				m.Directory = []byte{}
+			}
+			iNdEx = postIndex
+		case 27:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reason", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Reason = append(m.Reason[:0], dAtA[iNdEx:postIndex]...)
+			if m.Reason == nil {
+				m.Reason = []byte{}
 			}
 			iNdEx = postIndex
 		default:

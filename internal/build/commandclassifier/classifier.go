@@ -62,6 +62,8 @@ type Command struct {
 	UncachedReason string
 	// UsesFileTimes is set if the result depends on the modification times of inputs.
 	UsesFileTimes bool
+	// changesShell is set if it ends its shell, or changes the directory of that.
+	changesShell bool
 }
 
 // IsRemote reports whether the command may run on the pool.
@@ -74,6 +76,8 @@ type Classifier struct {
 	variables map[string]string
 	// environmentProblem, if set, makes every command local.
 	environmentProblem string
+	// unsentVariables are set, may be read by a tool, and do not reach the pool.
+	unsentVariables []string
 	// executables maps a program's word, or its absolute path if the word has a slash, to an *executable.
 	executables sync.Map
 	// localEnvironment is that of a local command, and homeDirectory its HOME.
@@ -96,10 +100,11 @@ func NewClassifier(config Config) (*Classifier, error) {
 	for name, value := range config.AddedVariables {
 		c.localEnvironment = append(c.localEnvironment, name+"="+value)
 	}
-	c.environmentProblem = cmp.Or(c.environmentProblem, FindToolVariableProblem(c.localEnvironment, c.variables))
 	for _, assignment := range c.localEnvironment {
 		if name, value, _ := strings.Cut(assignment, "="); name == "HOME" {
 			c.homeDirectory = value
+		} else if _, isSent := c.variables[name]; !isSent && isUnknownToolVariable(name) {
+			c.unsentVariables = append(c.unsentVariables, name)
 		}
 	}
 	return c, nil
@@ -124,11 +129,19 @@ func (c *Classifier) ClassifyCommand(request Request) Command {
 	case c.environmentProblem != "":
 		return Command{LocalReason: c.environmentProblem, Program: a.result.Program}
 	}
-	a.result.Text = request.Command
-	for _, edit := range slices.Backward(a.edits) {
-		a.result.Text = a.result.Text[:edit.start] + edit.text + a.result.Text[edit.end:]
+	if index := slices.IndexFunc(c.unsentVariables, a.mayReadVariable); index >= 0 {
+		return Command{LocalReason: c.unsentVariables[index] + " is set", Program: a.result.Program}
 	}
+	a.result.Text = a.applyEdits()
 	return a.result
+}
+
+func (a *analysis) applyEdits() string {
+	text := a.request.Command
+	for _, edit := range slices.Backward(a.edits) {
+		text = text[:edit.start] + edit.text + text[edit.end:]
+	}
+	return text
 }
 
 // localError ends the analysis of a command that no pattern can make remote.
@@ -146,9 +159,14 @@ type analysis struct {
 	request          Request
 	result           Command
 	workingDirectory string
+	// ignoresPlacement is set for FindRole.
+	ignoresPlacement bool
 	// firstUtility is the first program that is neither a tool nor built into the shell.
 	firstUtility string
-	toolCount    int
+	// tools has nil for one that the build has yet to create.
+	tools []*executable
+	// searchesDirectory is set if the argument of a cd is looked up in CDPATH.
+	searchesDirectory bool
 	// edits are in ascending order.
 	edits []edit
 }

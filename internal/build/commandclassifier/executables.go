@@ -24,9 +24,9 @@ type executable struct {
 	// replacedCache is that compiler cache, or nil.
 	replacedCache *executable
 	// targetPath is the path of the file after all links, and targetName its name.
-	targetPath, targetName string
-	isBinary               bool
-	hasVendorMarker        func() bool
+	targetPath, targetName         string
+	isBinary                       bool
+	hasVendorMarker, hasLLVMMarker func() bool
 	// writesNoTimes runs an archiver to ask for its default.
 	writesNoTimes func() bool
 }
@@ -74,7 +74,8 @@ func examineExecutable(executablePath string) *executable {
 	}
 	target, _ := filepath.EvalSymlinks(executablePath) // Stat has followed the links.
 	found := &executable{path: executablePath, targetPath: target, targetName: path.Base(target)}
-	found.hasVendorMarker = sync.OnceValue(func() bool { return searchVendorMarker(executablePath) })
+	found.hasVendorMarker = sync.OnceValue(func() bool { return searchMarkers(executablePath, vendorMarkers...) })
+	found.hasLLVMMarker = sync.OnceValue(func() bool { return searchMarkers(executablePath, "_ZN4llvm", "LLVM ERROR") })
 	if file, err := os.Open(executablePath); err == nil {
 		defer file.Close()
 		magic, _ := io.ReadAll(io.LimitReader(file, int64(len(elf.ELFMAG)))) // An unreadable file is no binary.

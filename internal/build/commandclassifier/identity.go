@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"slices"
+	"strings"
 )
 
 // vendorMarkers are texts of which every program of GCC, GNU Binutils, LLVM and mold has one, and a project's own program none.
@@ -17,8 +18,13 @@ func (e *executable) isKnownTool() bool {
 	return e != nil && e.isBinary && (getToolKind(e.targetName) != noTool || slices.Contains(multiCallTools, e.targetName)) && e.hasVendorMarker()
 }
 
-// searchVendorMarker returns false for an unreadable file.
-func searchVendorMarker(executablePath string) bool {
+// isOfLLVM takes a known tool.
+func (e *executable) isOfLLVM() bool {
+	return strings.Contains(e.targetName, "clang") || e.hasLLVMMarker()
+}
+
+// searchMarkers returns false for an unreadable file.
+func searchMarkers(executablePath string, markers ...string) bool {
 	const chunkSize, overlapSize = 1 << 18, 64
 	file, err := os.Open(executablePath)
 	if err != nil {
@@ -28,7 +34,7 @@ func searchVendorMarker(executablePath string) bool {
 	chunk := make([]byte, chunkSize+overlapSize)
 	for offset := int64(0); ; offset += chunkSize {
 		size, err := file.ReadAt(chunk, offset)
-		if slices.ContainsFunc(vendorMarkers, func(marker string) bool { return bytes.Contains(chunk[:size], []byte(marker)) }) {
+		if slices.ContainsFunc(markers, func(marker string) bool { return bytes.Contains(chunk[:size], []byte(marker)) }) {
 			return true
 		}
 		if err != nil {

@@ -78,6 +78,7 @@ func (a *analysis) checkProgram(words []word) error {
 		return nil
 	}
 	program, name, arguments := words[0].text, path.Base(words[0].text), words[1:]
+	a.result.changesShell = a.result.changesShell || program == "cd" || program == "exec" || program == "exit"
 	switch {
 	case slices.Contains(shellBuiltins, program):
 		return nil
@@ -93,10 +94,9 @@ func (a *analysis) checkProgram(words []word) error {
 	}
 	isBinary, kind := found != nil && found.isBinary, getToolKind(name)
 	if isBinary && slices.Contains(compilerCaches, name) && len(arguments) > 0 && words[0].end > 0 {
-		if err := a.checkCompilerCache(found, name); err != nil {
+		if err := a.skipCompilerCache(found, name, edit{words[0].start, words[0].end, ""}); err != nil {
 			return err
 		}
-		a.edits = append(a.edits, edit{words[0].start, words[0].end, ""})
 		return a.checkProgram(arguments)
 	}
 	a.result.Programs = append(a.result.Programs, absolutePath)
@@ -117,6 +117,18 @@ func (a *analysis) checkProgram(words []word) error {
 		return a.checkInterpretedScript(arguments)
 	default:
 		a.addMissingPattern(name)
+	}
+	return nil
+}
+
+// skipCompilerCache applies removal to the command if checkCompilerCache allows that. FindRole keeps any other cache in the command.
+func (a *analysis) skipCompilerCache(cache *executable, name string, removal edit) error {
+	if !a.ignoresPlacement {
+		a.edits = append(a.edits, removal)
+		return a.checkCompilerCache(cache, name)
+	}
+	if strings.HasSuffix(name, "ccache") && a.checkCompilerCache(cache, name) == nil {
+		a.edits = append(a.edits, removal)
 	}
 	return nil
 }
@@ -155,6 +167,7 @@ func (a *analysis) changeDirectory(arguments []word) error {
 	}
 	a.addArguments(arguments[0].text)
 	a.workingDirectory = a.resolvePath(arguments[0].text)
+	a.searchesDirectory = a.searchesDirectory || !hasAnyPrefix(arguments[0].text+"/", "/", "./", "../")
 	return nil
 }
 
@@ -164,7 +177,7 @@ func (a *analysis) checkEnv(arguments []word) error {
 		if !isAssignment {
 			return a.checkProgram(arguments)
 		}
-		if err := checkAssignment(name); err != nil {
+		if err := a.checkAssignment(name); err != nil {
 			return err
 		}
 	}
@@ -214,14 +227,17 @@ func (a *analysis) checkTool(kind toolKind, found *executable, words []word) err
 	name := path.Base(words[0].text)
 	tool := toolCall{analysis: a, name: name, executable: found}
 	if found != nil && found.replacedCache != nil {
-		if err := a.checkCompilerCache(found.replacedCache, found.replacedCache.targetName); err != nil {
-			return err
-		}
 		quoted, err := syntax.Quote(found.path, syntax.LangPOSIX)
 		if err != nil || words[0].end == 0 {
 			return newLocalError(name, "%s is a link to a compiler cache", words[0].text)
 		}
-		a.edits = append(a.edits, edit{words[0].start, words[0].end, quoted})
+		if err := a.skipCompilerCache(found.replacedCache, found.replacedCache.targetName, edit{words[0].start, words[0].end, quoted}); err != nil {
+			return err
+		}
+	}
+	if a.tools = append(a.tools, found); a.ignoresPlacement {
+		a.result.IsCompilation = len(a.tools) == 1 && kind == compiler && slices.Contains(listTexts(words), "-c")
+		return nil
 	}
 	arguments := make([]string, 0, len(words))
 	for _, argument := range words[1:] {
@@ -231,10 +247,9 @@ func (a *analysis) checkTool(kind toolKind, found *executable, words []word) err
 		}
 	}
 	a.addArguments(arguments...)
-	a.toolCount++
 	endsCommand := words[len(words)-1].end == len(strings.TrimRight(a.request.Command, " "))
-	a.result.IsCompilation = a.toolCount == 1 && kind == compiler && endsCommand && slices.Contains(arguments, "-c")
-	a.result.IsArchiving = (a.toolCount == 1 || a.result.IsArchiving) && (kind == archiver || kind == indexer)
+	a.result.IsCompilation = len(a.tools) == 1 && kind == compiler && endsCommand && slices.Contains(arguments, "-c")
+	a.result.IsArchiving = (len(a.tools) == 1 || a.result.IsArchiving) && (kind == archiver || kind == indexer)
 	if _, started, isStarter := strings.Cut(name, "gcc-"); isStarter && kind != compiler {
 		// gcc-ar, gcc-nm and gcc-ranlib start the tool of that name.
 		if started, _, _ = strings.Cut(started, "-"); !a.findExecutable(started).isKnownTool() {

@@ -118,7 +118,7 @@ func (w scriptWalker) checkCall(call *syntax.CallExpr) (err error) {
 		if len(call.Args) == 0 {
 			return newLocalError("", "it sets the shell variable %s", assignment.Name.Value)
 		}
-		if err := checkAssignment(assignment.Name.Value); err != nil {
+		if err := w.checkAssignment(assignment.Name.Value); err != nil {
 			return err
 		}
 		if assignment.Value != nil {
@@ -138,9 +138,9 @@ func (w scriptWalker) checkCall(call *syntax.CallExpr) (err error) {
 	return w.checkProgram(words)
 }
 
-func checkAssignment(name string) error {
-	selectsPrograms := name == "PATH" || name == "COMPILER_PATH" || name == "GCC_EXEC_PREFIX" || name == "HOME" || hasAnyPrefix(name, "CCACHE_", "XDG_")
-	if selectsPrograms || slices.Contains(UnsupportedVariables, name) || isUnknownToolVariable(name) {
+func (a *analysis) checkAssignment(name string) error {
+	selectsPrograms := name == "COMPILER_PATH" || name == "GCC_EXEC_PREFIX" || name == "HOME" || hasAnyPrefix(name, "CCACHE_", "XDG_")
+	if !a.ignoresPlacement && (selectsPrograms || slices.Contains(UnsupportedVariables, name) || isUnknownToolVariable(name)) || name == "PATH" {
 		return newLocalError("", "it sets %s", name)
 	}
 	return nil
@@ -175,6 +175,9 @@ func (a *analysis) getVariable(name string) string {
 	if name == "PWD" {
 		return a.workingDirectory
 	}
+	if index := slices.IndexFunc(a.localEnvironment, func(entry string) bool { return strings.HasPrefix(entry, name+"=") }); a.ignoresPlacement && index >= 0 {
+		return a.localEnvironment[index][len(name)+1:]
+	}
 	return a.variables[name]
 }
 
@@ -188,12 +191,12 @@ func (a *analysis) checkExpansions(parts []syntax.WordPart, isQuoted bool) error
 				return err
 			}
 		case *syntax.Lit:
-			if !isQuoted && (hasWildcard(part.Value) || index == 0 && strings.HasPrefix(part.Value, "~")) {
+			if !a.ignoresPlacement && !isQuoted && (hasWildcard(part.Value) || index == 0 && strings.HasPrefix(part.Value, "~")) {
 				return newLocalError("", "the shell expands %s", part.Value)
 			}
 		case *syntax.ParamExp:
 			name := part.Param.Value
-			if _, isSet := a.variables[name]; part.Exp != nil || !isSet && name != "PWD" && !slices.Contains(ForwardedVariables, name) {
+			if _, isSet := a.variables[name]; part.Exp != nil || !a.ignoresPlacement && !isSet && name != "PWD" && !slices.Contains(ForwardedVariables, name) {
 				return newLocalError("", "it expands the variable %s", name)
 			}
 		default:

@@ -27,7 +27,21 @@ var toolVariable = regexp.MustCompile(`^(GCC|CLANG|LIBCLANG|LLVM|LLD|LD|MOLD|COL
 	`_(DEPLOYMENT_TARGET|INCLUDE_PATH)$|^(LPATH|OBJECT_MODE|AS_SECURE_LOG_FILE|INCLUDE|LIB|CL|_CL_|VCINSTALLDIR|VCToolsInstallDir|GLIBC_TUNABLES|LOCPATH|GCONV_PATH|CDPATH)$`)
 
 // neutralToolVariable matches the names in those families that only build systems, containers and compiled programs read.
-var neutralToolVariable = regexp.MustCompile(`^(GCC|CLANG|LLVM)_(VERSION|DIR|ROOT|HOME|PATH|AR|NM|RANLIB|CONFIG|SYMBOLIZER_PATH|PROFILE_FILE)$|^(LD_GOLD|LIBCLANG_PATH)$`)
+var neutralToolVariable = regexp.MustCompile(`^(GCC|CLANG|LLVM)_(VERSION|DIR|ROOT|HOME|PATH|AR|NM|RANLIB|FORMAT|TIDY|CONFIG|SYMBOLIZER_PATH|PROFILE_FILE)$|^(LD_GOLD|LIBCLANG_PATH)$`)
+
+// clangVariable matches the families of toolVariable that GCC and GNU Binutils do not read.
+var clangVariable = regexp.MustCompile(`^(CLANG|LIBCLANG|CCC|CC_PRINT|CC_LOG|RC_DEBUG|RC_CC|FORCE_CLANG|SCE|NCC|XCC)_`)
+
+// mayReadVariable reports whether a program of the command may read name, which toolVariable matches.
+func (a *analysis) mayReadVariable(name string) bool {
+	switch {
+	case a.result.HasAddedProgram:
+		return true
+	case name == "CDPATH":
+		return a.searchesDirectory
+	}
+	return !clangVariable.MatchString(name) || slices.ContainsFunc(a.tools, (*executable).isOfLLVM)
+}
 
 // isUnknownToolVariable reports whether a tool may read the variable name, with an effect that is not known to be the same on the pool.
 func isUnknownToolVariable(name string) bool {

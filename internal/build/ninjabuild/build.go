@@ -1,7 +1,8 @@
 // Package ninjabuild does what Ninja does in a build directory, and leaves the running of commands to an Executor.
 //
-// An edge is out of date by Ninja's own rule (scan.go), or for one of a few further reasons that .allstop/state
-// supports (reasons.go). Ninja's logs are written as each edge ends, so either tool can follow the other at any moment.
+// An edge is out of date by Ninja's own rule (scan.go). One that is no script (roles.go) is also out of date if a path that its last
+// run has used, sought or written has changed (comparison.go), unless a build has made the change (activity.go).
+// Ninja's logs are written as each edge ends, so either tool can follow the other at any moment.
 package ninjabuild
 
 import (
@@ -16,9 +17,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"allstop/internal/base/keyvalue"
+	"allstop/internal/build/commandclassifier"
 	"allstop/internal/language/ninja"
 )
 
@@ -38,6 +38,8 @@ type Options struct {
 	MaxLoad float64
 	// Env adds to the environment of all commands.
 	Env map[string]string
+	// RemotePatterns adds to the patterns in the project's files, and Workspaces to the directories of the project.
+	RemotePatterns, Workspaces []string
 	// StatusFormat, if set, replaces NINJA_STATUS and the description. It has variables such as $finished.
 	StatusFormat *string
 
@@ -78,12 +80,9 @@ type build struct {
 	files     *directory
 	printer   *statusPrinter
 	startTime time.Time
-	// environment is that of local commands, and environmentHash covers Options.Env.
-	environment     []string
-	environmentHash uint64
-	summary         Summary
-	// targetsHash covers the resolved targets. It is 0 while the manifest is brought up to date.
-	targetsHash uint64
+	// environment is that of local commands.
+	environment []string
+	summary     Summary
 
 	// The rest is replaced when the manifest is regenerated.
 	graph *ninja.Graph
@@ -95,8 +94,8 @@ type build struct {
 	declaredPaths map[string]bool
 	// graphSources has the manifests and dyndep files that were read.
 	graphSources observations
-	// finalStatuses, if set, has the statuses of a prefix of the nodes at the end of the last plan, for the next scan.
-	finalStatuses []fileStatus
+	// classifier is nil until findRole needs it.
+	classifier *commandclassifier.Classifier
 }
 
 // RunBuild brings the manifest and then the targets up to date. If executor is nil, a LocalExecutor runs the commands.
@@ -130,7 +129,6 @@ func newBuild(options Options, executor Executor) (b *build, err error) {
 	}
 	for _, assignment := range keyvalue.FormatEntries(b.Env) {
 		b.environment = keyvalue.SetEntries(b.environment, assignment)
-		b.environmentHash = mixHash(b.environmentHash, xxhash.Sum64String(assignment))
 	}
 	if b.printer, err = newStatusPrinter(&b.Options); err != nil {
 		return nil, err
@@ -159,7 +157,6 @@ func (b *build) buildTargets(ctx context.Context) error {
 	}
 	targets, err := b.graph.ResolveTargets(b.Targets, b.logs.deps)
 	if err == nil {
-		b.targetsHash = xxhash.Sum64String(strings.Join(ninja.ListPaths(targets), "\x00"))
 		err = s.addTargets(targets)
 	}
 	if err != nil {
@@ -168,29 +165,24 @@ func (b *build) buildTargets(ctx context.Context) error {
 	if s.commandCount == 0 {
 		b.printer.printExplanations(s.takeExplanations()...)
 		b.printer.printNoWork()
-		return b.finishInvocation(s, nil)
-	}
-	if err := b.runPlan(ctx, s, false); err != nil {
-		return err
-	}
-	return b.finishInvocation(nil, targets)
-}
-
-// finishInvocation saves a snapshot if another invocation would have no work. s is a scan that has found none, or nil.
-func (b *build) finishInvocation(s *scan, targets []*ninja.Node) error {
-	if b.files.isStateReadOnly || len(b.graph.PhonyCycles) > 0 {
+		b.saveSnapshot(s)
 		return nil
 	}
-	if s == nil {
-		s = b.newScan()
-		if s.addTargets(append(b.listManifestTargets(), targets...)) != nil || s.commandCount > 0 {
-			return nil //nolint:nilerr // The next invocation reports the error.
-		}
+	if s, err = b.runPlan(ctx, s, false); err != nil {
+		return err
 	}
-	if err := errors.Join(s.saveAcceptedOutputs(), b.writeSnapshot(s)); err != nil {
-		b.printer.printWarning(err.Error())
+	// The next invocation reports an error.
+	if !b.files.isStateReadOnly && s.addTargets(append(b.listManifestTargets(), targets...)) == nil && s.commandCount == 0 {
+		b.saveSnapshot(s)
 	}
 	return nil
+}
+
+// saveSnapshot takes a scan that has found no work.
+func (b *build) saveSnapshot(s *scan) {
+	if err := b.writeSnapshot(s); err != nil {
+		b.printer.printWarning(err.Error())
+	}
 }
 
 func (b *build) listManifestTargets() []*ninja.Node {
@@ -204,24 +196,25 @@ func (b *build) listManifestTargets() []*ninja.Node {
 // nil after an error or a dry run of the generator.
 func (b *build) updateManifest(ctx context.Context) (*scan, error) {
 	for range maxRegenerationCount {
-		if err := b.loadGraph(); err != nil {
+		s, err := b.loadGraph()
+		if err != nil {
 			return nil, &InputError{error: err}
 		}
-		s, targets := b.newScan(), b.listManifestTargets()
+		targets := b.listManifestTargets()
 		if err := s.addTargets(targets); err != nil {
 			return nil, &InputError{error: fmt.Errorf("rebuilding '%s': %w", b.File, err)}
 		}
 		if s.commandCount == 0 {
 			return s, nil
 		}
-		if err := b.runPlan(ctx, s, true); err != nil {
+		next, err := b.runPlan(ctx, s, true)
+		if err != nil {
 			return nil, &RegenerationError{File: b.File, Cause: err}
 		}
 		if !s.getNode(targets[0]).isDirty {
 			// restat has kept the manifest. The edges that have run may be out of date again, which the snapshot must know.
-			s = b.newScan()
-			s.isIncomplete = true
-			return s, nil
+			next.isIncomplete = true
+			return next, nil
 		}
 		if b.IsDryRun {
 			return nil, nil
@@ -243,7 +236,7 @@ func (e *RegenerationError) Error() string {
 func (e *RegenerationError) Unwrap() error { return e.Cause }
 
 func (b *build) parseManifest() (err error) {
-	b.graphSources, b.finalStatuses = observations{}, nil
+	b.graphSources, b.classifier = observations{}, nil
 	b.graph, err = ninja.ParseManifest(b.File, func(file string) (string, error) { return b.files.readText(file, &b.graphSources) })
 	if err != nil {
 		return err
@@ -257,8 +250,8 @@ func (b *build) parseManifest() (err error) {
 	return nil
 }
 
-// loadGraph reads the manifest, the logs and the state.
-func (b *build) loadGraph() error {
+// loadGraph reads the manifest, the logs and the state, and begins a scan.
+func (b *build) loadGraph() (*scan, error) {
 	b.closeLogs()
 	var stateErr, logsErr error
 	var loaders sync.WaitGroup
@@ -270,25 +263,33 @@ func (b *build) loadGraph() error {
 		b.logs, logsErr = loadLogs(b.files, b.graph.LogDirectory)
 	}
 	if err := cmp.Or(err, stateErr, logsErr); err != nil {
-		return err
+		return nil, err
 	}
 	b.logs.reportCorruption(b.printer)
 	for _, edge := range b.graph.PhonyCycles {
 		if b.RejectsPhonyCycles {
-			return b.newEdgeError(edge, "dependency cycle: %s -> %[1]s [-w phonycycle=err]", edge.GetName())
+			return nil, b.newEdgeError(edge, "dependency cycle: %s -> %[1]s [-w phonycycle=err]", edge.GetName())
 		}
 		b.printer.printWarning(fmt.Sprintf("phony target '%s' names itself as an input; ignoring [-w phonycycle=warn]", edge.GetName()))
 	}
+	foreignActivity, lineCount := b.findForeignActivity(), b.logs.build.CountLines()
 	if b.state.previous != nil {
-		if err := b.migrateState(); err != nil {
-			return err
-		}
+		err = b.migrateState()
 	} else if b.state.hasVersion2 {
-		if err := b.migrateStateV2(); err != nil {
-			return err
-		}
+		err = b.migrateStateV2()
 	}
-	return errors.Join(b.logs.compactLogs(b.graph, false), b.relocateRuns(), b.state.compactState(b.logs.build))
+	if err == nil {
+		err = errors.Join(b.logs.compactLogs(b.graph, false), b.relocateRuns(), b.state.compactState(b.logs.build))
+	}
+	if err != nil {
+		return nil, err
+	}
+	if foreignActivity == nil && lineCount != b.logs.build.CountLines() {
+		// The checkpoint must follow the compaction.
+		foreignActivity = &activity{}
+	}
+	s := b.newScan()
+	return s, s.compareRuns(foreignActivity)
 }
 
 // loadDyndeps applies a dyndep file, and returns the edges that it has changed.

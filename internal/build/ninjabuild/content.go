@@ -23,6 +23,12 @@ func (d *directory) hashContent(name string, status fileStatus) uint64 {
 	return hasher.Sum64()
 }
 
+// hashInput is hashContent for a file of any size.
+func (d *directory) hashInput(name string, status fileStatus) uint64 {
+	status.size = min(status.size, maxHashedSize)
+	return d.hashContent(name, status)
+}
+
 // hashFile is hashContent for an open file.
 func hashFile(file *os.File) (uint64, error) {
 	hasher := xxhash.New()

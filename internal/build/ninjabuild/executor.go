@@ -8,6 +8,8 @@ import (
 
 	"allstop/internal/base/filestamp"
 	"allstop/internal/base/pb"
+	"allstop/internal/exec/command"
+	"allstop/internal/exec/intercept"
 	"allstop/internal/language/ninja"
 )
 
@@ -84,8 +86,6 @@ type PlannedEdge struct {
 	Duration, CriticalPath time.Duration
 	// HasOutputs is set if all outputs exist, and HasHistory if Duration is no estimate.
 	HasOutputs, HasHistory bool
-	// NeedsObservation is set if a local run would lose undeclared inputs that a node has reported, since the command has changed.
-	NeedsObservation bool
 	// IsTarget is set if the user has asked for one of its outputs, or if it is a validation.
 	IsTarget bool
 }
@@ -97,6 +97,9 @@ type Job struct {
 	Edge *ninja.Edge
 	// Command is the argument of /bin/sh -c.
 	Command string
+	// Argv runs Command on this machine, and Observer, unless nil, must get its paths. Both are set once the job has a slot of LocalQueue.
+	Argv     []string
+	Observer intercept.Handler
 	// Inputs has the explicit and implicit inputs. DiscoveredInputs are those in the depfile of the last run.
 	Inputs, OrderOnlyInputs, DiscoveredInputs, Outputs []string
 	// Depfile and ResponseFile may be empty. The engine reads and removes them.
@@ -105,6 +108,7 @@ type Job struct {
 	// IsRestat is set if the engine compares the modification times of the outputs before and after the command.
 	IsRestat bool
 	// HoldsDependents is set for an edge with restat, and for one that writes a dyndep file. Their dependents wait for RunJob.
+	// RunJob may set it before it calls ReleaseDependents.
 	HoldsDependents bool
 	// CriticalPath is as in PlannedEdge. The job with the longest should run first.
 	CriticalPath time.Duration
@@ -146,12 +150,12 @@ type Result struct {
 	InputTime time.Time
 	// Duration, unless zero, is how long the command took without waiting for a slot. It orders the next build.
 	Duration time.Duration
-	// These are the absolute paths that a remote command has found and not found. The edge is out of date once one of
+	// These are the absolute paths that an observed command has found and not found. The edge is out of date once one of
 	// them changes. The engine ignores the job's depfile and response file among them, and the outputs of all edges.
 	UsedPaths, MissedPaths []string
-	// Listings have the entries that a remote command has seen in each directory that it has listed.
+	// Listings have the entries that an observed command has seen in each directory that it has listed.
 	Listings []*pb.FileFact
-	// Changes are the paths that a remote command has written or removed.
+	// Changes are the paths that an observed command has written or removed.
 	Changes []*pb.FileFact
 	// HasChanged reports whether one of UsedPaths, which now has stamp, differs from what the command has found. It is nil for a local command.
 	HasChanged func(path string, stamp filestamp.Stamp) bool
@@ -173,11 +177,11 @@ func (e *FailureError) Error() string { return e.Reason }
 const exitInterrupted = 130
 
 // GetExitCode returns Ninja's code for the end of a command: 130 after SIGINT, SIGTERM or SIGHUP, and 128 plus any other signal.
-func GetExitCode(status syscall.WaitStatus) int {
-	switch signal := status.Signal(); {
-	case !status.Signaled():
-		return status.ExitStatus()
-	case signal == syscall.SIGINT || signal == syscall.SIGTERM || signal == syscall.SIGHUP:
+func GetExitCode(exit command.Exit) int {
+	switch signal := exit.Signal; signal {
+	case 0:
+		return exit.Code
+	case syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP:
 		return exitInterrupted
 	default:
 		return 128 + int(signal)

@@ -12,9 +12,11 @@ const maxTickWait = 10 * time.Millisecond
 // fileClock reads the time of the file system from Ninja's lock file, which exists while a plan runs.
 type fileClock struct{ file *os.File }
 
+func (b *build) getLockName() string { return path.Join(b.graph.LogDirectory, ".ninja_lock") }
+
 func (b *build) openFileClock() (clock *fileClock, err error) {
 	clock = &fileClock{}
-	if name := path.Join(b.graph.LogDirectory, ".ninja_lock"); !b.IsDryRun {
+	if name := b.getLockName(); !b.IsDryRun {
 		if err = b.files.createParent(name); err == nil {
 			clock.file, err = os.OpenFile(b.files.resolvePath(name), os.O_WRONLY|os.O_CREATE, 0o666)
 		}

@@ -31,9 +31,10 @@ type fileStatus struct {
 	time, changeTime, size int64
 	device, inode          uint64
 	// errno is set if the path cannot be examined, in which case it counts as missing.
-	errno       uint16
-	permissions uint16
-	kind        fileKind
+	errno         uint16
+	permissions   uint16
+	kind          fileKind
+	hasOtherLinks bool
 }
 
 func (s fileStatus) exists() bool { return s.kind != kindMissing }

@@ -22,40 +22,31 @@ type jobRun struct {
 	switched chan error
 	// startTime and endTime are by the clock of this process.
 	startTime, endTime time.Time
-	// isWatched is parallel to the outputs, and set for those whose later alteration makes the edge out of date.
-	isWatched []bool
-	// inheritedPaths are those that an earlier run on the pool has used or missed, for a run that is not observed.
-	inheritedPaths []string
-	// generatedInputs has the absolute paths of the declared inputs that edges produce, if the run records versions.
-	generatedInputs map[string]bool
-	// createdInputs are the discovered inputs that the last run has written itself.
-	createdInputs []string
-	// knownInputs are those of a local command. The first declaredInputCount are declared sources.
-	knownInputs        []string
-	declaredInputCount int
+	// isScript is set by prepareLocalCommand.
+	isScript bool
+	// sources are the declared inputs that no edge generates, and isGeneratedInput has the absolute paths of the others.
+	sources          []string
+	isGeneratedInput map[string]bool
 
 	// The goroutine of the job sets the rest before it sends eventReturned.
 	result *Result
 	err    error
+	// endFileTime is endTime by the clock of the file system.
+	endFileTime int64
+	// isObserved is set if result has all paths of the command.
+	isObserved bool
+	// writtenPaths are the absolute paths of the outputs and of the reported changes.
+	writtenPaths []string
 	// statuses is parallel to the outputs.
 	statuses   []fileStatus
 	discovered []string
 	outputs    []*pb.NinjaOutput
 	versions   []pathVersion
-	// createdInputTime is the latest modification time of the discovered inputs that the command writes itself, or 0.
+	// createdInputTime is the latest modification time of the discovered inputs that a remote command has written, or 0.
 	createdInputTime int64
-	// inputVersions has knownInputs as they were before the command, and editedInputs the inputs that have changed during it.
-	inputVersions map[string]inputVersion
-	editedInputs  []string
-	// inheritedListings has the listings among inheritedPaths, as they were before the command.
-	inheritedListings map[string]listing
 	// includeDirectories is the include path of a local command with a depfile, and encodedIncludePath is as in pb.NinjaRun.
 	includeDirectories []string
 	encodedIncludePath []byte
-	// sourceTime is as in pb.NinjaRun.
-	sourceTime int64
-	// installedFiles are those that a remote command has written.
-	installedFiles []fileIdentity
 }
 
 func (r *jobRun) markPrerequisitesFinished() {
@@ -105,7 +96,6 @@ func (r *scheduler) newJobRun(t *task) *jobRun {
 		select {
 		case err := <-run.switched:
 			job.StartTime = r.clock.readTime()
-			r.versions.readKnownInputs(r.files, run)
 			return err
 		case <-ctx.Done():
 			return ctx.Err()
@@ -119,14 +109,10 @@ func (r *scheduler) newJobRun(t *task) *jobRun {
 // startJob starts a task that has its slots, or resumes one that has waited in a queue again.
 func (r *scheduler) startJob(t *task) error {
 	run, job := t.run, &t.run.job
-	if t.queue == LocalQueue {
-		run.inheritedPaths = r.listObservedPaths(t.Edge)
-	}
 	if t.queue == LocalQueue && !r.IsDryRun {
-		run.knownInputs, run.declaredInputCount = r.listKnownInputs(t)
-	}
-	if t.queue == RemoteQueue || len(run.inheritedPaths) > 0 {
-		run.generatedInputs = r.listGeneratedInputs(t.Edge)
+		if err := r.prepareLocalCommand(t); err != nil {
+			return err
+		}
 	}
 	if run.startTime = time.Now(); r.switching[t] {
 		// The installation of a prerequisite may have removed a directory of the job meanwhile.
@@ -142,16 +128,17 @@ func (r *scheduler) startJob(t *task) error {
 	}
 	r.printer.startEdge(job)
 	if !r.IsDryRun {
-		// The command destroys what the repeated edges may have done, so they are out of date from now on too.
-		for _, edge := range append(r.repeatedEdges[t.Edge], t.Edge) {
-			if err := r.logs.invalidateEntries(edge); err != nil {
-				return err
-			}
+		if err := r.preserveAlteredOutputs(t.Edge); err != nil {
+			return err
+		}
+		if err := r.logs.invalidateEntries(t.Edge); err != nil {
+			return err
 		}
 		if err := r.prepareFiles(job); err != nil {
 			return err
 		}
-		job.StartTime, run.isWatched, run.createdInputs = r.clock.readTime(), r.selectWatchedOutputs(t.Edge), r.listCreatedInputs(t.Edge)
+		job.StartTime = r.clock.readTime()
+		run.sources, run.isGeneratedInput = r.splitInputs(t.Edge)
 	}
 	if r.runsLocally() {
 		r.lastTicket = r.lastTicket.newSuccessor()
@@ -161,9 +148,9 @@ func (r *scheduler) startJob(t *task) error {
 	}
 	r.activeCount++
 	go func() {
-		r.versions.readKnownInputs(r.files, run)
 		run.result, run.err = r.executor.RunJob(r.jobContext, job)
-		if run.endTime = time.Now(); run.err == nil && run.result.ExitCode == exitInterrupted {
+		run.endTime = time.Now()
+		if r.finishObservation(run); run.err == nil && run.result.ExitCode == exitInterrupted {
 			run.err = ErrInterrupted
 		} else if run.err == nil && !r.IsDryRun && !run.result.IsOmitted {
 			r.examineResult(run)

@@ -1,6 +1,7 @@
 package ninjabuild
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -33,26 +34,37 @@ func (r *scheduler) examineResult(run *jobRun) {
 		result.ExitCode, result.Output = 1, append(result.Output, err.Error()...)
 		return
 	}
-	for index, output := range job.Outputs {
-		status := r.files.statLink(output)
-		if run.isWatched[index] {
-			run.outputs = r.files.appendWatchedFiles(run.outputs, output, status)
-		}
-		if status.kind == kindLink {
-			status = r.files.statFile(output)
-		}
-		run.statuses = append(run.statuses, status)
+	for _, output := range job.Outputs {
+		run.statuses = append(run.statuses, r.files.statFile(output))
 	}
-	run.outputs = r.files.appendCreatedInputs(run.outputs, run)
-	if !result.IsRemote && len(run.discovered) > 0 {
+	if run.isScript {
+		return
+	}
+	if !run.isObserved && len(run.discovered) > 0 {
 		command, parser := job.Command+" "+job.ResponseFileContent, includePathParser{files: r.files, environment: r.environment}
 		run.includeDirectories = parser.listDirectories(command)
 		run.encodedIncludePath = encodeIncludePath(command, run.includeDirectories)
 	}
-	run.versions, run.installedFiles = r.versions.listVersions(r.files, run), r.files.listInstalledFiles(result.Changes)
-	if !result.IsRemote {
-		run.versions = append(run.versions, r.versions.projects.listProjectVersions(r.files, r.environment, run)...)
-		r.files.findEditedInputs(run)
+	for index := 0; index < len(run.discovered) && result.IsRemote; index++ {
+		if name := run.discovered[index]; slices.Contains(run.writtenPaths, ninja.ResolvePath(r.files.path, name)) {
+			run.createdInputTime = max(run.createdInputTime, r.files.statFile(name).time)
+		}
+	}
+	run.outputs, run.versions = r.files.listOutputs(job, result.Changes), r.versions.listVersions(r.files, run)
+}
+
+// finishObservation follows Executor.RunJob, whatever its outcome, on the goroutine of the job.
+func (r *scheduler) finishObservation(run *jobRun) {
+	result := cmp.Or(run.result, &Result{})
+	run.isObserved, run.endFileTime = result.IsRemote, r.clock.readTime().UnixNano()
+	if observer, isSet := run.job.Observer.(*recorder); isSet {
+		run.isObserved, run.job.Observer = observer.fillResult(result), nil
+	}
+	for _, output := range run.job.Outputs {
+		run.writtenPaths = append(run.writtenPaths, ninja.ResolvePath(r.files.path, output))
+	}
+	for _, change := range result.Changes {
+		run.writtenPaths = append(run.writtenPaths, change.Path)
 	}
 }
 
@@ -118,8 +130,7 @@ func (r *scheduler) finishJob(t *task) error {
 // discardResult frees the memory that only the logs and the printer needed.
 func (r *jobRun) discardResult() {
 	r.result, r.discovered, r.outputs, r.versions = &Result{ExitCode: r.result.ExitCode}, nil, nil, nil
-	r.inheritedListings, r.includeDirectories, r.encodedIncludePath = nil, nil, nil
-	r.inheritedPaths, r.generatedInputs, r.knownInputs, r.inputVersions, r.editedInputs, r.installedFiles = nil, nil, nil, nil, nil, nil
+	r.includeDirectories, r.encodedIncludePath, r.sources, r.isGeneratedInput = nil, nil, nil, nil
 }
 
 // logJob writes .ninja_log last, so that the edge is out of date if the process is killed before all is written.
@@ -140,7 +151,12 @@ func (r *scheduler) logJob(t *task, isUnchanged bool) error {
 		StartMs: startMs, EndMs: startMs + int32(duration.Milliseconds()),
 		TimeNs: r.computeLogTime(t, isUnchanged), CommandHash: ninja.HashCommand(t.Edge, r.logs.build.Version),
 	}
-	if err := r.recordRun(t, entry); err != nil {
+	record := r.newRun(t.Edge, entry, run.statuses[0], run.outputs, append(run.versions, r.listListingVersions(run)...))
+	record.IncludePath, record.InputTimeNs = run.encodedIncludePath, run.getInputTime()
+	if record.IsObserved = run.isObserved; run.isObserved {
+		record.Directory = []byte(r.files.path)
+	}
+	if err := r.state.appendRuns(record); err != nil {
 		return err
 	}
 	if t.HasVariable("deps") {
@@ -222,5 +238,5 @@ func (r *scheduler) finalizePlan() error {
 		}
 	}
 	r.clock.waitForTick()
-	return errors.Join(append(errs, r.acceptChangesByJobs())...)
+	return errors.Join(errs...)
 }

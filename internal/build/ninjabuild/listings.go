@@ -15,8 +15,8 @@ import (
 	"allstop/internal/language/ninja"
 )
 
-// The version of a listed directory covers the names and kinds of its entries. It leaves out depfiles and response files,
-// whose presence depends on the order of edges.
+// The version of a listed directory covers the names and kinds of its entries. It leaves out depfiles, response files and the
+// outputs in the build directory, whose presence depends on the order of edges.
 
 // listing maps the name of each entry to its kind. It is nil for a path that is no directory.
 type listing map[string]fileKind
@@ -43,27 +43,29 @@ func (d *directory) readListing(name string) listing {
 	return kinds
 }
 
-// readListings returns those of the listings among names.
-func (d *directory) readListings(names []string) map[string]listing {
-	listings := map[string]listing{}
-	for _, name := range names {
-		if isListing(name) {
-			listings[name] = d.readListing(name)
-		}
-	}
-	return listings
-}
-
-// listDeclaredPaths returns the set of the absolute paths of all depfiles and response files.
+// listDeclaredPaths returns the set of the absolute paths that listings leave out. It does not depend on dyndep files.
 func (b *build) listDeclaredPaths() map[string]bool {
 	isDeclared := map[string]bool{}
 	for _, edge := range b.graph.Edges {
 		if !edge.IsPhony() {
 			isDeclared[ninja.ResolvePath(b.files.path, edge.GetPathVariable("depfile"))] = true
 			isDeclared[ninja.ResolvePath(b.files.path, edge.GetPathVariable("rspfile"))] = true
+			for index, output := range edge.Outputs {
+				if (index == 0 || edge.Dyndep == nil) && b.files.containsPath(output.Path) {
+					isDeclared[ninja.ResolvePath(b.files.path, output.Path)] = true
+				}
+			}
 		}
 	}
 	return isDeclared
+}
+
+// isListedEntry reports whether the version of a listing covers the entry with the absolute path name.
+func (b *build) isListedEntry(name string) bool {
+	if b.declaredPaths == nil {
+		b.declaredPaths = b.listDeclaredPaths()
+	}
+	return !b.declaredPaths[name] && path.Base(name) != stateDirectory && !strings.HasPrefix(path.Base(name), ".ninja_")
 }
 
 // hashListing returns the fingerprint of the absolute path name, which is a listing with kinds.
@@ -71,30 +73,19 @@ func (b *build) hashListing(name string, kinds listing) uint64 {
 	if kinds == nil {
 		return uint64(kindMissing)
 	}
-	if b.declaredPaths == nil {
-		b.declaredPaths = b.listDeclaredPaths()
-	}
 	fingerprint := uint64(kindDirectory)
 	for _, entry := range slices.Sorted(maps.Keys(kinds)) {
-		if !b.declaredPaths[name+entry] && entry != stateDirectory && !strings.HasPrefix(entry, ".ninja_") {
+		if b.isListedEntry(name + entry) {
 			fingerprint = mixHash(fingerprint, xxhash.Sum64String(entry), uint64(kinds[entry]))
 		}
 	}
 	return fingerprint
 }
 
-// listListingVersions returns a version for each directory that run has listed: what the command has seen, with the changes that a node has reported.
+// listListingVersions returns a version for each directory that run has listed: what the command has seen, with its own changes.
 func (s *scan) listListingVersions(run *jobRun) (versions []pathVersion) {
-	listings := run.inheritedListings
-	if run.result.IsRemote {
-		listings = applyChanges(run.result.Listings, run.result.Changes)
-	}
-	for name, kinds := range listings {
-		// Unobserved commands add and remove entries in the build directory. Another run would see what later edges have left there.
-		if strings.HasPrefix(name, s.files.path+"/") {
-			continue
-		}
-		// The command itself fills a directory among its outputs, and no node reports that for a local run.
+	for name, kinds := range applyChanges(run.result.Listings, run.result.Changes) {
+		// The command itself fills a directory among its outputs.
 		if !slices.ContainsFunc(run.job.Outputs, func(output string) bool { return strings.HasPrefix(name, ninja.ResolvePath(s.files.path, output)+"/") }) {
 			versions = append(versions, pathVersion{path: name, fingerprint: s.hashListing(name, kinds)})
 		}
@@ -108,7 +99,7 @@ func applyChanges(facts, changes []*pb.FileFact) map[string]listing {
 	for _, fact := range facts {
 		kinds := make(listing, len(fact.Entries))
 		for _, entry := range fact.Entries {
-			kinds[entry.Name] = kindsByFactKind[entry.Kind]
+			kinds[entry.Name] = cmp.Or(kindsByFactKind[entry.Kind], kindOther)
 		}
 		listings[fact.Path+"/"] = kinds
 	}
@@ -128,18 +119,4 @@ func applyChanges(facts, changes []*pb.FileFact) map[string]listing {
 		return isReplaced[name]
 	})
 	return listings
-}
-
-// acceptRemoteEntries returns the present version of a listing if it differs from version only by the entries that the remote jobs
-// of the plan have added. Otherwise it returns version.
-func (s *scan) acceptRemoteEntries(version pathVersion) pathVersion {
-	kinds := s.files.readListing(version.path)
-	present := pathVersion{path: version.path, fingerprint: s.hashListing(version.path, kinds)}
-	maps.DeleteFunc(kinds, func(name string, _ fileKind) bool {
-		return s.isChangedByRemoteJob(version.path+name, s.files.statLink(version.path+name))
-	})
-	if s.hashListing(version.path, kinds) == version.fingerprint {
-		return present
-	}
-	return version
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"allstop/internal/base/processgroup"
+	"allstop/internal/exec/command"
 )
 
 // SignalError is the cause of a context that a signal has ended. Local commands get the same signal, as under Ninja.
@@ -115,7 +116,14 @@ func (e *LocalExecutor) RunJob(ctx context.Context, job *Job) (*Result, error) {
 		}
 		defer endJob()
 	}
-	state, err := run(ctx, []string{"/bin/sh", "-c", job.Command}, releaseTicket, result)
+	if job.Observer != nil {
+		// On a host without a Runner, the command is not observed.
+		if runner, err := command.NewInPlaceRunner(command.FreezerSignal); err == nil {
+			defer runner.Close()
+			return e.runObserved(ctx, runner, job, releaseTicket)
+		}
+	}
+	state, err := run(ctx, job.Argv, releaseTicket, result)
 	switch {
 	case ctx.Err() != nil && state != nil:
 		// A command may answer the signal with the exit code 0.
@@ -125,8 +133,29 @@ func (e *LocalExecutor) RunJob(ctx context.Context, job *Job) (*Result, error) {
 	case state == nil:
 		return nil, &InputError{error: fmt.Errorf("the command of %s: %w", job.Edge.GetName(), err), IsDuringPlan: true}
 	}
-	result.ExitCode = GetExitCode(state.Sys().(syscall.WaitStatus))
+	result.ExitCode = GetExitCode(command.Exit{Code: state.ExitCode(), Signal: max(state.Sys().(syscall.WaitStatus).Signal(), 0)})
 	return result, nil
+}
+
+// runObserved is RunJob for a job with an Observer.
+func (e *LocalExecutor) runObserved(ctx context.Context, runner *command.Runner, job *Job, onStart func()) (*Result, error) {
+	group := runner.NewGroup("ninja")
+	defer group.Close()
+	process, err := group.NewCommand()
+	if err != nil {
+		return nil, err
+	}
+	defer process.Close()
+	err = process.StartProcess(ctx, command.Process{Argv: job.Argv, Env: e.plan.Environment, WorkPath: e.plan.Directory, Observer: job.Observer})
+	if onStart(); err != nil {
+		return nil, &InputError{error: fmt.Errorf("the command of %s: %w", job.Edge.GetName(), err), IsDuringPlan: true}
+	}
+	defer context.AfterFunc(ctx, func() { process.EndProcesses(GetEndCause(ctx)) })()
+	if <-process.Done(); ctx.Err() != nil {
+		return nil, &InterruptedCommandError{ErrInterrupted}
+	}
+	output, _ := process.ReadOutput()
+	return &Result{ExitCode: GetExitCode(process.GetExit()), Output: output}, nil
 }
 
 // runInBackground returns once the shell has exited and no process holds its output open.

@@ -64,6 +64,18 @@ func (f *logFile) appendRecords(header, records []byte) (err error) {
 	return nil
 }
 
+// overwriteContent replaces the bytes at offset.
+func (f *logFile) overwriteContent(offset int, content string) error {
+	file, err := os.OpenFile(f.files.resolvePath(f.name), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt([]byte(content), int64(offset))
+	err = errors.Join(err, file.Close())
+	f.status = f.files.statFile(f.name)
+	return err
+}
+
 // replaceContent is atomic.
 func (f *logFile) replaceContent(content []byte) error {
 	if f.isReadOnly {

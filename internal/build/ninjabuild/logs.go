@@ -3,6 +3,7 @@ package ninjabuild
 import (
 	"cmp"
 	"errors"
+	"io/fs"
 	"maps"
 	"path"
 	"sync"
@@ -15,6 +16,8 @@ type logs struct {
 	buildFile, depsFile logFile
 	build               *ninja.BuildLog
 	deps                *ninja.DepsLog
+	// lines is nil, or locates the entries that the build log had at the first call of invalidateEntries since it was read or replaced.
+	lines map[string]ninja.LogLine
 	// depsNodes has the nodes of a prefix of deps.Paths.
 	depsNodes []*ninja.Node
 	// corruption has, for each log, nil or why a part of it was discarded.
@@ -45,6 +48,7 @@ func (l *logs) reportCorruption(printer *statusPrinter) {
 
 func (l *logs) readBuildLog() (corruption, err error) {
 	content, err := l.buildFile.readContent()
+	l.lines = nil
 	l.build, l.buildFile.validSize, corruption = ninja.ParseBuildLog(convertToString(content))
 	return corruption, err
 }
@@ -131,20 +135,45 @@ func (l *logs) addEntries(outputs []*ninja.Node, entry ninja.LogEntry) error {
 	for _, output := range outputs {
 		lines = l.build.AddEntry(lines, output.Path, entry)
 	}
-	return l.buildFile.appendRecords(header, lines)
+	err := l.buildFile.appendRecords(header, lines)
+	for _, output := range outputs {
+		// The line that invalidateEntries has changed is superseded, and gets its text back for the tools that show earlier builds.
+		if line, isLocated := l.lines[output.Path]; isLocated && err == nil {
+			err = l.buildFile.overwriteContent(line.Offset, line.Text)
+			delete(l.lines, output.Path)
+		}
+	}
+	return err
 }
 
 // invalidateEntries makes edge out of date for both tools until its next entry, whatever happens to its outputs and to this process.
-// The hash 0 matches no command, and the time 0 does the same for a generator, whose hash is ignored. The duration stays.
+// The hash 0 matches no command, and the time 0 does the same for a generator, whose hash is ignored. An existing line is changed
+// in place, because readers such as ninjatracing take each line for a run, and a falling end time for the start of a build.
 func (l *logs) invalidateEntries(edge *ninja.Edge) error {
 	if err := l.prepareBuildLog(); err != nil {
 		return err
 	}
-	entry, isLogged := l.build.Entries[edge.GetName()]
-	if isLogged && entry.CommandHash == 0 && entry.TimeNs == 0 || !isLogged && !edge.HasVariable("generator") {
-		return nil
+	if l.lines == nil {
+		text, err := l.buildFile.files.readText(l.buildFile.name, nil)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		l.lines = ninja.LocateLogLines(text)
 	}
-	return l.addEntries(edge.Outputs, ninja.LogEntry{StartMs: entry.StartMs, EndMs: entry.EndMs})
+	for _, output := range edge.Outputs {
+		var err error
+		entry, isLogged := l.build.Entries[output.Path]
+		entry.TimeNs, entry.CommandHash = 0, 0
+		if line, isLocated := l.lines[output.Path]; isLocated && isLogged {
+			l.build.Entries[output.Path], err = entry, l.buildFile.overwriteContent(line.Offset, line.FormatInvalidated())
+		} else if delete(l.lines, output.Path); isLogged || edge.HasVariable("generator") {
+			err = l.addEntries([]*ninja.Node{output}, entry)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // addDeps records the discovered inputs of outputs, to which statuses is parallel.

@@ -18,6 +18,7 @@ import (
 
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/pb"
+	"allstop/internal/build/commandclassifier"
 	"allstop/internal/language/ninja"
 )
 
@@ -47,7 +48,7 @@ type migration struct {
 }
 
 // migrateState logs each edge that version 1 holds to be up to date, and invalidates the log's line of each other edge
-// that it has run. The old file is replaced last, so an interrupted migration is repeated.
+// that it has run, except for a script with the same command. The old file is replaced last, so an interrupted migration is repeated.
 func (b *build) migrateState() error {
 	m := &migration{
 		build: b, previous: b.state.previous, isChanged: make([]bool, len(b.state.previous.Files)), indexes: map[string]int{},
@@ -200,17 +201,19 @@ func (m *migration) migrateEdge(edge *ninja.Edge, record *pb.NinjaRecordV1, hasS
 	declared := listDeclaredInputs(edge, map[*ninja.Node]bool{})
 	usesDirectory := slices.ContainsFunc(used, func(index int) bool { return strings.HasSuffix(m.previous.Files[index].Path, "/") }) ||
 		slices.ContainsFunc(declared, func(input *ninja.Node) bool { return m.files.statFile(input.Path).kind == kindDirectory })
-	if !hasSameCommand || usesDirectory || slices.ContainsFunc(missed, isAdded) || !m.isCurrent(record, append(declared, edge.Outputs...), used) {
+	role, _, err := m.findRole(edge)
+	isScript, isCurrent := role == commandclassifier.RoleScript, !slices.ContainsFunc(missed, isAdded) && m.isCurrent(record, append(declared, edge.Outputs...), used)
+	switch {
+	case err != nil || isScript && hasSameCommand && !isCurrent:
+		// Ninja's rule alone decides.
+		return err
+	case !hasSameCommand || !isCurrent || usesDirectory && !isScript:
 		return m.logs.addEntries(edge.Outputs, entry)
 	}
-	entry.TimeNs, entry.CommandHash = m.startTime, ninja.HashCommand(edge, m.logs.build.Version)
-	var statuses []fileStatus
-	var outputs []*pb.NinjaOutput
-	for _, output := range edge.Outputs {
-		if statuses = append(statuses, m.files.statFile(output.Path)); m.files.containsPath(output.Path) {
-			outputs = m.files.appendWatchedFiles(outputs, output.Path, m.files.statLink(output.Path))
-		}
+	if entry.TimeNs, entry.CommandHash = m.startTime, ninja.HashCommand(edge, m.logs.build.Version); usesDirectory {
+		entry.TimeNs = m.logs.build.Entries[edge.GetName()].TimeNs
 	}
+	statuses, outputs := m.files.statNodes(edge.Outputs), m.files.listOutputs(&Job{Outputs: ninja.ListPaths(edge.Outputs)}, nil)
 	var versions []pathVersion
 	var discovered, links []string
 	for _, index := range missed {
@@ -220,10 +223,14 @@ func (m *migration) migrateEdge(edge *ninja.Edge, record *pb.NinjaRecordV1, hasS
 	}
 	for _, index := range used {
 		name := m.previous.Files[index].Path
+		status := m.files.statLink(name)
+		if isListing(name) && status.exists() && status.time <= min(entry.TimeNs, statuses[0].time) {
+			// The depfile may have named the directory, which version 1 has left out of .ninja_deps.
+			discovered = append(discovered, path.Clean(name))
+		}
 		if !isPlainPath(name) {
 			continue
 		}
-		status := m.files.statLink(name)
 		if m.isGenerated(name) {
 			versions = append(versions, pathVersion{path: name, fingerprint: computeFingerprint(status)})
 		} else {

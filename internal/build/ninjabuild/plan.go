@@ -48,7 +48,7 @@ func (s *scan) addTargets(targets []*ninja.Node) error {
 			}
 		}
 	}
-	return nil
+	return s.roleErr
 }
 
 // addTask returns the task that produces the visited node, or nil if there is nothing to wait for.
@@ -149,7 +149,6 @@ func (s *scan) describeTasks() []*PlannedEdge {
 		edge := t.PlannedEdge
 		edge.HasOutputs = !slices.ContainsFunc(t.Outputs, func(output *ninja.Node) bool { return !s.getNode(output).status.exists() })
 		edge.HasHistory = s.edges[t.Index].history.isLogged
-		edge.NeedsObservation = s.edges[t.Index].history.hasOutdatedObservation()
 		for _, producer := range t.producers {
 			edge.Producers = append(edge.Producers, copies[&producer.PlannedEdge])
 		}

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"syscall"
 
-	"allstop/internal/base/pb"
 	"allstop/internal/language/ninja"
 )
 
@@ -30,7 +29,7 @@ const (
 	markVisited
 )
 
-// edgeHistory is what the logs and the state say about an edge that is not phony.
+// edgeHistory is what the logs say about an edge that is not phony.
 type edgeHistory struct {
 	// firstEntry is that of the first output, if isLogged is set.
 	firstEntry            ninja.LogEntry
@@ -40,7 +39,6 @@ type edgeHistory struct {
 	// depsTime and loggedInputs are the record in .ninja_deps. loggedInputs is nil without one.
 	depsTime     int64
 	loggedInputs []*ninja.Node
-	run          *pb.NinjaRun
 }
 
 type edgeState struct {
@@ -70,9 +68,14 @@ type scan struct {
 	explanations []string
 	// sources has the files other than nodes on which the result depends.
 	sources observations
-	// isIncomplete is set if the scan has left out the manifest's edge.
+	// isIncomplete is set if the result depends on more than a snapshot would have.
 	isIncomplete bool
-	reasonState
+	// roleErr is an error of findRole.
+	roleErr error
+	// versions is parallel to a prefix of state.versions.
+	versions []versionState
+	// searchedFiles is keyed by the last element of the path.
+	searchedFiles map[string][]searchedFile
 	planState
 }
 
@@ -80,11 +83,9 @@ type scan struct {
 func (b *build) newScan() *scan {
 	b.logs.addDepsNodes(b.graph)
 	s := &scan{build: b, nodes: make([]nodeState, len(b.graph.Nodes)), edges: make([]edgeState, len(b.graph.Edges))}
-	s.examineVersions()
-	for index, status := range append(b.finalStatuses, b.files.statNodes(b.graph.Nodes[len(b.finalStatuses):])...) {
+	for index, status := range b.files.statNodes(b.graph.Nodes) {
 		s.nodes[index].status, s.nodes[index].hasStatus = status, true
 	}
-	b.finalStatuses = nil
 	forEachChunk(len(s.edges), func(start, end int) {
 		for _, edge := range b.graph.Edges[start:end] {
 			if !edge.IsPhony() {
@@ -105,7 +106,7 @@ func (s *scan) getNode(node *ninja.Node) *nodeState {
 
 func (s *scan) loadHistory(edge *ninja.Edge, history *edgeHistory) {
 	if history.firstEntry, history.isLogged = s.logs.build.Entries[edge.GetName()]; history.isLogged {
-		history.commandHash, history.run = ninja.HashCommand(edge, s.logs.build.Version), s.state.findRun(edge, s.logs.build)
+		history.commandHash = ninja.HashCommand(edge, s.logs.build.Version)
 	}
 	if history.usesDepsLog = edge.HasVariable("deps"); !history.usesDepsLog {
 		return
@@ -337,10 +338,5 @@ func (s *scan) findOutputReason(edge *ninja.Edge) string {
 			return fmt.Sprintf("recorded mtime of %s older than most recent input %s (%d vs %d)", output.Path, newest.Path, entry.TimeNs, inputTime)
 		}
 	}
-	if s.isRepeated[edge] {
-		return edge.GetName() + " may have altered an earlier output"
-	} else if isGenerator {
-		return s.findGeneratorReason(edge, history.run)
-	}
-	return s.findAdditionalReason(edge, inputTime)
+	return s.findRecordedReason(edge)
 }

@@ -76,22 +76,23 @@ type scheduler struct {
 	unhandled []*task
 }
 
-// runPlan runs the tasks of s, and returns the plan's outcome.
-func (b *build) runPlan(ctx context.Context, s *scan, isRegeneration bool) error {
-	if err := errors.Join(b.logs.prepareBuildLog(), s.saveAcceptedOutputs()); err != nil {
-		return &InputError{error: err}
+// runPlan runs the tasks of s. It returns the plan's outcome and, if that is nil, a new scan.
+func (b *build) runPlan(ctx context.Context, s *scan, isRegeneration bool) (*scan, error) {
+	if err := b.logs.prepareBuildLog(); err != nil {
+		return nil, &InputError{error: err}
 	}
 	clock, err := b.openFileClock()
 	if err != nil {
-		return &InputError{error: err}
+		return nil, &InputError{error: err}
 	}
 	defer clock.Close()
+	startTime := clock.readTime()
 	computePriorities(s.tasks)
 	drained := make(chan struct{})
 	if err := b.beginPlan(ctx, s, isRegeneration, clock, drained); ctx.Err() != nil && err != nil {
-		return ErrInterrupted
+		return nil, ErrInterrupted
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	jobContext, cancelJobs := context.WithCancelCause(ctx)
 	defer cancelJobs(nil)
@@ -112,11 +113,13 @@ func (b *build) runPlan(ctx context.Context, s *scan, isRegeneration bool) error
 		outcome = ErrInterrupted
 	}
 	endErr := b.executor.EndPlan(context.WithoutCancel(ctx), outcome)
-	if err := r.finalizePlan(); err != nil {
+	err = errors.Join(r.finalizePlan(), b.logs.prepareBuildLog())
+	next := b.newScan()
+	if err := errors.Join(err, next.compareRuns(s.describeActivity(startTime.UnixNano()))); err != nil {
 		b.printer.printWarning(err.Error())
 	}
 	b.printer.endPlan()
-	return cmp.Or(outcome, endErr)
+	return next, cmp.Or(outcome, endErr)
 }
 
 func (b *build) runsLocally() bool {
@@ -147,7 +150,7 @@ func (r *scheduler) runTasks(ctx context.Context) error {
 			r.printer.countEdge(t.Duration, true)
 		}
 	}
-	if err := r.advanceTasks(r.tasks); err != nil {
+	if err := cmp.Or(r.writeCheckpoint(planMarker), r.advanceTasks(r.tasks)); err != nil {
 		return &InputError{error: err, IsDuringPlan: true}
 	}
 	for {

@@ -97,12 +97,17 @@ func (c *versionCache) readSearchedVersion(files *directory, name string, run *j
 	if status := c.statLink(files, version.path, run); status.exists() {
 		version.fingerprint, version.signature = uint64(kindDirectory), status.inode
 	}
-	for ; version.signature != 0 && name != path.Dir(name); name = path.Dir(name) {
-		if c.statLink(files, name, run).isRenamedSince(run.getInputTime()) {
-			version.signature = 0
-		}
+	if c.isReplacedDuringRun(files, name, run, map[string]bool{}) {
+		version.signature = 0
 	}
 	return version
+}
+
+// searchedDirectory is what a scan knows about a searched directory that may have gained a source.
+type searchedDirectory struct {
+	// isListed is set once its sources are in searchedFiles. newestChangeTime is the latest of theirs.
+	isListed         bool
+	newestChangeTime int64
 }
 
 // searchedFile is a source in a searched directory.
@@ -113,12 +118,21 @@ type searchedFile struct {
 	identity fileIdentity
 }
 
-// hasSourcesSince reports whether the searched directory of a version may have gained a source since timeNs, and
-// adds its sources to searchedFiles. timeNs is 1 for a directory that has been replaced.
-func (s *scan) hasSourcesSince(directory string, state *versionState, timeNs int64) bool {
-	if strings.HasSuffix(directory, projectSuffix) {
-		return true
-	} else if state.status.changeTime < timeNs {
+// isReplaced reports whether the searched directory with index exists, and is not the one that its runs have seen.
+func (s *scan) isReplaced(index uint32) bool {
+	status := s.versions[index].status
+	return status.exists() && status.inode != s.state.versions[index].signature
+}
+
+// mayHaveNewSources reports whether the searched directory with index may have gained a source since the run. It extends searchedFiles.
+func (c *comparison) mayHaveNewSources(index uint32) bool {
+	s, directory, state, timeNs := c.scan, c.state.versions[index].path, &c.versions[index], getSearchTime(c.run)
+	if c.state.versions[index].fingerprint == 0 {
+		return state.status.exists()
+	} else if s.isReplaced(index) {
+		timeNs = 1
+	}
+	if state.status.changeTime < timeNs {
 		return false
 	}
 	if !state.isListed {
@@ -136,40 +150,61 @@ func (s *scan) hasSourcesSince(directory string, state *versionState, timeNs int
 
 func getSearchTime(run *pb.NinjaRun) int64 { return cmp.Or(run.InputTimeNs, run.LogTimeNs) }
 
-// findShadowingHeader returns a reason if one of searchedFiles is newer than run or in one of replacedDirectories, and lies where the
-// compiler has searched without a match.
-func (s *scan) findShadowingHeader(edge *ninja.Edge, run *pb.NinjaRun, replacedDirectories map[string]bool) (reason string) {
-	if reason = s.findNewProjectHeader(edge, run); reason != "" {
-		return reason
+// listShadowingHeaders returns the files that have appeared where the compiler has searched without a match, and that the run has
+// not adopted. changedDirectories are the indexes for which mayHaveNewSources holds.
+func (c *comparison) listShadowingHeaders(changedDirectories []uint32) (names []string) {
+	if len(changedDirectories) == 0 || c.edge == nil {
+		return nil
 	}
-	discovered := s.edges[edge.Index].discovered
-	var candidates []string
-	for _, input := range discovered {
-		for _, file := range s.searchedFiles[input.Path[strings.LastIndexByte(input.Path, '/')+1:]] {
-			if file.identity != s.getNode(input).status.getIdentity() && (file.changeTime >= getSearchTime(run) || replacedDirectories[path.Dir(file.path)]) &&
-				!slices.ContainsFunc(discovered, func(used *ninja.Node) bool {
-					return used.Path == file.path || s.getNode(used).status.getIdentity() == file.identity
-				}) {
-				candidates = append(candidates, file.path)
+	state := edgeState{history: c.edges[c.edge.Index].history}
+	_, _ = c.loadDiscoveredInputs(c.edge, &state) // Without them, Ninja's rule runs the edge.
+	isReplaced, isCandidate := map[string]bool{}, map[string]bool{}
+	var newDirectories []string
+	for _, index := range changedDirectories {
+		directory := path.Clean(c.state.versions[index].path)
+		if isReplaced[directory] = c.isReplaced(index); c.state.versions[index].fingerprint == 0 {
+			newDirectories = append(newDirectories, directory+"/")
+		}
+	}
+	for _, input := range state.discovered {
+		for _, file := range c.searchedFiles[input.Path[strings.LastIndexByte(input.Path, '/')+1:]] {
+			if file.identity != c.getNode(input).status.getIdentity() && (file.changeTime >= getSearchTime(c.run) || isReplaced[path.Dir(file.path)]) {
+				isCandidate[file.path] = true
 			}
 		}
 	}
-	if candidates == nil {
-		return ""
+	if len(isCandidate)+len(newDirectories) == 0 || len(state.discovered) == 0 {
+		return nil
 	}
-	inputs := ninja.ListPaths(discovered)
+	inputs, isVisited := ninja.ListPaths(state.discovered), map[string]bool{}
 	includers := listIncluderDirectories(inputs)
-	includePath := decodeIncludePath(edge.GetVariable("command")+" "+edge.GetVariable("rspfile_content"), run.IncludePath)
+	includePath := decodeIncludePath(c.edge.GetVariable("command")+" "+c.edge.GetVariable("rspfile_content"), c.run.IncludePath)
 	forEachLookup(includePath, inputs, func(directories []string, includeName string) {
 		for index, directory := range slices.Concat(directories, includers) {
 			name := path.Join(directory, includeName)
-			if slices.Contains(candidates, name) && (index < len(directories) || s.hasQuotedInclude(inputs, directory, includeName)) {
-				reason = name + wasAdded
+			isNew := isCandidate[name] || slices.ContainsFunc(newDirectories, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+			if isNew && !isVisited[name] && c.isUnknownHeader(name, inputs) && (index < len(directories) || c.hasQuotedInclude(inputs, directory, includeName)) {
+				isVisited[name], names = true, append(names, name)
 			}
 		}
 	})
-	return reason
+	return names
 }
+
+// isUnknownHeader reports whether name is a source that is neither one of inputs under any path, nor among the versions of the run.
+func (c *comparison) isUnknownHeader(name string, inputs []string) bool {
+	status := c.files.statFile(name)
+	if c.sources.addStatus(name, status, true); status.kind != kindRegular || c.isGenerated(name) {
+		return false
+	}
+	return !slices.ContainsFunc(listVersions(c.run, c.state.versions), func(version pathVersion) bool { return version.path == name }) &&
+		!slices.ContainsFunc(inputs, func(input string) bool { return c.files.statFile(input).getIdentity() == status.getIdentity() })
+}
+
+// fileIdentity is equal for all paths of one file.
+type fileIdentity struct{ device, inode uint64 }
+
+func (s fileStatus) getIdentity() fileIdentity { return fileIdentity{s.device, s.inode} }
 
 func cutDirectory(name, directory string) (relativePath string, isBelow bool) {
 	if directory == "." {

@@ -18,7 +18,7 @@ import (
 const (
 	snapshotName = stateDirectory + "/snapshot"
 	// snapshotVersion is part of the request. It must change with the format, and with the rules for what is out of date.
-	snapshotVersion = 3
+	snapshotVersion = 4
 	// An entry is a signature, a byte that is 1 if links are followed, and a path that a NUL ends.
 	entryPrefixSize  = 9
 	typicalEntrySize = 96
@@ -47,12 +47,12 @@ func (o *observations) addContent(name string, status fileStatus) {
 }
 
 func (b *build) hashRequest() uint64 {
-	return xxhash.Sum64(fmt.Appendf(nil, "%d %q %q %q %d", snapshotVersion, b.files.path, b.File, b.Targets, b.environmentHash))
+	return xxhash.Sum64(fmt.Appendf(nil, "%d %q %q %q", snapshotVersion, b.files.path, b.File, b.Targets))
 }
 
 // writeSnapshot stores the hash of the request, the entries of s, and the CRC-32 of both.
 func (b *build) writeSnapshot(s *scan) error {
-	if s.isIncomplete || s.sources.isRacy || b.graphSources.isRacy || b.state.file.isReadOnly {
+	if s.isIncomplete || s.sources.isRacy || b.graphSources.isRacy || b.state.file.isReadOnly || len(b.graph.PhonyCycles) > 0 {
 		return nil
 	}
 	all := observations{entries: binary.LittleEndian.AppendUint64(make([]byte, 0, typicalEntrySize*len(s.nodes)), b.hashRequest())}

@@ -18,10 +18,12 @@ func ReadSourceTimes(buildDirectory string, graph *ninja.Graph, log *ninja.Build
 	times := map[*ninja.Edge]int64{}
 	for _, edge := range graph.Edges {
 		entry, isLogged := log.Entries[edge.GetName()]
-		switch run := saved.findRun(edge, log); {
+		switch run := saved.runs[edge.GetName()]; {
 		case !isLogged:
-		case run.GetInputTimeNs() != 0:
-			times[edge] = getSourceTime(run)
+		// An invalidated entry stands for the run before it.
+		case run.GetInputTimeNs() != 0 && entry.StartMs == run.StartMs && entry.EndMs == run.EndMs &&
+			(entry.CommandHash == 0 || entry.TimeNs == run.LogTimeNs || entry.TimeNs == run.OutputTimeNs):
+			times[edge] = run.InputTimeNs
 		case log.Version == ninja.OldestLogVersion:
 			// Ninja 1.11 logs the time of the output.
 			times[edge] = entry.TimeNs - int64(entry.EndMs-entry.StartMs)*int64(time.Millisecond)

@@ -86,9 +86,6 @@ func (b *build) lockState(ctx context.Context) (unlock func(), err error) {
 		}
 	}
 	if err == nil {
-		err = b.markStateV2()
-	}
-	if err == nil {
 		holder := strings.Join(ancestry[:min(len(ancestry), 1)], "")
 		err = cmp.Or(os.WriteFile(b.files.resolvePath(holderName), []byte(holder), 0o666), os.WriteFile(lock.Path(), []byte(strconv.Itoa(os.Getpid())), 0o666))
 	}
@@ -207,22 +204,28 @@ func (s *state) appendRuns(runs ...*pb.NinjaRun) error {
 	return s.file.appendRecords([]byte(stateHeader), encoded)
 }
 
-// findRun returns nil unless the last successful run of edge in log is one of Allstop's.
-func (s *state) findRun(edge *ninja.Edge, log *ninja.BuildLog) *pb.NinjaRun {
-	run := s.runs[edge.GetName()]
-	if run == nil {
-		return nil
+// newRun must be followed by state.encodeRun. firstOutput is the status of that output.
+func (b *build) newRun(edge *ninja.Edge, entry ninja.LogEntry, firstOutput fileStatus, outputs []*pb.NinjaOutput, versions []pathVersion) *pb.NinjaRun {
+	run := &pb.NinjaRun{
+		Name: []byte(edge.GetName()), StartMs: entry.StartMs, EndMs: entry.EndMs, LogTimeNs: entry.TimeNs, CommandHash: entry.CommandHash, OutputTimeNs: firstOutput.time,
 	}
-	entry := log.Entries[edge.GetName()]
-	if !matchesEntry(run, entry) || entry.CommandHash != 0 && entry.TimeNs != run.LogTimeNs && entry.TimeNs != run.OutputTimeNs {
-		return nil
+	for _, output := range outputs {
+		name := convertToString(output.Path)
+		if name == edge.GetName() {
+			output.Path = nil
+		} else if node := b.graph.FindNode(name); (node == nil || node.Producer != edge) && b.isGenerated(name) {
+			// The run of another edge has it.
+			continue
+		}
+		run.Outputs = append(run.Outputs, output)
 	}
+	b.state.setVersions(run, versions)
 	return run
 }
 
-// matchesEntry compares the fields of entry that `ninja -t restat` keeps. An invalidated entry stands for the run before it.
+// matchesEntry reports whether run is that of entry, by the fields that `ninja -t restat` keeps.
 func matchesEntry(run *pb.NinjaRun, entry ninja.LogEntry) bool {
-	return entry.StartMs == run.StartMs && entry.EndMs == run.EndMs && (entry.CommandHash == run.CommandHash || entry.CommandHash == 0)
+	return entry.StartMs == run.StartMs && entry.EndMs == run.EndMs && entry.CommandHash == run.CommandHash
 }
 
 // compactState rewrites the file if most of its records are superseded.

@@ -40,13 +40,13 @@ func convertStatus(status *unix.Stat_t) fileStatus {
 		kind = kindLink
 	}
 	// As in Ninja, a file of the time 0 gets the time 1, because 0 stands for a missing one.
-	return fileStatus{time: max(status.Mtim.Nano(), 1), changeTime: status.Ctim.Nano(), size: status.Size, device: status.Dev, inode: status.Ino, kind: kind, permissions: uint16(status.Mode & 0o777)}
+	return fileStatus{time: max(status.Mtim.Nano(), 1), changeTime: status.Ctim.Nano(), size: status.Size, device: status.Dev, inode: status.Ino, kind: kind, permissions: uint16(status.Mode & 0o777), hasOtherLinks: status.Nlink > 1}
 }
 
 // readBirthTime returns the Unix time in nanoseconds at which name was created, or 0 if that is unknown.
 func readBirthTime(directory int, name string) int64 {
 	var status unix.Statx_t
-	if unix.Statx(directory, name, 0, unix.STATX_BTIME, &status) != nil || status.Mask&unix.STATX_BTIME == 0 {
+	if unix.Statx(directory, name, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BTIME, &status) != nil || status.Mask&unix.STATX_BTIME == 0 {
 		return 0
 	}
 	return time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano()

@@ -1,10 +1,10 @@
 package ninjabuild
 
 import (
-	"io/fs"
 	"os"
+	"path"
+	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -26,7 +26,6 @@ type versionCache struct {
 	contentHashes filestamp.Cache[uint64]
 	// reliableDevices maps a device to the result of filestamp.HasReliableTimes.
 	reliableDevices sync.Map
-	projects        projectCache
 }
 
 func (c *versionCache) hasReliableTimes(files *directory, name string, status fileStatus) bool {
@@ -53,74 +52,115 @@ func (c *versionCache) statLink(files *directory, name string, run *jobRun) file
 	return entry.fileStatus
 }
 
-// listVersions returns what a successful command has used or missed, as far as that is known.
-func (c *versionCache) listVersions(files *directory, run *jobRun) (versions []pathVersion) {
-	if !run.result.IsRemote {
-		for _, name := range run.inheritedPaths {
-			if isListing(name) {
-				continue
-			}
-			if c.statLink(files, name, run).exists() {
-				versions = append(versions, c.readVersion(files, name, run))
-			} else {
-				versions = append(versions, pathVersion{path: name})
-			}
-		}
-		return append(versions, c.listSearchedDirectories(files, run)...)
+// computeFingerprint returns a hash of the kind, permissions, size and modification time in status.
+// For a directory it covers only the kind.
+func computeFingerprint(status fileStatus) uint64 {
+	if status.kind == kindMissing || status.kind == kindDirectory {
+		return uint64(status.kind)
 	}
-	isOwn := map[string]bool{}
+	return mixHash(uint64(status.kind), uint64(status.permissions), uint64(status.size), uint64(status.time))
+}
+
+// listVersions returns what a successful command has used or missed. It leaves out the inputs that edges generate.
+func (c *versionCache) listVersions(files *directory, run *jobRun) (versions []pathVersion) {
+	isOwn, isReplaced := map[string]bool{}, map[string]bool{}
 	for _, name := range append([]string{run.job.Depfile, run.job.ResponseFile}, run.job.Outputs...) {
 		isOwn[ninja.ResolvePath(files.path, name)] = true
+	}
+	usedPaths := run.result.UsedPaths
+	if !run.isObserved {
+		usedPaths, versions = c.listNamedInputs(files, run), c.listSearchedDirectories(files, run)
 	}
 	for _, name := range run.result.MissedPaths {
 		if !isOwn[name] {
 			versions = append(versions, pathVersion{path: name})
 		}
 	}
-	for _, name := range run.result.UsedPaths {
-		if !isOwn[name] {
-			versions = append(versions, c.readVersion(files, name, run))
+	for _, name := range usedPaths {
+		if isOwn[name] || run.isGeneratedInput[name] {
+			continue
+		}
+		if status := c.statLink(files, name, run); c.hasMissedChange(files, run, name, status, isReplaced) {
+			versions = append(versions, pathVersion{path: name, fingerprint: changedFingerprint})
+		} else {
+			versions = append(versions, c.computeVersion(files, name, status))
 		}
 	}
 	return versions
 }
 
-// readVersion returns the version of a path that run has used.
-func (c *versionCache) readVersion(files *directory, name string, run *jobRun) pathVersion {
-	status := c.statLink(files, name, run)
-	switch {
-	case run.generatedInputs[name]:
-		// findVersionReason ignores its changes, so objects and libraries need not be read again.
-		return pathVersion{path: name, fingerprint: computeFingerprint(status)}
-	case run.hasMissedChange(name, status):
-		return pathVersion{path: name, fingerprint: changedFingerprint}
+// listNamedInputs returns the existing paths that the manifest and the depfile give for run, and the targets of the links among them.
+func (c *versionCache) listNamedInputs(files *directory, run *jobRun) (paths []string) {
+	for _, name := range slices.Concat(run.discovered, run.sources) {
+		status := c.statLink(files, name, run)
+		if status.exists() {
+			paths = append(paths, name)
+		}
+		if status.kind == kindLink {
+			if target, err := filepath.EvalSymlinks(files.resolvePath(name)); err == nil {
+				paths = append(paths, target)
+			}
+		}
 	}
-	return c.computeVersion(files, name, status)
+	return paths
 }
 
-// hasMissedChange reports whether status is that of a later version of name than the one that the command has used.
-func (r *jobRun) hasMissedChange(name string, status fileStatus) bool {
+// hasMissedChange reports whether status may be that of a later version of name than the one that run has used.
+// isReplaced is the cache of isReplacedDuringRun.
+func (c *versionCache) hasMissedChange(files *directory, run *jobRun, name string, status fileStatus, isReplaced map[string]bool) bool {
 	switch {
 	case !status.exists():
 		return true
 	case status.kind == kindDirectory:
 		return false
-	case min(status.time, status.changeTime) > r.getInputTime():
+	case min(status.time, status.changeTime) > run.getInputTime():
 		return true
-	}
 	// Old times prove nothing: mv and cp -p keep the modification time, and the rename of a parent directory keeps the ctime too.
-	return r.result.HasChanged != nil && r.result.HasChanged(name, status.getStamp())
+	case run.result.HasChanged != nil:
+		return run.result.HasChanged(name, status.getStamp())
+	}
+	return c.isReplacedDuringRun(files, name, run, isReplaced)
 }
 
-// listGeneratedInputs returns the set of the absolute paths of those declared inputs of edge that another edge writes.
-func (s *scan) listGeneratedInputs(edge *ninja.Edge) map[string]bool {
-	generated := map[string]bool{}
+// isReplacedDuringRun reports whether a rename may have changed the meaning of the path name since the start of run. cache is keyed by path.
+func (c *versionCache) isReplacedDuringRun(files *directory, name string, run *jobRun, cache map[string]bool) bool {
+	if base := path.Base(name); base == "." || base == ".." || base == "/" {
+		return false
+	}
+	isReplaced, isKnown := cache[name]
+	if !isKnown {
+		// A new entry sets both times of a directory, and a rename only the change time. So does a new hard link to a file.
+		status, startTime := c.statLink(files, name, run), run.getInputTime()
+		isReplaced = status.changeTime > startTime && (status.kind == kindDirectory && status.time <= startTime || status.kind != kindDirectory && !status.hasOtherLinks) ||
+			c.isReplacedDuringRun(files, path.Dir(name), run, cache)
+		cache[name] = isReplaced
+	}
+	return isReplaced
+}
+
+// splitInputs returns jobRun.sources and jobRun.isGeneratedInput.
+func (s *scan) splitInputs(edge *ninja.Edge) (sources []string, isGenerated map[string]bool) {
+	isGenerated = map[string]bool{}
 	for _, input := range slices.Concat(edge.Inputs, edge.ImplicitInputs) {
-		if input.Producer != nil && !input.Producer.IsPhony() {
-			generated[ninja.ResolvePath(s.files.path, input.Path)] = true
+		if input.Producer == nil || input.Producer.IsPhony() {
+			sources = append(sources, input.Path)
+		} else {
+			isGenerated[ninja.ResolvePath(s.files.path, input.Path)] = true
 		}
 	}
-	return generated
+	return sources, isGenerated
+}
+
+// isGenerated reports whether an edge has name as an output, in its absolute or relative spelling.
+func (b *build) isGenerated(name string) bool {
+	absolutePath := ninja.ResolvePath(b.files.path, name)
+	relativePath, _ := filepath.Rel(b.files.path, absolutePath)
+	for _, node := range [...]*ninja.Node{b.graph.FindNode(relativePath), b.graph.FindNode(absolutePath)} {
+		if node != nil && node.Producer != nil && !node.Producer.IsPhony() {
+			return true
+		}
+	}
+	return false
 }
 
 // computeVersion returns a version that also reveals an edit that keeps the size and modification time of a file.
@@ -161,37 +201,4 @@ func (b *build) matchesVersion(version pathVersion, status fileStatus) bool {
 	}
 	return version.signature == 0 || version.signature == status.computeSignature() ||
 		version.contentHash != 0 && version.contentHash == b.files.hashInput(version.path, status)
-}
-
-// hasOutdatedObservation reports whether the paths that a node has observed are those of another command line.
-func (h *edgeHistory) hasOutdatedObservation() bool {
-	return h.run.GetIsObserved() && h.run.CommandHash != h.commandHash
-}
-
-// listObservedPaths returns what the last run of edge on the pool has used or missed, so that a local run can inherit those dependencies.
-// It leaves out the discovered inputs, which the next depfile replaces.
-func (s *scan) listObservedPaths(edge *ninja.Edge) (paths []string) {
-	state := &s.edges[edge.Index]
-	if state.history.run == nil || !state.history.run.IsObserved || state.history.run.CommandHash != state.history.commandHash {
-		return nil
-	}
-	isDiscovered := map[string]bool{}
-	for _, input := range state.discovered {
-		isDiscovered[ninja.ResolvePath(s.files.path, input.Path)] = true
-	}
-	for _, version := range listVersions(state.history.run, s.state.versions) {
-		switch {
-		case isDiscovered[version.path] || strings.HasSuffix(version.path, searchedSuffix):
-		case version.fingerprint == 0 && !s.files.containsPath(version.path) && s.files.statFile(version.path).kind == kindDirectory:
-			// The run has missed the directory, so it is unknown what the command looks up there. All names in it count.
-			s.files.walkFiles(version.path, func(name string, entry fs.DirEntry) {
-				if entry.IsDir() {
-					paths = append(paths, name+"/")
-				}
-			})
-		default:
-			paths = append(paths, version.path)
-		}
-	}
-	return paths
 }

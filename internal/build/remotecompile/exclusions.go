@@ -8,7 +8,6 @@ import (
 	"allstop/internal/base/keyvalue"
 	"allstop/internal/build/commandclassifier"
 	"allstop/internal/build/ninjabuild"
-	"allstop/internal/build/projectroots"
 	"allstop/internal/client"
 	"allstop/internal/client/exclusion"
 	"allstop/internal/client/userfiles"
@@ -34,12 +33,7 @@ func TrackExclusions(options *ninjabuild.Options, workspaces []string) *Exclusio
 
 // BeginPlan implements ninjabuild.JobTracker.
 func (e *Exclusions) BeginPlan(plan *ninjabuild.Plan) (err error) {
-	workspaces := e.workspaces
-	// The regeneration may create a missing workspace.
-	if plan.IsRegeneration {
-		workspaces = listExistingPaths(workspaces)
-	}
-	if e.roots, err = projectroots.FindRoots(plan.Directory, listInputDirectories(plan.Graph), workspaces); err != nil {
+	if e.roots, err = ninjabuild.FindRoots(plan.Directory, plan.Graph, e.workspaces, !plan.IsRegeneration); err != nil {
 		return &client.ProgramError{Err: err}
 	}
 	if e.tracker == nil {

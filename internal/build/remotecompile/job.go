@@ -44,6 +44,8 @@ type jobRun struct {
 	queue      ninjabuild.Queue
 	command    commandclassifier.Command
 	isReleased bool
+	// localRest is the end of the job's command that runs on the client, if command is only its start.
+	localRest string
 	// localReason says why the command runs on the client, once that is so. isLocalByChoice is set if it could run on the pool.
 	localReason     string
 	isLocalByChoice bool
@@ -65,20 +67,26 @@ type jobRun struct {
 	prerequisites []*jobRun
 }
 
-func (b *ninjaBuild) classifyJob(job *ninjabuild.Job) commandclassifier.Command {
-	command := b.classifier.ClassifyCommand(commandclassifier.Request{
+// classifyJob returns jobRun.command and jobRun.localRest.
+func (b *ninjaBuild) classifyJob(job *ninjabuild.Job) (command commandclassifier.Command, localRest string) {
+	request := commandclassifier.Request{
 		Command: job.Command, ResponseFile: job.ResponseFile, ResponseContent: job.ResponseFileContent,
 		HasPrecompiledInput: slices.ContainsFunc(job.Inputs, commandclassifier.IsPrecompiledFile),
-	})
+	}
+	if command = b.classifier.ClassifyCommand(request); !command.IsRemote() {
+		if start, rest := b.classifier.SplitCommand(request); rest != "" {
+			command, localRest = start, rest
+		}
+	}
 	switch {
 	case job.UsesConsole:
-		return commandclassifier.Command{LocalReason: "it is in the console pool", Program: command.Program}
+		return commandclassifier.Command{LocalReason: "it is in the console pool", Program: command.Program}, ""
 	case job.Edge.HasVariable("generator"):
-		return commandclassifier.Command{LocalReason: "it is a generator", Program: command.Program}
+		return commandclassifier.Command{LocalReason: "it is a generator", Program: command.Program}, ""
 	case command.IsRemote() && (len(job.Command) >= maxCommandSize || !utf8.ValidString(job.Command)):
-		return commandclassifier.Command{LocalReason: "its command is too long, or not UTF-8", Program: command.Program}
+		return commandclassifier.Command{LocalReason: "its command is too long, or not UTF-8", Program: command.Program}, ""
 	}
-	return command
+	return command, localRest
 }
 
 func (b *ninjaBuild) ChooseQueue(job *ninjabuild.Job) ninjabuild.Queue {
@@ -107,7 +115,8 @@ func (b *ninjaBuild) RunJob(ctx context.Context, job *ninjabuild.Job) (*ninjabui
 	b.runMutex.Unlock()
 	defer r.unregisterJob(ctx)
 	defer b.omission.trackJob(r)()
-	r.command, r.startTime = b.classifyJob(job), b.Clock.ReadTime()
+	r.command, r.localRest = b.classifyJob(job)
+	r.startTime, job.HoldsDependents = b.Clock.ReadTime(), job.HoldsDependents || r.localRest != ""
 	if r.DeclaredPaths = describeCommand(job); job.ResponseFile != "" {
 		responsePath := r.ResolvePath(job.ResponseFile)
 		b.options.Exclusions.tracker.MarkPublic(responsePath, filestamp.ReadStamp(responsePath))
@@ -156,7 +165,9 @@ func (r *jobRun) runWithThread(ctx context.Context) (result *ninjabuild.Result, 
 		}
 	}
 	if r.localReason != "" {
-		result, err = r.runInLocalSlot(ctx, func() (*ninjabuild.Result, error) { return r.runLocally(ctx) })
+		result, err = r.runInLocalSlot(ctx, func() (*ninjabuild.Result, error) { return r.runLocally(ctx, r.job.Argv) })
+	} else if err == nil && r.localRest != "" {
+		result, err = r.runLocalRest(ctx, result)
 	}
 	if err == nil && result.ExitCode == 0 {
 		r.FinishThread(r.formatLog(result.Output))
@@ -212,10 +223,21 @@ func (r *jobRun) runInLocalSlot(ctx context.Context, run func() (*ninjabuild.Res
 	return result, err
 }
 
-// runLocally runs the command on the client, and again whenever a debugger restarts its thread. Only a run that follows a crash is traced.
-func (r *jobRun) runLocally(ctx context.Context) (*ninjabuild.Result, error) {
+// runLocalRest completes a command whose start has had startResult on the pool, and returns the result of the whole.
+func (r *jobRun) runLocalRest(ctx context.Context, startResult *ninjabuild.Result) (*ninjabuild.Result, error) {
+	r.command = r.build.classifier.ClassifyCommand(commandclassifier.Request{Command: r.localRest})
+	r.localReason = "its command goes on with " + r.command.Program
+	result, err := r.runInLocalSlot(ctx, func() (*ninjabuild.Result, error) { return r.runLocally(ctx, []string{"/bin/sh", "-c", r.localRest}) })
+	if err == nil {
+		result.Output, result.InputTime, result.Duration = append(startResult.Output, result.Output...), startResult.InputTime, startResult.Duration+result.Duration
+	}
+	return result, err
+}
+
+// runLocally runs the command on the client, and again whenever a debugger restarts its thread. Only a run that follows a crash records crashes.
+func (r *jobRun) runLocally(ctx context.Context, argv []string) (*ninjabuild.Result, error) {
 	process := command.Process{
-		Argv: []string{"/bin/sh", "-c", r.job.Command}, Env: r.build.plan.Environment, WorkPath: r.Directory,
+		Argv: argv, Env: r.build.plan.Environment, WorkPath: r.Directory, Observer: r.job.Observer,
 		IsConsole: r.job.UsesConsole && !r.build.options.CapturesConsole,
 	}
 	process.ConsoleStdout, _ = r.build.local.Stdout.(*os.File)
@@ -225,7 +247,7 @@ func (r *jobRun) runLocally(ctx context.Context) (*ninjabuild.Result, error) {
 		if err != nil {
 			return nil, err
 		}
-		if result.ExitCode, result.Output, result.Duration = convertExit(run.Exit), run.Output, run.Duration; result.ExitCode == 0 {
+		if result.ExitCode, result.Output, result.Duration = ninjabuild.GetExitCode(run.Exit), run.Output, run.Duration; result.ExitCode == 0 {
 			r.build.shortChains.addRun(r.planned, result)
 			return result, nil
 		}

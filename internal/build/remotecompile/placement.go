@@ -37,9 +37,9 @@ type ruleHistory map[*ninja.Rule]int
 func (r *jobRun) findLocalReason() string {
 	rule := r.job.Edge.Rule
 	if r.job.UsesConsole || r.build.ruleHistory[rule] < trustedRunLength {
-		if reason := r.build.classifyJob(r.job).LocalReason; reason != "" {
+		if command, _ := r.build.classifyJob(r.job); !command.IsRemote() {
 			r.build.ruleHistory[rule] = 0
-			return reason
+			return command.LocalReason
 		}
 		r.build.ruleHistory[rule]++
 	}
@@ -47,7 +47,7 @@ func (r *jobRun) findLocalReason() string {
 	case r.build.options.IsLocalOnly:
 		r.isLocalByChoice = true
 		return "the build has no pool for it"
-	case r.build.prefersClient && r.planned.HasOutputs && r.planned.HasHistory && !r.planned.NeedsObservation:
+	case r.build.prefersClient && r.planned.HasOutputs && r.planned.HasHistory:
 		// The pool's cache is unlikely to have the result of an edit.
 		r.isLocalByChoice = true
 		return "a small rebuild ends sooner here"
@@ -64,7 +64,7 @@ func (r *jobRun) findCheapReason() string {
 	case r.command.IsArchiving && !r.command.HasAddedProgram && len(r.planned.Producers) > 0:
 		// An archive that waits for no edge overlaps the others.
 		return "an archive ends sooner here"
-	case r.build.shortChains.isContinuedBy(r.planned) && !r.planned.NeedsObservation:
+	case r.build.shortChains.isContinuedBy(r.planned):
 		return "a chain of short commands ends sooner here"
 	}
 	return ""

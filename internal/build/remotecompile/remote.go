@@ -134,7 +134,7 @@ func (r *jobRun) installOutputs(ctx context.Context, run *poolsession.NodeRun, r
 	for _, output := range append([]string{cmp.Or(r.job.Depfile, r.job.Outputs[0])}, r.job.Outputs...) {
 		isOutput[r.ResolvePath(output)] = true
 	}
-	if r.build.omission != nil {
+	if r.build.omission != nil && r.localRest == "" {
 		if isFinished, err := r.omitOutputs(ctx, run, isOutput, result); isFinished || err != nil {
 			return err
 		}

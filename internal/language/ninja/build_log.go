@@ -71,8 +71,12 @@ func ParseBuildLog(text string) (log *BuildLog, validLength int, err error) {
 // AddEntry records entry, and appends its line to encoded.
 func (l *BuildLog) AddEntry(encoded []byte, output string, entry LogEntry) []byte {
 	l.Entries[output] = entry
+	l.lineCount++
 	return fmt.Appendf(encoded, "%d\t%d\t%d\t%s\t%x\n", entry.StartMs, entry.EndMs, entry.TimeNs, output, entry.CommandHash)
 }
+
+// CountLines returns the number of entries in the file, including superseded ones.
+func (l *BuildLog) CountLines() int { return l.lineCount }
 
 // NeedsCompaction reports whether most lines of the log are superseded. Ninja waits for two thirds, but writes only one line for each run.
 func (l *BuildLog) NeedsCompaction() bool {
@@ -87,4 +91,32 @@ func (l *BuildLog) EncodeLog() []byte {
 	}
 	l.lineCount = len(l.Entries)
 	return encoded
+}
+
+// LogLine is a complete line of a .ninja_log, with its position in the file.
+type LogLine struct {
+	Offset int
+	Text   string
+}
+
+// The indexes of the fields of a line.
+const timeIndex, outputIndex, hashIndex = 2, 3, 4
+
+// LocateLogLines returns the last line of each output in text, which is a whole log.
+func LocateLogLines(text string) map[string]LogLine {
+	lines, offset := map[string]LogLine{}, 0
+	for line := range strings.Lines(text) {
+		if fields := strings.SplitN(line, "\t", hashIndex+1); len(fields) > hashIndex && strings.HasSuffix(line, "\n") {
+			lines[fields[outputIndex]] = LogLine{offset, strings.TrimRight(line, "\r\n")}
+		}
+		offset += len(line)
+	}
+	return lines
+}
+
+// FormatInvalidated returns a text of the same length whose time and hash are 0.
+func (l LogLine) FormatInvalidated() string {
+	fields := strings.SplitN(l.Text, "\t", hashIndex+1)
+	fields[timeIndex], fields[hashIndex] = strings.Repeat("0", len(fields[timeIndex])), strings.Repeat("0", len(fields[hashIndex]))
+	return strings.Join(fields, "\t")
 }
