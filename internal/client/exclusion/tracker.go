@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"allstop/internal/base/filestamp"
 )
@@ -30,6 +31,8 @@ type Tracker struct {
 	running commandSet
 	// runningEntry has the numbers of the entry of kindRunning that covers all of running, or is zero.
 	runningEntry numberPair
+	// untrackedStartNs is the start of the first command that has begun while taints was nil, or 0.
+	untrackedStartNs atomic.Int64
 }
 
 // Command holds the declared paths of a local command. They may have links, or be relative to the build directory.
@@ -56,8 +59,12 @@ func NewTracker(buildDirectory, manifest string) *Tracker {
 	return t
 }
 
-// Close releases the descriptors. The record is already complete. All files are withheld afterwards.
+// Close releases the descriptors. All files are withheld afterwards.
 func (t *Tracker) Close() {
+	if t.untrackedStartNs.Load() != 0 {
+		// A command may have created the first rule.
+		t.HasExclusions()
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.taints != nil && !errors.Is(t.record.err, fs.ErrClosed) {
@@ -76,7 +83,10 @@ func (t *Tracker) updateTaints(update func()) error {
 	defer t.mutex.Unlock()
 	if t.taints == nil {
 		t.taints = loadTaintSet(&t.Rules, &t.record, &t.running, t.manifest)
-		t.running.markRead()
+		// Earlier commands had no watches.
+		if t.running.taintStartNs = t.untrackedStartNs.Load(); len(t.running.startTimes) == 0 {
+			t.taints.closePeriod()
+		}
 	}
 	if t.record.err == nil {
 		t.pollReads()
@@ -121,7 +131,7 @@ func (t *Tracker) MarkPublic(name string, stamp filestamp.Stamp) {
 
 // BeginCommand must precede the start of a local command, and endCommand must follow its end, whatever its result.
 func (t *Tracker) BeginCommand(command Command) (endCommand func(), err error) {
-	t.Refresh()
+	t.refreshIfTracking()
 	registerCommand := sync.OnceFunc(func() { t.running.startTimes[&command], _ = t.record.readClocks() })
 	err = t.updateTaints(func() {
 		t.watchExcludedFiles()
@@ -142,8 +152,17 @@ func (t *Tracker) BeginCommand(command Command) (endCommand func(), err error) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	registerCommand()
+	if registerCommand(); t.taints == nil {
+		t.untrackedStartNs.CompareAndSwap(0, t.running.startTimes[&command])
+	}
 	return func() { t.endCommand(&command) }, nil
+}
+
+// refreshIfTracking saves the commands of a project without rules two walks each.
+func (t *Tracker) refreshIfTracking() {
+	if t.HasRules() || t.hasRecord {
+		t.Refresh()
+	}
 }
 
 // watchExcludedFiles counts a new excluded file as read, since it has existed without a watch.
@@ -153,7 +172,7 @@ func (t *Tracker) watchExcludedFiles() {
 }
 
 func (t *Tracker) endCommand(command *Command) {
-	t.Refresh()
+	t.refreshIfTracking()
 	_ = t.updateTaints(func() { // After an error, the record keeps its entry of kindRunning.
 		t.watchExcludedFiles()
 		t.taints.addOutputs(command.Outputs, t.running.startTimes[command])

@@ -209,3 +209,13 @@ func TestCopyThatTheClientMakesIsWithheld(t *testing.T) {
 	p.runScript("cp ../key .allstop/copy")
 	p.requireFiles(".allstop/copy", "")
 }
+
+func TestCommandsBeforeTheFirstRuleCauseNoWalkAndCountAsReaders(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, "rm ../.allstopignore")
+	walkTime := p.tracker.walker.startTime
+	p.runCommand("echo /key >../.allstopignore; cp ../key a")
+	require.Equal(t, walkTime, p.tracker.walker.startTime)
+	p.startInvocation()
+	p.requireFiles("a", "../public")
+}
