@@ -20,3 +20,5 @@ That was considered and not built: fanotify gives an unprivileged listener no pi
 A source that a later local command rewrote with equal content was accepted only if its two times were equal, so `sed -i` sometimes caused further builds on a loaded host. Both times must now lie within that command, which `TestSourceThatALaterCommandRewritesAndThenRenamesConverges` checks.
 
 **Why the rest has no fix** Let a later edge run a program that signs `app` unless it is signed. In one history the program writes `app`, and the change must stay ([files-1](files-1.md)). In the other the program only reads, and the user writes the same bytes at the same time, so `app` must be rebuilt. The manifest, the logs and the status of `app` are equal, and what a program does cannot be decided from its file. Another run of the program writes nothing in either history. Only a run after the producer separates them, and in the open cases that runs a target which the user has not asked for, such as `install`, or destroys the changes of earlier builds. The command's I/O counters are no evidence, since they name no file and miss a rename.
+
+**End of K5.** Equal to Ninja, by [the rules for rebuilds](../rebuild-rules.md): `TestChangeDuringAnUnobservedBuildFollowsNinjasRule`.

@@ -15,3 +15,5 @@ Ids: clients-46. Tier 1. Status: partly fixed (open for a changed command that c
 **Test.** `TestChangedCommandKeepsItsUndeclaredInputs` in `test/ninjaparity`. Its case `withoutPool` is expected to fail.
 
 **Cost.** Those edges wait for the pool; not measured.
+
+**End of clients-46.** Fixed, by [the rules for rebuilds](../rebuild-rules.md): `TestChangedCommandKeepsItsUndeclaredInputs`.

@@ -15,3 +15,5 @@ Ids: clients-52. Tier 1. Status: partly fixed (open for an in-source build, for 
 **Test.** `TestEditDuringTheRegenerationIsBuilt` and `TestGeneratorThatRewritesItsSourceRunsOncePerBuild` in `test/ninjaparity`. The case `inSource` of the first is expected to fail, as is `TestEditDuringARegenerationWithAStampIsBuilt`.
 
 **Cost.** A generator that rewrites a source runs once more ([final-12](final-12.md)). A new input of the manifest is not covered ([final-15](final-15.md)).
+
+**End of clients-52.** Equal to Ninja, by [the rules for rebuilds](../rebuild-rules.md): `TestScriptRunsWhenNinjaRunsIt`.

@@ -21,3 +21,5 @@ The first version counted the outputs of dyndep files as new entries (`TestOutpu
 **What is left.** A file that the user adds in the build directory does not run an edge that has listed its directory, as under Ninja. That part of the fix was undone, at the top level for files-8 and then wholly for [final-1](final-1.md). `TestRemoteEdgeRunsAfterTheUserAddsAFileToAnOutOfSourceBuildDirectory` is expected to fail. The costs of files-7 and files-8 name the cases in which a change by the user is taken for that of an edge.
 
 **Failed attempt.** With that of [final-5](final-5.md), listings in the build directory were recorded again, and a file that was born outside all commands ran the edge. The edge then read the outputs of later ones ([files-19](files-19.md)), and a killed build still hid new files ([files-18](files-18.md)). It was reverted.
+
+**End of clients-8.** Fixed, by [the rules for rebuilds](../rebuild-rules.md): `TestRemoteEdgeRunsAfterAListedDirectoryChanges`.

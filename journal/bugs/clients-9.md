@@ -20,3 +20,5 @@ Such a build walks the source tree once for its scan and once for its jobs, and 
 
 **What is left** A wrapper may also name a build directory, a hidden one, or one outside the project. Only observing the command would show that, which changes its behaviour ([local crashes](../local-crashes.md)), as would a second run of the wrapper to ask for its flags.
 Without that, the choices are a search of the whole machine, or running such edges in every build. `TestNewHeaderOutsideTheProjectHidesAnotherOnAComputedIncludePath` is expected to fail.
+
+**End of clients-9.** Equal to Ninja, by [the rules for rebuilds](../rebuild-rules.md): `TestScriptRunsWhenNinjaRunsIt`.

@@ -13,3 +13,5 @@ A copy in `.allstop/preserved` would keep the edit's bytes, but the build would 
 A stale `.ninja_lock` was considered as evidence. It dates the start of the last command, not the kill, and names no edge. Repeating an edge whose output was written within its logged duration after that time would repair the reproduction, but would destroy an edit in that interval, which lasts minutes for a download. It was not built. `docs/ninja.md` says which edges the migration repeats.
 
 **Test** `TestMigrationRepairsAPartialOutputInTheSourceDirectory` in `test/ninjaparity`, an expected failure.
+
+**End of files-16.** Equal to Ninja, by [the rules for rebuilds](../rebuild-rules.md): `TestMigrationTreatsThePartialOutputOfAScriptAsNinjaDoes`.

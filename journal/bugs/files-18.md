@@ -11,3 +11,5 @@ Ids: files-18. Tier 1. Status: open (a case of clients-8)
 **Fix.** None. That attempt is reverted for [files-13](files-13.md) and [files-19](files-19.md), so the file is missed with or without a killed build.
 
 **Test.** `TestFileAddedToTheBuildDirectoryBesideAStaleLockFile` in `test/ninjaparity` is expected to fail.
+
+**End of files-18.** Equal to Ninja, by [the rules for rebuilds](../rebuild-rules.md): `TestChangeDuringAnUnobservedBuildFollowsNinjasRule`.

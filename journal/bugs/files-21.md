@@ -13,3 +13,5 @@ Ids: files-21. Tier 3. Status: partly fixed (open if the header's directory chan
 **Failed attempt.** A run recorded all files that existed both before its plan and at its end. That left a stale object ([files-27](files-27.md)): a replacement by `mv` leaves the same statuses as a removal with a later restoration.
 
 **Test.** `TestUnrelatedHeaderThatEveryBuildRewritesCausesNoCompilation` in `test/ninjaparity`. Its case `replaced` is expected to fail.
+
+**End of files-21.** Fixed, by [the rules for rebuilds](../rebuild-rules.md): `TestScriptRunsWhenNinjaRunsIt`.

@@ -11,3 +11,5 @@ Ids: files-26. Tier 1. Status: open
 **Failed attempts.** The first did not count such a write if the `.ninja_lock` of a killed build was created between both times, or if the first output of the dependent edge was missing although a log of version 5 had a time for it. That destroyed an edit after a patch step with `restat` ([final-8](final-8.md)). With an exception for `restat`, it still did so after a step that writes only its second output ([final-18](final-18.md)). Both were reverted before a release, since a partial output can be rebuilt and an edit cannot.
 
 **Test.** `TestMigrationRepairsAPartialOutputWrittenSoonAfterADependentEdge` in `test/ninjaparity`, which is expected to fail.
+
+**End of files-26.** Equal to Ninja, by [the rules for rebuilds](../rebuild-rules.md): `TestMigrationTreatsThePartialOutputOfAScriptAsNinjaDoes`.

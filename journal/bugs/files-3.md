@@ -15,3 +15,5 @@ Ids: files-3. Tier 3. Status: partly fixed (a local command that gives an input 
 **Cost** The repeated run reads its inputs twice.
 
 **Why the rest has no fix** A script that appends to its input in each of n runs, and a user who saves that input during each of n runs, leave the same content, times and logs. The first edge must be up to date, and the second must run (`TestEditsDuringConsecutiveRunsAreBuilt`). No n separates them, so a rule that converges loses the user's last edit. A needless run is the smaller harm.
+
+**End of files-3.** Equal to Ninja, by [the rules for rebuilds](../rebuild-rules.md): `TestScriptRunsWhenNinjaRunsIt`.

@@ -17,3 +17,5 @@ Ids: files-7. Tier 2. Status: partly fixed (outside the build directory, after a
 **Failed attempt.** That of [final-5](final-5.md) covered those removals if an edge had created the directory. It lost edits of the user ([files-13](files-13.md)), and was reverted.
 
 **Second failed attempt.** That of final-5 applied only Ninja's rule to an edge whose temporary path was gone. It left stale outputs ([final-7](final-7.md)), and was reverted.
+
+**End of files-7.** Fixed, by [the rules for rebuilds](../rebuild-rules.md): `TestNinjaRemovesATemporaryDirectoryOfTheSources`.

@@ -11,3 +11,5 @@ Ids: final-14. Tier 1. Status: open
 **Failed attempt.** The second attempted fix of [final-5](final-5.md) covered the first overwrite, but took a second for a restoration. It lost edits ([final-10](final-10.md)), and was reverted.
 
 **Test.** `TestLaterEdgeOverwritesATemporaryFileTwice` in `test/ninjaparity` is expected to fail.
+
+**End of final-14.** Fixed, by [the rules for rebuilds](../rebuild-rules.md): `TestLaterEdgeOverwritesATemporaryFileTwice`.

@@ -11,3 +11,5 @@ Ids: final-15. Tier 1. Status: open
 **Fix.** None was attempted. Comparing the new inputs with the start of the run would need the exceptions for a generator's own writes, without which it runs in every build ([final-12](final-12.md)).
 
 **Test.** `TestEditOfANewManifestInputDuringTheRegenerationIsBuilt` in `test/ninjaparity` is expected to fail.
+
+**End of final-15.** Equal to Ninja, by [the rules for rebuilds](../rebuild-rules.md): `TestScriptRunsWhenNinjaRunsIt`.

@@ -11,3 +11,5 @@ Ids: final-16. Tier 1. Status: open
 **Fix.** None was attempted. The recorded roots and files of local compilations would have to be relocated, including the hashes of their links.
 
 **Test.** `TestNewHeaderInACopiedCheckoutWithACompilerWrapperHidesAnother` in `test/ninjaparity` is expected to fail.
+
+**End of final-16.** Equal to Ninja, by [the rules for rebuilds](../rebuild-rules.md): `TestScriptRunsWhenNinjaRunsIt`.

@@ -13,3 +13,5 @@ Ids: final-2. Tier 2. Status: open
 **Second failed attempt.** That of final-5 applied only Ninja's rule to an edge whose temporary path was gone. It left stale outputs ([final-7](final-7.md)), and was reverted.
 
 **Test.** `TestLaterEdgeRemovesATemporaryFileThatWasRead` in `test/ninjaparity` is expected to fail.
+
+**End of final-2.** Fixed, by [the rules for rebuilds](../rebuild-rules.md): `TestLaterEdgeRemovesATemporaryFileThatWasRead`.

@@ -11,3 +11,5 @@ Ids: final-21. Tier 1. Status: open
 **Failed attempts.** Inheriting the files that the command names caused [final-13](final-13.md). Dropping those written during its first run could not tell a save from a write by the command, and left [final-20](final-20.md). Both were reverted before a release.
 
 **Test.** `TestUndeclaredInputEditedDuringAChangedCommandStaysAnInput` in `test/ninjaparity`, which is expected to fail.
+
+**End of final-21.** Fixed, by [the rules for rebuilds](../rebuild-rules.md): `TestUndeclaredInputEditedDuringAChangedCommandStaysAnInput`.

@@ -11,3 +11,5 @@ Ids: final-22. Tier 1. Status: open
 **Attempts.** None for this bug. Two changes of the same rule for [files-26](files-26.md) destroyed other edits ([final-8](final-8.md), [final-18](final-18.md)), and were reverted.
 
 **Test.** `TestMigrationKeepsAnEditAfterAPatchWithoutAnOutputFile` in `test/ninjaparity`, which is expected to fail.
+
+**End of final-22.** Fixed, by [the rules for rebuilds](../rebuild-rules.md): `TestMigrationKeepsAnEditAfterAPatchWithoutAnOutputFile`.

@@ -11,3 +11,5 @@ Ids: final-24. Tier 2. Status: open
 **Fix.** None was attempted.
 
 **Test.** `TestManifestEdgeThatPatchesItsInputRunsOnce` in `test/ninjaparity` is expected to fail.
+
+**End of final-24.** Fixed, by [the rules for rebuilds](../rebuild-rules.md): `TestScriptRunsWhenNinjaRunsIt`.

@@ -11,3 +11,5 @@ Ids: final-4. Tier 1. Status: open
 **Failed attempt.** In that of [final-5](final-5.md), an edge of Ninja explained a removal only if its command spelled it out, or if it recurred after another run of its creator. Those rules caused [files-15](files-15.md) and [files-13](files-13.md), and were reverted. Counting every removal would bring back [files-7](files-7.md).
 
 **Test.** `TestUserRemovesAUsedDirectoryAfterATargetOfNinja` in `test/ninjaparity` allows the failure.
+
+**End of final-4.** Equal to Ninja, by [the rules for rebuilds](../rebuild-rules.md): `TestChangeDuringAnUnobservedBuildFollowsNinjasRule`.

@@ -22,3 +22,5 @@ Ids: final-5. Tier 1. Status: open
 A removal by a script and one by the user during that script leave equal logs and file statuses. Only the observation of local commands could separate them, which is not built ([K5](K5.md)).
 
 **Test.** `TestLaterEdgeEmptiesAListedDirectoryOfTheSources` in `test/ninjaparity` is expected to fail.
+
+**End of final-5.** Fixed, by [the rules for rebuilds](../rebuild-rules.md): `TestLaterEdgeEmptiesAListedDirectoryOfTheSources`.

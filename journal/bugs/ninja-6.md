@@ -19,3 +19,5 @@ Ids: ninja-6, ninja-11, ninja-12. Tier 1. Status: partly fixed (of ninja-12: an 
 **Second fix** The end of a plan invalidates the entries without a time. That fix also required such an entry to name the file after a rewrite of the log, which caused [files-9](files-9.md) and was undone. `TestOutputThatTheUserAltersBetweenATargetOfNinjaAndARewriteOfTheLog` and `TestChangeByATargetOfNinjaSurvivesARewriteOfTheLog` show both sides. The four expected failures of the first show what is left: no file records when Ninja ran that target.
 
 **Why the rest has no fix** Compare `ninja sign; cmake .`, where the target's script changes `app`, with `ninja sign; edit app; cmake .`, where it changes nothing. No process of Allstop runs in either. Both leave the same line without a time in `.ninja_log`, a log with the time of the reconfiguration, and an `app` that changed between Allstop's last build and that time. The first must keep `app` and the second must rebuild it, so any rule on those files is wrong for one. The same holds if the edit precedes the target and lies within its logged duration of the log's time, or if a later edge of Ninja has set that time.
+
+**End of ninja-6.** Equal to Ninja, by [the rules for rebuilds](../rebuild-rules.md): `TestChangeDuringAnUnobservedBuildFollowsNinjasRule`.

@@ -13,3 +13,5 @@ Ids: signals-6. Tier 1. Status: open
 **Test** The expected failure `TestFailedGeneratorWithoutInputsRunsAgain` in `test/ninjapool`.
 
 **Cost** None.
+
+**End of signals-6.** Equal to Ninja, by [the rules for rebuilds](../rebuild-rules.md): `TestScriptRunsWhenNinjaRunsIt`.

@@ -13,3 +13,5 @@ Ids: signals-9. Tier 1. Status: open
 **Test** The expected failure `TestFailedGeneratorWithoutInputsRunsAgainAfterRestat` in `test/ninjapool`.
 
 **Cost** None.
+
+**End of signals-9.** Equal to Ninja, by [the rules for rebuilds](../rebuild-rules.md): `TestScriptRunsWhenNinjaRunsIt`.
