@@ -36,7 +36,7 @@ Without a client configuration, run starts a temporary local cluster and removes
 The build and its commands end with this command: after Ctrl-C, a closed terminal or pipe, or any
 signal that kills it. Ctrl-Z leaves the build running. --detach lets the build outlive the command.
 
-With --json, the output is {"build", "state", "result", "error"}. state is running, stopped,
+With --json, the output is {"build", "state", "result", "error"}. state is queued, running, stopped,
 succeeded, failed or cancelled. An artifact in result is {"digest", "size"}.`,
 		Example: `  allstop run build.star --param jobs=40 --output-directory out
   allstop run build.star --config client.json --detach --json`,

@@ -170,7 +170,6 @@ func RunDaemon(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	n.record.LastBuild = max(history.saved.GetHistory().GetLastBuild(), n.artifacts.GetLastBuild())
 	n.runner, err = command.NewRunner(command.Config{
 		Directory: filepath.Join(config.DataDirectory, "commands"), AgentName: self.Name, PoolID: credentials.GetCertificate().Leaf.AuthorityKeyId,
 		Freezer: config.Freezer, Slots: config.Slots, User: config.CommandUser, Isolation: config.Isolation,

@@ -9,13 +9,13 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/base/durablefile"
-	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/base/poolhistory"
 	"allstop/internal/base/wakeup"
@@ -23,10 +23,11 @@ import (
 )
 
 const (
-	historyFileName      = "pool.json"
-	historyFormatVersion = 1
-	// joinedSuffix names an empty file, which tells a directory whose file was deleted from that of an earlier release.
-	joinedSuffix = ".joined"
+	historyFileName = poolhistory.HistoryFileName
+	// Format 1 lacks only fields, so it needs no conversion.
+	historyFormatVersion = 2
+	// poolIDSuffix names the file with the pool id in hexadecimal, which outlasts damage to the history.
+	poolIDSuffix = ".joined"
 	// historySaveInterval is the shortest time between two writes of the file.
 	historySaveInterval = time.Second
 )
@@ -35,15 +36,14 @@ const (
 type historyFile struct {
 	path string
 	// saved is nil if the directory has no intact file.
-	saved     *pb.StoredPoolHistory
-	isMissing bool
+	saved *pb.StoredPoolHistory
 }
 
-// openHistoryFile ignores a file that is damaged or unreadable, so the directory then has no pool identity.
+// openHistoryFile ignores a file that is damaged or unreadable, so the directory then has no history.
 func openHistoryFile(directory string) (*historyFile, error) {
 	file := &historyFile{path: filepath.Join(directory, historyFileName)}
 	content, err := os.ReadFile(file.path)
-	if file.isMissing = errors.Is(err, fs.ErrNotExist); file.isMissing {
+	if errors.Is(err, fs.ErrNotExist) {
 		return file, nil
 	}
 	stored := &pb.StoredPoolHistory{}
@@ -64,11 +64,6 @@ func openHistoryFile(directory string) (*historyFile, error) {
 	return file, nil
 }
 
-func (f *historyFile) hasExisted() bool {
-	_, err := os.Lstat(f.path + joinedSuffix)
-	return !f.isMissing || err == nil
-}
-
 func computeHistoryChecksum(stored *pb.StoredPoolHistory) uint32 {
 	covered := proto.CloneOf(stored)
 	covered.Checksum = 0
@@ -76,40 +71,33 @@ func computeHistoryChecksum(stored *pb.StoredPoolHistory) uint32 {
 	return crc32.ChecksumIEEE(encoded)
 }
 
-// findLastCommonBuild returns the highest build id that means the same in the data directory and in pool.
-// lastBuild is the highest one that the directory has. It fails if the directory belongs to another pool.
-// expectsUnidentified means that pool accepts the directory without an intact file.
-func (f *historyFile) findLastCommonBuild(pool *pb.PoolHistory, lastBuild ids.Build, expectsUnidentified bool) (ids.Build, error) {
-	err := poolhistory.CheckCompatible(f.saved.GetHistory(), pool)
-	if divergence, hasDiverged := errors.AsType[*poolhistory.DivergenceError](err); hasDiverged {
-		return min(divergence.LastCommonBuild, lastBuild), nil
-	}
-	if f.saved == nil && lastBuild > 0 && !expectsUnidentified {
-		err = fmt.Errorf("%w: the directory has artifacts of builds, but no intact %s", poolhistory.ErrOtherPool, historyFileName)
-	}
+// readPoolID returns 0 if the directory has no intact pool id.
+func (f *historyFile) readPoolID() uint64 {
+	content, _ := os.ReadFile(f.path + poolIDSuffix)
+	id, err := strconv.ParseUint(string(content), 16, 64)
 	if err != nil {
-		return 0, fmt.Errorf("the data directory %s and the controllers do not match: %w; start the node with this pool's directory or an empty one", filepath.Dir(f.path), err)
+		return 0
 	}
-	return lastBuild, nil
+	return id
 }
 
-// saveHistory writes the file if history has a new marker, command or build, or controllerCount has changed. A failure must not
+// saveHistory writes the file if history has a new marker or command. A failure must not
 // keep a node with a full disk from serving its artifacts, and the next call repeats the write.
-func (f *historyFile) saveHistory(history *pb.PoolHistory, controllerCount int) {
-	previous := f.saved.GetHistory()
-	history.LastBuild = max(history.LastBuild, previous.GetLastBuild())
-	stored := &pb.StoredPoolHistory{FormatVersion: historyFormatVersion, History: history, ControllerCount: uint32(controllerCount)}
-	if previous != nil && stored.ControllerCount == f.saved.ControllerCount && history.Index <= previous.Index &&
-		history.LastBuild == previous.LastBuild && poolhistory.HasSameMarkers(history.Markers, previous.Markers) {
+func (f *historyFile) saveHistory(history *pb.PoolHistory) {
+	if previous := f.saved.GetHistory(); previous != nil && history.Index <= previous.Index && poolhistory.HasSameMarkers(history.Markers, previous.Markers) {
 		return
 	}
+	stored := &pb.StoredPoolHistory{FormatVersion: historyFormatVersion, History: history}
 	stored.Checksum = computeHistoryChecksum(stored)
 	content, err := protojson.Marshal(stored)
-	if err == nil && previous == nil {
-		err = os.WriteFile(f.path+joinedSuffix, nil, 0o600)
+	if err == nil && f.saved == nil {
+		err = durablefile.ReplaceFile(f.path+poolIDSuffix, fmt.Appendf(nil, "%016x", poolhistory.GetPoolID(history)), 0o600)
 	}
 	if err == nil {
 		err = durablefile.ReplaceFile(f.path, content, 0o600)
+	}
+	if err == nil && f.saved == nil {
+		err = poolhistory.Adopted.RemoveFile(filepath.Dir(f.path))
 	}
 	if err != nil {
 		slog.Debug("cannot save the pool's history", "error", err)
@@ -118,36 +106,46 @@ func (f *historyFile) saveHistory(history *pb.PoolHistory, controllerCount int) 
 	f.saved = stored
 }
 
+// AdoptDirectory declares that directory belongs to the pool that its node joins next.
+func AdoptDirectory(directory string) error {
+	if _, err := os.Stat(filepath.Join(directory, "artifacts", "format_version")); err != nil {
+		return fmt.Errorf("%s is not the data directory of a node: %w", directory, err)
+	}
+	unlock, err := lockDataDirectory(directory)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return poolhistory.Adopted.WriteFile(directory)
+}
+
 // joinPool returns true once the data directory is known to be that of the controllers' pool, and false if ctx ends first.
 func (n *node) joinPool(ctx context.Context, file *historyFile) (hasJoined bool) {
-	request := &pb.HistoryRequest{}
-	if file.saved == nil {
-		request.TraceSamples, request.HasLostIdentity = n.listTraceSamples(), file.hasExisted()
+	state := poolhistory.NodeState{
+		History: file.saved.GetHistory(), PoolID: file.readPoolID(), LastBuild: n.artifacts.GetLastBuild(),
+		IsAdopted: poolhistory.Adopted.IsPresent(filepath.Dir(file.path)),
 	}
 	return n.agent.JoinPool(ctx, membership.JoinConfig{
-		Saved: file.saved, Request: request, AcceptHistory: func(frame *pb.ControllerSessionFrame) error { return n.acceptHistory(file, frame) },
+		Request:       &pb.HistoryRequest{History: state.History, IsAdopted: state.IsAdopted, NeedsTraceDigests: state.History == nil && state.LastBuild > 0},
+		AcceptHistory: func(frame *pb.ControllerSessionFrame) error { return n.acceptHistory(file, state, frame) },
 	})
 }
 
 // acceptHistory makes the data directory one of the pool in frame, or fails without a change.
-func (n *node) acceptHistory(file *historyFile, frame *pb.ControllerSessionFrame) error {
-	pool, lastBuild := frame.GetHistory(), n.record.LastBuild
-	lastCommonBuild, err := file.findLastCommonBuild(pool, lastBuild, frame.ExpectsUnidentifiedDirectory)
+func (n *node) acceptHistory(file *historyFile, state poolhistory.NodeState, frame *pb.ControllerSessionFrame) error {
+	state.HasPoolArtifact = n.artifacts.HasAnyArtifact(frame.TraceDigests)
+	lastKeptBuild, err := poolhistory.AdmitNode(state, frame.GetHistory())
 	if err != nil {
-		return err
+		return fmt.Errorf("%s: %w", filepath.Dir(file.path), err)
 	}
-	if lastCommonBuild < lastBuild {
-		slog.Warn("deleting the artifacts of builds that the controllers have lost", "first_build", lastCommonBuild+1, "last_build", lastBuild)
-		if err := n.artifacts.DiscardBuildsAfter(lastCommonBuild); err != nil {
+	if lastKeptBuild < state.LastBuild {
+		slog.Warn("deleting the artifacts of builds that the controllers have lost", "first_build", lastKeptBuild+1, "last_build", state.LastBuild)
+		if err := n.artifacts.DiscardBuildsAfter(lastKeptBuild); err != nil {
 			return err
 		}
 	}
-	if divergence, hasDiverged := errors.AsType[*poolhistory.DivergenceError](poolhistory.CheckCompatible(file.saved.GetHistory(), pool)); hasDiverged {
-		n.record.LastCommonBuild = divergence.LastCommonBuild
-	}
-	n.record.LacksSavedHistory = file.saved == nil
-	file.saveHistory(&pb.PoolHistory{Markers: pool.Markers, Index: pool.Index, LastBuild: lastBuild}, len(frame.ControllerAddresses))
-	n.record.HasPoolIdentity = file.saved != nil
+	file.saved = nil // The first write of a process also records the pool id, and ends an adoption.
+	file.saveHistory(frame.GetHistory())
 	return nil
 }
 
@@ -155,6 +153,6 @@ func (n *node) acceptHistory(file *historyFile, frame *pb.ControllerSessionFrame
 func (n *node) saveHistoryChanges(ctx context.Context, file *historyFile) {
 	for isRunning := true; isRunning; {
 		isRunning = wakeup.SleepFor(ctx, historySaveInterval)
-		file.saveHistory(n.agent.GetHistory(), n.agent.CountControllers())
+		file.saveHistory(n.agent.GetHistory())
 	}
 }

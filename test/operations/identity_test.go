@@ -47,6 +47,11 @@ func (p *pool) backUpDirectories(daemons ...*daemon) (restore func()) {
 	}
 }
 
+// declareRestore runs on a stopped controller.
+func (d *daemon) declareRestore() {
+	harness.RunAllstop(d.pool.t, "controller", "restore", "--data-directory", d.getDataPath()).RequireSuccess(d.pool.t)
+}
+
 // syncText runs a build that syncs text as an artifact and returns text.
 func (p *pool) syncText(text string) (build string) {
 	build = p.submitProgram(fmt.Sprintf("def main():\n    sync_artifact(write_artifact(%q))\n    return %[1]q", text))
@@ -117,6 +122,7 @@ func TestBackupAndRestore(t *testing.T) {
 		require.NoError(t, os.RemoveAll(d.getDataPath()))
 	}
 	restoreControllers()
+	p.controllers[0].declareRestore()
 	startDaemons(slices.Concat(p.nodes, p.controllers)...)
 	p.waitUntilHealthy()
 	p.requireResult(savedBuild, `"saved"`)
@@ -146,7 +152,7 @@ func TestRunningNodesRefuseRestoredControllers(t *testing.T) {
 	}
 	result := p.runAs("operator", "run", harness.WriteProgram(t, "def main(): return 1"))
 	require.NotZero(t, result.ExitCode)
-	require.Contains(t, result.Stderr, "restart all nodes to accept the loss")
+	require.Contains(t, result.Stderr, "allstop controller restore")
 
 	restoreNewestDisk()
 	startDaemons(p.controllers...)

@@ -5,6 +5,7 @@ package operations_test
 import (
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,23 +15,24 @@ import (
 	"allstop/test/harness/knownbug"
 )
 
-func TestFirstControllerWithAnOldDiskWaitsForItsPool(t *testing.T) {
+// Alone, the controller cannot tell itself from that of a pool of one, but it accepts no build without a node.
+func TestFirstControllerWithAnOldDiskAcceptsNoBuildAlone(t *testing.T) {
 	t.Parallel()
-	p := startPool(t, poolOptions{})
+	p := startPool(t, poolOptions{nodeCount: 2})
 	first := p.controllers[0]
 	restoreDisk := p.backUpDirectories(first)
 	first.startProcess()
 	p.waitUntilHealthy()
-	stopDaemons(p.growPool()...)
+	added := p.growPool()
+	p.syncText("later")
+	stopDaemons(slices.Concat(p.nodes, added)...)
 
 	restoreDisk()
 	first.startProcess()
-	statusCode, body := 0, ""
-	harness.WaitUntil(t, "the controller has decided", func() bool {
-		statusCode, body = first.fetchPage("/healthz")
-		return statusCode == http.StatusOK || strings.Contains(body, "waiting for an answer")
-	})
-	knownbug.ExpectFailure(t, "operator-21", http.StatusServiceUnavailable, statusCode)
+	first.waitForHealth(http.StatusOK)
+	requireRefusal(t, p.runAs("operator", "run", harness.WriteProgram(t, "def main(): return 1")), 3, "node")
+	p.nodes[0].startProcess()
+	first.waitForHealthReason("the controllers have lost state")
 }
 
 // The others are down, but a node has seen them.
@@ -53,7 +55,7 @@ func TestFirstControllerWithAnOldDiskIsExposedByANode(t *testing.T) {
 	stopDaemons(p.nodes...)
 	startDaemons(p.nodes...)
 	for _, node := range p.nodes {
-		node.waitForHealthReason("no second one confirms")
+		node.waitForHealthReason("the controllers have lost state")
 	}
 	restoreDisk()
 	p.controllers = append(p.controllers, added...)
@@ -110,7 +112,6 @@ func TestOneRestartedNodeDoesNotConfirmRestoredControllers(t *testing.T) {
 	restoreDisk()
 	startDaemons(p.controllers[0], p.nodes[0])
 	p.controllers[0].waitForHealthReason("the controllers have lost state")
-	// The client retries for longer than the controller waits for a majority of the nodes.
 	requireRefusal(t, p.runAs("operator", "wait", build), 3, "the controllers have lost state")
 }
 

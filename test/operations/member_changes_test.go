@@ -103,6 +103,7 @@ func TestRestoreRunsNoBuildThatWasQueuedAtTheBackup(t *testing.T) {
 
 	stopDaemons(p.nodes...)
 	restoreController()
+	p.controllers[0].declareRestore()
 	p.releaseThreads()
 	startDaemons(slices.Concat(p.nodes, p.controllers)...)
 	p.waitUntilHealthy()

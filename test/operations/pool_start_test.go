@@ -5,17 +5,14 @@ package operations_test
 import (
 	"os"
 	"slices"
-	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
-func TestRestoredPoolWaitsForNodesThatKnowTheLostBuilds(t *testing.T) {
+func TestRestoredPoolReusesNoIDThatOnlyLateNodesKnow(t *testing.T) {
 	t.Parallel()
 	p := startPool(t, poolOptions{nodeCount: 5})
 	p.syncText("saved")
@@ -28,6 +25,7 @@ func TestRestoredPoolWaitsForNodesThatKnowTheLostBuilds(t *testing.T) {
 
 	stopDaemons(late...)
 	restoreController()
+	p.controllers[0].declareRestore()
 	startDaemons(slices.Concat(early, p.controllers)...)
 	p.waitUntilHealthy()
 	submissions := make(chan string, 1)
@@ -57,14 +55,18 @@ func TestRestoreWithoutAnyInformedNodeReusesNoID(t *testing.T) {
 	build := p.syncText("new")
 	require.NotEqual(t, lostBuild, build)
 	requireRefusal(t, p.runAs("operator", "wait", lostBuild), 2, "not found")
+}
 
-	// An ordinary restart skips no id.
-	stopDaemons(p.controllers...)
-	startDaemons(p.controllers...)
-	p.waitUntilHealthy()
-	number, err := strconv.Atoi(strings.TrimPrefix(build, "b-"))
-	require.NoError(t, err)
-	require.Equal(t, "b-"+strconv.Itoa(number+1), p.syncText("next"))
+func TestRollingRestartSkipsNoID(t *testing.T) {
+	t.Parallel()
+	p := startPool(t, poolOptions{controllerCount: 3, nodeCount: 2})
+	require.Equal(t, "b-1", p.syncText("first"))
+	for _, member := range slices.Concat(p.controllers, p.nodes) {
+		member.stopProcess()
+		member.startProcess()
+		p.waitUntilHealthy()
+	}
+	require.Equal(t, "b-2", p.syncText("second"))
 }
 
 // The rollback of a file system keeps the inode of raft.db, as the hard link does here: each start writes a new file.
@@ -84,7 +86,7 @@ func TestFileSystemRollbackWithoutAnyInformedNodeReusesNoID(t *testing.T) {
 	require.NoError(t, os.Rename(p.getPath("saved.db"), storagePath))
 	startDaemons(members...)
 	p.waitUntilHealthy()
-	knownbug.ExpectFailure(t, "pool-4", false, p.syncText("new") == lostBuild)
+	require.NotEqual(t, lostBuild, p.syncText("new"))
 }
 
 func TestFileSystemRollbackReusesNoIDWhileTheInformedNodesAreDown(t *testing.T) {

@@ -37,6 +37,7 @@ func TestRestoreAfterTheReplacementOfAController(t *testing.T) {
 		require.NoError(t, os.RemoveAll(controller.getDataPath()))
 	}
 	restoreDirectory()
+	backedUp.declareRestore()
 	startDaemons(slices.Concat(p.nodes, p.controllers[1:3])...)
 	harness.WaitUntil(t, "the restored controller asks for the removed one", func() bool {
 		_, body := backedUp.fetchPage("/healthz")
@@ -71,6 +72,7 @@ func TestRestoreIntoAControllerThatWasAddedAfterTheBackup(t *testing.T) {
 			}
 			restoreDirectory()
 			require.NoError(t, os.Rename(backedUp.getDataPath(), added.getDataPath()))
+			added.declareRestore()
 			startDaemons(slices.Concat(p.nodes, p.controllers)...)
 			for _, controller := range p.controllers[:controllerCount] {
 				controller.waitForHealth(http.StatusOK)
@@ -78,7 +80,7 @@ func TestRestoreIntoAControllerThatWasAddedAfterTheBackup(t *testing.T) {
 			p.runClient("controllers", "add", added.name, added.address)
 			p.waitUntilHealthy()
 			p.requireResult(build, `"saved"`)
-			require.Regexp(t, `^b-\d{10}$`, p.syncText("later"), "ids continue from the Unix time after a restore")
+			require.Regexp(t, `^b-\d{13}$`, p.syncText("later"), "ids continue from the Unix time after a restore")
 		})
 	}
 }

@@ -35,9 +35,12 @@ func TestFileSystemRollbackRunsNoQueuedBuildTwice(t *testing.T) {
 	p.requireResult(queued, "1")
 
 	stopDaemons(members...)
-	// Writing the content back keeps the inode, as the rollback of a file system does.
 	require.NoError(t, os.WriteFile(storagePath, savedContent, 0o600))
 	startDaemons(members...)
+	p.controllers[0].waitForHealthReason("allstop controller restore")
+	stopDaemons(p.controllers...)
+	p.controllers[0].declareRestore()
+	startDaemons(p.controllers...)
 	p.waitUntilHealthy()
 	require.Contains(t, p.waitForBuild(queued).Error, "restored to a state in which the build was queued")
 }

@@ -23,12 +23,14 @@ func TestStoppedNodesDoNotBlockRestoredControllers(t *testing.T) {
 		node.waitForHealthReason("the controllers have lost state")
 	}
 	stopDaemons(p.nodes...)
-	startDaemons(p.nodes[:2]...)
+	stopDaemons(p.controllers...)
+	p.controllers[0].declareRestore()
+	startDaemons(p.controllers[0], p.nodes[0], p.nodes[1])
 	p.waitUntilHealthy()
 	p.requireResult(p.submitProgram("def main(): return 1"), "1")
 }
 
-func TestRestoredQuorumIsHealthyAndRefusesRequestsUntilNodesRestart(t *testing.T) {
+func TestRestoredQuorumIsHealthyAndRefusesRequestsUntilTheRestoreIsDeclared(t *testing.T) {
 	t.Parallel()
 	p := startPool(t, poolOptions{controllerCount: 3, nodeCount: 3})
 	restoreDisks := p.backUpDirectories(p.controllers...)
@@ -47,15 +49,15 @@ func TestRestoredQuorumIsHealthyAndRefusesRequestsUntilNodesRestart(t *testing.T
 		controller.waitForHealth(http.StatusOK)
 	}
 
+	requireRefusal(t, harness.RunAllstop(t, "controller", "restore", "--data-directory", p.controllers[1].getDataPath()), 2, "stop all controllers first")
+	stopDaemons(p.controllers...)
+	p.controllers[1].declareRestore()
+	startDaemons(p.controllers...)
+	for _, node := range p.nodes {
+		node.waitForHealthReason("restart the node")
+	}
+	p.runClient("ps")
 	stopDaemons(p.nodes...)
-	// The request precedes the nodes' start, while the refusals of their earlier agents are the last ones recorded.
-	results := make(chan harness.Result, 1)
-	go func() {
-		defer close(results)
-		results <- p.runAs("operator", "ps")
-	}()
-	p.controllers[0].waitForMetric(`allstop_nodes{health="dead"}`, 3)
 	startDaemons(p.nodes...)
-	(<-results).RequireSuccess(t)
 	p.requireResult(p.submitProgram("def main(): return 1"), "1")
 }

@@ -115,7 +115,7 @@ func TestAnotherFormatOfPoolSnapshotsAndWorkspacesIsRefused(t *testing.T) {
 	require.NotZero(t, result.ExitCode)
 	require.Contains(t, result.Stderr, "format version is 99, expected 1")
 
-	p.controllers[0].requireStartRefused(binary, "pool snapshot has format version 2, but this program reads version 99")
+	p.controllers[0].requireStartRefused(binary, "pool snapshot has format version 3, but this program reads version 99")
 	p.waitUntilHealthy()
 	p.requireResult(build, `["build.star"]`)
 }

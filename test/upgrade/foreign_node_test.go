@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 func TestReleasedNodeDirectoryOfAnotherPoolIsRefused(t *testing.T) {
@@ -25,7 +24,7 @@ func TestReleasedNodeDirectoryThatIsReplacedDuringTheUpgradeIsRefused(t *testing
 }
 
 func TestReleasedNodeDirectoryWithoutTracesThatIsReplacedDuringTheUpgradeIsRefused(t *testing.T) {
-	knownbug.ExpectFailure(t, "operator-11", true, isForeignDirectoryRefused(t, false, false))
+	require.True(t, isForeignDirectoryRefused(t, false, false))
 }
 
 // isForeignDirectoryRefused starts a node of an upgraded pool with the directory that an earlier release wrote for

@@ -26,7 +26,8 @@ func TestReleasedDiskJoinsMigratedPool(t *testing.T) {
 	p := startPool(t)
 	p.restoreDataDirectories(openArchive("d0559017"))
 	p.startDaemons()
-	p.checkSuccess(p.submitBuild("alice", "succeed", "b-8"))
+	build := p.submitBuild("alice", "succeed", "new")
+	p.checkSuccess(build)
 	controller := p.Controllers[0]
 	listAuditRecords := func() string {
 		return p.runAs("only", "audit", "b-1", "--json").RequireSuccess(t)
@@ -44,7 +45,7 @@ func TestReleasedDiskJoinsMigratedPool(t *testing.T) {
 		p.WaitUntilHealthy()
 		require.Equal(t, expected, listAuditRecords(), release)
 		require.FileExists(t, filepath.Join(controller.DataDirectory, "raft.db.unidentified"))
-		p.checkSuccess("b-8")
+		p.checkSuccess(build)
 	}
 }
 
@@ -53,7 +54,7 @@ func (p *pool) issueAdministrator(name, controllerAddress string) {
 		"--controllers", controllerAddress, "--output", p.getConfigPath(name)).RequireSuccess(p.t)
 }
 
-// A node that has stored no trace of a restored build has no evidence of its pool.
+// A node that has stored no trace of a restored build has no evidence of its pool, so an operator declares it.
 func TestRestoreOfAReleasedBackupAcceptsLaterNodes(t *testing.T) {
 	archive, err := zip.OpenReader(getArchivePath("d0559017"))
 	require.NoError(t, err)
@@ -78,6 +79,7 @@ func TestRestoreOfAReleasedBackupAcceptsLaterNodes(t *testing.T) {
 		require.NoError(t, os.Remove(filepath.Join(node.DataDirectory, "pool.json")))
 	}
 	removeSegments(t, added[0].DataDirectory)
+	harness.RunAllstop(t, "node", "adopt", "--data-directory", added[0].DataDirectory).RequireSuccess(t)
 	p.startDaemons()
 	p.runAs("operator", "artifact", "get", computeSyncedDigest("b-1"), "--output", filepath.Join(t.TempDir(), "synced")).RequireSuccess(t)
 }

@@ -18,7 +18,7 @@ import (
 )
 
 func TestReleasedPoolOpensWhole(t *testing.T) {
-	for _, release := range []string{"575ed13", "0962a31", "d0559017"} {
+	for _, release := range []string{"575ed13", "0962a31", "d0559017", "814fc310"} {
 		t.Run(release, func(t *testing.T) { checkReleasedPool(t, release) })
 	}
 }
@@ -45,8 +45,9 @@ func checkReleasedPool(t *testing.T, release string) {
 		require.Equal(t, map[string]string{"OUTPUT executable=false": "synced by " + build},
 			p.fetchAnswer("alice", "artifact", "get", digest, "--output", outputPlaceholder).Files)
 	}
-	require.Equal(t, "b-8", p.submitBuild("alice", "succeed", "b-8"))
-	p.checkSuccess("b-8")
+	build := p.submitBuild("alice", "succeed", "new")
+	require.Regexp(t, `^b-\d{13}$`, build)
+	p.checkSuccess(build)
 
 	// The second start reads what the first one has migrated. The lists of the whole pool have grown.
 	for _, daemon := range p.listDaemons() {
@@ -54,7 +55,7 @@ func checkReleasedPool(t *testing.T, release string) {
 	}
 	p.startDaemons()
 	p.checkAnswers(slices.DeleteFunc(answers, func(recorded answer) bool { return recorded.Arguments[1] == "--json" && recorded.ExitCode == 0 }))
-	p.checkSuccess("b-8")
+	p.checkSuccess(build)
 }
 
 // restoreDataDirectories stops the daemons and replaces their data with that of archive.
@@ -83,12 +84,12 @@ func (p *pool) checkAnswers(answers []answer) {
 	}
 }
 
-// checkSuccess checks the outputs and the log of a build of alice whose parameter name is its id.
+// checkSuccess checks the outputs and the log of a build of alice whose parameter name is "new".
 func (p *pool) checkSuccess(build string) {
 	actual := p.fetchAnswer("alice", "wait", build, "--json", "--output-directory", outputPlaceholder)
 	require.Zero(p.t, actual.ExitCode, "%s: %v", build, actual.Documents)
 	require.Equal(p.t, map[string]string{
-		"OUTPUT/upper executable=true": "A SOURCE FILE\n", "OUTPUT/directory/name executable=false": build,
+		"OUTPUT/upper executable=true": "A SOURCE FILE\n", "OUTPUT/directory/name executable=false": "new",
 	}, actual.Files)
 	require.Contains(p.t, p.runAs("alice", "logs", build).RequireSuccess(p.t), "converted thé vert.txt")
 }

@@ -168,12 +168,14 @@ func (*NodeSessionFrame_HistoryRequest) isNodeSessionFrame_Kind() {}
 
 type HistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// From a data directory without a pool identity: some of its trace segments.
-	TraceSamples []*TraceSample `protobuf:"bytes,1,rep,name=trace_samples,json=traceSamples" json:"trace_samples,omitempty"`
-	// The directory has had a pool.json, which is now damaged, unreadable or deleted.
-	HasLostIdentity bool `protobuf:"varint,2,opt,name=has_lost_identity,json=hasLostIdentity" json:"has_lost_identity,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// That of the data directory, if it has one.
+	History *PoolHistory `protobuf:"bytes,3,opt,name=history" json:"history,omitempty"`
+	// An operator has declared that the directory belongs to the pool as it is now.
+	IsAdopted bool `protobuf:"varint,4,opt,name=is_adopted,json=isAdopted" json:"is_adopted,omitempty"`
+	// The directory has builds but no history, so the answer must list trace_digests.
+	NeedsTraceDigests bool `protobuf:"varint,5,opt,name=needs_trace_digests,json=needsTraceDigests" json:"needs_trace_digests,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HistoryRequest) Reset() {
@@ -206,88 +208,25 @@ func (*HistoryRequest) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *HistoryRequest) GetTraceSamples() []*TraceSample {
+func (x *HistoryRequest) GetHistory() *PoolHistory {
 	if x != nil {
-		return x.TraceSamples
+		return x.History
 	}
 	return nil
 }
 
-func (x *HistoryRequest) GetHasLostIdentity() bool {
+func (x *HistoryRequest) GetIsAdopted() bool {
 	if x != nil {
-		return x.HasLostIdentity
+		return x.IsAdopted
 	}
 	return false
 }
 
-// TraceSample describes a TraceSegment that a build pins on a node.
-type TraceSample struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Build  ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
-	Digest []byte                 `protobuf:"bytes,2,opt,name=digest" json:"digest,omitempty"`
-	// The range of the start times of its spans.
-	FirstUnixUs   int64 `protobuf:"varint,3,opt,name=first_unix_us,json=firstUnixUs" json:"first_unix_us,omitempty"`
-	LastUnixUs    int64 `protobuf:"varint,4,opt,name=last_unix_us,json=lastUnixUs" json:"last_unix_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TraceSample) Reset() {
-	*x = TraceSample{}
-	mi := &file_allstop_v1_membership_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TraceSample) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TraceSample) ProtoMessage() {}
-
-func (x *TraceSample) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_membership_proto_msgTypes[2]
+func (x *HistoryRequest) GetNeedsTraceDigests() bool {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
+		return x.NeedsTraceDigests
 	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TraceSample.ProtoReflect.Descriptor instead.
-func (*TraceSample) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *TraceSample) GetBuild() ids.Build {
-	if x != nil {
-		return x.Build
-	}
-	return 0
-}
-
-func (x *TraceSample) GetDigest() []byte {
-	if x != nil {
-		return x.Digest
-	}
-	return nil
-}
-
-func (x *TraceSample) GetFirstUnixUs() int64 {
-	if x != nil {
-		return x.FirstUnixUs
-	}
-	return 0
-}
-
-func (x *TraceSample) GetLastUnixUs() int64 {
-	if x != nil {
-		return x.LastUnixUs
-	}
-	return 0
+	return false
 }
 
 // ControllerSessionFrame goes from a controller to a node.
@@ -301,8 +240,8 @@ type ControllerSessionFrame struct {
 	//	*ControllerSessionFrame_History
 	//	*ControllerSessionFrame_EarlierAgentAddress
 	Kind isControllerSessionFrame_Kind `protobuf_oneof:"kind"`
-	// With history: the node may join with a data directory that has builds, but no pool identity.
-	ExpectsUnidentifiedDirectory bool `protobuf:"varint,6,opt,name=expects_unidentified_directory,json=expectsUnidentifiedDirectory" json:"expects_unidentified_directory,omitempty"`
+	// With history, on request: the digests of trace segments of this pool, which no other pool has.
+	TraceDigests [][]byte `protobuf:"bytes,6,rep,name=trace_digests,json=traceDigests" json:"trace_digests,omitempty"`
 	// With history: all revocations.
 	Revocations []*Revocation `protobuf:"bytes,7,rep,name=revocations" json:"revocations,omitempty"`
 	// With history: the addresses of all controllers.
@@ -313,7 +252,7 @@ type ControllerSessionFrame struct {
 
 func (x *ControllerSessionFrame) Reset() {
 	*x = ControllerSessionFrame{}
-	mi := &file_allstop_v1_membership_proto_msgTypes[3]
+	mi := &file_allstop_v1_membership_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +264,7 @@ func (x *ControllerSessionFrame) String() string {
 func (*ControllerSessionFrame) ProtoMessage() {}
 
 func (x *ControllerSessionFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_membership_proto_msgTypes[3]
+	mi := &file_allstop_v1_membership_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +277,7 @@ func (x *ControllerSessionFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerSessionFrame.ProtoReflect.Descriptor instead.
 func (*ControllerSessionFrame) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{3}
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ControllerSessionFrame) GetKind() isControllerSessionFrame_Kind {
@@ -393,11 +332,11 @@ func (x *ControllerSessionFrame) GetEarlierAgentAddress() string {
 	return ""
 }
 
-func (x *ControllerSessionFrame) GetExpectsUnidentifiedDirectory() bool {
+func (x *ControllerSessionFrame) GetTraceDigests() [][]byte {
 	if x != nil {
-		return x.ExpectsUnidentifiedDirectory
+		return x.TraceDigests
 	}
-	return false
+	return nil
 }
 
 func (x *ControllerSessionFrame) GetRevocations() []*Revocation {
@@ -465,7 +404,7 @@ type SessionHello struct {
 
 func (x *SessionHello) Reset() {
 	*x = SessionHello{}
-	mi := &file_allstop_v1_membership_proto_msgTypes[4]
+	mi := &file_allstop_v1_membership_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +416,7 @@ func (x *SessionHello) String() string {
 func (*SessionHello) ProtoMessage() {}
 
 func (x *SessionHello) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_membership_proto_msgTypes[4]
+	mi := &file_allstop_v1_membership_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +429,7 @@ func (x *SessionHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionHello.ProtoReflect.Descriptor instead.
 func (*SessionHello) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SessionHello) GetSession() uint64 {
@@ -540,7 +479,7 @@ type ControllerHeartbeat struct {
 
 func (x *ControllerHeartbeat) Reset() {
 	*x = ControllerHeartbeat{}
-	mi := &file_allstop_v1_membership_proto_msgTypes[5]
+	mi := &file_allstop_v1_membership_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +491,7 @@ func (x *ControllerHeartbeat) String() string {
 func (*ControllerHeartbeat) ProtoMessage() {}
 
 func (x *ControllerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_membership_proto_msgTypes[5]
+	mi := &file_allstop_v1_membership_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +504,7 @@ func (x *ControllerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerHeartbeat.ProtoReflect.Descriptor instead.
 func (*ControllerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ControllerHeartbeat) GetReady() bool {
@@ -623,7 +562,7 @@ type PoolShares struct {
 
 func (x *PoolShares) Reset() {
 	*x = PoolShares{}
-	mi := &file_allstop_v1_membership_proto_msgTypes[6]
+	mi := &file_allstop_v1_membership_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +574,7 @@ func (x *PoolShares) String() string {
 func (*PoolShares) ProtoMessage() {}
 
 func (x *PoolShares) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_membership_proto_msgTypes[6]
+	mi := &file_allstop_v1_membership_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +587,7 @@ func (x *PoolShares) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolShares.ProtoReflect.Descriptor instead.
 func (*PoolShares) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PoolShares) GetLightDemandLimit() float32 {
@@ -677,7 +616,7 @@ type ViewSubscription struct {
 
 func (x *ViewSubscription) Reset() {
 	*x = ViewSubscription{}
-	mi := &file_allstop_v1_membership_proto_msgTypes[7]
+	mi := &file_allstop_v1_membership_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +628,7 @@ func (x *ViewSubscription) String() string {
 func (*ViewSubscription) ProtoMessage() {}
 
 func (x *ViewSubscription) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_membership_proto_msgTypes[7]
+	mi := &file_allstop_v1_membership_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +641,7 @@ func (x *ViewSubscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewSubscription.ProtoReflect.Descriptor instead.
 func (*ViewSubscription) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ViewSubscription) GetEnabled() bool {
@@ -731,7 +670,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_allstop_v1_membership_proto_msgTypes[8]
+	mi := &file_allstop_v1_membership_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +682,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_membership_proto_msgTypes[8]
+	mi := &file_allstop_v1_membership_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +695,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Revocation) GetRole() string {
@@ -807,7 +746,7 @@ type PoolView struct {
 
 func (x *PoolView) Reset() {
 	*x = PoolView{}
-	mi := &file_allstop_v1_membership_proto_msgTypes[9]
+	mi := &file_allstop_v1_membership_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +758,7 @@ func (x *PoolView) String() string {
 func (*PoolView) ProtoMessage() {}
 
 func (x *PoolView) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_membership_proto_msgTypes[9]
+	mi := &file_allstop_v1_membership_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +771,7 @@ func (x *PoolView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolView.ProtoReflect.Descriptor instead.
 func (*PoolView) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PoolView) GetIndex() uint64 {
@@ -928,7 +867,7 @@ type PoolHistory struct {
 
 func (x *PoolHistory) Reset() {
 	*x = PoolHistory{}
-	mi := &file_allstop_v1_membership_proto_msgTypes[10]
+	mi := &file_allstop_v1_membership_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +879,7 @@ func (x *PoolHistory) String() string {
 func (*PoolHistory) ProtoMessage() {}
 
 func (x *PoolHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_membership_proto_msgTypes[10]
+	mi := &file_allstop_v1_membership_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +892,7 @@ func (x *PoolHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolHistory.ProtoReflect.Descriptor instead.
 func (*PoolHistory) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PoolHistory) GetMarkers() []*HistoryMarker {
@@ -994,14 +933,18 @@ type HistoryMarker struct {
 	// The Raft index after that of the previous command; 0 for the first marker.
 	FirstIndex uint64 `protobuf:"varint,3,opt,name=first_index,json=firstIndex" json:"first_index,omitempty"`
 	// The highest build id that was allocated before the marker.
-	LastBuild     ids.Build `protobuf:"varint,4,opt,name=last_build,json=lastBuild" json:"last_build,omitempty"`
+	LastBuild ids.Build `protobuf:"varint,4,opt,name=last_build,json=lastBuild" json:"last_build,omitempty"`
+	// If all controllers have restarted: the marker skips the build ids up to this one, the Unix time in milliseconds.
+	LastSkippedId uint64 `protobuf:"varint,5,opt,name=last_skipped_id,json=lastSkippedId" json:"last_skipped_id,omitempty"`
+	// An operator has declared a restore, so the marker begins a generation.
+	IsRestore     bool `protobuf:"varint,6,opt,name=is_restore,json=isRestore" json:"is_restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryMarker) Reset() {
 	*x = HistoryMarker{}
-	mi := &file_allstop_v1_membership_proto_msgTypes[11]
+	mi := &file_allstop_v1_membership_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +956,7 @@ func (x *HistoryMarker) String() string {
 func (*HistoryMarker) ProtoMessage() {}
 
 func (x *HistoryMarker) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_membership_proto_msgTypes[11]
+	mi := &file_allstop_v1_membership_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +969,7 @@ func (x *HistoryMarker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryMarker.ProtoReflect.Descriptor instead.
 func (*HistoryMarker) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HistoryMarker) GetId() uint64 {
@@ -1057,12 +1000,26 @@ func (x *HistoryMarker) GetLastBuild() ids.Build {
 	return 0
 }
 
+func (x *HistoryMarker) GetLastSkippedId() uint64 {
+	if x != nil {
+		return x.LastSkippedId
+	}
+	return 0
+}
+
+func (x *HistoryMarker) GetIsRestore() bool {
+	if x != nil {
+		return x.IsRestore
+	}
+	return false
+}
+
 // StoredPoolHistory is the content of pool.json in a node's data directory.
 type StoredPoolHistory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion" json:"format_version,omitempty"`
 	History       *PoolHistory           `protobuf:"bytes,2,opt,name=history" json:"history,omitempty"`
-	// The number of controllers in the node's last view.
+	// Only in format 1, whose checksum covers it.
 	ControllerCount uint32 `protobuf:"varint,3,opt,name=controller_count,json=controllerCount" json:"controller_count,omitempty"`
 	// The CRC-32 of the binary encoding of this message without this field.
 	Checksum      uint32 `protobuf:"varint,4,opt,name=checksum" json:"checksum,omitempty"`
@@ -1072,7 +1029,7 @@ type StoredPoolHistory struct {
 
 func (x *StoredPoolHistory) Reset() {
 	*x = StoredPoolHistory{}
-	mi := &file_allstop_v1_membership_proto_msgTypes[12]
+	mi := &file_allstop_v1_membership_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1041,7 @@ func (x *StoredPoolHistory) String() string {
 func (*StoredPoolHistory) ProtoMessage() {}
 
 func (x *StoredPoolHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_membership_proto_msgTypes[12]
+	mi := &file_allstop_v1_membership_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1054,7 @@ func (x *StoredPoolHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPoolHistory.ProtoReflect.Descriptor instead.
 func (*StoredPoolHistory) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_membership_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoredPoolHistory) GetFormatVersion() uint32 {
@@ -1142,23 +1099,19 @@ const file_allstop_v1_membership_proto_rawDesc = "" +
 	"\x0fhistory_request\x18\x05 \x01(\v2\x1a.allstop.v1.HistoryRequestH\x00R\x0ehistoryRequest\x12 \n" +
 	"\fsend_time_ns\x18\x06 \x01(\x10R\n" +
 	"sendTimeNsB\x06\n" +
-	"\x04kind\"z\n" +
-	"\x0eHistoryRequest\x12<\n" +
-	"\rtrace_samples\x18\x01 \x03(\v2\x17.allstop.v1.TraceSampleR\ftraceSamples\x12*\n" +
-	"\x11has_lost_identity\x18\x02 \x01(\bR\x0fhasLostIdentity\"\x81\x01\n" +
-	"\vTraceSample\x12\x14\n" +
-	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\"\n" +
-	"\rfirst_unix_us\x18\x03 \x01(\x03R\vfirstUnixUs\x12 \n" +
-	"\flast_unix_us\x18\x04 \x01(\x03R\n" +
-	"lastUnixUs\"\xe0\x03\n" +
+	"\x04kind\"\x9e\x01\n" +
+	"\x0eHistoryRequest\x121\n" +
+	"\ahistory\x18\x03 \x01(\v2\x17.allstop.v1.PoolHistoryR\ahistory\x12\x1d\n" +
+	"\n" +
+	"is_adopted\x18\x04 \x01(\bR\tisAdopted\x12.\n" +
+	"\x13needs_trace_digests\x18\x05 \x01(\bR\x11needsTraceDigestsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xbf\x03\n" +
 	"\x16ControllerSessionFrame\x12?\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1f.allstop.v1.ControllerHeartbeatH\x00R\theartbeat\x12*\n" +
 	"\x04view\x18\x02 \x01(\v2\x14.allstop.v1.PoolViewH\x00R\x04view\x123\n" +
 	"\x05build\x18\x03 \x01(\v2\x1b.allstop.v1.ControllerFrameH\x00R\x05build\x123\n" +
 	"\ahistory\x18\x04 \x01(\v2\x17.allstop.v1.PoolHistoryH\x00R\ahistory\x124\n" +
-	"\x15earlier_agent_address\x18\x05 \x01(\tH\x00R\x13earlierAgentAddress\x12D\n" +
-	"\x1eexpects_unidentified_directory\x18\x06 \x01(\bR\x1cexpectsUnidentifiedDirectory\x128\n" +
+	"\x15earlier_agent_address\x18\x05 \x01(\tH\x00R\x13earlierAgentAddress\x12#\n" +
+	"\rtrace_digests\x18\x06 \x03(\fR\ftraceDigests\x128\n" +
 	"\vrevocations\x18\a \x03(\v2\x16.allstop.v1.RevocationR\vrevocations\x121\n" +
 	"\x14controller_addresses\x18\b \x03(\tR\x13controllerAddressesB\x06\n" +
 	"\x04kind\"\xb8\x01\n" +
@@ -1207,14 +1160,17 @@ const file_allstop_v1_membership_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
 	"last_build\x18\x03 \x01(\x04R\tlastBuild\x120\n" +
-	"\x14unapplied_marker_ids\x18\x04 \x03(\x06R\x12unappliedMarkerIds\"w\n" +
+	"\x14unapplied_marker_ids\x18\x04 \x03(\x06R\x12unappliedMarkerIds\"\xbe\x01\n" +
 	"\rHistoryMarker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1f\n" +
 	"\vfirst_index\x18\x03 \x01(\x04R\n" +
 	"firstIndex\x12\x1d\n" +
 	"\n" +
-	"last_build\x18\x04 \x01(\x04R\tlastBuild\"\xb4\x01\n" +
+	"last_build\x18\x04 \x01(\x04R\tlastBuild\x12&\n" +
+	"\x0flast_skipped_id\x18\x05 \x01(\x04R\rlastSkippedId\x12\x1d\n" +
+	"\n" +
+	"is_restore\x18\x06 \x01(\bR\tisRestore\"\xb4\x01\n" +
 	"\x11StoredPoolHistory\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x121\n" +
 	"\ahistory\x18\x02 \x01(\v2\x17.allstop.v1.PoolHistoryR\ahistory\x12)\n" +
@@ -1233,47 +1189,46 @@ func file_allstop_v1_membership_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_membership_proto_rawDescData
 }
 
-var file_allstop_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_allstop_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_allstop_v1_membership_proto_goTypes = []any{
 	(*NodeSessionFrame)(nil),       // 0: allstop.v1.NodeSessionFrame
 	(*HistoryRequest)(nil),         // 1: allstop.v1.HistoryRequest
-	(*TraceSample)(nil),            // 2: allstop.v1.TraceSample
-	(*ControllerSessionFrame)(nil), // 3: allstop.v1.ControllerSessionFrame
-	(*SessionHello)(nil),           // 4: allstop.v1.SessionHello
-	(*ControllerHeartbeat)(nil),    // 5: allstop.v1.ControllerHeartbeat
-	(*PoolShares)(nil),             // 6: allstop.v1.PoolShares
-	(*ViewSubscription)(nil),       // 7: allstop.v1.ViewSubscription
-	(*Revocation)(nil),             // 8: allstop.v1.Revocation
-	(*PoolView)(nil),               // 9: allstop.v1.PoolView
-	(*PoolHistory)(nil),            // 10: allstop.v1.PoolHistory
-	(*HistoryMarker)(nil),          // 11: allstop.v1.HistoryMarker
-	(*StoredPoolHistory)(nil),      // 12: allstop.v1.StoredPoolHistory
-	(*NodeLoad)(nil),               // 13: allstop.v1.NodeLoad
-	(*NodeFrame)(nil),              // 14: allstop.v1.NodeFrame
-	(*ControllerFrame)(nil),        // 15: allstop.v1.ControllerFrame
-	(*NodeRecord)(nil),             // 16: allstop.v1.NodeRecord
-	(*NodeStatus)(nil),             // 17: allstop.v1.NodeStatus
+	(*ControllerSessionFrame)(nil), // 2: allstop.v1.ControllerSessionFrame
+	(*SessionHello)(nil),           // 3: allstop.v1.SessionHello
+	(*ControllerHeartbeat)(nil),    // 4: allstop.v1.ControllerHeartbeat
+	(*PoolShares)(nil),             // 5: allstop.v1.PoolShares
+	(*ViewSubscription)(nil),       // 6: allstop.v1.ViewSubscription
+	(*Revocation)(nil),             // 7: allstop.v1.Revocation
+	(*PoolView)(nil),               // 8: allstop.v1.PoolView
+	(*PoolHistory)(nil),            // 9: allstop.v1.PoolHistory
+	(*HistoryMarker)(nil),          // 10: allstop.v1.HistoryMarker
+	(*StoredPoolHistory)(nil),      // 11: allstop.v1.StoredPoolHistory
+	(*NodeLoad)(nil),               // 12: allstop.v1.NodeLoad
+	(*NodeFrame)(nil),              // 13: allstop.v1.NodeFrame
+	(*ControllerFrame)(nil),        // 14: allstop.v1.ControllerFrame
+	(*NodeRecord)(nil),             // 15: allstop.v1.NodeRecord
+	(*NodeStatus)(nil),             // 16: allstop.v1.NodeStatus
 }
 var file_allstop_v1_membership_proto_depIdxs = []int32{
-	4,  // 0: allstop.v1.NodeSessionFrame.hello:type_name -> allstop.v1.SessionHello
-	13, // 1: allstop.v1.NodeSessionFrame.heartbeat:type_name -> allstop.v1.NodeLoad
-	7,  // 2: allstop.v1.NodeSessionFrame.subscription:type_name -> allstop.v1.ViewSubscription
-	14, // 3: allstop.v1.NodeSessionFrame.build:type_name -> allstop.v1.NodeFrame
+	3,  // 0: allstop.v1.NodeSessionFrame.hello:type_name -> allstop.v1.SessionHello
+	12, // 1: allstop.v1.NodeSessionFrame.heartbeat:type_name -> allstop.v1.NodeLoad
+	6,  // 2: allstop.v1.NodeSessionFrame.subscription:type_name -> allstop.v1.ViewSubscription
+	13, // 3: allstop.v1.NodeSessionFrame.build:type_name -> allstop.v1.NodeFrame
 	1,  // 4: allstop.v1.NodeSessionFrame.history_request:type_name -> allstop.v1.HistoryRequest
-	2,  // 5: allstop.v1.HistoryRequest.trace_samples:type_name -> allstop.v1.TraceSample
-	5,  // 6: allstop.v1.ControllerSessionFrame.heartbeat:type_name -> allstop.v1.ControllerHeartbeat
-	9,  // 7: allstop.v1.ControllerSessionFrame.view:type_name -> allstop.v1.PoolView
-	15, // 8: allstop.v1.ControllerSessionFrame.build:type_name -> allstop.v1.ControllerFrame
-	10, // 9: allstop.v1.ControllerSessionFrame.history:type_name -> allstop.v1.PoolHistory
-	8,  // 10: allstop.v1.ControllerSessionFrame.revocations:type_name -> allstop.v1.Revocation
-	16, // 11: allstop.v1.SessionHello.record:type_name -> allstop.v1.NodeRecord
-	10, // 12: allstop.v1.SessionHello.history:type_name -> allstop.v1.PoolHistory
-	6,  // 13: allstop.v1.ControllerHeartbeat.shares:type_name -> allstop.v1.PoolShares
-	17, // 14: allstop.v1.PoolView.nodes:type_name -> allstop.v1.NodeStatus
-	8,  // 15: allstop.v1.PoolView.revocations:type_name -> allstop.v1.Revocation
-	11, // 16: allstop.v1.PoolView.markers:type_name -> allstop.v1.HistoryMarker
-	11, // 17: allstop.v1.PoolHistory.markers:type_name -> allstop.v1.HistoryMarker
-	10, // 18: allstop.v1.StoredPoolHistory.history:type_name -> allstop.v1.PoolHistory
+	9,  // 5: allstop.v1.HistoryRequest.history:type_name -> allstop.v1.PoolHistory
+	4,  // 6: allstop.v1.ControllerSessionFrame.heartbeat:type_name -> allstop.v1.ControllerHeartbeat
+	8,  // 7: allstop.v1.ControllerSessionFrame.view:type_name -> allstop.v1.PoolView
+	14, // 8: allstop.v1.ControllerSessionFrame.build:type_name -> allstop.v1.ControllerFrame
+	9,  // 9: allstop.v1.ControllerSessionFrame.history:type_name -> allstop.v1.PoolHistory
+	7,  // 10: allstop.v1.ControllerSessionFrame.revocations:type_name -> allstop.v1.Revocation
+	15, // 11: allstop.v1.SessionHello.record:type_name -> allstop.v1.NodeRecord
+	9,  // 12: allstop.v1.SessionHello.history:type_name -> allstop.v1.PoolHistory
+	5,  // 13: allstop.v1.ControllerHeartbeat.shares:type_name -> allstop.v1.PoolShares
+	16, // 14: allstop.v1.PoolView.nodes:type_name -> allstop.v1.NodeStatus
+	7,  // 15: allstop.v1.PoolView.revocations:type_name -> allstop.v1.Revocation
+	10, // 16: allstop.v1.PoolView.markers:type_name -> allstop.v1.HistoryMarker
+	10, // 17: allstop.v1.PoolHistory.markers:type_name -> allstop.v1.HistoryMarker
+	9,  // 18: allstop.v1.StoredPoolHistory.history:type_name -> allstop.v1.PoolHistory
 	19, // [19:19] is the sub-list for method output_type
 	19, // [19:19] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
@@ -1295,7 +1250,7 @@ func file_allstop_v1_membership_proto_init() {
 		(*NodeSessionFrame_Build)(nil),
 		(*NodeSessionFrame_HistoryRequest)(nil),
 	}
-	file_allstop_v1_membership_proto_msgTypes[3].OneofWrappers = []any{
+	file_allstop_v1_membership_proto_msgTypes[2].OneofWrappers = []any{
 		(*ControllerSessionFrame_Heartbeat)(nil),
 		(*ControllerSessionFrame_View)(nil),
 		(*ControllerSessionFrame_Build)(nil),
@@ -1308,7 +1263,7 @@ func file_allstop_v1_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_membership_proto_rawDesc), len(file_allstop_v1_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

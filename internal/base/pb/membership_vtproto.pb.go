@@ -194,82 +194,35 @@ func (m *HistoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HasLostIdentity {
+	if m.NeedsTraceDigests {
 		i--
-		if m.HasLostIdentity {
+		if m.NeedsTraceDigests {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x10
+		dAtA[i] = 0x28
 	}
-	if len(m.TraceSamples) > 0 {
-		for iNdEx := len(m.TraceSamples) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.TraceSamples[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0xa
+	if m.IsAdopted {
+		i--
+		if m.IsAdopted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
 		}
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *TraceSample) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *TraceSample) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *TraceSample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.LastUnixUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastUnixUs))
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.FirstUnixUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstUnixUs))
+	if m.History != nil {
+		size, err := m.History.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x18
-	}
-	if len(m.Digest) > 0 {
-		i -= len(m.Digest)
-		copy(dAtA[i:], m.Digest)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Digest)))
-		i--
-		dAtA[i] = 0x12
-	}
-	if m.Build != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Build))
-		i--
-		dAtA[i] = 0x8
+		dAtA[i] = 0x1a
 	}
 	return len(dAtA) - i, nil
 }
@@ -334,15 +287,14 @@ func (m *ControllerSessionFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error
 			dAtA[i] = 0x3a
 		}
 	}
-	if m.ExpectsUnidentifiedDirectory {
-		i--
-		if m.ExpectsUnidentifiedDirectory {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
+	if len(m.TraceDigests) > 0 {
+		for iNdEx := len(m.TraceDigests) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.TraceDigests[iNdEx])
+			copy(dAtA[i:], m.TraceDigests[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TraceDigests[iNdEx])))
+			i--
+			dAtA[i] = 0x32
 		}
-		i--
-		dAtA[i] = 0x30
 	}
 	return len(dAtA) - i, nil
 }
@@ -987,6 +939,21 @@ func (m *HistoryMarker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRestore {
+		i--
+		if m.IsRestore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.LastSkippedId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSkippedId))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.LastBuild != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastBuild))
 		i--
@@ -1093,37 +1060,15 @@ func (m *HistoryRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if len(m.TraceSamples) > 0 {
-		for _, e := range m.TraceSamples {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if m.HasLostIdentity {
-		n += 2
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *TraceSample) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Build != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Build))
-	}
-	l = len(m.Digest)
-	if l > 0 {
+	if m.History != nil {
+		l = m.History.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.FirstUnixUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstUnixUs))
+	if m.IsAdopted {
+		n += 2
 	}
-	if m.LastUnixUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastUnixUs))
+	if m.NeedsTraceDigests {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1138,8 +1083,11 @@ func (m *ControllerSessionFrame) SizeVT() (n int) {
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
-	if m.ExpectsUnidentifiedDirectory {
-		n += 2
+	if len(m.TraceDigests) > 0 {
+		for _, b := range m.TraceDigests {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.Revocations) > 0 {
 		for _, e := range m.Revocations {
@@ -1437,6 +1385,12 @@ func (m *HistoryMarker) SizeVT() (n int) {
 	}
 	if m.LastBuild != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastBuild))
+	}
+	if m.LastSkippedId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastSkippedId))
+	}
+	if m.IsRestore {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1737,9 +1691,9 @@ func (m *HistoryRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: HistoryRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
+		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TraceSamples", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1766,14 +1720,16 @@ func (m *HistoryRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.TraceSamples = append(m.TraceSamples, &TraceSample{})
-			if err := m.TraceSamples[len(m.TraceSamples)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if m.History == nil {
+				m.History = &PoolHistory{}
+			}
+			if err := m.History.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
-		case 2:
+		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasLostIdentity", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAdopted", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1790,63 +1746,12 @@ func (m *HistoryRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.HasLostIdentity = bool(v != 0)
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *TraceSample) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: TraceSample: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: TraceSample: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
+			m.IsAdopted = bool(v != 0)
+		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Build", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsTraceDigests", wireType)
 			}
-			m.Build = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1856,83 +1761,12 @@ func (m *TraceSample) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= ids.Build(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Digest = append(m.Digest[:0], dAtA[iNdEx:postIndex]...)
-			if m.Digest == nil {
-				m.Digest = []byte{}
-			}
-			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FirstUnixUs", wireType)
-			}
-			m.FirstUnixUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.FirstUnixUs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastUnixUs", wireType)
-			}
-			m.LastUnixUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LastUnixUs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
+			m.NeedsTraceDigests = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2181,10 +2015,10 @@ func (m *ControllerSessionFrame) UnmarshalVT(dAtA []byte) error {
 			m.Kind = &ControllerSessionFrame_EarlierAgentAddress{EarlierAgentAddress: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
 		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExpectsUnidentifiedDirectory", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TraceDigests", wireType)
 			}
-			var v int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2194,12 +2028,24 @@ func (m *ControllerSessionFrame) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.ExpectsUnidentifiedDirectory = bool(v != 0)
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TraceDigests = append(m.TraceDigests, make([]byte, postIndex-iNdEx))
+			copy(m.TraceDigests[len(m.TraceDigests)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 7:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Revocations", wireType)
@@ -3710,6 +3556,45 @@ func (m *HistoryMarker) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastSkippedId", wireType)
+			}
+			m.LastSkippedId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastSkippedId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -110,6 +110,8 @@ func (m *HistoryMarker) CloneVT() *HistoryMarker {
 	r.Number = m.Number
 	r.FirstIndex = m.FirstIndex
 	r.LastBuild = m.LastBuild
+	r.LastSkippedId = m.LastSkippedId
+	r.IsRestore = m.IsRestore
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -283,6 +285,12 @@ func (this *HistoryMarker) EqualVT(that *HistoryMarker) bool {
 		return false
 	}
 	if this.LastBuild != that.LastBuild {
+		return false
+	}
+	if this.LastSkippedId != that.LastSkippedId {
+		return false
+	}
+	if this.IsRestore != that.IsRestore {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

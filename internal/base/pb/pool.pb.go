@@ -278,7 +278,8 @@ type NodeRecord struct {
 	MemoryMib uint32 `protobuf:"varint,10,opt,name=memory_mib,json=memoryMib" json:"memory_mib,omitempty"`
 	// The node only routes messages. It is always draining.
 	Router bool `protobuf:"varint,11,opt,name=router" json:"router,omitempty"`
-	// The highest build id that the node knew at its start. The pool allocates only higher ones.
+	// Only the logs of 814fc310 have the next four fields, which determine the build ids in their replay.
+	// The highest build id that the node knew at its start.
 	LastBuild ids.Build `protobuf:"varint,13,opt,name=last_build,json=lastBuild" json:"last_build,omitempty"`
 	// The node's data directory records the pool's identity. Earlier releases stored none.
 	HasPoolIdentity bool `protobuf:"varint,14,opt,name=has_pool_identity,json=hasPoolIdentity" json:"has_pool_identity,omitempty"`

@@ -49,10 +49,12 @@ type PoolCommand struct {
 	//	*PoolCommand_SetMaxRunningBuilds
 	//	*PoolCommand_ConfirmHistory
 	Kind isPoolCommand_Kind `protobuf_oneof:"kind"`
-	// With add_marker, only after a restore: the build ids up to this one count as allocated.
+	// With add_marker, if all controllers have restarted: the build ids up to this one count as allocated.
 	LastBuild ids.Build `protobuf:"varint,30,opt,name=last_build,json=lastBuild" json:"last_build,omitempty"`
 	// With add_marker: no other controller was ready when the proposer started.
 	IsGroupRestart bool `protobuf:"varint,31,opt,name=is_group_restart,json=isGroupRestart" json:"is_group_restart,omitempty"`
+	// With add_marker: HistoryMarker.is_restore.
+	IsRestore bool `protobuf:"varint,40,opt,name=is_restore,json=isRestore" json:"is_restore,omitempty"`
 	// With remove_node: the node has been declared dead, so no drain can move the shards that still name it.
 	IsNodeDead bool `protobuf:"varint,32,opt,name=is_node_dead,json=isNodeDead" json:"is_node_dead,omitempty"`
 	// Kept if the command succeeds. The state machine sets its build.
@@ -265,6 +267,13 @@ func (x *PoolCommand) GetIsGroupRestart() bool {
 	return false
 }
 
+func (x *PoolCommand) GetIsRestore() bool {
+	if x != nil {
+		return x.IsRestore
+	}
+	return false
+}
+
 func (x *PoolCommand) GetIsNodeDead() bool {
 	if x != nil {
 		return x.IsNodeDead
@@ -355,7 +364,7 @@ type PoolCommand_SetMaxRunningBuilds struct {
 }
 
 type PoolCommand_ConfirmHistory struct {
-	// Clears PoolSnapshot.is_history_unconfirmed. False means that some nodes have not answered, so build ids are skipped.
+	// Clears PoolSnapshot.is_history_unconfirmed. Only 814fc310 wrote false, which skips build ids.
 	ConfirmHistory bool `protobuf:"varint,19,opt,name=confirm_history,json=confirmHistory,oneof"`
 }
 
@@ -927,7 +936,8 @@ var File_allstop_v1_pool_state_proto protoreflect.FileDescriptor
 const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1ballstop/v1/pool_state.proto\x12\n" +
-	"allstop.v1\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/pool_api.proto\"\xff\t\n" +
+	"allstop.v1\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/pool_api.proto\"\x9e\n" +
+	"\n" +
 	"\vPoolCommand\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12=\n" +
@@ -954,7 +964,9 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\x0fconfirm_history\x18\x13 \x01(\bH\x00R\x0econfirmHistory\x12\x1d\n" +
 	"\n" +
 	"last_build\x18\x1e \x01(\x04R\tlastBuild\x12(\n" +
-	"\x10is_group_restart\x18\x1f \x01(\bR\x0eisGroupRestart\x12 \n" +
+	"\x10is_group_restart\x18\x1f \x01(\bR\x0eisGroupRestart\x12\x1d\n" +
+	"\n" +
+	"is_restore\x18( \x01(\bR\tisRestore\x12 \n" +
 	"\fis_node_dead\x18  \x01(\bR\n" +
 	"isNodeDead\x12:\n" +
 	"\faudit_record\x18\x0e \x01(\v2\x17.allstop.v1.AuditRecordR\vauditRecord\x124\n" +

@@ -3,6 +3,10 @@
 // Every controller process commits a marker with a random id before its first other command. The first marker
 // identifies the pool. Controllers that were restored from a backup continue with markers that the lost
 // history does not have, so two states have diverged if one has passed a marker of the other without having it.
+//
+// A restore that an operator has declared begins a generation, and nodes give up what an earlier one has lost.
+// Any other divergence is refused. A restart of all controllers looks like a rollback of all disks, so its
+// marker skips the build ids up to the Unix time in milliseconds, and a lost build never shares its id with a later one.
 package poolhistory
 
 import (
@@ -31,9 +35,9 @@ func (e *DivergenceError) Error() string {
 	return fmt.Sprintf("their histories differ after build b-%d, as they do after a restore from a backup", e.LastCommonBuild)
 }
 
-// AppendMarker returns the markers of history followed by one with id. It does not modify history.
-func AppendMarker(history *pb.PoolHistory, id uint64) []*pb.HistoryMarker {
-	marker := &pb.HistoryMarker{Id: id, LastBuild: history.LastBuild}
+// AppendMarker returns the markers of history followed by marker, whose position it sets. It does not modify history.
+func AppendMarker(history *pb.PoolHistory, marker *pb.HistoryMarker) []*pb.HistoryMarker {
+	marker.LastBuild = history.LastBuild
 	// Members that began from snapshots of format 1 agree on history.Index only after the first marker.
 	if len(history.Markers) > 0 {
 		marker.FirstIndex = history.Index + 1
@@ -41,7 +45,11 @@ func AppendMarker(history *pb.PoolHistory, id uint64) []*pb.HistoryMarker {
 	}
 	markers := append(slices.Clone(history.Markers), marker)
 	if len(markers) > maxMarkerCount {
-		return slices.Delete(markers, 1, 2)
+		index := 1
+		if markers[index].IsRestore && markers[index].LastSkippedId == getGeneration(markers) {
+			index++
+		}
+		return slices.Delete(markers, index, index+1)
 	}
 	return markers
 }
@@ -88,7 +96,20 @@ func GetLastMarkerID(markers []*pb.HistoryMarker) uint64 {
 	return markers[len(markers)-1].Id
 }
 
-// HasLostHistory reports whether next is the record of a node that has restarted without the history that it saved as previous.
-func HasLostHistory(previous, next *pb.NodeRecord) bool {
-	return previous.GetHasPoolIdentity() && next.LacksSavedHistory && previous.Peer.Incarnation != next.Peer.Incarnation
+// GetPoolID returns 0 if history has no markers.
+func GetPoolID(history *pb.PoolHistory) uint64 {
+	if len(history.GetMarkers()) == 0 {
+		return 0
+	}
+	return history.Markers[0].Id
+}
+
+// getGeneration returns the time of the latest declared restore, or 0. A count would repeat after two restores of one backup.
+func getGeneration(markers []*pb.HistoryMarker) (generation uint64) {
+	for _, marker := range markers {
+		if marker.IsRestore {
+			generation = max(generation, marker.LastSkippedId)
+		}
+	}
+	return generation
 }

@@ -12,7 +12,7 @@ import (
 func extendHistory(history *pb.PoolHistory, id uint64, buildCount int) *pb.PoolHistory {
 	next := &pb.PoolHistory{Markers: history.Markers, Index: history.Index, LastBuild: history.LastBuild}
 	if id != 0 {
-		next.Markers = AppendMarker(history, id)
+		next.Markers = AppendMarker(history, &pb.HistoryMarker{Id: id})
 		next.Index += 2 // A leader's empty entry precedes the marker.
 	}
 	for range buildCount {

@@ -1,13 +1,20 @@
 package consensus
 
 import (
+	"errors"
+	"fmt"
+	"io/fs"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 
+	"github.com/gofrs/flock"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/base/pb"
+	"allstop/internal/base/poolhistory"
 )
 
 // An operator may copy a backup to a controller that is no voter in it, and so cannot lead. While no voter has a log,
@@ -29,14 +36,24 @@ func (n *Node) areAllVotersEmpty() bool {
 	})
 }
 
-// hasBackup is false for the original file of a removed controller. The file of an earlier release has no file id,
-// but the absence of any batch of this member shows that another one wrote it.
-func (n *Node) hasBackup() bool {
-	return n.applied.configuration != nil && (n.storage.isCopy.Load() || n.applied.batches[n.config.Name] == nil)
+// DeclareRestore makes the next start of all members begin a generation from directory, which no member may be using.
+func DeclareRestore(directory string) error {
+	if _, err := os.Stat(filepath.Join(directory, storageFileName)); err != nil {
+		return fmt.Errorf("%s is not the data directory of a controller: %w", directory, err)
+	}
+	// A lock file that the operator's account creates might be inaccessible to the daemon.
+	lock := flock.New(filepath.Join(directory, lockFileName), flock.SetFlag(os.O_RDONLY))
+	defer lock.Close()
+	if isLocked, err := lock.TryLock(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	} else if err == nil && !isLocked {
+		return fmt.Errorf("a controller uses the data directory %s; stop all controllers first", directory)
+	}
+	return poolhistory.Restored.WriteFile(directory)
 }
 
 func (n *Node) sendBackup() error {
-	if !n.hasBackup() || n.tickCount < n.recovery.nextBackupTick || n.applied.configuration != n.getNewestConfiguration() || !n.areAllVotersEmpty() {
+	if !n.isRestored || n.applied.configuration == nil || n.tickCount < n.recovery.nextBackupTick || n.applied.configuration != n.getNewestConfiguration() || !n.areAllVotersEmpty() {
 		return nil
 	}
 	voters := listVoters(n.applied.configuration.Members)
@@ -66,6 +83,9 @@ func (n *Node) installBackup() error {
 		return nil
 	}
 	slog.Info("restoring a backup from a controller that does not vote", "controller", n.config.Name, "commit_index", backup.GetCommit())
-	n.storage.isCopy.Store(true)
+	if err := poolhistory.Restored.WriteFile(n.config.Directory); err != nil {
+		return err
+	}
+	n.isRestored, n.hasEarlierState = true, true
 	return n.initializeLog(backup.Snapshot, backup.Entries, backup.GetTerm(), backup.GetCommit())
 }

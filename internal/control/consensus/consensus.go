@@ -25,6 +25,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"allstop/internal/base/pb"
+	"allstop/internal/base/poolhistory"
 	"allstop/internal/net/transport"
 )
 
@@ -119,6 +120,8 @@ type Node struct {
 	reads     readQueue
 	// markerOutcome is full once the marker of this process has been applied.
 	markerOutcome chan outcome
+	// isRestored and hasEarlierState are as in pb.RaftStatus.
+	isRestored, hasEarlierState bool
 }
 
 // OpenNode loads the member's storage and restores the state machine from its snapshot. The caller must
@@ -146,6 +149,8 @@ func OpenNode(config Config) (*Node, error) {
 		writes:        writeQueue{results: make(chan error, 1), synced: storage.getState()},
 		reads:         readQueue{process: rand.Uint64(), origin: time.Now()},
 	}
+	n.hasEarlierState = storage.getLastPosition().index > 0
+	n.isRestored = poolhistory.Restored.IsPresent(config.Directory)
 	if err := n.startRaft(); err != nil {
 		storage.close()
 		return nil, err
@@ -259,7 +264,7 @@ func (n *Node) advanceRaft(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := n.clearCopyFlag(); err != nil {
+	if err := n.completeRestore(); err != nil {
 		return err
 	}
 	n.startTransaction()

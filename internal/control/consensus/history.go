@@ -31,8 +31,8 @@ var errUnidentified = errors.New("only one of them has a pool identity")
 
 // History gives the state machine an identity; see package poolhistory.
 type History interface {
-	// EncodeMarkerCommand returns a command that adds a new marker. isRestored means that the group may have lost committed commands.
-	// isGroupRestart means that no other member is ready, so that a rollback of all disks would not be detected.
+	// EncodeMarkerCommand returns a command that adds a new marker. isGroupRestart means that the group continues from its disks
+	// alone, so that their rollback would not be detected. isRestored means that an operator has declared such a rollback.
 	EncodeMarkerCommand(isRestored, isGroupRestart bool) ([]byte, error)
 	// DecodeMarkerCommand returns the id of the marker that command adds, if it adds one.
 	DecodeMarkerCommand(command []byte) (id uint64, isMarker bool)
@@ -45,32 +45,23 @@ func (n *Node) proposeMarker(fencePeers []*pb.RaftStatus) error {
 	if n.config.History == nil {
 		return nil
 	}
-	command, err := n.config.History.EncodeMarkerCommand(n.isGroupRestored(fencePeers), !slices.ContainsFunc(fencePeers, (*pb.RaftStatus).GetReady))
+	members := append(fencePeers, n.buildPeerStatus(false))
+	isGroupRestart := slices.ContainsFunc(members, (*pb.RaftStatus).GetHasEarlierState) && !slices.ContainsFunc(members, (*pb.RaftStatus).GetReady)
+	// Beside a ready member, a restored disk is only an old one, and catches up.
+	isRestored := isGroupRestart && slices.ContainsFunc(members, (*pb.RaftStatus).GetIsRestored)
+	command, err := n.config.History.EncodeMarkerCommand(isRestored, isGroupRestart)
 	n.markerOutcome = make(chan outcome, 1)
 	n.proposals.waiting = slices.Insert(n.proposals.waiting, 0, proposal{ctx: context.Background(), command: command, done: n.markerOutcome})
 	return err
 }
 
-// isGroupRestored reports whether this member or one of fencePeers has a copied file, and too few
-// of them have their original ones to overlap every quorum.
-func (n *Node) isGroupRestored(fencePeers []*pb.RaftStatus) bool {
-	hasCopy, originalCount := false, 0
-	for _, status := range append(fencePeers, n.buildPeerStatus(false)) {
-		if status.HasCopiedFile {
-			hasCopy = true
-		} else if status.LastLogIndex > 0 {
-			originalCount++
-		}
+// completeRestore removes the declaration of a restore, once the marker of this process has accounted for it.
+func (n *Node) completeRestore() error {
+	if !n.isRestored || !n.recovery.complete || !n.hasAppliedMarker() {
+		return nil
 	}
-	return hasCopy && 2*originalCount < len(listVoters(n.getNewestConfiguration().GetMembers()))
-}
-
-// clearCopyFlag makes a copied file count as the original, once the marker of this process has accounted for it.
-func (n *Node) clearCopyFlag() error {
-	if n.recovery.complete && n.hasAppliedMarker() && n.storage.isCopy.CompareAndSwap(true, false) {
-		return n.enqueueWrite(newLogUpdate(&raftpb.Snapshot{}, nil), nil)
-	}
-	return nil
+	n.isRestored = false
+	return poolhistory.Restored.RemoveFile(n.config.Directory)
 }
 
 func (n *Node) hasAppliedMarker() bool { return len(n.markerOutcome) == cap(n.markerOutcome) }

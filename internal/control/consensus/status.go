@@ -105,16 +105,17 @@ func (n *Node) publishStatus() {
 func (n *Node) buildPeerStatus(isReady bool) *pb.RaftStatus {
 	synced := n.writes.synced
 	return &pb.RaftStatus{
-		Term:          synced.term,
-		LastLogTerm:   synced.last.term,
-		LastLogIndex:  synced.last.index,
-		Recovered:     n.isRecovered(),
-		Ready:         isReady,
-		Configuration: n.applied.configuration,
-		History:       n.getHistory(),
-		Fenced:        n.recovery.complete,
-		HasCopiedFile: n.storage.isCopy.Load(),
-		TimeUnixMs:    n.config.GetWallTime().UnixMilli(),
+		Term:            synced.term,
+		LastLogTerm:     synced.last.term,
+		LastLogIndex:    synced.last.index,
+		Recovered:       n.isRecovered(),
+		Ready:           isReady,
+		Configuration:   n.applied.configuration,
+		History:         n.getHistory(),
+		Fenced:          n.recovery.complete,
+		IsRestored:      n.isRestored,
+		HasEarlierState: n.hasEarlierState,
+		TimeUnixMs:      n.config.GetWallTime().UnixMilli(),
 
 		SyncedConfigurationIndex: n.writes.syncedConfigurationIndex,
 	}

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -14,7 +13,6 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"strconv"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -35,7 +33,6 @@ const (
 	unidentifiedSuffix   = ".unidentified"
 	damagedSuffix        = ".damaged"
 	storageFormatVersion = "1"
-	copiedFileID         = "copied"
 	// lockTimeout lets the previous process on the directory finish exiting.
 	lockTimeout    = 2 * time.Second
 	lockRetryDelay = 20 * time.Millisecond
@@ -52,8 +49,6 @@ var (
 	stateBucket  = []byte("state")
 	versionKey   = []byte("format_version")
 	hardStateKey = []byte("hard_state")
-	// fileIDKey has the fileID of the file to which it was written, or copiedFileID. Earlier releases did not write it.
-	fileIDKey = []byte("file_id")
 )
 
 var syncDuration = metrics.Factory.NewHistogram(prometheus.HistogramOpts{
@@ -69,10 +64,6 @@ type storage struct {
 	path     string
 	lock     *flock.Flock
 	database *bbolt.DB
-	// fileID is the result of readFileID for the open file.
-	fileID []byte
-	// isCopy means that the state was loaded from a copied file. It outlasts restarts, until the member has committed a marker.
-	isCopy atomic.Bool
 }
 
 // fileUpdate is a change of the file's snapshot and log.
@@ -141,7 +132,6 @@ func (s *storage) replaceFile() error {
 	if s.database, err = bbolt.Open(newPath, 0o600, &bbolt.Options{NoFreelistSync: true}); err != nil {
 		return err
 	}
-	s.fileID = readFileID(newPath)
 	snapshot, entries, err := s.getLog()
 	if err != nil {
 		return err
@@ -203,8 +193,6 @@ func (s *storage) loadState(transaction *bbolt.Tx) error {
 			return err
 		}
 	}
-	storedID := state.Get(fileIDKey)
-	s.isCopy.Store(len(storedID) > 0 && !bytes.Equal(storedID, readFileID(s.path)))
 	// A change of only the commit index is not written.
 	hardState.Commit = new(max(hardState.GetCommit(), snapshot.GetMetadata().GetIndex()))
 	return s.updateMemory(snapshot, hardState, entries)
@@ -315,11 +303,7 @@ func (s *storage) updateFile(hardState *raftpb.HardState, updates ...fileUpdate)
 				return err
 			}
 		}
-		fileID := s.fileID
-		if s.isCopy.Load() {
-			fileID = []byte(copiedFileID)
-		}
-		return errors.Join(state.Put(versionKey, []byte(storageFormatVersion)), state.Put(fileIDKey, fileID), putMessage(state, hardStateKey, hardState))
+		return errors.Join(state.Put(versionKey, []byte(storageFormatVersion)), putMessage(state, hardStateKey, hardState))
 	})
 	if err == nil {
 		err = mirrorMetaPage(s.database)

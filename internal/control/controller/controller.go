@@ -194,9 +194,9 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 	server.HandleTunnels(c.offerTunnel)
 	server.HandleControllerTunnels(dialer, c.ListControllerAddresses)
 	c.registry = membership.NewRegistry(server, membership.RegistryConfig{
-		HandleSessionStart:  c.coordinators.handleSessionStart,
-		HandleFrame:         c.handleFrame,
-		CompareTraceSamples: c.state.CompareTraceSamples,
+		HandleSessionStart: c.coordinators.handleSessionStart,
+		HandleFrame:        c.handleFrame,
+		ListTraceDigests:   c.state.ListTraceDigests,
 		HandleNodeChange: func() {
 			c.coordinators.handleNodeChange()
 			c.requestMaintenance()

@@ -119,17 +119,16 @@ func (c *controller) planExpiry(status *consensus.Status) []*pb.PoolCommand {
 	return []*pb.PoolCommand{{Kind: &pb.PoolCommand_ExpireBuilds{ExpireBuilds: expiry}}}
 }
 
-// planHistoryConfirmation waits for missing nodes until a build is queued or submitted, since confirming without them skips build ids.
+// planHistoryConfirmation starts the queued builds after a restart of all controllers, unless a node shows that they may have run.
 func (c *controller) planHistoryConfirmation() []*pb.PoolCommand {
-	if !c.state.IsHistoryUnconfirmed() || c.registry.CheckBuildIDsConfirmed() != nil ||
-		!c.registry.HaveAllNodesReported() && !slices.ContainsFunc(c.state.ListUnendedBuilds(), (*pb.BuildRecord).GetQueued) {
+	if !c.state.IsHistoryUnconfirmed() || c.registry.CheckNodesHeard() != nil || c.registry.CheckStateCurrent() != nil {
 		return nil
 	}
-	return []*pb.PoolCommand{c.buildHistoryConfirmation()}
+	return []*pb.PoolCommand{buildHistoryConfirmation()}
 }
 
-func (c *controller) buildHistoryConfirmation() *pb.PoolCommand {
-	return &pb.PoolCommand{Kind: &pb.PoolCommand_ConfirmHistory{ConfirmHistory: c.registry.HaveAllNodesReported()}}
+func buildHistoryConfirmation() *pb.PoolCommand {
+	return &pb.PoolCommand{Kind: &pb.PoolCommand_ConfirmHistory{ConfirmHistory: true}}
 }
 
 // planAdmission applies the leader's limit of running builds to the queued ones, which need not wait for a submission.

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +17,6 @@ import (
 	"allstop/internal/control/coordinator"
 	"allstop/internal/control/poolstate"
 	"allstop/internal/net/identity"
-	"allstop/internal/net/membership"
 	"allstop/internal/net/transport"
 )
 
@@ -93,22 +93,17 @@ func (c *controller) SynchronizeState(ctx context.Context) error {
 		return c.convertError(err)
 	}
 	c.reconcileState()
+	return c.checkStateCurrent()
+}
+
+// checkStateCurrent is Registry.CheckStateCurrent with a gRPC status error.
+func (c *controller) checkStateCurrent() error {
 	err := c.registry.CheckStateCurrent()
 	if err != nil && !c.mayHaveSplitOff() {
 		// A quorum has the restored state, so no other controller would answer differently.
-		return c.convertRefusal(ctx, err)
+		return status.Error(codes.DataLoss, err.Error())
 	}
 	return c.convertError(err)
-}
-
-// convertRefusal turns the reason for refusing a node into a gRPC status error, which clients retry unless such a node still runs.
-func (c *controller) convertRefusal(ctx context.Context, reason error) error {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	if c.registry.WaitForRefusal(ctx) {
-		return status.Error(codes.DataLoss, reason.Error())
-	}
-	return c.convertError(reason)
 }
 
 func (c *controller) ListNodes() []*pb.NodeStatus {
@@ -140,7 +135,7 @@ func (c *controller) ReserveBuild(ctx context.Context, user identity.Identity, u
 	if build, found := c.state.FindReservation(user.Name, uploadID); found {
 		return build, nil
 	}
-	if err := c.checkBuildIDsConfirmed(ctx); err != nil {
+	if err := c.confirmHistory(ctx); err != nil {
 		return 0, err
 	}
 	reservation := &pb.BuildReservation{Owner: user.Name, UploadId: uploadID}
@@ -148,20 +143,17 @@ func (c *controller) ReserveBuild(ctx context.Context, user identity.Identity, u
 	return result.Build, err
 }
 
-// checkBuildIDsConfirmed precedes the allocation of a build id, so that restored controllers allocate none twice.
-func (c *controller) checkBuildIDsConfirmed(ctx context.Context) error {
+// confirmHistory precedes the allocation of a build id, so that controllers accept no build while a live node knows that their state is old.
+func (c *controller) confirmHistory(ctx context.Context) error {
 	if err := c.checkReady(); err != nil {
 		return c.convertError(fmt.Errorf("%w: %w", consensus.ErrNotReady, err))
 	}
-	err := c.registry.CheckBuildIDsConfirmed()
-	if err != nil && !errors.Is(err, membership.ErrNoNodeSession) {
-		return c.convertRefusal(ctx, err)
-	}
+	waitErr := c.convertError(c.registry.CheckNodesHeard())
+	err := cmp.Or(c.checkStateCurrent(), waitErr)
 	if err == nil && c.state.IsHistoryUnconfirmed() {
-		_, err = c.applyClientCommand(ctx, c.buildHistoryConfirmation())
-		return err
+		_, err = c.applyClientCommand(ctx, buildHistoryConfirmation())
 	}
-	return c.convertError(err)
+	return err
 }
 
 func (c *controller) CanReadBuild(user identity.Identity, build ids.Build) bool {

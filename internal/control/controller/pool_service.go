@@ -16,6 +16,7 @@ import (
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pages"
 	"allstop/internal/base/pb"
+	"allstop/internal/base/poolhistory"
 	"allstop/internal/control/coordinator"
 	"allstop/internal/control/poolstate"
 	"allstop/internal/net/identity"
@@ -85,7 +86,7 @@ func (s *poolService) checkSubmission(ctx context.Context, user identity.Identit
 	case request.Program.Workspace == nil && found:
 		return nil
 	case request.Program.Workspace == nil:
-		return s.controller.checkBuildIDsConfirmed(ctx)
+		return s.controller.confirmHistory(ctx)
 	case !found:
 		return status.Errorf(codes.FailedPrecondition, "upload %q of the workspace is unknown or has expired; run the build again", request.UploadId)
 	}
@@ -118,10 +119,7 @@ func (s *poolService) LocateBuild(ctx context.Context, request *pb.BuildRequest)
 
 // setPoolIDTrailer uses the trailer because an error response must carry the pool id too. The id is 0 before the first marker.
 func (c *controller) setPoolIDTrailer(ctx context.Context) {
-	var poolID uint64
-	if markers := c.state.GetHistory().Markers; len(markers) > 0 {
-		poolID = markers[0].Id
-	}
+	poolID := poolhistory.GetPoolID(c.state.GetHistory())
 	_ = grpc.SetTrailer(ctx, metadata.Pairs(transport.PoolIDKey, strconv.FormatUint(poolID, 16))) // It fails only if the call has ended.
 }
 

@@ -39,6 +39,10 @@ func (s *State) findBuild(build ids.Build) (*pb.BuildRecord, error) {
 	switch {
 	case s.builds[build] != nil:
 		return s.builds[build], nil
+	case slices.ContainsFunc(s.markers, func(marker *pb.HistoryMarker) bool {
+		return marker.LastBuild < build && uint64(build) <= marker.LastSkippedId
+	}):
+		return nil, fmt.Errorf("build b-%d %w: the controllers skipped its id when they restarted", build, ErrNotFound)
 	case s.isExpired(build):
 		return nil, fmt.Errorf("build b-%d %w: its retention time has passed", build, ErrNotFound)
 	default:

@@ -1,27 +1,36 @@
 package poolstate
 
 import (
-	"bytes"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
+	"allstop/internal/base/poolhistory"
 )
 
 // EncodeMarkerCommand returns a command that adds a new marker to the history.
-// With isRestored, an unknown number of builds may be lost, so build ids continue from the Unix time in seconds.
-// That exceeds every lost id, also after an earlier restore, unless the pool has averaged more than one build a second since.
-// With isGroupRestart, the history is unconfirmed until the next ConfirmHistory command.
+// With isGroupRestart, any number of builds may be lost, so build ids continue from the Unix time in milliseconds.
+// That exceeds every lost id, unless the clock has gone back or the pool has averaged 1,000 builds a second.
+// The history is then unconfirmed until the next ConfirmHistory command.
 func (*State) EncodeMarkerCommand(isRestored, isGroupRestart bool) ([]byte, error) {
-	command := &pb.PoolCommand{Kind: &pb.PoolCommand_AddMarker{AddMarker: rand.Uint64()}, IsGroupRestart: isGroupRestart}
-	if isRestored {
-		command.LastBuild = ids.Build(time.Now().Unix())
+	command := &pb.PoolCommand{Kind: &pb.PoolCommand_AddMarker{AddMarker: rand.Uint64()}, IsGroupRestart: isGroupRestart, IsRestore: isRestored}
+	if isGroupRestart {
+		command.LastBuild = ids.Build(time.Now().UnixMilli())
 	}
 	return proto.Marshal(command)
+}
+
+func (s *State) addMarker(command *pb.PoolCommand) {
+	marker := &pb.HistoryMarker{Id: command.GetAddMarker(), LastSkippedId: uint64(command.LastBuild), IsRestore: command.IsRestore}
+	s.markers = poolhistory.AppendMarker(s.getHistory(), marker)
+	s.lastBuild = max(s.lastBuild, command.LastBuild)
+	s.isHistoryUnconfirmed = s.isHistoryUnconfirmed || command.IsRestore || command.IsGroupRestart && len(s.nodes) > 0
+	if command.IsRestore {
+		s.failRestoredQueuedBuilds(s.lastBuild, command.TimeUnixMs)
+	}
 }
 
 // DecodeMarkerCommand returns the id of the marker that the encoded command adds, if it adds one.
@@ -52,19 +61,6 @@ func (s *State) IsHistoryUnconfirmed() bool {
 	return s.isHistoryUnconfirmed
 }
 
-// recordLostNodeHistory makes a pending confirmation skip build ids.
-func (s *State) recordLostNodeHistory() { s.hasLostNodeHistory = s.isHistoryUnconfirmed }
-
-// confirmHistory skips build ids as after a restore unless hasAllNodes and no node's history was lost,
-// because such a node may have been the only one that knew of lost builds.
-func (s *State) confirmHistory(hasAllNodes bool, timeUnixMs int64) {
-	if s.isHistoryUnconfirmed && (!hasAllNodes || s.hasLostNodeHistory) {
-		s.lastBuild = max(s.lastBuild, ids.Build(time.UnixMilli(timeUnixMs).Unix()))
-	}
-	s.isHistoryUnconfirmed, s.hasLostNodeHistory = false, false
-	s.admitBuilds()
-}
-
 // failRestoredQueuedBuilds ends the queued builds up to lastCommonBuild, which lost commands may have killed or started.
 func (s *State) failRestoredQueuedBuilds(lastCommonBuild ids.Build, timeUnixMs int64) {
 	for _, record := range listValues(s.unended) {
@@ -77,19 +73,21 @@ func (s *State) failRestoredQueuedBuilds(lastCommonBuild ids.Build, timeUnixMs i
 	}
 }
 
-// CompareTraceSamples reports whether the record of its build lists any of samples, and whether any is from outside the time
-// in which its build ran. An unlisted segment from within that time may be one that a coordinator wrote just before it failed.
-func (s *State) CompareTraceSamples(samples []*pb.TraceSample) (hasMatch, hasConflict bool) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	for _, sample := range samples {
-		switch record := s.builds[sample.Build]; {
-		case record == nil:
-		case slices.ContainsFunc(record.TraceSegments, func(ref *pb.ArtifactRef) bool { return bytes.Equal(ref.Digest, sample.Digest) }):
-			hasMatch = true
-		case sample.LastUnixUs/1000 < record.SubmitTimeUnixMs, record.End != nil && sample.FirstUnixUs/1000 > record.End.EndTimeUnixMs:
-			hasConflict = true
+func (s *State) confirmHistory() {
+	s.isHistoryUnconfirmed, s.hasLostNodeHistory = false, false
+	s.admitBuilds()
+}
+
+// maxTraceDigestCount bounds the result of ListTraceDigests to 128 KiB.
+const maxTraceDigestCount = 4096
+
+// ListTraceDigests returns the digest of the first trace segment of each of the newest builds. It has the
+// start of a thread to the microsecond, so a data directory with such an artifact has been a member of this pool.
+func (s *State) ListTraceDigests() (digests [][]byte) {
+	for _, record := range s.ListBuilds() {
+		if len(record.TraceSegments) > 0 {
+			digests = append(digests, record.TraceSegments[0].Digest)
 		}
 	}
-	return hasMatch, hasConflict
+	return digests[max(0, len(digests)-maxTraceDigestCount):]
 }

@@ -6,7 +6,6 @@ import (
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
-	"allstop/internal/base/poolhistory"
 )
 
 // ListBuildsOnNode returns the unended builds that have a shard or a backup on the node, by id.
@@ -33,17 +32,8 @@ func (s *State) listBuildsOnNode(node ids.Node) []ids.Build {
 func (s *State) registerNode(record *pb.NodeRecord, timeUnixMs int64) {
 	previous := s.nodes[record.Peer.Name]
 	record.Draining = record.Router || previous.GetDraining() && !previous.GetRouter()
+	s.replayNodeReport(record, timeUnixMs)
 	s.nodes[record.Peer.Name] = record
-	if poolhistory.HasLostHistory(previous, record) {
-		s.recordLostNodeHistory()
-	}
-	lastCommonBuild := record.LastCommonBuild
-	if s.isHistoryUnconfirmed && record.LastBuild > s.lastBuild {
-		lastCommonBuild = s.lastBuild // A backup of an earlier release has no marker from which the node could diverge.
-	}
-	s.failRestoredQueuedBuilds(lastCommonBuild, timeUnixMs)
-	// After a restore from a backup, the node knows of ids that this state does not. They must not be allocated again.
-	s.lastBuild = max(s.lastBuild, record.LastBuild)
 }
 
 func (s *State) drainNode(request *pb.DrainNodeRequest) error {
@@ -64,6 +54,6 @@ func (s *State) removeNode(node ids.Node, isDead bool) error {
 		return fmt.Errorf("%w: builds %v have shards or backups on node %q; drain it first", ErrConflict, builds, node)
 	}
 	delete(s.nodes, node)
-	s.recordLostNodeHistory()
+	s.replayNodeLoss()
 	return nil
 }

@@ -18,12 +18,11 @@ import (
 	"allstop/internal/base/ids"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
-	"allstop/internal/base/poolhistory"
 	"allstop/internal/base/wakeup"
 )
 
-// Format 1 lacks only fields, so it needs no conversion.
-const snapshotFormatVersion = 2
+// Earlier formats lack only fields, so they need no conversion.
+const snapshotFormatVersion = 3
 
 // The classes of refusals in Result.Err.
 var (
@@ -104,11 +103,10 @@ func (s *State) ApplyCommand(index uint64, data []byte) (any, error) {
 	changesView := true
 	switch kind := command.Kind.(type) {
 	case *pb.PoolCommand_AddMarker:
-		s.markers = poolhistory.AppendMarker(s.getHistory(), kind.AddMarker)
-		s.lastBuild = max(s.lastBuild, command.LastBuild)
-		s.isHistoryUnconfirmed = s.isHistoryUnconfirmed || command.IsGroupRestart && len(s.nodes) > 0
+		s.addMarker(command)
 	case *pb.PoolCommand_ConfirmHistory:
-		s.confirmHistory(kind.ConfirmHistory, command.TimeUnixMs)
+		s.replayConfirmation(kind.ConfirmHistory, command.TimeUnixMs)
+		s.confirmHistory()
 	case *pb.PoolCommand_RegisterNode:
 		s.registerNode(kind.RegisterNode, command.TimeUnixMs)
 	case *pb.PoolCommand_DrainNode:
@@ -256,7 +254,7 @@ func (s *State) RestoreSnapshot(data []byte) error {
 	if err := proto.Unmarshal(data, snapshot); err != nil {
 		return fmt.Errorf("decode pool snapshot: %w", err)
 	}
-	if snapshot.FormatVersion != snapshotFormatVersion && snapshot.FormatVersion != 1 {
+	if !slices.Contains([]uint32{1, 2, snapshotFormatVersion}, snapshot.FormatVersion) {
 		return fmt.Errorf("pool snapshot has format version %d, but this program reads version %d", snapshot.FormatVersion, snapshotFormatVersion)
 	}
 	s.loadSnapshot(snapshot)

@@ -221,9 +221,9 @@ func TestNodeKeepsDrainingFlagAndIsRemovedOnlyWhenUnused(t *testing.T) {
 func TestUnknownFormatsAreRefused(t *testing.T) {
 	_, err := New().ApplyCommand(1, nil)
 	require.ErrorContains(t, err, "unknown pool command")
-	data, err := proto.Marshal(&pb.PoolSnapshot{FormatVersion: 3})
+	data, err := proto.Marshal(&pb.PoolSnapshot{FormatVersion: 4})
 	require.NoError(t, err)
-	require.ErrorContains(t, New().RestoreSnapshot(data), "format version 3, but this program reads version 2")
+	require.ErrorContains(t, New().RestoreSnapshot(data), "format version 4, but this program reads version 3")
 }
 
 func drawCommand(t *rapid.T) *pb.PoolCommand {

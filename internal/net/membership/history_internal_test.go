@@ -10,9 +10,9 @@ import (
 )
 
 func TestHeartbeatsRevealARollbackButNoRestartOrLag(t *testing.T) {
-	markers := poolhistory.AppendMarker(&pb.PoolHistory{}, 1)
+	markers := poolhistory.AppendMarker(&pb.PoolHistory{}, &pb.HistoryMarker{Id: 1})
 	restartAfter := func(index uint64) *pb.PoolHistory {
-		return &pb.PoolHistory{Markers: poolhistory.AppendMarker(&pb.PoolHistory{Markers: markers, Index: index}, 2), Index: index + 2}
+		return &pb.PoolHistory{Markers: poolhistory.AppendMarker(&pb.PoolHistory{Markers: markers, Index: index}, &pb.HistoryMarker{Id: 2}), Index: index + 2}
 	}
 	agent := &Agent{config: AgentConfig{Self: &pb.NodeRecord{Peer: &pb.Peer{Name: "node-1"}}}}
 	agent.view.Store(&pb.PoolView{Markers: markers, Index: 5})

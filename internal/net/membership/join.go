@@ -19,8 +19,6 @@ var ErrUnconfirmedController = errors.New("no contact with a quorum of controlle
 
 // JoinConfig describes the data directory with which a node joins a pool.
 type JoinConfig struct {
-	// Saved is nil if the directory has no pool identity.
-	Saved   *pb.StoredPoolHistory
 	Request *pb.HistoryRequest
 	// AcceptHistory makes the directory one of the pool in frame, or fails without a change. Its calls do not overlap.
 	AcceptHistory func(frame *pb.ControllerSessionFrame) error
@@ -152,8 +150,8 @@ func (s *joinState) checkAnswer(answer historyAnswer) error {
 		return fmt.Errorf("%s at %s has been revoked", answer.controller, answer.address)
 	}
 	history := answer.frame.GetHistory()
-	_, hasDiverged := errors.AsType[*poolhistory.DivergenceError](poolhistory.CheckCompatible(s.Saved.GetHistory(), history))
-	if s.Saved != nil && !hasDiverged {
+	_, hasDiverged := errors.AsType[*poolhistory.DivergenceError](poolhistory.CheckCompatible(s.Request.GetHistory(), history))
+	if s.Request.GetHistory() != nil && !hasDiverged {
 		return nil
 	}
 	hasOtherController := slices.ContainsFunc(s.configuredAddresses, func(address string) bool { return s.answers[address].frame == nil })
@@ -165,11 +163,7 @@ func (s *joinState) checkAnswer(answer historyAnswer) error {
 			hasOtherController = true
 		}
 	}
-	switch {
-	case s.Saved.GetControllerCount() > 1:
-		return fmt.Errorf("%w: %s has lost state that this node has seen in a pool of %d controllers, and no second one confirms that; "+
-			"start the others, or add them again after a restore", ErrUnconfirmedController, answer.controller, s.Saved.ControllerCount)
-	case hasOtherController:
+	if hasOtherController {
 		return fmt.Errorf("%w: no second controller confirms %s at %s; if the pool has only this one, remove the others from --controllers",
 			ErrUnconfirmedController, answer.controller, answer.address)
 	}

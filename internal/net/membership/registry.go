@@ -36,8 +36,8 @@ type RegistryConfig struct {
 	// HandleNodeChange runs after the health or the record of some node has changed, unless SetReady
 	// changed it. It must not block.
 	HandleNodeChange func()
-	// CompareTraceSamples reports whether any of samples is certainly of this pool, and whether any is of another.
-	CompareTraceSamples func(samples []*pb.TraceSample) (hasMatch, hasConflict bool)
+	// ListTraceDigests returns the digests of artifacts that only this pool can have written.
+	ListTraceDigests func() [][]byte
 }
 
 // Registry is a controller's end of all node sessions. It derives the health of nodes, and sends them
@@ -62,18 +62,12 @@ type Registry struct {
 	appliedHistory *pb.PoolHistory
 	// hasQuorum is closed while ready is set.
 	hasQuorum chan struct{}
-	// refusal is why the history of a node was refused, if one was since the last session began.
-	refusal              error
-	hasConfirmedBuildIDs bool
-	// refused is closed and replaced whenever refusal is set.
-	refused chan struct{}
-	// hasInformedMajority is set once a majority of the nodes has connected with some knowledge of builds.
-	hasInformedMajority bool
-	// divergences has an entry for each node that was refused because it has seen a lost history, until it restarts.
-	divergences map[ids.Node]*nodeDivergence
-	// firstReadyTime is zero until the controller has had a quorum.
-	firstReadyTime   time.Time
-	hadBuildsAtStart bool
+	// unadmittedHistories has the history of each node that has asked to join or was refused, until it has a session.
+	unadmittedHistories map[ids.Node]*pb.PoolHistory
+	// hasHeardNodes is described at CheckNodesHeard.
+	hasHeardNodes bool
+	// wasReady is set once the controller has had a quorum.
+	wasReady bool
 	// shares goes to the nodes in heartbeats, and is immutable.
 	shares *pb.PoolShares
 	// peerSessions is the argument of SetPeerSessions.
@@ -122,7 +116,7 @@ func (e *nodeEntry) noteRestart(previous, next *pb.NodeRecord) {
 func NewRegistry(server *transport.Server, config RegistryConfig) *Registry {
 	r := &Registry{
 		config: config, viewChanged: wakeup.NewSignal(), nodes: map[ids.Node]*nodeEntry{},
-		divergences: map[ids.Node]*nodeDivergence{}, pool: &pb.PoolView{}, hasQuorum: make(chan struct{}), refused: make(chan struct{}),
+		unadmittedHistories: map[ids.Node]*pb.PoolHistory{}, pool: &pb.PoolView{}, hasQuorum: make(chan struct{}),
 	}
 	r.pacer = newPacer()
 	roles := []identity.Role{identity.RoleNode}
@@ -160,7 +154,6 @@ func (r *Registry) SetPool(pool *pb.PoolView) {
 		}
 		if r.ready {
 			entry.noteRestart(entry.registered, node.Record)
-			entry.hasReportedHistory = entry.hasReportedHistory || !entry.registered.GetPeer().EqualVT(node.Record.Peer)
 		}
 		entry.registered, changed = node.Record, true
 	}
@@ -193,9 +186,7 @@ func (r *Registry) updateReadiness(ready bool) (resetNodes []ids.Node) {
 	}
 	if r.ready = ready; ready {
 		close(r.hasQuorum)
-		if r.firstReadyTime.IsZero() {
-			r.firstReadyTime, r.hadBuildsAtStart = time.Now(), r.pool.LastBuild > 0
-		}
+		r.wasReady = true
 	} else {
 		r.hasQuorum = make(chan struct{})
 	}
@@ -311,7 +302,7 @@ func (r *Registry) findLink(node ids.Node, lane transport.Lane) *transport.Link 
 // getEntryLocked creates a missing entry, which has the full timeout ahead of it.
 func (r *Registry) getEntryLocked(name ids.Node) *nodeEntry {
 	if r.nodes[name] == nil {
-		r.nodes[name] = &nodeEntry{health: pb.NodeHealth_NODE_HEALTH_ALIVE, isAbsent: r.firstReadyTime.IsZero()}
+		r.nodes[name] = &nodeEntry{health: pb.NodeHealth_NODE_HEALTH_ALIVE, isAbsent: !r.wasReady}
 	}
 	return r.nodes[name]
 }
@@ -368,10 +359,7 @@ func (r *Registry) updateHealth(elapsed time.Duration) {
 		}
 		r.invalidateViewLocked()
 	}
-	for _, divergence := range r.divergences {
-		divergence.age += elapsed
-	}
-	r.confirmBuildIDsLocked()
+	r.updateHeardNodesLocked()
 	r.statuses.Store(nil) // The loads have changed.
 	r.mu.Unlock()
 	if len(changes) > 0 {

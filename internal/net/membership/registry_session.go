@@ -85,7 +85,7 @@ func (r *Registry) serveControlLink(link *transport.Link) {
 	session := &nodeSession{id: hello.Session, control: link, history: hello.History, startTimeUnixNs: hello.StartTimeUnixNs, started: make(chan struct{}), closed: make(chan struct{})}
 	entry := r.addSession(session, hello.Record)
 	if entry == nil {
-		r.sendHistory(link, false)
+		r.sendHistory(link, nil)
 		return
 	}
 	err = readFrames(link, &entry.silence, func(frame *pb.NodeSessionFrame) { r.handleSessionFrame(name, session, frame) })
@@ -117,10 +117,10 @@ func checkRecord(holder identity.Identity, record *pb.NodeRecord) error {
 	return CheckRecordSize(record)
 }
 
-// CheckRecordSize omits the fields that depend on the data directory, so a node that has joined once can do so again.
+// CheckRecordSize omits the incarnation, so a node that has joined once can do so again.
 func CheckRecordSize(record *pb.NodeRecord) error {
 	record = record.CloneVT()
-	record.LastBuild, record.LastCommonBuild, record.HasPoolIdentity, record.LacksSavedHistory, record.Peer.Incarnation = 0, 0, false, false, 0
+	record.Peer.Incarnation = 0
 	if size := record.SizeVT(); size > limits.NodeRecordSize {
 		return fmt.Errorf("the name, address and labels of the node have %d bytes, and the limit is %d", size, limits.NodeRecordSize)
 	}
@@ -137,7 +137,6 @@ func (r *Registry) addSession(session *nodeSession, record *pb.NodeRecord) *node
 		r.mu.Unlock()
 		return nil
 	}
-	r.refusal = nil
 	entry := r.getEntryLocked(record.Peer.Name)
 	entry.noteRestart(cmp.Or(entry.announced, entry.registered), record)
 	entry.isAbsent = false

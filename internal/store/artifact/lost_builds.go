@@ -15,3 +15,13 @@ func (s *Service) DiscardBuildsAfter(lastBuild ids.Build) error {
 	s.store.collectGarbage(func(build ids.Build) bool { return build > lastBuild }, false)
 	return s.store.disk.syncPath(s.store.disk.pinDirectory)
 }
+
+// HasAnyArtifact reports whether the store has a record of an artifact with one of digests.
+func (s *Service) HasAnyArtifact(digests [][]byte) (found bool) {
+	isListed := map[string]bool{}
+	for _, name := range digests {
+		isListed[string(name)] = true
+	}
+	s.store.visitObjects(func(name digest, _ *object) { found = found || isListed[string(name[:])] })
+	return found
+}
