@@ -39,3 +39,5 @@ Asking the other nodes for the same pins would decide more cases, but would refu
 **Wrong guess.** That the directories of earlier releases have nothing to compare with the controllers' state.
 
 **Rejected.** A random id in the bootstrap snapshot: controllers bootstrap concurrently and must store the same snapshot. A pool id alone: it does not tell a restored history from the lost one (operator-4).
+
+**End.** Fixed: a directory without a record or proof of its pool is refused until an operator adopts it. See [the declared history](../declared-pool-history.md).

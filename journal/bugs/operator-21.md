@@ -26,3 +26,5 @@ The growth has written only to disks that the controller cannot read, so its inp
 Waiting for the nodes only moves the case: nodes that were off during the growth confirm the old state in both histories.
 
 **Independent check.** Another model read this argument, and found that it holds.
+
+**End.** Impossible for reads without any contact. The controller accepts no build alone, and a restarted node now exposes it too. See [the declared history](../declared-pool-history.md).

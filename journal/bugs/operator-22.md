@@ -26,3 +26,5 @@ Only a third party could tell them apart, such as an online authority or short-l
 The argument also does not cover two revoked controllers, or a second controller whose state is from before the revocation.
 
 **Wrong guess.** The first fix gave up on the second answer after 1 s, because the others might have been replaced. Their replacements can answer instead, and a quorum of several controllers always has two.
+
+**End.** Impossible: a pool of one that is created anew with the same credentials looks the same. See [the declared history](../declared-pool-history.md).

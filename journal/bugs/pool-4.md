@@ -26,3 +26,5 @@ The new build gives its own result; only a user who kept the old id can confuse 
 Skipping ids at every restart of a whole pool would close the gap. It was rejected because each local cluster would have ten-digit ids from its second start.
 
 **Wrong guess.** That no restored state can be told from a current one.
+
+**End.** Fixed: every restart of all controllers skips ids. See [the declared history](../declared-pool-history.md).
