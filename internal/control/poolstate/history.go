@@ -18,7 +18,8 @@ import (
 func (*State) EncodeMarkerCommand(isRestored, isGroupRestart bool) ([]byte, error) {
 	command := &pb.PoolCommand{Kind: &pb.PoolCommand_AddMarker{AddMarker: rand.Uint64()}, IsGroupRestart: isGroupRestart, IsRestore: isRestored}
 	if isGroupRestart {
-		command.LastBuild = ids.Build(time.Now().UnixMilli())
+		command.TimeUnixMs = time.Now().UnixMilli()
+		command.LastBuild = ids.Build(command.TimeUnixMs)
 	}
 	return proto.Marshal(command)
 }
