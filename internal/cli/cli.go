@@ -91,8 +91,7 @@ inspect and resume on all machines at once.`,
 		app.newShellCommand(), app.newGDBCommand(), app.newExportCommand(),
 		app.newRefreshCommand(), app.newResumeCommand(), app.newRestartCommand())
 	addGroup(root, "Clusters", app.newClusterCommand(), app.newNodesCommand(), app.newControllersCommand(), app.newDrainCommand(),
-		app.newProfileCommand(), app.newCredentialsCommand(), app.completeDaemonCommand(app.newControllerCommand(), app.newRestoreCommand()),
-		app.completeDaemonCommand(app.newNodeCommand(), app.newAdoptCommand()))
+		app.newProfileCommand(), app.newCredentialsCommand(), app.newControllerCommand(), app.newNodeCommand())
 	root.AddCommand(app.newVersionCommand(), app.newWatchdogCommand(), app.newDebuggedClientCommand())
 	return root
 }

@@ -7,12 +7,15 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"os/signal"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"allstop/internal/base/limits"
+	"allstop/internal/base/logqueue"
 	"allstop/internal/control/controller"
 	"allstop/internal/net/mesh"
 	"allstop/internal/node"
@@ -20,6 +23,9 @@ import (
 
 // defaultCommandUser runs the commands of an agent that runs as root.
 const defaultCommandUser = "nobody"
+
+// logFlushTimeout is how long an exiting daemon waits for the reader of its log.
+const logFlushTimeout = 2 * time.Second
 
 // daemonFlags are the flags that controllers and nodes share.
 type daemonFlags struct {
@@ -52,7 +58,11 @@ func (app *application) runDaemon(ctx context.Context, flags *daemonFlags, contr
 	if err := level.UnmarshalText([]byte(flags.logLevel)); err != nil {
 		return withExitCode(exitUsage, err)
 	}
-	slog.SetDefault(slog.New(slog.NewJSONHandler(app.Stderr, &slog.HandlerOptions{Level: level})))
+	// The reader of the log may stall or exit. Commands would inherit an ignored SIGPIPE, so it is handled.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	log := logqueue.NewWriter(app.Stderr)
+	defer log.Close(logFlushTimeout)
+	slog.SetDefault(slog.New(slog.NewJSONHandler(log, &slog.HandlerOptions{Level: level})))
 	if err := run(); err != nil && ctx.Err() == nil {
 		slog.Error("exiting", "error", err)
 		return &exitError{code: exitCluster}
@@ -87,6 +97,7 @@ controller that starts with an empty data directory and without --bootstrap catc
 			return app.runDaemon(ctx, &flags, slices.Collect(maps.Values(config.Controllers)), func() error { return controller.RunDaemon(ctx, config) })
 		}),
 	}
+	command.AddCommand(app.newRestoreCommand())
 	flags.registerFlags(command, "all controllers, as `NAME=HOST:PORT,...`")
 	command.Flags().BoolVar(&config.Bootstrap, "bootstrap", false, "create a new pool")
 	command.Flags().BoolVar(&config.TrustDisk, "trust-disk", false, "start with a bare majority of controllers; asserts that DIR is not a restored backup")
@@ -122,6 +133,7 @@ func (app *application) newNodeCommand() *cobra.Command {
 			return app.runDaemon(ctx, &flags, config.Controllers, func() error { return node.RunDaemon(ctx, config) })
 		}),
 	}
+	command.AddCommand(app.newAdoptCommand())
 	flags.registerFlags(command, "the controllers, as `HOST:PORT,...`")
 	command.Flags().StringArrayVar(&labels, "label", nil, "`KEY=VALUE` for placement; repeatable; zone names the failure domain")
 	command.Flags().IntVar(&config.Slots, "slots", 0, "number `N` of CPU slots for commands (default the number of CPUs)")

@@ -45,7 +45,7 @@ func (n *Node) proposeMarker(fencePeers []*pb.RaftStatus) error {
 	if n.config.History == nil {
 		return nil
 	}
-	members := append(fencePeers, n.buildPeerStatus(false))
+	members := append(slices.Clone(fencePeers), n.buildPeerStatus(false))
 	isGroupRestart := slices.ContainsFunc(members, (*pb.RaftStatus).GetHasEarlierState) && !slices.ContainsFunc(members, (*pb.RaftStatus).GetReady)
 	// Beside a ready member, a restored disk is only an old one, and catches up.
 	isRestored := isGroupRestart && slices.ContainsFunc(members, (*pb.RaftStatus).GetIsRestored)

@@ -94,8 +94,6 @@ type nodeEntry struct {
 	wasDeadWithQuorum bool
 	// isAbsent is as in pb.NodeStatus.
 	isAbsent bool
-	// hasReportedHistory is set once the pool state includes what the node had seen before this controller's start.
-	hasReportedHistory bool
 	// instability is the time until the node's recent silences are forgotten.
 	instability time.Duration
 	// impairment is that of the node's last heartbeat.
