@@ -37,7 +37,7 @@ Without the second, the period lasts until the next invocation, because a proces
 | Clear a local compilation by its depfile | Not built: a depfile omits `.incbin`. |
 | Count only `IN_ACCESS`, so that `generator > output` clears a tainted output | Not built: `mmap` reads without that event, and `>>` looks like `>`. Such an output stays tainted until it is deleted. |
 | Watch the unobserved outputs of the manifest's generator | Not built. CMake compares them in each regeneration, which would taint every header that it configures. They are withheld, but a read of them taints nothing. |
-| Walk the project before and after each local command, also without rules | `TestManyEdgesWithLongNames`, with 110,000 local edges, timed out on a loaded host. Without rules there is now no such walk, and the first rule that is found taints all changes since the first local command. |
+| Walk the project before and after each local command, also without rules | `TestManyEdgesWithLongNames`, with 110,000 local edges, timed out on a loaded host. Without rules there is now no such walk, and the first rule that is found taints all changes since the first local command. 2,500 such edges took 5.7 s with the walks, 3.6 s without, and 3.3 s at 814fc310, once each. |
 | Let `!*.h` release files | Rejected: a list such as `*`, `!*/`, `!*.h` would switch the second rule off. |
 | The change deletes more source than it adds | Wrong. It deleted about 1,250 lines and added about 1,620. The first rule became shorter, but the second takes about 800 lines where the scanners took 250. |
 
