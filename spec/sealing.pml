@@ -4,13 +4,12 @@
  *
  * The planner may start a generation on any node at any time, which covers every right or wrong
  * failure detection. Any step may be delayed for ever, which covers crashes, pauses and partitions. A
- * restarted node is another node. Each generation has two backups of its own.
+ * restarted node is another node. Each generation has BACKUPS backups of its own: three, or two in a small pool.
  *
  * A shard's state is the set of its records, as a bit mask. Bits are allocated in rising order,
  * so of two prefixes of one log the longer is the larger number.
  */
 
-#define BACKUPS 2
 #define BIT(index) (1 << (index))
 #define IS_SUBSET(part, whole) (((part) & ~(whole)) == 0)
 
@@ -34,7 +33,7 @@ typedef Host {
 	byte seenGeneration;
 	byte generation;	/* 0 if the node does not have the shard */
 	byte source;		/* the generation being recovered, or 0 */
-	byte sealedCount, longest;
+	byte firstSlot, sealedCount, longest;
 	byte obsoleteLogs;
 	byte retainedGeneration, retainedState;	/* build.retainedStates */
 	bool isActive, isRunning, hasOpenedShard
@@ -54,8 +53,21 @@ byte released;
 #define host hosts[node]
 #define ownLog logs[host.generation]
 #define activeLog logs[activeGeneration]
+#define GET_UNION(g, field) (logs[g].copies[0].field | logs[g].copies[1].field | logs[g].copies[BACKUPS - 1].field)
+/* The bits of field that a write quorum has: one of two backups, or two of three. So does every read quorum, which is two backups. */
+#if BACKUPS == 2
+#define GET_QUORUM(g, field) GET_UNION(g, field)
+#else
+#define GET_QUORUM(g, field) (logs[g].copies[0].field & logs[g].copies[1].field | (logs[g].copies[0].field | logs[g].copies[1].field) & logs[g].copies[2].field)
+#endif
+
+#ifdef READY_WITH_ONE_IMAGE
+#define IS_READY(g) (logs[g].isOpen && GET_UNION(g, hasSnapshot))
+#elif BACKUPS == 2
 #define IS_READY(g) (logs[g].isOpen && logs[g].copies[0].hasSnapshot && logs[g].copies[1].hasSnapshot)
-#define GET_CONTENT(g) (logs[g].copies[0].content | logs[g].copies[1].content)
+#else
+#define IS_READY(g) (logs[g].isOpen && GET_QUORUM(g, hasSnapshot))
+#endif
 
 inline openLog(state) {
 	ownLog.isOpen = true;
@@ -74,6 +86,7 @@ inline closeHost() {
 	fi;
 	host.generation = 0;
 	host.source = 0;
+	host.firstSlot = 0;
 	host.sealedCount = 0;
 	host.longest = 0;
 	host.obsoleteLogs = 0;
@@ -143,6 +156,13 @@ inline applyShard() {
 			openLog(host.retainedState);
 			discardRetainedState()
 		:: else ->
+#if BACKUPS == 3
+			if
+			:: host.firstSlot = 0
+			:: host.firstSlot = 1
+			:: host.firstSlot = 2
+			fi;
+#endif
 #ifdef RECOVER_NEWEST_GENERATION
 			host.source = knownCurrent - 1
 #else
@@ -165,11 +185,11 @@ inline applyShard() {
 #ifdef SEAL_ONE_BACKUP
 #define REQUIRED_SEAL_COUNT 1
 #else
-#define REQUIRED_SEAL_COUNT BACKUPS
+#define REQUIRED_SEAL_COUNT 2
 #endif
 
-/* Service.RecoverLog. The backups are symmetric, so the model seals them in a fixed order. */
-#define sourceCopy logs[host.source].copies[host.sealedCount]
+/* Service.RecoverLog. It seals any two backups, beginning at firstSlot. A seal of the third only prevents writes, as a delay does. */
+#define sourceCopy logs[host.source].copies[(host.firstSlot + host.sealedCount) % BACKUPS]
 inline sealCopy() {
 	sourceCopy.isSealed = true;
 	host.longest = (sourceCopy.content > host.longest -> sourceCopy.content : host.longest);
@@ -182,6 +202,7 @@ inline restoreShard() {
 	openLog(host.longest);
 	discardRetainedState();
 	host.source = 0;
+	host.firstSlot = 0;
 	host.sealedCount = 0;
 	host.longest = 0;
 #ifdef DROP_BEFORE_ACTIVATION
@@ -197,8 +218,10 @@ inline restoreShard() {
 
 #ifdef RELEASE_BEFORE_COMMIT
 #define RELEASABLE ownLog.stream
+#elif defined(COMMIT_ON_ONE_BACKUP)
+#define RELEASABLE (ownLog.snapshot | GET_UNION(host.generation, content))
 #else
-#define RELEASABLE (ownLog.snapshot | GET_CONTENT(host.generation))
+#define RELEASABLE (ownLog.snapshot | GET_QUORUM(host.generation, content))
 #endif
 
 #ifdef TRUST_STALE_RECOVERY_ERROR
@@ -313,7 +336,7 @@ init {
 			run runBackup(index, 1)
 		}
 	}
-	/* In every state, the backups of the active generation hold every released record. */
+	/* In every state, each read quorum of the active generation holds every released record. */
 end:
-	!IS_SUBSET(released, GET_CONTENT(activeGeneration)) -> assert(false)
+	!IS_SUBSET(released, GET_QUORUM(activeGeneration, content)) -> assert(false)
 }

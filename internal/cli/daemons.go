@@ -17,6 +17,7 @@ import (
 	"allstop/internal/base/limits"
 	"allstop/internal/base/logqueue"
 	"allstop/internal/control/controller"
+	"allstop/internal/net/membership"
 	"allstop/internal/net/mesh"
 	"allstop/internal/node"
 )
@@ -113,11 +114,15 @@ func (app *application) newNodeCommand() *cobra.Command {
 	var flags daemonFlags
 	var config node.Config
 	var labels []string
+	var isSpot bool
 	command := &cobra.Command{
 		Use:   "node",
 		Short: "Run a node agent in the foreground",
 		Long:  "Run the agent of one build machine until SIGTERM. Its commands die with it.",
 		RunE: app.wrapRun(func(ctx context.Context, _ []string) (err error) {
+			if isSpot {
+				labels = append(labels, membership.SpotLabel+"=true")
+			}
 			if config.Labels, err = parseAssignments("label", labels); err != nil {
 				return err
 			}
@@ -144,6 +149,7 @@ func (app *application) newNodeCommand() *cobra.Command {
 	command.Flags().StringArrayVar(&config.HiddenPaths, "hide", nil, "`PATH` that commands cannot see, beside the data directory and the credentials; repeatable")
 	command.Flags().Uint32Var(&config.CacheSizeMiB, "cache-size-mib", 10<<10, "disk space of the node's part of the action cache, in `MIB`")
 	command.Flags().BoolVar(&config.IsRouter, "router", false, "route the messages of other nodes in place of the controllers, and take no work")
+	command.Flags().BoolVar(&isSpot, "spot", false, "the machine may vanish at any time, together with any number of its kind; sets the label spot=true")
 	addFreezerFlag(command, &config.Freezer, "auto")
 	return command
 }

@@ -35,6 +35,9 @@ func (c *controller) monitorPeerSessions(ctx context.Context) {
 	}
 }
 
+// ListPoolNodes implements coordinator.Pool.
+func (c *controller) ListPoolNodes() []*pb.NodeStatus { return c.registry.ListPoolNodes() }
+
 // artifactPool is the artifact.Pool of a controller, which has the health states that its nodes see.
 type artifactPool struct{ *controller }
 

@@ -24,6 +24,8 @@ type encodingPool struct {
 
 func (p *encodingPool) ListNodes() []*pb.NodeStatus { return p.nodes }
 
+func (p *encodingPool) ListPoolNodes() []*pb.NodeStatus { return p.nodes }
+
 func (p *encodingPool) SendFrame(frame *pb.ControllerFrame, nodes ...ids.Node) {
 	p.buffer, _ = transport.AppendMessage(p.buffer[:0], frame)
 	if p.handleFrame != nil {

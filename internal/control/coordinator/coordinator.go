@@ -36,6 +36,8 @@ var ErrDeposed = errors.New("the build's coordinator has changed")
 type Pool interface {
 	// ListNodes returns the registered nodes, sorted by name, with this controller's health states.
 	ListNodes() []*pb.NodeStatus
+	// ListPoolNodes is ListNodes, except that a node is alive if any controller hears it.
+	ListPoolNodes() []*pb.NodeStatus
 	// SendFrame encodes frame once, before it returns, and never blocks. It skips the nodes without a session.
 	SendFrame(frame *pb.ControllerFrame, nodes ...ids.Node)
 	// PingNode exchanges an empty frame with node on its link of that lane. It never blocks.
@@ -94,6 +96,7 @@ type Coordinator struct {
 	fencedNodes map[ids.Node]bool
 	// threadListRequests has an entry for each backup that was asked for the threads of a shard, which is true once it has sent them.
 	threadListRequests map[threadListRequest]bool
+	backupListings     snapshot.BackupListings
 	// leaseRequests, readyGenerations and recoveryErrors are the inputs of the next placement round.
 	leaseRequests    []leaseRequest
 	readyGenerations map[ids.Shard]uint32

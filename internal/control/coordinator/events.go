@@ -200,7 +200,7 @@ func (c *Coordinator) applyShardEvents(node ids.Node, events *pb.ShardEvents) {
 		c.readyGenerations[shard] = events.Generation
 		c.placementSignal.NotifyReceiver()
 	default:
-		c.threads.ApplyEvents(events)
+		c.backupListings.ApplyOwnerEvents(c.threads, events)
 		c.announceEndedThreads(events.Ended)
 		c.termination.applyEvents(events)
 		c.appendLines(c.debug.AdmitLines(c.log.receiveUnsavedLines(events.Shard, node, events.SavedLineCount, events.Lines)))

@@ -46,6 +46,7 @@ func TestRestartedThreadKeepsABuildWithAnUncollectedFailureAlive(t *testing.T) {
 // emptyPool has no nodes and drops all frames.
 type emptyPool struct{ Pool }
 
+func (emptyPool) ListPoolNodes() []*pb.NodeStatus            { return nil }
 func (emptyPool) ListNodes() []*pb.NodeStatus                { return nil }
 func (emptyPool) SendFrame(*pb.ControllerFrame, ...ids.Node) {}
 

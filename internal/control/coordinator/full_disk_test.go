@@ -23,7 +23,7 @@ func TestFullDiskIsNoBackupWhileAnotherNodeCanBe(t *testing.T) {
 	full.Impairment = nil
 	pool.settleShards()
 	for _, record := range pool.shards {
-		require.Len(t, record.Active.Backups, backupCount)
+		require.Len(t, record.Active.Backups, len(pool.nodes)-1)
 	}
 }
 

@@ -20,13 +20,13 @@ func (p *testPool) settleShards() {
 }
 
 func TestImpairedNodeLosesShardsAndBackups(t *testing.T) {
-	pool := newTestPool(4, 4)
-	pool.placeThreads(nil, 4)
+	pool := newTestPool(5, 5)
+	pool.placeThreads(nil, 5)
 	impaired := pool.nodes[0]
 	impaired.Impairment = diskImpairment
 	pool.settleShards()
 	pool.placeThreads(nil, 8)
-	require.Len(t, pool.shards, 4)
+	require.Len(t, pool.shards, 5)
 	for _, record := range pool.shards {
 		require.NotSame(t, impaired, pool.findNode(record.Active.Owner))
 		require.Len(t, record.Active.Backups, backupCount)

@@ -50,7 +50,7 @@ func (c *Coordinator) recoverLastLines() {
 		for _, id := range slices.Sorted(maps.Keys(c.awaitedShards)) {
 			if isComplete, _ := c.checkLineAnswers(id, nodes); !isComplete {
 				owner := c.shards[id].Active.Owner.Name
-				notice := c.log.newNotice(uint32(id), owner, fmt.Sprintf("the last lines of the threads on %s may be missing: neither it nor all backups of its event log have answered", owner))
+				notice := c.log.newNotice(uint32(id), owner, fmt.Sprintf("the last lines of the threads on %s may be missing: neither it nor enough backups of its event log have answered", owner))
 				c.appendLines(c.debug.AdmitLines([]*pb.LogLine{notice}))
 			}
 		}
@@ -100,10 +100,10 @@ func (c *Coordinator) checkLineAnswers(id ids.Shard, nodes nodeIndex) (isComplet
 		_, hasAnswered := answers[peer.Name]
 		return !hasAnswered && !nodes.isDead(peer)
 	}
-	isComplete = !slices.ContainsFunc(active.Backups, func(backup *pb.Peer) bool {
+	isComplete = hasReadQuorum(active.Backups, func(backup *pb.Peer) bool {
 		return answers[backup.Name] != pb.LastLinesSource_LAST_LINES_SOURCE_BACKUP
 	})
 	// An owner that is in contact also has the lines that have yet to reach a backup.
 	waitsForOwner := mayAnswer(active.Owner) && (!isComplete || !nodes.isSilent(active.Owner))
-	return isComplete, waitsForOwner || slices.ContainsFunc(active.Backups, mayAnswer)
+	return isComplete, waitsForOwner || !isComplete && slices.ContainsFunc(active.Backups, mayAnswer)
 }

@@ -5,15 +5,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"unique"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/net/membership"
 	"allstop/internal/threads/shard"
 )
-
-const backupCount = 2
 
 // nodeIndex is the pool at one moment.
 type nodeIndex struct {
@@ -27,18 +24,13 @@ type nodeIndex struct {
 	getMedianInstability func() uint32
 	// listBackupKeys is parallel to usable. Most rounds choose no backup, so it is computed on first use.
 	listBackupKeys func() []backupKey
-}
-
-// backupKey is what ranks a node as a backup.
-type backupKey struct {
-	candidate membership.Candidate
-	stability uint64
-	zone      unique.Handle[string]
+	// leastRisks caches the result of countRisks for the best backups of an owner with the given domains.
+	leastRisks map[membership.FailureDomains]int
 }
 
 func newNodeIndex(nodes []*pb.NodeStatus) nodeIndex {
 	nodes = ignoreCommonLag(nodes)
-	index := nodeIndex{all: nodes, byName: make(map[ids.Node]*pb.NodeStatus, len(nodes))}
+	index := nodeIndex{all: nodes, byName: make(map[ids.Node]*pb.NodeStatus, len(nodes)), leastRisks: map[membership.FailureDomains]int{}}
 	for _, node := range nodes {
 		index.byName[node.Record.Peer.Name] = node
 		if isUsable(node) && !node.IsAbsent {
@@ -59,15 +51,11 @@ func newNodeIndex(nodes []*pb.NodeStatus) nodeIndex {
 	index.listBackupKeys = sync.OnceValue(func() (keys []backupKey) {
 		for _, node := range index.usable {
 			candidate := membership.NewCandidate(membership.HashName(node.Record.Peer.Name))
-			keys = append(keys, backupKey{candidate, index.getStability(node), getZone(node)})
+			keys = append(keys, backupKey{candidate, index.getStability(node), membership.GetFailureDomains(node.Record)})
 		}
 		return keys
 	})
 	return index
-}
-
-func getZone(node *pb.NodeStatus) unique.Handle[string] {
-	return unique.Make(node.Record.Labels[membership.ZoneLabel])
 }
 
 func isUsable(node *pb.NodeStatus) bool {
@@ -121,44 +109,4 @@ func (n nodeIndex) listLabels() string {
 		labels = append(labels[:maxCount], "...")
 	}
 	return cmp.Or(strings.Join(labels, ", "), "none")
-}
-
-// isAvoidedAsBackup reports whether node is impaired and others suffice. A full disk can keep a backup from taking a log's
-// image, without which the log never becomes active, so one other backup suffices then.
-func (n nodeIndex) isAvoidedAsBackup(node, owner *pb.NodeStatus) bool {
-	if node.Impairment.GetKind() == pb.ImpairmentKind_IMPAIRMENT_KIND_DISK {
-		return n.unimpairedCount > 1 || n.unimpairedCount == 1 && (owner.Impairment != nil || !isUsable(owner))
-	}
-	return node.Impairment != nil && n.unimpairedCount > backupCount
-}
-
-// chooseBackups keeps the usable ones of present, and adds others. It prefers other zones than the
-// owner's, then stable nodes, and then follows a rendezvous order, so that all logs of a node share the same two links.
-func (n nodeIndex) chooseBackups(owner *pb.NodeStatus, present []*pb.Peer) []*pb.Peer {
-	backups := slices.DeleteFunc(slices.Clone(present), func(peer *pb.Peer) bool {
-		node := n.findStatus(peer)
-		return !isUsable(node) || peer.Name == owner.Record.Peer.Name || n.isAvoidedAsBackup(node, owner)
-	})
-	for len(backups) < backupCount {
-		var best *pb.Peer
-		var bestScore uint64
-		ownerHash, ownerZone := membership.HashName(owner.Record.Peer.Name), getZone(owner)
-		for index, key := range n.listBackupKeys() {
-			score := key.stability<<62 | key.candidate.ComputeScore(ownerHash)>>2
-			if n.isAvoidedAsBackup(n.usable[index], owner) {
-				continue
-			}
-			if key.zone != ownerZone {
-				score |= 1 << 63
-			}
-			if node := n.usable[index]; score >= bestScore && node != owner && !slices.ContainsFunc(backups, node.Record.Peer.EqualVT) {
-				best, bestScore = node.Record.Peer, score
-			}
-		}
-		if best == nil {
-			break
-		}
-		backups = append(backups, best)
-	}
-	return backups
 }

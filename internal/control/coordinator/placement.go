@@ -81,7 +81,7 @@ func (p *placer) runRound(ctx context.Context) error {
 		c.refreshTopology(nodes)
 		plan, isInEpoch = p.planner.newPlan(c.shards, nodes), c.debug.IsInEpoch()
 		requests, readyGenerations, plan.recoveryErrors = c.leaseRequests, maps.Clone(c.readyGenerations), maps.Clone(c.recoveryErrors)
-		c.leaseRequests, c.nodes = nil, plan.nodes
+		c.leaseRequests, c.nodes, plan.poolNodes = nil, plan.nodes, c.pool.ListPoolNodes()
 		plan.resetDiskEvictions(c.threads.ListShardThreads)
 		plan.findEmptyShards(c.threads.ListShardThreads)
 		c.checkTermination(c.debug.IsStopped())

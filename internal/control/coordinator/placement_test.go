@@ -29,6 +29,7 @@ func TestOnlyAnUnrecoverableShardIsLoggedAsAnError(t *testing.T) {
 	require.NotContains(t, output.String(), "ERROR")
 
 	restartPeer(active.Backups[0])
+	restartPeer(active.Backups[1])
 	restartPeer(p.c.shards[0].Current.Owner)
 	require.NoError(t, p.runRound(t.Context()))
 	require.Equal(t, pb.BuildState_BUILD_STATE_FAILED, p.c.pendingEnd.GetState())

@@ -19,7 +19,7 @@ type planner struct {
 	maxNodeCount int
 	// cursors holds, for each selector, the position of the round robin over its shards.
 	cursors map[string]int
-	// unrecoverableTimes holds since when a shard has lacked both its owner and a backup.
+	// unrecoverableTimes holds since when a shard has lacked both its owner and a read quorum of backups.
 	unrecoverableTimes map[ids.Shard]time.Time
 	// evictionCounts holds how often each shard has left a full disk or a lagging node.
 	evictionCounts map[evictionKey]int
@@ -27,7 +27,7 @@ type planner struct {
 	requirements map[ids.Shard]requirement
 	// evictedThreads holds the threads that each shard had when it was last on a full disk.
 	evictedThreads map[ids.Shard]map[uint32]bool
-	silences       silenceTracker
+	isolation      isolationTracker
 }
 
 // plan is one round's change to the shard table.
@@ -49,6 +49,8 @@ type plan struct {
 	undrainedShards []*pb.Shard
 	// recoveryErrors holds, by shard, the last failure of an owner to recover it.
 	recoveryErrors map[ids.Shard]recoveryError
+	// poolNodes is the pool as all controllers together hear it.
+	poolNodes []*pb.NodeStatus
 	// waitingReason explains why some shard cannot run, and fatalError why it never will.
 	waitingReason, fatalError string
 }
@@ -125,7 +127,7 @@ func (p *plan) reassignShard(record *pb.Shard, owner *pb.NodeStatus) bool {
 // repairShards activates the generations that are ready, moves shards off dead, draining and impaired nodes,
 // and replaces failed backups. A stopped build is not drained, since its threads would show as lost.
 func (p *plan) repairShards(readyGenerations map[ids.Shard]uint32, isStopped bool, now time.Time) {
-	if p.isCorrelatedSilence(now) {
+	if p.waitsForHandover(now) {
 		return
 	}
 	for _, record := range p.shards {
@@ -143,7 +145,7 @@ func (p *plan) repairShards(readyGenerations map[ids.Shard]uint32, isStopped boo
 			continue
 		}
 		isActive := current.Generation == record.Active.Generation
-		// The next owner must seal every backup, so a silent one is replaced first.
+		// A silent backup is replaced first, so that the next owner can seal the log although another one fails.
 		if isActive && !isStopped && !slices.ContainsFunc(current.Backups, p.nodes.isSilent) {
 			owner = p.chooseSuccessor(record, owner)
 		}
@@ -156,26 +158,26 @@ func (p *plan) repairShards(readyGenerations map[ids.Shard]uint32, isStopped boo
 
 func (p *plan) activateIfReady(record *pb.Shard, readyGeneration uint32) {
 	current := record.Current
-	if current.GetGeneration() != record.Active.GetGeneration() && readyGeneration == current.Generation && !slices.ContainsFunc(current.Backups, p.nodes.isDead) {
+	if current.GetGeneration() != record.Active.GetGeneration() && readyGeneration == current.Generation && hasReadQuorum(current.Backups, p.nodes.isDead) {
 		p.setShard(&pb.Shard{Id: record.Id, Selector: record.Selector, Current: current, Active: current})
 	}
 }
 
-// handleUnreadableLog returns true if the shard needs its active log, and cannot get it because a
-// backup has failed: any one of them may hold the only copy of a released effect. The active
+// handleUnreadableLog returns true if the shard needs its active log, and cannot get it because no
+// read quorum is left: the failed backups may hold the only copies of a released effect. The active
 // generation's owner needs no log, since it keeps the state, so the shard goes back to it.
 func (p *plan) handleUnreadableLog(record *pb.Shard, readyGeneration uint32, now time.Time) bool {
 	current, active := record.Current, record.Active
 	if active == nil {
 		return false
 	}
-	deadIndex, failure := slices.IndexFunc(active.Backups, p.nodes.isDead), p.recoveryErrors[ids.Shard(record.Id)]
+	failure := p.recoveryErrors[ids.Shard(record.Id)]
 	isOwnerDead, hasMoved := p.nodes.isDead(current.Owner), !current.Owner.EqualVT(active.Owner)
 	hasFailed := failure.generation == current.Generation && !isOwnerDead
 	needsLog := isOwnerDead || hasMoved && readyGeneration != current.Generation
 	previousOwner := p.nodes.findStatus(active.Owner)
 	switch {
-	case !hasFailed && (deadIndex < 0 || !needsLog):
+	case !hasFailed && (hasReadQuorum(active.Backups, p.nodes.isDead) || !needsLog):
 		return false
 	case hasMoved && !p.nodes.isSilent(active.Owner):
 		delete(p.unrecoverableTimes, ids.Shard(record.Id))
@@ -183,10 +185,16 @@ func (p *plan) handleUnreadableLog(record *pb.Shard, readyGeneration uint32, now
 	case hasFailed:
 		p.waitForReturn(ids.Shard(record.Id), string(active.Owner.Name), hasMoved && previousOwner != nil, failure.text, now)
 	case isOwnerDead:
-		backup := active.Backups[deadIndex]
-		reason := fmt.Sprintf("cannot recover the threads of %s: its backup %s has failed too, so their event log cannot be proved complete",
-			active.Owner.Name, backup.Name)
-		p.waitForReturn(ids.Shard(record.Id), string(active.Owner.Name)+" or its backup "+string(backup.Name), previousOwner != nil || p.nodes.findStatus(backup) != nil, reason, now)
+		var deadNames []ids.Node
+		for _, backup := range active.Backups {
+			if p.nodes.isDead(backup) {
+				deadNames = append(deadNames, backup.Name)
+			}
+		}
+		reason := fmt.Sprintf("cannot recover the threads of %s: %d of its %d backups (%s) failed too, so their event log cannot be proved complete",
+			active.Owner.Name, len(deadNames), len(active.Backups), ids.JoinNodes(deadNames))
+		canReturn := previousOwner != nil || hasReadQuorum(active.Backups, func(backup *pb.Peer) bool { return p.nodes.findStatus(backup) == nil })
+		p.waitForReturn(ids.Shard(record.Id), fmt.Sprintf("%s or its backups (%s)", active.Owner.Name, ids.JoinNodes(deadNames)), canReturn, reason, now)
 	default:
 		// The new owner may have sealed the log before the backup failed.
 		return false

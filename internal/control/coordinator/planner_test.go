@@ -253,9 +253,9 @@ func startDrain(t *testing.T) (pool *testPool, first *pb.LogConfiguration) {
 	return pool, first
 }
 
-func TestShardReturnsToItsOwnerIfABackupDiesDuringADrain(t *testing.T) {
+func TestShardReturnsToItsOwnerIfTwoBackupsDieDuringADrain(t *testing.T) {
 	pool, first := startDrain(t)
-	pool.findNode(first.Backups[0]).Health = healthDead
+	pool.findNode(first.Backups[0]).Health, pool.findNode(first.Backups[1]).Health = healthDead, healthDead
 	pool.repairShards(false)
 	require.Same(t, first.Owner, pool.shards[0].Current.Owner)
 	for range 3 {
@@ -285,23 +285,29 @@ func TestRecoveryErrorIsFatalOnlyWithoutThePreviousOwner(t *testing.T) {
 	}
 }
 
-func TestLossOfOwnerAndBackupFailsTheBuild(t *testing.T) {
-	pool := newTestPool(5, 1)
-	pool.placeThreads(nil, 1)
-	owner, backup := pool.findNode(pool.shards[0].Active.Owner), pool.findNode(pool.shards[0].Active.Backups[1])
-	owner.Health, backup.Health = healthDead, healthDead
-	plan := pool.repairShards(false)
-	require.Empty(t, plan.changed)
-	require.Empty(t, plan.fatalError)
-	require.Contains(t, plan.waitingReason, backup.Record.Peer.Name)
+func TestLossOfOwnerAndReadQuorumFailsTheBuild(t *testing.T) {
+	for _, nodeCount := range []int{3, 6} {
+		pool := newTestPool(nodeCount, 1)
+		pool.placeThreads(nil, 1)
+		var failedNodes []*pb.NodeStatus
+		for _, peer := range append([]*pb.Peer{pool.shards[0].Active.Owner}, pool.shards[0].Active.Backups[1:]...) {
+			failedNodes = append(failedNodes, pool.findNode(peer))
+			pool.findNode(peer).Health = healthDead
+		}
+		plan := pool.repairShards(false)
+		require.Empty(t, plan.changed)
+		require.Empty(t, plan.fatalError)
+		require.Contains(t, plan.waitingReason, failedNodes[1].Record.Peer.Name)
 
-	pool.now = pool.now.Add(unrecoverableTimeout)
-	require.Contains(t, pool.repairShards(false).fatalError, "cannot be proved complete")
+		pool.now = pool.now.Add(unrecoverableTimeout)
+		require.Contains(t, pool.repairShards(false).fatalError, "cannot be proved complete")
 
-	pool.planner = newPlanner(1)
-	restartNode(owner)
-	restartNode(backup)
-	require.Contains(t, pool.repairShards(false).fatalError, "cannot be proved complete", "neither can return, so there is no wait")
+		pool.planner = newPlanner(1)
+		for _, node := range failedNodes {
+			restartNode(node)
+		}
+		require.Contains(t, pool.repairShards(false).fatalError, "cannot be proved complete", "none can return, so there is no wait")
+	}
 }
 
 // TestPlannerInvariants checks what spec/sealing.pml assumes of the planner, under any health states.
@@ -360,7 +366,7 @@ func (p *testPool) checkTransition(t *rapid.T, old, record *pb.Shard) {
 		names[backup.Name] = true
 	}
 	if old.GetCurrent() != nil && !current.Owner.EqualVT(old.Current.Owner) && !current.Owner.EqualVT(record.Active.Owner) {
-		require.False(t, slices.ContainsFunc(record.Active.Backups, newNodeIndex(p.nodes).isDead), "the new owner cannot seal the log")
+		require.True(t, hasReadQuorum(record.Active.Backups, newNodeIndex(p.nodes).isDead), "the new owner cannot seal the log")
 	}
 }
 
@@ -388,20 +394,6 @@ func TestRepairConvergesAfterEachSingleFailure(t *testing.T) {
 			repairPool(len(pool.nodes))
 		}
 	})
-}
-
-func TestRepairWaitsWhileManyNodesAreSilent(t *testing.T) {
-	pool := newTestPool(100, 100)
-	pool.placeThreads(nil, 100)
-	for _, node := range pool.nodes[:9] {
-		node.Health = healthDead
-	}
-	plan := pool.repairShards(false)
-	require.Empty(t, plan.changed)
-	require.Equal(t, "waiting for 9 nodes that fell silent together", plan.waitingReason)
-
-	pool.now = pool.now.Add(correlatedSilenceTimeout)
-	require.NotEmpty(t, pool.repairShards(false).changed)
 }
 
 func TestRecoveryStaysWithinMaxNodes(t *testing.T) {

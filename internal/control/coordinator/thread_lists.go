@@ -2,15 +2,15 @@ package coordinator
 
 import (
 	"maps"
-	"slices"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/stop/epoch"
+	"allstop/internal/store/eventlog"
 )
 
 // A successor learns the threads of a shard from its owner. If a stop needs them before the owner has answered, it asks the
-// backups of the shard's event log. Together they have every record on which anything outside the shard depends.
+// backups of the shard's event log. Any read quorum of them has every record on which anything outside the shard depends.
 
 // threadListRequest identifies one backup of one event log.
 type threadListRequest struct {
@@ -44,11 +44,13 @@ func (c *Coordinator) applyThreadList(node ids.Node, answer *pb.LastLines) {
 	if answer.Source != pb.LastLinesSource_LAST_LINES_SOURCE_BACKUP || !c.debug.LacksThreadList(ids.Shard(answer.Shard)) {
 		return
 	}
-	c.threads.ApplyEvents(answer.Threads)
-	c.threadListRequests[threadListRequest{answer.Shard, answer.Threads.Generation, node}] = true
-	active := c.shards[answer.Shard].Active
-	isComplete := !slices.ContainsFunc(active.Backups, func(backup *pb.Peer) bool {
+	active, request := c.shards[answer.Shard].Active, threadListRequest{answer.Shard, answer.Threads.Generation, node}
+	if request.generation != active.Generation || c.threadListRequests[request] {
+		return
+	}
+	c.threadListRequests[request] = true
+	c.backupListings.ApplyListing(c.threads, answer.Threads, eventlog.GetWriteQuorum(len(active.Backups)))
+	c.debug.HandleBackupListing(ids.Shard(answer.Shard), hasReadQuorum(active.Backups, func(backup *pb.Peer) bool {
 		return !c.threadListRequests[threadListRequest{answer.Shard, active.Generation, backup.Name}]
-	})
-	c.debug.HandleBackupListing(ids.Shard(answer.Shard), isComplete)
+	}))
 }

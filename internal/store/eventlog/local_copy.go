@@ -7,7 +7,7 @@ import (
 )
 
 // ReadCopy returns the copy that this node, as the incarnation backup, has of a log. It does not seal the log.
-// Every entry of the result is committed, but another backup may have more.
+// The copies of a read quorum together have every committed entry. One copy may lack some, or end with uncommitted ones.
 func (s *Service) ReadCopy(id ID, backup *pb.Peer) (image []byte, entries [][]byte, err error) {
 	s.backupMutex.Lock()
 	defer s.backupMutex.Unlock()

@@ -5,30 +5,52 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"allstop/internal/base/pb"
 )
 
-// recoveryMachine seals every copy of a log, and then reads the longest. It has no lock, clock or
+// recoveryMachine seals the copies of a log, and reads one that is the longest of a read quorum. It has no lock, clock or
 // I/O. After each input the caller runs advanceTime, and runs it again at the deadline that it returns.
 type recoveryMachine struct {
 	id         ID
 	recoveryID uint64
-	backups    []*pb.Peer
 	send       sendFunc
 
-	sealed       []*pb.EventLogSealResponse // For each backup, its first answer.
+	copies       []*remoteCopy
 	sealDeadline time.Duration
-	source       int // The index of the backup with the longest copy; -1 until all are sealed.
-	content      []byte
-	reads        window
-	err          error
+	// receivedSize counts the bytes that have been read from all copies.
+	receivedSize int
+	// failures describes each copy with hasFailed.
+	failures []string
+	err      error
+}
+
+// remoteCopy is a recovery's knowledge of one backup.
+type remoteCopy struct {
+	peer *pb.Peer
+	// header is the backup's first answer, and nil until the copy is sealed.
+	header *pb.EventLogSealResponse
+	// hasFailed is set once the backup can never answer again. If it was sealed before, it still counts towards a read quorum.
+	hasFailed bool
+	// content is nil unless the copy is being read. Its capacity is the size of the copy.
+	content []byte
+	reads   window
+}
+
+func (c *remoteCopy) isComplete() bool { return c.content != nil && len(c.content) == cap(c.content) }
+
+// compareCopies orders sealed copies, each of which is a prefix of the log, by their length.
+func compareCopies(a, b *remoteCopy) int {
+	return cmp.Or(cmp.Compare(a.header.EndOffset, b.header.EndOffset), cmp.Compare(a.header.Image.GetNumber(), b.header.Image.GetNumber()))
 }
 
 func newRecoveryMachine(id ID, recoveryID uint64, backups []*pb.Peer, send sendFunc) *recoveryMachine {
-	m := &recoveryMachine{id: id, recoveryID: recoveryID, backups: backups, send: send, source: -1}
-	m.sealed = make([]*pb.EventLogSealResponse, len(backups))
+	m := &recoveryMachine{id: id, recoveryID: recoveryID, send: send}
+	for _, backup := range backups {
+		m.copies = append(m.copies, &remoteCopy{peer: backup})
+	}
 	if len(backups) == 0 {
 		m.err = fmt.Errorf("%w: %s has no backup", ErrIncomplete, id)
 	}
@@ -36,67 +58,104 @@ func newRecoveryMachine(id ID, recoveryID uint64, backups []*pb.Peer, send sendF
 }
 
 func (m *recoveryMachine) isDone() bool {
-	return m.err != nil || m.source >= 0 && len(m.content) == cap(m.content)
+	return m.err != nil || slices.ContainsFunc(m.copies, (*remoteCopy).isComplete)
+}
+
+// classifyCopy reports whether c is readable and the longest of a sealed read quorum, so that it has every committed entry,
+// and whether that is still possible.
+func (m *recoveryMachine) classifyCopy(c *remoteCopy) (isSufficient, mayBeSufficient bool) {
+	coveredCount, pendingCount := 0, 0
+	for _, other := range m.copies {
+		switch {
+		case other.header == nil && other.hasFailed:
+		case other.header == nil || c.header == nil:
+			pendingCount++
+		case compareCopies(c, other) >= 0:
+			coveredCount++
+		}
+	}
+	quorum := GetReadQuorum(len(m.copies))
+	return !c.hasFailed && coveredCount >= quorum, !c.hasFailed && coveredCount+pendingCount >= quorum
 }
 
 func (m *recoveryMachine) advanceTime(now time.Duration) time.Duration {
 	if m.isDone() {
 		return never
 	}
-	if m.source < 0 {
-		if now >= m.sealDeadline {
-			m.sealDeadline = now + minRetransmitTimeout
-			for index, response := range m.sealed {
-				if response == nil {
-					m.sendSeal(index, 0, 0)
-				}
-			}
-		}
-		return m.sealDeadline
+	for _, c := range m.copies {
+		c.reads.rewindIfExpired(now)
 	}
-	m.reads.rewindIfExpired(now)
-	size := uint64(cap(m.content))
-	for {
-		start, end, found := m.reads.takeChunk(now, size, size)
-		if !found {
-			return m.reads.getDeadline()
+	if m.addSource(); m.isDone() {
+		return never
+	}
+	isSealDue := now >= m.sealDeadline
+	if isSealDue {
+		m.sealDeadline = now + minRetransmitTimeout
+	}
+	deadline := never
+	for _, c := range m.copies {
+		switch {
+		case c.hasFailed:
+		case c.header == nil:
+			if deadline = min(deadline, m.sealDeadline); isSealDue {
+				m.sendSeal(c, 0, 0)
+			}
+		case c.content != nil:
+			m.requestContent(now, c)
+			deadline = min(deadline, c.reads.getDeadline())
 		}
-		m.sendSeal(m.source, start, end-start)
+	}
+	return deadline
+}
+
+// addSource begins to read a sufficient copy, unless another read is in progress and has not timed out. The first read to complete wins.
+func (m *recoveryMachine) addSource() {
+	if slices.ContainsFunc(m.copies, func(c *remoteCopy) bool { return c.content != nil && !c.hasFailed && c.reads.timeoutCount == 0 }) {
+		return
+	}
+	for _, c := range m.copies {
+		if isSufficient, _ := m.classifyCopy(c); isSufficient && c.content == nil {
+			c.content = make([]byte, 0, c.header.Image.GetSize()+c.header.EndOffset-c.header.Image.GetBaseOffset())
+			return
+		}
 	}
 }
 
-func (m *recoveryMachine) sendSeal(index int, offset, size uint64) {
-	seal := &pb.EventLogSeal{Address: newAddress(m.id, m.backups[index]), RecoveryId: m.recoveryID, Offset: offset, Size: size}
-	m.send(m.backups[index], &pb.EventLogFrame{Kind: &pb.EventLogFrame_Seal{Seal: seal}})
+func (m *recoveryMachine) requestContent(now time.Duration, c *remoteCopy) {
+	for size := uint64(cap(c.content)); ; {
+		start, end, found := c.reads.takeChunk(now, size, size)
+		if !found {
+			return
+		}
+		m.sendSeal(c, start, end-start)
+	}
+}
+
+func (m *recoveryMachine) sendSeal(c *remoteCopy, offset, size uint64) {
+	seal := &pb.EventLogSeal{Address: newAddress(m.id, c.peer), RecoveryId: m.recoveryID, Offset: offset, Size: size}
+	m.send(c.peer, &pb.EventLogFrame{Kind: &pb.EventLogFrame_Seal{Seal: seal}})
 }
 
 func (m *recoveryMachine) handleResponse(now time.Duration, from *pb.Peer, response *pb.EventLogSealResponse) {
-	index := slices.IndexFunc(m.backups, func(backup *pb.Peer) bool { return backup.Name == from.Name })
-	switch {
-	case index < 0 || m.isDone():
-	case response.Error != "":
-		// A backup that was sealed, and is not being read, is no longer needed.
-		if m.sealed[index] == nil || index == m.source {
-			m.err = fmt.Errorf("%w: %s: backup %s %s", ErrIncomplete, m.id, from.Name, response.Error)
-		}
-	case m.source < 0:
-		m.sealed[index] = response
-		if !slices.Contains(m.sealed, nil) {
-			m.chooseSource()
-		}
-	case index == m.source:
-		added := getSuffix(response.Offset, response.Data, uint64(len(m.content)))
-		m.content = append(m.content, added[:min(len(added), cap(m.content)-len(m.content))]...)
-		m.reads.acknowledgeOffset(now, uint64(len(m.content)))
+	index := slices.IndexFunc(m.copies, func(c *remoteCopy) bool { return c.peer.Name == from.Name })
+	if index < 0 || m.isDone() || m.copies[index].hasFailed {
+		return
 	}
-}
-
-func (m *recoveryMachine) chooseSource() {
-	longest := slices.MaxFunc(m.sealed, func(a, b *pb.EventLogSealResponse) int {
-		return cmp.Or(cmp.Compare(a.EndOffset, b.EndOffset), cmp.Compare(a.Image.GetNumber(), b.Image.GetNumber()))
-	})
-	m.source = slices.Index(m.sealed, longest)
-	m.content = make([]byte, 0, longest.Image.GetSize()+longest.EndOffset-longest.Image.GetBaseOffset())
+	switch c := m.copies[index]; {
+	case response.Error != "":
+		c.hasFailed, m.failures = true, append(m.failures, fmt.Sprintf("backup %s %s", from.Name, response.Error))
+	case c.header == nil:
+		c.header = response
+	case c.content != nil:
+		added := getSuffix(response.Offset, response.Data, uint64(len(c.content)))
+		added = added[:min(len(added), cap(c.content)-len(c.content))]
+		c.content, m.receivedSize = append(c.content, added...), m.receivedSize+len(added)
+		c.reads.acknowledgeOffset(now, uint64(len(c.content)))
+	}
+	if !slices.ContainsFunc(m.copies, func(c *remoteCopy) bool { _, mayBeSufficient := m.classifyCopy(c); return mayBeSufficient }) {
+		m.err = fmt.Errorf("%w: %s: %s", ErrIncomplete, m.id, strings.Join(m.failures, "; "))
+	}
+	m.addSource()
 }
 
 // getResult is valid once isDone.
@@ -104,8 +163,9 @@ func (m *recoveryMachine) getResult() (image []byte, entries [][]byte, err error
 	if m.err != nil {
 		return nil, nil, m.err
 	}
-	stream := m.content
-	if header := m.sealed[m.source].Image; header != nil {
+	source := m.copies[slices.IndexFunc(m.copies, (*remoteCopy).isComplete)]
+	stream := source.content
+	if header := source.header.Image; header != nil {
 		image, stream = stream[:header.Size:header.Size], stream[header.Size:]
 	}
 	return image, splitEntries(stream), nil

@@ -1,7 +1,8 @@
 // Package eventlog replicates append-only logs of opaque entries from a writer to fixed backups.
 //
-// An entry is committed once one backup holds it and everything before it, so one slow or dead
-// backup stalls nothing. Recovery seals the log on all backups and reads the longest copy.
+// An entry is committed once a write quorum of the backups holds it and everything before it. Recovery seals
+// the log on a read quorum and reads the longest of those copies. With three backups both quorums are two, so
+// a log survives the loss of its writer together with any one backup.
 // These invariants make it return every committed entry, whatever the timing:
 //
 //   - A copy is always a prefix of the log. An image replaces entries only once it is complete.
@@ -204,12 +205,12 @@ func (s *Service) runSealAnswers() {
 	}
 }
 
-// RecoverLog seals the log on all backups, of which one may be this node, and returns the longest
-// copy: its image, or nil, and the entries after it. It retries until ctx ends, or it has received no content for recoveryStallTimeout.
+// RecoverLog seals the log on a read quorum of backups, of which one may be this node, and returns the longest of their
+// copies: its image, or nil, and the entries after it. It retries until ctx ends, or it has received no content for recoveryStallTimeout.
 //
 // A backup that never saw the log seals it as empty. For a log with a WriterConfig.Image, the
-// result is therefore meaningful only after OnReady or OnCommit. Every successful call for one log
-// returns the same result.
+// result is therefore meaningful only after OnReady or OnCommit. Two calls for one log can
+// differ in the entries that were never committed.
 func (s *Service) RecoverLog(ctx context.Context, id ID, backups []*pb.Peer) (image []byte, entries [][]byte, err error) {
 	machine := newRecoveryMachine(id, rand.Uint64(), backups, s.sendFrame)
 	responses := make(chan sealResponse, 4*windowFrameCount)
@@ -217,13 +218,17 @@ func (s *Service) RecoverLog(ctx context.Context, id ID, backups []*pb.Peer) (im
 	defer s.recoveries.Delete(machine.recoveryID)
 	for progressTime, receivedSize := s.getTime(), 0; !machine.isDone(); {
 		now := s.getTime()
-		if len(machine.content) > receivedSize {
-			progressTime, receivedSize = now, len(machine.content)
+		if machine.receivedSize > receivedSize {
+			progressTime, receivedSize = now, machine.receivedSize
 		} else if now-progressTime > s.recoveryStallTimeout {
 			return nil, nil, fmt.Errorf("recover %s: its backups have sent nothing for %v: %w", id, s.recoveryStallTimeout, context.DeadlineExceeded)
 		}
+		deadline := machine.advanceTime(now)
+		if machine.isDone() {
+			break
+		}
 		select {
-		case <-time.After(machine.advanceTime(now) - now):
+		case <-time.After(deadline - now):
 		case received := <-responses:
 			machine.handleResponse(s.getTime(), &pb.Peer{Name: received.from}, received.response)
 		case <-ctx.Done():

@@ -21,7 +21,7 @@ import (
 
 var (
 	firstSeed     = flag.Uint64("seed", 0, "first seed of the simulation")
-	scheduleCount = flag.Uint64("schedules", 3000, "number of simulated schedules")
+	scheduleCount = flag.Uint64("schedules", 6000, "number of simulated schedules")
 )
 
 var testID = ID{Build: 12, Shard: 3, Generation: 2}
@@ -37,7 +37,8 @@ var randomContent = func() []byte {
 const (
 	writerNode = iota
 	firstBackupNode
-	secondBackupNode
+	_
+	lastBackupNode
 	firstRecoveryNode
 	secondRecoveryNode
 	nodeCount
@@ -70,14 +71,15 @@ type simulation struct {
 	backups       []*pb.Peer
 	writer        *writerMachine
 	hasFirstImage bool
-	hasLostCopy   bool
-	largeRate     float64
-	entries       [][]byte
-	images        [][]byte // Each starts with the number of entries that it replaces.
+	// lostCopies has the nodes that have restarted or dropped the log.
+	lostCopies map[int]bool
+	largeRate  float64
+	entries    [][]byte
+	images     [][]byte // Each starts with the number of entries that it replaces.
 }
 
 func newSimulation(seed uint64) *simulation {
-	s := &simulation{random: rand.New(rand.NewPCG(seed, 0))}
+	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), lostCopies: map[int]bool{}}
 	s.lossRate = []float64{0, 0.05, 0.4}[s.random.IntN(3)]
 	s.duplicationRate = []float64{0, 0.3}[s.random.IntN(2)]
 	s.maxDelay = []time.Duration{time.Millisecond, 20 * time.Millisecond, 400 * time.Millisecond}[s.random.IntN(3)]
@@ -85,7 +87,7 @@ func newSimulation(seed uint64) *simulation {
 	for index := range s.nodes {
 		s.restartNode(index)
 	}
-	for index := range 1 + min(1, s.random.IntN(5)) {
+	for index := range []int{1, 2, 2, 2, 2, 3, 3, 3, 3, 3}[s.random.IntN(10)] {
 		s.backups = append(s.backups, s.nodes[firstBackupNode+index].peer)
 	}
 	var image []byte
@@ -230,10 +232,10 @@ func (s *simulation) runRandomAction() {
 	case draw < 996:
 		s.nodes[writerNode].isDown = true
 	case draw < 998:
-		s.hasLostCopy = true
+		s.lostCopies[backupNode] = true
 		s.restartNode(backupNode)
 	default:
-		s.hasLostCopy = true
+		s.lostCopies[backupNode] = true
 		s.nodes[backupNode].backup.dropCopy(newAddress(testID, s.nodes[backupNode].peer))
 	}
 	s.advanceNode(writerNode)
@@ -257,7 +259,7 @@ func (s *simulation) runSchedule() (err error) {
 		s.runRandomAction()
 		s.runFor(s.drawDuration([]time.Duration{time.Microsecond, 5 * time.Millisecond, 100 * time.Millisecond}[s.random.IntN(3)]))
 	}
-	isWriterLive := !s.nodes[writerNode].isDown && !s.hasLostCopy && s.nodes[firstRecoveryNode].recovery == nil && s.nodes[secondRecoveryNode].recovery == nil
+	isWriterLive := !s.nodes[writerNode].isDown && len(s.lostCopies) == 0 && s.nodes[firstRecoveryNode].recovery == nil && s.nodes[secondRecoveryNode].recovery == nil
 	if isWriterLive && s.random.IntN(3) == 0 {
 		if err := s.checkWriterLiveness(); err != nil {
 			return err
@@ -265,6 +267,11 @@ func (s *simulation) runSchedule() (err error) {
 	}
 	s.startRecovery(firstRecoveryNode)
 	s.startRecovery(secondRecoveryNode)
+	if len(s.backups) == 3 && len(s.lostCopies) == 0 && s.random.IntN(2) == 0 {
+		// A backup dies before, during or after its seal and the reading of its copy.
+		node := s.nodes[firstBackupNode+s.random.IntN(3)]
+		s.scheduleEvent(s.now+s.drawDuration(4*s.maxDelay), func() { node.isDown = true })
+	}
 	s.runFor(500 * time.Millisecond)
 	s.healFaults()
 	s.runFor(2 * time.Second)
@@ -272,13 +279,14 @@ func (s *simulation) runSchedule() (err error) {
 	// The commit index is read last, so this also checks that a fenced writer commits nothing.
 	first, firstErr := s.checkRecovery(s.nodes[firstRecoveryNode].recovery)
 	second, secondErr := s.checkRecovery(s.nodes[secondRecoveryNode].recovery)
-	if first >= 0 && second >= 0 && first != second {
+	// Two read quorums of three backups can differ in an uncommitted suffix.
+	if len(s.backups) < 3 && first >= 0 && second >= 0 && first != second {
 		return fmt.Errorf("two recoveries returned %d and %d entries", first, second)
 	}
 	return errors.Join(firstErr, secondErr)
 }
 
-// checkWriterLiveness heals the network, and then requires a commit from each backup alone.
+// checkWriterLiveness heals the network, and then requires a commit without each one of several backups.
 func (s *simulation) checkWriterLiveness() error {
 	s.healFaults()
 	s.runFor(3 * time.Second)
@@ -286,12 +294,14 @@ func (s *simulation) checkWriterLiveness() error {
 		return fmt.Errorf("writer is not idle on a healthy network: it has committed %d of %d entries", s.writer.commitIndex, len(s.entries))
 	}
 	for index := range s.backups {
-		s.isCut[writerNode][firstBackupNode], s.isCut[writerNode][secondBackupNode] = index != 0, index != 1
+		for node := firstBackupNode; node <= lastBackupNode; node++ {
+			s.isCut[writerNode][node] = len(s.backups) > 1 && node == firstBackupNode+index
+		}
 		s.appendEntry()
 		s.advanceNode(writerNode)
 		s.runFor(2 * time.Second)
 		if s.writer.commitIndex != uint64(len(s.entries)) {
-			return fmt.Errorf("backup %d alone has not committed entry %d", index, len(s.entries))
+			return fmt.Errorf("without backup %d, entry %d is not committed", index, len(s.entries))
 		}
 	}
 	return nil
@@ -304,7 +314,7 @@ func (s *simulation) checkRecovery(recovery *recoveryMachine) (int, error) {
 	}
 	image, entries, err := recovery.getResult()
 	if err != nil {
-		if s.hasLostCopy && errors.Is(err, ErrIncomplete) {
+		if len(s.backups)-len(s.lostCopies) < min(len(s.backups), 2) && errors.Is(err, ErrIncomplete) {
 			err = nil
 		}
 		return -1, err

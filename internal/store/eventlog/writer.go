@@ -15,13 +15,13 @@ import (
 // just after Close. They delay the other frames of a mesh link, so they must not block for long.
 type WriterConfig struct {
 	ID ID
-	// Backups are one or two other nodes.
+	// Backups are 1 to BackupCount other nodes.
 	Backups []*pb.Peer
 	// Image is the state before entry 1, or nil for a new shard. It must not be changed later.
 	Image []byte
-	// OnReady is called once, when every backup holds Image.
+	// OnReady is called once, when a read quorum holds Image.
 	OnReady func()
-	// OnCommit is called when one backup holds all entries up to index.
+	// OnCommit is called when a write quorum holds all entries up to index.
 	OnCommit func(index uint64)
 	// OnFence is called, perhaps repeatedly, when a backup reports that a recovery has sealed or dropped the log.
 	OnFence func()
@@ -80,7 +80,7 @@ func (w *Writer) AppendEntry(entry transport.Message) uint64 {
 	return index
 }
 
-// FlushEntries sends the appended entries to the faster backup now, and to the other within milliseconds
+// FlushEntries sends the appended entries to the fastest write quorum now, and to the other within milliseconds
 // unless they are committed by then.
 func (w *Writer) FlushEntries() {
 	w.mutex.Lock()

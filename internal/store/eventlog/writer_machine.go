@@ -2,6 +2,7 @@ package eventlog
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -34,14 +35,14 @@ type sendFunc func(to *pb.Peer, frame *pb.EventLogFrame)
 // writerMachine is the writer's side of the protocol. It has no lock, clock or I/O. After each
 // input the caller runs advanceTime, and runs it again at the deadline that it returns.
 //
-// Due entries go to the primary: the backup that last advanced the commit offset. The other backup
-// receives them only while the primary is overdue, or when it lags by maxSecondaryLag. That is safe
-// because recovery reads every backup.
+// Due entries go to the primaries: the write quorum that last advanced the commit offset. Another backup
+// receives them only while a primary is overdue, or when it lags by maxSecondaryLag. That is safe
+// because every read quorum includes a primary.
 type writerMachine struct {
 	writerID uint64
 	send     sendFunc
+	// replicas begins with the primaries.
 	replicas []*replica
-	primary  *replica
 
 	// buffer is the entry stream from bufferOffset to its end. It has all that is uncommitted, and
 	// all that a backup needs after the newest image.
@@ -75,7 +76,6 @@ func newWriterMachine(id ID, writerID uint64, backups []*pb.Peer, image []byte, 
 	for _, backup := range backups {
 		m.replicas = append(m.replicas, &replica{peer: backup, address: newAddress(id, backup), roundTrip: initialRoundTrip})
 	}
-	m.primary = m.replicas[0]
 	if image != nil {
 		m.compactLog(image)
 		m.firstImageNumber = m.image.Number
@@ -118,9 +118,19 @@ func (m *writerMachine) compactLog(image []byte) {
 	m.trimBuffer()
 }
 
-// isReady reports whether every backup holds the first image or a later one.
+func (m *writerMachine) listPrimaries() []*replica {
+	return m.replicas[:GetWriteQuorum(len(m.replicas))]
+}
+
+// isReady reports whether a read quorum, and so a write quorum too, holds the first image or a later one.
 func (m *writerMachine) isReady() bool {
-	return !slices.ContainsFunc(m.replicas, func(r *replica) bool { return r.imageNumber < m.firstImageNumber })
+	readyCount := 0
+	for _, r := range m.replicas {
+		if r.imageNumber >= m.firstImageNumber {
+			readyCount++
+		}
+	}
+	return readyCount >= GetReadQuorum(len(m.replicas))
 }
 
 // handleAcknowledgement needs only the backup's name, because no other incarnation answers a write to this one.
@@ -139,12 +149,25 @@ func (m *writerMachine) handleAcknowledgement(now time.Duration, from ids.Node, 
 	if sample := r.entries.acknowledgeOffset(now, state.EndOffset); sample > 0 {
 		r.roundTrip += (min(sample, maxHedgeDelay) - r.roundTrip) / 4
 	}
-	if state.EndOffset > m.commitOffset {
-		m.commitOffset, m.primary = state.EndOffset, r
-		count, _ := slices.BinarySearch(m.entryEnds, m.commitOffset+1)
-		m.commitIndex, m.entryEnds = m.commitIndex+uint64(count), m.entryEnds[count:]
-	}
+	m.advanceCommit()
 	m.trimBuffer()
+}
+
+// advanceCommit commits what a write quorum has acknowledged, and makes that quorum the primaries.
+func (m *writerMachine) advanceCommit() {
+	quorum, aheadCount := GetWriteQuorum(len(m.replicas)), 0
+	for _, r := range m.replicas {
+		if r.entries.acknowledged > m.commitOffset {
+			aheadCount++
+		}
+	}
+	if aheadCount < quorum {
+		return
+	}
+	slices.SortStableFunc(m.replicas, func(a, b *replica) int { return cmp.Compare(b.entries.acknowledged, a.entries.acknowledged) })
+	m.commitOffset = m.replicas[quorum-1].entries.acknowledged
+	count, _ := slices.BinarySearch(m.entryEnds, m.commitOffset+1)
+	m.commitIndex, m.entryEnds = m.commitIndex+uint64(count), m.entryEnds[count:]
 }
 
 // trimBuffer drops what every backup has, and what is both committed and replaced by the image.
@@ -174,10 +197,12 @@ func (m *writerMachine) advanceTime(now time.Duration) time.Duration {
 		r.entries.rewindIfExpired(now)
 		r.imageChunks.rewindIfExpired(now)
 	}
-	m.sendEntries(now, m.primary)
+	for _, r := range m.listPrimaries() {
+		m.sendEntries(now, r)
+	}
 	deadline, hedgeTime := m.lazyDeadline, m.getHedgeTime()
-	for _, r := range m.replicas {
-		if r != m.primary {
+	for index, r := range m.replicas {
+		if index >= len(m.listPrimaries()) {
 			if now >= hedgeTime || m.dueOffset >= r.entries.sent+maxSecondaryLag {
 				m.sendEntries(now, r)
 			}
@@ -191,18 +216,20 @@ func (m *writerMachine) advanceTime(now time.Duration) time.Duration {
 	return deadline
 }
 
-// getHedgeTime returns the time from which the primary is overdue.
+// getHedgeTime returns the time from which a primary is overdue.
 func (m *writerMachine) getHedgeTime() time.Duration {
-	entries := &m.primary.entries
-	switch {
-	case m.commitOffset >= m.dueOffset:
-		return never
-	case entries.timeoutCount > 0 || len(entries.inFlight) == 0:
-		// With nothing in flight, the primary still lacks the first image.
-		return 0
-	default:
-		return entries.inFlight[0].sendTime + min(max(2*m.primary.roundTrip, minHedgeDelay), maxHedgeDelay)
+	hedgeTime := never
+	for _, r := range m.listPrimaries() {
+		switch entries := &r.entries; {
+		case entries.acknowledged >= m.dueOffset:
+		case entries.timeoutCount > 0 || len(entries.inFlight) == 0:
+			// With nothing in flight, the primary still lacks an image.
+			return 0
+		default:
+			hedgeTime = min(hedgeTime, entries.inFlight[0].sendTime+min(max(2*r.roundTrip, minHedgeDelay), maxHedgeDelay))
+		}
 	}
+	return hedgeTime
 }
 
 func (m *writerMachine) sendEntries(now time.Duration, r *replica) {

@@ -1,0 +1,94 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/net/membership"
+)
+
+func (p *testPool) setZones(getZone func(index int) int) {
+	for index, node := range p.nodes {
+		node.Record.Labels = map[string]string{membership.ZoneLabel: fmt.Sprint(getZone(index))}
+	}
+}
+
+// requireRepair requires that all shards reach live nodes while no time passes.
+func (p *testPool) requireRepair(t require.TestingT) {
+	for range 3 {
+		plan := p.repairShards(false)
+		require.Empty(t, plan.fatalError+plan.waitingReason)
+		p.reportReady()
+	}
+	require.Empty(t, p.repairShards(false).changed)
+	for _, record := range p.shards {
+		require.Same(t, record.Current, record.Active)
+		require.False(t, slices.ContainsFunc(append([]*pb.Peer{record.Active.Owner}, record.Active.Backups...), newNodeIndex(p.nodes).isDead))
+	}
+}
+
+func TestShardsSurviveTwoNodesAZoneOrAllSpotNodes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		nodeCount, zoneCount := rapid.IntRange(6, 40).Draw(t, "node count"), rapid.IntRange(2, 3).Draw(t, "zone count")
+		pool := newTestPool(nodeCount, nodeCount)
+		pool.setZones(func(index int) int { return index % zoneCount })
+		// The first four nodes leave two that are no spot nodes outside each zone.
+		for _, node := range pool.nodes[4:] {
+			node.Record.Labels[membership.SpotLabel] = fmt.Sprint(rapid.Bool().Draw(t, "is spot"))
+		}
+		pool.placeThreads(nil, nodeCount)
+		first, second := rapid.IntRange(0, nodeCount-1).Draw(t, "first"), rapid.IntRange(0, nodeCount-1).Draw(t, "second")
+		isFailed := rapid.SampledFrom([]func(int) bool{
+			func(index int) bool { return index == first || index == second },
+			func(index int) bool { return index%zoneCount == first%zoneCount },
+			func(index int) bool { return pool.nodes[index].Record.Labels[membership.SpotLabel] == "true" },
+		}).Draw(t, "fault")
+		for index, node := range pool.nodes {
+			if isFailed(index) {
+				node.Health = healthDead
+			}
+		}
+		pool.requireRepair(t)
+	})
+}
+
+func TestBackupsLeaveTheOwnersZoneOnceAnotherHasNodes(t *testing.T) {
+	pool := newTestPool(8, 8)
+	pool.setZones(func(index int) int { return index / 4 })
+	setHealth := func(nodes []*pb.NodeStatus, health pb.NodeHealth) {
+		for _, node := range nodes {
+			node.Health = health
+		}
+	}
+	setHealth(pool.nodes[4:], healthDead)
+	pool.placeThreads(nil, 4)
+	pool.requireRepair(t)
+	setHealth(pool.nodes[4:], healthAlive)
+	pool.requireRepair(t)
+	setHealth(pool.nodes[:4], healthDead)
+	pool.requireRepair(t)
+}
+
+func TestIsolatedControllerMovesNoShardUntilItsTimeout(t *testing.T) {
+	pool := newTestPool(100, 100)
+	pool.placeThreads(nil, 100)
+	for _, node := range pool.nodes[:minIsolationCount+1] {
+		node.Health = healthDead
+	}
+	repairShards := func() *plan {
+		plan := pool.planner.newPlan(pool.shards, pool.nodes)
+		plan.poolNodes = newTestPool(100, 100).nodes
+		plan.repairShards(pool.ready, false, pool.now)
+		return plan
+	}
+	plan := repairShards()
+	require.Empty(t, plan.changed)
+	require.Contains(t, plan.waitingReason, "cannot reach 9 live nodes")
+	pool.now = pool.now.Add(isolationTimeout)
+	require.NotEmpty(t, repairShards().changed)
+}
