@@ -26,7 +26,8 @@ func (simulatedPlatform) describeSandbox() Sandbox      { return Sandbox{} }
 
 // A simulated command has no processes to inspect.
 
-type simulatedUnwinder struct{}
+// simulatedUnwinder locates nothing, since the simulation sets no native breakpoint.
+type simulatedUnwinder struct{ Unwinder }
 
 func (simulatedUnwinder) Close() {}
 
