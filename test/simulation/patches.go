@@ -69,6 +69,7 @@ var basePatches = []patch{
 		var DialSimulated func(context.Context, string, time.Duration) (Conn, error)
 		var ListenSimulated func(string) (Listener, error)`),
 	prependStatement("net", "(d *Dialer) DialContext(", "return DialSimulated(ctx, address, d.Timeout)"),
+	prependStatement("net", "(r *Resolver) LookupHost(", "return []string{host}, nil"),
 	prependStatement("net", "(lc *ListenConfig) Listen(", "return ListenSimulated(address)"),
 	addFile("syscall", "package syscall; var SyncSimulated func()"),
 	prependStatement("syscall", "Fsync(", "SyncSimulated(); return nil"),
