@@ -103,3 +103,8 @@ func (e *Executor) SaveProcesses(ctx context.Context, job *Job) {
 		slog.Warn("cannot save the processes of a command that has timed out", "build", e.Build, "thread", subject.Thread, "error", err)
 	}
 }
+
+// HasFailed reports whether result has a non-zero exit code or lacks a declared output of j.
+func (j *Job) HasFailed(result *pb.CommandResult) bool {
+	return describeFailure(j.Request, result) != ""
+}

@@ -19,34 +19,18 @@ import (
 	"allstop/internal/store/archive"
 )
 
-// populateDirectory creates the working directory of job, with its inputs and the parents of its outputs.
-func (e *Executor) populateDirectory(ctx context.Context, job *Job, process *command.Command) error {
-	request := job.Request
-	err := process.CreateDirectory(func() []byte {
-		// A regeneration has the same key. The handles of the inputs also name nodes, which may differ.
-		key := fmt.Appendf(nil, "%d %d %q %q", e.Build, job.Producer.GetId(), request.Argv, request.Env)
-		for _, input := range request.Inputs {
-			key = append(key, input.Artifact.Digest...)
-		}
-		return key
-	})
-	if err != nil || request.View != nil {
-		return err
-	}
-	return e.copyInputs(ctx, request, process.GetDirectory())
-}
-
 // copyInputs gives the empty directory the content with which the command of request starts.
 func (e *Executor) copyInputs(ctx context.Context, request *pb.CommandRequest, directory string) error {
-	err := forEachInput(ctx, request.Inputs, func(ctx context.Context, input *pb.CommandFile) error {
+	// A tmpfs lists files by the order of their creation, which must be the same in each run.
+	for _, input := range request.Inputs {
 		path := filepath.Join(directory, input.Path)
-		if err := e.Artifacts.CopyToFile(ctx, e.Build, input.Artifact, path); err != nil {
-			return err
+		err := e.Artifacts.CopyToFile(ctx, e.Build, input.Artifact, path)
+		if err == nil {
+			err = archive.UnpackFile(path, input.Artifact.Kind)
 		}
-		return archive.UnpackFile(path, input.Artifact.Kind)
-	})
-	if err != nil {
-		return err
+		if err != nil {
+			return fmt.Errorf("input %q: %w", input.Path, err)
+		}
 	}
 	// No input is below another, but these directories may be below a link among them.
 	root, err := os.OpenRoot(directory)
@@ -73,7 +57,7 @@ func (e *Executor) storeOutputs(job *Job, process *command.Command, result *pb.C
 	hasChanges := hasChangedInputs(job.Request, process.GetDirectory())
 	for _, path := range job.Request.Outputs {
 		ref, err := e.storeOutput(process, path)
-		if errors.Is(err, errOutputMissing) || err != nil && result.ExitCode != 0 {
+		if errors.Is(err, errOutputMissing) || err != nil && result.ExitCode != 0 && !isInfrastructureError(err) {
 			continue
 		}
 		if err != nil {

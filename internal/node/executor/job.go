@@ -54,10 +54,8 @@ type Job struct {
 	runReason string
 	// startTime precedes the start of the process.
 	startTime time.Time
-	// hasExceededDiskLimit is set if the node has removed the files of the command.
-	hasExceededDiskLimit bool
-	// mayBeTruncated is set if the command has exited with code 0 and printed the text of ENOSPC. Its result is not cached.
-	mayBeTruncated bool
+	// hasOutgrownVolume is set once a run has written more than fits into memory.
+	hasOutgrownVolume bool
 	// subject is nil unless debuggers can examine the command.
 	subject *commanddebug.Subject
 
@@ -135,7 +133,7 @@ func (e *Executor) prepareJob(ctx context.Context, job *Job, requestTime time.Ti
 // runStagedJob begins again if an input turns out to be lost or corrupt, because its regeneration may need the job's slots.
 func (e *Executor) runStagedJob(ctx context.Context, job *Job) (*pb.CommandResult, error) {
 	for count := 0; ; {
-		result, err := e.executeWithDiskSpace(ctx, job)
+		result, err := e.executeWithRetries(ctx, job)
 		if !job.recordLostInput(err) {
 			count++
 		}
@@ -149,11 +147,13 @@ func (e *Executor) runStagedJob(ctx context.Context, job *Job) (*pb.CommandResul
 }
 
 func (e *Executor) fetchInputs(ctx context.Context, job *Job) error {
-	if job.tree != nil {
-		return e.fetchPredictedFiles(ctx, job)
-	}
-	return forEachInput(ctx, job.Request.Inputs, func(ctx context.Context, input *pb.CommandFile) error {
-		return e.UseArtifacts(ctx, e.Artifacts.PrefetchArtifact, input.Artifact)
+	return e.retryAttempts(ctx, job, func() error {
+		if job.tree != nil {
+			return e.fetchPredictedFiles(ctx, job)
+		}
+		return forEachInput(ctx, job.Request.Inputs, func(ctx context.Context, input *pb.CommandFile) error {
+			return e.UseArtifacts(ctx, e.Artifacts.PrefetchArtifact, input.Artifact)
+		})
 	})
 }
 
@@ -176,21 +176,32 @@ func (e *Executor) executeInSlot(ctx context.Context, job *Job) (result *pb.Comm
 	if err := e.acquireSlots(ctx, job, process, slotCount); err != nil {
 		return nil, err
 	}
-	if err := e.populateDirectory(ctx, job, process); err != nil {
+	if err := e.createDirectory(job, process, slotCount); err != nil {
 		return nil, err
+	}
+	releaseDirectory, err := process.RetainDirectory()
+	if err != nil {
+		return nil, err
+	}
+	defer releaseDirectory()
+	if job.Request.View == nil {
+		if err := e.copyInputs(ctx, job.Request, process.GetDirectory()); err != nil {
+			return nil, err
+		}
 	}
 	result = &pb.CommandResult{Node: e.Node.Peer.Name, MemoryLimitMib: memoryMiB, RunReason: job.runReason}
 	description := command.Process{Argv: job.Request.Argv, Env: job.Request.Env, WorkPath: job.Request.Cwd, MemoryLimit: int64(memoryMiB) << 20}
+	description.LayerDirectory = process.GetLayerDirectory()
 	session, err := e.startSession(ctx, job, process, &description)
 	if err != nil {
 		return nil, err
 	}
 	e.exposeCommand(job, process, session)
-	if err = e.runProcess(ctx, job, process, description, result); session != nil {
+	if err = e.runUntilRefusal(ctx, job, process, description, result); session != nil {
 		err = cmp.Or(session.EndTransfers(), err)
 	}
 	if err == nil {
-		err = cmp.Or(e.checkIgnoredWriteErrors(job, result), process.MoveCoreFiles(job.Request.Outputs))
+		err = process.MoveCoreFiles(job.Request.Outputs)
 	}
 	switch {
 	case err != nil:
@@ -201,15 +212,10 @@ func (e *Executor) executeInSlot(ctx context.Context, job *Job) (result *pb.Comm
 	default:
 		err = e.storeOutputs(job, process, result)
 	}
-	if e.applyDiskLimit(job, process, result, err) {
-		return result, ctx.Err()
-	}
-	if err != nil {
+	if err := cmp.Or(checkDiskLimit(process), err); err != nil {
 		return nil, err
 	}
-	if !job.mayBeTruncated {
-		job.action.AddResult(ctx, session, result)
-	}
+	job.action.AddResult(ctx, session, result)
 	return result, nil
 }
 
@@ -268,6 +274,8 @@ func (e *Executor) runProcess(ctx context.Context, job *Job, process *command.Co
 		result.ExitCode, result.OutOfMemory = int32(exit.Code), exit.IsOutOfMemory
 		if result.Stdout, result.Stderr = process.ReadOutput(); exit.IsSupervisorLost {
 			err = command.ErrSupervisorLost
+		} else if exit.HasOutgrownVolume {
+			err, job.hasOutgrownVolume = command.ErrVolumeOutgrown, true
 		}
 	} else if failure, isProgramError := errors.AsType[command.ProgramError](err); isProgramError {
 		result.ExitCode, result.Stderr, err = int32(failure.ExitCode), fmt.Appendln(nil, err), nil

@@ -43,7 +43,7 @@ func (e *Executor) runOnUserFiles(ctx context.Context, job *Job) (*pb.CommandRes
 		}
 	}
 	if err == nil {
-		result, err = e.executeWithDiskSpace(ctx, job)
+		result, err = e.executeWithRetries(ctx, job)
 	}
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
@@ -137,7 +137,7 @@ func (e *Executor) storeUserChanges(ctx context.Context, job *Job, process *comm
 		return err
 	}
 	// A command whose files the node has removed has not succeeded.
-	if run.outputs, err = run.action.StoreOutputs(run.session, result.Stdout, e.storeFile); err == nil && !run.files.Hints.IsTest && process.GetDiskNotice() == "" && !job.mayBeTruncated {
+	if run.outputs, err = run.action.StoreOutputs(run.session, result.Stdout, e.storeFile); err == nil && !run.files.Hints.IsTest && process.GetDiskNotice() == "" {
 		run.action.AddResult(ctx, run.session, run.outputs, result)
 	}
 	return cmp.Or(err, ctx.Err())

@@ -2,38 +2,20 @@ package health
 
 import (
 	"cmp"
-	"context"
-	"log/slog"
 	"math"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
-	"allstop/internal/base/wakeup"
 	"allstop/internal/exec/command"
-)
-
-// Commands can write watchedFreeSize between two regular checks. Below it, the disk is checked every diskWatchInterval,
-// so that a command is killed while the reserve lasts.
-const (
-	watchedFreeSize   = 4 << 30
-	diskWatchInterval = 10 * time.Millisecond
 )
 
 // diskGuard ends a shortage that the commands of one build have caused, before the node reports it.
 type diskGuard struct {
 	runner *command.Runner
 	// mutex makes a check wait for the space that another one is freeing.
-	mutex sync.Mutex
-	// killCount is the number of commands that CheckDisk has killed.
-	killCount atomic.Int64
-	// refusalEndTime is when the last ReportRefusedWrite expires.
-	refusalEndTime time.Time
-	// isExhausted is the last result of measureExhaustion, and exhaustionTime is nil or when that was last true.
-	isExhausted    atomic.Bool
-	exhaustionTime atomic.Pointer[time.Time]
+	mutex   sync.Mutex
+	refusal reportedShortage
 
 	// reasonMutex guards shortage, and orders the calls of setImpairment. It is never held during an access to the disk.
 	reasonMutex sync.Mutex
@@ -61,24 +43,10 @@ func (m *Monitor) CheckDisk() bool {
 	defer m.disk.mutex.Unlock()
 	for {
 		reason := findDiskShortage(m.directory, m.isImpaired(kind))
-		if reason != "" {
-			m.measureExhaustion() // EnforceDiskLimit may free the space.
-		}
 		if reason == "" || !m.disk.runner.EnforceDiskLimit(computeBuildLimit(m.directory)) {
-			if reason == "" && time.Now().Before(m.disk.refusalEndTime) {
-				reason = "its disk has too little space for an artifact"
-			}
-			return m.publishDiskImpairment(func() { m.disk.shortage = reason })
+			return m.publishDiskImpairment(func() { m.disk.shortage = cmp.Or(reason, m.disk.refusal.getReason()) })
 		}
-		m.disk.killCount.Add(1)
 	}
-}
-
-// ReportRefusedWrite makes the disk count as short for duration. A write that found no space has removed its file again, so no check would notice.
-func (m *Monitor) ReportRefusedWrite(duration time.Duration) {
-	m.disk.mutex.Lock()
-	defer m.disk.mutex.Unlock()
-	m.disk.refusalEndTime = time.Now().Add(duration)
 }
 
 // HasSpace reports whether size more bytes fit on the disk. With keepsReserve, they must leave more free than ends a shortage.
@@ -91,47 +59,6 @@ func (m *Monitor) HasSpace(size int64, keepsReserve bool) bool {
 		neededInodeCount = keptReserveCount * inodes.getReserve(maxInodeReserve)
 	}
 	return (space.capacity == 0 || space.free >= neededSize) && inodes.free >= neededInodeCount
-}
-
-// WasDiskExhausted reports whether a small write may have failed, by a measurement now or by an earlier one after startTime.
-func (m *Monitor) WasDiskExhausted(startTime time.Time) bool {
-	m.measureExhaustion()
-	exhaustionTime := m.disk.exhaustionTime.Load()
-	return exhaustionTime != nil && !exhaustionTime.Before(startTime)
-}
-
-// measureExhaustion records whether so little of the reserve is left that a small write may fail.
-func (m *Monitor) measureExhaustion() {
-	const maxExhaustedSize, maxExhaustedInodeCount = 256 << 10, 16
-	if m.probe.isBlocked.Load() {
-		return // statfs may block too.
-	}
-	space, inodes, _ := measureDisk(m.directory)
-	isExhausted := space.isShort(maxExhaustedSize, false) || inodes.isShort(maxExhaustedInodeCount, false)
-	if isExhausted {
-		m.disk.exhaustionTime.Store(new(time.Now()))
-	}
-	if !m.disk.isExhausted.Swap(isExhausted) && isExhausted {
-		slog.Warn("disk is exhausted; running commands may lose writes", "directory", m.directory)
-	}
-}
-
-func (m *Monitor) mayFillDisk() bool {
-	space, _, _ := measureDisk(m.directory)
-	return space.free < watchedFreeSize
-}
-
-// watchDisk checks the disk while commands run, until endTime. Once it stays short, only its exhaustion is measured.
-func (m *Monitor) watchDisk(ctx context.Context, endTime time.Time) {
-	for time.Now().Before(endTime) && wakeup.SleepFor(ctx, diskWatchInterval) {
-		switch {
-		case m.disk.runner.GetSlotDemand() == 0:
-		case m.isImpaired(pb.ImpairmentKind_IMPAIRMENT_KIND_DISK):
-			m.measureExhaustion()
-		default:
-			m.CheckDisk()
-		}
-	}
 }
 
 // ComputeCacheLimit returns the size limit, in bytes, of each of a node's caches on the disk that contains directory.
@@ -148,25 +75,5 @@ func computeBuildLimit(directory string) command.DiskUsage {
 	return command.DiskUsage{
 		Size:      min(cmp.Or(int64(space.capacity/4), math.MaxInt64), limits.BuildDiskSize),
 		FileCount: cmp.Or(int64(inodes.capacity/4), math.MaxInt64),
-	}
-}
-
-// RepeatAfterShortage calls attempt until it succeeds, or fails while no command has filled the disk.
-// A shortage can begin and end between two checks, so an attempt that reports ENOSPC is repeated once without a kill too.
-// If the disk was measured as exhausted during an attempt without side effects, the limit is maxExhaustedRepeatCount instead.
-func (m *Monitor) RepeatAfterShortage(ctx context.Context, attempt func() (hasFailed, reportsNoSpace, hasSideEffects bool)) {
-	const maxExhaustedRepeatCount = 3
-	for repeatCount := 0; ; {
-		killCount, startTime := m.disk.killCount.Load(), time.Now()
-		hasFailed, reportsNoSpace, hasSideEffects := attempt()
-		if !hasFailed || ctx.Err() != nil || m.CheckDisk() {
-			return
-		}
-		if m.disk.killCount.Load() == killCount {
-			if !reportsNoSpace || repeatCount == maxExhaustedRepeatCount || repeatCount > 0 && (hasSideEffects || !m.WasDiskExhausted(startTime)) {
-				return
-			}
-			repeatCount++
-		}
 	}
 }

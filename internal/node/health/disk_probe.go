@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"allstop/internal/base/pb"
 	"allstop/internal/base/wakeup"
 )
 
@@ -74,8 +75,10 @@ func (m *Monitor) ProbeDisk(ctx context.Context) {
 		case write := <-result:
 			m.probe.isBlocked.Store(false)
 			// CheckDisk measures the free space itself, and a lack of descriptors is no fault of the disk.
-			if cancel(); write.Err == nil || errors.Is(write.Err, syscall.ENOSPC) || errors.Is(write.Err, syscall.EMFILE) {
+			if cancel(); write.Err == nil || errors.Is(write.Err, syscall.ENOSPC) {
 				m.probe.failure.Store(nil)
+			} else if ClassifyShortage(write.Err) == pb.ImpairmentKind_IMPAIRMENT_KIND_RESOURCES {
+				m.ReportShortage(write.Err)
 			} else {
 				setFailure(write.Err)
 			}

@@ -32,6 +32,8 @@ type Monitor struct {
 	runner    *command.Runner
 	disk      diskGuard
 	probe     diskProbe
+	// resourceShortage is a lack of descriptors, processes or kernel memory.
+	resourceShortage reportedShortage
 
 	mu      sync.Mutex
 	reasons map[pb.ImpairmentKind]string
@@ -95,9 +97,6 @@ func (m *Monitor) MonitorResources(ctx context.Context, reclaimSpace func()) {
 	for {
 		// A fixed interval could stay in phase with the period of a CPU quota.
 		dueTime := time.Now().Add(resourceCheckInterval/2 + rand.N(resourceCheckInterval))
-		if m.mayFillDisk() {
-			group.Go(func() { m.watchDisk(ctx, dueTime) })
-		}
 		if !wakeup.SleepFor(ctx, time.Until(dueTime)) {
 			return
 		}
@@ -106,6 +105,7 @@ func (m *Monitor) MonitorResources(ctx context.Context, reclaimSpace func()) {
 			reclaimSpace()
 		}
 		m.checkMemory()
+		m.checkResources()
 	}
 }
 
