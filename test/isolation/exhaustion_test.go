@@ -31,14 +31,14 @@ def main(): return join_thread(spawn_thread(work, labels = {"os": "windows"}))
 `
 
 // requireContainedFailures runs each script beside neighborProgram, which must outlive all their failures, as must the agent.
-func requireContainedFailures(t *testing.T, cluster *harness.Cluster, expectedText string, scripts ...string) {
+func requireContainedFailures(t *testing.T, cluster *harness.Cluster, expectedTexts []string, scripts ...string) {
 	path := filepath.Join(createSharedDirectory(t), "done")
 	neighbor := cluster.SubmitProgram(neighborProgram, "path="+path)
 	cluster.WaitForLog(neighbor, "started")
 	for _, script := range scripts {
 		e2e.RequireFailure(t, cluster.RunProgram(`
 def work(): run_command(["bash", "-c", get_param("script")], timeout_ms = 60000)
-def main(): join_thread(spawn_thread(work, labels = {"os": "windows"}))`, "script="+script), "exit code 137", expectedText)
+def main(): join_thread(spawn_thread(work, labels = {"os": "windows"}))`, "script="+script), expectedTexts...)
 	}
 	e2e.CreateFile(t, path)
 	e2e.RequireResult(t, `"done"`, cluster.WaitForBuild(neighbor))
@@ -55,7 +55,7 @@ func TestForkLoopsSpareOtherBuilds(t *testing.T) {
 		// No other test has this account, whose threads the kernel counts together.
 		id := fmt.Sprint(harness.UnprivilegedID + 1)
 		cluster := harness.StartWrappedCluster(t, harness.UnprivilegedID+1, "prlimit", "--nproc=1200", "setpriv", "--reuid", id, "--regid", id, "--clear-groups")
-		requireContainedFailures(t, cluster, "more than 400 processes and threads", scripts...)
+		requireContainedFailures(t, cluster, []string{"exit code 137", "more than 400 processes and threads"}, scripts...)
 	})
 	t.Run("limit of the cgroup", func(t *testing.T) {
 		cgroup := fmt.Sprint("/sys/fs/cgroup/pids/allstop-test-", os.Getpid())
@@ -65,7 +65,7 @@ func TestForkLoopsSpareOtherBuilds(t *testing.T) {
 		t.Cleanup(func() { harness.WaitUntil(t, "the cgroup is empty", func() bool { return os.Remove(cgroup) == nil }) })
 		require.NoError(t, os.WriteFile(cgroup+"/pids.max", []byte("1200"), 0))
 		cluster := harness.StartWrappedCluster(t, 0, "sh", "-c", `echo $$ > "$0/cgroup.procs" && exec "$@"`, cgroup)
-		requireContainedFailures(t, cluster, "more than 400 processes and threads", scripts...)
+		requireContainedFailures(t, cluster, []string{"exit code 137", "more than 400 processes and threads"}, scripts...)
 	})
 }
 
@@ -103,9 +103,14 @@ func testFullDisk(t *testing.T, ownerID int, wrapper ...string) {
 	}
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
 	harness.StartWrappedMembers(t, cluster, ownerID, wrapper)
-	requireContainedFailures(t, cluster, "the node's disk is nearly full", mappingScript, deepDirectoryScript,
+	scripts := []string{mappingScript, deepDirectoryScript,
 		`head -c 200M /dev/zero > zeros`,
 		`head -c 200M /dev/zero > /tmp/zeros; sleep 600`,
 		`exec 3> zeros; rm zeros; head -c 200M /dev/zero >&3; sleep 600`,
-		`seq 30000 | xargs touch 2> /dev/null; sleep 600`)
+		`seq 30000 | xargs touch 2> /dev/null; sleep 600`}
+	for index, script := range scripts {
+		// Only a command that has outgrown its tmpfs writes to the disk.
+		scripts[index] = `while [ $(stat -f -c %b .) -gt 1000000000 ]; do fallocate -l 256M $(mktemp); sleep 0.05; done; ` + script
+	}
+	requireContainedFailures(t, cluster, []string{"node node-2 cannot run the command", "the node's disk is nearly full"}, scripts...)
 }

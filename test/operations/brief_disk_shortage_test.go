@@ -2,61 +2,43 @@ package operations_test
 
 import (
 	"fmt"
-	"os"
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
-
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
+	"allstop/test/harness/e2e"
 )
 
-// exhaustAndFreeDisk returns once the node, which must be running a command, has measured a full disk and has recovered.
+// exhaustAndFreeDisk returns once the node has measured a full disk and has recovered.
 func (d *daemon) exhaustAndFreeDisk() {
 	t := d.pool.t
 	isImpaired := func() bool { return strings.Contains(d.pool.runClient("nodes"), "the disk of "+d.getDataPath()) }
-	countWarnings := func() int { return strings.Count(d.readLog(), "disk is exhausted") }
-	warningCount := countWarnings()
 	harness.WaitUntil(t, "the node has measured the full disk", func() bool {
 		d.fillDisk()
-		return countWarnings() > warningCount && isImpaired()
+		return isImpaired()
 	})
 	d.removeBallast()
 	harness.WaitUntil(t, "the impairment has ended", func() bool { return !isImpaired() })
 }
 
-// submitWithDiskShortages exhausts the disk during the first shortageCount runs of a command. The build returns the run count.
-func (p *pool) submitWithDiskShortages(shortageCount int) (build string) {
+func (d *daemon) waitForDiscardedRuns(count int) {
+	harness.WaitUntil(d.pool.t, fmt.Sprint("the node has discarded ", count, " runs"), func() bool {
+		return strings.Count(d.readLog(), "discarding the run of a command") >= count
+	})
+}
+
+func TestShortagesThatRefuseNoWriteRepeatNoCommand(t *testing.T) {
+	p := startPool(t, poolOptions{nodeCount: 3})
 	p.nodes[2].moveToSmallDisk()
-	build = p.submitProgram(fmt.Sprintf(`
-SCRIPT = """
-echo >>$0/runs; count=$(wc -l <$0/runs); touch $0/started$count
-until [ $count -gt %d ] || [ -e $0/freed$count ]; do sleep 0.05; done
-echo $count
-"""
-def count_runs(): return int(run_command(["sh", "-c", SCRIPT, %q]).stdout.strip())
+	build := p.submitProgram(`
+SCRIPT = "echo >>$0/runs; until [ -e $0/freed ]; do sleep 0.05; done; wc -l <$0/runs"
+def count_runs(): return int(run_command(["sh", "-c", SCRIPT, get_param("directory")]).stdout.strip())
 def main(): return join_thread(spawn_thread(count_runs, labels = {"name": "n2"}))
-`, shortageCount, p.directory))
-	for count := 1; count <= shortageCount; count++ {
-		harness.WaitUntil(p.t, fmt.Sprintf("run %d has started", count), func() bool {
-			return unix.Access(p.getPath(fmt.Sprint("started", count)), unix.F_OK) == nil
-		})
+`)
+	e2e.WaitForFile(t, p.getPath("runs"))
+	for range 4 {
 		p.nodes[2].exhaustAndFreeDisk()
-		require.NoError(p.t, os.WriteFile(p.getPath(fmt.Sprint("freed", count)), nil, 0o644))
 	}
-	return build
-}
-
-func TestCommandSucceedsAfterTwoRunsWithAFullDisk(t *testing.T) {
-	p := startPool(t, poolOptions{nodeCount: 3})
-	p.requireResult(p.submitWithDiskShortages(2), "3")
-}
-
-func TestCommandSucceedsAfterFourRunsWithAFullDisk(t *testing.T) {
-	p := startPool(t, poolOptions{nodeCount: 3})
-	message := p.waitForBuild(p.submitWithDiskShortages(4)).Error
-	require.Regexp(t, "^$|may be truncated", message)
-	knownbug.ExpectFailure(t, "recheck-17", "", message)
+	e2e.CreateFile(t, p.getPath("freed"))
+	p.requireResult(build, "1")
 }

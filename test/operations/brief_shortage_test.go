@@ -3,18 +3,21 @@ package operations_test
 import (
 	"fmt"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
-	"allstop/test/harness/knownbug"
 )
 
-func TestCommandIsRepeatedAfterAShortageThatNoCheckHasSeen(t *testing.T) {
+func TestCommandSucceedsDespiteAShortageThatNoCheckHasSeen(t *testing.T) {
 	p := startPool(t, poolOptions{nodeCount: 3})
 	node := p.nodes[2]
 	node.moveToSmallDisk()
+	if strings.Contains(node.readLog(), "commands write to the disk") {
+		t.Skip("a traced command does not run while its agent is paused")
+	}
 	script := fmt.Sprintf("sleep 1.0%d; head -c 100000 /dev/zero 2>/dev/null >out; exit $?", os.Getpid())
 	build := p.submitProgram(fmt.Sprintf(`
 def write():
@@ -29,5 +32,5 @@ def main():
 	harness.WaitUntil(t, "the command has ended", func() bool { return len(e2e.ListProcesses("sh", "-c", script)) == 0 })
 	node.removeBallast()
 	harness.SignalProcess(t, node.command.Process, syscall.SIGCONT)
-	knownbug.AllowFailure(t, "storage-2", "succeeded", p.waitForBuild(build).State)
+	p.requireResult(build, "0")
 }

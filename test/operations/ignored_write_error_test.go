@@ -11,14 +11,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 func TestCommandThatIgnoresAFullDiskYieldsNoTruncatedOutput(t *testing.T) {
 	checkIgnoredWriteError(t, (*daemon).fillDisk, (*daemon).removeBallast)
 }
 
-func TestCommandThatIgnoresALackOfInodesIsADiskFailure(t *testing.T) {
+func TestCommandThatIgnoresALackOfInodesYieldsNoTruncatedOutput(t *testing.T) {
 	limitInodes := func(node *daemon, freeCount uint64) {
 		harness.WaitUntil(t, "the remount succeeds", func() bool {
 			var status unix.Statfs_t
@@ -43,7 +42,7 @@ func checkIgnoredWriteError(t *testing.T, beginFault, endFault func(*daemon)) {
 	fifoPath := filepath.Join(p.directory, "fifo")
 	require.NoError(t, unix.Mkfifo(fifoPath, 0o644))
 	program := fmt.Sprintf(`
-SCRIPT = "[ ! -e $0 ] || cat $0; seq 5000 >table 2>/dev/null; true"
+SCRIPT = "[ ! -e $0 ] || cat $0; seq 200000 >table 2>/dev/null; true"
 def generate(): return run_command(["sh", "-c", SCRIPT, %q], outputs = ["table"], cache = True).outputs["table"].size
 def main(): return join_thread(spawn_thread(generate, labels = {"name": "n2"}))
 `, fifoPath)
@@ -56,10 +55,11 @@ def main(): return join_thread(spawn_thread(generate, labels = {"name": "n2"}))
 	require.NoError(t, os.Remove(fifoPath))
 	beginFault(p.nodes[2])
 	require.NoError(t, fifo.Close())
-	require.Contains(t, p.waitForBuild(build).Error, "may be truncated")
+	p.nodes[2].waitForDiscardedRuns(5)
 
 	endFault(p.nodes[2])
-	p.requireResult(p.submitProgram(program), "23893")
+	p.requireResult(build, "1288895")
+	p.requireResult(p.submitProgram(program), "1288895")
 }
 
 func TestSilentWriteErrorThatLeavesFreeSpaceIsNoticed(t *testing.T) {
@@ -70,22 +70,13 @@ def generate(): return run_command(["sh", "-c", "fallocate -l 32M table 2>/dev/n
 def main(): return join_thread(spawn_thread(generate, labels = {"name": %q}))
 `
 	p.requireResult(p.submitProgram(fmt.Sprintf(program, "n0")), "33554432")
-	knownbug.ExpectFailure(t, "operator-52", "failed", p.waitForBuild(p.submitProgram(fmt.Sprintf(program, "n2"))).State)
+	build := p.submitProgram(fmt.Sprintf(program, "n2"))
+	p.nodes[2].waitForDiscardedRuns(1)
+	require.NoError(t, unix.Mount("", p.nodes[2].getDataPath(), "", unix.MS_REMOUNT, "size=128M"))
+	p.requireResult(build, "33554432")
 }
 
-// Writes to /dev/full fail as they do in a shortage that ends before the command does.
-func TestCommandThatReportsNoSpaceAndSucceedsIsRepeatedAndNotCached(t *testing.T) {
-	t.Parallel()
-	p := startPool(t, poolOptions{nodeCount: 2})
-	p.requireResult(p.submitProgram(`
-def main():
-    argv = ["sh", "-c", "echo >> $0; cat $0 > /dev/full; wc -l < $0", get_param("directory") + "/runs"]
-    results = [run_command(["sh", "-c", "seq 9 > /dev/full; true"], cache = True) for _ in range(3)]
-    return [int(run_command(argv).stdout.strip()), len([result for result in results if result.cached])]
-`), "[2, 0]")
-}
-
-func TestCommandIsRepeatedIfTheDiskWasFullWhileItRan(t *testing.T) {
+func TestOutputIsWholeIfTheDiskWasFullWhileItWasWritten(t *testing.T) {
 	p := startPool(t, poolOptions{nodeCount: 3})
 	p.nodes[2].moveToSmallDisk()
 	build := p.submitProgram(fmt.Sprintf(`
@@ -107,7 +98,6 @@ def main(): return join_thread(spawn_thread(generate, labels = {"name": "n2"}))
 	harness.WaitUntil(t, "the node is impaired", isImpaired)
 	require.NoError(t, os.WriteFile(p.getPath("filled"), nil, 0o644))
 	waitForFile("written")
-	harness.WaitUntil(t, "the node has measured the full disk", func() bool { return strings.Contains(p.nodes[2].readLog(), "disk is exhausted") })
 	p.nodes[2].removeBallast()
 	harness.WaitUntil(t, "the impairment has ended", func() bool { return !isImpaired() })
 	require.NoError(t, os.WriteFile(p.getPath("freed"), nil, 0o644))

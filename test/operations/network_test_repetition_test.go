@@ -88,28 +88,10 @@ func TestFullDiskDoesNotRepeatATestThatUsedTheNetwork(t *testing.T) {
 	require.EqualValues(t, 1, n.requestCount.Load())
 }
 
-func TestNetworkTestThatReportsNoSpaceYieldsNoTruncatedOutput(t *testing.T) {
-	n := startNetworkTest(t, ": >report && [ $number = 1 ] && echo No space left on device || echo complete >report")
-	n.nodes[2].exhaustAndFreeDisk()
-	output := n.replyAndRequirePass()
-	content, err := os.ReadFile(n.project + "/build/report")
-	require.NoError(t, err, output)
-	require.Equal(t, "complete\n", string(content), output)
-}
-
-func TestNetworkTestThatFailsWithNoSpaceIsRepeatedOnItsNode(t *testing.T) {
-	n := startNetworkTest(t, "[ $number != 1 ] || ! echo No space left on device")
-	n.nodes[2].exhaustAndFreeDisk()
-	output := n.replyAndRequirePass()
-	require.Contains(t, output, "unit: it ran on n2")
-	require.NotContains(t, strings.ToLower(output), "flaky")
-}
-
 func TestPassedNetworkTestThatOnlyPrintsNoSpaceRunsOnce(t *testing.T) {
 	n := startNetworkTest(t, "echo No space left on device")
 	require.Contains(t, n.replyAndRequirePass(), "unit: it ran on n2")
-	require.LessOrEqual(t, n.requestCount.Load(), int32(2))
-	knownbug.ExpectFailure(t, "recheck-18", int32(1), n.requestCount.Load())
+	require.EqualValues(t, 1, n.requestCount.Load())
 }
 
 func TestDrainDoesNotRepeatATestThatUsedTheNetwork(t *testing.T) {
@@ -131,20 +113,4 @@ func TestFullDiskDoesNotHideTheFailureOfANetworkTest(t *testing.T) {
 		return strings.Contains(n.runClient("nodes"), "the disk of "+n.nodes[2].getDataPath())
 	})
 	knownbug.AllowFailure(t, "recheck-25", true, strings.Contains(strings.ToLower(n.replyAndRequirePass()), "flaky"))
-}
-
-func TestRepeatedNetworkTestWithAFullDiskYieldsNoTruncatedOutput(t *testing.T) {
-	n := startNetworkTest(t, ": >report && [ $number -le 2 ] && echo No space left on device || echo complete >report")
-	n.replyMutex.Lock()
-	_, err := fmt.Fprintln(n.firstConnection, 1)
-	require.NoError(t, err)
-	harness.WaitUntil(t, "the second run has sent its request", func() bool { return n.requestCount.Load() == 2 })
-	n.nodes[2].exhaustAndFreeDisk()
-	n.replyMutex.Unlock()
-	if n.client.Wait() != nil {
-		require.Contains(t, n.output.String(), "may be truncated")
-		return
-	}
-	// A move of the thread during the shortage starts a third run.
-	require.Equal(t, "complete\n", harness.ReadFile(t, n.project+"/build/report"), &n.output)
 }
