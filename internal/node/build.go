@@ -13,6 +13,7 @@ import (
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/base/wakeup"
+	"allstop/internal/exec/breakpoints"
 	"allstop/internal/exec/command"
 	"allstop/internal/language/interpreter"
 	"allstop/internal/net/membership"
@@ -90,6 +91,7 @@ type build struct {
 	source      *pb.Program
 	program     *interpreter.Program
 	breakpoints *pb.BreakpointSet
+	heldHits    breakpoints.HeldHits
 
 	threads map[ids.Thread]*thread
 	// recoveringCount is the number of threads in stateCatchingUp, and concurrentPassCount of those with isPassConcurrent.

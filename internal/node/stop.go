@@ -97,7 +97,9 @@ func (b *build) AcceptDirective(directive *pb.Directive, consumed []*pb.Hit) {
 	if directive.Breakpoints != nil {
 		b.breakpoints = directive.Breakpoints
 		b.configureProgram()
+		b.setNativeBreakpoints()
 	}
+	b.heldHits.ReleaseHits(consumed)
 	for _, hit := range consumed {
 		if t := b.threads[ids.Thread(hit.Thread)]; t != nil && t.hit == hit {
 			if t.hit = nil; t.image.UnconsumedHit != nil {

@@ -64,6 +64,7 @@ func runDebugger(t *testing.T, cluster *harness.Cluster, build, input string) st
 
 func TestDeadlockAmong300Commands(t *testing.T) {
 	t.Parallel()
+	harness.SkipWithoutPrograms(t, "gdb")
 	cluster := harness.StartCluster(t, 4, "--controllers", "1", "--slots", "100")
 	build, report := pauseDeadlock(t, cluster, 300)
 	require.Regexp(t, `(?s)^299 native threads of ledger_test: .* and 295 more\n.*main at ledger_test.c:40\n`, report)
@@ -85,10 +86,10 @@ func TestDeadlockAmong300Commands(t *testing.T) {
 	})
 
 	t.Run("terminal", func(t *testing.T) {
-		output := runDebugger(t, cluster, build, "thread "+threadText+"\nbt\nframe function transfer\nlist\nup\nprint number\nprint source\ninfo processes\n")
+		output := runDebugger(t, cluster, build, "thread "+threadText+"\nbt\nframe function transfer\nlist\nup\ndown\nprint source->id\nframe function run_command\nprint number\ninfo processes\n")
 		require.Regexp(t, `(?s)#\d+ +transfer at ledger_test.c:18\n.*<thread \d+ of process 100: ./ledger_test 217 3600>\n.*main at ledger_test.c:39\n.*`+
 			`<thread 100 of .*\n#\d+ +run_command\n#\d+ +run_case at build.star:7\nSpawned by`, output)
-		for _, expected := range []string{"18 =>\t    pthread_mutex_lock(&target->lock);", "27\t    transfer(", "$1 = 217", "`allstop gdb " + build, "pid 100 = ./ledger_test"} {
+		for _, expected := range []string{"18 =>\t    pthread_mutex_lock(&target->lock);", "27\t    transfer(", "$1 = 217", "$2 = 217", "pid 100 = ./ledger_test"} {
 			require.Contains(t, output, expected)
 		}
 	})
@@ -110,9 +111,9 @@ func TestDeadlockAmong300Commands(t *testing.T) {
 			processes, err := client.GetScope(ctx, frame.Id, "Processes")
 			require.NoError(t, err)
 			require.Equal(t, "pid 100", processes[0].Name)
-			require.ErrorContains(t, client.CallAdapter(ctx, "evaluate", dapclient.Object{"frameId": frame.Id, "expression": "number", "context": "hover"}, nil), "allstop gdb")
-			for _, name := range []string{"transfer", "run_command", "run_case"} {
-				value, err := client.EvaluateExpression(ctx, findFrame(t, client, thread, name).Id, "number")
+			require.ErrorContains(t, client.CallAdapter(ctx, "evaluate", dapclient.Object{"frameId": frame.Id, "expression": "number", "context": "hover"}, nil), "No symbol")
+			for name, expression := range map[string]string{"transfer": "source->id", "run_command": "number", "run_case": "number"} {
+				value, err := client.EvaluateExpression(ctx, findFrame(t, client, thread, name).Id, expression)
 				require.NoError(t, err)
 				require.Equal(t, "217", value)
 			}
@@ -120,7 +121,6 @@ func TestDeadlockAmong300Commands(t *testing.T) {
 	})
 
 	t.Run("gdb", func(t *testing.T) {
-		harness.SkipWithoutPrograms(t, "gdb")
 		require.Contains(t, cluster.RunAllstop("gdb", build, threadText, "--", "-batch", "-ex", "thread 2", "-ex", "frame function transfer",
 			"-ex", "print {source->id, target->id}").RequireSuccess(t), "pthread_mutex_lock(&target->lock);\n$1 = {217, 217}")
 	})

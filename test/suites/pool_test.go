@@ -168,11 +168,11 @@ set_tests_properties(many_parallel PROPERTIES PROCESSORS 100000)
 func TestDebuggerLaunchesTests(t *testing.T) {
 	t.Parallel()
 	directory := configureCMake(t, "add_test(NAME first COMMAND true)\nadd_test(NAME second COMMAND test -e repaired)\nadd_test(NAME other COMMAND false)\n")
-	script := "break absent\nbreak first\nrun\nbacktrace\nprint argv[0].endswith('true')\ndelete\ncontinue\nprint name, result.exit_code\ncontinue\ncontinue\n"
+	script := "break absent.test\nbreak first\nrun\nbacktrace\nprint argv[0].endswith('true')\ndelete\ncontinue\nprint name, result.exit_code\ncontinue\ncontinue\n"
 	result := runOnPool(t, harness.BorrowCluster(t), directory, script, "debug", directory, "first", "second")
 	output := result.Stdout + result.Stderr
 	require.Equal(t, 1, result.ExitCode, output)
-	require.Contains(t, output, `no test of this build has the name "absent"`)
+	require.Contains(t, output, `no test of this build has the name "absent.test"`)
 	require.Regexp(t, `(?s)first at ../CMakeLists.txt:10.*True`, result.Stdout)
 	require.Contains(t, output, "1 passed, 1 failed and 0 skipped")
 }

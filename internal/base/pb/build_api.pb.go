@@ -649,6 +649,7 @@ type DebugEvent struct {
 	//	*DebugEvent_Logs
 	//	*DebugEvent_Notice
 	//	*DebugEvent_Ended
+	//	*DebugEvent_BreakpointStatus
 	Kind isDebugEvent_Kind `protobuf_oneof:"kind"`
 	// In the first event of a stream: for each shard, the sequence of the last log line that precedes the stream.
 	LineCounts    map[uint32]uint64 `protobuf:"bytes,7,rep,name=line_counts,json=lineCounts" json:"line_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
@@ -738,6 +739,15 @@ func (x *DebugEvent) GetEnded() *BuildStatus {
 	return nil
 }
 
+func (x *DebugEvent) GetBreakpointStatus() *BreakpointStatus {
+	if x != nil {
+		if x, ok := x.Kind.(*DebugEvent_BreakpointStatus); ok {
+			return x.BreakpointStatus
+		}
+	}
+	return nil
+}
+
 func (x *DebugEvent) GetLineCounts() map[uint32]uint64 {
 	if x != nil {
 		return x.LineCounts
@@ -773,6 +783,10 @@ type DebugEvent_Ended struct {
 	Ended *BuildStatus `protobuf:"bytes,6,opt,name=ended,oneof"`
 }
 
+type DebugEvent_BreakpointStatus struct {
+	BreakpointStatus *BreakpointStatus `protobuf:"bytes,30,opt,name=breakpoint_status,json=breakpointStatus,oneof"`
+}
+
 func (*DebugEvent_Stopped) isDebugEvent_Kind() {}
 
 func (*DebugEvent_Running) isDebugEvent_Kind() {}
@@ -782,6 +796,8 @@ func (*DebugEvent_Logs) isDebugEvent_Kind() {}
 func (*DebugEvent_Notice) isDebugEvent_Kind() {}
 
 func (*DebugEvent_Ended) isDebugEvent_Kind() {}
+
+func (*DebugEvent_BreakpointStatus) isDebugEvent_Kind() {}
 
 type SetBreakpointsRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1311,14 +1327,15 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\rDetachRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\x12!\n" +
-	"\fstay_stopped\x18\x03 \x01(\bR\vstayStopped\"\xe9\x02\n" +
+	"\fstay_stopped\x18\x03 \x01(\bR\vstayStopped\"\xb6\x03\n" +
 	"\n" +
 	"DebugEvent\x120\n" +
 	"\astopped\x18\x01 \x01(\v2\x14.allstop.v1.SnapshotH\x00R\astopped\x12\x1a\n" +
 	"\arunning\x18\x02 \x01(\x04H\x00R\arunning\x12,\n" +
 	"\x04logs\x18\x03 \x01(\v2\x16.allstop.v1.LogSegmentH\x00R\x04logs\x12\x18\n" +
 	"\x06notice\x18\x05 \x01(\tH\x00R\x06notice\x12/\n" +
-	"\x05ended\x18\x06 \x01(\v2\x17.allstop.v1.BuildStatusH\x00R\x05ended\x12G\n" +
+	"\x05ended\x18\x06 \x01(\v2\x17.allstop.v1.BuildStatusH\x00R\x05ended\x12K\n" +
+	"\x11breakpoint_status\x18\x1e \x01(\v2\x1c.allstop.v1.BreakpointStatusH\x00R\x10breakpointStatus\x12G\n" +
 	"\vline_counts\x18\a \x03(\v2&.allstop.v1.DebugEvent.LineCountsEntryR\n" +
 	"lineCounts\x1a=\n" +
 	"\x0fLineCountsEntry\x12\x10\n" +
@@ -1417,14 +1434,15 @@ var file_allstop_v1_build_api_proto_goTypes = []any{
 	(*SpanBatch)(nil),              // 22: allstop.v1.SpanBatch
 	(*Snapshot)(nil),               // 23: allstop.v1.Snapshot
 	(*LogSegment)(nil),             // 24: allstop.v1.LogSegment
-	(*Breakpoint)(nil),             // 25: allstop.v1.Breakpoint
-	(StepKind)(0),                  // 26: allstop.v1.StepKind
-	(*PendingMessage)(nil),         // 27: allstop.v1.PendingMessage
-	(*Query)(nil),                  // 28: allstop.v1.Query
-	(*ThreadInfo)(nil),             // 29: allstop.v1.ThreadInfo
-	(*TraceSegment)(nil),           // 30: allstop.v1.TraceSegment
-	(*QueryResult)(nil),            // 31: allstop.v1.QueryResult
-	(*Program)(nil),                // 32: allstop.v1.Program
+	(*BreakpointStatus)(nil),       // 25: allstop.v1.BreakpointStatus
+	(*Breakpoint)(nil),             // 26: allstop.v1.Breakpoint
+	(StepKind)(0),                  // 27: allstop.v1.StepKind
+	(*PendingMessage)(nil),         // 28: allstop.v1.PendingMessage
+	(*Query)(nil),                  // 29: allstop.v1.Query
+	(*ThreadInfo)(nil),             // 30: allstop.v1.ThreadInfo
+	(*TraceSegment)(nil),           // 31: allstop.v1.TraceSegment
+	(*QueryResult)(nil),            // 32: allstop.v1.QueryResult
+	(*Program)(nil),                // 33: allstop.v1.Program
 }
 var file_allstop_v1_build_api_proto_depIdxs = []int32{
 	19, // 0: allstop.v1.BuildStatus.state:type_name -> allstop.v1.BuildState
@@ -1436,49 +1454,50 @@ var file_allstop_v1_build_api_proto_depIdxs = []int32{
 	23, // 6: allstop.v1.DebugEvent.stopped:type_name -> allstop.v1.Snapshot
 	24, // 7: allstop.v1.DebugEvent.logs:type_name -> allstop.v1.LogSegment
 	2,  // 8: allstop.v1.DebugEvent.ended:type_name -> allstop.v1.BuildStatus
-	18, // 9: allstop.v1.DebugEvent.line_counts:type_name -> allstop.v1.DebugEvent.LineCountsEntry
-	25, // 10: allstop.v1.SetBreakpointsRequest.breakpoints:type_name -> allstop.v1.Breakpoint
-	26, // 11: allstop.v1.ResumeRequest.step_kind:type_name -> allstop.v1.StepKind
-	27, // 12: allstop.v1.MessageList.messages:type_name -> allstop.v1.PendingMessage
-	28, // 13: allstop.v1.QueryThreadRequest.query:type_name -> allstop.v1.Query
-	29, // 14: allstop.v1.ThreadList.threads:type_name -> allstop.v1.ThreadInfo
-	3,  // 15: allstop.v1.BuildService.WatchBuild:input_type -> allstop.v1.WatchBuildRequest
-	1,  // 16: allstop.v1.BuildService.KillBuild:input_type -> allstop.v1.BuildRequest
-	1,  // 17: allstop.v1.BuildService.GetTrace:input_type -> allstop.v1.BuildRequest
-	6,  // 18: allstop.v1.DebugService.Attach:input_type -> allstop.v1.AttachRequest
-	7,  // 19: allstop.v1.DebugService.Detach:input_type -> allstop.v1.DetachRequest
-	9,  // 20: allstop.v1.DebugService.SetBreakpoints:input_type -> allstop.v1.SetBreakpointsRequest
-	5,  // 21: allstop.v1.DebugService.Start:input_type -> allstop.v1.SessionRequest
-	5,  // 22: allstop.v1.DebugService.Pause:input_type -> allstop.v1.SessionRequest
-	11, // 23: allstop.v1.DebugService.Resume:input_type -> allstop.v1.ResumeRequest
-	1,  // 24: allstop.v1.DebugService.GetSnapshot:input_type -> allstop.v1.BuildRequest
-	1,  // 25: allstop.v1.DebugService.Refresh:input_type -> allstop.v1.BuildRequest
-	12, // 26: allstop.v1.DebugService.ListMessages:input_type -> allstop.v1.ListMessagesRequest
-	14, // 27: allstop.v1.DebugService.QueryThread:input_type -> allstop.v1.QueryThreadRequest
-	15, // 28: allstop.v1.DebugService.RestartThread:input_type -> allstop.v1.RestartThreadRequest
-	1,  // 29: allstop.v1.DebugService.ListThreads:input_type -> allstop.v1.BuildRequest
-	1,  // 30: allstop.v1.DebugService.GetProgram:input_type -> allstop.v1.BuildRequest
-	4,  // 31: allstop.v1.BuildService.WatchBuild:output_type -> allstop.v1.BuildProgress
-	2,  // 32: allstop.v1.BuildService.KillBuild:output_type -> allstop.v1.BuildStatus
-	30, // 33: allstop.v1.BuildService.GetTrace:output_type -> allstop.v1.TraceSegment
-	8,  // 34: allstop.v1.DebugService.Attach:output_type -> allstop.v1.DebugEvent
-	0,  // 35: allstop.v1.DebugService.Detach:output_type -> allstop.v1.Empty
-	10, // 36: allstop.v1.DebugService.SetBreakpoints:output_type -> allstop.v1.SetBreakpointsResponse
-	0,  // 37: allstop.v1.DebugService.Start:output_type -> allstop.v1.Empty
-	23, // 38: allstop.v1.DebugService.Pause:output_type -> allstop.v1.Snapshot
-	0,  // 39: allstop.v1.DebugService.Resume:output_type -> allstop.v1.Empty
-	23, // 40: allstop.v1.DebugService.GetSnapshot:output_type -> allstop.v1.Snapshot
-	23, // 41: allstop.v1.DebugService.Refresh:output_type -> allstop.v1.Snapshot
-	13, // 42: allstop.v1.DebugService.ListMessages:output_type -> allstop.v1.MessageList
-	31, // 43: allstop.v1.DebugService.QueryThread:output_type -> allstop.v1.QueryResult
-	0,  // 44: allstop.v1.DebugService.RestartThread:output_type -> allstop.v1.Empty
-	16, // 45: allstop.v1.DebugService.ListThreads:output_type -> allstop.v1.ThreadList
-	32, // 46: allstop.v1.DebugService.GetProgram:output_type -> allstop.v1.Program
-	31, // [31:47] is the sub-list for method output_type
-	15, // [15:31] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	25, // 9: allstop.v1.DebugEvent.breakpoint_status:type_name -> allstop.v1.BreakpointStatus
+	18, // 10: allstop.v1.DebugEvent.line_counts:type_name -> allstop.v1.DebugEvent.LineCountsEntry
+	26, // 11: allstop.v1.SetBreakpointsRequest.breakpoints:type_name -> allstop.v1.Breakpoint
+	27, // 12: allstop.v1.ResumeRequest.step_kind:type_name -> allstop.v1.StepKind
+	28, // 13: allstop.v1.MessageList.messages:type_name -> allstop.v1.PendingMessage
+	29, // 14: allstop.v1.QueryThreadRequest.query:type_name -> allstop.v1.Query
+	30, // 15: allstop.v1.ThreadList.threads:type_name -> allstop.v1.ThreadInfo
+	3,  // 16: allstop.v1.BuildService.WatchBuild:input_type -> allstop.v1.WatchBuildRequest
+	1,  // 17: allstop.v1.BuildService.KillBuild:input_type -> allstop.v1.BuildRequest
+	1,  // 18: allstop.v1.BuildService.GetTrace:input_type -> allstop.v1.BuildRequest
+	6,  // 19: allstop.v1.DebugService.Attach:input_type -> allstop.v1.AttachRequest
+	7,  // 20: allstop.v1.DebugService.Detach:input_type -> allstop.v1.DetachRequest
+	9,  // 21: allstop.v1.DebugService.SetBreakpoints:input_type -> allstop.v1.SetBreakpointsRequest
+	5,  // 22: allstop.v1.DebugService.Start:input_type -> allstop.v1.SessionRequest
+	5,  // 23: allstop.v1.DebugService.Pause:input_type -> allstop.v1.SessionRequest
+	11, // 24: allstop.v1.DebugService.Resume:input_type -> allstop.v1.ResumeRequest
+	1,  // 25: allstop.v1.DebugService.GetSnapshot:input_type -> allstop.v1.BuildRequest
+	1,  // 26: allstop.v1.DebugService.Refresh:input_type -> allstop.v1.BuildRequest
+	12, // 27: allstop.v1.DebugService.ListMessages:input_type -> allstop.v1.ListMessagesRequest
+	14, // 28: allstop.v1.DebugService.QueryThread:input_type -> allstop.v1.QueryThreadRequest
+	15, // 29: allstop.v1.DebugService.RestartThread:input_type -> allstop.v1.RestartThreadRequest
+	1,  // 30: allstop.v1.DebugService.ListThreads:input_type -> allstop.v1.BuildRequest
+	1,  // 31: allstop.v1.DebugService.GetProgram:input_type -> allstop.v1.BuildRequest
+	4,  // 32: allstop.v1.BuildService.WatchBuild:output_type -> allstop.v1.BuildProgress
+	2,  // 33: allstop.v1.BuildService.KillBuild:output_type -> allstop.v1.BuildStatus
+	31, // 34: allstop.v1.BuildService.GetTrace:output_type -> allstop.v1.TraceSegment
+	8,  // 35: allstop.v1.DebugService.Attach:output_type -> allstop.v1.DebugEvent
+	0,  // 36: allstop.v1.DebugService.Detach:output_type -> allstop.v1.Empty
+	10, // 37: allstop.v1.DebugService.SetBreakpoints:output_type -> allstop.v1.SetBreakpointsResponse
+	0,  // 38: allstop.v1.DebugService.Start:output_type -> allstop.v1.Empty
+	23, // 39: allstop.v1.DebugService.Pause:output_type -> allstop.v1.Snapshot
+	0,  // 40: allstop.v1.DebugService.Resume:output_type -> allstop.v1.Empty
+	23, // 41: allstop.v1.DebugService.GetSnapshot:output_type -> allstop.v1.Snapshot
+	23, // 42: allstop.v1.DebugService.Refresh:output_type -> allstop.v1.Snapshot
+	13, // 43: allstop.v1.DebugService.ListMessages:output_type -> allstop.v1.MessageList
+	32, // 44: allstop.v1.DebugService.QueryThread:output_type -> allstop.v1.QueryResult
+	0,  // 45: allstop.v1.DebugService.RestartThread:output_type -> allstop.v1.Empty
+	16, // 46: allstop.v1.DebugService.ListThreads:output_type -> allstop.v1.ThreadList
+	33, // 47: allstop.v1.DebugService.GetProgram:output_type -> allstop.v1.Program
+	32, // [32:48] is the sub-list for method output_type
+	16, // [16:32] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_build_api_proto_init() }
@@ -1497,6 +1516,7 @@ func file_allstop_v1_build_api_proto_init() {
 		(*DebugEvent_Logs)(nil),
 		(*DebugEvent_Notice)(nil),
 		(*DebugEvent_Ended)(nil),
+		(*DebugEvent_BreakpointStatus)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

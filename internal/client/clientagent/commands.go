@@ -101,6 +101,7 @@ func (a *Agent) RunCommandUntil(ctx context.Context, call *Call, process command
 	if process.IsConsole {
 		stopCatchingInterrupts = processgroup.CatchInterrupts()
 	}
+	process.HandleHit = a.gate.newHitHandler(uint32(call.Thread))
 	err = local.process.StartProcess(ctx, process)
 	result.HasStarted = err == nil
 	result.TimedOut = waitForCommand(ctx, local.process, expired)
@@ -157,6 +158,7 @@ func (a *Agent) interruptCommands() {
 		return
 	}
 	processes := a.calls.listCommands()
+	a.gate.removeBreakpoints()
 	a.config.Commands.ThawCommands()
 	var terminations sync.WaitGroup
 	for _, process := range processes {

@@ -27,6 +27,7 @@ type gate struct {
 	isDebugged bool
 	// cancelStop ends the context of the last stop.
 	cancelStop context.CancelFunc
+	hits       nativeHits
 }
 
 // stop is a directive to stop, which the agent has yet to confirm.
@@ -41,7 +42,7 @@ type stop struct {
 
 func newGate(commands *command.Group) *gate {
 	commands.FreezeCommands()
-	return &gate{commands: commands, participant: epoch.NewParticipant(0), opened: make(chan struct{}), cancelStop: func() {}}
+	return &gate{commands: commands, participant: epoch.NewParticipant(0), opened: make(chan struct{}), cancelStop: func() {}, hits: newNativeHits()}
 }
 
 // admitTerm returns false for a deposed coordinator.
@@ -61,16 +62,16 @@ func (g *gate) applyDirective(ctx context.Context, term ids.Term, directive *pb.
 	}
 	if directive.Breakpoints != nil {
 		g.isDebugged = directive.Breakpoints.Attached
+		g.commands.SetBreakpoints(directive.Breakpoints, g.sendBreakpointStatus)
 	}
+	g.hits.held.ReleaseHits(effects.Consumed)
+	g.hits.sendStopRequest(effects.StopRequest)
 	g.cancelStop()
 	if g.participant.GetGate() == epoch.GateOpen {
 		g.openLocked()
 		return effects.GateStatus, nil
 	}
-	if g.opened == nil {
-		g.opened = make(chan struct{})
-	}
-	pendingStop := &stop{idle: g.idle, frozen: g.commands.FreezeCommands(), report: g.participant.NewReport(0)}
+	pendingStop := &stop{idle: g.idle, frozen: g.closeLocked(), report: g.participant.NewReport(0)}
 	if !effects.ReportDue {
 		return effects.GateStatus, nil
 	}
@@ -83,6 +84,13 @@ func (g *gate) isClosedSince(runCount uint64) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	return g.opened != nil && g.participant.GetRunCount() == runCount
+}
+
+func (g *gate) closeLocked() (frozen <-chan struct{}) {
+	if g.opened == nil {
+		g.opened = make(chan struct{})
+	}
+	return g.commands.FreezeCommands()
 }
 
 func (g *gate) openLocked() {

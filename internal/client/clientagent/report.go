@@ -14,6 +14,7 @@ import (
 // applyDirective answers directive on the stream of s.
 func (a *Agent) applyDirective(s sender, directive *pb.Directive) {
 	receiveTime := time.Now()
+	a.gate.adoptStream(s.sendFrame)
 	status, pendingStop := a.gate.applyDirective(a.ctx, s.term, directive)
 	if status != nil {
 		s.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_GateStatus{GateStatus: status}})
@@ -44,7 +45,7 @@ func (a *Agent) confirmStop(s sender, pendingStop *stop, receiveTime time.Time) 
 			return
 		}
 		report.TotalNs = int64(time.Since(receiveTime))
-		report.FreezeNs = report.TotalNs
+		report.FreezeNs, report.Hits = report.TotalNs, a.gate.listHits()
 		if report.Sequence == epoch.CutSequence {
 			dump := &pb.NodeDump{Report: report, ClientCommands: a.calls.recordCommands(0), Commands: a.debugger.InspectForCut(a.ctx, a.build)}
 			s.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Cut{Cut: encodeDump(dump)}})

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
+	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/client"
 	"allstop/internal/exec/commanddebug"
@@ -63,8 +64,14 @@ func serveSessions(socketName string, debugger *commanddebug.Service) (stop func
 	return server.Stop, nil
 }
 
+// SessionPool is the part of *client.Client that RunSession uses.
+type SessionPool interface {
+	RunSession(ctx context.Context, session client.Session) (exitCode int, err error)
+	GetBuild(ctx context.Context, build ids.Build) (*pb.BuildStatus, error)
+}
+
 // RunSession is pool.RunSession, but also finds a command of a client agent that this account runs, or has run, on this machine.
-func RunSession(ctx context.Context, pool *client.Client, session client.Session) (exitCode int, err error) {
+func RunSession(ctx context.Context, pool SessionPool, session client.Session) (exitCode int, err error) {
 	if exitCode, err = pool.RunSession(ctx, session); status.Code(err) != codes.NotFound {
 		return exitCode, err
 	}

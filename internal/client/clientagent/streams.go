@@ -118,6 +118,8 @@ func (a *Agent) handleFrame(s sender, frame *pb.ControllerFrame) {
 	switch kind := frame.Kind.(type) {
 	case *pb.ControllerFrame_Directive:
 		a.applyDirective(s, kind.Directive)
+	case *pb.ControllerFrame_HitCountResponse:
+		a.gate.handleCountResponse(kind.HitCountResponse)
 	case *pb.ControllerFrame_TakeCut:
 		a.applyDirective(s, &pb.Directive{Sequence: epoch.CutSequence, Mode: pb.Mode_MODE_STOP})
 	case *pb.ControllerFrame_End:

@@ -97,14 +97,14 @@ func (c *Coordinator) applyClientFrame(frame *pb.NodeFrame) {
 	switch kind := frame.Kind.(type) {
 	case *pb.NodeFrame_Report:
 		c.debug.HandleReport(ids.ClientNode, snapshot.PrepareReport(&pb.Report{
-			Sequence: kind.Report.Sequence, Epoch: kind.Report.Epoch, RunCount: kind.Report.RunCount,
+			Sequence: kind.Report.Sequence, Epoch: kind.Report.Epoch, RunCount: kind.Report.RunCount, Hits: kind.Report.Hits,
 			UnconfirmedThreads: kind.Report.UnconfirmedThreads, FreezeNs: kind.Report.FreezeNs, TotalNs: kind.Report.TotalNs,
 		}), time.Now())
 	case *pb.NodeFrame_Cut:
 		c.client.cut = &pb.StoredPart{Content: kind.Cut.Content}
 	case *pb.NodeFrame_Ended:
 		c.client.ended, c.client.survivors = true, frame.Survivors
-	case *pb.NodeFrame_GateStatus, *pb.NodeFrame_Response:
+	case *pb.NodeFrame_GateStatus, *pb.NodeFrame_Response, *pb.NodeFrame_StopRequest, *pb.NodeFrame_HitCountRequest, *pb.NodeFrame_BreakpointStatus:
 		c.debug.HandleFrame(ids.ClientNode, frame, time.Now())
 	}
 }

@@ -30,6 +30,8 @@ type activeBreakpoint struct {
 	// dueHitCount is the number of passes up to passCount that meet the condition, less those that were answered so. It is not
 	// zero only if the last answers of an earlier term have reached some shards and not others.
 	dueHitCount int64
+	// problems has the problem of each status that has been published.
+	problems []string
 }
 
 // SetBreakpoints replaces the session's breakpoints. An unchanged one keeps its id and pass count.
@@ -86,9 +88,10 @@ func (s *Server) assignBreakpointIDs(requested, previous []*pb.Breakpoint) []*pb
 	type definition struct {
 		file, function, condition, hitCondition, logMessage string
 		line                                                uint32
+		isNative                                            bool
 	}
 	getDefinition := func(b *pb.Breakpoint) definition {
-		return definition{b.File, b.Function, b.Condition, b.HitCondition, b.LogMessage, b.Line}
+		return definition{b.File, b.Function, b.Condition, b.HitCondition, b.LogMessage, b.Line, b.IsNative}
 	}
 	previousIDs := map[definition][]uint32{}
 	for _, breakpoint := range previous {

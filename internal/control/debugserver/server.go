@@ -220,6 +220,8 @@ func (s *Server) HandleFrame(node ids.Node, frame *pb.NodeFrame, now time.Time) 
 	case *pb.NodeFrame_Response:
 		s.requests.handleResponse(node, kind.Response)
 		s.advanceFetch(node, now)
+	case *pb.NodeFrame_BreakpointStatus:
+		s.publishBreakpointStatus(kind.BreakpointStatus)
 	case *pb.NodeFrame_HitCountRequest:
 		s.hitCountRequests = append(s.hitCountRequests, hitCountRequest{node, kind.HitCountRequest})
 	}

@@ -39,13 +39,15 @@ type breakpointTable struct {
 	lastID        uint32
 	stopOnFailure bool
 	stopOnEntry   bool
+	// nativeStatuses has the status that the reply of each native breakpoint shows, by its id.
+	nativeStatuses map[uint32]*pb.BreakpointStatus
 	// isDisabled is set by a launch with noDebug.
 	isDisabled bool
 }
 
 // newBreakpointTable applies the default filter, because Helix sends none.
 func newBreakpointTable() breakpointTable {
-	return breakpointTable{stopOnFailure: true}
+	return breakpointTable{stopOnFailure: true, nativeStatuses: map[uint32]*pb.BreakpointStatus{}}
 }
 
 func (a *adapter) handleSetBreakpoints(request *request, arguments godap.SetBreakpointsArguments) (any, error) {
@@ -100,7 +102,11 @@ func (a *adapter) handleSetExceptionBreakpoints(request *request, arguments goda
 
 func (a *adapter) enqueueBreakpoints(request *request, group breakpointGroup, requested []*pb.Breakpoint) (any, error) {
 	return enqueueTask(a.commands, request, func(ctx context.Context) (any, error) {
-		return a.changeBreakpoints(ctx, func() ([]godap.Breakpoint, error) { return a.replaceGroup(group, requested) })
+		body, err := a.changeBreakpoints(ctx, func() ([]godap.Breakpoint, error) { return a.replaceGroup(group, requested) })
+		if err == nil {
+			a.sendBreakpointReplies(request, body.(godap.SetBreakpointsResponseBody))
+		}
+		return nil, err
 	})
 }
 
@@ -182,6 +188,7 @@ func (a *adapter) verifyBreakpoint(entry *breakpoint, resolve breakpointResolver
 	if result.clientLine > 0 {
 		entry.reply.Line = a.editor.encodeLine(result.clientLine)
 	}
+	a.describeNativeStatus(entry)
 }
 
 // installBreakpoints sends the table to the coordinator. A launched build needs it only from configurationDone on.

@@ -3,7 +3,6 @@ package dap
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -41,10 +40,6 @@ func (a *adapter) handleEvaluate(request *request, arguments godap.EvaluateArgum
 	if isCommand && !strings.HasPrefix(expression, referencePrefix) {
 		return a.runConsoleCommand(request, arguments, line)
 	}
-	if frame, _ := a.frames.getKey(arguments.FrameId); frame.nativeHeight > 0 && arguments.Context == "hover" {
-		// The pointer is over native source, and a Starlark variable may have the same name.
-		return nil, errors.New("native variables need `allstop gdb`")
-	}
 	key, err := a.findEvaluatedValue(expression, arguments.FrameId)
 	if err != nil {
 		return nil, err
@@ -76,7 +71,7 @@ func (a *adapter) findEvaluatedValue(expression string, frameID int) (variableKe
 		return a.getVariable(reference)
 	}
 	frame, err := a.getEvaluationFrame(frameID)
-	return variableKey{selector: debugger.Selector{Scope: debugger.ScopeExpression, Thread: frame.thread, Frame: frame.index, Expression: expression}}, err
+	return variableKey{selector: debugger.Selector{Scope: debugger.ScopeExpression, Thread: frame.thread, Frame: frame.index, Native: frame.native, Expression: expression}}, err
 }
 
 // fetchValue abbreviates a long value only for a watch or hover, which can be expanded and is fetched at every stop.
@@ -107,8 +102,8 @@ func (a *adapter) handleCompletions(request *request, arguments godap.Completion
 		return body, nil
 	}
 	frame, err := a.getEvaluationFrame(arguments.FrameId)
-	if err != nil {
-		return nil, err
+	if err != nil || frame.native.IsNative() {
+		return body, err
 	}
 	return a.enqueueInspection(request, func(ctx context.Context, stop *debugger.Stop) (any, error) {
 		names, err := stop.ListCompletions(ctx, frame.thread, frame.index, prefix)

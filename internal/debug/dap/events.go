@@ -97,6 +97,8 @@ func (a *adapter) applyEvent(event debugger.Event) {
 		a.writeOutput("stdout", text.String())
 	case debugger.EventLogpoint, debugger.EventNotice:
 		a.writeConsole(event.Text)
+	case debugger.EventBreakpointStatus:
+		a.applyBreakpointStatus(event.BreakpointStatus)
 	case debugger.EventEnded:
 		a.announceEnd(event.Status)
 	case debugger.EventDisconnected:

@@ -32,6 +32,10 @@ func (a *adapter) newResolver(group breakpointGroup, hasBreakpoints bool) breakp
 		err = errNoDebug
 	case group == breakpointGroup{}:
 		return func(requested *pb.Breakpoint) (resolution, error) { return a.resolveInModules(requested, &pb.Module{}) }
+	case a.findNativeSource(group) != "":
+		return func(requested *pb.Breakpoint) (resolution, error) {
+			return a.resolveInNativeSource(requested, a.findNativeSource(group))
+		}
 	default:
 		module, localPath, err = a.sources.findModule(group.path, group.reference)
 	}

@@ -36,9 +36,6 @@ func newSourceMap(checkout *debugger.Checkout, createDirectory func(prefix strin
 // is the user's file, or empty if the source is the submitted text.
 func (m *sourceMap) findModule(clientPath string, reference int) (module *pb.Module, localPath string, err error) {
 	modules := m.checkout.ListModules()
-	if file := m.findNativeFile(reference); file != nil {
-		return nil, "", fmt.Errorf("%s is native code, and not part of this build's program", file.Path)
-	}
 	if reference > len(modules) {
 		return nil, "", fmt.Errorf("sourceReference %d is unknown", reference)
 	}

@@ -22,6 +22,7 @@ type frameKey struct {
 	thread, index uint32
 	// nativeHeight counts the frames from a native one down to the caller of run_command, which index then names.
 	nativeHeight uint32
+	native       debugger.NativePosition
 }
 
 // stackTraceBody replaces that of go-dap, which omits a totalFrames of 0.
@@ -182,7 +183,11 @@ func (a *adapter) sendStackTrace(request *request, arguments stackTraceArguments
 	}
 	for index := range body.StackFrames {
 		depth := int(arguments.StartFrame) + index - len(nativeFrames)
-		body.StackFrames[index].Id = a.frames.getID(frameKey{arguments.ThreadID, uint32(max(depth, 0)), uint32(max(-depth, 0))})
+		key := frameKey{thread: arguments.ThreadID, index: uint32(max(depth, 0))}
+		if depth < 0 {
+			key.nativeHeight, key.native = uint32(-depth), nativeFrames[len(nativeFrames)+depth].Position
+		}
+		body.StackFrames[index].Id = a.frames.getID(key)
 	}
 	a.sendResponse(request, body, nil)
 	if a.needsCorrection {

@@ -48,12 +48,17 @@ func (a *adapter) handleScopes(_ *request, arguments godap.ScopesArguments) (any
 		return nil, err
 	}
 	var scopes []godap.Scope
+	if frame.native.IsNative() {
+		key := variableKey{selector: debugger.Selector{Scope: debugger.ScopeLocals, Thread: frame.thread, Native: frame.native}}
+		scopes = append(scopes, godap.Scope{Name: string(debugger.ScopeLocals), VariablesReference: a.variables.getID(key), PresentationHint: "locals"})
+	}
 	if frame.nativeHeight > 0 {
 		key := variableKey{selector: debugger.Selector{Scope: debugger.ScopeProcesses, Thread: frame.thread}}
 		scopes = append(scopes, godap.Scope{Name: string(debugger.ScopeProcesses), VariablesReference: a.variables.getID(key)})
 	}
 	for _, entry := range frameScopes {
-		if entry.needsFrame && int(frame.index) >= len(thread.Frames) {
+		hasStarlarkVariables := entry.scope == debugger.ScopeLocals || entry.scope == debugger.ScopeGlobals
+		if entry.needsFrame && int(frame.index) >= len(thread.Frames) || hasStarlarkVariables && frame.native.IsNative() {
 			continue
 		}
 		selector := debugger.Selector{Scope: entry.scope, Thread: frame.thread}

@@ -33,6 +33,9 @@ func (s *Session) ResolveBreakpoint(breakpoint *pb.Breakpoint) (*pb.Breakpoint, 
 		}
 	}
 	resolved := breakpoint.CloneVT()
+	if resolved.IsNative || IsNativeFunction(s.program, resolved.Function) {
+		return s.resolveNativeBreakpoint(resolved)
+	}
 	if err := resolveTargetBreakpoint(s.program, resolved); err != nil {
 		return nil, err
 	}

@@ -21,6 +21,11 @@ type eventDelivery struct {
 func (s *Session) startEvents(ctx context.Context, handle func(Event)) context.Context {
 	s.events = &eventDelivery{handle: handle}
 	s.events.ctx, s.events.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(s.events.ctx, func() {
+		s.events.mutex.Lock()
+		defer s.events.mutex.Unlock()
+		s.events.shown.closeGDB()
+	})
 	return s.events.ctx
 }
 
@@ -36,6 +41,7 @@ func (d *eventDelivery) deliverEvent(event Event) {
 
 func (d *eventDelivery) deliverEventLocked(event Event) {
 	if event.Stop != nil || event.Kind == EventRunning {
+		d.shown.closeGDB()
 		d.shown = event.Stop
 	}
 	if d.ctx.Err() == nil {

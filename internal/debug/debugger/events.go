@@ -52,6 +52,8 @@ const (
 	EventLogpoint
 	// EventNotice carries a line for the console, in Text.
 	EventNotice
+	// EventBreakpointStatus carries the BreakpointStatus of a native breakpoint, with this session's id of that.
+	EventBreakpointStatus
 	// EventEnded carries the build's final Status.
 	EventEnded
 	// EventDisconnected carries the Err for which the session stopped reconnecting.
@@ -67,6 +69,8 @@ type Event struct {
 	Thread uint32
 	Status *pb.BuildStatus
 	Err    error
+	// BreakpointStatus without a problem says that a process has the code of the breakpoint.
+	BreakpointStatus *pb.BreakpointStatus
 	// IsReplayed is set in an EventStopped that follows a move through the past. The build has not run.
 	IsReplayed bool
 }
@@ -261,6 +265,10 @@ func (e *eventStream) handleEvent(event *pb.DebugEvent) {
 		e.handleLines(kind.Logs.Lines)
 	case *pb.DebugEvent_Notice:
 		e.handle(Event{Kind: EventNotice, Text: kind.Notice})
+	case *pb.DebugEvent_BreakpointStatus:
+		if status := e.session.translateStatus(kind.BreakpointStatus); status != nil {
+			e.handle(Event{Kind: EventBreakpointStatus, BreakpointStatus: status})
+		}
 	case *pb.DebugEvent_Ended:
 		e.handleEnd(kind.Ended)
 	}

@@ -17,15 +17,14 @@ import (
 // commandLineWidth bounds the characters of a command line in a frame or a report.
 const commandLineWidth = 100
 
-// NativeBreakpointNotice ends the refusal of a breakpoint whose location may be in a native program.
-const NativeBreakpointNotice = "breakpoints in native code are not supported"
-
 // NativeFrame is one frame above the Starlark frames of a thread. File and Line are set where there is debug information.
 type NativeFrame struct {
 	Frame
 	// Module and Address are as in pb.NativeFrame.
 	Module  string
 	Address uint64
+	// Position is zero for a label.
+	Position NativePosition
 	// IsLabel is set for a frame without code, whose Function names the native thread of the frames above it.
 	IsLabel bool
 	// EndsThread is set for the label that names a native thread, as opposed to a problem.
@@ -62,6 +61,7 @@ type nativeStacks struct {
 	// fetchMutex is held during a fetch, so that concurrent requests for many threads share one.
 	fetchMutex sync.Mutex
 	sources    sourceFinder
+	variables  nativeVariables
 	// frames maps a thread id to its []NativeFrame.
 	frames sync.Map
 }
@@ -108,17 +108,21 @@ func (s *Stop) ListNativeFrames(ctx context.Context, thread *Thread, others ...*
 }
 
 // joinStacks orders the stacks of command like one chain of calls: children above their parents, and the main thread of a
-// process below its other threads. Threads of one process with equal stacks appear once.
+// process below its other threads. Threads of one process with equal stacks appear once. A thread that has hit precedes all.
 func (s *Stop) joinStacks(ctx context.Context, command *pb.NativeCommand) (frames []NativeFrame) {
-	for _, process := range backtrace.ListInnermostFirst(command.Processes) {
+	processes, hitThread := applyNativeHit(backtrace.ListInnermostFirst(command.Processes), s.GetHit(command.Thread).GetNative())
+	for _, process := range processes {
 		threads := process.Threads
-		if process.Signal == "" && len(threads) > 0 {
+		if process.Signal == "" && len(threads) > 0 && threads[0] != hitThread {
 			threads = append(slices.Clone(threads[1:]), threads[0])
 		}
 		isCrashed := func(thread *pb.NativeThread) bool { return process.Signal != "" && thread == threads[0] }
-		for _, group := range groupBy(threads, func(thread *pb.NativeThread) string { return fmt.Sprint(isCrashed(thread), getStackKey(thread)) }) {
-			for _, frame := range group[0].Frames {
+		for _, group := range groupBy(threads, func(thread *pb.NativeThread) string {
+			return fmt.Sprint(isCrashed(thread), thread == hitThread, getStackKey(thread))
+		}) {
+			for index, frame := range group[0].Frames {
 				converted := newNativeFrame(frame)
+				converted.Position = newNativePosition(process, group[0], index)
 				converted.Source, converted.SourcePath = s.findNativeSource(ctx, command, frame), cmp.Or(command.SourcePaths[frame.File], converted.File)
 				frames = append(frames, converted)
 			}

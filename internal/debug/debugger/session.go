@@ -189,6 +189,8 @@ func (s *Session) ResumeBuild(ctx context.Context, stop *Stop) error {
 func (s *Session) StepThread(ctx context.Context, stop *Stop, thread uint32, kind pb.StepKind) error {
 	if stop.IsInPast(thread) {
 		return s.moveThread(ctx, stop, thread, replay.Motion{Kind: kind})
+	} else if stop.GetHit(thread).GetNative() != nil {
+		return errNativeStep
 	}
 	s.resumeMutex.Lock()
 	defer s.resumeMutex.Unlock()

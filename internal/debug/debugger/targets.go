@@ -169,7 +169,7 @@ func resolveTargetBreakpoint(program *pb.Program, breakpoint *pb.Breakpoint) err
 		if breakpoint.Function != "" {
 			location = fmt.Sprintf("the output or rule %q", breakpoint.Function)
 		}
-		return fmt.Errorf("no command of this build has %s; edges that are up to date, phony or not needed do not run, and %s", location, NativeBreakpointNotice)
+		return fmt.Errorf("no command of this build has %s; edges that are up to date, phony or not needed do not run", location)
 	}
 	breakpoint.Line, breakpoint.TargetRanges = line, ranges
 	return nil

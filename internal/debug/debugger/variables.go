@@ -33,6 +33,8 @@ type Selector struct {
 	Thread uint32
 	// Frame 0 is the innermost.
 	Frame uint32
+	// Native, unless it is zero, replaces Frame for ScopeLocals and ScopeExpression.
+	Native NativePosition
 	// Expression applies to ScopeExpression.
 	Expression string
 	// path holds the child indexes below the root, as little-endian uint32 values.
@@ -117,6 +119,9 @@ func (s *Stop) runQuery(ctx context.Context, selector Selector, query *pb.Query)
 	thread, err := s.GetThread(selector.Thread)
 	if err != nil {
 		return nil, err
+	}
+	if selector.Native.IsNative() && (selector.Scope == ScopeLocals || selector.Scope == ScopeExpression) {
+		return s.queryNativeFrame(ctx, thread, selector, query)
 	}
 	if result := s.queryTarget(thread, selector.Scope, query); result != nil {
 		return result, nil

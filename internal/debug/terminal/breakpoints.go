@@ -1,6 +1,7 @@
 package terminal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,8 @@ type breakpoint struct {
 	hitCount    int
 	// isIgnoreCountSpent is set by the first hit after `ignore`. resolved keeps the count for the next run.
 	isIgnoreCountSpent bool
+	// isLoaded is set once a process has had the code of a native breakpoint.
+	isLoaded bool
 }
 
 // getDefinition returns what the build is to install. It leaves out a spent ignore count, because the
@@ -64,12 +67,15 @@ func (s *shell) addLogpoint(ctx context.Context, arguments string) error {
 }
 
 func (s *shell) addBreakpoint(ctx context.Context, locationText string, requested *pb.Breakpoint, isTemporary bool) error {
-	location, err := s.parseLocation(locationText)
-	if err != nil {
-		return err
-	}
-	if requested.Function = location.Function; location.Function == "" {
-		requested.File, requested.Line = location.File, location.Line
+	location := debugger.Frame{File: locationText}
+	if !s.locateNativeBreakpoint(locationText, requested) {
+		var err error
+		if location, err = s.parseLocation(locationText); err != nil {
+			return err
+		}
+		if requested.Function = location.Function; location.Function == "" {
+			requested.File, requested.Line = location.File, location.Line
+		}
 	}
 	requested.Id = s.lastBreakpointID + 1
 	resolved, err := s.session.ResolveBreakpoint(requested)
@@ -80,7 +86,11 @@ func (s *shell) addBreakpoint(ctx context.Context, locationText string, requeste
 		return err
 	}
 	s.lastBreakpointID++
-	s.printf("Breakpoint %d at %s:%d.\n", resolved.Id, location.File, resolved.Line)
+	if resolved.IsNative {
+		s.printf("Breakpoint %d at %s, %s.\n", resolved.Id, formatLocation(resolved), debugger.PendingNotice)
+	} else {
+		s.printf("Breakpoint %d at %s:%d.\n", resolved.Id, location.File, resolved.Line)
+	}
 	return nil
 }
 
@@ -204,7 +214,7 @@ func (s *shell) reinstallBreakpoints(ctx context.Context) error {
 			s.printErrorf("Deleted breakpoint %d: %v\n", carried.resolved.Id, err)
 			return nil
 		}
-		carried.resolved, carried.hitCount, carried.isIgnoreCountSpent = resolved, 0, false
+		carried.resolved, carried.hitCount, carried.isIgnoreCountSpent, carried.isLoaded = resolved, 0, false, false
 		return &carried
 	})
 }
@@ -249,12 +259,12 @@ func (s *shell) printBreakpoints(context.Context, string) error {
 	return nil
 }
 
+func formatLocation(breakpoint *pb.Breakpoint) string {
+	return cmp.Or(breakpoint.Function, fmt.Sprintf("%s:%d", breakpoint.File, breakpoint.Line))
+}
+
 func (b *breakpoint) describeBreakpoint() string {
-	location := fmt.Sprintf("%s:%d", b.resolved.File, b.resolved.Line)
-	if b.resolved.Function != "" {
-		location = b.resolved.Function
-	}
-	parts := []string{fmt.Sprintf("%-3d %s", b.resolved.Id, location)}
+	parts := []string{fmt.Sprintf("%-3d %s", b.resolved.Id, formatLocation(b.resolved))}
 	addPart := func(isPresent bool, text string) {
 		if isPresent {
 			parts = append(parts, text)
@@ -263,6 +273,8 @@ func (b *breakpoint) describeBreakpoint() string {
 	addPart(b.resolved.Condition != "", "if "+b.resolved.Condition)
 	addPart(b.getDefinition().HitCondition != "", "on hits "+b.resolved.HitCondition)
 	addPart(b.resolved.LogMessage != "", "logs "+b.resolved.LogMessage)
+	addPart(b.resolved.IsNative, "native")
+	addPart(b.resolved.IsNative && !b.isLoaded, "pending")
 	addPart(b.isTemporary, "temporary")
 	addPart(b.isDisabled, "disabled")
 	addPart(b.hitCount > 0, "hit "+debugger.FormatCount(b.hitCount, "time"))

@@ -199,7 +199,8 @@ func FormatHelp() string {
 	return formatCommands(listCommands()) + `
 Any unique prefix abbreviates a command. An empty line repeats continue, next, step, finish, their
 reverse forms, up, down and list. A thread in its past steps and continues by replay, at most to the present.
-Tab completes. A LOCATION is FILE:LINE, FUNCTION, or a LINE of the file last shown.
+Tab completes. A LOCATION is FILE:LINE, FUNCTION, or a LINE of the file last shown, also in the
+C, C++ or Rust code of any command. native:FUNCTION selects that code if the build has the same name.
 THREADS is "all", a list of ids, or a FILTER without a WORD.
 ` + debugger.FilterHelp + "\n"
 }

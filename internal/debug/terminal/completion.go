@@ -44,7 +44,7 @@ func (s *shell) listExpressionCompletions(ctx context.Context, expression string
 	}
 	ctx, cancel := context.WithTimeout(ctx, completionTimeout)
 	defer cancel()
-	names, _ := s.stop.ListCompletions(ctx, s.thread, uint32(s.getStarlarkFrameIndex()), expression)
+	names, _ := s.stop.ListCompletions(ctx, s.thread, uint32(max(s.frameIndex, 0)), expression)
 	return names
 }
 

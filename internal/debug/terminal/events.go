@@ -40,6 +40,8 @@ func (s *shell) handleEvent(ctx context.Context, event debugger.Event) {
 		}
 	case debugger.EventLogpoint:
 		s.printf("[logpoint #%d] %s\n", event.Thread, safetext.EscapeLine(event.Text))
+	case debugger.EventBreakpointStatus:
+		s.applyBreakpointStatus(event.BreakpointStatus)
 	case debugger.EventNotice:
 		s.printf("%s\n", event.Text)
 	case debugger.EventEnded:
@@ -80,6 +82,7 @@ func (s *shell) handleStop(ctx context.Context, stop *debugger.Stop) {
 	if rootFailures := stop.ListRootFailures(); debugger.IsPropagatedFailure(hit) && len(rootFailures) > 0 {
 		hit, s.thread = rootFailures[0], rootFailures[0].Thread
 	}
+	s.selectNativeHit(ctx)
 	frame, _ := s.getSelectedFrame()
 	isPlainStep := hit.GetReason() == pb.HitReason_HIT_REASON_STEP && stop.CountHits() <= 1 && stop.GetSnapshot().Complete
 	if !isPlainStep {

@@ -61,7 +61,11 @@ func (s *shell) printThread() {
 	} else if thread.Activity != pb.Activity_ACTIVITY_CODE {
 		activity = " [" + thread.DescribeActivity() + "]"
 	}
-	s.printf("Thread %s on %s, %s%s\n", s.stop.FormatThread(thread.ID), thread.Node, safetext.EscapeLine(frame.String()), activity)
+	position := frame.String()
+	if s.frameIndex < 0 {
+		position = s.nativeFrame.String()
+	}
+	s.printf("Thread %s on %s, %s%s\n", s.stop.FormatThread(thread.ID), thread.Node, safetext.EscapeLine(position), activity)
 }
 
 func (s *shell) runThreadCommand(ctx context.Context, arguments string) error {
@@ -76,6 +80,7 @@ func (s *shell) runThreadCommand(ctx context.Context, arguments string) error {
 			return err
 		}
 		s.thread, s.frameIndex = thread.ID, 0
+		s.selectNativeHit(ctx)
 	}
 	if _, err := s.getSelectedThread(); err != nil {
 		return err
@@ -133,8 +138,10 @@ func (s *shell) applyToThreads(ctx context.Context, arguments string) error {
 		return fmt.Errorf("`thread apply` cannot run %s, which ends the stop", command.name)
 	}
 	defer func(thread uint32, frameIndex int) { s.thread, s.frameIndex = thread, frameIndex }(s.thread, s.frameIndex)
+	defer func(frame debugger.NativeFrame) { s.nativeFrame = frame }(s.nativeFrame)
 	for _, thread := range threads {
 		s.thread, s.frameIndex = thread.ID, 0
+		s.selectNativeHit(ctx)
 		s.printf("\nThread %s:\n", s.stop.FormatThread(thread.ID))
 		if err := command.run(s, ctx, rest); ctx.Err() != nil {
 			return ctx.Err()
@@ -160,7 +167,7 @@ func (s *shell) printBacktrace(ctx context.Context, mode string) error {
 	for index, frame := range frames {
 		s.printFrame(len(nativeFrames)+index, frame)
 		if mode == "full" {
-			if err := s.printScope(ctx, debugger.ScopeLocals, index, "        "); err != nil {
+			if err := s.printScope(ctx, debugger.Selector{Scope: debugger.ScopeLocals, Thread: s.thread, Frame: uint32(index)}, "        "); err != nil {
 				return err
 			}
 		}

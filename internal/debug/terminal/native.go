@@ -42,11 +42,6 @@ func (s *shell) printFailedCommand(ctx context.Context) {
 	}
 }
 
-// getStarlarkFrameIndex returns the frame whose variables apply. That of a native frame is the caller of run_command.
-func (s *shell) getStarlarkFrameIndex() int {
-	return max(s.frameIndex, 0)
-}
-
 // listSourceLines returns the lines of a file of the program, or of the last native frame that was selected.
 func (s *shell) listSourceLines(file string) (lines []string) {
 	if file != s.nativeFrame.File {

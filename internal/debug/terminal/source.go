@@ -66,9 +66,9 @@ func resolveLocation(program *pb.Program, checkout *debugger.Checkout, currentFi
 	if debugger.IsTestBuild(program) {
 		return debugger.Frame{}, fmt.Errorf("no test of this build has the name %q", text)
 	} else if program.TargetMap != nil {
-		return debugger.Frame{}, fmt.Errorf("no edge of this build has the output or rule %q; edges that are up to date or not needed do not run, and %s", text, debugger.NativeBreakpointNotice)
+		return debugger.Frame{}, fmt.Errorf("no edge of this build has the output or rule %q; edges that are up to date or not needed do not run", text)
 	}
-	return debugger.Frame{}, fmt.Errorf("no location %q in the program, expected FILE:LINE, LINE or FUNCTION; %s", text, debugger.NativeBreakpointNotice)
+	return debugger.Frame{}, fmt.Errorf("no location %q in the program, expected FILE:LINE, LINE or FUNCTION", text)
 }
 
 // findModule returns the module that name equals, or uniquely abbreviates, or else that of the local file name.

@@ -9,7 +9,6 @@ import (
 
 	"allstop/internal/base/pb"
 	"allstop/internal/base/safetext"
-	"allstop/internal/client"
 	"allstop/internal/debug/debugger"
 )
 
@@ -89,21 +88,21 @@ func (s *shell) printSources(context.Context, string) error {
 
 func newScopeCommand(scope debugger.Scope) func(*shell, context.Context, string) error {
 	return func(s *shell, ctx context.Context, _ string) error {
-		return s.printScope(ctx, scope, s.getStarlarkFrameIndex(), "")
+		return s.printScope(ctx, s.newSelector(scope), "")
 	}
 }
 
-func (s *shell) printScope(ctx context.Context, scope debugger.Scope, frameIndex int, indent string) error {
+func (s *shell) printScope(ctx context.Context, selector debugger.Selector, indent string) error {
 	var result *pb.QueryResult
 	err := s.inspectStop(ctx, func() (err error) {
-		result, err = s.stop.InspectValue(ctx, debugger.Selector{Scope: scope, Thread: s.thread, Frame: uint32(frameIndex)}, 0, variableLimit)
+		result, err = s.stop.InspectValue(ctx, selector, 0, variableLimit)
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	if len(result.Children) == 0 {
-		s.printf("%sNo %s.\n", indent, strings.ToLower(string(scope)))
+		s.printf("%sNo %s.\n", indent, strings.ToLower(string(selector.Scope)))
 	}
 	for _, variable := range result.Children {
 		s.printf("%s%s = %s\n", indent, variable.Name, variable.Value)
@@ -119,8 +118,10 @@ func (s *shell) evaluateExpression(ctx context.Context, expression string) (stri
 		return "", err
 	}
 	var variable *pb.Variable
+	selector := s.newSelector(debugger.ScopeExpression)
+	selector.Expression = expression
 	err := s.inspectStop(ctx, func() (err error) {
-		variable, err = s.stop.InspectWholeValue(ctx, debugger.Selector{Scope: debugger.ScopeExpression, Thread: s.thread, Frame: uint32(s.getStarlarkFrameIndex()), Expression: expression})
+		variable, err = s.stop.InspectWholeValue(ctx, selector)
 		return err
 	})
 	return variable.GetValue(), err
@@ -133,9 +134,6 @@ func (s *shell) printExpression(ctx context.Context, expression string) error {
 	value, err := s.evaluateExpression(ctx, expression)
 	if err != nil && strings.Contains(err.Error(), "unexpected input character '$'") {
 		return errors.New("there is no value history: `$N` only numbers the results, so repeat the expression")
-	}
-	if err != nil && s.frameIndex < 0 {
-		return fmt.Errorf("%w; expressions are Starlark, and `allstop gdb %s %d` reads native variables", err, client.FormatBuildID(s.session.GetBuild()), s.thread)
 	}
 	if err != nil {
 		return err

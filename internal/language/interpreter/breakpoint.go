@@ -47,7 +47,7 @@ func (p *Program) SetBreakpoints(set *pb.BreakpointSet) {
 	armedSites := map[int][]*breakpoint{}
 	for _, definition := range set.GetBreakpoints() {
 		resolved, err := resolveInSource(p.index, p.targets, definition)
-		if err != nil {
+		if err != nil || definition.IsNative {
 			continue
 		}
 		for _, site := range resolved.Sites {

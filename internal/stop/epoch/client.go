@@ -6,7 +6,7 @@ import (
 	"allstop/internal/base/ids"
 )
 
-// The client agent of a build is a member without shards, hits or a build clock. It is a member if the nodes passed to
+// The client agent of a build is a member without shards or a build clock. It is a member if the nodes passed to
 // SetTopology include ids.ClientNode. It never steps: a thread that calls it needs the whole build to run.
 
 func (m *member) isClient() bool { return m.name == ids.ClientNode }

@@ -139,7 +139,7 @@ func (c *Coordinator) mergeReports(r *revision, shards []snapshot.Shard, publish
 				// A cursor cannot skip a hit, so the node's later hits wait for the next epoch.
 				break
 			}
-			if seenID = max(seenID, hit.Id); isNew && isHitOnNode(hit, node.report, uint32(index), shards) {
+			if seenID = max(seenID, hit.Id); isNew && (node.name == ids.ClientNode || isHitOnNode(hit, node.report, uint32(index), shards)) {
 				hits = append(hits, c.dropCancelledStep(hit))
 			}
 		}

@@ -67,7 +67,8 @@ func (c *Coordinator) HandleStopRequest(node ids.Node, request *pb.StopRequest, 
 		return
 	}
 	s := &stop{requester: m}
-	if c.phase == PhaseRunning {
+	// The request of the client has no reading of the build clock, up to which nodes could coalesce.
+	if c.phase == PhaseRunning && !m.isClient() {
 		s.coalescedRequest, s.isCoalesced = request, true
 	}
 	c.openEpoch(s, now)

@@ -1,0 +1,128 @@
+package clientagent
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"allstop/internal/base/pb"
+	"allstop/internal/exec/breakpoints"
+)
+
+// clientShard stands for the client in a pb.HitCountRequest. No shard has this id.
+const clientShard = math.MaxUint32
+
+// nativeHits is the state of the breakpoints in local commands. gate.mutex guards it.
+type nativeHits struct {
+	held breakpoints.HeldHits
+	// sendFrame uses the stream of the last directive. No command runs before the first.
+	sendFrame func(*pb.NodeFrame)
+	// passCounts is indexed by the id of a breakpoint, and requests by that of an unanswered request.
+	passCounts    map[uint32]uint64
+	requests      map[uint64]hitCountRequest
+	lastRequestID uint64
+}
+
+type hitCountRequest struct {
+	*pb.HitCountRequest
+	answer chan bool
+}
+
+func newNativeHits() nativeHits {
+	return nativeHits{passCounts: map[uint32]uint64{}, requests: map[uint64]hitCountRequest{}}
+}
+
+func (h *nativeHits) sendStopRequest(request *pb.StopRequest) {
+	if request != nil {
+		h.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_StopRequest{StopRequest: request}})
+	}
+}
+
+func (h *nativeHits) sendCountRequest(id uint64) {
+	h.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_HitCountRequest{HitCountRequest: h.requests[id].HitCountRequest}})
+}
+
+// adoptStream precedes each directive. One follows every reconnection, so it repeats the requests that may have been lost.
+func (g *gate) adoptStream(sendFrame func(*pb.NodeFrame)) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.hits.sendFrame = sendFrame
+	for _, id := range slices.Sorted(maps.Keys(g.hits.requests)) {
+		g.hits.sendCountRequest(id)
+	}
+}
+
+func (g *gate) sendBreakpointStatus(status *pb.BreakpointStatus) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.hits.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_BreakpointStatus{BreakpointStatus: status}})
+}
+
+// newHitHandler returns the handler for a command of thread.
+func (g *gate) newHitHandler(thread uint32) breakpoints.HitHandler {
+	return func(ctx context.Context, hit *pb.Hit) {
+		if hit.Thread = thread; g.commands.GetBreakpoints().ApplyHitConditions(hit, func(id uint32) bool { return g.countPass(ctx, id) }) {
+			select {
+			case <-g.addHit(hit):
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// addHit closes the gate and asks for an epoch. The result closes once that has ended.
+func (g *gate) addHit(hit *pb.Hit) (released <-chan struct{}) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if released = g.hits.held.HoldHit(hit); g.commands.GetBreakpoints().IsEmpty() {
+		g.hits.held.ReleaseHits([]*pb.Hit{hit})
+		return released
+	}
+	hit.TimeUnixNs = time.Now().UnixNano()
+	g.hits.sendStopRequest(g.participant.AddHit(hit, 0))
+	g.closeLocked()
+	return released
+}
+
+// listHits returns the hits for a report.
+func (g *gate) listHits() []*pb.Hit {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.participant.NewReport(0).Hits
+}
+
+// removeBreakpoints lets the commands handle the signal that ends them.
+func (g *gate) removeBreakpoints() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.commands.SetBreakpoints(nil, nil)
+	g.hits.held.ReleaseHits(slices.Collect(maps.Keys(g.hits.held)))
+}
+
+// countPass asks the coordinator whether this pass of a breakpoint satisfies its hit condition.
+func (g *gate) countPass(ctx context.Context, breakpointID uint32) bool {
+	h, answer := &g.hits, make(chan bool, 1)
+	g.mutex.Lock()
+	h.lastRequestID++
+	h.passCounts[breakpointID]++
+	h.requests[h.lastRequestID] = hitCountRequest{&pb.HitCountRequest{Id: h.lastRequestID, BreakpointId: breakpointID, Shard: clientShard, Ordinal: h.passCounts[breakpointID]}, answer}
+	h.sendCountRequest(h.lastRequestID)
+	g.mutex.Unlock()
+	select {
+	case isSatisfied := <-answer:
+		return isSatisfied
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (g *gate) handleCountResponse(response *pb.HitCountResponse) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if request, isPending := g.hits.requests[response.Id]; isPending {
+		delete(g.hits.requests, response.Id)
+		request.answer <- response.Satisfied
+	}
+}

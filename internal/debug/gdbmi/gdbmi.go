@@ -1,0 +1,92 @@
+// Package gdbmi queries a GDB that runs beside a command, through its machine interface. That GDB has
+// only a core file of the process, so no query can run or change the program.
+package gdbmi
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"allstop/internal/base/limits"
+	"allstop/internal/base/pb"
+	"allstop/internal/client"
+	"allstop/internal/client/clientagent"
+)
+
+// Session is one GDB. Only Close and IsClosed are safe for concurrent use.
+type Session struct {
+	// The cause of ctx is why the session has ended.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	inputs chan *pb.SessionInput
+	// results delivers one record for each command.
+	results chan string
+}
+
+// StartSession returns at once. start needs its build, target and pid. The caller must close the session.
+func StartSession(pool clientagent.SessionPool, start *pb.SessionStart) *Session {
+	s := &Session{inputs: make(chan *pb.SessionInput, 1), results: make(chan string)}
+	s.ctx, s.cancel = context.WithCancelCause(context.Background())
+	start.Kind = pb.SessionKind_SESSION_KIND_GDB
+	start.Argv = []string{"--nx", "--interpreter=mi", "-ex", "set may-write-registers off", "-ex", "set may-write-memory off", "-ex", "set print object on"}
+	reader, writer := io.Pipe()
+	go func() {
+		var stderr lastChunk
+		_, err := clientagent.RunSession(s.ctx, pool, client.Session{
+			Start: start, Stdout: writer, Stderr: &stderr, HandleStarted: func(context.Context) <-chan *pb.SessionInput { return s.inputs },
+		})
+		writer.CloseWithError(cmp.Or(err, fmt.Errorf("native variables need GDB on the machine of the command, and it has exited: %.300s", stderr)))
+	}()
+	go func() {
+		defer reader.Close()
+		s.cancel(s.readResults(reader))
+	}()
+	return s
+}
+
+// lastChunk is a writer that keeps the last text other than white space.
+type lastChunk string
+
+func (c *lastChunk) Write(content []byte) (int, error) {
+	*c = cmp.Or(lastChunk(strings.TrimSpace(string(content))), *c)
+	return len(content), nil
+}
+
+func (s *Session) readResults(reader io.Reader) error {
+	lines := bufio.NewScanner(reader)
+	for lines.Buffer(nil, limits.ValueSize); lines.Scan(); {
+		if record, isResult := strings.CutPrefix(lines.Text(), "^"); isResult {
+			select {
+			case s.results <- record:
+			case <-s.ctx.Done():
+			}
+		}
+	}
+	return lines.Err()
+}
+
+// RunCommand returns the result of the command that fmt.Sprintf forms. If ctx ends first, so does the session.
+func (s *Session) RunCommand(ctx context.Context, format string, arguments ...any) (Value, error) {
+	if s.IsClosed() {
+		return Value{}, context.Cause(s.ctx)
+	}
+	s.inputs <- &pb.SessionInput{Stdin: fmt.Appendf(nil, format+"\n", arguments...)}
+	select {
+	case record := <-s.results:
+		return parseResult(record)
+	case <-ctx.Done():
+		s.cancel(ctx.Err())
+	case <-s.ctx.Done():
+	}
+	return Value{}, context.Cause(s.ctx)
+}
+
+// IsClosed reports whether the session has ended for any reason.
+func (s *Session) IsClosed() bool { return s.ctx.Err() != nil }
+
+// Close does not wait for GDB to exit.
+func (s *Session) Close() { s.cancel(errors.New("the stop has ended")) }

@@ -1,0 +1,58 @@
+# Breakpoints in native code
+
+**Problem** Nearly all code that a build runs is native, and a breakpoint there was refused. A GDB for each command costs 275 ms, and fails tests that use LeakSanitizer or raise `SIGTRAP`.
+
+**Rule** While a build has a native breakpoint, each of its commands is traced, and every process has a trap at each site. Without one, nothing is traced for this purpose.
+
+## Design
+
+| Part | Package | Job |
+|---|---|---|
+| Table | `exec/breakpoints` | The breakpoints of one build on one machine |
+| Follower | the same | Runs on the command's one tracer thread, as a `tracing.Follower`. Follows forks, programs and `_dl_debug_state`. |
+| Locator | `exec/backtrace` | Finds sites in the unprivileged helper process, once for each query and build id |
+| Conditions | `exec/condition` | Compiled by the locator for each site, evaluated by the tracer |
+| Hits | `node`, `client/clientagent` | `native_hits.go` holds the native thread until a directive consumes its hit |
+| Variables | `debug/gdbmi` | GDB on a core file, through the session that `allstop gdb` uses, so a local process's memory stays on its machine |
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Kind of trap | `int3` | Debug registers: four addresses are too few for inlined code. Uprobes need root and cannot stop. |
+| Passing a trap | A copy of the instruction runs in the padding of the vDSO, with signals blocked | Removing the trap for one step must stop all other threads. Mapping a page needs an injected system call. |
+| State of a child | Derived from its mappings and compared with its memory | A copy of the parent's: the child can stop first, and traps can change between the fork and its event. |
+| Attaching | During a brief freeze | Seizing running threads can miss one that is being created, which then dies at a trap. |
+| Other tracers | Traps at `ptrace` and `exit`; a process with LeakSanitizer is released at its `clone(CLONE_UNTRACED)` | A seccomp filter cannot be added to a command that already runs. |
+| Cache | Every command runs | Only a run shows which code a command loads. |
+| Hit on the client | An epoch without coalescing | Its request has no reading of the build clock. |
+
+One address can stand for statements of a caller and its inlined callees, so a hit carries the frames of its site.
+GCC 12 at `-O2` marked no statement in an instance of a template, and GDB 13 moves such a breakpoint into the next function. In a sequence without marks, every row now counts.
+
+## Measurements
+
+`go test -bench . ./internal/exec/breakpoints`, on 6 shared cores of a virtual AMD EPYC with a load average of 55 to 100. No idle machine was measured.
+
+| What | Three runs |
+|---|---|
+| A small C++ command without breakpoints | 3.2, 2.6, 3.1 ms |
+| With one | 6.8, 4.9, 7.5 ms |
+| A false condition | 192, 194, 248 µs |
+| The same in GDB 13, run alternately | 425, 420, 412 µs |
+
+On one core a false condition took 167 to 173 µs, and 66 µs in one later run. The aim of 100 µs is not shown to be met.
+Before the agent cached the locator's answers for system libraries, a command took 15 to 18 ms against 4.5, at a load average of 115.
+Polling for 100 µs after a trap gave 179 to 197 µs against 202 to 296, and nothing on one core. It was dropped.
+
+## Open
+
+- The kernel forces the signal of a trap. If `SIGTRAP` is blocked or ignored there, it becomes unblocked and loses its handler. This is from reading, and has no test.
+- A program cannot gain privileges while a tracer without them follows it.
+- After a failover, a hit count lacks the client's passes until its next one.
+- The editor's path does not match a source whose prefix map gives another absolute path. Two sources that are staged under one name share their breakpoints.
+
+## Plan
+
+- **One stop for a false condition:** a slot for each site that ends in a jump back, with the registers repaired at the thread's next stop.
+- **Steps:** temporary sites for one thread at the rows of its function and at its return address. The cgroup thaws while the follower answers `ResumeLater` for all other threads. A system call that blocks calls `Gate.BlockStep`.
+- **Stops at crashes:** `Follower.HandleStop` sees each signal first. A fatal one becomes a hit with the reason failure, through the same handler.
+- **Logpoints:** `exec/condition` already computes scalars. The client lacks a path for log lines.
