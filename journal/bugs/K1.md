@@ -19,3 +19,5 @@ That takes at least three failures: the coordinator, the owner and a backup. A f
 What is left: `TestSuccessorListsAThreadWhoseNodeAndBackupsAreSilent`, an expected failure.
 
 **Cost.** Each such backup decodes the event log once. Wire format: `LastLinesRequest`.
+
+**Closed.** Impossible. The two runs are those with and without a spawn that only silent nodes know. The safe side is a partial stop that names the node, which `docs/guarantees.md` states.

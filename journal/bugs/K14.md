@@ -33,3 +33,5 @@ Keeping the values too was rejected. No stop could be announced before they had 
 `TestMessageKeepsItsValueIfItsNodeFailsBeforeItIsFetched` is expected to fail.
 
 **Cost.** One request after each stop to each node that has a message in flight and no thread.
+
+**Narrowed.** The report of such a node now counts only with its messages, so only those beyond 32 MiB can lose their values: `TestMessageBeyondTheRetainedSizeKeepsItsValueIfItsNodeFails` is expected to fail. See [the decision](../frozen-log-and-two-clocks.md).

@@ -43,3 +43,6 @@ node. A node that fails between that frame and its report delays the stop by 400
 
 `bench storms --nodes 50 --storms 40` on five cores of a shared host, one run each: 32 ms at p50 and at most 57 ms from the first hit to `stopped`, against 24 and 43 ms at d0559017. No storm split.
 With 300 nodes on those cores, neither version reached its first storm in 130 s.
+
+**Closed beside a silent node.** Impossible. In one run the node is dead, and in the other it is suspended with hits. The coordinator receives the same frames for 300 ms, and must announce in the first run but wait in the second.
+The safe side is a partial stop that loses no hit, which `docs/guarantees.md` states. The limit of ten rounds after 60 ms is a choice, and that part stays open.

@@ -41,3 +41,5 @@ The strict check is in virtual time instead. It finds the mutant `report-after-d
 What is left: `TestSimulation/FindsStopBeforeShardState`, an expected failure, runs 20 schedules with a failure each on that mutant. The other remainders have no such test.
 
 **Cost.** That test builds the simulator a second time.
+
+**Closed.** Fixed: directed failovers find both mutants, and a pause in the fault suite gets 5 s from the end of the failover. See [the decision](../frozen-log-and-two-clocks.md).

@@ -19,3 +19,5 @@ It cannot tell this from a partial stop that was published but not yet saved, in
 **Test.** `TestSleepsContinueAfterAMissedStop`. What is left: `TestTimeAdvancesForAThreadThatRanThroughAStop`.
 
 **Cost.** The times of that node's log lines can go back. Advancing all other clocks instead was rejected, since every thread would see the time of the stop.
+
+**Still open.** Two clocks do not change it: the thread has already seen the reading that leads.

@@ -24,3 +24,5 @@ Rejected from the code, without a run:
 **Open.** A node starts its clock at the stale reading if its link has a sustained delay, or if the answer to its request is late or missing. `get_time_ms` then lags by that delay. The next directive to run extends sleeps by the time that it skips, but from the code, a stop for a hit that comes first can still shorten them. Asking repeatedly was tried: it caused stops-18, and ended with a reading that was as stale. `TestClockHasNoLagAfterAResumeWithASustainedDelay` is expected to fail.
 
 **Cost.** A node that gets a directive to run more than 50 ms late starts a round trip later, by at most 1 s. Heartbeats grow by 9 and 18 bytes, and directives to run by 9. A delay below the limit remains a skew between the nodes' clocks, by which a correction can shorten a sleep in real time.
+
+**Closed.** Fixed by two clocks, which replace the deferral of resumes and its tests. See [the decision](../frozen-log-and-two-clocks.md).

@@ -15,3 +15,5 @@ Ids: stops-16. Tier 3. Status: open
 Once a late thread has printed, a refresh must release its line, show the thread without it, or leave the stop partial. Each contradicts one statement of the guarantees or one check of the simulation.
 
 **Test.** `TestRefreshHoldsLinesPrintedDuringTheStop` in `internal/control/debugserver`, expected to fail.
+
+**Closed.** Fixed: sessions get a late node's lines with the refresh, and the log after the resume. See [the decision](../frozen-log-and-two-clocks.md).

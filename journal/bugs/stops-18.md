@@ -17,3 +17,5 @@ Ids: stops-18. Tier 2. Status: partly fixed (a new delay at a resume holds the n
 **Open.** If the latency rises by 450 ms just at the resume, the heartbeats do not show it yet, and messages stall for 1,441 ms. Without that round trip, the wrong answers of stops-13 return, which are worse. `TestLateResumeAddsNoDelay` is expected to fail.
 
 **Cost.** A node whose link stays slow, or whose request has no timely answer, runs with a lagging clock sooner than it did. The extension of sleeps causes [stops-24](stops-24.md).
+
+**Closed.** Fixed by two clocks, which replace the deferral of resumes and its tests. See [the decision](../frozen-log-and-two-clocks.md).

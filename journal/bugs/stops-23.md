@@ -19,3 +19,5 @@ Ids: stops-23. Tier 2. Status: open
 The change was reverted, since it caused the wrong answers of [stops-25](stops-25.md), which are worse. It also had no effect if the request expired during a stop.
 
 **Test.** `TestResumeAfterALongStopIsNotDeferredAgain` in `internal/node/gate` is expected to fail.
+
+**Closed.** Fixed by two clocks, which replace the deferral of resumes and its tests. See [the decision](../frozen-log-and-two-clocks.md).

@@ -11,3 +11,5 @@ Ids: stops-24. Tier 1. Status: open
 **Failed attempt.** Without `RecordLag`, the test below meets its deadline, but the sleep of 1 s in `TestSustainedDelayDefersNoResumeAndShortensNoSleep` ends after 10 ms. Exempting only the sleeps right after `get_time_ms` was rejected from the code: the node cannot distinguish them from `start = get_time_ms(); sleep_ms(700)`, which would end early. An early end is worse than a late one. A fix for both has to remove the lag, which is the open part of [stops-13](stops-13.md).
 
 **Test.** `TestSleepFromALaggingReadingEndsAtItsDeadline` in `internal/node/gate` is expected to fail.
+
+**Closed.** Fixed by two clocks, which replace the deferral of resumes and its tests. See [the decision](../frozen-log-and-two-clocks.md).

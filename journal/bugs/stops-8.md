@@ -17,3 +17,5 @@ at 230 ms the coordinator cannot tell a silent node from a slow one that is abou
 Without a bound on the delay of a live node, no rule keeps both promises in every run. An independent check found this a failed attempt, not an impossibility: the promise of one epoch already excepts a stalled node, and the deadline has no exception.
 
 **Test.** `TestNodeThatFallsSilentInADeliveryRoundDoesNotDelayTheStop`, an expected failure.
+
+**Closed.** Fixed: all reports and rounds share one budget. See [the decision](../frozen-log-and-two-clocks.md).
