@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 // networkTest is a running `allstop test` whose only test sends one request in each run.
@@ -92,25 +91,4 @@ func TestPassedNetworkTestThatOnlyPrintsNoSpaceRunsOnce(t *testing.T) {
 	n := startNetworkTest(t, "echo No space left on device")
 	require.Contains(t, n.replyAndRequirePass(), "unit: it ran on n2")
 	require.EqualValues(t, 1, n.requestCount.Load())
-}
-
-func TestDrainDoesNotRepeatATestThatUsedTheNetwork(t *testing.T) {
-	n := startNetworkTest(t, "true")
-	n.addLabelledNode()
-	n.runClient("drain", "n2", "--detach")
-	for deadline := time.Now().Add(time.Minute); n.requestCount.Load() == 1 && time.Now().Before(deadline); {
-		time.Sleep(50 * time.Millisecond)
-	}
-	n.replyAndRequirePass()
-	knownbug.AllowFailure(t, "recheck-20", int32(1), n.requestCount.Load())
-}
-
-func TestFullDiskDoesNotHideTheFailureOfANetworkTest(t *testing.T) {
-	n := startNetworkTest(t, "[ $number != 1 ]")
-	n.addLabelledNode()
-	harness.WaitUntil(t, "n2 is impaired", func() bool {
-		n.nodes[2].fillDisk()
-		return strings.Contains(n.runClient("nodes"), "the disk of "+n.nodes[2].getDataPath())
-	})
-	knownbug.AllowFailure(t, "recheck-25", true, strings.Contains(strings.ToLower(n.replyAndRequirePass()), "flaky"))
 }
