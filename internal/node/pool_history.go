@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strconv"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -26,8 +25,6 @@ const (
 	historyFileName = poolhistory.HistoryFileName
 	// Format 1 lacks only fields, so it needs no conversion.
 	historyFormatVersion = 2
-	// poolIDSuffix names the file with the pool id in hexadecimal, which outlasts damage to the history.
-	poolIDSuffix = ".joined"
 	// historySaveInterval is the shortest time between two writes of the file.
 	historySaveInterval = time.Second
 )
@@ -71,16 +68,6 @@ func computeHistoryChecksum(stored *pb.StoredPoolHistory) uint32 {
 	return crc32.ChecksumIEEE(encoded)
 }
 
-// readPoolID returns 0 if the directory has no intact pool id.
-func (f *historyFile) readPoolID() uint64 {
-	content, _ := os.ReadFile(f.path + poolIDSuffix)
-	id, err := strconv.ParseUint(string(content), 16, 64)
-	if err != nil {
-		return 0
-	}
-	return id
-}
-
 // saveHistory writes the file if history has a new marker or command. A failure must not
 // keep a node with a full disk from serving its artifacts, and the next call repeats the write.
 func (f *historyFile) saveHistory(history *pb.PoolHistory) {
@@ -91,7 +78,7 @@ func (f *historyFile) saveHistory(history *pb.PoolHistory) {
 	stored.Checksum = computeHistoryChecksum(stored)
 	content, err := protojson.Marshal(stored)
 	if err == nil && f.saved == nil {
-		err = durablefile.ReplaceFile(f.path+poolIDSuffix, fmt.Appendf(nil, "%016x", poolhistory.GetPoolID(history)), 0o600)
+		err = durablefile.ReplaceFile(f.path+poolhistory.PoolIDSuffix, fmt.Appendf(nil, "%016x", poolhistory.GetPoolID(history)), 0o600)
 	}
 	if err == nil {
 		err = durablefile.ReplaceFile(f.path, content, 0o600)
@@ -122,7 +109,7 @@ func AdoptDirectory(directory string) error {
 // joinPool returns true once the data directory is known to be that of the controllers' pool, and false if ctx ends first.
 func (n *node) joinPool(ctx context.Context, file *historyFile) (hasJoined bool) {
 	state := poolhistory.NodeState{
-		History: file.saved.GetHistory(), PoolID: file.readPoolID(), LastBuild: n.artifacts.GetLastBuild(),
+		History: file.saved.GetHistory(), PoolID: poolhistory.ReadPoolID(filepath.Dir(file.path)), LastBuild: n.artifacts.GetLastBuild(),
 		IsAdopted: poolhistory.Adopted.IsPresent(filepath.Dir(file.path)),
 	}
 	return n.agent.JoinPool(ctx, membership.JoinConfig{

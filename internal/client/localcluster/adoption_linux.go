@@ -1,20 +1,23 @@
 package localcluster
 
 import (
+	"encoding/json"
 	"os"
-	"slices"
-	"strings"
+	"path/filepath"
+	"unicode/utf8"
 
 	"allstop/internal/base/poolhistory"
 	"allstop/internal/net/identity"
 )
 
-// adoptReleasedDirectory migrates a node's directory from a release that recorded no pool. The cluster's directory
+// adoptReleasedDirectory migrates a node's directory whose pool id is damaged, or that a release without one wrote. The cluster's directory
 // holds those of all its members, which declares that they belong together.
 func (m *member) adoptReleasedDirectory() error {
 	entries, _ := os.ReadDir(m.getDataPath()) // The daemon creates the directory, or reports the error.
-	isPoolRecord := func(entry os.DirEntry) bool { return strings.HasPrefix(entry.Name(), poolhistory.HistoryFileName) }
-	if m.role != identity.RoleNode || len(entries) == 0 || slices.ContainsFunc(entries, isPoolRecord) {
+	// An adoption would also accept the loss of a history that the node can still read.
+	history, _ := os.ReadFile(filepath.Join(m.getDataPath(), poolhistory.HistoryFileName))
+	hasHistory := utf8.Valid(history) && json.Valid(history)
+	if hasHistory || m.role != identity.RoleNode || len(entries) == 0 || poolhistory.ReadPoolID(m.getDataPath()) != 0 {
 		return nil
 	}
 	return poolhistory.Adopted.WriteFile(m.getDataPath())
