@@ -223,7 +223,7 @@ func (b *build) handleOperationFailure(ctx context.Context, thread ids.Thread, e
 func (b *build) reportRefusedWrite(thread ids.Thread) {
 	if refused := b.shards.refusedThreads; !refused[thread] {
 		refused[thread] = true
-		b.node.health.ReportRefusedWrite(evictionTimeout)
+		b.node.health.ReportShortage(syscall.ENOSPC)
 	}
 }
 

@@ -13,3 +13,5 @@ Ids: recheck-17. Tier 2. Status: partly fixed (it still fails after four such ru
 **Test** `TestCommandSucceedsAfterTwoRunsWithAFullDisk`, and the expected failure `TestCommandSucceedsAfterFourRunsWithAFullDisk`, in `test/operations`. The original case passed in three of four trials. In the other, on a loaded host, it failed after two runs; the second probably ended during a shortage.
 
 **Cost** Such a command runs up to four times instead of twice.
+
+**End.** Fixed: only a refused write repeats a command. See [command-volumes.md](../command-volumes.md).

@@ -13,3 +13,5 @@ Ids: storage-2, storage-10, storage-12, storage-18, storage-21, K9. Tier 2. Stat
 **Test** `TestSyncAsksTheSecondZoneAgainAfterARefusal` and `TestReadNeedsNoSpaceOnTheDisk` in `internal/store/artifact`, `TestThreadLeavesADiskThatIsTooSmallForItsWrite` in `test/operations`, and `TestFullDiskIsNoBackupWhileAnotherNodeCanBe` and `TestEachThreadMayLeaveThreeFullDisks` in `internal/control/coordinator`. `TestCommandIsRepeatedAfterAShortageThatNoCheckHasSeen` in `test/operations` shows K9 as an expected failure.
 
 **Cost** (10) All threads of the node move, and their commands start again. (18) In a pool of three with a full disk, logs have one backup.
+
+**End.** Fixed: a shortage between two checks no longer reaches a command. See [command-volumes.md](../command-volumes.md).

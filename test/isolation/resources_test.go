@@ -95,6 +95,12 @@ def main():
 	})
 	copies, err := filepath.Glob(filepath.Join(pool.Client.Directory, "node-*", "commands", "*", "work", "input"))
 	require.NoError(t, err)
+	for _, node := range pool.ListRunningNodes() {
+		// An agent has two descriptors of the tmpfs of each command.
+		paths, err := filepath.Glob(fmt.Sprint("/proc/", node.Command.Process.Pid, "/fd/*/*/work/input"))
+		require.NoError(t, err)
+		copies = append(copies, paths[:len(paths)/2]...)
+	}
 	require.Len(t, copies, slotCount)
 	pool.Client.RunAllstop("kill", build).RequireSuccess(t)
 }

@@ -146,11 +146,12 @@ func TestFullDiskOfANodeDoesNotFailAnEdge(t *testing.T) {
 		t.Cleanup(func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
 	}
 	cluster.StartMembers()
-	// The file is deleted, but counts towards the limit.
+	// The command first outgrows its tmpfs. The file is deleted, but counts towards the limit.
 	p := newProject(t, cluster, "build a: run\n  script = ../a.tool\n", map[string]string{
-		"a.tool": `[ "$IS_CLIENT" ] || { exec 3>zeros; rm zeros; head -c 200M /dev/zero >&3; sleep 600; }; touch a`,
+		"a.tool": `[ "$IS_CLIENT" ] || { while [ $(stat -f -c %b .) -gt 1000000000 ]; do fallocate -l 256M $(mktemp); sleep 0.05; done
+exec 3>zeros; rm zeros; head -c 200M /dev/zero >&3; sleep 600; }; touch a`,
 	})
-	require.Contains(t, p.requireRuns(map[string]string{"a": "client"}), "it exited with code 137")
+	require.Contains(t, p.requireRuns(map[string]string{"a": "client"}), "the node's disk is nearly full")
 }
 
 func TestLargeGraphHitsNoLimit(t *testing.T) {

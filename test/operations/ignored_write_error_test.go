@@ -62,7 +62,7 @@ def main(): return join_thread(spawn_thread(generate, labels = {"name": "n2"}))
 	p.requireResult(p.submitProgram(program), "1288895")
 }
 
-func TestSilentWriteErrorThatLeavesFreeSpaceIsNoticed(t *testing.T) {
+func TestSilentWriteErrorThatLeavesFreeSpaceChangesNoOutput(t *testing.T) {
 	p := startPool(t, poolOptions{nodeCount: 3})
 	p.nodes[2].moveToSmallDisk()
 	const program = `
@@ -70,10 +70,7 @@ def generate(): return run_command(["sh", "-c", "fallocate -l 32M table 2>/dev/n
 def main(): return join_thread(spawn_thread(generate, labels = {"name": %q}))
 `
 	p.requireResult(p.submitProgram(fmt.Sprintf(program, "n0")), "33554432")
-	build := p.submitProgram(fmt.Sprintf(program, "n2"))
-	p.nodes[2].waitForDiscardedRuns(1)
-	require.NoError(t, unix.Mount("", p.nodes[2].getDataPath(), "", unix.MS_REMOUNT, "size=128M"))
-	p.requireResult(build, "33554432")
+	p.requireResult(p.submitProgram(fmt.Sprintf(program, "n2")), "33554432")
 }
 
 func TestOutputIsWholeIfTheDiskWasFullWhileItWasWritten(t *testing.T) {

@@ -85,7 +85,7 @@ func (p *retryPolicy) decideRetry(failure *InfrastructureFailure) (decision retr
 func (j *Job) hasFallback() bool {
 	if run := j.userRun; run != nil {
 		// Only a test under --label may use the node's network.
-		return !run.files.Hints.IsTest || run.files.Hints.TestOptions.GetForbidsNetwork()
+		return !run.files.Hints.IsTest || run.files.Hints.TestOptions.GetHasPrivateNetwork()
 	}
 	return j.regeneratedArtifact != nil
 }

@@ -79,6 +79,3 @@ func (m *Monitor) ReportShortage(err error) {
 func (m *Monitor) checkResources() {
 	m.setImpairment(pb.ImpairmentKind_IMPAIRMENT_KIND_RESOURCES, m.resourceShortage.getReason())
 }
-
-// ReportRefusedWrite is ReportShortage for ENOSPC.
-func (m *Monitor) ReportRefusedWrite(time.Duration) { m.ReportShortage(syscall.ENOSPC) }
