@@ -173,3 +173,19 @@ These describe designs that have been replaced. Their measurements explain why.
 | [packets](packets.md) | The cost of a message on a busy node | [message-path](message-path.md) |
 | [grid](grid.md) | Aggregating scattered messages, and the Pool at its full rate | [message-path](message-path.md) |
 | [fan-out](fan-out.md) | Flat against tree fan-out | The flat broadcast of [directive-pacing](directive-pacing.md) |
+
+## Rules in place of guesses, quorums and native breakpoints
+
+| Entry | Subject |
+|---|---|
+| [call-matching](call-matching.md) | A repeated call is identified by its site and occurrence |
+| [command-volumes](command-volumes.md) | A node's shortage never changes a result |
+| [declared-pool-history](declared-pool-history.md) | A pool's history is declared |
+| [ending-a-test](ending-a-test.md) | One routine ends a test |
+| [exclusion](exclusion.md) | Exclusion: two rules in place of searches and scanners |
+| [frozen-log-and-two-clocks](frozen-log-and-two-clocks.md) | A frozen log, two clocks and one budget for a stop |
+| [log-quorums](log-quorums.md) | Where event logs live |
+| [native-breakpoints](native-breakpoints.md) | Breakpoints in native code |
+| [output-backups](output-backups.md) | A command returns once its outputs have a backup |
+| [rebuild-rules](rebuild-rules.md) | Two rules for rebuilds |
+| [thread-states](thread-states.md) | Explicit states of a thread |
