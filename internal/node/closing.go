@@ -124,3 +124,10 @@ func (h weakHost) QueryClient(ctx context.Context, query []byte) ([]byte, error)
 	}
 	return nil, context.Canceled
 }
+
+func (h weakHost) NewHitHandler(job *executor.Job) func(context.Context, *pb.Hit) {
+	if b := h.reference.Value(); b != nil {
+		return b.NewHitHandler(job)
+	}
+	return nil
+}

@@ -3,14 +3,15 @@ package node
 import (
 	"context"
 
+	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/node/executor"
 )
 
 // nativeHits passes the hits of one command to the gate. They are not logged, because a recovered thread runs its command anew.
 type nativeHits struct {
-	run *threadRun
-	job *executor.Job
+	thread *thread
+	job    *executor.Job
 }
 
 // setNativeBreakpoints applies b.breakpoints to the build's commands.
@@ -22,20 +23,29 @@ func (b *build) setNativeBreakpoints() {
 	})
 }
 
-// enableNativeBreakpoints also keeps the cache from answering job, since only a run shows which code a command loads.
-func (t *threadRun) enableNativeBreakpoints(job *executor.Job) {
-	job.HandleHit = nativeHits{t, job}.handleHit
+// NewHitHandler implements executor.Host.
+func (b *build) NewHitHandler(job *executor.Job) func(context.Context, *pb.Hit) {
+	b.Lock()
+	defer b.Unlock()
+	if t := b.threads[ids.Thread(job.Producer.GetId())]; t != nil && t.job == job {
+		return nativeHits{t, job}.handleHit
+	}
+	return nil
+}
+
+// bypassCacheForBreakpoints makes job run if there is a native breakpoint, since only a run shows which code a command loads.
+func (t *threadRun) bypassCacheForBreakpoints(job *executor.Job) {
 	if job.ForceReason == "" && !t.build.commands.GetBreakpoints().IsEmpty() {
 		job.ForceReason = "the build has a breakpoint in native code"
 	}
 }
 
 // isCurrent reports whether the thread still waits for the command. The build's lock must be held.
-func (h nativeHits) isCurrent() bool { return h.run.job == h.job && !h.run.isInterrupted() }
+func (h nativeHits) isCurrent() bool { return h.thread.job == h.job && !h.thread.isInterrupted() }
 
 // handleHit is a breakpoints.HitHandler.
 func (h nativeHits) handleHit(ctx context.Context, hit *pb.Hit) {
-	b := h.run.build
+	b := h.thread.build
 	if !b.commands.GetBreakpoints().ApplyHitConditions(hit, func(id uint32) bool { return h.countPass(ctx, id) }) {
 		return
 	}
@@ -43,7 +53,7 @@ func (h nativeHits) handleHit(ctx context.Context, hit *pb.Hit) {
 	var released <-chan struct{}
 	b.runLocked(func() {
 		if h.isCurrent() {
-			hit.Thread, released = uint32(h.run.id), b.heldHits.HoldHit(hit)
+			hit.Thread, released = uint32(h.thread.id), b.heldHits.HoldHit(hit)
 			b.gate.AddHit(hit, nil)
 			b.gate.AdvanceStop()
 		}
@@ -56,7 +66,7 @@ func (h nativeHits) handleHit(ctx context.Context, hit *pb.Hit) {
 
 // countPass is threadRun.CountHit for a command.
 func (h nativeHits) countPass(ctx context.Context, breakpointID uint32) bool {
-	t, answer := h.run, make(chan bool, 1)
+	t, answer := h.thread, make(chan bool, 1)
 	t.build.runLocked(func() {
 		if !h.isCurrent() {
 			return

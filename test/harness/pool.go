@@ -266,3 +266,6 @@ func (d *Daemon) fetchPage(path string, timeout time.Duration) string {
 	}
 	return string(content)
 }
+
+// GetPID returns the pid of the running daemon.
+func (d *Daemon) GetPID() int { return d.command.Process.Pid }

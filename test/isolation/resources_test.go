@@ -97,7 +97,7 @@ def main():
 	require.NoError(t, err)
 	for _, node := range pool.ListRunningNodes() {
 		// An agent has two descriptors of the tmpfs of each command.
-		paths, err := filepath.Glob(fmt.Sprint("/proc/", node.Command.Process.Pid, "/fd/*/*/work/input"))
+		paths, err := filepath.Glob(fmt.Sprint("/proc/", node.GetPID(), "/fd/*/*/work/input"))
 		require.NoError(t, err)
 		copies = append(copies, paths[:len(paths)/2]...)
 	}

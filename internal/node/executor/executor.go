@@ -34,6 +34,8 @@ type Host interface {
 	FindShardOwner(id ids.Shard) *pb.Peer
 	// HandleSlotChange is called when the supply of CPU slots, or the demand for them, has changed.
 	HandleSlotChange()
+	// NewHitHandler returns command.Process.HandleHit for job, which is nil unless a thread waits for it.
+	NewHitHandler(job *Job) func(context.Context, *pb.Hit)
 	// TraceRegeneration sets the handlers of a job that has no thread.
 	TraceRegeneration(job *Job)
 	// QueryClient sends a query to the build's client, through the coordinator.
