@@ -26,7 +26,7 @@ What does the second acknowledgement cost, and are logs on the routers cheaper? 
 | Two of three routers, on further links | 54 / 170, 39 / 74, 39 / 71 | 41 / 120, 31 / 94, 33 / 75 | 1,400 to 1,600 | 18,600 to 24,100 | 174 MiB |
 | The same, in the packets of messages | 52 / 130, 41 / 78, 41 / 70 | 43 / 109, 36 / 109, 30 / 78 | 1,100 (two runs) | 12,000 to 14,100 | 177 MiB |
 
-A first run of the second design, on the fresh machines, was worse: 30 / 140 and 50 / 155 ms. Commit NONE has the last two designs.
+A first run of the second design, on the fresh machines, was worse: 30 / 140 and 50 / 155 ms. The code of the last two designs was not kept.
 
 **Quorums among nodes won.** They cost 37% more segments, about 5% of a core, and 0 to 7 ms of a median delivery. The guess was that routers would shorten a delivery, since messages pass them anyway.
 They doubled it, although each served 27 nodes where the manual allows 75; their queues are the likely cause. They did halve the nodes' packets, and median stops were a few milliseconds shorter.
