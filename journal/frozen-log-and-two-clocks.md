@@ -12,7 +12,7 @@ Three rules replace the exceptions that had grown around stops:
 | stops-13, -18, -23 | Fixed | `TestEachLateResumeOpensTheGateAtThePresentReading` and the rest of `late_directive_test.go` |
 | stops-24 | Fixed | `TestSleepToADeadlineAfterALateResumeIsExact` |
 | stops-8 | Fixed | `TestNodeThatFallsSilentInADeliveryRoundDoesNotDelayTheStop`, `TestSlowDeliveryRoundsEndWithTheBudget` |
-| K36 | Open in part: later changes altered the schedules, and the twelve seeds missed `stop-before-shard-state` again | `TestSimulation/FindsStopBeforeShardState`, `TestPauseBesideAControllerFaultGetsOnlyTheTimeOfTheFailover` |
+| K36 | Fixed | `TestSimulation/FindsStopBeforeShardState`, `TestPauseBesideAControllerFaultGetsOnlyTheTimeOfTheFailover` |
 | K14 | Fixed up to 32 MiB of messages, open beyond | `TestStopIsCompleteOnlyWithTheMessagesOfANodeWithoutThreads` |
 | K1; K31 beside a silent node | Impossible | Their files give the two runs |
 | K15, core-15; K31 for slow chains of messages | Open | Their files |

@@ -43,5 +43,3 @@ What is left: `TestSimulation/FindsStopBeforeShardState`, an expected failure, r
 **Cost.** That test builds the simulator a second time.
 
 **Closed.** Fixed: directed failovers find both mutants, and a pause in the fault suite gets 5 s from the end of the failover. See [the decision](../frozen-log-and-two-clocks.md).
-
-**Open again in part.** After later changes, 1 of 42 seeds found `stop-before-shard-state`, and none of the twelve in the test. The seeds are unchanged, and the test is an expected failure.

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"allstop/test/harness/knownbug"
-
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -49,7 +47,7 @@ func TestSimulation(t *testing.T) {
 		require.NoError(t, err)
 		var violations []string
 		mutant.runSeeds(t.Context(), 1, 12, *parallelCount, func(result seedResult) { violations = append(violations, result.Violation) })
-		knownbug.AllowFailure(t, "K36", true, strings.Contains(strings.Join(violations, "\n"), "P3 omitted thread"))
+		require.Contains(t, strings.Join(violations, "\n"), "P3 omitted thread")
 	})
 
 	t.Run("ReplaysExactly", func(t *testing.T) {
