@@ -51,7 +51,7 @@ The first version waited for timeouts too, of which a busy build always has one.
 | Release 814fc310 | 10, 10, 10, 10 | 8.8, 6.4, 6.9 ms |
 | Nothing | 10, 10, 11, 11 | 8.2 ms |
 | Sleeps and timeouts | 10, 10, 10, 10 | 15.3, 15.0, 15.1 ms |
-| Sleeps (chosen) | @STORMS@ | 5.3, 5.1, 5.4 ms, alternating with 6.0, 5.0, 5.4 ms of the release |
+| Sleeps (chosen) | 10, 10, 10, 10 | 5.3, 5.1, 5.4 ms, alternating with 6.0, 5.0, 5.4 ms of the release |
 
 The command was `bench storms --nodes 12 --threads 600 --rate 2000 --compilers 0 --storms 60`, with 30 storms for the second row. No storm in it split, and no stop was partial.
 
@@ -72,7 +72,15 @@ Random schedules had missed two mutants in 2,400 tries, so each seed now ends wi
 
 | Mutant | Seeds that fail | Violation |
 |---|---|---|
-@MUTANTS@
+| `stop-before-shard-state` | 24; none if only one node is silent, since its backups list the threads | P3 omitted thread |
+| `main-listed-in-first-term` | 24 | P3 omitted thread |
+| `refresh-logs-late-lines` | 1 | P1 log changed |
+| `successor-logs-late-lines` | 2 | P1 log changed |
+| `partial-stop-before-save` | 1 | P1 log changed |
+| `sleep-ignores-running-time` | 3 | P1 early timeout |
+| `stop-before-main-is-placed` | 15 | P1 falsely complete |
+
+The budget has no mutant. Its test of a silent node in a round was an expected failure of the old code.
 
 The fault suite gave a pause 15 s beside a controller's fault. It now gets 5 s from the end of the failover. 40 faults had no violation.
 Tests on real processes still refresh a partial stop, because a loaded host can delay any node. The simulation has the strict check.

@@ -11,9 +11,12 @@ import (
 
 // Random plans rarely make a failover coincide with a particular state of a stop, so each seed ends with these three.
 
+// nodeSilenceDuration is below both the silence of a dead node and a successor's wait for thread lists.
+const nodeSilenceDuration = 3500 * time.Millisecond
+
 // checkFailovers runs each scenario on a new build of a repaired pool.
 func (d *driver) checkFailovers() {
-	for _, runScenario := range []func(coordinator *member){d.failOverAtPartialStop, d.failOverBesideSilentNode, d.failOverBeforeMainStarts} {
+	for _, runScenario := range []func(coordinator *member){d.failOverAtPartialStop, d.failOverBesideSilentNodes, d.failOverBeforeMainStarts} {
 		d.waitForHealthyPool()
 		var coordinator *member
 		d.build = launchBuild(d.pool, func(*pb.BuildStatus) {})
@@ -56,8 +59,8 @@ func (d *driver) failOverAtPartialStop(coordinator *member) {
 	}
 }
 
-// failOverBesideSilentNode requires that a stop keeps all its threads if its coordinator and a node fail together.
-func (d *driver) failOverBesideSilentNode(coordinator *member) {
+// failOverBesideSilentNodes requires that a stop keeps all its threads if its coordinator fails while their nodes and backups are briefly silent.
+func (d *driver) failOverBesideSilentNodes(coordinator *member) {
 	b := d.build
 	for b.startBuild(); !b.hasEnded(); b.resumeBuild() {
 		b.waitUntil(time.Duration(b.workload.roundMs)*time.Millisecond, b.isStopped)
@@ -69,13 +72,12 @@ func (d *driver) failOverBesideSilentNode(coordinator *member) {
 		return
 	}
 	b.requiredThreadNames = slices.Sorted(maps.Keys(b.stop.stoppedThreads))
-	nodeName := string(b.stop.stoppedThreads[drawElement(b.requiredThreadNames)].Node)
-	if index := slices.IndexFunc(d.pool.nodes, func(node *member) bool { return node.Name == nodeName }); index >= 0 {
-		d.beginFault(findFailure("pause"), d.pool.nodes[index], maxFailureDuration)
-		d.beginFault(findFailure("kill"), coordinator, maxFailureDuration)
-		d.activeFaults.Wait()
-		counts["check: failover beside a silent node"]++
+	for _, node := range d.pool.nodes {
+		d.beginFault(findFailure("pause"), node, nodeSilenceDuration)
 	}
+	d.beginFault(findFailure("kill"), coordinator, maxFailureDuration)
+	d.activeFaults.Wait()
+	counts["check: failover beside a silent node"]++
 	b.requiredThreadNames = nil
 }
 
