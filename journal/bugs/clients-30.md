@@ -14,3 +14,5 @@ Ids: clients-30. Tier 2. Status: partly fixed (a mapping of an input does not sh
 Sending every test that examines a directory, or writes a file that it has read, to the client would send most tests there. A fix needs another file system for the view.
 
 **Test** `TestHardLinkIntoTheTemporaryDirectoryWorks` in `test/suites`. `TestDirectoryHasTheLinkCountOfTheClient` shows the link count, as an expected failure.
+
+**End** Fixed for a test that fails on a node; the differences remain, so one can still pass because of them: see [tests on nodes](../tests-on-nodes.md).

@@ -17,3 +17,5 @@ The files of a test that has used a node's network are not copied. At their orig
 **Test** `TestTestsShareTheTemporaryDirectoryOfTheUser`, `TestTemporaryFileOfAFailedTestReachesTheClient`, and the expected failure `TestTemporaryFileOfALabelledTestWithASocketReachesTheClient`, in `test/suites`.
 
 **Cost** A passing test that leaves a temporary file or a process runs a second time, on the client. The temporary files of a failed test are downloaded. `FileReport` has new fields.
+
+**End** Fixed: see [tests on nodes](../tests-on-nodes.md).

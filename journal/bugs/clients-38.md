@@ -18,3 +18,5 @@ Three alternatives were rejected without a trial. Intercepting `geteuid` would m
 **Test** `TestUserIDOfANodeChangesNoOutcome`, `TestIndirectAccountQueryOnANodeChangesNoOutcome`, `TestAccountQueryOfAnInstalledLibraryChangesNoOutcome`, `TestAccountQueryOfAStaticProgramChangesNoOutcome`, `TestUnprivilegedUserHasNoFileCapabilitiesOnANode`, and the expected failure `TestFileOwnerOnANodeChangesNoOutcome`, in `test/suites`.
 
 **Cost** Such a test runs a second time, on the client. That includes all tests that load a library of the project which imports `getuid`, or are linked with an installed one that does, such as GLib or libtinfo. `FileReport` and `TestOptions` have new fields.
+
+**End** Fixed for the test's ids and the user's files; the files of other users still appear as the user's: see [tests on nodes](../tests-on-nodes.md).

@@ -13,3 +13,5 @@ Ids: clients-43. Tier 2. Status: partly fixed (a test on a node finds the core f
 **Test** `TestParentProcessIDOnANodeChangesNoOutcome`, and the expected failures `TestCrashedChildLeavesNoCoreFileInItsDirectory` and `TestProcessOfTheClientIsVisibleToATest`, in `test/suites`.
 
 **Cost** A test with `getppid` runs a second time, on the client.
+
+**End** Fixed for other processes, and for a test that fails on a node; core files, `d_ino` and the parent's pid still differ: see [tests on nodes](../tests-on-nodes.md).

@@ -15,3 +15,5 @@ An independent model read this argument, and found that it holds for a complete 
 Telling a mention from a use is the undecidable question of review-1.
 
 **Test.** `TestLabelledTestWithASocketPassesBesideAnUnusedVariable` is expected to fail.
+
+**End** Fixed, and impossible for masked variables: see [tests on nodes](../tests-on-nodes.md).

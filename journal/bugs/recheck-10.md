@@ -17,3 +17,5 @@ Privileged calls without a path remain, if they are made through `syscall`, by a
 **Test** `TestUserIDVariableOnANodeChangesNoOutcome`, `TestFileModeChangeOfARootUserChangesNoOutcome`, `TestRootUserCanWriteAReadOnlyFileOnANode`, `TestFileModeChangeInALibraryChangesNoOutcome`, `TestPrivilegedFunctionOfARootUserChangesNoOutcome`, and the expected failure `TestPrivilegedSystemCallOfARootUserChangesNoOutcome`, in `test/suites`.
 
 **Cost** On nodes of another account, such a test runs a second time, on the client. That includes a shell script with `$(` that runs Perl. For a root user's test, a node calls `lstat` on each component of a path that the test has changed or that is in `TMPDIR`.
+
+**End** Fixed: see [tests on nodes](../tests-on-nodes.md).

@@ -13,3 +13,5 @@ Ids: recheck-18. Tier 1. Status: partly fixed (not if the test prints the text o
 **Test** `TestFullDiskDoesNotRepeatATestThatUsedTheNetwork`, and the expected failure `TestPassedNetworkTestThatOnlyPrintsNoSpaceRunsOnce`, in `test/operations`. Since 54ad6944 the first no longer prints the text of ENOSPC, which made it weaker: that case is the second.
 
 **Cost** A write error that such a test hides is not noticed if the shortage ends before the test does ([operator-52](operator-52.md)). Tests are not cached.
+
+**End** Fixed: see [tests on nodes](../tests-on-nodes.md).

@@ -13,3 +13,5 @@ Ids: recheck-20. Tier 1. Status: open
 **Test** The expected failure `TestDrainDoesNotRepeatATestThatUsedTheNetwork` in `test/operations`. It skips for any request count other than 1, so it does not bound the number of repetitions.
 
 **Cost** None.
+
+**End** Fixed: see [tests on nodes](../tests-on-nodes.md).

@@ -13,3 +13,5 @@ Ids: recheck-21. Tier 2. Status: partly fixed (copies of up to 256 MiB for each 
 **Test** `TestCopyOfASparseTemporaryFileIsSparse`, `TestCopiesOfTemporaryFilesShareOneSizeLimit`, and the expected failure `TestCopiesOfOneTemporaryFileDoNotFillTheDisk`, in `test/suites`.
 
 **Cost** A file beyond the total is left out, with a notice.
+
+**End** Fixed: see [tests on nodes](../tests-on-nodes.md).

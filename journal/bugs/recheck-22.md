@@ -13,3 +13,5 @@ Ids: recheck-22. Tier 3. Status: open
 **Test** The expected failure `TestCorrectedTestLeavesTheTemporaryDirectoryEmpty` in `test/suites`.
 
 **Cost** None.
+
+**End** Fixed: see [tests on nodes](../tests-on-nodes.md).

@@ -13,3 +13,5 @@ Ids: recheck-24. Tier 2. Status: open
 **Test** The expected failure `TestTestsFindNoDirectoryOfAllstopInTheTemporaryDirectory` in `test/suites`.
 
 **Cost** None.
+
+**End** Fixed, given a cache directory: see [tests on nodes](../tests-on-nodes.md).

@@ -13,3 +13,5 @@ Ids: recheck-25. Tier 1. Status: open
 **Test** The expected failure `TestFullDiskDoesNotHideTheFailureOfANetworkTest` in `test/operations`.
 
 **Cost** None.
+
+**End** Fixed: see [tests on nodes](../tests-on-nodes.md).

@@ -13,3 +13,5 @@ Ids: recheck-7. Tier 2. Status: open
 **Test** `TestLabelledTestWithASocketPassesBesideAnExistingTemporaryDirectory` in `test/suites` is expected to fail.
 
 **Cost** None.
+
+**End** Fixed: see [tests on nodes](../tests-on-nodes.md).
