@@ -6,7 +6,7 @@ import (
 	"strconv"
 )
 
-// PoolIDSuffix, after HistoryFileName, names the file with the pool id in hexadecimal, which outlasts damage to the history.
+// PoolIDSuffix follows HistoryFileName in the name of the file with the pool id in hexadecimal, which outlasts damage to the history.
 const PoolIDSuffix = ".joined"
 
 // ReadPoolID returns 0 if a node's data directory has no intact pool id.

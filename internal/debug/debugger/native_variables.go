@@ -45,7 +45,9 @@ func (p codePosition) matchesFrame(other codePosition) bool {
 
 // newNativePosition returns the position of the frame with index in thread.
 func newNativePosition(process *pb.NativeProcess, thread *pb.NativeThread, index int) NativePosition {
-	getCode := func(frame *pb.NativeFrame) codePosition { return newCodePosition(frame.Address, frame.Function, frame.Line) }
+	getCode := func(frame *pb.NativeFrame) codePosition {
+		return newCodePosition(frame.Address, frame.Function, frame.Line)
+	}
 	position := NativePosition{pid: process.Pid, tid: thread.Tid, code: getCode(thread.Frames[index])}
 	for _, inner := range thread.Frames[:index] {
 		if position.code.matchesFrame(getCode(inner)) {
