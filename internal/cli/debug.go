@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -18,6 +19,8 @@ import (
 func (app *application) newDebugCommand() *cobra.Command {
 	var flags submissionFlags
 	var attachedBuild, corePath string
+	var tests client.TestSelection
+	var envAssignments []string
 	command := &cobra.Command{
 		Use:   "debug (FILE [TARGET...] | --attach BUILD | --core FILE)",
 		Short: "Debug a build in the terminal, with GDB's commands",
@@ -30,13 +33,20 @@ the debugger quits, the exit code is that of run.
 
 ` + terminal.FormatHelp(),
 		Example: `  allstop debug build.star --param jobs=40
+  allstop debug build parser_test --repeat until-fail:1000
   printf 'stacks\nwaits\n' | allstop debug --attach b-12`,
 		Args: validateDebugArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if targets := slices.DeleteFunc([]string{attachedBuild, corePath}, func(target string) bool { return target == "" }); len(targets)+min(len(arguments), 1) != 1 {
 				return newUsageError("expected either FILE or --attach BUILD or --core FILE")
 			}
-			for _, name := range []string{"param", "workspace", "nodes", "max-nodes"} {
+			env, err := parseAssignments("env", envAssignments)
+			if err != nil {
+				return err
+			} else if len(arguments) == 0 && !tests.IsZero() {
+				return newUsageError("the flags for tests apply to FILE, so they exclude --attach and --core")
+			}
+			for _, name := range []string{"param", "workspace", "nodes", "max-nodes", "env"} {
 				if len(arguments) == 0 && command.Flags().Changed(name) {
 					return newUsageError("--%s applies to FILE, so it excludes --attach and --core", name)
 				}
@@ -54,10 +64,12 @@ the debugger quits, the exit code is that of run.
 			if attachedBuild != "" {
 				return app.attachDebugger(ctx, attachedBuild)
 			}
-			return app.launchDebugger(ctx, arguments[0], arguments[1:], &flags)
+			return app.launchDebugger(ctx, arguments[0], arguments[1:], &flags, tests, env)
 		},
 	}
 	flags.registerFlags(command)
+	registerTestSelection(command.Flags(), &tests)
+	command.Flags().StringArrayVar(&envAssignments, "env", nil, "set `KEY=VALUE` in the environment of all tests or edges, also on nodes; repeatable")
 	command.Flags().StringVar(&attachedBuild, "attach", "", "attach to `BUILD`")
 	command.Flags().StringVar(&corePath, "core", "", "open the dump `FILE`, without a pool")
 	_ = command.RegisterFlagCompletionFunc("attach", app.completeBuildID)
@@ -82,12 +94,13 @@ func (app *application) attachDebugger(ctx context.Context, buildID string) erro
 	})
 }
 
-func (app *application) launchDebugger(ctx context.Context, file string, targets []string, flags *submissionFlags) error {
+func (app *application) launchDebugger(ctx context.Context, file string, targets []string, flags *submissionFlags, tests client.TestSelection, env map[string]string) error {
 	// Until the debugger handles it, SIGINT ends the start of a temporary cluster, which then cleans up.
 	startCtx, stop := signal.NotifyContext(ctx, os.Interrupt)
 	defer stop()
 	submission, _, err := flags.prepareBuild(startCtx, file)
-	if err != nil {
+	submission.Tests, submission.Env = tests, env
+	if err := cmp.Or(err, debugger.ValidateSubmission(submission)); err != nil {
 		return err
 	}
 	pool, closePool, err := app.openPool(startCtx, flags.nodeCount)

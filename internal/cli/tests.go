@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"allstop/internal/base/pb"
 	"allstop/internal/build/ninjabuild"
@@ -38,7 +39,8 @@ With --json, the lines for the tests go to stderr, and the output is that of run
 {"passed", "failed", "skipped", "ran_on_nodes", "ran_on_client", "flaky", "passed_only_on_client", "masked_variables", "tests"},
 also if a test has failed.`,
 		Example: `  allstop test -C build
-  allstop test -C build -R '^parser' --timeout 30s --retries 2 --junit results.xml`,
+  allstop test -C build -R '^parser' --timeout 30s --retries 2 --junit results.xml
+  allstop test -C build -R '^parser' --repeat until-fail:1000`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			app.hasStarted = true
@@ -50,6 +52,7 @@ also if a test has failed.`,
 	set := command.Flags()
 	set.StringVarP(&flags.selection.Directory, "directory", "C", ".", "the build directory `DIR`")
 	set.StringVarP(&flags.selection.Pattern, "tests-regex", "R", "", "run the tests whose names match `REGEX`, and their fixtures")
+	registerTestSelection(set, &flags.selection.TestSelection)
 	set.DurationVar(&flags.selection.Timeout, "timeout", 0, "the timeout `DURATION` of tests that have none of their own")
 	set.IntVar(&flags.retryCount, "retries", 0, "run a test that fails up to `N` more times")
 	set.StringVar(&flags.junitPath, "junit", "", "write the results to `FILE` as JUnit XML")
@@ -62,6 +65,18 @@ also if a test has failed.`,
 	return command
 }
 
+// registerTestSelection registers the flags that test and debug have in common.
+func registerTestSelection(set *pflag.FlagSet, selection *client.TestSelection) {
+	set.StringVarP(&selection.ExcludedPattern, "exclude-regex", "E", "", "omit the tests whose names match `REGEX`")
+	set.StringArrayVarP(&selection.Labels, "label-regex", "L", nil, "CTest: run the tests with a label that matches each `REGEX`; repeatable")
+	set.StringArrayVar(&selection.ExcludedLabels, "label-exclude", nil, "CTest: omit the tests with a label that matches each `REGEX`; repeatable")
+	set.StringArrayVar(&selection.Suites, "suite", nil, "Meson: run the tests of the suite `NAME`; repeatable")
+	set.StringArrayVar(&selection.ExcludedSuites, "no-suite", nil, "Meson: omit the tests of the suite `NAME`; repeatable")
+	set.BoolVar(&selection.RerunsFailed, "rerun-failed", false, "run the tests that failed in the last run with a failure")
+	set.UintVarP(&selection.JobCount, "parallel", "j", 0, "run at most `N` tests at a time")
+	set.TextVar(&selection.Repeat, "repeat", client.RepeatCount(0), "`until-fail:N` runs each test up to N times, concurrently on a pool, until a run fails")
+}
+
 func (app *application) runTestCommand(ctx context.Context, flags *testFlags) (err error) {
 	flags.labels, err = parseAssignments("label", flags.labelAssignments)
 	if err == nil {
@@ -72,6 +87,9 @@ func (app *application) runTestCommand(ctx context.Context, flags *testFlags) (e
 	}
 	if flags.retryCount < 0 || flags.selection.Timeout < 0 {
 		return newUsageError("--retries is %d and --timeout is %v, expected at least 0", flags.retryCount, flags.selection.Timeout)
+	}
+	if flags.retryCount > 0 && flags.selection.Repeat > 0 {
+		return newUsageError("--repeat ends at the first failure, so it excludes --retries")
 	}
 	// Whatever ends this run early must not leave the report of an earlier one.
 	if err := flags.writeJUnit(nil); err != nil {

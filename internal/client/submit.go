@@ -23,8 +23,11 @@ type Submission struct {
 	// Workspace is the workspace directory; empty for the directory of File.
 	Workspace string
 	Params    map[string]string
-	// Targets applies if File is a Ninja manifest. If it is a build directory, Targets has regular expressions for the names of tests.
+	// Targets applies if File is a Ninja manifest. If it is a build directory, Targets has regular expressions that stand for an empty Tests.Pattern.
 	Targets []string
+	// Tests applies if File is a build directory. Env, which adds to the environment of all commands, also applies to a Ninja manifest.
+	Tests TestSelection
+	Env   map[string]string
 	// IsPoolTemporary makes all edges of a Ninja manifest run on the client, since the pool has no other machine and no cache.
 	IsPoolTemporary bool
 	Options         *pb.BuildOptions

@@ -88,6 +88,7 @@ func (e *Executor) BeginSuite(ctx context.Context, suite *testsuite.Suite) error
 		return err
 	}
 	e.Session, e.exclusions, suite.MaskedVariables = s, exclusions, e.environment.maskedNames
+	suite.HasSharedNetwork = !e.testOptions.HasPrivateNetwork
 	return nil
 }
 

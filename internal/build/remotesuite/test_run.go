@@ -33,6 +33,8 @@ type testRun struct {
 	*poolsession.Task
 	executor *Executor
 	test     *testsuite.Test
+	// repetition is nil unless the test is repeated.
+	repetition *testsuite.Repetition
 	// localReason says why the test runs on the client, once that is so.
 	localReason string
 	// nodeFailure is the failed run on a node that has sent the test to the client, or nil. The node keeps its command for debuggers.
@@ -51,6 +53,22 @@ func (e *Executor) newTestRun(test *testsuite.Test, threadName string) *testRun 
 func (e *Executor) RunTest(ctx context.Context, test *testsuite.Test, decide func(*testsuite.Run) testsuite.Decision) error {
 	r := e.newTestRun(test, test.Name)
 	defer r.CloseTask(ctx)
+	return r.runThread(ctx, decide)
+}
+
+// RunRepetition implements testsuite.Executor.
+func (e *Executor) RunRepetition(ctx context.Context, test *testsuite.Test, repetition *testsuite.Repetition, decide func(*testsuite.Run) testsuite.Decision) error {
+	r := e.newTestRun(test, test.Name)
+	defer r.CloseTask(ctx)
+	// The end of the context of a local command would end the build. No run that is superseded has one.
+	runCtx, cancel := repetition.WithSupersession(ctx)
+	defer cancel()
+	r.repetition = repetition
+	return r.runThread(runCtx, decide)
+}
+
+func (r *testRun) runThread(ctx context.Context, decide func(*testsuite.Run) testsuite.Decision) error {
+	e, test := r.executor, r.test
 	for {
 		r.localReason, r.nodeFailure, r.hasCrashedUntraced = r.findLocalReason(), nil, false
 		failure, err := r.runUntilVerdict(ctx, decide)
@@ -84,6 +102,8 @@ func (r *testRun) findLocalReason() string {
 	case e.followsLocalProcess(test, map[*testsuite.Test]bool{}):
 		e.leavesProcess[test.Index].Store(true)
 		return "an earlier test has left a process here"
+	case r.repetition != nil && r.repetition.LocalReason != "":
+		return r.repetition.LocalReason
 	case test.IsSetup:
 		return "it is a fixture, which may start or end a process"
 	case slices.ContainsFunc(test.UnsetNames, func(name string) bool { return slices.Contains(nodeVariables, name) }):
@@ -154,6 +174,9 @@ func (r *testRun) runOnce(ctx context.Context) (run *testsuite.Run, err error) {
 			return run, err
 		}
 	}
+	if r.repetition != nil && r.repetition.LocalReason == "" && !r.repetition.IsDeciding() {
+		return nil, &testsuite.IsolationError{Reason: r.localReason}
+	}
 	return r.runLocally(ctx, false, r.test.Timeout)
 }
 
@@ -182,7 +205,7 @@ func (r *testRun) runOnNode(ctx context.Context, isConfirmation bool) (run *test
 	runID := e.runs.beginRun(keyvalue.RemoveKeys(e.environment.private, r.test.UnsetNames...))
 	attempts := r.newNodeRun(runID)
 	// Labels ask for certain nodes. Without a free core, a slow run on a node ends before one that waits on the client.
-	if slotCount := int64(max(r.test.CPUCount, 1)); len(r.Config.Labels) == 0 && !isConfirmation && e.reservedSlots.TryAcquire(slotCount) {
+	if slotCount := int64(max(r.test.CPUCount, 1)); len(r.Config.Labels) == 0 && !isConfirmation && r.repetition == nil && e.reservedSlots.TryAcquire(slotCount) {
 		attempts.FileConfig.HasClientSlot = true
 		defer e.reservedSlots.Release(slotCount)
 	}
@@ -232,13 +255,17 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 	}
 	run.Stdout = run.Output[:min(verification.StdoutSize, len(run.Output))]
 	status := r.test.EvaluateRun(run).Status
-	run.IsConclusive = verification.UsedNetwork || status == testsuite.StatusFailed && len(r.Config.Labels) > 0
+	run.HasUsedNetwork = verification.UsedNetwork
+	run.IsConclusive = verification.UsedNetwork || status == testsuite.StatusFailed && (len(r.Config.Labels) > 0 || r.repetition != nil)
 	switch {
 	case !verification.UsedNetwork && r.executor.runs.getNetworkUser(attempts.FileConfig.TestOptions.RunId) != nil:
 		return nil, poolsession.NewFallbackError(lostRunReason)
+	case r.repetition != nil && status == testsuite.StatusSkipped && !run.IsConclusive:
+		return nil, poolsession.NewFallbackError("it skipped itself on %s", call.Node)
 	case isConfirmation || status != testsuite.StatusPassed && !run.IsConclusive:
 	case verification.HasLeftProcesses && !run.TimedOut && (r.test.HasDependents || !run.IsConclusive):
 		return nil, poolsession.NewFallbackError("it left a process on %s, which a later test or command may need", call.Node)
+	case r.repetition != nil && !r.repetition.CompleteRun(status):
 	case run.TimedOut && r.test.Convention == command.ConventionMeson && run.ExitCode == command.KilledExitCode && len(verification.Changes) > 0:
 		// The sandbox has ended processes that may have completed the cleanup under meson test.
 		run.Output = fmt.Appendf(run.Output, "\nallstop: the test's changes to files are discarded, because it timed out on %s and could not clean up\n", call.Node)
@@ -246,7 +273,10 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 		if _, err = attempts.AcceptChanges(verification, false); err == nil {
 			err = attempts.InstallAcceptedChanges(ctx, nil, proceed)
 		}
-		if err != nil {
+		if r.repetition != nil && status == testsuite.StatusFailed && poolsession.RequiresAnotherRun(err) {
+			// Another run would replace the failure.
+			run.Output = fmt.Appendf(run.Output, "\nallstop: the test's changes to files stay on %s, because %v\n", call.Node, err)
+		} else if err != nil {
 			return nil, err
 		}
 	}

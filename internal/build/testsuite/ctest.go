@@ -65,7 +65,7 @@ type ctestProperties struct {
 	unknownName string
 }
 
-// harmlessCTestProperties affect no outcome, or only with an option of ctest that allstop test lacks.
+// harmlessCTestProperties affect no outcome, or only through the selection of ctest or an option that allstop test lacks.
 var harmlessCTestProperties = []string{
 	"ATTACHED_FILES", "ATTACHED_FILES_ON_FAIL", "DEF_SOURCE_LINE", "FIXTURE_REPEAT_MODE", "LABELS", "MEASUREMENT",
 }
@@ -77,28 +77,32 @@ func isKnownProperty(name string) bool {
 }
 
 // listCTestTests also runs the project's commands that precede its tests. hasInvalidPattern is set if ctest cannot compile some pattern.
-func listCTestTests(ctx context.Context, directory *ctestDirectory, pattern string) (listing ctestListing, hasInvalidPattern bool, err error) {
-	argv := []string{"--show-only=json-v1"}
-	if pattern != "" {
-		argv = append(argv, "-R", pattern)
-	}
-	output, err := directory.listTests(ctx, argv...)
+func listCTestTests(ctx context.Context, directory *ctestDirectory, filters []string) (listing ctestListing, hasInvalidPattern bool, err error) {
+	output, err := directory.listTests(ctx, append([]string{"--show-only=json-v1"}, filters...)...)
 	if err != nil {
 		return listing, false, err
 	}
-	// The project's scripts may print before the listing.
-	start := max(bytes.LastIndex(output, []byte("{\n  \"backtraceGraph\"")), 0)
+	start := findCTestListing(output)
 	if err := json.Unmarshal(output[start:], &listing); err != nil {
 		return listing, false, fmt.Errorf("ctest cannot list the tests: %.300s", output)
 	}
 	return listing, bytes.Contains(output[:start], []byte("RegularExpression::compile")), nil
 }
 
+// findCTestListing returns the offset of the listing in output. The project's scripts may print before it.
+func findCTestListing(output []byte) int {
+	return max(bytes.LastIndex(output, []byte("{\n  \"backtraceGraph\"")), 0)
+}
+
 func (s *Suite) loadCTestTests(ctx context.Context, selection Selection) (err error) {
 	if s.ctestDirectory, err = createCTestDirectory(selection.Directory); err != nil {
 		return err
 	}
-	listing, hasInvalidPattern, err := listCTestTests(ctx, s.ctestDirectory, selection.Pattern)
+	filters, err := s.ctestDirectory.prepareFilters(selection)
+	if err != nil {
+		return err
+	}
+	listing, hasInvalidPattern, err := listCTestTests(ctx, s.ctestDirectory, filters)
 	if err != nil {
 		return err
 	}
@@ -115,7 +119,7 @@ func (s *Suite) loadCTestTests(ctx context.Context, selection Selection) (err er
 	defaultTimeout, durations := cmp.Or(selection.Timeout, readDashboardTimeout(selection.Directory)), readCostData(selection.Directory)
 	tests, properties := make([]*Test, len(listing.Tests)), make([]ctestProperties, len(listing.Tests))
 	for index, listed := range listing.Tests {
-		tests[index] = &Test{Name: listed.Name, Argv: listed.Command, Directory: selection.Directory, defaultTimeout: defaultTimeout, Duration: durations[listed.Name]}
+		tests[index] = &Test{Name: listed.Name, Argv: listed.Command, Directory: selection.Directory, defaultTimeout: defaultTimeout, Duration: durations[listed.Name], listedIndex: index}
 		listedCounts[listed.Name]++
 		if err := records.checkListedName(listed.Name, listedCounts[listed.Name]); err != nil {
 			return err
@@ -160,7 +164,7 @@ func (s *Suite) loadCTestTests(ctx context.Context, selection Selection) (err er
 	}
 	fmt.Fprintf(&finalScript, "unset(ENV{%s})\n", nameNumberVariable)
 	linkCTestTests(tests, properties)
-	s.Tests, s.isSequential = tests, os.Getenv("CTEST_PARALLEL_LEVEL") == "1"
+	s.Tests = tests
 	return s.ctestDirectory.writeScripts("", "include(\"${ALLSTOP_RECORDS}/tests.cmake\")\n"+finalScript.String())
 }
 

@@ -1,6 +1,7 @@
 package testsuite
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"runtime"
@@ -11,14 +12,16 @@ import (
 	"allstop/internal/exec/command"
 )
 
-// LocalExecutor runs tests on this machine without a pool, one for each processor.
+// LocalExecutor runs tests on this machine without a pool, by default one for each processor.
 type LocalExecutor struct {
-	runner   *command.Runner
-	commands *command.Group
+	runner    *command.Runner
+	commands  *command.Group
+	slotCount int
 }
 
 // BeginSuite implements Executor.
-func (e *LocalExecutor) BeginSuite(context.Context, *Suite) (err error) {
+func (e *LocalExecutor) BeginSuite(_ context.Context, suite *Suite) (err error) {
+	e.slotCount = cmp.Or(suite.jobCount, runtime.GOMAXPROCS(0))
 	// Nothing freezes these commands, so they need no cgroup.
 	if e.runner, err = command.NewInPlaceRunner(command.FreezerSignal); err == nil {
 		e.commands = e.runner.NewGroup("tests")
@@ -27,7 +30,7 @@ func (e *LocalExecutor) BeginSuite(context.Context, *Suite) (err error) {
 }
 
 // GetCapacity implements Executor.
-func (*LocalExecutor) GetCapacity() (slotCount, queuedCount int) { return runtime.GOMAXPROCS(0), 0 }
+func (e *LocalExecutor) GetCapacity() (slotCount, queuedCount int) { return e.slotCount, 0 }
 
 // RunEffect implements Executor.
 func (*LocalExecutor) RunEffect(_ context.Context, effect func()) error {
@@ -48,6 +51,14 @@ func (e *LocalExecutor) RunTest(ctx context.Context, test *Test, decide func(*Ru
 			return ctx.Err()
 		}
 	}
+}
+
+// RunRepetition implements Executor.
+func (e *LocalExecutor) RunRepetition(ctx context.Context, test *Test, repetition *Repetition, decide func(*Run) Decision) error {
+	if repetition.LocalReason == "" {
+		return &IsolationError{"there is no pool"}
+	}
+	return e.RunTest(ctx, test, decide)
 }
 
 // NewLocalProcess describes a run of the test on this machine.

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -95,33 +94,28 @@ func readMesonSourceDirectory(directory string) string {
 	return info.Directories.Source
 }
 
-func (m mesonTest) isSelected(pattern *regexp.Regexp, details mesonDetails) bool {
-	return pattern.MatchString(m.Name) && !slices.ContainsFunc(details.ExcludedSuites, m.isInSuite)
-}
-
 func loadMesonTests(ctx context.Context, selection Selection) (tests []*Test, err error) {
-	pattern, err := regexp.Compile(selection.Pattern)
-	if err != nil {
-		return nil, err
-	}
 	listing, err := loadMesonListing(ctx, selection.Directory)
 	if err != nil {
 		return nil, err
 	}
+	indexes, err := selectMesonTests(listing, selection)
+	if err != nil {
+		return nil, err
+	}
 	durations := readMesonDurations(selection.Directory)
-	for index, listed := range listing.Tests {
-		if details := listing.Details[index]; listed.isSelected(pattern, details) {
-			if !slices.Contains(mesonProtocols, listed.Protocol) {
-				return nil, fmt.Errorf("test %s has the protocol %q, expected one of %q", listed.Name, listed.Protocol, mesonProtocols)
-			} else if len(details.UnknownSettings) > 0 {
-				return nil, fmt.Errorf("test %s has the setting %q, which allstop test does not support", listed.Name, details.UnknownSettings[0])
-			}
-			test := newMesonTest(listed, details, selection)
-			test.evaluateRun = func(run *Run) Outcome {
-				return evaluateMesonRun(ctx, selection.Directory, index, listed.Protocol, details, run)
-			}
-			test.Duration, tests = durations[joinArguments(test.Argv)], append(tests, test)
+	for _, index := range indexes {
+		listed, details := listing.Tests[index], listing.Details[index]
+		if !slices.Contains(mesonProtocols, listed.Protocol) {
+			return nil, fmt.Errorf("test %s has the protocol %q, expected one of %q", listed.Name, listed.Protocol, mesonProtocols)
+		} else if len(details.UnknownSettings) > 0 {
+			return nil, fmt.Errorf("test %s has the setting %q, which allstop test does not support", listed.Name, details.UnknownSettings[0])
 		}
+		test := newMesonTest(listed, details, selection)
+		test.evaluateRun = func(run *Run) Outcome {
+			return evaluateMesonRun(ctx, selection.Directory, index, listed.Protocol, details, run)
+		}
+		test.Duration, test.listedIndex, tests = durations[joinArguments(test.Argv)], index, append(tests, test)
 	}
 	linkSerialTests(tests)
 	return tests, nil

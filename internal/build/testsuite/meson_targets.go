@@ -6,17 +6,16 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 )
 
 // ListMesonTargets returns the Ninja targets that `meson test` builds for selection. The manifest must be up to date.
 func ListMesonTargets(ctx context.Context, selection Selection) (paths []string, err error) {
-	pattern, err := regexp.Compile(selection.Pattern)
+	listing, err := loadMesonListing(ctx, selection.Directory)
 	if err != nil {
 		return nil, err
 	}
-	listing, err := loadMesonListing(ctx, selection.Directory)
+	indexes, err := selectMesonTests(listing, selection)
 	if err != nil {
 		return nil, err
 	}
@@ -40,11 +39,9 @@ func ListMesonTargets(ctx context.Context, selection Selection) (paths []string,
 	for _, target := range targets {
 		filesByID[target.ID] = target.Filename
 	}
-	for index, test := range listing.Tests {
-		if test.isSelected(pattern, listing.Details[index]) {
-			for _, id := range test.Depends {
-				paths = append(paths, filesByID[id]...)
-			}
+	for _, index := range indexes {
+		for _, id := range listing.Tests[index].Depends {
+			paths = append(paths, filesByID[id]...)
 		}
 	}
 	for index, path := range paths {

@@ -77,7 +77,7 @@ func (s *Suite) chainTests() {
 // have never run come first, by their timeouts.
 func (s *Suite) sortTests() {
 	const unknownDuration = 24 * time.Hour
-	if s.isSequential {
+	if s.jobCount == 1 {
 		s.chainTests()
 	}
 	durationsMs, successors := s.readHistory().DurationsMs, map[*Test][]*Test{}

@@ -33,6 +33,11 @@ func FormatResult(result *Result, number, testCount int) string {
 	case result.Reason != "":
 		line += ": " + result.Reason
 	}
+	if result.PassedCount > 0 && result.Status == StatusPassed {
+		line += fmt.Sprintf(" (%d runs)", result.PassedCount+1)
+	} else if result.PassedCount > 0 {
+		line += fmt.Sprintf(" (after %d of its runs had passed)", result.PassedCount)
+	}
 	text := safetext.EscapeLine(line) + "\n"
 	if run.Status != StatusFailed || len(run.Output) == 0 {
 		return text
@@ -86,7 +91,7 @@ func (s *Suite) SummarizeResults(results []*Result) *Summary {
 		} else if len(result.Runs) > 0 {
 			summary.RanOnClient++
 		}
-		summary.Tests = append(summary.Tests, TestSummary{result.Test.Name, result.Status, result.Reason, run.Duration.Milliseconds(), len(result.Runs), run.Node, run.Thread})
+		summary.Tests = append(summary.Tests, TestSummary{result.Test.Name, result.Status, result.Reason, run.Duration.Milliseconds(), len(result.Runs) + result.PassedCount, run.Node, run.Thread})
 	}
 	return summary
 }

@@ -3,6 +3,7 @@ package testsuite
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -18,6 +19,8 @@ type Result struct {
 	Verdict
 	// Runs is empty for a test that has not run.
 	Runs []*Run
+	// PassedCount is the number of further runs of a repeated test that have passed.
+	PassedCount int
 }
 
 // GetDecidingRun returns the run that has given the outcome, or an empty run for a test that has none.
@@ -35,7 +38,7 @@ func (r *Result) ListOtherFailures() []*Run {
 
 // Options configure RunSuite.
 type Options struct {
-	// RetryCount is how often a test that fails runs again.
+	// RetryCount is how often a test that fails runs again. It must be 0 if the tests are repeated.
 	RetryCount int
 	// HandleResult is called for one result at a time, and never during a stop.
 	HandleResult func(*Result)
@@ -47,7 +50,11 @@ type Options struct {
 type scheduler struct {
 	Options
 	executor Executor
-	waiting  []*Test
+	jobCount int
+	// waiting has the tests that may start a run. A repeated one stays there until it has its result.
+	waiting []*Test
+	// series is indexed by Test.Index, and has nil for a test that is not repeated.
+	series []*series
 	// results is indexed by Test.Index, and has nil until a test has ended.
 	results                    []*Result
 	heldLocks                  map[string]bool
@@ -58,7 +65,9 @@ type scheduler struct {
 
 type testEnd struct {
 	result *Result
-	err    error
+	// repetition is nil unless the test is repeated.
+	repetition *Repetition
+	err        error
 }
 
 // RunSuite returns the results of the tests that have ended, in the order of their starts. The error is a *FailureError if
@@ -69,7 +78,12 @@ func RunSuite(ctx context.Context, suite *Suite, executor Executor, options Opti
 	}
 	s := &scheduler{
 		Options: options, executor: executor, waiting: slices.Clone(suite.Tests), results: make([]*Result, len(suite.Tests)),
-		heldLocks: map[string]bool{}, ends: make(chan testEnd),
+		heldLocks: map[string]bool{}, ends: make(chan testEnd), jobCount: suite.jobCount, series: make([]*series, len(suite.Tests)),
+	}
+	for index := range s.series {
+		if suite.repeatCount > 0 {
+			s.series[index] = newSeries(suite.repeatCount, suite.HasSharedNetwork)
+		}
 	}
 	outcome := s.runTests(ctx)
 	results := slices.DeleteFunc(s.results, func(result *Result) bool { return result == nil })
@@ -88,8 +102,8 @@ func RunSuite(ctx context.Context, suite *Suite, executor Executor, options Opti
 	if outcome == nil && (len(failure.Names) > 0 || failure.Cause != nil) {
 		outcome = failure
 	}
-	// The durations only order the next run, and a build directory may be read-only.
-	_ = suite.saveDurations(results)
+	// These files only order and select the tests of the next run, and a build directory may be read-only.
+	_, _ = suite.saveDurations(results), suite.saveFailures(context.WithoutCancel(ctx), results)
 	endErr := executor.EndSuite(context.WithoutCancel(ctx), suite.SummarizeResults(results), outcome)
 	return results, cmp.Or(outcome, endErr)
 }
@@ -99,7 +113,9 @@ func (s *scheduler) runTests(ctx context.Context) error {
 	defer cancel(nil)
 	for s.startTests(ctx); s.runningCount > 0; s.startTests(ctx) {
 		end := <-s.ends
-		s.changeUse(end.result.Test, -1)
+		if s.changeUse(end.result.Test, -1); end.repetition != nil && !s.endRepetition(&end) {
+			continue
+		}
 		if end.err == nil {
 			s.results[end.result.Test.Index] = end.result
 			end.err = s.executor.RunEffect(ctx, func() { s.HandleResult(end.result) })
@@ -114,15 +130,37 @@ func (s *scheduler) runTests(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
+// endRepetition reports whether end is that of its test, or of the suite.
+func (s *scheduler) endRepetition(end *testEnd) bool {
+	isSuperseded := end.repetition.superseded.Err() != nil
+	isolation, _ := errors.AsType[*IsolationError](end.err)
+	var run *Run
+	if len(end.result.Runs) > 0 {
+		run = end.result.GetDecidingRun()
+	}
+	if end.repetition.endRun(run, isolation); !end.repetition.IsDeciding() {
+		return end.err != nil && isolation == nil && !isSuperseded
+	}
+	end.result.PassedCount = end.repetition.series.passedCount
+	s.waiting = slices.DeleteFunc(s.waiting, func(test *Test) bool { return test == end.result.Test })
+	return true
+}
+
 func (s *scheduler) startTests(ctx context.Context) {
 	slotCount, queuedCount := s.executor.GetCapacity()
+	if s.jobCount > 0 {
+		slotCount = min(slotCount, s.jobCount)
+		queuedCount = min(queuedCount, s.jobCount-slotCount)
+	}
 	for index := 0; index < len(s.waiting) && s.usedCPUCount < slotCount+queuedCount && !s.isSerialRunning && ctx.Err() == nil; {
 		test, capacity := s.waiting[index], slotCount
-		if test.Duration > 0 && test.Duration <= maxQueuedDuration {
+		series := s.series[test.Index]
+		// The runs of one test take about equally long.
+		if series != nil || test.Duration > 0 && test.Duration <= maxQueuedDuration {
 			capacity += queuedCount
 		}
 		if test.isSerial && s.runningCount > 0 || slices.ContainsFunc(test.locks, func(lock string) bool { return s.heldLocks[lock] }) ||
-			slices.ContainsFunc(test.predecessors, func(other *Test) bool { return s.results[other.Index] == nil }) {
+			slices.ContainsFunc(test.predecessors, func(other *Test) bool { return s.results[other.Index] == nil }) || series != nil && !series.canBeginRun() {
 			index++
 			continue
 		}
@@ -131,10 +169,15 @@ func (s *scheduler) startTests(ctx context.Context) {
 			index, queuedCount = index+1, 0
 			continue
 		}
-		s.waiting = slices.Delete(s.waiting, index, index+1)
+		var repetition *Repetition
+		if series != nil {
+			repetition = series.beginRun()
+		} else {
+			s.waiting = slices.Delete(s.waiting, index, index+1)
+		}
 		s.changeUse(test, 1)
 		result := &Result{Test: test, Verdict: Verdict{Outcome: s.checkPreconditions(test)}}
-		go func() { s.ends <- testEnd{result, s.runTest(ctx, result)} }()
+		go func() { s.ends <- testEnd{result, repetition, s.runTest(ctx, result, repetition)} }()
 	}
 }
 
@@ -164,16 +207,25 @@ func (s *scheduler) checkPreconditions(test *Test) Outcome {
 	return Outcome{}
 }
 
-// runTest completes result, unless that has an outcome already.
-func (s *scheduler) runTest(ctx context.Context, result *Result) error {
-	if result.Status != "" {
-		return nil
-	}
-	return s.executor.RunTest(ctx, result.Test, func(run *Run) Decision {
+// runTest completes result, unless that has an outcome already. repetition may be nil.
+func (s *scheduler) runTest(ctx context.Context, result *Result, repetition *Repetition) error {
+	decide := func(run *Run) Decision {
 		run.Outcome, result.Runs = result.Test.EvaluateRun(run), append(result.Runs, run)
-		if result.Verdict = decideVerdict(result.Runs, s.RetryCount); result.Next == NextNone && result.Status == StatusFailed {
+		result.Verdict = decideVerdict(result.Runs, s.RetryCount)
+		if repetition != nil && !repetition.CompleteRun(result.Status) {
+			return Decision{}
+		} else if result.Next == NextNone && result.Status == StatusFailed {
 			return Decision{Failure: result.GetDecidingRun()}
 		}
 		return Decision{Next: result.Next}
-	})
+	}
+	switch {
+	case result.Status == "" && repetition != nil:
+		return s.executor.RunRepetition(ctx, result.Test, repetition, decide)
+	case result.Status == "":
+		return s.executor.RunTest(ctx, result.Test, decide)
+	case repetition != nil:
+		repetition.CompleteRun(result.Status)
+	}
+	return nil
 }

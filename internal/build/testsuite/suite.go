@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,6 +20,7 @@ import (
 	"allstop/internal/base/ids"
 	"allstop/internal/base/keyvalue"
 	"allstop/internal/base/pb"
+	"allstop/internal/client"
 )
 
 // Suite is the selected tests of one build directory.
@@ -32,8 +34,10 @@ type Suite struct {
 	// MaskedVariables are the names of the variables that have a placeholder on nodes. Executor.BeginSuite may set it.
 	MaskedVariables []string
 
-	// isSequential is set if the user has asked the project's tool for one test at a time, in its own order.
-	isSequential bool
+	// HasSharedNetwork is set by Executor.BeginSuite if the tests on one node use the same ports.
+	HasSharedNetwork bool
+	// jobCount and repeatCount are those of the Selection. If jobCount is 1, the tests run in the order of the project's tool.
+	jobCount, repeatCount int
 	// ctestDirectory is nil for Meson.
 	ctestDirectory *ctestDirectory
 }
@@ -71,6 +75,8 @@ type Test struct {
 	// HasDependents is set if a later test may rely on the processes that this one leaves.
 	HasDependents bool
 
+	// listedIndex is the position in the listing, which has all tests of a Meson project, and the selected ones of a CMake project.
+	listedIndex int
 	// defaultTimeout applies unless the test has a timeout of its own.
 	defaultTimeout time.Duration
 	// skipReason, unless empty, says why the test does not run.
@@ -115,7 +121,9 @@ type Run struct {
 	Output, Stdout []byte
 	// IsConclusive is set for a run on a node that stands even if it has not passed. IsConfirmation is set for the run after NextConfirmation.
 	IsConclusive, IsConfirmation bool
-	Duration                     time.Duration
+	// HasUsedNetwork is set for a run that has used the network of its node.
+	HasUsedNetwork bool
+	Duration       time.Duration
 	// Node is where the command ran, and empty for this machine. Thread is 0 without a pool.
 	Node   ids.Node
 	Thread uint32
@@ -136,6 +144,9 @@ type Executor interface {
 	// RunTest is called on one goroutine for each test. It runs the command, and again while decide says so, and returns once the
 	// files that the command wrote are on this machine. An error ends the suite.
 	RunTest(ctx context.Context, test *Test, decide func(*Run) Decision) error
+	// RunRepetition is RunTest for one run of a repeated test. It returns an *IsolationError if that run needs this machine, unless
+	// repetition has a LocalReason or is the deciding one.
+	RunRepetition(ctx context.Context, test *Test, repetition *Repetition, decide func(*Run) Decision) error
 	// RunEffect calls effect, and waits first while the build is stopped. An error means that effect was not called.
 	RunEffect(ctx context.Context, effect func()) error
 	// EndSuite follows a successful BeginSuite once every RunTest has returned and the report is written. outcome is nil if no test has failed, a
@@ -166,8 +177,8 @@ func (e *FailureError) Error() string {
 // Selection says which tests to load.
 type Selection struct {
 	Directory string
-	// Pattern is a regular expression for the names; empty for all. CTest adds the fixtures that the matches need.
-	Pattern string
+	// CTest adds the fixtures that the selected tests need.
+	client.TestSelection
 	// Timeout applies to the tests without one of their own; 0 for the tool's default.
 	Timeout time.Duration
 }
@@ -197,14 +208,14 @@ func LoadSuite(ctx context.Context, selection Selection) (*Suite, error) {
 		return nil, err
 	}
 	selection.Directory = directory
-	suite := &Suite{Directory: selection.Directory}
+	suite := &Suite{Directory: selection.Directory, jobCount: int(min(selection.JobCount, math.MaxInt32)), repeatCount: int(selection.Repeat)}
+	var toolJobCount string
 	switch {
 	case IsMesonDirectory(suite.Directory):
-		suite.SourceDirectory = readMesonSourceDirectory(suite.Directory)
+		suite.SourceDirectory, toolJobCount = readMesonSourceDirectory(suite.Directory), cmp.Or(os.Getenv("MESON_NUM_PROCESSES"), os.Getenv("MESON_TESTTHREADS"))
 		suite.Tests, err = loadMesonTests(ctx, selection)
-		suite.isSequential = cmp.Or(os.Getenv("MESON_NUM_PROCESSES"), os.Getenv("MESON_TESTTHREADS")) == "1"
 	case isPresent(filepath.Join(suite.Directory, "CTestTestfile.cmake")):
-		err = suite.loadCTestTests(ctx, selection)
+		toolJobCount, err = os.Getenv("CTEST_PARALLEL_LEVEL"), suite.loadCTestTests(ctx, selection)
 	default:
 		err = fmt.Errorf("%s has neither CTestTestfile.cmake nor meson-info, expected a CMake build directory with enable_testing() or one of Meson", suite.Directory)
 	}
@@ -212,12 +223,17 @@ func LoadSuite(ctx context.Context, selection Selection) (*Suite, error) {
 	case err != nil:
 	case len(suite.Tests) == 0 && selection.Pattern != "":
 		err = fmt.Errorf("no test of %s matches %q", suite.Directory, selection.Pattern)
+	case len(suite.Tests) == 0 && !selection.IsZero():
+		err = fmt.Errorf("%s has no tests that match the filters", suite.Directory)
 	case len(suite.Tests) == 0:
 		err = fmt.Errorf("%s has no tests", suite.Directory)
 	}
 	if err != nil {
 		suite.Close()
 		return nil, err
+	}
+	if suite.jobCount == 0 && toolJobCount == "1" {
+		suite.jobCount = 1
 	}
 	suite.sortTests()
 	return suite, nil

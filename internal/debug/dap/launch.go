@@ -56,10 +56,11 @@ func (b buildArguments) resolvePath(path string) string {
 
 type launchArguments struct {
 	buildArguments
+	client.TestSelection
 	Program     string     `json:"program"`
 	Params      parameters `json:"params"`
 	Targets     []string   `json:"targets"`
-	Tests       string     `json:"tests"`
+	Env         parameters `json:"env"`
 	Nodes       int        `json:"nodes"`
 	MaxNodes    uint32     `json:"maxNodes"`
 	StopOnEntry bool       `json:"stopOnEntry"`
@@ -81,9 +82,10 @@ func (a *adapter) handleLaunch(request *request, arguments launchArguments) (any
 	submission := client.Submission{
 		File: arguments.resolvePath(arguments.Program), Workspace: arguments.resolvePath(arguments.Workspace), Params: arguments.Params, Targets: arguments.Targets,
 		Options: &pb.BuildOptions{MaxNodes: arguments.MaxNodes, NoDebug: arguments.NoDebug, CancelOnSessionExpiry: true},
+		Tests:   arguments.TestSelection, Env: arguments.Env,
 	}
-	if arguments.Tests != "" {
-		submission.Targets = []string{arguments.Tests}
+	if err := debugger.ValidateSubmission(submission); err != nil {
+		return nil, err
 	}
 	return a.requestBuild(request, arguments.buildArguments, func(ctx context.Context, configPath string, handle func(debugger.Event)) (*watchdog.Pool, *debugger.Session, error) {
 		pool, err := a.preparePool(ctx, configPath, cmp.Or(arguments.Nodes, defaultNodeCount), submission)

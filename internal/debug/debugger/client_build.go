@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -26,6 +27,18 @@ import (
 func IsClientBuild(file string) bool {
 	info, err := os.Stat(file)
 	return ninjabuild.IsManifest(file) || err == nil && info.IsDir()
+}
+
+// ValidateSubmission fails if submission has a field that does not apply to its kind of File.
+func ValidateSubmission(submission client.Submission) error {
+	isClientBuild := IsClientBuild(submission.File)
+	switch {
+	case !submission.Tests.IsZero() && (!isClientBuild || ninjabuild.IsManifest(submission.File)):
+		return &client.ProgramError{Err: fmt.Errorf("repeat and the filters for tests need a build directory, which %s is not", submission.File)}
+	case len(submission.Env) > 0 && !isClientBuild:
+		return &client.ProgramError{Err: fmt.Errorf("env needs a Ninja manifest or a build directory, which %s is not", submission.File)}
+	}
+	return nil
 }
 
 // submitClientBuild is submitProgram if IsClientBuild holds. The returned replacement for handle holds back the end of the build until
@@ -70,6 +83,7 @@ func (s *Session) submitClientBuild(ctx context.Context, submission client.Submi
 func runClientBuild(ctx context.Context, pool *client.Client, submission client.Submission, notices io.Writer, onSubmit func(*pb.BuildStatus, *pb.Program) error) error {
 	config := poolsession.Config{
 		OpenPool: func(context.Context) (*client.Client, error) { return pool, nil }, Options: submission.Options, Notices: notices, OnSubmit: onSubmit,
+		Variables: submission.Env,
 	}
 	if submission.Workspace != "" {
 		config.Workspaces = []string{submission.Workspace}
@@ -84,7 +98,7 @@ func runClientBuild(ctx context.Context, pool *client.Client, submission client.
 func runNinja(ctx context.Context, submission client.Submission, config poolsession.Config) error {
 	options := ninjabuild.Options{
 		Directory: filepath.Dir(submission.File), File: filepath.Base(submission.File), Targets: submission.Targets, FailureLimit: 1,
-		Stdout: config.Notices, Stderr: config.Notices,
+		Stdout: config.Notices, Stderr: config.Notices, Env: submission.Env,
 	}
 	exclusions := remotecompile.TrackExclusions(&options, config.Workspaces)
 	defer exclusions.Close()
@@ -102,7 +116,13 @@ func runNinja(ctx context.Context, submission client.Submission, config poolsess
 
 // runTests is runNinja for the tests whose names match one of submission.Targets, or for all.
 func runTests(ctx context.Context, submission client.Submission, config poolsession.Config) error {
-	suite, err := testsuite.LoadSuite(ctx, testsuite.Selection{Directory: submission.File, Pattern: strings.Join(submission.Targets, "|")})
+	for name, value := range submission.Env {
+		if err := os.Setenv(name, value); err != nil {
+			return &client.ProgramError{Err: fmt.Errorf("env %q: %w", name, err)}
+		}
+	}
+	submission.Tests.Pattern = cmp.Or(submission.Tests.Pattern, strings.Join(submission.Targets, "|"))
+	suite, err := testsuite.LoadSuite(ctx, testsuite.Selection{Directory: submission.File, TestSelection: submission.Tests})
 	if err != nil {
 		return &client.ProgramError{Err: err}
 	}
