@@ -15,9 +15,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/base/filestamp"
 	"allstop/test/harness"
 )
 
@@ -91,6 +93,9 @@ func (p *project) generateMarkedText() string {
 	return strings.Repeat(fmt.Sprintf("// MARKER_%016x\n", p.random.Uint64()), 3000)
 }
 
+// waitForNewTimes makes the build directory younger than the sources, so that no run of Ninja can have written them.
+func waitForNewTimes() { time.Sleep(filestamp.FineResolution) }
+
 func (p *project) addLayouts() {
 	rules := ""
 	for _, index := range p.random.Perm(len(layouts))[:5] {
@@ -137,8 +142,7 @@ func (p *project) deriveFiles(tool string) {
 		if tool == "killed" && remainingCount == 1 {
 			epilogue = "touch started; sleep 300"
 		}
-		// Nothing tells which other files a command of Ninja has written.
-		target = p.addDerivation(target, tool == "ninja" || p.random.IntN(3) == 0, epilogue)
+		target = p.addDerivation(target, p.random.IntN(3) == 0, epilogue)
 	}
 	p.Logf("building %s with %s", target, tool)
 	p.writeFile("out/build.ninja", p.manifest)
@@ -216,6 +220,7 @@ func TestNothingOfAnExcludedFileReachesThePool(t *testing.T) {
 			p.writeFile("probe.tool", "#!/bin/sh\ncat \"$1\" >/dev/null && echo \"${IS_CLIENT:+client}\" >\"$2\"\n")
 			p.manifest += "build unused.o: cc ../public.h\n"
 			p.addLayouts()
+			waitForNewTimes()
 			for _, index := range p.random.Perm(4) {
 				p.deriveFiles([]string{"pool", "local", "killed", "ninja"}[index])
 				if p.random.IntN(3) == 0 {

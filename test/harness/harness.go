@@ -81,6 +81,8 @@ func RunTests(m *testing.M) {
 		err = os.Chmod(directory, 0o755)
 	}
 	packageDirectory, cacheDirectory = directory, filepath.Join(directory, "cache")
+	// The records of excluded files must not stay in the user's state directory.
+	err = errors.Join(err, os.Setenv("XDG_STATE_HOME", filepath.Join(directory, "state")))
 	if binary = os.Getenv(binaryVariable); binary == "" && err == nil {
 		binary = filepath.Join(directory, "allstop")
 		// Unlike go build, go run keeps the linked binary in Go's cache, so all packages share one link.

@@ -13,6 +13,7 @@ import (
 
 	"allstop/internal/base/processgroup"
 	"allstop/internal/exec/command"
+	"allstop/internal/exec/intercept"
 )
 
 // SignalError is the cause of a context that a signal has ended. Local commands get the same signal, as under Ninja.
@@ -56,7 +57,8 @@ func (t *startTicket) waitForPredecessor() (releaseTicket func()) {
 // JobTracker learns of the plans of a LocalExecutor, and of the start and end of each command. Its errors end the build.
 type JobTracker interface {
 	BeginPlan(plan *Plan) error
-	BeginJob(job *Job) (endJob func(), err error)
+	// BeginJob returns the observer that replaces job.Observer.
+	BeginJob(job *Job) (observer intercept.Handler, endJob func(), err error)
 }
 
 // LocalExecutor runs every job as a plain child process, as Ninja does.
@@ -109,19 +111,21 @@ func (e *LocalExecutor) RunJob(ctx context.Context, job *Job) (*Result, error) {
 	}
 	releaseTicket := job.ticket.waitForPredecessor()
 	defer releaseTicket()
+	observer := job.Observer
 	if e.Tracker != nil {
-		endJob, err := e.Tracker.BeginJob(job)
-		if err != nil {
+		trackedObserver, endJob, err := e.Tracker.BeginJob(job)
+		if observer = trackedObserver; err != nil {
 			return nil, err
 		}
 		defer endJob()
 	}
-	if job.Observer != nil {
-		// On a host without a Runner, the command is not observed.
-		if runner, err := command.NewInPlaceRunner(command.FreezerSignal); err == nil {
+	if observer != nil {
+		runner, err := command.NewInPlaceRunner(command.FreezerSignal)
+		if err == nil {
 			defer runner.Close()
-			return e.runObserved(ctx, runner, job, releaseTicket)
+			return e.runObserved(ctx, runner, job, observer, releaseTicket)
 		}
+		_ = observer.HandleUnobservable(err) // The command runs nevertheless.
 	}
 	state, err := run(ctx, job.Argv, releaseTicket, result)
 	switch {
@@ -138,7 +142,7 @@ func (e *LocalExecutor) RunJob(ctx context.Context, job *Job) (*Result, error) {
 }
 
 // runObserved is RunJob for a job with an Observer.
-func (e *LocalExecutor) runObserved(ctx context.Context, runner *command.Runner, job *Job, onStart func()) (*Result, error) {
+func (e *LocalExecutor) runObserved(ctx context.Context, runner *command.Runner, job *Job, observer intercept.Handler, onStart func()) (*Result, error) {
 	group := runner.NewGroup("ninja")
 	defer group.Close()
 	process, err := group.NewCommand()
@@ -146,7 +150,7 @@ func (e *LocalExecutor) runObserved(ctx context.Context, runner *command.Runner,
 		return nil, err
 	}
 	defer process.Close()
-	err = process.StartProcess(ctx, command.Process{Argv: job.Argv, Env: e.plan.Environment, WorkPath: e.plan.Directory, Observer: job.Observer})
+	err = process.StartProcess(ctx, command.Process{Argv: job.Argv, Env: e.plan.Environment, WorkPath: e.plan.Directory, Observer: observer})
 	if onStart(); err != nil {
 		return nil, &InputError{error: fmt.Errorf("the command of %s: %w", job.Edge.GetName(), err), IsDuringPlan: true}
 	}

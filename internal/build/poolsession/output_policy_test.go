@@ -11,6 +11,7 @@ import (
 )
 
 func TestOutputIsWithheldAfterAnIgnoreFileAppears(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
 	directory := t.TempDir()
 	ignorePath := filepath.Join(directory, "vendor", ".allstopignore")
 	require.NoError(t, os.Mkdir(filepath.Dir(ignorePath), 0o755))

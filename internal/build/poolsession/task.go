@@ -161,10 +161,12 @@ func (t *Task) runCommand(ctx context.Context, call *ThreadCall, process command
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	endCommand, err := t.exclusions.BeginCommand(t.DeclaredPaths)
+	t.DeclaredPaths.Observer = process.Observer
+	observer, endCommand, err := t.exclusions.BeginCommand(t.DeclaredPaths)
 	if err != nil {
 		return nil, err
 	}
+	process.Observer = observer
 	defer func() { endCommand() }()
 	defer context.AfterFunc(ctx, func() { t.abortBuild(ctx) })()
 	commandCtx, killCommand := context.WithCancel(context.WithoutCancel(ctx))

@@ -11,6 +11,7 @@ import (
 	"allstop/internal/client"
 	"allstop/internal/client/exclusion"
 	"allstop/internal/client/userfiles"
+	"allstop/internal/exec/intercept"
 	"allstop/internal/language/ninja"
 )
 
@@ -45,9 +46,9 @@ func (e *Exclusions) BeginPlan(plan *ninjabuild.Plan) (err error) {
 }
 
 // BeginJob implements ninjabuild.JobTracker.
-func (e *Exclusions) BeginJob(job *ninjabuild.Job) (endJob func(), err error) {
+func (e *Exclusions) BeginJob(job *ninjabuild.Job) (observer intercept.Handler, endJob func(), err error) {
 	if !e.hasExclusions && !e.tracker.HasRules() {
-		return func() {}, nil
+		return job.Observer, func() {}, nil
 	}
 	return e.tracker.BeginCommand(describeCommand(job))
 }
@@ -55,12 +56,13 @@ func (e *Exclusions) BeginJob(job *ninjabuild.Job) (endJob func(), err error) {
 // Close releases the tracker.
 func (e *Exclusions) Close() {
 	if e.tracker != nil {
+		e.tracker.AcceptLog()
 		e.tracker.Close()
 	}
 }
 
 func describeCommand(job *ninjabuild.Job) exclusion.Command {
-	return exclusion.Command{Inputs: job.Inputs, Outputs: job.Outputs}
+	return exclusion.Command{Inputs: job.Inputs, Outputs: job.Outputs, Observer: job.Observer, AllowsObserver: !job.UsesConsole}
 }
 
 // listCommandWords returns the argument of userfiles.ReadRules for the commands that may run in plan or after it.

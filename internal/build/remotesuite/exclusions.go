@@ -40,7 +40,7 @@ func TrackLocalSuite(suite *testsuite.Suite, workspaces []string) (endSuite func
 	if err != nil {
 		return nil, err
 	}
-	endCommand, err := tracker.BeginCommand(exclusion.Command{})
+	_, endCommand, err := tracker.BeginCommand(exclusion.Command{})
 	if err != nil {
 		tracker.Close()
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -44,4 +45,13 @@ func isMountPoint(name string) bool {
 	var status unix.Statx_t
 	err := unix.Statx(unix.AT_FDCWD, name, unix.AT_STATX_DONT_SYNC|unix.AT_NO_AUTOMOUNT|unix.AT_SYMLINK_NOFOLLOW, 0, &status)
 	return err == nil && status.Attributes&(unix.STATX_ATTR_MOUNT_ROOT|unix.STATX_ATTR_AUTOMOUNT) != 0
+}
+
+// readBirthNs returns 0 if the file system does not record when name was created.
+func readBirthNs(name string) int64 {
+	var status unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, name, 0, unix.STATX_BTIME, &status) != nil || status.Mask&unix.STATX_BTIME == 0 {
+		return 0
+	}
+	return time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano()
 }

@@ -13,3 +13,5 @@ func (notifier) Close() error                    { return nil }
 func (notifier) addWatch(string) (int, error)    { return 0, errors.ErrUnsupported }
 func (notifier) readEvents(func(int, bool)) bool { return false }
 func isMountPoint(string) bool                   { return false }
+
+func readBirthNs(string) int64 { return 0 }

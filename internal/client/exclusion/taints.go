@@ -6,7 +6,6 @@ import (
 	"math"
 	"path"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"allstop/internal/base/filestamp"
@@ -16,6 +15,7 @@ import (
 const (
 	derivedReason    = ignoredReason + " until `!path` releases it: "
 	taintedReason    = derivedReason + "it changed while a local command may have read an excluded file"
+	concurrentReason = "it has changed during a local command of another build, which may have read an excluded file"
 	unobservedReason = derivedReason + "it was built unobserved, and may derive from an excluded file"
 )
 
@@ -30,11 +30,15 @@ type taintSet struct {
 	// files has the last entry of kindTainted, kindBuilt or kindPublic for each path.
 	files map[string]entry
 	// previousPaths maps the numbers of the earlier invocations' entries of kindWatched to their paths.
-	previousPaths map[numberPair]string
-	// periods are sorted and disjoint.
-	periods        []numberPair
+	previousPaths  map[numberPair]string
+	periods        periodList
 	isUnobserved   map[string]bool
 	hasTaintedFile bool
+	// foreignCommands has the numbers of the other invocations' entries of kindRunning that have no kindIdle yet.
+	foreignCommands map[numberPair]bool
+	// logPath is empty until Ninja's log has been audited. isAccepted is the set of the entries of kindLogged that this invocation has written.
+	manifestPath, logPath string
+	isAccepted            map[entry]bool
 }
 
 func getVersion(stamp filestamp.Stamp) numberPair {
@@ -49,9 +53,14 @@ func getIdentity(stamp filestamp.Stamp) numberPair {
 func loadTaintSet(rules *Rules, record *record, running *commandSet, manifest string) *taintSet {
 	s := &taintSet{
 		rules: rules, record: record, running: running, files: map[string]entry{}, previousPaths: map[numberPair]string{}, isUnobserved: map[string]bool{},
+		foreignCommands: map[numberPair]bool{}, isAccepted: map[entry]bool{},
 		watches: watchSet{notifier: newNotifier(), inodes: map[int]inodeID{}, descriptors: map[inodeID]int{}, listings: map[string]listing{}},
 	}
-	s.watches.statePath = path.Dir(record.getPath())
+	s.watches.statePath, s.manifestPath = path.Dir(record.path), rules.newWalk().resolvePath(record.directory, manifest)
+	if directory := getSharedDirectory(); directory != "" {
+		s.watches.sharedPath = rules.newWalk().resolvePath("/", directory)
+	}
+	knownRuns, auditedNs := map[entry]bool{}, int64(0)
 	files, unfinished, wasWatched := map[string]entry{}, map[numberPair]bool{}, map[string]bool{}
 	for _, e := range record.readEntries() {
 		switch e.kind {
@@ -61,6 +70,10 @@ func loadTaintSet(rules *Rules, record *record, running *commandSet, manifest st
 			delete(unfinished, e.numbers)
 		case kindPeriod:
 			s.addPeriod(e.numbers)
+		case kindLogged:
+			knownRuns[e] = true
+		case kindAudited:
+			auditedNs = e.numbers[0]
 		case kindWatched:
 			s.previousPaths[e.numbers], wasWatched[e.path] = e.path, true
 		default:
@@ -85,8 +98,12 @@ func loadTaintSet(rules *Rules, record *record, running *commandSet, manifest st
 			s.setFile(e)
 		}
 	}
+	if unwatchedNs < auditedNs {
+		knownRuns, auditedNs = nil, unwatchedNs
+	}
+	s.importSharedEntries()
 	if s.judgeAllFiles(); rules.HasRules() {
-		s.findUnobservedOutputs(manifest)
+		s.auditUnobservedRuns(manifest, knownRuns, max(auditedNs, readBirthNs(record.directory)))
 	}
 	record.openForAppending()
 	return s
@@ -100,19 +117,16 @@ func (s *taintSet) setFile(e entry) {
 	delete(s.isUnobserved, e.path)
 }
 
-// findPeriod returns the index of the first period that does not end before timeNs.
-func (s *taintSet) findPeriod(timeNs int64) int {
-	index, _ := slices.BinarySearchFunc(s.periods, timeNs, func(period numberPair, timeNs int64) int { return cmp.Compare(period[1], timeNs) })
-	return index
+func (s *taintSet) addPeriod(period numberPair) {
+	if !s.periods.containsPeriod(period) {
+		s.record.addEntry(entry{kind: kindPeriod, numbers: period})
+		s.periods = s.periods.addPeriod(period)
+	}
 }
 
-func (s *taintSet) addPeriod(period numberPair) {
-	s.record.addEntry(entry{kind: kindPeriod, numbers: period})
-	index := s.findPeriod(period[0])
-	for ; index < len(s.periods) && s.periods[index][0] <= period[1]; s.periods = slices.Delete(s.periods, index, index+1) {
-		period = numberPair{min(period[0], s.periods[index][0]), max(period[1], s.periods[index][1])}
-	}
-	s.periods = slices.Insert(s.periods, index, period)
+// mayHaveUnwatchedCopies reports whether a tainted file may be at a path that no walk covers.
+func (s *taintSet) mayHaveUnwatchedCopies() bool {
+	return len(s.periods) > 0 || len(s.foreignCommands) > 0
 }
 
 func (s *taintSet) watchExcludedFiles(handleNewFile func(string, filestamp.Stamp)) {
@@ -150,21 +164,18 @@ func (s *taintSet) judgeFile(name string, stamp filestamp.Stamp) string {
 	if !stamp.IsRegular() || s.isObserved(name, stamp) {
 		return ""
 	}
-	// latestNs is the latest time that the file system rounds down to that of stamp.
-	latestNs := stamp.ChangedNs
-	if !stamp.IsUnique() {
-		latestNs += int64(filestamp.CoarseResolution)
-	}
-	index := s.findPeriod(stamp.ChangedNs)
+	latestNs := getLatestChangeNs(stamp)
 	isTainted := s.files[name].kind == kindTainted || s.watches.isWatched(stamp) || cmp.Or(s.previousPaths[getIdentity(stamp)], name) != name ||
-		index < len(s.periods) && s.periods[index][0] <= latestNs || cmp.Or(s.running.taintStartNs, math.MaxInt64) <= latestNs
+		s.periods.containsChange(stamp) || cmp.Or(s.running.taintStartNs, math.MaxInt64) <= latestNs
 	switch {
 	case filetree.IsWithin(name, s.watches.statePath):
 		return "the client's state may hold a copy of an excluded file"
 	case s.isUnobserved[name]:
 		return unobservedReason
-	case !isTainted || s.isReleased(name):
+	case !isTainted && latestNs < s.getForeignStartNs() || s.isReleased(name):
 		return ""
+	case !isTainted:
+		return concurrentReason
 	case !s.watches.isClientFile(name):
 		s.setFile(entry{kind: kindTainted, path: name})
 		// A running command may have read the file before it had a watch.
@@ -176,15 +187,15 @@ func (s *taintSet) judgeFile(name string, stamp filestamp.Stamp) string {
 }
 
 func (s *taintSet) judgeAllFiles() {
-	w, entryCount := s.rules.newWalk(), 0
+	w := s.rules.newWalk()
 	judgePath := func(name string) { s.judgeFile(name, filestamp.ReadStamp(name)) }
 	for _, root := range s.rules.roots.listPaths() {
 		if !s.rules.isInProject(path.Dir(root)) {
-			w.walkTree(root, nil, judgePath)
+			w.walkTree(root, false, judgePath)
 		}
 	}
 	for _, name := range s.rules.externalPaths.listPaths() {
-		w.walkTree(w.resolvePath("/", name), &entryCount, judgePath)
+		w.walkTree(w.resolvePath("/", name), true, judgePath)
 	}
 }
 

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"allstop/internal/base/filestamp"
+	"allstop/internal/exec/intercept"
 )
 
 // Tracker follows excluded content through the local commands of one invocation. It is safe for concurrent use.
@@ -29,20 +31,26 @@ type Tracker struct {
 	// taints is nil until there is something to track.
 	taints  *taintSet
 	running commandSet
-	// runningEntry has the numbers of the entry of kindRunning that covers all of running, or is zero.
-	runningEntry numberPair
 	// untrackedStartNs is the start of the first command that has begun while taints was nil, or 0.
 	untrackedStartNs atomic.Int64
 }
 
-// Command holds the declared paths of a local command. They may have links, or be relative to the build directory.
-type Command struct{ Inputs, Outputs []string }
+// Command describes a local command.
+type Command struct {
+	// Inputs and Outputs are its declared paths. They may have links, or be relative to the build directory.
+	Inputs, Outputs []string
+	// Observer is its own observer, or nil. AllowsObserver is clear if a filter could change its result, as for sudo or a test.
+	Observer       intercept.Handler
+	AllowsObserver bool
+}
 
 // commandSet holds the local commands that are running.
 type commandSet struct {
 	startTimes map[*Command]int64
 	// taintStartNs is the start of the open period, or 0 if none of the commands may have read a withheld file.
 	taintStartNs int64
+	// entryNumbers are those of the entry of kindRunning that covers all the commands, or zero.
+	entryNumbers numberPair
 }
 
 func (s *commandSet) markRead() {
@@ -55,7 +63,8 @@ func (s *commandSet) markRead() {
 func NewTracker(buildDirectory, manifest string) *Tracker {
 	t := &Tracker{manifest: manifest, running: commandSet{startTimes: map[*Command]int64{}}}
 	t.walker.listings, t.record.directory = map[string]listing{}, t.newWalk().resolvePath("/", buildDirectory)
-	t.hasRecord = filestamp.ReadStamp(t.record.getPath()).Exists()
+	t.record.path = path.Join(t.record.directory, recordName)
+	t.hasRecord = filestamp.ReadStamp(t.record.path).Exists()
 	return t
 }
 
@@ -68,9 +77,14 @@ func (t *Tracker) Close() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.taints != nil && !errors.Is(t.record.err, fs.ErrClosed) {
-		_, _, _ = t.taints.watches.notifier.Close(), t.record.file.Close(), t.record.lock.Close()
-		t.record.err = fs.ErrClosed
+		_ = t.taints.watches.notifier.Close()
+		t.record.closeFiles()
 	}
+}
+
+// AcceptLog declares that this invocation has written all new lines of Ninja's log. It must follow the last of them.
+func (t *Tracker) AcceptLog() {
+	_ = t.updateTaints(func() { t.taints.acceptRuns() }) // After an error, the next invocation takes them for Ninja's.
 }
 
 // updateTaints calls update with all events applied, unless there is nothing to track. It returns the error of the record.
@@ -89,6 +103,7 @@ func (t *Tracker) updateTaints(update func()) error {
 		}
 	}
 	if t.record.err == nil {
+		t.taints.importSharedEntries()
 		t.pollReads()
 		update()
 		t.record.flushEntries(false)
@@ -114,7 +129,9 @@ func (t *Tracker) HasExclusions() (hasExclusions bool) {
 // FindTaint returns why the regular file at name is withheld although no rule excludes that path, or "". The caller must have read
 // stamp before the call, and may send only what it reads from a descriptor that still has stamp.
 func (t *Tracker) FindTaint(name string, stamp filestamp.Stamp) (reason string) {
-	if err := t.updateTaints(func() { reason = t.taints.judgeFile(name, stamp) }); err != nil {
+	var sharedErr error
+	err := t.updateTaints(func() { reason, sharedErr = t.taints.judgeFile(name, stamp), t.record.getSharedError() })
+	if err = cmp.Or(err, sharedErr); err != nil {
 		return err.Error()
 	}
 	return reason
@@ -130,14 +147,16 @@ func (t *Tracker) MarkPublic(name string, stamp filestamp.Stamp) {
 }
 
 // BeginCommand must precede the start of a local command, and endCommand must follow its end, whatever its result.
-func (t *Tracker) BeginCommand(command Command) (endCommand func(), err error) {
+// The command must run with observer instead of its own.
+func (t *Tracker) BeginCommand(command Command) (observer intercept.Handler, endCommand func(), err error) {
+	observer = command.Observer
 	t.refreshIfTracking()
 	registerCommand := sync.OnceFunc(func() { t.running.startTimes[&command], _ = t.record.readClocks() })
 	err = t.updateTaints(func() {
 		t.watchExcludedFiles()
-		if registerCommand(); t.runningEntry == (numberPair{}) {
-			t.runningEntry = numberPair{t.running.startTimes[&command], int64(os.Getpid())}
-			t.record.addEntry(entry{kind: kindRunning, numbers: t.runningEntry})
+		if registerCommand(); t.running.entryNumbers == (numberPair{}) {
+			t.running.entryNumbers = numberPair{t.running.startTimes[&command], int64(os.Getpid())}
+			t.record.addEntry(entry{kind: kindRunning, numbers: t.running.entryNumbers})
 			t.record.flushEntries(true)
 		}
 		// The producer of a withheld input may have passed on its content by a path that nothing watches.
@@ -145,17 +164,22 @@ func (t *Tracker) BeginCommand(command Command) (endCommand func(), err error) {
 		if slices.ContainsFunc(command.Inputs, func(name string) bool { return t.taints.isWithheld(w, w.resolvePath(t.record.directory, name)) }) {
 			t.running.markRead()
 		}
+		if t.taints.mayHaveUnwatchedCopies() && command.AllowsObserver {
+			observer = &readObserver{t, command.Observer, map[string]bool{}}
+		} else if t.taints.mayHaveUnwatchedCopies() {
+			t.running.markRead()
+		}
 	})
 	// A user who may not write the state cannot use the pool either, and builds as Ninja would.
 	if err != nil && !errors.Is(err, fs.ErrPermission) {
-		return nil, fmt.Errorf("track excluded files: %w", err)
+		return nil, nil, fmt.Errorf("track excluded files: %w", err)
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if registerCommand(); t.taints == nil {
 		t.untrackedStartNs.CompareAndSwap(0, t.running.startTimes[&command])
 	}
-	return func() { t.endCommand(&command) }, nil
+	return observer, func() { t.endCommand(&command) }, nil
 }
 
 // refreshIfTracking saves the commands of a project without rules two walks each.
@@ -178,8 +202,8 @@ func (t *Tracker) endCommand(command *Command) {
 		t.taints.addOutputs(command.Outputs, t.running.startTimes[command])
 		if delete(t.running.startTimes, command); len(t.running.startTimes) == 0 {
 			t.taints.closePeriod()
-			t.record.addEntry(entry{kind: kindIdle, numbers: t.runningEntry})
-			t.runningEntry = numberPair{}
+			t.record.addEntry(entry{kind: kindIdle, numbers: t.running.entryNumbers})
+			t.running.entryNumbers = numberPair{}
 		}
 	})
 	t.mutex.Lock()

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/base/filestamp"
+	"allstop/internal/client/exclusion/statetest"
 )
 
 // project has the build directory "out", in which scripts run.
@@ -19,6 +20,8 @@ type project struct {
 	root    string
 	tracker *Tracker
 }
+
+func TestMain(m *testing.M) { statetest.RunTests(m) }
 
 func newProject(t *testing.T, setupScript string) *project {
 	p := &project{T: t, root: t.TempDir() + "/project"}
@@ -34,11 +37,16 @@ func (p *project) startInvocation() {
 	if p.tracker != nil {
 		p.tracker.Close()
 	}
-	p.tracker = NewTracker(p.root+"/out", "build.ninja")
-	p.Cleanup(p.tracker.Close)
-	p.tracker.AddRoots([]string{p.root + "/out", p.root})
-	p.tracker.AddExternalPath(strings.TrimSuffix(p.root, "project") + "external")
-	p.tracker.HasExclusions()
+	p.tracker = p.newTracker("out")
+}
+
+func (p *project) newTracker(buildName string) *Tracker {
+	tracker := NewTracker(p.root+"/"+buildName, "build.ninja")
+	p.Cleanup(tracker.Close)
+	tracker.AddRoots([]string{p.root + "/" + buildName, p.root})
+	tracker.AddExternalPath(strings.TrimSuffix(p.root, "project") + "external")
+	tracker.HasExclusions()
+	return tracker
 }
 
 // runScript gives the changes of script other times than those before and after it, also if the kernel's clock is coarse.
@@ -52,7 +60,7 @@ func (p *project) runScript(script string) {
 }
 
 func (p *project) beginCommand(outputs ...string) (endCommand func()) {
-	endCommand, err := p.tracker.BeginCommand(Command{Outputs: outputs})
+	_, endCommand, err := p.tracker.BeginCommand(Command{Outputs: outputs, AllowsObserver: true})
 	require.NoError(p, err)
 	return endCommand
 }
@@ -157,7 +165,8 @@ func TestUnobservedOutputNeedsADepfileWithoutWithheldInputs(t *testing.T) {
 		for pair in clean:../public direct:../key indirect:direct absent:removed stale:changed plain:; do
 			echo "build ${pair%:*}: r" >>build.ninja; touch ${pair%:*}; echo "${pair%:*}: ${pair#*:}" >${pair%:*}.d
 		done
-		rm plain.d; touch -d tomorrow changed; printf '# ninja log v5\n0\t1\t1\tlogged\t1\n' >.ninja_log; touch logged configured`)
+		rm plain.d; touch -d tomorrow changed; touch configured; sleep 0.05
+		touch logged; printf '# ninja log v5\n0\t0\t%s\tlogged\t1\n' $(stat -c %.9Y logged | tr -d .) >.ninja_log`)
 	p.runCommand("cp plain copy")
 	p.requireFiles("direct indirect absent stale plain logged copy", "clean configured")
 }
@@ -198,7 +207,7 @@ func TestDamagedRecordWithholdsAllFiles(t *testing.T) {
 		p.runScript(script + recordName)
 		p.startInvocation()
 		p.requireFiles("a ../public", "")
-		_, err := p.tracker.BeginCommand(Command{})
+		_, _, err := p.tracker.BeginCommand(Command{})
 		require.ErrorContains(t, err, recordName)
 	}
 }
@@ -218,4 +227,86 @@ func TestCommandsBeforeTheFirstRuleCauseNoWalkAndCountAsReaders(t *testing.T) {
 	require.Equal(t, walkTime, p.tracker.walker.startTime)
 	p.startInvocation()
 	p.requireFiles("a", "../public")
+}
+
+func TestCopyOfAnotherBuildDirectoryIsWithheld(t *testing.T) {
+	t.Parallel()
+	for _, ending := range []string{"running", "ended", "killed", "removed"} {
+		p := newProject(t, "mkdir ../other")
+		other := p.newTracker("other")
+		_, endCommand, err := other.BeginCommand(Command{})
+		require.NoError(t, err)
+		p.runScript("cp ../key ../copy")
+		switch ending {
+		case "ended":
+			endCommand()
+			p.runScript("chmod +x ../copy")
+		case "killed":
+			other.Close()
+			p.startInvocation()
+		case "removed":
+			endCommand()
+			other.Close()
+			p.runScript("rm -r ../other")
+			p.startInvocation()
+		}
+		p.requireFiles("../copy", "../public")
+	}
+}
+
+func TestCleanCommandOfAnotherBuildDirectoryTaintsNothing(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, "mkdir ../other")
+	_, endCommand, err := p.newTracker("other").BeginCommand(Command{})
+	require.NoError(t, err)
+	p.runScript("cp ../public ../copy")
+	p.requireFiles("../copy", "")
+	endCommand()
+	p.requireFiles("", "../copy")
+}
+
+func TestCommandWithoutAnObserverCountsAsAReaderAfterAPeriod(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, "")
+	p.runCommand("cp ../key ../../hidden")
+	_, endCommand, err := p.tracker.BeginCommand(Command{})
+	require.NoError(t, err)
+	p.runScript("cp ../../hidden copy")
+	endCommand()
+	p.requireFiles("copy", "../public")
+}
+
+func TestNinjaTaintsOnlyWhatChangesDuringItsRuns(t *testing.T) {
+	t.Parallel()
+	for _, program := range []string{"ninja", "ninja-1.12", "ninja-1.13"} {
+		for _, ending := range []string{"touch $out", "true"} {
+			if _, err := exec.LookPath(program); err != nil {
+				continue
+			}
+			p := newProject(t, `printf 'rule r\n command = cp ../key ../copy && `+ending+`\nbuild a: r\n' >build.ninja`)
+			// A period can begin as much before its run as the run has lasted.
+			p.runScript("touch ../before; sleep 1; " + program + "; sleep 0.1; touch ../after")
+			for range 2 {
+				p.startInvocation()
+				p.requireFiles("../copy", "../before ../after ../public")
+			}
+		}
+	}
+}
+
+func TestRuleBeyondManyEntriesOfANamedDirectoryIsFound(t *testing.T) {
+	root := t.TempDir()
+	require.NoError(t, os.MkdirAll(root+"/sdk/z", 0o755))
+	require.NoError(t, os.WriteFile(root+"/sdk/z/.allstopignore", []byte("key\n"), 0o644))
+	for index := range 50_001 {
+		if index%25_000 == 0 {
+			require.NoError(t, os.WriteFile(root+"/sdk/"+strconv.Itoa(index), nil, 0o644))
+		} else {
+			require.NoError(t, os.Link(root+"/sdk/"+strconv.Itoa(index/25_000*25_000), root+"/sdk/"+strconv.Itoa(index)))
+		}
+	}
+	tracker := NewTracker(root+"/out", "build.ninja")
+	tracker.AddExternalPath(root + "/sdk")
+	tracker.Refresh()
+	require.True(t, tracker.HasRules())
 }

@@ -1,6 +1,7 @@
 package exclusion
 
 import (
+	"maps"
 	"math"
 	"os"
 	"path"
@@ -10,70 +11,130 @@ import (
 	"allstop/internal/language/ninja"
 )
 
-// outputAudit judges the outputs that no Tracker has seen being built, such as those of Ninja itself.
+// outputAudit judges the commands that no Tracker has seen, such as those of Ninja itself, and their outputs.
 type outputAudit struct {
 	*taintSet
-	walk *walk
-	deps *ninja.DepsLog
-	// undecided maps the path of each such file to its node, which is nil if the manifest does not name it.
-	undecided map[string]*ninja.Node
-	// inputTimes caches readInputTime.
+	walk      *walk
+	log       *ninja.BuildLog
+	deps      *ninja.DepsLog
+	generator *ninja.Edge
+	// outputs maps the path of each such file to its node, which is nil if the manifest does not name it.
+	outputs map[string]*ninja.Node
+	// isCleared has the verdicts on outputs, and inputTimes caches readInputTime. Both are valid until newPeriods changes.
+	isCleared  map[string]bool
 	inputTimes map[string]int64
-	generator  *ninja.Edge
+
+	// knownRuns is the set of the entries of kindLogged. All other runs have begun after earliestNs.
+	knownRuns  map[entry]bool
+	earliestNs int64
+	runs       []loggedRun
+	// newPeriods cover the runs whose indexes are in isDated, and the configuration if hasTaintedConfiguration is set.
+	newPeriods              periodList
+	isDated                 map[int]bool
+	hasTaintedConfiguration bool
 }
 
-// findUnobservedOutputs covers the outputs in the manifest and in Ninja's log, which also has those of dyndep files and earlier manifests.
-func (s *taintSet) findUnobservedOutputs(manifest string) {
-	a := &outputAudit{taintSet: s, walk: s.rules.newWalk(), undecided: map[string]*ninja.Node{}, inputTimes: map[string]int64{}}
+// auditUnobservedRuns covers the outputs in the manifest and in Ninja's log, which also has those of dyndep files and earlier manifests.
+func (s *taintSet) auditUnobservedRuns(manifest string, knownRuns map[entry]bool, earliestNs int64) {
+	a := &outputAudit{taintSet: s, walk: s.rules.newWalk(), outputs: map[string]*ninja.Node{}, knownRuns: knownRuns, earliestNs: earliestNs, isDated: map[int]bool{}}
+	a.readOutputs(manifest)
+	// A new period can taint an input of another output.
+	for hasNewPeriod := true; hasNewPeriod; hasNewPeriod = a.addRunPeriods() {
+		a.isCleared, a.inputTimes = map[string]bool{}, map[string]int64{}
+		for name := range a.outputs {
+			a.judgeOutput(name)
+		}
+	}
+	for name, isCleared := range a.isCleared {
+		if stamp := filestamp.ReadStamp(name); isCleared {
+			s.setFile(entry{kindBuilt, getVersion(stamp), name})
+		} else if !s.isReleased(name) {
+			s.isUnobserved[name] = true
+			s.watchFile(name, stamp)
+		}
+	}
+	for _, period := range a.newPeriods {
+		s.addPeriod(period)
+	}
+	if a.hasTaintedConfiguration {
+		// A generator may write further files after the manifest.
+		a.walk.walkTree(s.record.directory, false, func(name string) {
+			if stamp := filestamp.ReadStamp(name); stamp.IsRegular() && stamp.ChangedNs >= earliestNs && !s.isObserved(name, stamp) && !s.watches.isClientFile(name) {
+				s.setFile(entry{kind: kindTainted, path: name})
+			}
+		})
+	}
+	if len(a.newPeriods) > 0 || a.hasTaintedConfiguration {
+		s.judgeAllFiles()
+	}
+	s.acceptRuns()
+}
+
+func (a *outputAudit) readOutputs(manifest string) {
 	graph, err := ninja.ParseManifest(manifest, a.readText)
 	if err != nil {
 		graph, _ = ninja.ParseManifest(manifest, func(string) (string, error) { return "", nil }) // An empty manifest is valid.
 	}
 	// An absent log is empty, and the parsers return the entries before any damage.
-	logText, _ := a.readText(path.Join(graph.LogDirectory, ".ninja_log"))
+	a.logPath = ninja.ResolvePath(a.record.directory, path.Join(graph.LogDirectory, ".ninja_log"))
+	logText, _ := a.readText(a.logPath)
 	depsText, _ := a.readText(path.Join(graph.LogDirectory, ".ninja_deps"))
-	log, _, _ := ninja.ParseBuildLog(logText)
+	a.log, _, _ = ninja.ParseBuildLog(logText)
 	a.deps, _, _ = ninja.ParseDepsLog([]byte(depsText))
+	a.runs = parseRuns(logText)
+	outputs := maps.Clone(a.log.Entries)
 	for _, edge := range graph.Edges {
 		for index := 0; index < len(edge.Outputs) && !edge.IsPhony(); index++ {
-			log.Entries[edge.Outputs[index].Path] = ninja.LogEntry{}
+			outputs[edge.Outputs[index].Path] = ninja.LogEntry{}
 		}
 	}
 	if node := graph.FindNode(manifest); node != nil {
 		a.generator = node.Producer
 	}
-	for output := range log.Entries {
-		a.walk.visitOutput(s.record.directory, output, func(name string, stamp filestamp.Stamp) {
-			if !s.isObserved(name, stamp) && !s.isWithheld(a.walk, name) {
-				a.undecided[name] = graph.FindNode(output)
+	for output := range outputs {
+		a.walk.visitOutput(a.record.directory, output, func(name string, stamp filestamp.Stamp) {
+			if !a.isObserved(name, stamp) && !a.isWithheld(a.walk, name) {
+				a.outputs[name] = graph.FindNode(output)
 			}
 		})
 	}
-	for name := range a.undecided {
-		a.judgeOutput(name)
-	}
 }
 
-func (a *outputAudit) readText(name string) (string, error) {
-	content, err := os.ReadFile(ninja.ResolvePath(a.record.directory, name))
+func (s *taintSet) readText(name string) (string, error) {
+	content, err := os.ReadFile(ninja.ResolvePath(s.record.directory, name))
 	return string(content), err
 }
 
-func (a *outputAudit) judgeOutput(name string) {
-	node, isUndecided := a.undecided[name]
-	if delete(a.undecided, name); !isUndecided {
-		return
+// judgeOutput returns whether name, which is one of a.outputs, derives from no withheld file.
+func (a *outputAudit) judgeOutput(name string) (isCleared bool) {
+	if isCleared, isKnown := a.isCleared[name]; isKnown {
+		return isCleared
 	}
-	stamp, inputs := filestamp.ReadStamp(name), a.listInputs(node)
-	// A depfile says nothing about the earlier content of an input that has changed since.
-	if len(inputs) > 0 && !slices.ContainsFunc(inputs, func(input string) bool { return a.readInputTime(input) > stamp.ModifiedNs }) || a.isReleased(name) {
-		return
+	// A cycle ends at this entry.
+	a.isCleared[name] = false
+	if node := a.outputs[name]; node != nil && node.Producer != nil && node.Producer == a.generator {
+		// The declared inputs of the manifest are the depfile of its generator.
+		a.isCleared[name] = !a.hasWithheldDeclaredInput(a.generator)
+	} else {
+		// A depfile says nothing about the earlier content of an input that has changed since.
+		stamp, inputs := filestamp.ReadStamp(name), a.listInputs(node)
+		a.isCleared[name] = len(inputs) > 0 && !slices.ContainsFunc(inputs, func(input string) bool { return a.readInputTime(input) > stamp.ModifiedNs })
 	}
-	a.isUnobserved[name] = true
-	// The first run of a generator is never observed, and each later one compares its outputs. A watch would taint all that it configures.
-	if node == nil || node.Producer == nil || node.Producer != a.generator {
-		a.watchFile(name, stamp)
+	return a.isCleared[name]
+}
+
+func (a *outputAudit) hasWithheldDeclaredInput(edge *ninja.Edge) bool {
+	return slices.ContainsFunc(slices.Concat(edge.Inputs, edge.ImplicitInputs), func(input *ninja.Node) bool {
+		return a.isWithheldInput(a.walk.resolvePath(a.record.directory, input.Path))
+	})
+}
+
+func (a *outputAudit) isWithheldInput(name string) bool {
+	if _, isOutput := a.outputs[name]; isOutput {
+		return !a.judgeOutput(name) && !a.isReleased(name)
 	}
+	stamp := filestamp.ReadStamp(name)
+	return a.isWithheld(a.walk, name) || stamp.IsRegular() && a.newPeriods.containsChange(stamp) && !a.isObserved(name, stamp) && !a.isReleased(name)
 }
 
 // listInputs returns the declared and discovered inputs of the output at node, or nil without a depfile of its present content.
@@ -107,9 +168,8 @@ func (a *outputAudit) readInputTime(input string) int64 {
 	timeNs, isKnown := a.inputTimes[input]
 	if !isKnown {
 		name := a.walk.resolvePath(a.record.directory, input)
-		a.judgeOutput(name)
 		stamp := filestamp.ReadStamp(name)
-		if timeNs = stamp.ModifiedNs; !stamp.Exists() || a.isWithheld(a.walk, name) {
+		if timeNs = stamp.ModifiedNs; !stamp.Exists() || a.isWithheldInput(name) {
 			timeNs = math.MaxInt64
 		}
 		a.inputTimes[input] = timeNs

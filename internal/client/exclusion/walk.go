@@ -15,17 +15,13 @@ import (
 	"allstop/internal/store/workspace"
 )
 
-// maxExternalEntryCount bounds a walk of the external paths that no rule requires, since a command may name a directory of any size.
-const maxExternalEntryCount = 50_000
-
 // walker is the state that the calls of Rules.Refresh share.
 type walker struct {
 	mutex     sync.Mutex
 	startTime time.Time
 	listings  map[string]listing
-	// searchedPaths are the external paths without rules below which nested ones have been sought, in searchedEntryCount entries.
-	searchedPaths      pathList
-	searchedEntryCount int
+	// searchedPaths are the external paths without rules below which nested ones have been sought.
+	searchedPaths pathList
 }
 
 // listing holds the subdirectories and links of a directory. It is valid while that has stamp and scope.
@@ -114,7 +110,7 @@ func (w *walk) visitExternalPath(name string) {
 	if scope := w.findScope(name); scope.reason != "" || scope.hasRules() {
 		w.visitDirectory(name, true)
 	} else if w.walker.searchedPaths.addPath(name) {
-		w.walkTree(name, &w.walker.searchedEntryCount, func(entryPath string) {
+		w.walkTree(name, true, func(entryPath string) {
 			if path.Base(entryPath) == ignoreFileName {
 				w.findScope(path.Dir(entryPath))
 			}
@@ -187,20 +183,15 @@ func readDirectory(directory string) ([]fs.DirEntry, error) {
 }
 
 // walkTree calls visit for the files at or below top that are not excluded. It follows no link.
-// Unless entryCount is nil, it skips mounts, and adds its entries to entryCount up to maxExternalEntryCount.
-func (w *walk) walkTree(top string, entryCount *int, visit func(name string)) {
+// skipsMounts keeps it in the file system of top.
+func (w *walk) walkTree(top string, skipsMounts bool, visit func(name string)) {
 	if w.findScope(path.Dir(top)).reason != "" {
 		return
 	}
 	_ = filepath.WalkDir(top, func(name string, entry fs.DirEntry, _ error) error { // The function returns no error.
-		if entryCount != nil && name != top {
-			if *entryCount++; *entryCount > maxExternalEntryCount {
-				return fs.SkipAll
-			}
-		}
 		switch _, isExcluded := w.excludedPaths.Load(name); {
 		case entry == nil:
-		case entry.IsDir() && (isExcluded || entry.Name() == ".git" || entryCount != nil && name != top && isMountPoint(name)):
+		case entry.IsDir() && (isExcluded || entry.Name() == ".git" || skipsMounts && name != top && isMountPoint(name)):
 			return fs.SkipDir
 		case !entry.IsDir() && !isExcluded:
 			visit(name)

@@ -55,7 +55,8 @@ func (t *supervisedTree) prepareInPlace(process Process) error {
 	if !request.IsObserved || !errors.Is(err, intercept.ErrUnavailable) {
 		return err
 	}
-	// The user's own files need no interception, so the command runs on a host that refuses it. Its Observer then gets no call.
+	// The user's own files need no interception, so the command runs on a host that refuses it. Its Observer then gets no path.
+	_ = process.Observer.HandleUnobservable(err)
 	t.releaseResources()
 	*t, process.Observer = supervisedTree{platform: t.platform, directory: t.directory, program: t.program, exit: t.exit}, nil
 	return t.prepareInPlace(process)
