@@ -27,7 +27,7 @@ func TestExcludedSourceReachesNeitherGDBNorAReport(t *testing.T) {
 	harness.SkipWithoutPrograms(t, "cc", "gdb", "ninja")
 	cluster := harness.StartCluster(t, 3, "--controllers", "1")
 	directory := writeFiles(t, map[string]string{
-		".allstopignore": "licensed.c\n!program\n",
+		".allstopignore": "licensed.c\n!program\n!main.c\n",
 		"licensed.c":     "int crash(void) { return *(volatile int *)0; } // EXCLUDED_MARKER\n",
 		"main.c":         "int crash(void);\nint main(void) { return crash(); } // PUBLIC_MARKER\n",
 		"build.ninja":    compileAndRunRules + "build program: compile main.c licensed.c\n",
