@@ -85,6 +85,8 @@ func (s *siteSearch) findSites() (list SiteList) {
 		}
 	}()
 	switch {
+	case len(s.query.SystemCalls) > 0:
+		s.addSystemCalls()
 	case s.query.Symbol != "":
 		s.addSymbols(func(name []byte) bool { return string(name) == s.query.Symbol })
 	case s.query.Function != "":

@@ -21,6 +21,8 @@ type SiteQuery struct {
 	FileAliases []string
 	Line        int
 	Condition   string
+	// SystemCalls replaces all other fields. It selects the amd64 instructions that may make a call with one of these numbers.
+	SystemCalls []uint64
 }
 
 // SiteList answers a SiteQuery for one module.

@@ -50,6 +50,9 @@ type thread struct {
 	// process is nil for a thread that is traced for another purpose.
 	process    *process
 	hasOptions bool
+	// isRunning is unset in a stop. isInterrupted is set in one after which the thread gets no signal, and isInExecution if that is within execve.
+	isRunning, isInterrupted, isInExecution bool
+	trapSignal                              threadSignalState
 	// passedTrap is the address of the thread if it has dealt with the trap there, and must now execute the original instruction. Otherwise it is 0.
 	passedTrap uint64
 	// expectsStepTrap is set while the SIGTRAP that ends a displaced step has been raised, and not yet handled.
@@ -95,9 +98,9 @@ func (f *Follower) getThread(tid int) *thread {
 	if f.threads[tid] == nil {
 		pid := int(kernel.ParseField(kernel.ReadThreadStatus(tid), "Tgid:"))
 		if f.processes[pid] == nil {
-			f.processes[pid] = &process{pid: pid, isOutdated: true}
+			f.processes[pid] = &process{pid: pid, isOutdated: true, trapSignal: processSignalState{waiters: map[*thread]bool{}}}
 		}
-		f.threads[tid] = &thread{tid: tid, process: f.processes[pid]}
+		f.threads[tid] = &thread{tid: tid, process: f.processes[pid], isRunning: true}
 		f.processes[pid].threadCount++
 	}
 	return f.threads[tid]
@@ -128,6 +131,7 @@ func (f *Follower) removeThread(tid int) {
 	if f.step != nil && f.step.thread == t {
 		f.step = nil
 	}
+	t.process.trapSignal.forgetThread(t)
 	if t.process.threadCount--; t.process.threadCount == 0 {
 		t.process.memory.Close()
 		delete(f.processes, t.process.pid)
@@ -148,6 +152,7 @@ func (f *Follower) Close() {
 func (f *Follower) HandleStop(stop tracing.Stop) (isConsumed bool) {
 	if stop.GetEvent() == unix.PTRACE_EVENT_EXEC {
 		f.handleExecution(stop.TID)
+		f.getThread(stop.TID).isInExecution = true
 		return true
 	}
 	t := f.getThread(stop.TID)
@@ -155,6 +160,9 @@ func (f *Follower) HandleStop(stop tracing.Stop) (isConsumed bool) {
 		return false
 	}
 	f.RestoreRegisters(t.tid)
+	if t.recordStop(stop); t.recordSignalState(stop) {
+		return true
+	}
 	switch event, signal := stop.GetEvent(), stop.Status.StopSignal(); {
 	case event == unix.PTRACE_EVENT_VFORK_DONE:
 		// The release of the child has removed the traps from the memory that both shared.
@@ -191,9 +199,24 @@ func (f *Follower) handleExecution(pid int) {
 	f.launcherTID = 0
 }
 
+func (t *thread) recordStop(stop tracing.Stop) {
+	t.isRunning, t.isInterrupted = false, stop.GetEvent() == unix.PTRACE_EVENT_STOP && !stop.IsGroupStop()
+}
+
 // PrepareResume implements tracing.Follower.
 func (f *Follower) PrepareResume(stop tracing.Stop, isDetaching bool) tracing.Resumption {
 	t := f.getThread(stop.TID)
+	t.recordStop(stop)
+	resumption := f.chooseResumption(t, stop, isDetaching)
+	if resumption != tracing.ResumeLater && !stop.IsGroupStop() {
+		if t.isRunning, t.isInExecution = true, false; t.process != nil && resumption != tracing.ResumeUnfollowed {
+			t.watchSignalMask(stop)
+		}
+	}
+	return resumption
+}
+
+func (f *Follower) chooseResumption(t *thread, stop tracing.Stop, isDetaching bool) tracing.Resumption {
 	p := t.process
 	if p != nil && !t.hasOptions {
 		t.hasOptions = unix.PtraceSetOptions(t.tid, threadOptions|f.config.WatchOptions) == nil
@@ -209,8 +232,21 @@ func (f *Follower) PrepareResume(stop tracing.Stop, isDetaching bool) tracing.Re
 	if f.isAttached = f.isAttached && current != nil; isDetaching || current == nil {
 		f.releaseProcess(p)
 	}
+	// The signal masks of all threads must be read before the first trap.
+	if current != nil && !p.isReleased && !p.hasTraps() && p.version != current && !f.stopOtherThreads(t) {
+		if t.hasUnreportedTrap() {
+			return tracing.ResumeTraced
+		}
+		return tracing.ResumeLater
+	}
+	if !f.updateTraps(p, t.tid, current) {
+		return tracing.ResumeLater
+	}
+	if resumption, isDecided := f.synchronizeAction(t, stop); isDecided {
+		return resumption
+	}
 	switch {
-	case t.isAtHit, !f.updateTraps(p, t.tid, current), f.awaitsRelease(t):
+	case t.isAtHit, f.awaitsRelease(t):
 		return tracing.ResumeLater
 	case p.isReleased && !hasPendingTrap(t.tid):
 		return tracing.ResumeUnfollowed

@@ -21,14 +21,20 @@ func transferValue[Value any](request, tid int, value *Value) bool {
 
 // handleTrapSignal returns false if the SIGTRAP at which t has stopped is the program's own.
 func (f *Follower) handleTrapSignal(t *thread) (isConsumed bool) {
-	if t.expectsStepTrap {
-		t.expectsStepTrap = false
-		return true
-	}
 	const sentByKernel = 0x80 // SI_KERNEL
 	var info unix.Siginfo
 	var registers unix.PtraceRegs
-	if !transferValue(unix.PTRACE_GETSIGINFO, t.tid, &info) || info.Code != sentByKernel || unix.PtraceGetRegs(t.tid, &registers) != nil {
+	if !transferValue(unix.PTRACE_GETSIGINFO, t.tid, &info) {
+		return false
+	}
+	isSentByProgram := info.Code <= 0
+	if t.expectsStepTrap {
+		t.expectsStepTrap = false
+		t.undoForcedSignal(isSentByProgram)
+		return true
+	}
+	// Only a trap delivers a signal that the thread blocks.
+	if isTrap := info.Code == sentByKernel || isSentByProgram && t.trapSignal.isBlocked; !isTrap || unix.PtraceGetRegs(t.tid, &registers) != nil {
 		return false
 	}
 	registers.Rip--
@@ -37,6 +43,7 @@ func (f *Follower) handleTrapSignal(t *thread) (isConsumed bool) {
 		return false
 	}
 	_ = unix.PtraceSetRegs(t.tid, &registers) // The thread may have been killed.
+	t.undoForcedSignal(isSentByProgram)
 	if trap.isInserted && !t.process.isReleased {
 		t.passedTrap = registers.Rip
 		f.handleHook(t, trap.hook, &registers)

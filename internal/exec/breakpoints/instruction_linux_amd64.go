@@ -7,10 +7,9 @@ import (
 
 	"golang.org/x/arch/x86/x86asm"
 	"golang.org/x/sys/unix"
-)
 
-// branchTargetCode is endbr64, which package x86asm lacks.
-const branchTargetCode = "\xf3\x0f\x1e\xfa"
+	"allstop/internal/exec/backtrace"
+)
 
 // The numbers of rbp, rsi and rdi in an instruction. None that has an operand in memory uses them implicitly.
 const numberRBP, numberRSI, numberRDI = 5, 6, 7
@@ -25,13 +24,17 @@ type instruction struct {
 	baseRegister byte
 }
 
+func (i *instruction) isSystemCall() bool { return string(i.code) == backtrace.SystemCallCode }
+
 // decodeInstruction decodes the instruction with which code begins.
 func decodeInstruction(code []byte) (instruction, error) {
-	if bytes.HasPrefix(code, []byte(branchTargetCode)) {
-		return instruction{code: []byte(branchTargetCode)}, nil
+	for _, special := range []string{backtrace.BranchTargetCode, backtrace.SystemCallCode} {
+		if bytes.HasPrefix(code, []byte(special)) {
+			return instruction{code: []byte(special)}, nil
+		}
 	}
 	decoded, err := x86asm.Decode(code, 64)
-	// A system call may block, and the others would raise a signal or begin a transaction at the wrong address.
+	// These would make a system call, raise a signal or begin a transaction at the wrong address.
 	if err != nil || slices.Contains([]x86asm.Op{0, x86asm.SYSCALL, x86asm.SYSENTER, x86asm.INT, x86asm.ICEBP, x86asm.XBEGIN, x86asm.LCALL, x86asm.LJMP, x86asm.LRET, x86asm.IRETQ}, decoded.Op) {
 		return instruction{}, fmt.Errorf("the instruction at the start of %x cannot run at another address", code)
 	}

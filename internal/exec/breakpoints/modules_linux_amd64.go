@@ -2,6 +2,7 @@ package breakpoints
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path"
@@ -110,7 +111,7 @@ func (f *Follower) locateSites(m *module, tid int, mapped mappedFile, current *v
 		queries = append(queries, backtrace.SiteQuery{Function: b.Function, File: b.File, FileAliases: b.FileAliases, Line: int(b.Line), Condition: b.Condition})
 	}
 	for _, hook := range hooks {
-		queries = append(queries, backtrace.SiteQuery{Symbol: hook})
+		queries = append(queries, backtrace.SiteQuery{Symbol: hook, SystemCalls: systemCallsByHook[hook]})
 	}
 	m.isLocating = true
 	go func() {
@@ -156,6 +157,9 @@ func (m *module) addBreakpoint(id uint32, list backtrace.SiteList) {
 	}
 	for _, located := range list.Sites {
 		site, err := m.addSite(located)
+		if err == nil && site.instruction.isSystemCall() {
+			err = errors.New("a system call would hit again whenever the kernel restarts it")
+		}
 		if err != nil {
 			m.version.reportStatus(id, 0, fmt.Sprintf("cannot stop at address %#x: %v", located.Address, err))
 			continue

@@ -23,9 +23,14 @@ const (
 	hookRecoverableLeakCheck = "__lsan_do_recoverable_leak_check"
 )
 
-var hooks = []string{hookLoader, hookPtrace, hookPrctl, hookExit, hookLeakCheck, hookRecoverableLeakCheck}
+var hooks = []string{hookLoader, hookPtrace, hookPrctl, hookInheritingCall, hookSignalCall, hookExit, hookLeakCheck, hookRecoverableLeakCheck}
 
 const tracedProcessProblem = "a process that has another tracer, or forbids tracing, passes all breakpoints"
+
+// needsHook reports whether p must stop at hook, which may be empty.
+func (p *process) needsHook(hook string) bool {
+	return hook != "" && (hook != hookExit || p.hasLeakChecker) && (hook != hookInheritingCall || p.trapSignal.action.handler != defaultHandler)
+}
 
 // AttachThreads brings a frozen command up to date with the table: each of its threads stops before it runs again.
 func (f *Follower) AttachThreads() {

@@ -42,6 +42,9 @@ func (f *Follower) beginStep(t *thread) tracing.Resumption {
 	transferValue(unix.PTRACE_SETSIGMASK, t.tid, new(step.signalMask|^faultSignals))
 	if f.step = step; step.instruction.isBranch {
 		return tracing.ResumeOneInstruction
+	} else if step.instruction.isSystemCall() {
+		// The step ends at the entry of the call, which may block or create a thread.
+		return tracing.ResumeUntilSystemCall
 	}
 	// A single step would end a string instruction after its first iteration.
 	return tracing.ResumeTraced
@@ -50,6 +53,9 @@ func (f *Follower) beginStep(t *thread) tracing.Resumption {
 // RestoreRegisters implements tracing.Follower. It ends the displaced step of tid, if there is one. If the instruction
 // has not completed, the thread is back at its trap, and begins another step when it is resumed.
 func (f *Follower) RestoreRegisters(tid int) {
+	if t := f.threads[tid]; t != nil {
+		t.suspendTransfer()
+	}
 	step := f.step
 	var registers unix.PtraceRegs
 	if step == nil || step.thread.tid != tid || unix.PtraceGetRegs(tid, &registers) != nil {
@@ -74,5 +80,8 @@ func (f *Follower) RestoreRegisters(tid int) {
 	}
 	*step.instruction.selectBaseRegister(&registers) = step.baseValue
 	_ = unix.PtraceSetRegs(tid, &registers)
+	if t.expectsStepTrap {
+		step.signalMask &^= trapSignalBit // undoForcedSignal blocks it again.
+	}
 	transferValue(unix.PTRACE_SETSIGMASK, tid, &step.signalMask)
 }

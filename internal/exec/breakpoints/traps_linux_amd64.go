@@ -37,7 +37,10 @@ type process struct {
 	// stepAddress is where displaced instructions run: in the last bytes of the vDSO's mapping, which are padding.
 	stepAddress    uint64
 	hasLeakChecker bool
+	trapSignal     processSignalState
 }
+
+func (p *process) hasTraps() bool { return p.version != nil && len(p.traps) > 0 }
 
 type trap struct {
 	*site
@@ -118,7 +121,7 @@ func (p *process) writeTraps(mappings []backtrace.Mapping, isActive bool) (err e
 			if _, err := p.memory.ReadAt(content, int64(address)); err != nil || content[0] != trapOpcode && (content[0] != site.firstByte || mapping.Flags&elf.PF_X == 0) {
 				continue
 			}
-			isInserted, expected := isActive && (len(site.uses) > 0 || site.hook != "" && (site.hook != hookExit || p.hasLeakChecker)), site.firstByte
+			isInserted, expected := isActive && (len(site.uses) > 0 || p.needsHook(site.hook)), site.firstByte
 			if p.traps[address] = (trap{site, isInserted}); isInserted {
 				expected = trapOpcode
 			}

@@ -78,12 +78,12 @@ func (t *Tracer) resumeThreadLocked(stop Stop) bool {
 	case resumption == ResumeUntilSystemCall, t.watch != nil && t.watch.StopsAtSystemCalls:
 		request = unix.PTRACE_SYSCALL
 	}
-	_ = CallPtrace(request, stop.TID, stop.getPendingSignal()) // This fails if the thread has been killed.
+	_ = CallPtrace(request, stop.TID, stop.GetPendingSignal()) // This fails if the thread has been killed.
 	return true
 }
 
-// getPendingSignal returns the signal that the thread is about to receive, or 0.
-func (s Stop) getPendingSignal() int {
+// GetPendingSignal returns the signal that the thread is about to receive, or 0.
+func (s Stop) GetPendingSignal() int {
 	if s.GetEvent() != 0 || s.IsSystemCall() {
 		return 0
 	}
