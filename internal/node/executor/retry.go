@@ -58,6 +58,11 @@ type retryDecision struct {
 	impairsNode bool
 }
 
+// GetShortageDelay returns the next delay of an operation that has waited totalDelay for the end of a shortage, or 0 if it must fail.
+func GetShortageDelay(totalDelay time.Duration) time.Duration {
+	return min(totalDelay+firstShortageDelay, limits.ShortageSeconds*time.Second-totalDelay)
+}
+
 // decideRetry records failure.
 func (p *retryPolicy) decideRetry(failure *InfrastructureFailure) (decision retryDecision) {
 	switch {
@@ -73,7 +78,7 @@ func (p *retryPolicy) decideRetry(failure *InfrastructureFailure) (decision retr
 		decision = retryDecision{!p.hasFilledDisk, health.ShortageDuration, !p.hasImpairedNode}
 		p.hasFilledDisk = true
 	default:
-		delay := min(p.totalDelay+firstShortageDelay, limits.ShortageSeconds*time.Second-p.totalDelay)
+		delay := GetShortageDelay(p.totalDelay)
 		decision = retryDecision{delay > 0, delay, p.totalDelay > 0 && !p.hasImpairedNode}
 		p.totalDelay += delay
 	}
@@ -108,13 +113,14 @@ func (e *Executor) retryAttempts(ctx context.Context, job *Job, attempt func() e
 		if e.Shared.Health.CheckDisk(); !decision.isRepeated {
 			return failure
 		}
-		if err := e.sleepOnBuildClock(ctx, decision.delay); err != nil {
+		if err := e.SleepOnBuildClock(ctx, decision.delay); err != nil {
 			return err
 		}
 	}
 }
 
-func (e *Executor) sleepOnBuildClock(ctx context.Context, delay time.Duration) error {
+// SleepOnBuildClock returns the error of ctx.
+func (e *Executor) SleepOnBuildClock(ctx context.Context, delay time.Duration) error {
 	sleep, wake := context.WithCancel(ctx)
 	defer wake()
 	defer e.Host.StartTimeout(int64(delay), wake)()
