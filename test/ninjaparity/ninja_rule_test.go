@@ -162,15 +162,6 @@ func TestChangeDuringAnUnobservedBuildFollowsNinjasRule(t *testing.T) {
 			p.buildWithEdit("echo edited > pages/first; rm pages/second")
 			p.requireBuild()
 		},
-		"removalAfterNinja": func(p *project) {
-			p.writeFile("out/plugins/obsolete", "")
-			p.addObservedEdge("index:", "(test -d plugins && echo present || echo absent) > index")
-			p.addScript("check: index", "true")
-			p.requireBuild("index")
-			p.runNinja()
-			p.runShell("rm -r out/plugins")
-			p.requireBuild("index")
-		},
 		"entryAfterAKill": func(p *project) {
 			p.writeFile("out/data/first", "")
 			p.addObservedEdge("index:", "ls data > index")

@@ -113,9 +113,11 @@ type NinjaRun struct {
 	// If is_observed is set, the build directory to which the absolute paths belong. Empty in version 2.
 	Directory []byte `protobuf:"bytes,25,opt,name=directory" json:"directory,omitempty"`
 	// If not empty, why the edge is out of date, unless it is a script.
-	Reason        []byte `protobuf:"bytes,27,opt,name=reason" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reason []byte `protobuf:"bytes,27,opt,name=reason" json:"reason,omitempty"`
+	// Set if the host has refused to observe the command, which then runs again once that is possible.
+	AwaitsObservation bool `protobuf:"varint,28,opt,name=awaits_observation,json=awaitsObservation" json:"awaits_observation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NinjaRun) Reset() {
@@ -251,6 +253,13 @@ func (x *NinjaRun) GetReason() []byte {
 		return x.Reason
 	}
 	return nil
+}
+
+func (x *NinjaRun) GetAwaitsObservation() bool {
+	if x != nil {
+		return x.AwaitsObservation
+	}
+	return false
 }
 
 // NinjaOutput is a declared output, a file in one that is a directory, or another file in the build directory that the command has written.
@@ -655,7 +664,7 @@ var File_allstop_v1_ninja_proto protoreflect.FileDescriptor
 const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/ninja.proto\x12\n" +
-	"allstop.v1\"\xb3\x04\n" +
+	"allstop.v1\"\xe2\x04\n" +
 	"\bNinjaRun\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x19\n" +
 	"\bstart_ms\x18\x02 \x01(\x05R\astartMs\x12\x15\n" +
@@ -673,7 +682,8 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\fchanged_path\x18\x0e \x01(\fR\vchangedPath\x12!\n" +
 	"\finclude_path\x18\x12 \x01(\fR\vincludePath\x12\x1c\n" +
 	"\tdirectory\x18\x19 \x01(\fR\tdirectory\x12\x16\n" +
-	"\x06reason\x18\x1b \x01(\fR\x06reasonJ\x04\b\b\x10\tJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x12J\x04\b\x13\x10\x19J\x04\b\x1a\x10\x1b\"\x97\x01\n" +
+	"\x06reason\x18\x1b \x01(\fR\x06reason\x12-\n" +
+	"\x12awaits_observation\x18\x1c \x01(\bR\x11awaitsObservationJ\x04\b\b\x10\tJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x12J\x04\b\x13\x10\x19J\x04\b\x1a\x10\x1b\"\x97\x01\n" +
 	"\vNinjaOutput\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x17\n" +

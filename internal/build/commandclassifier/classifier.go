@@ -169,6 +169,8 @@ type analysis struct {
 	searchesDirectory bool
 	// edits are in ascending order.
 	edits []edit
+	// hasCompilerCache is set once the command has named one.
+	hasCompilerCache bool
 }
 
 // edit replaces the bytes from start to end of a command with text.

@@ -6,8 +6,8 @@ type Role uint8
 const (
 	// RoleScript is that of a command which may do anything, so that a second run can fail or destroy files.
 	RoleScript Role = iota
-	// RoleCompilation is that of a command whose only tool is a compiler with -c.
-	RoleCompilation
+	// RoleCachedCompilation is that of a command whose only tool is a compiler with -c behind a compiler cache.
+	RoleCachedCompilation
 	// RoleTool is that of any other command of tools, of programs that a pattern matches, and of the utilities around them.
 	RoleTool
 )
@@ -19,8 +19,8 @@ func (c *Classifier) FindRole(command string) (role Role, text string) {
 	switch err := a.checkScript(command, true); {
 	case err != nil || len(a.result.MissingPatterns) > 0 || a.result.Program == "":
 		return RoleScript, command
-	case a.result.IsCompilation && !a.result.HasAddedProgram:
-		return RoleCompilation, a.applyEdits()
+	case a.result.IsCompilation && !a.result.HasAddedProgram && a.hasCompilerCache:
+		return RoleCachedCompilation, a.applyEdits()
 	}
 	return RoleTool, a.applyEdits()
 }

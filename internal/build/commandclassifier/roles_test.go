@@ -9,8 +9,8 @@ import (
 func TestRoleIsIndependentOfPlacement(t *testing.T) {
 	classifier, _ := newTestClassifier(t, Config{Patterns: []string{"protoc"}, Environment: []string{"LD_PRELOAD=libfakeroot.so", "LAUNCHER=date"}})
 	for command, expected := range map[string]Role{
-		`gcc -march=native $FLAGS -c a.c`: RoleCompilation,
-		`ccache gcc -fplugin=a.so -c a.c`: RoleCompilation,
+		`gcc -march=native $FLAGS -c a.c`: RoleTool,
+		`ccache gcc -fplugin=a.so -c a.c`: RoleCachedCompilation,
 		`: && gcc *.o -o app && :`:        RoleTool,
 		`gcc -c a.c && strip a.o`:         RoleTool,
 		`protoc a.proto`:                  RoleTool,

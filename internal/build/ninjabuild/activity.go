@@ -34,6 +34,8 @@ type activity struct {
 	unobservedPeriods []period
 	// writers has the observed jobs that have written or removed an absolute path, and descendantWriters those that have done so below it.
 	writers, descendantWriters map[string][]*task
+	// removalTimes is as in removalLog. It is nil unless the activity is a plan of this invocation.
+	removalTimes map[pathVersion]int64
 	// dependentEdges caches the results of needsEdge for each producer.
 	dependentEdges map[*ninja.Edge]map[*ninja.Edge]bool
 }
@@ -85,9 +87,10 @@ func (b *build) findForeignActivity() *activity {
 }
 
 // describeActivity returns that of a plan that began at startTime, once all its jobs have returned.
-func (s *scan) describeActivity(startTime int64) *activity {
+func (s *scan) describeActivity(startTime int64, removalTimes map[pathVersion]int64) *activity {
 	a := &activity{
-		startTime: startTime, writers: map[string][]*task{}, descendantWriters: map[string][]*task{}, dependentEdges: map[*ninja.Edge]map[*ninja.Edge]bool{},
+		startTime: startTime, removalTimes: removalTimes,
+		writers: map[string][]*task{}, descendantWriters: map[string][]*task{}, dependentEdges: map[*ninja.Edge]map[*ninja.Edge]bool{},
 	}
 	for _, t := range s.tasks {
 		if t.run == nil {
@@ -126,20 +129,39 @@ func (d *directory) findChangePeriod(name string, isEntry bool, earliestTime int
 	return newOpenPeriod(earliestTime), false
 }
 
+// findEntryPeriod returns when an entry of the absolute path directory, or directory itself, may have been removed after earliestTime.
+// Only the last change of a directory has a time. If that follows the activity of another tool, so may the removal, and the edge runs.
+func (a *activity) findEntryPeriod(files *directory, directory string, earliestTime int64) period {
+	if a.removalTimes != nil {
+		return newOpenPeriod(earliestTime)
+	}
+	status := files.statFile(directory)
+	for ; !status.exists() && directory != "/"; status = files.statFile(directory) {
+		directory = path.Dir(directory)
+	}
+	if status.changeTime < earliestTime {
+		// A rename of an ancestor has brought the directory there.
+		return newOpenPeriod(earliestTime)
+	}
+	return period{status.changeTime, status.changeTime}
+}
+
 // coversChange reports whether a change of the absolute path name in changePeriod belongs to the activity, which may be nil.
 // isEligible selects among the observed jobs that have written name.
 func (a *activity) coversChange(name string, changePeriod period, isEligible func(*task) bool) bool {
-	if a == nil {
-		return false
-	}
+	return a != nil && (a.hasWriter(name, changePeriod, isEligible) ||
+		slices.ContainsFunc(a.unobservedPeriods, func(p period) bool { return p.start <= changePeriod.end && changePeriod.start <= p.end }))
+}
+
+// hasWriter is coversChange for the observed jobs alone.
+func (a *activity) hasWriter(name string, changePeriod period, isEligible func(*task) bool) bool {
 	isWriter := func(t *task) bool { return changePeriod.start <= t.run.endFileTime && isEligible(t) }
 	for ancestor := name; ancestor != "/"; ancestor = path.Dir(ancestor) {
 		if slices.ContainsFunc(a.writers[ancestor], isWriter) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(a.descendantWriters[name], isWriter) ||
-		slices.ContainsFunc(a.unobservedPeriods, func(p period) bool { return p.start <= changePeriod.end && changePeriod.start <= p.end })
+	return slices.ContainsFunc(a.descendantWriters[name], isWriter)
 }
 
 // needsEdge reports whether edge is producer, or needs it directly or not.

@@ -94,6 +94,8 @@ type build struct {
 	declaredPaths map[string]bool
 	// graphSources has the manifests and dyndep files that were read.
 	graphSources observations
+	// canObserve is nil, or the result of canObserveCommands.
+	canObserve *bool
 	// classifier is nil until findRole needs it.
 	classifier *commandclassifier.Classifier
 }

@@ -82,13 +82,16 @@ func (s *scan) compareRuns(recent *activity) error {
 // findRecordedReason returns why edge, which Ninja would not run, is out of date, or "".
 func (s *scan) findRecordedReason(edge *ninja.Edge) string {
 	run := s.state.runs[edge.GetName()]
-	if len(run.GetReason()) == 0 || !matchesEntry(run, s.edges[edge.Index].history.firstEntry) {
+	if len(run.GetReason()) == 0 && !run.GetAwaitsObservation() || !matchesEntry(run, s.edges[edge.Index].history.firstEntry) {
 		return ""
 	}
 	// The run may be that of an earlier release, or of a program that no pattern matches any more. A snapshot covers no patterns.
 	role, _, err := s.findRole(edge)
 	if s.isIncomplete, s.roleErr = true, err; role == commandclassifier.RoleScript {
 		return ""
+	}
+	if len(run.Reason) == 0 && s.canObserveCommands() {
+		return "its last run could not be observed"
 	}
 	return string(run.Reason)
 }
@@ -143,7 +146,7 @@ func (c *comparison) adoptVersion(version pathVersion, status fileStatus) bool {
 			isAdopted = isAdopted && (!entry.IsDir() || c.adoptListing(name))
 		})
 		return isAdopted
-	case !c.isCovered(name, c.isDependent):
+	case !status.exists() && !c.isRemovalCovered(version, name), status.exists() && !c.isCovered(name, c.isDependent):
 		return false
 	default:
 		present = new(versionCache).computeVersion(c.files, version.path, status)
@@ -156,7 +159,7 @@ func (c *comparison) adoptVersion(version pathVersion, status fileStatus) bool {
 func (c *comparison) adoptListing(directory string) bool {
 	// Every edge adds entries to the build directory, in any order.
 	isEligible := func(t *task) bool { return c.files.containsPath(directory+"/") || c.isDependent(t) }
-	if c.activity == nil || !c.activity.coversChange(directory, newOpenPeriod(c.getEarliestChangeTime()), isEligible) {
+	if c.activity == nil || !c.activity.coversChange(directory, c.activity.findEntryPeriod(c.files, directory, c.getEarliestChangeTime()), isEligible) {
 		return false
 	}
 	kinds := c.files.readListing(directory)
@@ -182,6 +185,18 @@ func (c *comparison) isCovered(name string, isEligible func(*task) bool) bool {
 	}
 	changePeriod, _ := c.files.findChangePeriod(name, false, c.getEarliestChangeTime())
 	return c.activity.coversChange(name, changePeriod, isEligible)
+}
+
+// isRemovalCovered is isCovered for a version whose absolute path name is missing.
+func (c *comparison) isRemovalCovered(version pathVersion, name string) bool {
+	if c.activity == nil {
+		return false
+	}
+	changePeriod := c.activity.findEntryPeriod(c.files, path.Dir(name), c.getEarliestChangeTime())
+	if c.activity.removalTimes[version] > c.run.InputTimeNs {
+		return c.activity.hasWriter(name, changePeriod, c.isDependent)
+	}
+	return c.activity.coversChange(name, changePeriod, c.isDependent)
 }
 
 // isDependent reports whether t would follow another run of the edge, and so repeat its change.

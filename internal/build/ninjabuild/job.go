@@ -35,6 +35,8 @@ type jobRun struct {
 	endFileTime int64
 	// isObserved is set if result has all paths of the command.
 	isObserved bool
+	// awaitsObservation is set if the host has refused to observe the command.
+	awaitsObservation bool
 	// writtenPaths are the absolute paths of the outputs and of the reported changes.
 	writtenPaths []string
 	// statuses is parallel to the outputs.

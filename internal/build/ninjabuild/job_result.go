@@ -59,6 +59,7 @@ func (r *scheduler) finishObservation(run *jobRun) {
 	run.isObserved, run.endFileTime = result.IsRemote, r.clock.readTime().UnixNano()
 	if observer, isSet := run.job.Observer.(*recorder); isSet {
 		run.isObserved, run.job.Observer = observer.fillResult(result), nil
+		run.awaitsObservation = !run.isObserved
 	}
 	for _, output := range run.job.Outputs {
 		run.writtenPaths = append(run.writtenPaths, ninja.ResolvePath(r.files.path, output))
@@ -87,6 +88,7 @@ func (r *scheduler) readDepfile(file string) ([]string, error) {
 // finishJob prints the result of a job, and logs it if it has succeeded.
 func (r *scheduler) finishJob(t *task) error {
 	run, job := t.run, &t.run.job
+	r.endScript(run)
 	r.printer.finishEdge(job, run.result, t.Duration)
 	defer run.discardResult()
 	if !r.IsDryRun && !r.KeepsDepfiles && job.Depfile != "" && t.GetVariable("deps") == "gcc" {
@@ -153,6 +155,7 @@ func (r *scheduler) logJob(t *task, isUnchanged bool) error {
 	}
 	record := r.newRun(t.Edge, entry, run.statuses[0], run.outputs, append(run.versions, r.listListingVersions(run)...))
 	record.IncludePath, record.InputTimeNs = run.encodedIncludePath, run.getInputTime()
+	record.AwaitsObservation = run.awaitsObservation
 	if record.IsObserved = run.isObserved; run.isObserved {
 		record.Directory = []byte(r.files.path)
 	}

@@ -72,6 +72,9 @@ type LocalExecutor struct {
 	plan *Plan
 	// null is the input of other jobs.
 	null *os.File
+	// runner keeps its supervisors for the observed commands of the plan. It is nil after runnerErr.
+	runner    *command.Runner
+	runnerErr error
 }
 
 // BeginPlan implements Executor.
@@ -81,6 +84,7 @@ func (e *LocalExecutor) BeginPlan(_ context.Context, plan *Plan) (err error) {
 			return err
 		}
 	}
+	e.runner, e.runnerErr = command.NewInPlaceRunner(command.FreezerSignal)
 	e.null, err = os.Open(os.DevNull)
 	return err
 }
@@ -101,7 +105,12 @@ func (e *LocalExecutor) RunEffect(_ context.Context, effect func()) error {
 }
 
 // EndPlan implements Executor.
-func (e *LocalExecutor) EndPlan(context.Context, error) error { return e.null.Close() }
+func (e *LocalExecutor) EndPlan(context.Context, error) error {
+	if e.runnerErr == nil {
+		e.runner.Close()
+	}
+	return e.null.Close()
+}
 
 // RunJob implements Executor.
 func (e *LocalExecutor) RunJob(ctx context.Context, job *Job) (*Result, error) {
@@ -119,13 +128,10 @@ func (e *LocalExecutor) RunJob(ctx context.Context, job *Job) (*Result, error) {
 		}
 		defer endJob()
 	}
-	if observer != nil {
-		runner, err := command.NewInPlaceRunner(command.FreezerSignal)
-		if err == nil {
-			defer runner.Close()
-			return e.runObserved(ctx, runner, job, observer, releaseTicket)
-		}
-		_ = observer.HandleUnobservable(err) // The command runs nevertheless.
+	if observer != nil && e.runnerErr == nil {
+		return e.runObserved(ctx, job, observer, releaseTicket)
+	} else if observer != nil {
+		_ = observer.HandleUnobservable(e.runnerErr) // The command runs nevertheless.
 	}
 	state, err := run(ctx, job.Argv, releaseTicket, result)
 	switch {
@@ -142,8 +148,8 @@ func (e *LocalExecutor) RunJob(ctx context.Context, job *Job) (*Result, error) {
 }
 
 // runObserved is RunJob for a job with an Observer.
-func (e *LocalExecutor) runObserved(ctx context.Context, runner *command.Runner, job *Job, observer intercept.Handler, onStart func()) (*Result, error) {
-	group := runner.NewGroup("ninja")
+func (e *LocalExecutor) runObserved(ctx context.Context, job *Job, observer intercept.Handler, onStart func()) (*Result, error) {
+	group := e.runner.NewGroup("ninja")
 	defer group.Close()
 	process, err := group.NewCommand()
 	if err != nil {

@@ -31,6 +31,8 @@ type recorder struct {
 	paths map[string]*pathRecord
 }
 
+func newRecorder() *recorder { return &recorder{paths: map[string]*pathRecord{}} }
+
 var factKindsByMode = map[fs.FileMode]pb.FileKind{
 	0: pb.FileKind_FILE_KIND_REGULAR, fs.ModeDir: pb.FileKind_FILE_KIND_DIRECTORY, fs.ModeSymlink: pb.FileKind_FILE_KIND_LINK,
 }

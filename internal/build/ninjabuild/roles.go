@@ -1,6 +1,7 @@
 package ninjabuild
 
 import (
+	"context"
 	"path"
 	"slices"
 
@@ -63,11 +64,28 @@ func (r *scheduler) prepareLocalCommand(t *task) error {
 	run := t.run
 	role, text, err := r.findRole(t.Edge)
 	run.job.Argv, run.isScript = []string{"/bin/sh", "-c", run.job.Command}, role == commandclassifier.RoleScript
-	// The filter slows a small compilation down, so its depfile must do unless that would lose the paths of an earlier observation.
-	if run.isScript || role == commandclassifier.RoleCompilation && run.job.Depfile != "" && !r.state.runs[t.GetName()].GetIsObserved() {
+	if run.isScript {
+		r.beginScript(run)
+	}
+	// A compiler cache decides itself what a compilation depends on. It is skipped only to keep the paths of an earlier observation.
+	if run.isScript || role == commandclassifier.RoleCachedCompilation && run.job.Depfile != "" && !r.state.runs[t.GetName()].GetIsObserved() {
 		return err
 	}
 	// text has no compiler cache, whose server would inherit the filter, and whose hits would hide what the compiler reads.
-	run.job.Argv[2], run.job.Observer = text, &recorder{paths: map[string]*pathRecord{}}
+	run.job.Argv[2], run.job.Observer = text, newRecorder()
 	return nil
+}
+
+// canObserveCommands tries a command, since a tracer of this process or a sandbox may prevent that.
+func (b *build) canObserveCommands() bool {
+	if b.canObserve == nil {
+		ctx, executor, observer := context.Background(), &LocalExecutor{}, newRecorder()
+		if executor.BeginPlan(ctx, &Plan{Directory: b.files.path}) == nil {
+			// After an error, observer has no path.
+			_, _ = executor.RunJob(ctx, &Job{Edge: b.graph.Edges[0], Argv: []string{"/bin/sh", "-c", ":"}, Observer: observer})
+			_ = executor.EndPlan(ctx, nil)
+		}
+		b.canObserve = new(observer.fillResult(&Result{}))
+	}
+	return *b.canObserve
 }

@@ -60,6 +60,7 @@ type scheduler struct {
 	lastTicket        *startTicket
 	clock             *fileClock
 	versions          versionCache
+	removals          *removalLog
 	// jobContext ends when the plan is aborted.
 	jobContext context.Context
 	// events is received from until all jobs have returned.
@@ -96,7 +97,8 @@ func (b *build) runPlan(ctx context.Context, s *scan, isRegeneration bool) (*sca
 	}
 	jobContext, cancelJobs := context.WithCancelCause(ctx)
 	defer cancelJobs(nil)
-	r := &scheduler{scan: s, isRegeneration: isRegeneration, clock: clock, jobContext: jobContext, events: make(chan event, 3*len(b.graph.Edges)), switching: map[*task]bool{}}
+	r := &scheduler{
+		removals: newRemovalLog(), scan: s, isRegeneration: isRegeneration, clock: clock, jobContext: jobContext, events: make(chan event, 3*len(b.graph.Edges)), switching: map[*task]bool{}}
 	r.unreleased, r.drained = map[*task]bool{}, drained
 	r.queues = queues{pools: map[*ninja.Pool]*poolState{}, local: b.openLocalSlots(), jobLimit: b.JobCount, getRemoteCapacity: b.executor.GetRemoteCapacity}
 	defer r.local.Close()
@@ -113,9 +115,10 @@ func (b *build) runPlan(ctx context.Context, s *scan, isRegeneration bool) (*sca
 		outcome = ErrInterrupted
 	}
 	endErr := b.executor.EndPlan(context.WithoutCancel(ctx), outcome)
+	removalTimes := r.listRemovals()
 	err = errors.Join(r.finalizePlan(), b.logs.prepareBuildLog())
 	next := b.newScan()
-	if err := errors.Join(err, next.compareRuns(s.describeActivity(startTime.UnixNano()))); err != nil {
+	if err := errors.Join(err, next.compareRuns(s.describeActivity(startTime.UnixNano(), removalTimes))); err != nil {
 		b.printer.printWarning(err.Error())
 	}
 	b.printer.endPlan()

@@ -1,0 +1,71 @@
+//go:build linux
+
+package ninjaparity_test
+
+import (
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness"
+)
+
+func TestLocalCompilationRunsAfterItsIncbinFileChanges(t *testing.T) {
+	runInModes(t, []mode{withoutPool}, func(t *testing.T, p *project) {
+		p.writeFile("data", "old content")
+		p.writeFile("data.c", `__asm__(".incbin \"../data\"");`)
+		p.addStatements(formatEdge("data.o: ../data.c", "gcc -MD -MF data.d -c ../data.c -o data.o", "depfile = data.d", "deps = gcc"))
+		p.requireBuild()
+		p.writeFile("data", "new content")
+		p.requireBuild()
+		require.Equal(t, "new content\n", p.runShell("grep -ao '... content' out/data.o"))
+	})
+}
+
+func TestEdgeRunsAfterARemovalOutsideAnyScript(t *testing.T) {
+	runCases(t, []mode{withoutPool}, map[string]func(*project){
+		"afterNinja": func(p *project) {
+			p.addScript("check: index", "true")
+			p.requireBuild("index")
+			p.runNinja()
+			p.runShell("rm -r out/plugins")
+		},
+		"beforeAScript": func(p *project) {
+			p.addObservedEdge("pause: index", waitAtGate+"; touch pause")
+			p.addScript("check: pause", "true")
+			p.buildWithEdit("rm -r out/plugins")
+		},
+		"afterAScript": func(p *project) {
+			p.addScript("check: index", "true")
+			p.addObservedEdge("pause: check", waitAtGate+"; touch pause")
+			p.buildWithEdit("rm -r out/plugins")
+		},
+	}, func(_ *testing.T, p *project, removeInput func(*project)) {
+		p.writeFile("out/plugins/obsolete", "")
+		p.addObservedEdge("index:", "(test -d plugins && echo present || echo absent) > index")
+		removeInput(p)
+		p.requireBuild("index")
+		p.requireFile("out/index", "absent\n")
+	})
+}
+
+func TestEdgeThatRanUnderATracerRunsOnceItCanBeObserved(t *testing.T) {
+	harness.SkipWithoutPrograms(t, "strace")
+	runInModes(t, []mode{withoutPool}, func(t *testing.T, p *project) {
+		buildUnderTracer := func() string {
+			build := p.newBuildCommand(withoutPool)
+			command := exec.Command("strace", append([]string{"-f", "-o", "/dev/null"}, build.Args...)...)
+			command.Dir, command.Env = build.Dir, build.Env
+			return harness.RunCommand(t, command).RequireSuccess(t)
+		}
+		p.writeFile("data", "old")
+		p.addObservedEdge("copy:", "cat ../data > copy")
+		buildUnderTracer()
+		require.Contains(t, buildUnderTracer(), "no work to do")
+		p.writeFile("data", "new")
+		p.requireBuild()
+		p.requireFile("out/copy", "new")
+		p.requireNoWork()
+	})
+}
