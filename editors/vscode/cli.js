@@ -14,7 +14,7 @@ const OUTPUT_LIMIT_BYTES = 64 << 20;
 function describeBuilds(output) {
   /** @type {{builds: {build: string, name: string, owner: string, state: string}[]}} */
   const { builds } = JSON.parse(output);
-  const liveBuilds = builds.filter(({ state }) => state === "running" || state === "stopped");
+  const liveBuilds = builds.filter(({ state }) => ["queued", "running", "stopped"].includes(state));
   return [...liveBuilds, ...builds.filter(({ state }) => state === "failed").reverse()]
     .map(({ build, name, owner, state }) => ({ label: build, description: `${name} · ${owner} · ${state}` }));
 }

@@ -5,7 +5,7 @@ const { test } = require("node:test");
 const { checkExecutable, describeBuilds } = require("./cli");
 
 test("describeBuilds lists live builds, and then failed ones", () => {
-  const builds = ["running", "succeeded", "stopped", "failed", "failed"].map((state, index) => ({
+  const builds = ["running", "succeeded", "stopped", "failed", "failed", "queued", "cancelled"].map((state, index) => ({
     build: `b-${index + 1}`,
     name: "build.star",
     owner: "ada",
@@ -14,6 +14,7 @@ test("describeBuilds lists live builds, and then failed ones", () => {
   assert.deepEqual(describeBuilds(JSON.stringify({ builds })), [
     { label: "b-1", description: "build.star · ada · running" },
     { label: "b-3", description: "build.star · ada · stopped" },
+    { label: "b-6", description: "build.star · ada · queued" },
     { label: "b-5", description: "build.star · ada · failed" },
     { label: "b-4", description: "build.star · ada · failed" },
   ]);

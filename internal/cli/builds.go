@@ -149,6 +149,9 @@ characters in TEXT appear as escapes.
 With --json, each line is {"thread", "thread_name", "node", "time_ms", "text"}.`,
 	}
 	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build ids.Build, _ []string) error {
+		if follow {
+			ctx = client.WithLongOutageTimeout(ctx)
+		}
 		// The writer keeps its first error, which the last Flush returns.
 		writer := bufio.NewWriter(app.Stdout)
 		_, err := pool.WatchBuild(ctx, &pb.WatchBuildRequest{Build: build, Logs: true, Follow: follow}, func(progress *pb.BuildProgress) {

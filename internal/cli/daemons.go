@@ -17,6 +17,7 @@ import (
 	"allstop/internal/base/limits"
 	"allstop/internal/base/logqueue"
 	"allstop/internal/control/controller"
+	"allstop/internal/control/presence"
 	"allstop/internal/net/membership"
 	"allstop/internal/net/mesh"
 	"allstop/internal/node"
@@ -107,6 +108,8 @@ controller that starts with an empty data directory and without --bootstrap catc
 		fmt.Sprintf("`N` packets a second that the router sends to nodes; more messages share them (default %d for each CPU)", mesh.DefaultPacketBudget))
 	command.Flags().DurationVar(&config.Retention, "retention", controller.DefaultRetention, "how long an ended build keeps its log and artifacts")
 	command.Flags().DurationVar(&config.MaxStopDuration, "max-stop-duration", 0, "resume a build that has been stopped for this long (default no limit)")
+	command.Flags().DurationVar(&config.MaxClientSilence, "max-client-silence", presence.DefaultSilenceTimeout,
+		"cancel the build, or end the debug session, of a client that has been silent for this long, as when its machine sleeps")
 	return command
 }
 

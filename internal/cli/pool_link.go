@@ -76,7 +76,7 @@ func (l *poolLink) newConfig(ctx context.Context, onSubmit func(*pb.BuildStatus)
 func (app *application) watchConditions(ctx context.Context, pool *client.Client, build ids.Build) (stop func()) {
 	printer := &progressPrinter{writer: app.Stderr, monitor: trace.NewMonitor(), showsOnlyConditions: true}
 	stopRefreshing := printer.startRefreshing()
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(client.WithLongOutageTimeout(ctx))
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
 		// The executor reports the loss of the pool.
@@ -91,10 +91,10 @@ func (app *application) watchConditions(ctx context.Context, pool *client.Client
 	}
 }
 
-// explainEarlyEnd adds to err, the outcome of an executor's work, why its build has failed on the pool before that was done.
+// explainEarlyEnd adds to err, the outcome of an executor's work, why its build has ended on the pool before that was done.
 func explainEarlyEnd(err error, status *pb.BuildStatus) error {
-	if errors.Is(err, poolsession.ErrBuildEnded) && status.GetState() == pb.BuildState_BUILD_STATE_FAILED {
-		return withExitCode(exitBuildFailed, fmt.Errorf("%w: %s", err, status.End.GetError()))
+	if errors.Is(err, poolsession.ErrBuildEnded) && status.GetEnd().GetError() != "" {
+		return withExitCode(exitBuildFailed, fmt.Errorf("%w: %s", err, status.End.Error))
 	}
 	return err
 }

@@ -30,6 +30,7 @@ which holds the addresses of the controllers and the credentials of a user. 'clu
 Results go to stdout; progress, build logs and errors go to stderr. Control characters in text from a
 build appear as escapes such as '\x1b'. A cluster that cannot be reached is reported within 4 s. Once
 connected, a command follows a failover by itself, and gives up after 30 s without a usable controller.
+One that is attached to a build waits for two hours.
 
 | Exit code | Meaning |
 |---|---|

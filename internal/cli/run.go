@@ -34,7 +34,8 @@ func (app *application) newRunCommand() *cobra.Command {
 
 Without a client configuration, run starts a temporary local cluster and removes it afterwards.
 The build and its commands end with this command: after Ctrl-C, a closed terminal or pipe, or any
-signal that kills it. Ctrl-Z leaves the build running. --detach lets the build outlive the command.
+signal that kills it. Ctrl-Z, the sleep of this machine and an outage of the controllers leave the build
+running. --detach lets the build outlive the command.
 
 With --json, the output is {"build", "state", "result", "error"}. state is queued, running, stopped,
 succeeded, failed or cancelled. An artifact in result is {"digest", "size"}.`,
@@ -86,6 +87,7 @@ func (app *application) runBuild(ctx context.Context, file string, flags *runFla
 		return newUsageError("%s is a Ninja manifest or a directory, expected a Starlark file; use `allstop ninja` or `allstop test`", file)
 	}
 	submission.Options.KeepGoing, build.Options.KeepGoing = flags.keepGoing, flags.keepGoing
+	submission.Options.EndsWithClient, build.Options.EndsWithClient = !flags.detach, !flags.detach
 	if err := createOutputDirectory(flags.outputDirectory); err != nil {
 		return err
 	}
@@ -115,6 +117,7 @@ func (app *application) runBuild(ctx context.Context, file string, flags *runFla
 
 // finishRun reports a build that this command has run to its end.
 func (app *application) finishRun(ctx context.Context, pool *client.Client, status *pb.BuildStatus, flags *runFlags) error {
+	ctx = client.WithLongOutageTimeout(ctx)
 	err := app.reportResult(ctx, pool, status, flags.outputDirectory)
 	if flags.dumpPath != "" && status.State == pb.BuildState_BUILD_STATE_FAILED {
 		// The exit code stays that of the failure.
@@ -129,13 +132,14 @@ func (app *application) finishRun(ctx context.Context, pool *client.Client, stat
 func (app *application) superviseBuild(ctx context.Context, pool *client.Client, build ids.Build) (*pb.BuildStatus, error) {
 	id := client.FormatBuildID(build)
 	fmt.Fprintf(app.Stderr, "%s: started\n", id)
-	status, err := app.followBuild(ctx, pool, build)
+	status, err := app.followBuild(client.WithLongOutageTimeout(ctx), pool, build, true)
 	if ctx.Err() != nil {
 		fmt.Fprintf(app.Stderr, "%s: interrupted, killing the build\n", id)
-		status, err = pool.KillBuild(context.WithoutCancel(ctx), build)
+		status, err = client.KillOwnBuild(context.WithoutCancel(ctx), pool, build)
 	}
 	if err != nil {
-		return nil, withExitCode(exitCluster, fmt.Errorf("%w\nBuild %s may still be running; see `allstop wait %[2]s`", err, id))
+		pool.SetCleanup(client.Cleanup{Build: build, IsOverdue: true})
+		return nil, withExitCode(exitCluster, fmt.Errorf("%w\nUnless build %s has ended, it is cancelled as soon as the cluster answers", err, id))
 	}
 	return status, nil
 }
@@ -151,12 +155,13 @@ func (app *application) newWaitCommand() *cobra.Command {
 		if err := createOutputDirectory(outputDirectory); err != nil {
 			return err
 		}
+		ctx = client.WithLongOutageTimeout(ctx)
 		status, err := pool.GetBuild(ctx, build)
 		if err != nil {
 			return err
 		}
 		app.isNinjaBuild = ninjabuild.IsNinjaBuild(status)
-		if status, err = app.followBuild(ctx, pool, build); err != nil {
+		if status, err = app.followBuild(ctx, pool, build, false); err != nil {
 			return err
 		}
 		return app.reportResult(ctx, pool, status, outputDirectory)
@@ -166,12 +171,12 @@ func (app *application) newWaitCommand() *cobra.Command {
 	return command
 }
 
-// followBuild shows the log and the progress of build on stderr until the build has ended.
-func (app *application) followBuild(ctx context.Context, pool *client.Client, build ids.Build) (*pb.BuildStatus, error) {
+// followBuild shows the log and the progress of build on stderr until the build has ended. isClient is as in pb.WatchBuildRequest.
+func (app *application) followBuild(ctx context.Context, pool *client.Client, build ids.Build, isClient bool) (*pb.BuildStatus, error) {
 	printer := newProgressPrinter(app.Stderr, time.Now())
 	app.monitor, printer.isNinjaBuild = printer.monitor, app.isNinjaBuild
 	defer printer.startRefreshing()()
-	return pool.WatchBuild(ctx, &pb.WatchBuildRequest{Build: build, Logs: true, Follow: true, Spans: true}, func(progress *pb.BuildProgress) {
+	return pool.WatchBuild(ctx, &pb.WatchBuildRequest{Build: build, Logs: true, Follow: true, Spans: true, IsClient: isClient}, func(progress *pb.BuildProgress) {
 		printer.handleProgress(progress, time.Now())
 	})
 }

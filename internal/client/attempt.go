@@ -82,6 +82,7 @@ func (a *attempt) sendProbes(ctx context.Context) {
 			a.abandon(status.Errorf(codes.Unavailable, "%s: %v", a.route.address, err))
 		case ctx.Err() == nil && status.Code(err) != codes.Unavailable && !a.needsNodes():
 			a.wasHealthy.Store(true)
+			a.router.endOutage()
 		}
 	}
 }

@@ -152,9 +152,14 @@ func (c *Client) ListNodes(ctx context.Context) ([]*pb.NodeStatus, error) {
 }
 
 // KillBuild cancels build, and returns once it has ended and its commands are dead.
-func (c *Client) KillBuild(ctx context.Context, build ids.Build) (status *pb.BuildStatus, err error) {
-	err = c.CallBuild(ctx, build, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
-		status, err = pb.NewBuildServiceClient(connection).KillBuild(ctx, &pb.BuildRequest{Build: build})
+func (c *Client) KillBuild(ctx context.Context, build ids.Build) (*pb.BuildStatus, error) {
+	return c.SendKill(ctx, &pb.BuildRequest{Build: build})
+}
+
+// SendKill is KillBuild with the whole request.
+func (c *Client) SendKill(ctx context.Context, request *pb.BuildRequest) (status *pb.BuildStatus, err error) {
+	err = c.CallBuild(ctx, request.Build, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
+		status, err = pb.NewBuildServiceClient(connection).KillBuild(ctx, request)
 		return err
 	})
 	if err != nil {

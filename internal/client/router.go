@@ -77,6 +77,7 @@ type router struct {
 	poolIdentity *PoolIdentity
 	// routes maps a routeKey to the route that last served it.
 	routes sync.Map
+	outage sharedOutage
 }
 
 // route names the controller that serves a build.
@@ -142,8 +143,7 @@ func (r *router) routeRequest(ctx context.Context, request request) error {
 	key := routeKey{request.build, int(request.affinity % uint64(max(len(controllers), 1)))}
 	controllers = slices.Concat(controllers[key.controllerIndex:], controllers[:key.controllerIndex])
 	candidates := controllers
-	var outage time.Duration
-	isAnnounced := false
+	var outage, announcedTimeout time.Duration
 	for {
 		startTime, current := time.Now(), &attempt{router: r, request: &request}
 		var err error
@@ -159,6 +159,7 @@ func (r *router) routeRequest(ctx context.Context, request request) error {
 		}
 		switch {
 		case err == nil:
+			r.endOutage()
 			return nil
 		case ctx.Err() != nil:
 			return ctx.Err()
@@ -173,19 +174,27 @@ func (r *router) routeRequest(ctx context.Context, request request) error {
 		// An attempt takes longer than this bound only if the process was suspended, which is no outage.
 		outage += min(time.Since(startTime), r.timeouts.probeInterval+r.timeouts.silence)
 		if current.wasHealthy.Load() {
-			outage, isAnnounced = 0, false
+			outage, announcedTimeout = 0, 0
+		}
+		timeout, isBrief := r.getOutageTimeout(ctx, current)
+		if longestOutage := r.outage.extendOutage(outage); isBrief {
+			outage = longestOutage
 		}
 		switch hasContact := r.hasContact.Load(); {
 		case !hasContact && outage > r.timeouts.firstContact:
 			return &callError{fmt.Errorf("cannot connect to the cluster: %w", err)}
-		case outage > r.timeouts.failover:
-			return &callError{fmt.Errorf("the cluster has been unavailable for %s: %w", r.timeouts.failover, err)}
-		case hasContact && outage > r.timeouts.notice && !isAnnounced:
-			isAnnounced = true
-			r.announceWait(fmt.Sprintf("Waiting up to %s for the cluster: %v", r.timeouts.failover, &callError{err}))
+		case outage > timeout:
+			return &callError{fmt.Errorf("the cluster has been unavailable for %s: %w", timeout, err)}
+		case hasContact && outage > r.timeouts.notice && timeout > announcedTimeout:
+			announcedTimeout = timeout
+			r.announceOutage(timeout, err)
 		}
-		wakeup.SleepFor(ctx, r.timeouts.retryInterval)
-		outage += r.timeouts.retryInterval
+		retryInterval := r.timeouts.retryInterval
+		if outage > r.timeouts.failover {
+			retryInterval = longOutageRetryInterval
+		}
+		wakeup.SleepFor(ctx, retryInterval)
+		outage += retryInterval
 	}
 }
 

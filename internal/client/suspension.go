@@ -15,8 +15,8 @@ import (
 
 const suspensionReportInterval = 2 * time.Second
 
-// ReportSuspensions tells the coordinator of build, as long as isSuspended holds, that its client agent is only suspended.
-// It runs in another process than that agent. It returns when ctx ends, or the build turns out to have ended or to have no agent.
+// ReportSuspensions tells the coordinator of build, as long as isSuspended holds, that its client or debugger is only suspended.
+// It runs in another process than that. It returns when ctx ends, or the build turns out to have ended.
 func (c *Client) ReportSuspensions(ctx context.Context, build ids.Build, isSuspended func() bool) {
 	for wakeup.SleepFor(ctx, suspensionReportInterval) {
 		if !isSuspended() {

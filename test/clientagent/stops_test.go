@@ -105,5 +105,5 @@ func TestDeadClientEndsItsBuild(t *testing.T) {
 	b.signalClient(syscall.SIGKILL)
 	build := b.WaitForBuild(b.id)
 	require.Equal(t, "cancelled", build.State)
-	require.Contains(t, build.Error, "the client of the build has been silent for 30s")
+	require.Contains(t, build.Error, "the client of the build has closed its connection, and opened no other for 30s")
 }

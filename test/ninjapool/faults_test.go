@@ -56,7 +56,7 @@ func TestBuildOutlivesItsPool(t *testing.T) {
 	require.Contains(t, result.Stderr, "the pool is unavailable")
 }
 
-func TestClientThatLosesItsPoolRepeatsAndResumesNothing(t *testing.T) {
+func TestClientThatWaitsForItsPoolRepeatsAndResumesNothing(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, 3, "--controllers", "1")
 	const manifest = "build a: run\n  script = %s\nbuild b: run a\n  script = touch b\n"
@@ -76,8 +76,13 @@ func TestClientThatLosesItsPoolRepeatsAndResumesNothing(t *testing.T) {
 	}
 	harness.WaitUntil(t, "the local command runs", func() bool { _, err := os.Stat(projects["local command"].getPath("out/starts")); return err == nil })
 	cluster.StopMembers()
+	for _, running := range builds {
+		running.waitForLine("Waiting up to 2h0m0s for the cluster")
+	}
+	time.Sleep(40 * time.Second) // An idle client would have begun to finish alone.
 	for name, running := range builds {
-		running.requireExit(3)
+		harness.SignalProcess(t, running.command.Process, unix.SIGINT)
+		require.NotContains(t, running.requireExit(130), "The remaining edges", name)
 		require.NoFileExists(t, projects[name].getPath("out/a"), name)
 	}
 	require.Equal(t, "\n", projects["local command"].readFile("out/starts"))

@@ -47,7 +47,7 @@ func TestSuspendedClientHoldsNoSlot(t *testing.T) {
 	second.requireRuns(map[string]string{"a": "node"}, "--label", "role=shared")
 }
 
-func TestBuildOfACutOffClientEnds(t *testing.T) {
+func TestCutOffClientFinishesAloneAndItsBuildIsKilled(t *testing.T) {
 	t.Parallel()
 	pool := harness.StartNetworkPool(t, nil, make([][]string, 3))
 	p := newProject(t, pool.Client, "build first: run\n  script = touch first\nbuild a: run first\n  script = ../a.tool\n",
@@ -55,13 +55,10 @@ func TestBuildOfACutOffClientEnds(t *testing.T) {
 	running := p.startNinja()
 	build := running.waitForLine(`(b-\d+): started`)[0]
 	running.waitForLine(`\[1/2\]`)
-	coordinator := pool.GetCoordinator(build)
 	pool.Network.CutTraffic("client", "controller-*")
-	harness.WaitUntil(t, "the build has ended", func() bool { return coordinator.ReadMetric(`allstop_builds_ended_total{state="cancelled"}`) == 1 })
-	// The client finishes alone, also if it reaches the pool again before it has given up.
-	pool.Network.HealFaults()
 	require.Contains(t, running.requireExit(0), "The remaining edges run on this machine")
-	require.Contains(t, pool.Client.WaitForBuild(build).Error, "silent for 30s")
+	pool.Network.HealFaults()
+	require.Equal(t, "killed by operator, whose client has exited", pool.Client.WaitForBuild(build).Error)
 }
 
 func TestClientReachesItsCoordinatorThroughAnotherController(t *testing.T) {

@@ -3,13 +3,13 @@ package operations_test
 import (
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 // startAttachedRun returns once the build of source, which must be the first one of the pool, exists.
@@ -26,11 +26,17 @@ func TestClientThatExitsInAnOutageReleasesInheritedLocks(t *testing.T) {
 	p := startPool(t, poolOptions{nodeCount: 2})
 	ctx, lockPath, program := harness.NewContext(t), p.getPath("job.lock"), harness.WriteProgram(t, `def main(): run_command(["sleep", "900"])`)
 	client := exec.CommandContext(ctx, "flock", lockPath, harness.GetBinary(), "run", program, "--config", p.getPath("operator.credentials"))
+	client.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	require.NoError(t, client.Start())
 	harness.WaitUntil(t, "the build exists", func() bool { return strings.Contains(p.runClient("ps"), "b-1") })
 	p.controllers[0].killProcess()
-	require.EqualError(t, client.Wait(), "exit status 3")
-	require.NoError(t, exec.CommandContext(ctx, "flock", "--timeout", "10", lockPath, "true").Run())
+	require.NoError(t, syscall.Kill(-client.Process.Pid, syscall.SIGINT))
+	require.Error(t, client.Wait())
+	require.NoError(t, exec.CommandContext(ctx, "flock", "--timeout", "30", lockPath, "true").Run())
+	// The watchdog has outlived the client, without the lock.
+	p.controllers[0].startProcess()
+	p.waitUntilHealthy()
+	p.requireCancellation("b-1")
 }
 
 func TestRunningClientUsesItsRenewedCertificate(t *testing.T) {
@@ -42,22 +48,9 @@ func TestRunningClientUsesItsRenewedCertificate(t *testing.T) {
 	(<-results).RequireSuccess(t)
 }
 
-func TestBuildEndsWithAClientThatTimedOutWithoutAMajority(t *testing.T) {
-	t.Parallel()
-	p := startPool(t, poolOptions{controllerCount: 3, nodeCount: 2})
-	results := p.startAttachedRun("operator", `def main(): run_command(["sleep", "900"])`)
-	p.controllers[0].killProcess()
-	p.controllers[1].killProcess()
-	require.Equal(t, 3, (<-results).ExitCode)
-	p.controllers[0].startProcess()
-	p.controllers[1].startProcess()
-	p.waitUntilHealthy()
-	for deadline := time.Now().Add(10 * time.Second); p.getBuild("b-1").State == "running" && time.Now().Before(deadline); {
-		time.Sleep(500 * time.Millisecond)
-	}
-	state := p.getBuild("b-1").State
-	require.Contains(t, []string{"running", "cancelled"}, state)
-	knownbug.ExpectFailure(t, "operator-54", "cancelled", state)
+func (p *pool) requireCancellation(build string) {
+	harness.WaitUntil(p.t, "the build has ended", func() bool { return p.getBuild(build).State != "running" })
+	require.Contains(p.t, p.runAs("operator", "wait", build).Stderr, "killed by operator, whose client has exited")
 }
 
 func TestBuildEndsWithAClientThatWasKilledDuringAnOutage(t *testing.T) {
@@ -70,13 +63,8 @@ func TestBuildEndsWithAClientThatWasKilledDuringAnOutage(t *testing.T) {
 	p.controllers[0].killProcess()
 	require.NoError(t, client.Process.Kill())
 	require.Error(t, client.Wait())
-	time.Sleep(5 * time.Second) // The watchdog gives up after 2 s without a connection.
+	time.Sleep(5 * time.Second) // A client that has never had a connection gives up after 2 s.
 	p.controllers[0].startProcess()
 	p.waitUntilHealthy()
-	for deadline := time.Now().Add(10 * time.Second); p.getBuild("b-1").State == "running" && time.Now().Before(deadline); {
-		time.Sleep(500 * time.Millisecond)
-	}
-	state := p.getBuild("b-1").State
-	require.Contains(t, []string{"running", "cancelled"}, state)
-	knownbug.AllowFailure(t, "operator-54", "cancelled", state)
+	p.requireCancellation("b-1")
 }

@@ -60,6 +60,9 @@ const (
 	SmallProgramSize = 128 << 10
 	// DefaultRunningBuildCount is the number of unended builds past which new ones queue.
 	DefaultRunningBuildCount = 128
+	// ClientSilenceHours is the default time for which the pool keeps the build or the debug session of a silent client,
+	// and the time for which an attached client waits for the controllers.
+	ClientSilenceHours = 2
 	// QueuedBuildCount bounds the builds that wait for others to end.
 	QueuedBuildCount = 1000
 	// ReservationCount bounds the workspace uploads of one user that have no submitted build.

@@ -61,10 +61,12 @@ func (*Empty) Descriptor() ([]byte, []int) {
 }
 
 type BuildRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Build ids.Build              `protobuf:"varint,1,opt,name=build" json:"build,omitempty"`
+	// For KillBuild: the request comes from the watchdog of the build's client.
+	HasClientExited bool `protobuf:"varint,60,opt,name=has_client_exited,json=hasClientExited" json:"has_client_exited,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BuildRequest) Reset() {
@@ -102,6 +104,13 @@ func (x *BuildRequest) GetBuild() ids.Build {
 		return x.Build
 	}
 	return 0
+}
+
+func (x *BuildRequest) GetHasClientExited() bool {
+	if x != nil {
+		return x.HasClientExited
+	}
+	return false
 }
 
 type BuildStatus struct {
@@ -303,8 +312,10 @@ type WatchBuildRequest struct {
 	LogpointIds []uint32 `protobuf:"varint,20,rep,packed,name=logpoint_ids,json=logpointIds" json:"logpoint_ids,omitempty"`
 	// With logs: also the lines of late nodes that the open stop shows, which enter the log after the resume.
 	IncludesHeldLines bool `protobuf:"varint,15,opt,name=includes_held_lines,json=includesHeldLines" json:"includes_held_lines,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The caller is the client of BuildOptions.ends_with_client.
+	IsClient      bool `protobuf:"varint,60,opt,name=is_client,json=isClient" json:"is_client,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchBuildRequest) Reset() {
@@ -382,6 +393,13 @@ func (x *WatchBuildRequest) GetLogpointIds() []uint32 {
 func (x *WatchBuildRequest) GetIncludesHeldLines() bool {
 	if x != nil {
 		return x.IncludesHeldLines
+	}
+	return false
+}
+
+func (x *WatchBuildRequest) GetIsClient() bool {
+	if x != nil {
+		return x.IsClient
 	}
 	return false
 }
@@ -652,9 +670,11 @@ type DebugEvent struct {
 	//	*DebugEvent_BreakpointStatus
 	Kind isDebugEvent_Kind `protobuf_oneof:"kind"`
 	// In the first event of a stream: for each shard, the sequence of the last log line that precedes the stream.
-	LineCounts    map[uint32]uint64 `protobuf:"bytes,7,rep,name=line_counts,json=lineCounts" json:"line_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LineCounts map[uint32]uint64 `protobuf:"bytes,7,rep,name=line_counts,json=lineCounts" json:"line_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Accompanies the notice that a client agent, which the stop shows as unreachable, has reported again.
+	HasClientReturned bool `protobuf:"varint,60,opt,name=has_client_returned,json=hasClientReturned" json:"has_client_returned,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DebugEvent) Reset() {
@@ -753,6 +773,13 @@ func (x *DebugEvent) GetLineCounts() map[uint32]uint64 {
 		return x.LineCounts
 	}
 	return nil
+}
+
+func (x *DebugEvent) GetHasClientReturned() bool {
+	if x != nil {
+		return x.HasClientReturned
+	}
+	return false
 }
 
 type isDebugEvent_Kind interface {
@@ -1275,9 +1302,10 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\n" +
 	"\x1aallstop/v1/build_api.proto\x12\n" +
 	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/snapshot.proto\x1a\x16allstop/v1/trace.proto\"\a\n" +
-	"\x05Empty\"$\n" +
+	"\x05Empty\"P\n" +
 	"\fBuildRequest\x12\x14\n" +
-	"\x05build\x18\x01 \x01(\x04R\x05build\"\xa5\x05\n" +
+	"\x05build\x18\x01 \x01(\x04R\x05build\x12*\n" +
+	"\x11has_client_exited\x18< \x01(\bR\x0fhasClientExited\"\xa5\x05\n" +
 	"\vBuildStatus\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1299,7 +1327,7 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"stopped_by\x18\x0f \x01(\tR\tstoppedBy\x12)\n" +
 	"\x11stop_time_unix_ms\x18\x10 \x01(\x03R\x0estopTimeUnixMs\x12\x1c\n" +
 	"\tdebuggers\x18\x11 \x03(\tR\tdebuggers\x12*\n" +
-	"\x11client_key_digest\x18\x1e \x01(\fR\x0fclientKeyDigestJ\x04\b\x12\x10\x13\"\xee\x02\n" +
+	"\x11client_key_digest\x18\x1e \x01(\fR\x0fclientKeyDigestJ\x04\b\x12\x10\x13\"\x8b\x03\n" +
 	"\x11WatchBuildRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04logs\x18\x02 \x01(\bR\x04logs\x12\x16\n" +
@@ -1307,7 +1335,8 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\x14received_line_counts\x18\x04 \x03(\v25.allstop.v1.WatchBuildRequest.ReceivedLineCountsEntryR\x12receivedLineCounts\x12\x14\n" +
 	"\x05spans\x18\x05 \x01(\bR\x05spans\x12!\n" +
 	"\flogpoint_ids\x18\x14 \x03(\rR\vlogpointIds\x12.\n" +
-	"\x13includes_held_lines\x18\x0f \x01(\bR\x11includesHeldLines\x1aE\n" +
+	"\x13includes_held_lines\x18\x0f \x01(\bR\x11includesHeldLines\x12\x1b\n" +
+	"\tis_client\x18< \x01(\bR\bisClient\x1aE\n" +
 	"\x17ReceivedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x98\x01\n" +
@@ -1327,7 +1356,7 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\rDetachRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\x12!\n" +
-	"\fstay_stopped\x18\x03 \x01(\bR\vstayStopped\"\xb6\x03\n" +
+	"\fstay_stopped\x18\x03 \x01(\bR\vstayStopped\"\xe6\x03\n" +
 	"\n" +
 	"DebugEvent\x120\n" +
 	"\astopped\x18\x01 \x01(\v2\x14.allstop.v1.SnapshotH\x00R\astopped\x12\x1a\n" +
@@ -1337,7 +1366,8 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\x05ended\x18\x06 \x01(\v2\x17.allstop.v1.BuildStatusH\x00R\x05ended\x12K\n" +
 	"\x11breakpoint_status\x18\x1e \x01(\v2\x1c.allstop.v1.BreakpointStatusH\x00R\x10breakpointStatus\x12G\n" +
 	"\vline_counts\x18\a \x03(\v2&.allstop.v1.DebugEvent.LineCountsEntryR\n" +
-	"lineCounts\x1a=\n" +
+	"lineCounts\x12.\n" +
+	"\x13has_client_returned\x18< \x01(\bR\x11hasClientReturned\x1a=\n" +
 	"\x0fLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x06\n" +

@@ -32,8 +32,8 @@ type ClientAgentServiceClient interface {
 	// The agent keeps two of these streams, each on its own connection. The build's coordinator serves them.
 	// The control stream carries directives, reports, heartbeats and the end of the build, and the bulk stream the rest.
 	JoinBuild(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ClientFrameBatch, ControllerFrameBatch], error)
-	// The watchdog of the agent's process repeats this while that is suspended, so that its silence does not end the build.
-	// It fails with FAILED_PRECONDITION if the build has ended, or has no agent.
+	// The watchdog of a client or debugger repeats this while that is suspended, so that a closed connection does not count as its exit.
+	// It fails with FAILED_PRECONDITION if the build has ended.
 	ReportSuspension(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (*Empty, error)
 }
 
@@ -75,8 +75,8 @@ type ClientAgentServiceServer interface {
 	// The agent keeps two of these streams, each on its own connection. The build's coordinator serves them.
 	// The control stream carries directives, reports, heartbeats and the end of the build, and the bulk stream the rest.
 	JoinBuild(grpc.BidiStreamingServer[ClientFrameBatch, ControllerFrameBatch]) error
-	// The watchdog of the agent's process repeats this while that is suspended, so that its silence does not end the build.
-	// It fails with FAILED_PRECONDITION if the build has ended, or has no agent.
+	// The watchdog of a client or debugger repeats this while that is suspended, so that a closed connection does not count as its exit.
+	// It fails with FAILED_PRECONDITION if the build has ended.
 	ReportSuspension(context.Context, *BuildRequest) (*Empty, error)
 	mustEmbedUnimplementedClientAgentServiceServer()
 }

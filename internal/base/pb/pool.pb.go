@@ -1063,8 +1063,10 @@ type BuildOptions struct {
 	KeepGoing bool `protobuf:"varint,5,opt,name=keep_going,json=keepGoing" json:"keep_going,omitempty"`
 	// If set, the build has a client agent: the process that holds the secret with this SHA-256 digest.
 	ClientKeyDigest []byte `protobuf:"bytes,20,opt,name=client_key_digest,json=clientKeyDigest" json:"client_key_digest,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If set, the build is cancelled once its client, which watches it with WatchBuildRequest.is_client, has exited or stays silent.
+	EndsWithClient bool `protobuf:"varint,60,opt,name=ends_with_client,json=endsWithClient" json:"ends_with_client,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BuildOptions) Reset() {
@@ -1137,6 +1139,13 @@ func (x *BuildOptions) GetClientKeyDigest() []byte {
 		return x.ClientKeyDigest
 	}
 	return nil
+}
+
+func (x *BuildOptions) GetEndsWithClient() bool {
+	if x != nil {
+		return x.EndsWithClient
+	}
+	return false
 }
 
 type BuildEnd struct {
@@ -1755,7 +1764,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"decidedEnd\x1aB\n" +
 	"\x14SavedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xef\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x99\x02\n" +
 	"\fBuildOptions\x12#\n" +
 	"\rdebug_session\x18\x01 \x01(\tR\fdebugSession\x12\x1b\n" +
 	"\tmax_nodes\x18\x02 \x01(\rR\bmaxNodes\x127\n" +
@@ -1763,7 +1772,8 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\bno_debug\x18\x04 \x01(\bR\anoDebug\x12\x1d\n" +
 	"\n" +
 	"keep_going\x18\x05 \x01(\bR\tkeepGoing\x12*\n" +
-	"\x11client_key_digest\x18\x14 \x01(\fR\x0fclientKeyDigest\"\xcf\x03\n" +
+	"\x11client_key_digest\x18\x14 \x01(\fR\x0fclientKeyDigest\x12(\n" +
+	"\x10ends_with_client\x18< \x01(\bR\x0eendsWithClient\"\xcf\x03\n" +
 	"\bBuildEnd\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.allstop.v1.BuildStateR\x05state\x12)\n" +
 	"\x06result\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x06result\x12\x14\n" +

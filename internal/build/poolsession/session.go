@@ -18,6 +18,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.starlark.net/starlark"
@@ -50,7 +51,7 @@ const (
 	programFile = "threads.star"
 	// stateDirectory is in the build directory.
 	stateDirectory = ".allstop"
-	// killTimeout bounds the wait for the pool to end an interrupted build. It ends a build whose client has gone in any case.
+	// killTimeout bounds the wait for the pool to end an interrupted build. The watchdog repeats a kill that has failed.
 	killTimeout = 10 * time.Second
 )
 
@@ -101,6 +102,8 @@ type Session struct {
 	cancelBackground context.CancelFunc
 	Goroutines       sync.WaitGroup
 
+	// canLeave is clientagent.Config.CanLeave.
+	canLeave    atomic.Bool
 	abortion    sync.Once
 	withheldLog withheldLog
 }
@@ -117,6 +120,8 @@ type BuildDescription struct {
 	Variables map[string]string
 	// EntryFunction is that of threads.star with which the threads start.
 	EntryFunction string
+	// CanFinishAlone is set if the tasks handle a *PoolLossError.
+	CanFinishAlone bool
 	// AnswerTestQuery is nil unless the build runs tests.
 	AnswerTestQuery func(*pb.TestQuery) *pb.TestAnswer
 	// DescribeTargets adds the files of its table to workspace.
@@ -230,7 +235,7 @@ func (s *Session) openFiles(description BuildDescription) {
 	config := userfiles.Config{
 		User: s.pool.GetIdentity().Name, Roots: description.Roots, Exclusions: description.Exclusions, StatePath: s.getStatePath("files"),
 		Upload: func(ctx context.Context, sources []artifact.Source) ([]*pb.ArtifactRef, error) {
-			return s.pool.UploadInputs(ctx, s.id, sources)
+			return s.pool.UploadInputs(s.extendOutageTimeout(ctx), s.id, sources)
 		},
 	}
 	if directory, err := os.UserCacheDir(); err == nil {
@@ -256,7 +261,7 @@ func (s *Session) submitBuild(ctx context.Context, description BuildDescription,
 		HandleCall: s.dispatcher.handleCall, HandleThreadEnd: s.dispatcher.handleThreadEnd,
 		HandleQuery: userfilecache.HandleSourceQueries(sources.MatchesModule, userfilecache.HandleTestQueries(description.AnswerTestQuery, s.Files.AnswerQuery)),
 		CanSendFile: s.Files.CanSendFile, CanSendOutput: outputPolicy{s.Directory, s.exclusions}.canSendOutput,
-		MatchesModule: sources.MatchesModule,
+		MatchesModule: sources.MatchesModule, CanLeave: s.canLeave.Load,
 	})
 	if err != nil {
 		return err
@@ -268,6 +273,7 @@ func (s *Session) submitBuild(ctx context.Context, description BuildDescription,
 		return err
 	}
 	s.id = s.Status.Build
+	s.canLeave.Store(description.CanFinishAlone && s.Config.Options.GetDebugSession() == "")
 	s.agent.JoinBuild(s.id)
 	if s.Config.OnSubmit != nil {
 		if err := s.Config.OnSubmit(s.Status, submission.Program); err != nil {
@@ -275,11 +281,16 @@ func (s *Session) submitBuild(ctx context.Context, description BuildDescription,
 			return err
 		}
 	}
-	s.Background, s.cancelBackground = context.WithCancel(context.WithoutCancel(ctx))
+	s.Background, s.cancelBackground = context.WithCancel(s.extendOutageTimeout(context.WithoutCancel(ctx)))
 	s.downloader = s.downloadPool.NewDownloader(s.Background, s.id)
 	s.Goroutines.Go(func() { s.Capacity.monitorPool(s.Background, s.pool) })
 	s.Goroutines.Go(func() { s.Clock.monitorGate(s.Background, s.agent) })
 	return nil
+}
+
+// extendOutageTimeout makes the requests with the returned context wait for the pool as long as the agent does.
+func (s *Session) extendOutageTimeout(ctx context.Context) context.Context {
+	return client.WithConditionalOutageTimeout(ctx, s.agent.NeedsPool)
 }
 
 // BuildOutcome is how main ends: with Failure unless that is empty, and otherwise with Result. The threads that have failed make the
@@ -303,7 +314,8 @@ func (s *Session) EndBuild(ctx context.Context, outcome *BuildOutcome) error {
 		}
 		s.dispatcher.endMain(result, outcome.Failure)
 		// All files are on the disk, so the loss of the pool changes nothing now.
-		if status, err := s.pool.WatchBuild(ctx, &pb.WatchBuildRequest{Build: s.id, Follow: true}, nil); err == nil {
+		s.canLeave.Store(true)
+		if status, err := s.pool.WatchBuild(s.extendOutageTimeout(ctx), &pb.WatchBuildRequest{Build: s.id, Follow: true}, nil); err == nil {
 			s.Status = status
 		}
 	}
@@ -312,18 +324,20 @@ func (s *Session) EndBuild(ctx context.Context, outcome *BuildOutcome) error {
 	return cleanup.Wait()
 }
 
-// abortBuild kills the build unless it has ended or its pool is lost, and closes the agent. The threads and commands stay as they are until
+// abortBuild kills the build unless it has ended, and closes the agent. The threads and commands stay as they are until
 // the pool has their cut. The local commands then get the signal that has ended ctx, as under Ninja.
 func (s *Session) abortBuild(ctx context.Context) {
 	s.abortion.Do(func() {
 		defer s.agent.Close()
-		if s.Status.End != nil || s.agent.Err() != nil {
+		if s.Status.End != nil {
 			return
 		}
-		s.agent.SetEndCause(ninjabuild.GetEndCause(ctx))
+		if s.agent.Err() == nil {
+			s.agent.SetEndCause(ninjabuild.GetEndCause(ctx))
+		}
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), killTimeout)
 		defer cancel()
-		if status, err := s.pool.KillBuild(ctx, s.id); err == nil {
+		if status, err := client.KillOwnBuild(ctx, s.pool, s.id); err == nil {
 			s.Status = status
 		}
 	})

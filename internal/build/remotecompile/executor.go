@@ -126,6 +126,7 @@ func (b *ninjaBuild) BeginPlan(ctx context.Context, plan *ninjabuild.Plan) error
 	}
 	description := poolsession.BuildDescription{
 		Roots: b.roots, Exclusions: b.options.Exclusions.tracker, Manifest: plan.Graph.Files[0], Variables: b.classifier.GetVariables(), EntryFunction: "run_edge",
+		CanFinishAlone: true,
 		DescribeTargets: func(workspace *poolsession.Upload) (*pb.TargetTable, error) {
 			return b.targets.describeTargets(plan, workspace)
 		},

@@ -45,6 +45,8 @@ type Config struct {
 	CanSendFile func(path string) bool
 	// CanSendOutput, unless nil, reports whether the output of the command argv may reach the pool.
 	CanSendOutput func(argv []string, output []byte) bool
+	// CanLeave, unless nil, reports whether the work could go on without the build. An idle agent then waits for no long outage.
+	CanLeave func() bool
 	// MatchesModule is as in commanddebug.Subject.
 	MatchesModule func(ctx context.Context, candidate *pb.SourceCandidate) bool
 }
@@ -94,7 +96,7 @@ func New(config Config) (*Agent, error) {
 		})
 		a.debugger.ExpireSubjects(retention)
 		stopSessions()
-		a.wasIdle = !a.gate.isClosedOrDebugged() && len(a.calls.listCommands()) == 0
+		a.wasIdle = a.isIdle()
 		a.interruptCommands()
 		config.Commands.Close()
 		a.gate.openPermanently()
@@ -127,6 +129,15 @@ func (a *Agent) Err() error {
 // WasIdle reports, once Done has closed, whether the agent's end has killed no command, and has met neither a stop nor a debugger.
 // Only then may its work go on without the build.
 func (a *Agent) WasIdle() bool { return a.wasIdle }
+
+func (a *Agent) isIdle() bool {
+	return !a.gate.isClosedOrDebugged() && len(a.calls.listCommands()) == 0
+}
+
+// NeedsPool reports whether the agent has not ended, and would wait for a long outage.
+func (a *Agent) NeedsPool() bool {
+	return a.ctx.Err() == nil && (a.config.CanLeave == nil || !a.config.CanLeave() || !a.isIdle())
+}
 
 // Close kills the agent's commands and leaves the build, which the caller should have ended.
 func (a *Agent) Close() {

@@ -14,6 +14,7 @@ import (
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/base/wakeup"
+	"allstop/internal/client"
 	"allstop/internal/net/transport"
 	"allstop/internal/stop/epoch"
 )
@@ -68,7 +69,7 @@ func (a *Agent) maintainStream(isControl bool) error {
 		}
 		cancel()
 	})()
-	return pool.CallBuild(ctx, a.build, func(ctx context.Context, connection grpc.ClientConnInterface) error {
+	return pool.CallBuild(client.WithConditionalOutageTimeout(ctx, a.NeedsPool), a.build, func(ctx context.Context, connection grpc.ClientConnInterface) error {
 		err := a.serveStream(ctx, connection, isControl)
 		switch {
 		case a.ctx.Err() != nil:

@@ -43,6 +43,9 @@ func (s *buildService) WatchBuild(request *pb.WatchBuildRequest, stream grpc.Ser
 		}
 		return coordinator.WatchEndedBuild(ctx, access.record, c.artifacts, request, send)
 	}
+	if request.IsClient && access.user.Name == access.record.Owner {
+		defer access.coordinator.TrackClientConnection(ctx)()
+	}
 	return access.coordinator.WatchBuild(ctx, request, send)
 }
 
@@ -83,5 +86,9 @@ func (s *buildService) KillBuild(ctx context.Context, request *pb.BuildRequest) 
 	if access.record.End != nil {
 		return c.describeBuild(access.record), c.waitForLastCoordinator(ctx, access.record)
 	}
-	return access.coordinator.KillBuild(ctx, access.user.Name)
+	reason := "killed by " + access.user.Name
+	if request.HasClientExited {
+		reason += ", whose client has exited"
+	}
+	return access.coordinator.KillBuild(ctx, reason)
 }

@@ -36,7 +36,7 @@ func (s *clientAgentService) JoinBuild(stream grpc.BidiStreamingServer[pb.Client
 	if access.user.Name != record.Owner || subtle.ConstantTimeCompare(digest[:], record.Options.GetClientKeyDigest()) != 1 {
 		return status.Errorf(codes.PermissionDenied, "only the process that submitted build b-%d can be its client agent", record.Id)
 	}
-	if record.End.GetError() == coordinator.DescribeClientLoss() {
+	if coordinator.IsClientLoss(record.End) {
 		// The client may then finish its work alone, as if it had stayed cut off.
 		return status.Error(codes.FailedPrecondition, record.End.Error)
 	}
@@ -49,14 +49,11 @@ func (s *clientAgentService) JoinBuild(stream grpc.BidiStreamingServer[pb.Client
 
 func (s *clientAgentService) ReportSuspension(ctx context.Context, request *pb.BuildRequest) (*pb.Empty, error) {
 	access, err := s.controller.routeAdmittedBuild(ctx, request.Build)
-	switch record := access.record; {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case access.user.Name != record.Owner:
-		return nil, status.Errorf(codes.PermissionDenied, "only the owner of build b-%d can report the suspension of its client", record.Id)
-	case record.End != nil || len(record.Options.GetClientKeyDigest()) == 0:
-		return nil, status.Errorf(codes.FailedPrecondition, "build b-%d has ended, or has no client agent", record.Id)
+	} else if access.record.End != nil {
+		return nil, status.Errorf(codes.FailedPrecondition, "build b-%d has ended", access.record.Id)
 	}
-	access.coordinator.RecordClientSuspension()
+	access.coordinator.RecordSuspension(access.user.Name)
 	return &pb.Empty{}, nil
 }

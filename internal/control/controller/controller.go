@@ -53,6 +53,8 @@ type Config struct {
 	Retention time.Duration
 	// MaxStopDuration caps how long a build stays stopped; 0 for no limit.
 	MaxStopDuration time.Duration
+	// MaxClientSilence is the time for which a build or a debug session is kept for a silent client; 0 for the default.
+	MaxClientSilence time.Duration
 	// MaxRunningBuilds is the number of running builds past which new ones queue; 0 for the default.
 	// The value of the controller that received the latest submission applies, and the Raft leader's while builds are queued.
 	MaxRunningBuilds int

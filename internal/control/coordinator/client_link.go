@@ -30,10 +30,6 @@ type clientLink struct {
 	term  ids.Term
 	// silentTickCount counts the ticks of monitorClient since the last message on the control stream.
 	silentTickCount atomic.Int64
-	// unreportedTickCount counts those since the last report of a suspension.
-	unreportedTickCount atomic.Int64
-	// isDisconnected is set when a reachable client closes its control stream, and cleared when it opens another.
-	isDisconnected atomic.Bool
 
 	// mutex guards the following fields.
 	mutex         sync.Mutex
@@ -161,6 +157,9 @@ func (c *Coordinator) ServeClient(stream pb.ClientAgentService_JoinBuildServer, 
 	defer context.AfterFunc(c.done, cancel)()
 	queue := transport.NewSendQueue[*pb.ControllerFrame]()
 	defer c.client.installStream(clientStream{queue, cancel}, isControl)()
+	if isControl {
+		defer c.TrackClientConnection(ctx)()
+	}
 	c.loop.PostEvent(eventloop.Control, func() { c.resendClientState(isControl) })
 	go func() {
 		defer cancel()
@@ -192,7 +191,6 @@ func (l *clientLink) installStream(added clientStream, isControl bool) (remove f
 	current := &l.bulk
 	if isControl {
 		current = &l.control
-		l.isDisconnected.Store(false)
 	} else {
 		for _, id := range slices.Sorted(maps.Keys(l.requests)) {
 			added.queue.AddElement(l.requests[id].frame)
@@ -207,11 +205,8 @@ func (l *clientLink) installStream(added clientStream, isControl bool) (remove f
 	return func() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		if current.queue != added.queue {
-			return
-		}
-		if *current = (clientStream{}); isControl {
-			l.isDisconnected.Store(l.silentTickCount.Load() < unreachableTickCount)
+		if current.queue == added.queue {
+			*current = clientStream{}
 		}
 	}
 }

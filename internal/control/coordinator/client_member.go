@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -21,10 +20,6 @@ const (
 	// ticks excludes the time for which this process was suspended.
 	clientTickInterval   = 125 * time.Millisecond
 	unreachableTickCount = int64(membership.UnreachableTimeout / clientTickInterval)
-	// disconnectionTimeout is how long a client may be silent, unless it is reported as suspended. The client stops trying after the same time.
-	disconnectionTimeout = 30 * time.Second
-	// suspensionTimeout is how long a client may be suspended.
-	suspensionTimeout = time.Hour
 )
 
 func (l *clientLink) isSilent() bool { return l.health != pb.NodeHealth_NODE_HEALTH_ALIVE }
@@ -38,33 +33,14 @@ func (c *Coordinator) updateTopology() {
 	c.debug.SetTopology(c.shards, nodes, time.Now())
 }
 
-// DescribeClientLoss returns the error of a build whose client has died or been cut off.
-func DescribeClientLoss() string { return describeClientSilence(disconnectionTimeout) }
-
-func describeClientSilence(timeout time.Duration) string {
-	return fmt.Sprintf("the client of the build has been silent for %v", timeout)
-}
-
-// monitorClient declares a silent client unreachable, and cancels the build of one that is dead or cut off.
+// monitorClient declares a silent client unreachable.
 func (c *Coordinator) monitorClient(ctx context.Context) {
 	for c.client != nil && wakeup.SleepFor(ctx, clientTickInterval) {
-		tickCount, timeout := c.client.silentTickCount.Add(1), suspensionTimeout
-		if time.Duration(c.client.unreportedTickCount.Add(1))*clientTickInterval >= disconnectionTimeout {
-			timeout = disconnectionTimeout
-		}
-		if tickCount == unreachableTickCount {
+		if c.client.silentTickCount.Add(1) == unreachableTickCount {
 			c.loop.PostEvent(eventloop.Control, c.updateClientHealth)
-		}
-		if time.Duration(tickCount)*clientTickInterval >= timeout {
-			end := &pb.BuildEnd{State: pb.BuildState_BUILD_STATE_CANCELLED, Error: describeClientSilence(timeout)}
-			c.loop.RunEvent(func() { c.decideEnd(end) })
-			return
 		}
 	}
 }
-
-// RecordClientSuspension notes that the client is suspended, and not lost. The build must have a client agent.
-func (c *Coordinator) RecordClientSuspension() { c.client.unreportedTickCount.Store(0) }
 
 func (c *Coordinator) recordClientContact() {
 	if c.client.silentTickCount.Swap(0) >= unreachableTickCount {
@@ -134,7 +110,7 @@ func (c *Coordinator) endClient() (pending []*member) {
 	}
 	c.client.isEndOrdered = true
 	c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_End{End: true}}, ids.ClientNode)
-	if c.client.isSilent() || c.client.isDisconnected.Load() {
+	if c.client.isSilent() || c.presence.HasExited() {
 		return nil
 	}
 	return []*member{&c.client.member}

@@ -21,6 +21,7 @@ import (
 	"allstop/internal/base/wakeup"
 	"allstop/internal/control/debugserver"
 	"allstop/internal/control/eventloop"
+	"allstop/internal/control/presence"
 	"allstop/internal/exec/userfilecache"
 	"allstop/internal/net/transport"
 	"allstop/internal/stop/snapshot"
@@ -52,7 +53,9 @@ type Config struct {
 	Pool            Pool
 	Artifacts       *artifact.Remote
 	MaxStopDuration time.Duration
-	DebugCopies     debugserver.CopyStore
+	// MaxClientSilence is as in debugserver.Config, and also applies to the client of the build.
+	MaxClientSilence time.Duration
+	DebugCopies      debugserver.CopyStore
 	// RecordStopExpiry runs when a stop reaches MaxStopDuration. The build resumes once it has succeeded.
 	RecordStopExpiry func() error
 	// IsSessionAuthorized reports whether the user of a debug session may still debug the build. Nil allows all.
@@ -75,6 +78,8 @@ type Coordinator struct {
 	// client is nil unless the build has a client agent.
 	client      *clientLink
 	fileQueries *userfilecache.Relay
+	// presence is nil if the build outlives its client.
+	presence *presence.Tracker
 
 	// done ends when RunBuild returns or a node reveals a higher term.
 	done context.Context
@@ -141,10 +146,10 @@ func New(config Config) *Coordinator {
 	}
 	// A stop may come before any node has received main, in any term. If main has ended, the state of its shard says so.
 	c.threads.PlaceThread(shard.NewMainInfo(), ids.MainShard)
-	c.client, c.fileQueries = newClientLink(config.Record), userfilecache.NewRelay()
+	c.client, c.fileQueries, c.presence = newClientLink(config.Record), userfilecache.NewRelay(), newClientPresence(config)
 	c.done, c.stop = context.WithCancel(context.Background())
 	c.running, c.stopRunning = context.WithCancel(c.done)
-	c.debug = debugserver.New(debugserver.Config{Record: config.Record, Loop: c.loop, Threads: c.threads, MaxStopDuration: config.MaxStopDuration})
+	c.debug = debugserver.New(debugserver.Config{Record: config.Record, Loop: c.loop, Threads: c.threads, MaxStopDuration: config.MaxStopDuration, MaxClientSilence: config.MaxClientSilence})
 	return c
 }
 
@@ -175,6 +180,7 @@ func (c *Coordinator) RunBuild(ctx context.Context) {
 		}
 	})
 	group.Go(func() { c.monitorClient(c.done) })
+	group.Go(func() { c.monitorPresence(c.running) })
 	var workers sync.WaitGroup
 	workers.Go(func() { c.runPlacement(c.running) })
 	workers.Go(func() { c.runLogSaver(c.running) })

@@ -234,10 +234,10 @@ func (c *Coordinator) endMembers() {
 	}
 }
 
-// KillBuild cancels the build, and returns once it has ended and its commands are dead.
-func (c *Coordinator) KillBuild(ctx context.Context, user string) (*pb.BuildStatus, error) {
+// KillBuild cancels the build with the error reason, and returns once it has ended and its commands are dead.
+func (c *Coordinator) KillBuild(ctx context.Context, reason string) (*pb.BuildStatus, error) {
 	c.loop.RunEvent(func() {
-		c.decideEnd(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_CANCELLED, Error: "killed by " + user})
+		c.decideEnd(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_CANCELLED, Error: reason})
 		if c.abandonLog != nil {
 			time.AfterFunc(failedLogTimeout, c.abandonLog)
 		}

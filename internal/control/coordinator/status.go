@@ -37,6 +37,9 @@ func (c *Coordinator) describeStatus() *pb.BuildStatus {
 	result.LiveThreadCount, result.EndedThreadCount = uint32(liveCount), uint64(endedCount)
 	c.debug.FillStatus(result)
 	result.WaitingReason = cmp.Or(c.waitingReason, result.WaitingReason)
+	if result.WaitingReason == "" && c.client != nil && c.client.isSilent() && !c.debug.IsStopped() {
+		result.WaitingReason = "waiting for its client, which is silent"
+	}
 	if result.WaitingReason == "" && !c.debug.IsStopped() && c.pendingEnd == nil && c.termination.isQuiescent() {
 		result.WaitingReason = fmt.Sprintf("no thread can make progress; `allstop pause b-%[1]d` and `allstop inspect b-%[1]d` show why", c.record.Id)
 	}

@@ -27,3 +27,18 @@ func TestExpiredLauncherCancelsItsBuildUnlessAnotherSessionHasIt(t *testing.T) {
 		})
 	}
 }
+
+func TestSuccessorKeepsTheStopOfASilentLauncherForTwoHours(t *testing.T) {
+	runTest(t, &pb.BuildOptions{DebugSession: "a", CancelOnSessionExpiry: true}, func(t *testing.T, h *harness) {
+		h.attachSession("ada", "a")
+		require.NoError(t, h.server.Start(t.Context(), "ada", &pb.SessionRequest{Session: "a"}))
+		h.requireGates(epoch.GateOpen)
+		h.hitBuiltin(0)
+		h.startNextTerm()
+		time.Sleep(119 * time.Minute)
+		h.requireGates(epoch.GateClosed)
+		h.modifyState(func() { require.Nil(t, h.record.End) })
+		time.Sleep(2 * time.Minute)
+		h.modifyState(func() { require.NotNil(t, h.record.End) })
+	})
+}

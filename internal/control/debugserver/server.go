@@ -35,6 +35,8 @@ type Config struct {
 	Threads *snapshot.ThreadTable
 	// MaxStopDuration is the time after which a stop expires; 0 for no limit.
 	MaxStopDuration time.Duration
+	// MaxClientSilence is the time after which a silent session expires; 0 for presence.DefaultSilenceTimeout.
+	MaxClientSilence time.Duration
 }
 
 // Effects is what the coordinator must carry out. The sessions have already been sent its events.
@@ -174,7 +176,7 @@ func (s *Server) publishEvent(event *pb.DebugEvent) {
 func (s *Server) GetDeadline() time.Time {
 	deadline := chooseEarlier(s.Coordinator.GetDeadline(), s.saver.dueTime)
 	for _, session := range s.sessions {
-		deadline = chooseEarlier(deadline, session.expiryTime)
+		deadline = chooseEarlier(deadline, session.presence.GetDeadline())
 	}
 	return deadline
 }
@@ -186,8 +188,9 @@ func (s *Server) HandleTimeout(now time.Time) {
 		s.saver.wake.NotifyReceiver()
 	}
 	for _, session := range s.sessions {
-		if clearIfPassed(&session.expiryTime, now) {
-			s.expireSession(session)
+		if reason := session.presence.Expire(now); reason != "" {
+			s.log.Info("debug session expired", "user", session.saved.User, "reason", reason)
+			s.abandonSession(session, reason)
 		}
 	}
 }

@@ -144,7 +144,9 @@ func TestLaunchedBuildWaitsForItsSession(t *testing.T) {
 		require.Len(t, h.nodes[0].breakpoints.Breakpoints, 1)
 	})
 	runTest(t, &pb.BuildOptions{DebugSession: "a"}, func(_ *testing.T, h *harness) {
-		time.Sleep(6 * time.Minute)
+		time.Sleep(119 * time.Minute)
+		h.requireGates(epoch.GateClosed)
+		time.Sleep(2 * time.Minute)
 		h.requireGates(epoch.GateOpen)
 	})
 }

@@ -1,8 +1,8 @@
 package debugserver
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -15,20 +15,18 @@ import (
 	"allstop/internal/base/pb"
 	"allstop/internal/base/wakeup"
 	"allstop/internal/control/eventloop"
+	"allstop/internal/control/presence"
+	"allstop/internal/net/transport"
 )
 
-const (
-	// reconnectTimeout is the time that a session without a connection has to return.
-	reconnectTimeout   = 5 * time.Minute
-	maxSessionIDLength = 128
-)
+const maxSessionIDLength = 128
 
-// session is a debug session. It has a stream while its client is connected, and otherwise an expiryTime.
+// session is a debug session. It has a stream while its client is connected.
 type session struct {
 	// saved is replaced, never mutated.
-	saved      *pb.DebugSession
-	stream     *eventStream
-	expiryTime time.Time
+	saved    *pb.DebugSession
+	stream   *eventStream
+	presence *presence.Tracker
 	// resumeNotice names the other user who has just ended the epoch. It is sent after the event for that end.
 	resumeNotice *pb.DebugEvent
 	// savedVersion is the version of the debug state that first holds the session.
@@ -57,15 +55,19 @@ func (s *Server) Attach(ctx context.Context, user string, request *pb.AttachRequ
 		return err
 	}
 	stream := &eventStream{carriesLogs: request.Logs, ready: wakeup.NewSignal()}
+	recordEnd := attached.presence.AddConnection()
+	defer func() {
+		silence := transport.GetCallerSilence(ctx)
+		s.loop.PostEvent(eventloop.Control, func() {
+			if recordEnd(silence, time.Now()); attached.stream == stream {
+				attached.stream = nil
+			}
+		})
+	}()
 	// A successor keeps a build stopped only for a saved session, so a session sees no stop before it is saved.
 	if err := s.runAfterSave(ctx, attached.savedVersion, func() error { return s.openStream(attached, stream) }); err != nil {
 		return err
 	}
-	defer s.loop.PostEvent(eventloop.Control, func() {
-		if attached.stream == stream {
-			attached.stream, attached.expiryTime = nil, time.Now().Add(reconnectTimeout)
-		}
-	})
 	return s.forwardEvents(ctx, stream, send)
 }
 
@@ -110,7 +112,7 @@ func (s *Server) openStream(session *session, stream *eventStream) error {
 	if session.stream != nil {
 		session.stream.endStream(errStreamReplaced)
 	}
-	session.stream, session.expiryTime = stream, time.Time{}
+	session.stream = stream
 	state := s.describeState()
 	state.LineCounts = maps.Clone(s.output.publishedLineCounts)
 	s.enqueueEvent(session, state)
@@ -132,14 +134,19 @@ func (s *Server) createSession(user, id string) (*session, error) {
 }
 
 func (s *Server) addSession(saved *pb.DebugSession) *session {
-	added := &session{saved: saved, logpointIDs: map[uint32]bool{}, expiryTime: time.Now().Add(reconnectTimeout)}
+	timeouts := presence.Timeouts{Exit: presence.ReconnectionTimeout, Silence: cmp.Or(s.config.MaxClientSilence, presence.DefaultSilenceTimeout)}
+	added := &session{saved: saved, logpointIDs: map[uint32]bool{}, presence: presence.NewTracker(timeouts, time.Now())}
 	s.sessions[saved.Id] = added
 	return added
 }
 
-func (s *Server) expireSession(session *session) {
-	s.log.Info("debug session expired", "user", session.saved.User)
-	s.abandonSession(session, fmt.Sprintf("has had no connection for %v", reconnectTimeout))
+// RecordSuspension notes that a client process of user is suspended, and has not exited.
+func (s *Server) RecordSuspension(user string, now time.Time) {
+	for _, session := range s.sessions {
+		if session.saved.User == user {
+			session.presence.RecordSuspension(now)
+		}
+	}
 }
 
 // abandonSession cancels a launched build that no other session has taken over, instead of letting it run unattended.

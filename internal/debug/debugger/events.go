@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// reconnectTimeout equals the time for which a coordinator keeps a vanished session.
+	// reconnectTimeout bounds the attempts after errors other than an outage, for which the client has its own timeout.
 	reconnectTimeout = 5 * time.Minute
 	reconnectDelay   = 250 * time.Millisecond
 	// abandonTimeout bounds the attempt to release a build whose session has failed to open.
@@ -95,7 +95,7 @@ type eventStream struct {
 
 // openStream returns once the coordinator knows the session.
 func (s *Session) openStream(ctx context.Context, handle func(Event)) error {
-	streamContext := s.startEvents(ctx, handle)
+	streamContext := client.WithLongOutageTimeout(s.startEvents(ctx, handle))
 	stream := &eventStream{session: s, handle: s.events.deliverEvent, attached: make(chan error, 1), lineCounts: map[uint32]uint64{}}
 	s.watchStatus = sync.OnceFunc(func() { go s.reportWaitingReasons(streamContext, stream.handle) })
 	go stream.runStream(streamContext)
@@ -137,7 +137,7 @@ func (e *eventStream) runStream(ctx context.Context) {
 			return
 		}
 		// The build may have ended while the session had no connection.
-		if build, err := session.pool.GetBuild(ctx, session.GetBuild()); err == nil && build.End != nil {
+		if build, err := session.pool.GetBuild(client.WithBriefOutageTimeout(ctx), session.GetBuild()); err == nil && build.End != nil {
 			e.recoverLines(ctx)
 			e.handleEnd(build)
 			return
@@ -185,7 +185,11 @@ func (e *eventStream) receiveEvents(ctx context.Context, connection grpc.ClientC
 		e.attached <- nil
 		e.handleEvent(event)
 	}
-	if err = readStream(stream, e.handleEvent); e.hasEnded {
+	if err = readStream(stream, func(event *pb.DebugEvent) {
+		if e.handleEvent(event); event.HasClientReturned {
+			e.session.refreshForClient(ctx)
+		}
+	}); e.hasEnded {
 		return nil
 	}
 	if err == nil {
@@ -231,6 +235,7 @@ func (e *eventStream) handleReconnection(ctx context.Context, state *pb.DebugEve
 		}
 	}
 	e.handleEvent(state)
+	session.refreshForClient(ctx)
 }
 
 // repeatResume repeats resume if snapshot still shows its stop, and reports whether that stop has ended now.

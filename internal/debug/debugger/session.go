@@ -252,7 +252,10 @@ func (s *Session) ListLiveThreads(ctx context.Context) ([]*pb.ThreadInfo, error)
 
 // KillBuild cancels the build and returns its final status, which also arrives as an event.
 func (s *Session) KillBuild(ctx context.Context) (*pb.BuildStatus, error) {
-	status, err := s.pool.KillBuild(ctx, s.GetBuild())
+	if !s.IsLaunched() {
+		return s.pool.KillBuild(ctx, s.GetBuild())
+	}
+	status, err := client.KillOwnBuild(ctx, s.pool, s.GetBuild())
 	if err == nil && s.clientProcess != nil {
 		<-s.clientProcess.finished
 	}
@@ -270,7 +273,9 @@ func (s *Session) DetachFromBuild(ctx context.Context, stayStopped bool) error {
 	if s.clientProcess != nil {
 		s.clientProcess.sendMessage(clientReply{IsRelease: true})
 	}
-	return DetachSession(ctx, s.pool, request)
+	err := DetachSession(client.WithBriefOutageTimeout(ctx), s.pool, request)
+	s.pool.SetCleanup(client.Cleanup{Detach: request, IsOverdue: err != nil})
+	return err
 }
 
 // Close ends the events without telling the coordinator, which suffices once the build has ended.

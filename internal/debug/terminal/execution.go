@@ -70,7 +70,7 @@ func (s *shell) continueBuild(ctx context.Context, _ string) error {
 		return s.startBuild(ctx, false)
 	}
 	if s.stop != nil {
-		if err := s.session.ContinueThread(ctx, s.stop, s.thread); err != nil {
+		if err := s.session.ContinueThread(client.WithBriefOutageTimeout(ctx), s.stop, s.thread); err != nil {
 			return err
 		}
 	}
@@ -86,7 +86,7 @@ func newStepCommand(kind pb.StepKind) func(*shell, context.Context, string) erro
 			if s.stop.IsInPast(thread) {
 				return s.runInterruptibly(ctx, step)
 			}
-			return step(ctx)
+			return step(client.WithBriefOutageTimeout(ctx))
 		})
 	}
 }
@@ -133,7 +133,7 @@ func (s *shell) pauseBuild(ctx context.Context, _ string) error {
 	if !s.isStarted || s.endStatus != nil {
 		return s.requireStop(ctx)
 	}
-	if err := s.session.PauseBuild(ctx); err != nil {
+	if err := s.session.PauseBuild(client.WithBriefOutageTimeout(ctx)); err != nil {
 		return err
 	}
 	return s.applyEventsUntilStop(ctx, false)
@@ -158,7 +158,7 @@ func (s *shell) applyEventsUntilStop(ctx context.Context, skipsPropagatedFailure
 			// The pause may coincide with a stop that would be skipped.
 			skipsPropagatedFailures = false
 			s.printf("\n")
-			if err := s.session.PauseBuild(ctx); err != nil {
+			if err := s.session.PauseBuild(client.WithBriefOutageTimeout(ctx)); err != nil {
 				return err
 			}
 		case <-ctx.Done():

@@ -10,3 +10,6 @@ import (
 func NewDetachedAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{CreationFlags: windows.CREATE_NEW_PROCESS_GROUP | windows.DETACHED_PROCESS}
 }
+
+// releaseInheritedFiles does nothing, because a child process gets only the handles that os/exec lists.
+func releaseInheritedFiles() {}

@@ -1,6 +1,7 @@
 package watchdog
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/prometheus/procfs"
@@ -22,14 +23,15 @@ func isClientSuspended() bool {
 	return status.State == "T" || status.State == "t"
 }
 
-// reportSuspensions keeps the build of current alive while its client is suspended. It returns when ctx ends, at the latest.
+// reportSuspensions keeps the build or the session of current alive while its client is suspended. It returns when ctx ends, at the latest.
 func reportSuspensions(ctx context.Context, current tasks) {
-	if current.Config == nil || current.Build == 0 {
+	build := cmp.Or(current.Build, current.Detach.GetBuild())
+	if current.Config == nil || build == 0 {
 		return
 	}
 	// The client has loaded the same configuration.
 	if pool, err := client.New(current.Config); err == nil {
 		defer pool.Close()
-		pool.ReportSuspensions(ctx, current.Build, isClientSuspended)
+		pool.ReportSuspensions(ctx, build, isClientSuspended)
 	}
 }

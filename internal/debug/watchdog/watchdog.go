@@ -4,6 +4,7 @@
 // would be left behind. The kernel closes that pipe when the client dies, also after SIGKILL, and only
 // then: unlike a coordinator, the watchdog cannot mistake a suspended or disconnected client for a dead one.
 // While the client is suspended, the watchdog tells that to the coordinator of its build.
+// If the controllers are unavailable, the watchdog waits for them, also for a client that has given up and exited normally.
 package watchdog
 
 import (
@@ -14,6 +15,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -32,10 +34,11 @@ const CommandName = "watchdog"
 type tasks struct {
 	// Config is nil until a temporary cluster has started.
 	Config *client.Config
-	// Submission, Build and Detach are the fields of a client.Cleanup. Submission is encoded.
+	// Submission, Build, Detach and IsOverdue are the fields of a client.Cleanup. Submission is encoded.
 	Submission []byte
 	Build      ids.Build
 	Detach     *pb.DetachRequest
+	IsOverdue  bool
 
 	ClusterDirectory     string
 	TemporaryDirectories []string
@@ -44,7 +47,7 @@ type tasks struct {
 // watchdog is the client's handle of the process.
 type watchdog struct {
 	process *exec.Cmd
-	encoder *json.Encoder
+	pipe    io.WriteCloser
 
 	mutex sync.Mutex
 	tasks tasks
@@ -66,31 +69,39 @@ func startWatchdog(config *client.Config) (*watchdog, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start the watchdog process: %w", err)
 	}
-	return &watchdog{process: process, encoder: json.NewEncoder(pipe), tasks: tasks{Config: config}}, nil
+	return &watchdog{process: process, pipe: pipe, tasks: tasks{Config: config}}, nil
 }
 
 func (w *watchdog) updateTasks(change func(*tasks)) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	change(&w.tasks)
-	_ = w.encoder.Encode(w.tasks) // A client whose watchdog was killed still cleans up when it exits normally.
+	_ = json.NewEncoder(w.pipe).Encode(w.tasks) // A client whose watchdog was killed still cleans up when it exits normally.
 }
 
 func (w *watchdog) recordCleanup(cleanup client.Cleanup) {
 	w.updateTasks(func(t *tasks) {
 		t.Submission, _ = proto.Marshal(cleanup.Submission) // It fails only for required fields and validated strings, and no schema has either.
-		t.Build, t.Detach = cleanup.Build, cleanup.Detach
+		t.Build, t.Detach, t.IsOverdue = cleanup.Build, cleanup.Detach, cleanup.IsOverdue
 	})
 }
 
-// stopProcess ends the watchdog without any cleanup.
+// stopProcess ends the watchdog without any cleanup, unless one is overdue on a pool that outlives the client.
 func (w *watchdog) stopProcess() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.tasks.IsOverdue && w.tasks.ClusterDirectory == "" {
+		_ = w.pipe.Close()
+		go w.process.Wait() //nolint:errcheck // It only reaps the process if this one outlives it.
+		return
+	}
 	_ = w.process.Process.Kill()
 	_ = w.process.Wait()
 }
 
 // AwaitClientExit reads the messages of a client until input ends, and then executes the last complete one.
 func AwaitClientExit(ctx context.Context, input io.Reader) (err error) {
+	releaseInheritedFiles()
 	var last tasks
 	for decoder := json.NewDecoder(input); ; {
 		reporting, stopReporting := context.WithCancel(ctx)
@@ -120,6 +131,13 @@ func releaseBuild(ctx context.Context, last tasks) error {
 		return err
 	}
 	defer pool.Close()
+	pool.AssumeContact()
+	_ = os.Chdir(string(filepath.Separator)) // After an error, a long wait keeps the client's working directory busy.
+	// The removal of the configuration, as with a local cluster, withdraws the credentials.
+	ctx = client.WithConditionalOutageTimeout(ctx, func() bool {
+		_, err := os.Stat(last.Config.Path)
+		return err == nil
+	})
 	if last.Detach != nil {
 		return debugger.DetachSession(ctx, pool, last.Detach)
 	}
@@ -136,7 +154,7 @@ func releaseBuild(ctx context.Context, last tasks) error {
 		last.Build = status.Build
 	}
 	if last.Build != 0 {
-		_, err = pool.KillBuild(ctx, last.Build)
+		_, err = pool.SendKill(ctx, &pb.BuildRequest{Build: last.Build, HasClientExited: true})
 	}
 	return err
 }

@@ -104,7 +104,8 @@ type admittedCredentials struct {
 }
 
 func (admittedCredentials) ServerHandshake(c net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return c, callerInfo{identity: c.(*connection).peer}, nil
+	observed := &observedConnection{Conn: c}
+	return observed, callerInfo{identity: c.(*connection).peer, connection: observed}, nil
 }
 
 func (c admittedCredentials) ClientHandshake(_ context.Context, _ string, stream net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -114,7 +115,8 @@ func (c admittedCredentials) ClientHandshake(_ context.Context, _ string, stream
 func (c admittedCredentials) Clone() credentials.TransportCredentials { return c }
 
 type callerInfo struct {
-	identity identity.Identity
+	identity   identity.Identity
+	connection *observedConnection
 }
 
 func (callerInfo) AuthType() string { return "allstop" }

@@ -130,7 +130,7 @@ func (b *build) checkAgentTimeout(build ids.Build, agentError error) {
 
 // isCancelledByAgentTimeout reports whether the coordinator has ended the build of status because the agent could not connect for agentTimeout.
 func (b *build) isCancelledByAgentTimeout(status *pb.BuildStatus) bool {
-	return status.End.GetError() == fmt.Sprint("the client of the build has been silent for ", agentTimeout) &&
+	return status.End.GetError() == fmt.Sprint("the client of the build has closed its connection, and opened no other for ", agentTimeout) &&
 		b.hasBlockedCoordinator(status, time.UnixMilli(status.End.EndTimeUnixMs))
 }
 
