@@ -198,7 +198,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	n.heap = heaplimit.NewEnforcer(n.listHeapBuilds)
 	n.health = health.NewMonitor(config.DataDirectory, n.runner)
 	n.shared.Health = n.health
-	n.artifacts.SetDiskCheck(n.health.CheckDisk)
+	n.artifacts.SetDiskCheck(n.health.MeasureShortage)
 	n.artifacts.SetSpaceCheck(n.health.HasSpace)
 	n.shared.Debugger = commanddebug.NewService(commanddebug.Config{
 		NodeName: peer.Name, TemporaryDirectory: filepath.Join(config.DataDirectory, "commands"), IsDiskFull: n.health.CheckDisk,

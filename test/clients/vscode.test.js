@@ -168,5 +168,7 @@ test("a deadlocked C test among 300 commands is traced to its source line", asyn
     await workbench.page.locator(".tab.active", { hasText: "ledger_test.c" }).waitFor({ timeout: RETRY_INTERVAL_MS });
   });
   await workbench.page.locator(".statusbar-item", { hasText: `Ln ${line},` }).waitFor();
+  await workbench.getRows("variables", /^target\s*[=:]/).waitFor();
+  await workbench.expandRow("variables", "Processes");
   await workbench.getRows("variables", /pid 100.*ledger_test 217/).waitFor();
 });

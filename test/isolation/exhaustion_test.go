@@ -16,13 +16,14 @@ import (
 )
 
 // neighborProgram forks and writes on node-2, which its thread cannot leave, until a file exists.
+// Each write needs space, but the contents repeat, so that the program cannot fill the disk by itself.
 const neighborProgram = `
 SCRIPT = 'head -c 100000 /dev/urandom | cat > output && if [ -e "$0" ]; then echo done; fi'
 def work():
     for index in range(1 << 30):
         if index == 1:
             print("started")
-        write_artifact("%d," % index * 5000)
+        write_artifact("%d," % (index % 500) * 5000)
         if run_command(["sh", "-c", SCRIPT, get_param("path")]).stdout:
             return "done"
         sleep_ms(10)

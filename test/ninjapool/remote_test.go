@@ -18,9 +18,16 @@ import (
 func TestRemoteEdges(t *testing.T) {
 	runOnCluster(t, map[string]func(*testing.T, *harness.Cluster){
 		"compilation": testCompilation, "failure on the pool only": testFailureOnThePoolOnly, "failure": testRemoteFailure,
-		"many failures": testManyFailures, "file created meanwhile": testFileCreatedMeanwhile, "source edited meanwhile": testSourceEditedMeanwhile,
-		"targets only": testTargetsOnly, "shared files": testSharedFiles, "shared file that is open": testSharedFileThatIsOpen,
+		"many failures": testManyFailures,
+		"targets only":  testTargetsOnly, "shared files": testSharedFiles, "shared file that is open": testSharedFileThatIsOpen,
 		"side effects": testSideEffects, "labels": testLabels, "summary": testSummary, "interrupt": testInterrupt, "kill": testKill,
+	})
+}
+
+// These edges must start before the client's change, so they cannot wait for the slots of other tests.
+func TestChangesDuringRemoteEdges(t *testing.T) {
+	runOnCluster(t, map[string]func(*testing.T, *harness.Cluster){
+		"file created meanwhile": testFileCreatedMeanwhile, "source edited meanwhile": testSourceEditedMeanwhile,
 	})
 }
 

@@ -35,16 +35,27 @@ func (m *Monitor) publishDiskImpairment(update func()) bool {
 
 // CheckDisk reports whether the disk is short of space. If it is, it first kills the commands of builds above limits.BuildDiskSize.
 func (m *Monitor) CheckDisk() bool {
+	_, isImpaired := m.checkDisk()
+	return isImpaired
+}
+
+// MeasureShortage is CheckDisk, but ignores an earlier ReportShortage, after which the disk may have space again.
+func (m *Monitor) MeasureShortage() bool {
+	isShort, _ := m.checkDisk()
+	return isShort
+}
+
+func (m *Monitor) checkDisk() (isShort, isImpaired bool) {
 	const kind = pb.ImpairmentKind_IMPAIRMENT_KIND_DISK
 	if m.probe.isBlocked.Load() {
-		return true // statfs may block too.
+		return true, true // statfs may block too.
 	}
 	m.disk.mutex.Lock()
 	defer m.disk.mutex.Unlock()
 	for {
 		reason := findDiskShortage(m.directory, m.isImpaired(kind))
 		if reason == "" || !m.disk.runner.EnforceDiskLimit(computeBuildLimit(m.directory)) {
-			return m.publishDiskImpairment(func() { m.disk.shortage = cmp.Or(reason, m.disk.refusal.getReason()) })
+			return reason != "", m.publishDiskImpairment(func() { m.disk.shortage = cmp.Or(reason, m.disk.refusal.getReason()) })
 		}
 	}
 }
