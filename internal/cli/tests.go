@@ -157,10 +157,10 @@ func (app *application) buildMesonTests(ctx context.Context, flags *testFlags) e
 	if !testsuite.IsMesonDirectory(flags.selection.Directory) {
 		return nil
 	}
+	// The variables of --env are in the environment of this process. As options of the build, they would enter its event log.
 	build := flags.ninjaFlags
 	build.isBackgroundCopy, build.options = false, ninjabuild.Options{
 		Directory: flags.selection.Directory, File: "build.ninja", Targets: []string{"build.ninja"}, FailureLimit: 1, Stdout: app.Stderr, Stderr: app.Stderr,
-		Env: flags.options.Env,
 	}
 	// A regeneration can change the tests and their dependencies.
 	regeneration := build

@@ -920,8 +920,10 @@ type TestAnswer struct {
 	Refusal string `protobuf:"bytes,1,opt,name=refusal" json:"refusal,omitempty"`
 	// The NAME=value entries that the test gets besides those of its request.
 	PrivateEnvironment []string `protobuf:"bytes,2,rep,name=private_environment,json=privateEnvironment" json:"private_environment,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Further such entries, which a shell and an export get too. Only the node's memory holds them.
+	ToolEnvironment []string `protobuf:"bytes,3,rep,name=tool_environment,json=toolEnvironment" json:"tool_environment,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TestAnswer) Reset() {
@@ -964,6 +966,13 @@ func (x *TestAnswer) GetRefusal() string {
 func (x *TestAnswer) GetPrivateEnvironment() []string {
 	if x != nil {
 		return x.PrivateEnvironment
+	}
+	return nil
+}
+
+func (x *TestAnswer) GetToolEnvironment() []string {
+	if x != nil {
+		return x.ToolEnvironment
 	}
 	return nil
 }
@@ -1677,11 +1686,12 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x06run_id\x18\x01 \x01(\x04R\x05runId\x12!\n" +
 	"\fexecution_id\x18\x02 \x01(\x06R\vexecutionId\x12\x1b\n" +
 	"\tnode_name\x18\x03 \x01(\tR\bnodeName\x12!\n" +
-	"\fuses_network\x18\x04 \x01(\bR\vusesNetwork\"W\n" +
+	"\fuses_network\x18\x04 \x01(\bR\vusesNetwork\"\x82\x01\n" +
 	"\n" +
 	"TestAnswer\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12/\n" +
-	"\x13private_environment\x18\x02 \x03(\tR\x12privateEnvironment\"\xc3\x03\n" +
+	"\x13private_environment\x18\x02 \x03(\tR\x12privateEnvironment\x12)\n" +
+	"\x10tool_environment\x18\x03 \x03(\tR\x0ftoolEnvironment\"\xc3\x03\n" +
 	"\tFileQuery\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.allstop.v1.FileQueryKindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12%\n" +

@@ -700,6 +700,15 @@ func (m *TestAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ToolEnvironment) > 0 {
+		for iNdEx := len(m.ToolEnvironment) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ToolEnvironment[iNdEx])
+			copy(dAtA[i:], m.ToolEnvironment[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ToolEnvironment[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if len(m.PrivateEnvironment) > 0 {
 		for iNdEx := len(m.PrivateEnvironment) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.PrivateEnvironment[iNdEx])
@@ -1605,6 +1614,12 @@ func (m *TestAnswer) SizeVT() (n int) {
 	}
 	if len(m.PrivateEnvironment) > 0 {
 		for _, s := range m.PrivateEnvironment {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.ToolEnvironment) > 0 {
+		for _, s := range m.ToolEnvironment {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -3657,6 +3672,38 @@ func (m *TestAnswer) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.PrivateEnvironment = append(m.PrivateEnvironment, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToolEnvironment", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ToolEnvironment = append(m.ToolEnvironment, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -18,9 +18,9 @@ import (
 const maskedValue = "masked-by-allstop"
 
 var (
-	// recordedNamePattern matches the variables that a shell or an export needs in order to repeat a test, besides those of compilers: those of
+	// toolNamePattern matches the variables that a shell or an export needs in order to repeat a test, besides those of compilers: those of
 	// the account, shell and terminal, and the families that configure sanitizers, coverage, allocators, test frameworks and language runtimes.
-	recordedNamePattern = regexp.MustCompile(`^(HOME|TMPDIR|USER|LOGNAME|SHELL|PWD|OLDPWD|SHLVL|TERM|COLORTERM|COLUMNS|LINES|` +
+	toolNamePattern = regexp.MustCompile(`^(HOME|TMPDIR|USER|LOGNAME|SHELL|PWD|OLDPWD|SHLVL|TERM|COLORTERM|COLUMNS|LINES|` +
 		`[A-Z]+SAN_(OPTIONS|SYMBOLIZER_PATH)|VALGRIND_OPTS|LLVM_PROFILE_FILE|` +
 		`(LC|GCOV|MALLOC|GTEST|BOOST_TEST|CK|CMOCKA|QTEST|RUST_TEST|OMP|GOMP|KMP|GFORTRAN)_\w+|G_(DEBUG|SLICE|MESSAGES_DEBUG)|QT_(QPA_PLATFORM|FATAL_\w+)|` +
 		`PYTHON[A-Z0-9]+|PYTEST_ADDOPTS|PERL5OPT|RUST_(BACKTRACE|MIN_STACK)|GO(DEBUG|RACE|TRACEBACK))$`)
@@ -38,12 +38,11 @@ var (
 	trivialValuePattern = regexp.MustCompile(`^(?i:|true|false|yes|no|on|off|y|n|-?\d{1,3})$`)
 )
 
-// nodeEnvironment is the user's environment as a test has it on a node. Each of the user's variables is in recorded or in private.
+// nodeEnvironment is the user's environment as a test has it on a node. Each of the user's variables is in tools or in private.
+// Both go from the client straight to the node, so no event log has them.
 type nodeEnvironment struct {
-	// recorded becomes a part of the test's thread, and so reaches event logs and debuggers.
-	recorded []string
-	// private goes from the client to the test's process, and is stored nowhere.
-	private []string
+	// tools also reach a shell or an export of the test, and private only its process.
+	tools, private []string
 	// maskedNames are the variables of private that have maskedValue, sorted.
 	maskedNames []string
 }
@@ -51,20 +50,20 @@ type nodeEnvironment struct {
 // newNodeEnvironment divides userEnvironment, which includes the addedVariables of --env.
 func newNodeEnvironment(userEnvironment []string, addedVariables map[string]string) (environment nodeEnvironment) {
 	// A variable that keeps compilers from the pool does not affect tests, whose results are not cached.
-	recorded, _ := commandclassifier.SelectVariables(commandclassifier.Config{Environment: userEnvironment})
+	tools, _ := commandclassifier.SelectVariables(commandclassifier.Config{Environment: userEnvironment})
 	for _, entry := range userEnvironment {
 		name, value, _ := strings.Cut(entry, "=")
-		_, isRecorded := recorded[name]
+		_, isTool := tools[name]
 		switch _, isAdded := addedVariables[name]; {
-		case isRecorded || recordedNamePattern.MatchString(name):
-			recorded[name] = value
+		case isTool || toolNamePattern.MatchString(name):
+			tools[name] = value
 		case isAdded || loginNamePattern.MatchString(name) || !canHoldSecret(value):
 			environment.private = append(environment.private, entry)
 		default:
 			environment.private, environment.maskedNames = append(environment.private, name+"="+maskedValue), append(environment.maskedNames, name)
 		}
 	}
-	environment.recorded = keyvalue.FormatEntries(recorded)
+	environment.tools = keyvalue.FormatEntries(tools)
 	slices.Sort(environment.maskedNames)
 	return environment
 }

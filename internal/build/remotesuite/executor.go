@@ -101,7 +101,7 @@ func isUserDirectoryVariable(entry string) bool {
 func (e *Executor) readEnvironment() {
 	e.environment = newNodeEnvironment(os.Environ(), e.config.Variables)
 	e.maskedNames.names = e.environment.maskedNames
-	e.revealingEnvironment = keyvalue.SetEntries(slices.DeleteFunc(slices.Clone(e.environment.recorded), isUserDirectoryVariable), keyvalue.FormatEntries(e.config.Variables)...)
+	e.revealingEnvironment = keyvalue.SetEntries(slices.DeleteFunc(slices.Clone(e.environment.tools), isUserDirectoryVariable), keyvalue.FormatEntries(e.config.Variables)...)
 }
 
 // readMachineSettings sets testOptions, temporaryDirectories and localReason.

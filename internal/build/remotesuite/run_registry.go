@@ -19,19 +19,20 @@ type runRegistry struct {
 }
 
 type registeredRun struct {
-	privateEnvironment []string
+	// startAnswer has the variables.
+	startAnswer *pb.TestAnswer
 	// networkUser is the query of the execution that may use the network, or nil.
 	networkUser *pb.TestQuery
 }
 
 // beginRun returns pb.TestOptions.RunId. endRun must follow.
-func (r *runRegistry) beginRun(privateEnvironment []string) (runID uint64) {
+func (r *runRegistry) beginRun(startAnswer *pb.TestAnswer) (runID uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.lastID++; r.runs == nil {
 		r.runs = map[uint64]*registeredRun{}
 	}
-	r.runs[r.lastID] = &registeredRun{privateEnvironment: privateEnvironment}
+	r.runs[r.lastID] = &registeredRun{startAnswer: startAnswer}
 	return r.lastID
 }
 
@@ -60,6 +61,6 @@ func (r *runRegistry) answerQuery(query *pb.TestQuery) *pb.TestAnswer {
 		run.networkUser = query
 		return &pb.TestAnswer{}
 	default:
-		return &pb.TestAnswer{PrivateEnvironment: run.privateEnvironment}
+		return run.startAnswer
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"allstop/internal/base/filestamp"
 	"allstop/internal/base/filetree"
 	"allstop/internal/base/keyvalue"
+	"allstop/internal/base/pb"
 	"allstop/internal/build/poolsession"
 	"allstop/internal/build/testsuite"
 	"allstop/internal/client/userfiles"
@@ -108,7 +109,7 @@ func (r *testRun) findLocalReason() string {
 		return "it is a fixture, which may start or end a process"
 	case slices.ContainsFunc(test.UnsetNames, func(name string) bool { return slices.Contains(nodeVariables, name) }):
 		return "it removes a variable that a node always sets"
-	case !poolsession.IsText(slices.Concat(test.Argv, test.ApplyEnvironment(e.environment.recorded), []string{test.Directory})):
+	case !poolsession.IsText(slices.Concat(test.Argv, test.ApplyEnvironment(e.environment.tools), []string{test.Directory})):
 		return "its command is not UTF-8"
 	default:
 		return cmp.Or(test.LocalReason, e.localReason, r.findMaskedVariable(slices.DeleteFunc(slices.Clone(test.Argv), func(word string) bool { return !path.IsAbs(word) })))
@@ -202,7 +203,9 @@ func (r *testRun) runOnNode(ctx context.Context, isConfirmation bool) (run *test
 	if len(r.test.ListPredecessors()) > 0 || isConfirmation {
 		r.Files.RefreshCaches(e.startTime)
 	}
-	runID := e.runs.beginRun(keyvalue.RemoveKeys(e.environment.private, r.test.UnsetNames...))
+	runID := e.runs.beginRun(&pb.TestAnswer{
+		PrivateEnvironment: keyvalue.RemoveKeys(e.environment.private, r.test.UnsetNames...), ToolEnvironment: keyvalue.RemoveKeys(e.environment.tools, r.test.UnsetNames...),
+	})
 	attempts := r.newNodeRun(runID)
 	// Labels ask for certain nodes. Without a free core, a slow run on a node ends before one that waits on the client.
 	if slotCount := int64(max(r.test.CPUCount, 1)); len(r.Config.Labels) == 0 && !isConfirmation && r.repetition == nil && e.reservedSlots.TryAcquire(slotCount) {
@@ -223,7 +226,7 @@ func (r *testRun) runOnNode(ctx context.Context, isConfirmation bool) (run *test
 
 func (r *testRun) newNodeRun(runID uint64) *poolsession.NodeRun {
 	e, test, variables := r.executor, r.test, starlark.NewDict(0)
-	for _, entry := range test.ApplyEnvironment(e.environment.recorded) {
+	for _, entry := range test.ApplyEnvironment(nil) {
 		name, value, _ := strings.Cut(entry, "=")
 		_ = variables.SetKey(starlark.String(name), starlark.String(value)) // A string is hashable.
 	}
@@ -246,7 +249,7 @@ func (r *testRun) runAndInstall(ctx context.Context, attempts *poolsession.NodeR
 	if err != nil {
 		return nil, err
 	}
-	if reason := cmp.Or(r.findMaskedVariable(verification.UsedPaths), r.findHardLink(verification.UsedPaths)); reason != "" {
+	if reason := cmp.Or(r.findMaskedVariable(verification.UsedPaths), r.findHardLink(verification.UsedPaths), r.findOtherOwner(verification)); reason != "" {
 		return nil, poolsession.NewFallbackError("%s", reason)
 	}
 	run := &testsuite.Run{
@@ -303,6 +306,19 @@ func (r *testRun) findHardLink(paths []string) string {
 		}
 		if info, err := os.Lstat(name); err == nil && info.Mode().IsRegular() && filestamp.CountLinks(info) > 1 {
 			return fmt.Sprintf("it uses %s, which has %d hard links", name, filestamp.CountLinks(info))
+		}
+	}
+	return ""
+}
+
+// findOtherOwner returns a reason if the test has used a path of the project that a node wrongly shows as the user's own.
+func (r *testRun) findOtherOwner(verification *userfiles.Verification) string {
+	for _, name := range slices.Concat(verification.UsedPaths, verification.UsedDirectories) {
+		if !slices.ContainsFunc(r.executor.roots, func(root string) bool { return filetree.IsWithin(name, root) }) {
+			continue
+		}
+		if info, err := os.Lstat(name); err == nil && filestamp.GetOwnerID(info) != os.Geteuid() {
+			return fmt.Sprintf("it uses %s, which belongs to uid %d", name, filestamp.GetOwnerID(info))
 		}
 	}
 	return ""

@@ -79,6 +79,8 @@ type Session struct {
 	usedNetwork bool
 	// executionID is as in pb.TestQuery.
 	executionID uint64
+	// toolEnvironment is as in pb.TestAnswer.
+	toolEnvironment []string
 	// renamedEntry is the source of a rename whose destination is the next path, or nil.
 	renamedEntry *entry
 	// separatedEntries have copies in layer, which the file cache does not account for.
@@ -133,12 +135,15 @@ func (s *Store) StartSession(ctx context.Context, tree *filetree.Tree, process *
 // even with an error, so that the caller can call ListUses.
 func (u *UserFiles) StartSession(ctx context.Context, process *command.Process, killProcesses func()) (*Session, error) {
 	session := u.newSession(ctx)
-	session.tracer = newTracer(u.Hints.Roots, process.ListSearchPath())
-	if !u.Hints.IsTest {
-		process.Env = keyvalue.SetEntries(process.Env, "PATH="+SearchMarker+":"+strings.Join(session.tracer.searchPath, ":"))
-	} else if err := session.prepareTest(process); err != nil {
+	var err error
+	if u.Hints.IsTest {
+		err = session.prepareTest(process)
+	}
+	if session.tracer = newTracer(u.Hints.Roots, process.ListSearchPath()); err != nil {
 		session.Close()
 		return session, err
+	} else if !u.Hints.IsTest {
+		process.Env = keyvalue.SetEntries(process.Env, "PATH="+SearchMarker+":"+strings.Join(session.tracer.searchPath, ":"))
 	}
 	if !keyvalue.HasKey(process.Env, "TMPDIR") {
 		// In this view, /tmp is the directory of the user's machine.
@@ -231,7 +236,7 @@ func (s *Session) HandlePath(tid int, name string, effect intercept.Effect) erro
 		return err
 	}
 	e, err := s.observePath(tid, name, effect)
-	err = cmp.Or(err, s.countCall(), s.checkRename(e, effect), s.checkDirectoryMode(e), s.checkProcessPath(tid, e, effect))
+	err = cmp.Or(err, s.countCall(), s.checkRename(e, effect), s.checkDirectoryMode(e), s.checkProcessPath(tid, e, effect), s.checkFirstWrite(tid, e, effect))
 	if err != nil && s.ctx.Err() == nil {
 		s.failCommand(err)
 	}

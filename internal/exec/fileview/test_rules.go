@@ -40,10 +40,15 @@ func (s *Session) prepareTest(process *command.Process) error {
 	s.executionID = rand.Uint64()
 	answer, err := s.sendTestQuery(false)
 	options := s.getTestOptions()
+	s.toolEnvironment = answer.GetToolEnvironment()
+	process.Env = keyvalue.SetEntries(s.toolEnvironment, process.Env...)
 	process.TestEnv = keyvalue.SetEntries(answer.GetPrivateEnvironment(), process.Env...)
 	process.Test = &intercept.TestSandbox{UserID: options.GetUserId(), GroupID: options.GetGroupId(), HasPrivateNetwork: options.GetHasPrivateNetwork()}
 	return err
 }
+
+// GetToolEnvironment returns the variables that a test has besides those of its request, and that may be exported.
+func (s *Session) GetToolEnvironment() []string { return s.toolEnvironment }
 
 // checkNetworkUse returns an error if the command must not use the node's network.
 func (s *Session) checkNetworkUse() (err error) {
@@ -106,6 +111,29 @@ func (s *Session) checkDirectoryMode(e *entry) error {
 		return nil
 	}
 	return fmt.Errorf("it examines the directory %s, whose mode %#o a node cannot show", e.path, e.fact.Permissions)
+}
+
+// checkFirstWrite returns an error if thread tid of a test is about to write the input e, which may be nil, while the test has it open or
+// mapped. The write copies the file to the upper layer, and such a mapping would keep the old content.
+func (s *Session) checkFirstWrite(tid int, e *entry, effect intercept.Effect) error {
+	if s.getTestOptions() == nil || e == nil || !isRegular(e.fact) || effect&intercept.Writes == 0 || e.isCopiedUp {
+		return nil
+	}
+	e.isCopiedUp = true
+	// The kernel may show the path in a layer, so only the name is compared. A process that has just exited has no files.
+	suffix, processPattern := "/"+e.getName(), getSandboxPath(tid, "/proc")+"/[0-9]*"
+	mappingLists, _ := filepath.Glob(processPattern + "/maps")
+	descriptors, _ := filepath.Glob(processPattern + "/fd/*")
+	if slices.ContainsFunc(mappingLists, func(name string) bool {
+		mappings, _ := os.ReadFile(name)
+		return strings.Contains(string(mappings), suffix+"\n")
+	}) || slices.ContainsFunc(descriptors, func(name string) bool {
+		target, _ := os.Readlink(name)
+		return strings.HasSuffix(target, suffix)
+	}) {
+		return fmt.Errorf("it writes %s while it has that file open or mapped", e.path)
+	}
+	return nil
 }
 
 // CheckTestOutputs returns an error if a test, which must have ended, has left a file that its client cannot install as it is.

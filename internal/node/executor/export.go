@@ -24,17 +24,17 @@ type exporter struct {
 func (x exporter) writeExport(ctx context.Context, directory string) error {
 	stdout, stderr := x.process.ReadOutput()
 	inputs, outputs := filepath.Join(directory, "inputs"), filepath.Join(directory, "outputs")
-	var roots, absentPaths []string
+	var roots, absentPaths, toolEnvironment []string
 	err := errors.Join(os.Mkdir(inputs, 0o755), os.Mkdir(outputs, 0o755))
 	if x.request.View == nil {
 		err = errors.Join(err, x.writeDeclaredFiles(ctx, inputs, outputs))
 	} else if err = errors.Join(err, x.session.ExportFiles(inputs, outputs), x.session.ExportDeclaredFiles(ctx, inputs)); err == nil {
-		roots = x.session.GetRoots()
+		roots, toolEnvironment = x.session.GetRoots(), x.session.GetToolEnvironment()
 		absentPaths, err = x.session.ExportMetadata(inputs)
 	}
 	return errors.Join(err,
 		os.WriteFile(filepath.Join(directory, "stdout"), stdout, 0o644), os.WriteFile(filepath.Join(directory, "stderr"), stderr, 0o644),
-		os.WriteFile(filepath.Join(directory, "rerun.sh"), formatRerunScript(x.request, roots, absentPaths), 0o755))
+		os.WriteFile(filepath.Join(directory, "rerun.sh"), formatRerunScript(x.request, toolEnvironment, roots, absentPaths), 0o755))
 }
 
 func (x exporter) writeDeclaredFiles(ctx context.Context, inputs, outputs string) error {

@@ -2,6 +2,7 @@ package executor
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"text/template"
 
@@ -66,12 +67,12 @@ exec "$@"
 `))
 
 // formatRerunScript returns rerun.sh. roots are those of the request's view, if it has one, and absentPaths what the command has missed there.
-func formatRerunScript(request *pb.CommandRequest, roots, absentPaths []string) []byte {
+func formatRerunScript(request *pb.CommandRequest, toolEnvironment, roots, absentPaths []string) []byte {
 	var script bytes.Buffer
 	path := "PATH=" + strings.Join(new(command.Process).ListSearchPath(), ":")
 	// A buffer cannot fail.
 	_ = rerunScript.Execute(&script, map[string]any{
-		"Path": []string{path}, "Env": request.Env, "Argv": request.Argv, "Cwd": []string{request.Cwd}, "Roots": roots,
+		"Path": []string{path}, "Env": slices.Concat(toolEnvironment, request.Env), "Argv": request.Argv, "Cwd": []string{request.Cwd}, "Roots": roots,
 		"AbsentPaths": absentPaths, "HasUserFiles": len(request.View.GetHints()) > 0,
 	})
 	return script.Bytes()
