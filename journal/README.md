@@ -182,6 +182,7 @@ These describe designs that have been replaced. Their measurements explain why.
 | [command-volumes](command-volumes.md) | A node's shortage never changes a result |
 | [declared-pool-history](declared-pool-history.md) | A pool's history is declared |
 | [ending-a-test](ending-a-test.md) | One routine ends a test |
+| [unobserved-copies](unobserved-copies.md) | Copies of excluded files by Ninja, a configuration or another build |
 | [exclusion](exclusion.md) | Exclusion: two rules in place of searches and scanners |
 | [frozen-log-and-two-clocks](frozen-log-and-two-clocks.md) | A frozen log, two clocks and one budget for a stop |
 | [log-quorums](log-quorums.md) | Where event logs live |

@@ -100,9 +100,11 @@ In each pair of runs, a command on a node asks for `key.h`, which run A should w
 - **files-25.** In A, `/x/.allstopignore` excludes `/x/key.h`, and is removed after the start of the build. In B it never existed. A generated response file is the first to name `/x`, and by then both disks are equal.
 - **files-32.** The project excludes its link to `/x`, below which a directory cannot be listed. In A that directory has a rule and a link to `key.h`, and in B it is empty. The first rule also settles the cases in which it could be listed.
 
-Nested rules below directories without rules are sought in 50,000 entries. That part of files-23 and files-25 bounds a cost, and is not impossible; a lookup still reads the rules on its own path.
+Nested rules below directories without rules were first sought in only 50,000 entries. That bounded a cost, and was removed.
 
-## What the second rule does not see
+## What the second rule did not see
+
+[Unobserved copies](unobserved-copies.md) closes the first three, but for the daemon.
 
 - An undeclared output of a command that Ninja ran. It looks like a file that the user or the configuration wrote.
 - A copy outside the project and the paths that commands name, which a later command reads without a declared input from the first; likewise content that a daemon of an earlier build keeps.

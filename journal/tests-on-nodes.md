@@ -62,3 +62,17 @@ All verdicts equal those of `ctest` or `meson test`. Mbed TLS's reference is ser
 **Two runs that look alike.** A program decodes the name `TOKEN`, and fails if the value begins with `a`. The user has `TOKEN=a81f...` in one run and `TOKEN=b81f...` in the other.
 Either may be a credential, so the node gets the same placeholder. `getenv` is no system call, so the files, calls and output are equal, whereas `ctest` fails the first and passes the second.
 Only sending the secret, or keeping every test on the client while any variable is masked, separates them. The summary names the masked variables.
+
+## Review
+
+A model that wrote none of the above checked the four rows that were left.
+
+- **review-1 holds.** The only safe side is to keep every test on the client while any variable is masked, which is so in nearly every login.
+- **A write to a mapped input (clients-30) was not impossible.** The first write is an intercepted call, and `/proc` then shows whether the test has the file open or mapped. Such a test now runs on the client.
+- **Other users' files in the project (clients-38) were not impossible.** The client has the used paths and their owners, so such a test now runs there. That moves most tests of a checkout that another account owns.
+- **The remainder is one case.** Two programs call `stat` on `/etc/passwd` and exit with 0 on a node, and one has required `st_uid` to be its own. Their calls, files and output are equal, but `ctest` fails only that one.
+  The same pair exists for `st_nlink`, `d_ino`, `getppid` and the core flag of a wait status. Every dynamic program examines a file of root, and every shell calls `getppid`, so the safe side is to use no node.
+  This is an impossibility of detection. A tracer could instead rewrite the results of `stat` and `getdents`, at two stops for each call; that was not built.
+
+The review also found the user's values of `HOME`, `PATH` and `ASAN_OPTIONS` in event logs, and those of `--env` in that of Meson's build. The former now arrive with the private answer, and the node keeps them in memory for `shell` and `export`.
+The latter are no longer options of that build. `TestValuesOfTheUsersVariablesAreNotStored` searches the dumps of both builds.

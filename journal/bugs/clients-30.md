@@ -1,6 +1,6 @@
 # clients-30: three file operations fail only on a node
 
-Ids: clients-30. Tier 2. Status: partly fixed (a mapping of an input does not show the test's later write, and directories have another link count)
+Ids: clients-30. Tier 2. Status: ended
 
 **Found by** an independent model that tested the clients.
 
@@ -16,3 +16,5 @@ Sending every test that examines a directory, or writes a file that it has read,
 **Test** `TestHardLinkIntoTheTemporaryDirectoryWorks` in `test/suites`. `TestDirectoryHasTheLinkCountOfTheClient` shows the link count, as an expected failure.
 
 **End** Fixed for a test that fails on a node; the differences remain, so one can still pass because of them: see [tests on nodes](../tests-on-nodes.md).
+
+**Closed.** Fixed for mappings (`TestMappingOfAnInputShowsALaterWrite`). For link counts see [the review](../tests-on-nodes.md#review).

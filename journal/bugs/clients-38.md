@@ -1,6 +1,6 @@
 # clients-38: a test saw the node's uid
 
-Ids: clients-38. Tier 1. Status: partly fixed (a test that reads the owner of a file in compiled code or with `ls`, gets its ids through `syscall` or an indirectly loaded library, or uses a node's network, still sees the node's account)
+Ids: clients-38. Tier 1. Status: ended
 
 **Found by** an independent model that tested the clients.
 
@@ -20,3 +20,5 @@ Three alternatives were rejected without a trial. Intercepting `geteuid` would m
 **Cost** Such a test runs a second time, on the client. That includes all tests that load a library of the project which imports `getuid`, or are linked with an installed one that does, such as GLib or libtinfo. `FileReport` and `TestOptions` have new fields.
 
 **End** Fixed for the test's ids and the user's files; the files of other users still appear as the user's: see [tests on nodes](../tests-on-nodes.md).
+
+**Closed.** Fixed for the files of the project (`TestFileOfAnotherUserInTheProjectKeepsItsOwner`). For the remainder see [the review](../tests-on-nodes.md#review).

@@ -1,6 +1,6 @@
 # clients-43: good tests failed only on a node
 
-Ids: clients-43. Tier 2. Status: partly fixed (a test on a node finds the core files of its children despite `ulimit -c 0`, it does not see the user's other processes, and `d_ino` can differ from `st_ino`)
+Ids: clients-43. Tier 2. Status: ended
 
 **Found by** an independent model that tested the clients.
 
@@ -15,3 +15,5 @@ Ids: clients-43. Tier 2. Status: partly fixed (a test on a node finds the core f
 **Cost** A test with `getppid` runs a second time, on the client.
 
 **End** Fixed for other processes, and for a test that fails on a node; core files, `d_ino` and the parent's pid still differ: see [tests on nodes](../tests-on-nodes.md).
+
+**Closed.** For core files, `d_ino` and the parent's pid see [the review](../tests-on-nodes.md#review).

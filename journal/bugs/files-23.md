@@ -1,5 +1,5 @@
 # files-23: the target of an excluded link was sent if the link was outside the project
-Ids: files-23. Tier 1. Status: partly fixed (open for a nested rule that the search of [files-25](files-25.md) misses, if the target is outside the directory of that rule)
+Ids: files-23. Tier 1. Status: ended
 
 **Found by** an independent model that tested the fixes of exclusions.
 
@@ -14,3 +14,5 @@ Ids: files-23. Tier 1. Status: partly fixed (open for a nested rule that the sea
 **Cost.** A command whose lookup is the first to find such a rule runs on the client.
 
 **End.** Impossible in general; the entry on [the rules of exclusion](../exclusion.md) has the two runs.
+
+**Closed.** The entry limit is gone (`TestRuleBeyondManyEntriesOfANamedDirectoryIsFound`). The remainder is impossible, checked by an independent model.

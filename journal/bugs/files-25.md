@@ -1,5 +1,5 @@
 # files-25: a command could remove rules before the client had read them
-Ids: files-25. Tier 1. Status: partly fixed (open for a directory outside the project that no command line names at the start, or beyond the first 50,000 entries of those that are named)
+Ids: files-25. Tier 1. Status: ended
 
 **Found by** an independent model that tested the fixes of exclusions.
 
@@ -14,3 +14,5 @@ Ids: files-25. Tier 1. Status: partly fixed (open for a directory outside the pr
 **Cost.** Time until a first edge has failed, on 3 cores of a loaded host, three runs each, before and after the fix: with one compilation 0.09 to 0.10 and 0.09 to 0.11 s; with 20,000 compilations of 31 `-I` flags 0.21 to 0.35 and 0.38 to 0.49 s; with one that names a tree of links above the limit 0.09 to 0.11 and 0.42 to 0.84 s.
 
 **End.** Impossible in general; the entry on [the rules of exclusion](../exclusion.md) has the two runs.
+
+**Closed.** The entry limit is gone (`TestRuleBeyondManyEntriesOfANamedDirectoryIsFound`). The remainder is impossible, checked by an independent model.

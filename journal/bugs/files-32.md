@@ -1,5 +1,5 @@
 # files-32: excluding a directory disabled the rules for the links in it
-Ids: files-32. Tier 1. Status: partly fixed (open for a link that the search of an excluded tree outside the project misses)
+Ids: files-32. Tier 1. Status: ended
 
 **Found by** an independent model that tested the fixes of exclusions.
 
@@ -14,3 +14,5 @@ Ids: files-32. Tier 1. Status: partly fixed (open for a link that the search of 
 **Cost.** One search of each such tree in each build.
 
 **End.** Impossible in general; the entry on [the rules of exclusion](../exclusion.md) has the two runs.
+
+**Closed.** Impossible below an unlistable directory, and otherwise settled by the rule that links in an excluded directory do not count; checked by an independent model.

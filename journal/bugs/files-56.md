@@ -1,5 +1,5 @@
 # files-56: an undeclared copy of an excluded file is sent if another tool wrote it
-Ids: files-56. Tier 1. Status: open
+Ids: files-56. Tier 1. Status: fixed
 
 **Found by** the model that wrote [the rules of exclusion](../exclusion.md), and reproduced with CMake projects by an independent one.
 
@@ -10,3 +10,5 @@ Ids: files-56. Tier 1. Status: open
 **Option, not built.** CMake declares `key.h.in` as an input of the manifest, so the client could withhold every unobserved file of the build directory if such an input is excluded. But a rule `/doc/` beside `add_subdirectory(doc)` would then withhold `config.h`, and keep all compilations on the client.
 
 **Test.** The expected failures "configuration" and "ninja" of `TestUndeclaredCopyOfAnExcludedFileStaysOnTheClient` (test/exclusion).
+
+**Closed.** Fixed: see [unobserved copies](../unobserved-copies.md). A copy that no log and no input of the manifest accounts for is impossible to tell from a file of the user.

@@ -1,5 +1,5 @@
 # files-57: a build sends a copy of an excluded file that another build directory has tainted
-Ids: files-57. Tier 1. Status: open
+Ids: files-57. Tier 1. Status: fixed
 
 **Found by** the model that wrote [the rules of exclusion](../exclusion.md), and reproduced with CMake projects by an independent one.
 
@@ -8,3 +8,5 @@ Ids: files-57. Tier 1. Status: open
 **Cause.** Each build directory has its own record of taint, and reads no other. A fix needs a record that all of them find, such as one for each user.
 
 **Test.** The expected failure "other build directory" of `TestUndeclaredCopyOfAnExcludedFileStaysOnTheClient` (test/exclusion).
+
+**Closed.** Fixed: see [unobserved copies](../unobserved-copies.md).

@@ -1,5 +1,5 @@
 # files-58: a copy of an excluded file loses its taint outside the project
-Ids: files-58. Tier 1. Status: open
+Ids: files-58. Tier 1. Status: fixed
 
 **Found by** the model that wrote [the rules of exclusion](../exclusion.md), and reproduced with CMake projects by an independent one.
 
@@ -8,3 +8,5 @@ Ids: files-58. Tier 1. Status: open
 **Cause.** Writes are found by a walk of the project and the named paths, so the first copy gets no watch. A fix needs the paths that a local command writes.
 
 **Test.** The expected failure "path outside the project" of `TestUndeclaredCopyOfAnExcludedFileStaysOnTheClient` (test/exclusion).
+
+**Closed.** Fixed: see [unobserved copies](../unobserved-copies.md).

@@ -1,6 +1,6 @@
 # review-1: a failing test passed without its variables
 
-Ids: review-1, reports/sanitizer_options_variable, reports/ctest_custom_environment. Tier 1. Status: partly fixed (a compiled program that decodes the name of a variable; an installed program that lists its environment; the third argument of `main` on ARM64, or passed unchanged to a shared library)
+Ids: review-1, reports/sanitizer_options_variable, reports/ctest_custom_environment. Tier 1. Status: ended
 
 **Found by** an independent model that read the code against its dependencies, and an independent model that wrote inputs after public bug reports.
 
@@ -35,3 +35,5 @@ A run does not show it either: an absent variable is absent for every kind of lo
 libarchive is faster only because 668 of its 730 tests now run on the client for a variable that its test program or libcrypto may read.
 
 **End** Fixed, and impossible for masked variables: see [tests on nodes](../tests-on-nodes.md).
+
+**Closed.** The impossibility for masked variables was checked by an independent model: see [the review](../tests-on-nodes.md#review).
