@@ -30,8 +30,8 @@ const (
 )
 
 const (
-	// maxDeliveryRoundCount covers a binary tree of 2,047 threads.
-	maxDeliveryRoundCount = 10
+	// maxSpeculativeRoundCount bounds the rounds that follow no new hit. It covers a binary tree of 2,047 threads.
+	maxSpeculativeRoundCount = 10
 	// minSpareBudget is the remaining budget above which a stop also runs delivery rounds that may add no hit.
 	// Each node of such a round has its whole ReportTimeout.
 	minSpareBudget = ReportTimeout
@@ -92,9 +92,8 @@ func (f cutFacts) hasSpareBudget(now time.Time) bool {
 	return f.hitCount > 1 && f.budgetEnd.Sub(now) > minSpareBudget
 }
 
-// allowsRound requires some budget, and two of the following: the last round has added a hit,
-// there have been fewer than maxDeliveryRoundCount, and the stop has spare budget.
+// allowsRound is true while rounds add hits, as far as the budget goes. Other rounds need spare budget.
 func (f cutFacts) allowsRound(now time.Time) bool {
-	hasNewHit, isBelowLimit := f.hitCount > f.hitCountBeforeRound, f.roundCount < maxDeliveryRoundCount
-	return f.mayDeliver && now.Before(f.budgetEnd) && (hasNewHit && isBelowLimit || f.hasSpareBudget(now) && (hasNewHit || isBelowLimit))
+	hasNewHit := f.hitCount > f.hitCountBeforeRound
+	return f.mayDeliver && now.Before(f.budgetEnd) && (hasNewHit || f.hasSpareBudget(now) && f.roundCount < maxSpeculativeRoundCount)
 }

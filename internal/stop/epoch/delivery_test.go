@@ -111,9 +111,9 @@ func countDeliveryRounds(t *testing.T, receiverFunction uint32, roundDuration ti
 	}
 }
 
-func TestFastDeliveryRoundsCoverMoreThanTenLevels(t *testing.T) {
+func TestDeliveryRoundsCoverEveryLevelWithinTheBudget(t *testing.T) {
 	require.EqualValues(t, 30, countDeliveryRounds(t, 0, time.Millisecond, func(round uint32) uint32 { return min(round+1, 30) }))
-	require.EqualValues(t, 10, countDeliveryRounds(t, 0, 20*time.Millisecond, func(round uint32) uint32 { return round + 1 }))
+	require.EqualValues(t, 30, countDeliveryRounds(t, 0, 7*time.Millisecond, func(round uint32) uint32 { return min(round+1, 30) }))
 }
 
 func TestSlowDeliveryRoundsEndWithTheBudget(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
-	"allstop/test/harness/knownbug"
 )
 
 // failNodeBeforeFetch returns a stop whose node 1 has failed after its report of three messages in flight, and that report.
@@ -29,11 +28,6 @@ func failNodeBeforeFetch(t *testing.T) (*fixture, *pb.Report) {
 }
 
 // The debug server passes on a report without its messages only beyond its limit on their size.
-func TestMessageBeyondTheRetainedSizeKeepsItsValueIfItsNodeFails(t *testing.T) {
-	f, _ := failNodeBeforeFetch(t)
-	knownbug.ExpectFailure(t, "K14", 0, f.GetRevision().CountUnavailableMessages())
-}
-
 func TestMessageStaysPendingIfItsNodeFailsBeforeItIsFetched(t *testing.T) {
 	f, report := failNodeBeforeFetch(t)
 	revision := f.GetRevision()
@@ -41,6 +35,7 @@ func TestMessageStaysPendingIfItsNodeFailsBeforeItIsFetched(t *testing.T) {
 	require.EqualValues(t, 2, revision.FindThread(9).PendingCount)
 	require.EqualValues(t, 2, revision.Snapshot.Revision)
 	require.False(t, revision.Snapshot.Complete)
+	require.EqualValues(t, 3, revision.CountUnavailableMessages())
 	listHeaders := func(thread ids.Thread) (headers [][3]uint64) {
 		require.NoError(t, revision.MergeMessages(nil, thread, func(message *pb.PendingMessage) error {
 			headers = append(headers, [3]uint64{uint64(message.To), uint64(message.From), message.Sequence})

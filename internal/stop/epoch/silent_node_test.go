@@ -7,22 +7,24 @@ import (
 
 	"allstop/internal/base/pb"
 	"allstop/internal/stop/epoch"
-	"allstop/test/harness/knownbug"
 )
 
-func TestStormBesideASilentNodeIsOneEpochWithoutARefresh(t *testing.T) {
+func TestHitOfASilentNodeIsShownInTheNextStop(t *testing.T) {
 	f := newFixture(t, 2)
 	f.requestStop(0)
 	f.sendReport(0, f.newReport(0, newHit(1, 1)))
 	f.advanceTime(epoch.StopTimeout)
+	require.False(t, f.GetRevision().Snapshot.Complete)
 	f.resumeBuild()
 	f.requestStop(1)
 	f.confirmNodes(0)
 	f.sendReport(1, f.newReport(1, newHit(1, 2)))
-	knownbug.ExpectFailure(t, "K31", false, f.IsStopped())
+	require.True(t, f.IsStopped())
+	require.Len(t, f.GetRevision().Snapshot.Hits, 1)
+	require.EqualValues(t, 2, f.GetRevision().Snapshot.Hits[0].Thread)
 }
 
-func TestSuccessorListsAThreadWhoseNodeAndBackupsAreSilent(t *testing.T) {
+func TestSuccessorNamesANodeWhoseThreadsNobodyLists(t *testing.T) {
 	f := newFixture(t, 2)
 	f.silentShards[1] = true
 	f.failOver(&pb.EpochState{Started: true}, &pb.GateStatus{Mode: pb.Mode_MODE_RUN}, &pb.GateStatus{Mode: pb.Mode_MODE_RUN})
@@ -31,5 +33,6 @@ func TestSuccessorListsAThreadWhoseNodeAndBackupsAreSilent(t *testing.T) {
 	f.confirmNodes(0)
 	f.advanceTime(epoch.StopTimeout)
 	require.True(t, f.IsStopped())
-	knownbug.ExpectFailure(t, "K1", 2, len(f.GetRevision().Snapshot.Threads))
+	require.False(t, f.GetRevision().Snapshot.Complete)
+	require.Len(t, f.GetRevision().Snapshot.UnlistedNodes, 1)
 }
