@@ -28,6 +28,7 @@ func listMutants() map[string][]patch {
 		"revision-before-save":         {replaceText(server, "stopped.Revision > 1", "false")},
 		"refresh-logs-late-lines":      {replaceText(server, "if o.frozenVersion != 0 {\n\t\treturn\n", "if false {\n\t\treturn\n")},
 		"successor-logs-late-lines":    {replaceText(server, "!s.ContinuesSavedStop()", "true")},
+		"held-lines-omitted":           {replaceText("allstop/internal/control/coordinator", "if request.IncludesHeldLines {", "if false {")},
 		"partial-stop-before-save":     {replaceText(server, " || !stopped.Complete {", " {")},
 		"client-reports-before-freeze": {replaceText(agent, "case <-pendingStop.frozen:", "case <-time.After(0):")},
 		"client-reports-during-effect": {replaceText(agent, "pendingStop.idle != nil", "false")},

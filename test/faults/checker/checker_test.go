@@ -139,6 +139,20 @@ func TestPauseBesideAControllerFaultGetsOnlyTheTimeOfTheFailover(t *testing.T) {
 	}
 }
 
+func TestConsecutiveControllerFaultsDoNotExtendAPauseWithoutLimit(t *testing.T) {
+	for endSeconds, expectedCount := range map[float64]int{64.9: 0, 65.1: 1} {
+		s := createScenario()
+		s.extra = []record.Entry{createEntry(50, record.Entry{Request: &record.Request{Action: record.ActionPause, Epoch: 1}})}
+		s.extra[0].End = getTime(endSeconds)
+		for _, start := range []float64{51, 56, 61} {
+			fault := createEntry(start, record.Entry{Fault: &record.Fault{Member: "ctl-0", DownStart: getTime(start), DownEnd: getTime(start + 4), Failover: 2 * time.Second}})
+			fault.End = getTime(start + 4)
+			s.extra = append(s.extra, fault)
+		}
+		require.Len(t, s.listViolatedRules(t), expectedCount, "the pause ends at %v s", endSeconds)
+	}
+}
+
 func TestLogIsFrozenAcrossRevisionsAndFailovers(t *testing.T) {
 	for _, later := range []record.Inspection{{Epoch: 1, Revision: 3}, {Epoch: 1001, Revision: 1}} {
 		s := createScenario()

@@ -127,6 +127,7 @@ func (c *checker) findFailoverEnd(start, end time.Time) time.Time {
 }
 
 // checkPauses requires each stop within listingBound of its pause, or of the end of a failover if that is later.
+// However many failovers follow each other, no pause may take more than three times listingBound.
 func (c *checker) checkPauses(b *build) {
 	for _, entry := range b.requests {
 		if entry.Request.Action != record.ActionPause {
@@ -140,7 +141,7 @@ func (c *checker) checkPauses(b *build) {
 		case c.hasFault(entry.Start, entry.Start.Add(latency), func(fault *record.Fault) bool { return !fault.IsNode }):
 			c.addDuration("pause, beside a controller fault", latency)
 			failoverDuration := c.findFailoverEnd(entry.Start, entry.Start.Add(latency)).Sub(entry.Start)
-			c.checkRule(latency-failoverDuration <= listingBound, RuleStopCompletes, entry, "%+v took %v, of which a failover explains %v", *entry.Request, latency, failoverDuration)
+			c.checkRule(latency-failoverDuration <= listingBound && latency <= 3*listingBound, RuleStopCompletes, entry, "%+v took %v, of which a failover explains %v", *entry.Request, latency, failoverDuration)
 		default:
 			c.addDuration("pause, beside a node fault or none", latency)
 			c.checkRule(latency <= listingBound, RuleStopCompletes, entry, "%+v took %v", *entry.Request, latency)

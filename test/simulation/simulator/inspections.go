@@ -81,20 +81,34 @@ func (b *build) inspectVariables(ctx context.Context) error {
 // inspectLog reads the log of a running, stopped or ended build.
 func (b *build) inspectLog(ctx context.Context) error {
 	frozen := b.frozenLog
-	var lines []string
-	_, err := b.pool.client.WatchBuild(ctx, &pb.WatchBuildRequest{Build: b.id, Logs: true}, func(progress *pb.BuildProgress) {
-		lines = appendTexts(lines, progress.Lines)
-	})
+	lines, err := b.readLog(ctx, false)
 	if err != nil {
 		return err
 	}
 	if !hasPrefix(lines, b.savedLines) {
 		reportViolation("P1 log lost lines", "the log was %q, and is now %q", b.savedLines, lines)
 	}
-	if b.savedLines = lines; frozen != nil && frozen == b.frozenLog && !b.hasEnded() {
-		frozen.checkLines(lines)
+	if b.savedLines = lines; frozen == nil || frozen != b.frozenLog || b.hasEnded() {
+		return nil
 	}
-	return nil
+	frozen.checkLines(lines)
+	if len(frozen.completeKeys) <= len(frozen.requiredKeys) {
+		return nil
+	}
+	// The stop became complete after its announcement, so the lines of its late nodes are held.
+	revision, completeKeys := b.stop.revision, frozen.completeKeys
+	if lines, err = b.readLog(ctx, true); err == nil && frozen == b.frozenLog && b.stop.revision == revision && !b.hasEnded() {
+		counts["check: held lines"]++
+		requireLineKeys("the log with its held lines", lines, completeKeys)
+	}
+	return err
+}
+
+func (b *build) readLog(ctx context.Context, includesHeldLines bool) (lines []string, err error) {
+	_, err = b.pool.client.WatchBuild(ctx, &pb.WatchBuildRequest{Build: b.id, Logs: true, IncludesHeldLines: includesHeldLines}, func(progress *pb.BuildProgress) {
+		lines = appendTexts(lines, progress.Lines)
+	})
+	return lines, err
 }
 
 // listLineKeys returns the sorted first words of lines.

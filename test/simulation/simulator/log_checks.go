@@ -1,14 +1,20 @@
 package main
 
-import "slices"
+import (
+	"slices"
+
+	"allstop/internal/control/debugserver"
+)
 
 // frozenLog is what is known of the log from the announcement of a stop until the session asks for a resume or a step.
 // It spans all revisions, and the new epochs of failovers.
 type frozenLog struct {
 	// printedKeys holds the key of each line that any run had printed at the announcement.
 	printedKeys []string
-	// requiredKeys holds those that the log must have, because the announced stop was complete.
+	// requiredKeys holds those that the log must have: all that precede a complete announcement, and otherwise those of the threads that it showed as stopped.
 	requiredKeys []string
+	// completeKeys holds those that precede the latest revision, if that is complete. The log and the held lines must have them together.
+	completeKeys []string
 	// lines is the result of the first read, once isRead is set.
 	lines  []string
 	isRead bool
@@ -20,12 +26,19 @@ func (b *build) freezeLog(completeKeys []string) {
 		requireLineKeys("the session", b.streamedLines, completeKeys)
 	}
 	if b.frozenLog != nil {
+		b.frozenLog.completeKeys = completeKeys
 		return
 	}
-	b.frozenLog = &frozenLog{}
-	// The session may have missed an earlier partial revision or epoch of this stop only if it was attached late or had to reconnect.
-	if !b.stop.completionTime.IsZero() && (b.isObserved && !b.hasReconnected || b.pool.controlRecoveryTime.Before(b.resumeTime)) {
+	b.frozenLog = &frozenLog{completeKeys: completeKeys}
+	if !debugserver.IsLogFrozenAtPartialStop {
 		b.frozenLog.requiredKeys = completeKeys
+	} else if b.isObserved && !b.hasReconnected && b.stop.revision.GetSnapshot().Revision == 1 {
+		// The session has not missed an earlier revision or epoch of this stop.
+		for _, thread := range b.stop.stoppedThreads {
+			if thread.run != nil {
+				b.frozenLog.requiredKeys = append(b.frozenLog.requiredKeys, thread.run.printed...)
+			}
+		}
 	}
 	for _, thread := range b.threads {
 		for _, run := range thread.runs {
