@@ -78,7 +78,7 @@ func (f *historyFile) saveHistory(history *pb.PoolHistory) {
 	stored.Checksum = computeHistoryChecksum(stored)
 	content, err := protojson.Marshal(stored)
 	if err == nil && f.saved == nil {
-		err = durablefile.ReplaceFile(f.path+poolhistory.PoolIDSuffix, fmt.Appendf(nil, "%016x", poolhistory.GetPoolID(history)), 0o600)
+		err = poolhistory.WritePoolID(filepath.Dir(f.path), poolhistory.GetPoolID(history))
 	}
 	if err == nil {
 		err = durablefile.ReplaceFile(f.path, content, 0o600)

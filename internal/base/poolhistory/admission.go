@@ -8,7 +8,8 @@ import (
 	"allstop/internal/base/pb"
 )
 
-const adoptionCommand = "`allstop node adopt --data-directory DIR`"
+// AdoptionCommand is in each refusal that only an operator can end.
+const AdoptionCommand = "`allstop node adopt --data-directory DIR`"
 
 // NodeState is what a node knows, and what an operator has declared, about its data directory.
 type NodeState struct {
@@ -33,7 +34,7 @@ func AdmitNode(node NodeState, pool *pb.PoolHistory) (lastKeptBuild ids.Build, r
 	if poolID := GetPoolID(pool); node.History == nil && node.LastBuild > 0 && node.PoolID != poolID && !node.HasPoolArtifact && !node.IsAdopted {
 		if node.PoolID == 0 {
 			return 0, errors.New("the data directory has artifacts of builds, but no record of their pool; " +
-				"if it is this pool's, stop the node and run " + adoptionCommand + ", and otherwise start it with an empty one")
+				"if it is this pool's, stop the node and run " + AdoptionCommand + ", and otherwise start it with an empty one")
 		}
 		err = fmt.Errorf("%w, %016x and %016x", ErrOtherPool, node.PoolID, poolID)
 	}
@@ -62,7 +63,7 @@ type UndeclaredLossError struct {
 func (e *UndeclaredLossError) Error() string {
 	return fmt.Sprintf("the controllers have lost state that the node has seen: %v; give them their newest data directories, "+
 		"or accept the loss: stop them all and run `allstop controller restore --data-directory DIR` on one, "+
-		"or for this node alone, stop it and run %s", e.Divergence, adoptionCommand)
+		"or for this node alone, stop it and run %s", e.Divergence, AdoptionCommand)
 }
 
 // hasBuildsAfter reports whether history has allocated an id above build, apart from the ids that markers have skipped.

@@ -1,24 +1,42 @@
 package localcluster
 
 import (
-	"encoding/json"
 	"os"
 	"path/filepath"
-	"unicode/utf8"
+	"slices"
+	"strings"
 
 	"allstop/internal/base/poolhistory"
-	"allstop/internal/net/identity"
 )
 
-// adoptReleasedDirectory migrates a node's directory whose pool id is damaged, or that a release without one wrote. The cluster's directory
-// holds those of all its members, which declares that they belong together.
-func (m *member) adoptReleasedDirectory() error {
-	entries, _ := os.ReadDir(m.getDataPath()) // The daemon creates the directory, or reports the error.
-	// An adoption would also accept the loss of a history that the node can still read.
-	history, _ := os.ReadFile(filepath.Join(m.getDataPath(), poolhistory.HistoryFileName))
-	hasHistory := utf8.Valid(history) && json.Valid(history)
-	if hasHistory || m.role != identity.RoleNode || len(entries) == 0 || poolhistory.ReadPoolID(m.getDataPath()) != 0 {
+// migrateNodeDirectories adopts the node directories of a cluster whose release recorded no pool in any of them. For such a release, the
+// path of a directory was its only declaration. It does so once: from then on, only an operator adopts a directory.
+func (c *cluster) migrateNodeDirectories() error {
+	if c.HasPoolRecords {
 		return nil
 	}
-	return poolhistory.Adopted.WriteFile(m.getDataPath())
+	c.HasPoolRecords = true
+	nodes := c.listNodes()
+	if slices.ContainsFunc(nodes, func(node *member) bool { return node.hasDataFile(poolhistory.HistoryFileName) }) {
+		return nil
+	}
+	for _, node := range nodes {
+		if node.hasDataFile("artifacts") {
+			if err := poolhistory.Adopted.WriteFile(node.getDataPath()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (m *member) hasDataFile(name string) bool {
+	_, err := os.Lstat(filepath.Join(m.getDataPath(), name))
+	return err == nil
+}
+
+// isWaitingForAdoption reports whether the last line of the member's log asks for an operator's declaration.
+func (m *member) isWaitingForAdoption() bool {
+	log := m.describeLog()
+	return strings.Contains(log[strings.LastIndexByte(log, '\n')+1:], poolhistory.AdoptionCommand)
 }

@@ -39,6 +39,8 @@ type cluster struct {
 	// Bootstrapped is set once the controllers have formed a quorum. From then on, an erased controller
 	// must rejoin that pool and never found another.
 	Bootstrapped bool `json:"bootstrapped"`
+	// HasPoolRecords is set once migrateNodeDirectories has run.
+	HasPoolRecords bool `json:"has_pool_records"`
 }
 
 func getClusterPath(directory string) string { return filepath.Join(directory, "cluster.json") }
@@ -112,6 +114,9 @@ func configureCluster(options Options, ports *portReservation) (*cluster, error)
 		if err := durablefile.CreateDirectory(filepath.Join(c.directory, name), 0o755); err != nil {
 			return nil, err
 		}
+	}
+	if err := c.migrateNodeDirectories(); err != nil {
+		return nil, err
 	}
 	return c, c.saveSettings()
 }

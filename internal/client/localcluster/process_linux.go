@@ -167,9 +167,6 @@ func (m *member) saveProcess(pid int) error {
 
 // startProcess starts the member in a process group of its own, and calls handleExit when it has exited.
 func (m *member) startProcess(options Options, processes *sync.WaitGroup, handleExit func(*os.ProcessState)) error {
-	if err := m.adoptReleasedDirectory(); err != nil {
-		return err
-	}
 	logFile, err := os.OpenFile(m.getLogPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err

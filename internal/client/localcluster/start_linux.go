@@ -119,6 +119,9 @@ func runStartup(ctx context.Context, options Options, processes *sync.WaitGroup)
 		if time.Since(startTime) > requestTimeout && s.isExcludedFromPool(ctx, blocker.member) {
 			s.excluded[blocker.member.name] = true
 		}
+		if time.Since(startTime) > requestTimeout && blocker.member.isWaitingForAdoption() {
+			return fmt.Errorf("%s cannot join the cluster; %s", blocker.member.name, blocker.member.describeLog())
+		}
 		if time.Since(startTime) > readinessTimeout {
 			return fmt.Errorf("the cluster is not ready after %v: %s %s; %s",
 				readinessTimeout, blocker.member.name, blocker.reason, blocker.member.describeLog())
