@@ -20,7 +20,7 @@ import (
 )
 
 // revocationFetcher makes its dialer refuse each controller that another knows to be revoked. A revoked controller does not
-// say so itself, so no request precedes the answers of two controllers, or of all configured addresses. Later answers still apply.
+// say so itself, so no request precedes the answers of two controllers of one pool, or of all configured addresses. Later answers still apply.
 type revocationFetcher struct {
 	dialer              *transport.Dialer
 	credentials         *identity.Credentials
@@ -34,21 +34,19 @@ type revocationFetcher struct {
 
 	mutex       sync.Mutex
 	revocations []*pb.Revocation
-	// hasAnswered is indexed by address. informedNames holds the name of each controller that has answered from a state.
-	hasAnswered, informedNames map[string]bool
+	// hasAnswered is indexed by address.
+	hasAnswered map[string]bool
+	// informedNames holds, by pool id, the name of a controller that has answered from a state.
+	informedNames map[uint64]string
 	// memberAddresses is from the latest answer. The controllers at configuredAddresses may have been replaced.
 	memberAddresses []string
 }
 
 func newRevocationFetcher(dialer *transport.Dialer, credentials *identity.Credentials, addresses []string) *revocationFetcher {
-	f := &revocationFetcher{
+	return &revocationFetcher{
 		dialer: dialer, credentials: credentials, configuredAddresses: addresses, confirmed: make(chan struct{}),
-		hasAnswered: map[string]bool{}, informedNames: map[string]bool{},
+		hasAnswered: map[string]bool{}, informedNames: map[uint64]string{},
 	}
-	if len(addresses) < 2 {
-		close(f.confirmed)
-	}
-	return f
 }
 
 // connectController returns the connection to the controller at address, or the reason why it cannot be used yet.
@@ -117,10 +115,14 @@ func (f *revocationFetcher) requestRevocations(address string) error {
 		if controller.Addr != nil {
 			f.recordContact()
 		}
+		if status.Code(err) == codes.DeadlineExceeded {
+			err = fmt.Errorf("%w for %s", errSilent, defaultTimeouts.silence)
+		}
+		if err == nil && len(f.configuredAddresses) == 1 {
+			err = checkKnownPool(f.credentials, address, list)
+		}
 		if err == nil {
 			f.addAnswer(address, transport.GetServerIdentity(&controller).Name, list)
-		} else if status.Code(err) == codes.DeadlineExceeded {
-			err = fmt.Errorf("%w for %s", errSilent, defaultTimeouts.silence)
 		}
 		return nil, err
 	})
@@ -134,11 +136,13 @@ func (f *revocationFetcher) addAnswer(address, controllerName string, list *pb.R
 	f.revocations, f.hasAnswered[address], f.memberAddresses = revocations, true, list.ControllerAddresses
 	f.credentials.SetRevocationCheck(func(peer identity.Identity) bool { return membership.IsRevoked(revocations, peer) })
 	f.dialer.CloseRevoked()
+	hasSecondController := false
 	if !list.HasNoState {
-		f.informedNames[controllerName] = true
+		earlierName := f.informedNames[list.PoolId]
+		hasSecondController, f.informedNames[list.PoolId] = earlierName != "" && earlierName != controllerName, controllerName
 	}
 	lacksAnswer := slices.ContainsFunc(f.configuredAddresses, func(address string) bool { return !f.hasAnswered[address] })
-	if (len(f.informedNames) > 1 || !lacksAnswer) && !wakeup.IsClosed(f.confirmed) {
+	if (hasSecondController || !lacksAnswer) && !wakeup.IsClosed(f.confirmed) {
 		close(f.confirmed)
 	}
 }

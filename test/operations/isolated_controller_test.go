@@ -5,6 +5,7 @@ package operations_test
 import (
 	"net/http"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -12,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
-	"allstop/test/harness/knownbug"
 )
 
 // Alone, the controller cannot tell itself from that of a pool of one, but it accepts no build without a node.
@@ -26,11 +26,13 @@ func TestFirstControllerWithAnOldDiskAcceptsNoBuildAlone(t *testing.T) {
 	added := p.growPool()
 	p.syncText("later")
 	stopDaemons(slices.Concat(p.nodes, added)...)
+	// A client under another address has not seen the growth.
+	p.issueCredentials("user", "alice", "--controllers", strings.Replace(first.address, "127.0.0.1", "localhost", 1))
 
 	restoreDisk()
 	first.startProcess()
 	first.waitForHealth(http.StatusOK)
-	requireRefusal(t, p.runAs("operator", "run", harness.WriteProgram(t, "def main(): return 1")), 3, "node")
+	requireRefusal(t, p.runAs("alice", "run", harness.WriteProgram(t, "def main(): return 1")), 3, "node")
 	p.nodes[0].startProcess()
 	first.waitForHealthReason("the controllers have lost state")
 }
@@ -66,9 +68,12 @@ func TestFirstControllerWithAnOldDiskIsExposedByANode(t *testing.T) {
 }
 
 // startRevokedControllerAlone returns a pool of three controllers, of which only the first runs: revoked, and as a pool of its own.
+// The user alice has only its address.
 func startRevokedControllerAlone(t *testing.T) *pool {
 	p := startPool(t, poolOptions{controllerCount: 3})
 	controllers, revoked := p.controllers, p.controllers[0]
+	p.issueCredentials("user", "alice", "--controllers", revoked.address)
+	p.runAs("alice", "ps").RequireSuccess(t)
 	revoked.stopProcess()
 	p.runClient("controllers", "remove", revoked.name)
 	p.runClient("credentials", "revoke", "controller", revoked.name)
@@ -118,8 +123,50 @@ func TestOneRestartedNodeDoesNotConfirmRestoredControllers(t *testing.T) {
 func TestClientRefusesARevokedControllerAtItsOnlyAddress(t *testing.T) {
 	t.Parallel()
 	p := startRevokedControllerAlone(t)
-	p.issueCredentials("user", "alice", "--controllers", p.controllers[0].address)
-	knownbug.ExpectFailure(t, "operator-22", 3, p.runAs("alice", "ps").ExitCode)
+	refusal := p.runAs("alice", "ps")
+	requireRefusal(t, refusal, 3, "may be revoked")
+
+	// The user declares that the pool was created anew.
+	require.NoError(t, os.Remove(regexp.MustCompile(`remove (\S+/allstop/pools/\w+)`).FindStringSubmatch(refusal.Stderr)[1]))
+	p.runAs("alice", "ps").RequireSuccess(t)
+}
+
+func TestControllersOfDifferentPoolsDoNotConfirmEachOther(t *testing.T) {
+	t.Parallel()
+	p := startRevokedControllerAlone(t)
+	controllers, second := p.controllers, p.controllers[1]
+	require.NoError(t, os.RemoveAll(second.getDataPath()))
+	p.controllers = controllers[1:2]
+	second.startProcess("--bootstrap")
+	second.waitForHealth(http.StatusOK)
+	p.controllers = controllers
+	requireRefusal(t, p.runAs("operator", "ps"), 3, "no second controller confirms")
+}
+
+func TestClientRefusesTheOldDiskOfAPoolThatItHasSeenGrow(t *testing.T) {
+	t.Parallel()
+	p := startPool(t, poolOptions{})
+	first := p.controllers[0]
+	restoreDisk := p.backUpDirectories(first)
+	first.startProcess()
+	p.waitUntilHealthy()
+	added := p.growPool()
+	p.runClient("ps")
+	stopDaemons(added...)
+	restoreDisk()
+	first.startProcess()
+	first.waitForHealth(http.StatusOK)
+	requireRefusal(t, p.runAs("operator", "ps"), 3, "answers alone")
+}
+
+func TestClientAcceptsAPoolThatIsReducedToOneController(t *testing.T) {
+	t.Parallel()
+	p := startPool(t, poolOptions{})
+	for _, added := range p.growPool() {
+		p.runClient("controllers", "remove", added.name)
+		added.stopProcess()
+	}
+	p.runClient("ps")
 }
 
 func TestReplacementsConfirmTheLastOriginalController(t *testing.T) {

@@ -286,7 +286,10 @@ type RevocationList struct {
 	// The addresses of all controllers.
 	ControllerAddresses []string `protobuf:"bytes,2,rep,name=controller_addresses,json=controllerAddresses" json:"controller_addresses,omitempty"`
 	// The controller has an empty disk, and so knows of no revocation.
-	HasNoState    bool `protobuf:"varint,3,opt,name=has_no_state,json=hasNoState" json:"has_no_state,omitempty"`
+	HasNoState bool `protobuf:"varint,3,opt,name=has_no_state,json=hasNoState" json:"has_no_state,omitempty"`
+	// The controller's pool, or 0, and the last command of its state.
+	PoolId        uint64 `protobuf:"fixed64,4,opt,name=pool_id,json=poolId" json:"pool_id,omitempty"`
+	HistoryIndex  uint64 `protobuf:"varint,5,opt,name=history_index,json=historyIndex" json:"history_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +343,20 @@ func (x *RevocationList) GetHasNoState() bool {
 		return x.HasNoState
 	}
 	return false
+}
+
+func (x *RevocationList) GetPoolId() uint64 {
+	if x != nil {
+		return x.PoolId
+	}
+	return 0
+}
+
+func (x *RevocationList) GetHistoryIndex() uint64 {
+	if x != nil {
+		return x.HistoryIndex
+	}
+	return 0
 }
 
 type NodeList struct {
@@ -1175,12 +1192,14 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\aprogram\x18\x02 \x01(\v2\x13.allstop.v1.ProgramR\aprogram\x122\n" +
 	"\aoptions\x18\x03 \x01(\v2\x18.allstop.v1.BuildOptionsR\aoptions\"<\n" +
 	"\tBuildList\x12/\n" +
-	"\x06builds\x18\x01 \x03(\v2\x17.allstop.v1.BuildStatusR\x06builds\"\x9f\x01\n" +
+	"\x06builds\x18\x01 \x03(\v2\x17.allstop.v1.BuildStatusR\x06builds\"\xdd\x01\n" +
 	"\x0eRevocationList\x128\n" +
 	"\vrevocations\x18\x01 \x03(\v2\x16.allstop.v1.RevocationR\vrevocations\x121\n" +
 	"\x14controller_addresses\x18\x02 \x03(\tR\x13controllerAddresses\x12 \n" +
 	"\fhas_no_state\x18\x03 \x01(\bR\n" +
-	"hasNoState\"8\n" +
+	"hasNoState\x12\x17\n" +
+	"\apool_id\x18\x04 \x01(\x06R\x06poolId\x12#\n" +
+	"\rhistory_index\x18\x05 \x01(\x04R\fhistoryIndex\"8\n" +
 	"\bNodeList\x12,\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x16.allstop.v1.NodeStatusR\x05nodes\"P\n" +
 	"\x0eControllerList\x12>\n" +

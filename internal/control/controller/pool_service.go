@@ -167,6 +167,8 @@ func (s *poolService) ListRevokedControllers(ctx context.Context, _ *pb.Empty) (
 		return nil, err
 	}
 	list := &pb.RevocationList{ControllerAddresses: s.controller.ListControllerAddresses(), HasNoState: s.controller.state.GetViewIndex() == 0}
+	history := s.controller.state.GetHistory()
+	list.PoolId, list.HistoryIndex = poolhistory.GetPoolID(history), history.GetIndex()
 	for _, revocation := range s.controller.state.ListRevocations() {
 		if revocation.Role == string(identity.RoleController) || revocation.Serial != "" || user.Role == identity.RoleAdministrator {
 			list.Revocations = append(list.Revocations, revocation)
