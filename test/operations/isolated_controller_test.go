@@ -26,13 +26,14 @@ func TestFirstControllerWithAnOldDiskAcceptsNoBuildAlone(t *testing.T) {
 	added := p.growPool()
 	p.syncText("later")
 	stopDaemons(slices.Concat(p.nodes, added)...)
-	// A client under another address has not seen the growth.
-	p.issueCredentials("user", "alice", "--controllers", strings.Replace(first.address, "127.0.0.1", "localhost", 1))
 
 	restoreDisk()
 	first.startProcess()
 	first.waitForHealth(http.StatusOK)
-	requireRefusal(t, p.runAs("alice", "run", harness.WriteProgram(t, "def main(): return 1")), 3, "node")
+	// With an empty cache, the client has not seen the growth either.
+	run := harness.NewCommand(t.Context(), "run", harness.WriteProgram(t, "def main(): return 1"), "--config", p.getPath("operator.credentials"))
+	run.Env = append(run.Env, "XDG_CACHE_HOME="+t.TempDir())
+	requireRefusal(t, harness.RunCommand(t, run), 3, "waiting for the nodes")
 	p.nodes[0].startProcess()
 	first.waitForHealthReason("the controllers have lost state")
 }
