@@ -91,15 +91,17 @@ func BenchmarkRun(b *testing.B) {
 				command.Close()
 			}
 		})
-		b.Run("volume/"+freezer, func(b *testing.B) {
-			group := newTestRunner(b, Config{Freezer: freezer, Slots: 1}).NewGroup("build")
-			for b.Loop() {
-				command := newVolumeCommand(b, group, 1<<30)
-				require.NoError(b, command.StartProcess(b.Context(), Process{Argv: []string{"/bin/true"}}))
-				<-command.Done()
-				command.Close()
-			}
-		})
+		for name, handleRefusal := range map[string]func(error){"volume/": nil, "watched volume/": func(cause error) { b.Error(cause) }} {
+			b.Run(name+freezer, func(b *testing.B) {
+				group := newTestRunner(b, Config{Freezer: freezer, Slots: 1}).NewGroup("build")
+				for b.Loop() {
+					command := newVolumeCommand(b, group, 1<<30)
+					require.NoError(b, command.StartProcess(b.Context(), Process{Argv: []string{"/bin/true"}, HandleRefusal: handleRefusal}))
+					<-command.Done()
+					command.Close()
+				}
+			})
+		}
 		b.Run(freezer, func(b *testing.B) {
 			group := newTestRunner(b, Config{Freezer: freezer, Slots: 1}).NewGroup("build")
 			for b.Loop() {

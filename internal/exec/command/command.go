@@ -67,8 +67,8 @@ type Process struct {
 	Observer intercept.Handler
 	// LayerDirectory, unless empty, is the absent directory that must hold the upper and work directories of Overlay.
 	LayerDirectory string
-	// HandleRefusal, unless nil, makes the agent read the result of each system call of a command without a volume. It is called
-	// at most once, and must not block, when the kernel has refused a write for lack of space. The caller must then kill the command.
+	// HandleRefusal, unless nil, is called if a shortage of the node has affected the command, or may have: see shortageWatch.
+	// It is called at most once, before Done closes, and must not block. The caller must then kill the command and discard its result.
 	HandleRefusal func(cause error)
 	// CopyOverlay must be set if Overlay is. It sets the Overlay, Observer and HandleClose of process, which
 	// belongs to a Session, so that process sees the changes that this command has made so far.
@@ -249,7 +249,7 @@ func (c *Command) markStarted(process *Process) error {
 		process.slotCount, process.priority = c.slots.count, c.slots.getPriority()
 	}
 	if c.volume != nil {
-		process.volume, process.HandleRefusal = c.volume, nil
+		process.volume = c.volume
 	}
 	if process.HandleHit != nil {
 		process.breakpoints = &c.group.breakpoints

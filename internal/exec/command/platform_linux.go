@@ -36,6 +36,7 @@ type linuxPlatform struct {
 	directory                 string
 	stableDirectories         stableDirectories
 	slotCount, threadCapacity int
+	counters                  *shortageCounters
 	// supervisors counts the supervisors that have not been closed.
 	supervisors sync.WaitGroup
 	// startPermits is a semaphore that lets one supervisor start for each core. With far more
@@ -62,6 +63,7 @@ func newPlatform(config Config) (platform, error) {
 	if p.account, err = kernel.LookUpAccount(config.User); err != nil {
 		return nil, err
 	}
+	p.counters = newShortageCounters(p)
 	if p.cgroups, err = selectCgroups(config); err != nil {
 		return nil, err
 	}

@@ -11,19 +11,27 @@ import (
 	"allstop/internal/exec/command/supervisor"
 )
 
+// listCgroupDirectories returns the agent's cgroup and then its ancestors, in the unified hierarchy and in that of controller.
+func listCgroupDirectories(controller string) (directories []string) {
+	membership, _ := kernel.ReadFile("/proc/self/cgroup")
+	for line := range strings.Lines(string(membership)) {
+		if fields := strings.SplitN(strings.TrimSpace(line), ":", 3); fields[1] == "" || fields[1] == controller {
+			root := filepath.Join("/sys/fs/cgroup", fields[1])
+			for path := filepath.Join(root, fields[2]); strings.HasPrefix(path, root); path = filepath.Dir(path) {
+				directories = append(directories, path)
+			}
+		}
+	}
+	return directories
+}
+
 // measureThreadCapacity returns how many threads the agent and its descendants can have together.
 func measureThreadCapacity() int {
 	var limit unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NPROC, &limit) // The resource is valid.
 	capacity, paths := limit.Max, []string{"/proc/sys/kernel/pid_max", "/proc/sys/kernel/threads-max"}
-	membership, _ := kernel.ReadFile("/proc/self/cgroup")
-	for line := range strings.Lines(string(membership)) {
-		if fields := strings.SplitN(strings.TrimSpace(line), ":", 3); fields[1] == "" || fields[1] == "pids" {
-			root := filepath.Join("/sys/fs/cgroup", fields[1])
-			for path := filepath.Join(root, fields[2]); strings.HasPrefix(path, root); path = filepath.Dir(path) {
-				paths = append(paths, path+"/pids.max")
-			}
-		}
+	for _, directory := range listCgroupDirectories("pids") {
+		paths = append(paths, directory+"/pids.max")
 	}
 	for _, path := range paths {
 		// A cgroup without a limit has "max".

@@ -42,8 +42,8 @@ type supervisedTree struct {
 	// processGroupID, firstPID and startTime identify the core files of an in-place command.
 	processGroupID, firstPID int
 	startTime                time.Time
-	// handleRefusal passes Process.HandleRefusal to startWatcher.
-	handleRefusal func(error)
+	// shortages is nil unless the command has a Process.HandleRefusal and a watcher.
+	shortages *shortageWatch
 	// server is nil unless the command has a watcher.
 	server *intercept.Server
 	// crashes is nil if the kernel writes the core files, or if none are written.
@@ -155,7 +155,9 @@ func (t *supervisedTree) prepareSandboxed(process Process) error {
 		return err
 	}
 	if t.breakpoints.launcherTID = reply.LauncherTID; reply.NeedsWatcher {
-		t.handleRefusal = process.HandleRefusal
+		if process.HandleRefusal != nil {
+			t.shortages = newShortageWatch(t, process.HandleRefusal, request.ThreadLimits.Command)
+		}
 		return t.startWatcher(reply, request.WorkPath, process.Observer)
 	}
 	return nil
@@ -249,6 +251,7 @@ func (t *supervisedTree) receiveReplies(started chan<- error) {
 	if reply.Exit.Code == KilledExitCode && t.hasSentKillSignal.Load() {
 		reply.Exit.IsKilledOnRequest = true
 	}
+	reply.Exit.HasUncheckedWrites = t.shortages.checkEnd()
 	t.exit <- reply.Exit
 }
 
@@ -345,6 +348,7 @@ func (t *supervisedTree) readOutput() (stdout, stderr []byte) {
 
 func (t *supervisedTree) releaseResources() {
 	t.releaseBreakpoints()
+	t.shortages.close()
 	if t.hasDaemons {
 		t.tracer.DetachThreads(func(int) bool { return true })
 	}

@@ -12,7 +12,7 @@ import (
 
 // A full disk never changes the result of a command, in one of two ways. Either the command has a volume, which is
 // a private tmpfs in which no write fails. Or its files are on the disk, and the agent reads the result of each of its
-// system calls: see Process.HandleRefusal. journal/command-volumes.md has the alternatives.
+// system calls: see shortageWatch. journal/command-volumes.md has the alternatives.
 
 // VolumeLimits bound the files that a command keeps in memory.
 type VolumeLimits = supervisor.VolumeLimits

@@ -15,7 +15,7 @@ import (
 )
 
 // watcher keeps every thread of a command traced, in order to save its crashes, to hide the interception of its calls,
-// or to see its refused writes. The agent is outside the command's PID namespace, so there TracerPid reads 0.
+// or to see the shortages that affect it. The agent is outside the command's PID namespace, so there TracerPid reads 0.
 // journal/failed-commands.md and journal/transparent-recording.md have the alternatives.
 type watcher struct {
 	tracer *tracing.Tracer
@@ -27,9 +27,8 @@ type watcher struct {
 	isObserved, hasListener bool
 	// crashes is nil if the kernel writes the core files.
 	crashes *inspector.CrashRecorder
-	// handleRefusal is Process.HandleRefusal until that has been called.
-	handleRefusal func(error)
-	refusals      tracing.RefusalDetector
+	// shortages is nil unless the command has a Process.HandleRefusal.
+	shortages *shortageWatch
 }
 
 // watchOptions make the kernel trace the children of a traced thread, and stop each thread before its exit.
@@ -38,9 +37,12 @@ const watchOptions = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.P
 // startWatcher follows the preparation of a command, and serves its calls until its launcher thread has exited.
 func (t *supervisedTree) startWatcher(reply supervisor.Reply, workPath string, observer intercept.Handler) error {
 	w := &watcher{tracer: t.tracer, launcherTID: t.supervisor.findThread(reply.LauncherTID), isObserved: observer != nil, hasListener: reply.HasListener}
-	w.handleRefusal = t.handleRefusal
-	t.handleRefusal = nil // It refers to the build, which t may outlive.
-	w.server = intercept.NewServer(intercept.Config{WorkingDirectory: workPath, Handler: observer, ReleaseThread: w.releaseThread, Test: t.test, LauncherTID: w.launcherTID})
+	config := intercept.Config{WorkingDirectory: workPath, Handler: observer, ReleaseThread: w.releaseThread, Test: t.test, LauncherTID: w.launcherTID}
+	watch := &tracing.Watch{LauncherTID: w.launcherTID, KeepsStoppedProcesses: w.isObserved, HandleStop: w.handleStop}
+	if w.shortages = t.shortages; w.shortages != nil {
+		w.shortages.extendWatch(watch, &config, w.hasListener)
+	}
+	w.server = intercept.NewServer(config)
 	if reply.NeedsCrashRecorder {
 		t.crashes = inspector.NewCrashRecorder(t.tracer, string(t.directory))
 		w.crashes = t.crashes
@@ -58,7 +60,7 @@ func (t *supervisedTree) startWatcher(reply supervisor.Reply, workPath string, o
 		}()
 	}
 	t.server = w.server
-	t.tracer.SetWatch(&tracing.Watch{LauncherTID: w.launcherTID, KeepsStoppedProcesses: w.isObserved, StopsAtSystemCalls: w.handleRefusal != nil, HandleStop: w.handleStop})
+	t.tracer.SetWatch(watch)
 	var err error
 	<-t.tracer.SubmitOperation(func() { err = tracing.CallPtrace(unix.PTRACE_SEIZE, w.launcherTID, w.getOptions()) })
 	if err == nil {
@@ -66,6 +68,7 @@ func (t *supervisedTree) startWatcher(reply supervisor.Reply, workPath string, o
 		return nil
 	}
 	t.tracer.SetWatch(nil)
+	w.shortages.recordUntracedThread()
 	err = fmt.Errorf("the agent may not trace the command: %w", err)
 	if w.crashes.RecordFailure(err); w.isObserved {
 		t.isSupervisorBroken = true
@@ -83,12 +86,8 @@ func (w *watcher) getOptions() int {
 
 // handleStop implements tracing.Watch.HandleStop.
 func (w *watcher) handleStop(stop tracing.Stop) (isHeld bool) {
-	if w.handleRefusal != nil {
-		if cause := w.refusals.FindRefusal(stop); cause != nil {
-			w.handleRefusal(cause)
-			w.handleRefusal = nil
-			return true // The command never sees the refusal.
-		}
+	if w.shortages != nil && w.shortages.handleStop(stop) {
+		return true // The command never sees the refusal.
 	}
 	switch event := stop.GetEvent(); {
 	case stop.IsSystemCall():
@@ -106,7 +105,7 @@ func (w *watcher) handleStop(stop tracing.Stop) (isHeld bool) {
 		// Threads cannot inherit PTRACE_O_EXITKILL from the launcher thread, because the supervisor must outlive the agent.
 		_ = unix.PtraceSetOptions(stop.TID, w.getOptions()|unix.PTRACE_O_EXITKILL)
 	case event == 0:
-		if w.isObserved {
+		if w.isObserved || w.shortages != nil {
 			w.server.UndoInterruption(stop.TID, func() bool {
 				return !kernel.HasSignal(kernel.ReadThreadStatus(stop.TID), "SigCgt:", stop.Status.StopSignal())
 			})
@@ -122,6 +121,7 @@ func (w *watcher) releaseThread(callerTID, innerTID int) error {
 		return errors.New("it called ptrace, which the agent needs itself on a host that has a seccomp listener already")
 	}
 	w.crashes.RecordFailure(errors.New("the command has used ptrace, so the agent has stopped watching the traced processes"))
+	w.shortages.recordUntracedThread()
 	w.tracer.DetachThreads(func(tid int) bool {
 		if innerTID == 0 {
 			return tid == callerTID

@@ -173,6 +173,7 @@ var callTable = func() map[uint32]callDescription {
 		unix.SYS_MOVE_MOUNT:        {kind: kindMount},
 		unix.SYS_OPEN_TREE:         {kind: kindMount},
 		unix.SYS_PIVOT_ROOT:        {kind: kindMount},
+		unix.SYS_IO_SETUP:          {kind: kindRefused},
 		unix.SYS_IO_URING_SETUP:    {kind: kindRefused},
 		unix.SYS_OPENAT2:           {kind: kindRefused},
 	}

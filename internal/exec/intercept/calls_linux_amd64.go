@@ -51,7 +51,7 @@ var compatCalls = map[uint32]uint32{
 	361: unix.SYS_BIND, 362: unix.SYS_CONNECT, 383: unix.SYS_STATX, 412: unix.SYS_UTIMENSAT, 425: unix.SYS_IO_URING_SETUP,
 	428: unix.SYS_OPEN_TREE, 429: unix.SYS_MOVE_MOUNT, 437: unix.SYS_OPENAT2, 439: unix.SYS_FACCESSAT2, 452: unix.SYS_FCHMODAT2,
 	207: unix.SYS_FCHOWN, 277: unix.SYS_MQ_OPEN, 393: unix.SYS_SEMGET, 395: unix.SYS_SHMGET, 399: unix.SYS_MSGGET,
-	94: unix.SYS_FCHMOD, 95: unix.SYS_FCHOWN, 228: unix.SYS_FSETXATTR, 237: unix.SYS_FREMOVEXATTR,
+	94: unix.SYS_FCHMOD, 95: unix.SYS_FCHOWN, 228: unix.SYS_FSETXATTR, 237: unix.SYS_FREMOVEXATTR, 245: unix.SYS_IO_SETUP,
 	compatSocketCall: multiplexedSocketCall,
 }
 

@@ -75,8 +75,10 @@ func filterCall(number uint32, report unix.SockFilter) []unix.SockFilter {
 type filterScope int
 
 const (
-	// scopeTrace has only ptrace, scopePaths all of callTable, and scopeTest also testChecks and all unknown calls.
+	// scopeTrace has only ptrace, scopeWrites also the calls that may need space on a file system,
+	// scopePaths all of callTable, and scopeTest also testChecks and all unknown calls.
 	scopeTrace filterScope = iota
+	scopeWrites
 	scopePaths
 	scopeTest
 )
@@ -85,7 +87,7 @@ const (
 func buildFilter(action uint32, scope filterScope) []unix.SockFilter {
 	report := returnAction(action)
 	filterArchitecture := func(architecture uint32) []unix.SockFilter {
-		unknownResult := [...]unix.SockFilter{scopeTrace: allowCall, scopePaths: refuseCall, scopeTest: report}[scope]
+		unknownResult := [...]unix.SockFilter{scopeTrace: allowCall, scopeWrites: allowCall, scopePaths: refuseCall, scopeTest: report}[scope]
 		block := append([]unix.SockFilter{loadWord(numberOffset)}, guardBlock(unix.BPF_JGT, lastKnownCall, unknownResult)...)
 		for number := range uint32(lastKnownCall + 1) {
 			native, isKnown := translateCall(architecture, number)
@@ -93,6 +95,10 @@ func buildFilter(action uint32, scope filterScope) []unix.SockFilter {
 			case !isKnown:
 			case scope == scopeTest && testChecks[native] != nil:
 				block = append(block, guardBlock(unix.BPF_JEQ, number, filterTestCall(native, report)...)...)
+			case scope == scopeWrites && isInTable && native != unix.SYS_PTRACE:
+				if instructions := filterWrite(native, report); instructions != nil {
+					block = append(block, guardBlock(unix.BPF_JEQ, number, instructions...)...)
+				}
 			case scope != scopeTrace && isInTable, native == unix.SYS_PTRACE:
 				block = append(block, guardBlock(unix.BPF_JEQ, number, filterCall(native, report)...)...)
 			}
@@ -100,7 +106,7 @@ func buildFilter(action uint32, scope filterScope) []unix.SockFilter {
 		return guardArchitecture(architecture, append(block, allowCall))
 	}
 	filter := slices.Concat(filterArchitecture(nativeArchitecture), filterArchitecture(compatArchitecture))
-	if scope == scopeTrace {
+	if scope <= scopeWrites {
 		return append(filter, allowCall)
 	}
 	return append(filter, report)

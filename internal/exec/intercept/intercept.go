@@ -10,6 +10,9 @@ import "errors"
 // ErrUnavailable is wrapped by the errors of a host on which no command can be observed.
 var ErrUnavailable = errors.New("this node cannot record what a command reads")
 
+// ErrRestart, from a Handler that has interrupted the calling thread with ptrace, makes that thread repeat its call. It needs a listener.
+var ErrRestart = errors.New("the call must be repeated")
+
 // Config configures a Server.
 type Config struct {
 	// WorkingDirectory is the working directory of the first process.
@@ -19,6 +22,8 @@ type Config struct {
 	// ReleaseThread must detach the agent from a thread that the command is about to trace. That thread is callerTID
 	// if innerTID is 0, and otherwise the thread with innerTID in the command's PID namespace.
 	ReleaseThread func(callerTID, innerTID int) error
+	// ReportsOnlyWrites must be set, and WorkingDirectory empty, if the filter is that of InstallWriteFilter.
+	ReportsOnlyWrites bool
 	// Test must be set if the filter is that of InstallTestFilter.
 	Test *TestSandbox
 	// LauncherTID is the thread that has installed that filter. Its calls are not those of the test.
@@ -62,6 +67,11 @@ const (
 	// SetsOwner is set in addition to Writes if the call sets the owner or the group.
 	SetsOwner
 )
+
+// MayAllocate reports whether a call with e may need space on the file system of its path. Of the two paths of a rename, only the first does.
+func (e Effect) MayAllocate() bool { return e&(Writes|Creates) != 0 || e&movedName == movedName }
+
+const movedName = Reads | Relinks
 
 // Handler receives the calls of one process tree, one at a time. If a method returns an error, the system call fails with EIO.
 type Handler interface {

@@ -19,6 +19,9 @@ func InstallTestFilter() (*os.File, error) { return nil, errUnsupported }
 // InstallTraceFilter fails on this system.
 func InstallTraceFilter() (*os.File, error) { return nil, errUnsupported }
 
+// InstallWriteFilter fails on this system.
+func InstallWriteFilter() (*os.File, error) { return nil, errUnsupported }
+
 // Server gets no call on this system.
 type Server struct{}
 

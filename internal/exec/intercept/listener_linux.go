@@ -73,7 +73,10 @@ func (s *Server) serveNotification(l *listenerConnection) error {
 	}
 	n := &l.notification
 	l.response = response{id: n.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
-	if s.reportCall(newCall(int(n.tid), n.architecture, n.number, n.returnAddress, n.arguments)) != nil {
+	if err := s.reportCall(newCall(int(n.tid), n.architecture, n.number, n.returnAddress, n.arguments)); errors.Is(err, ErrRestart) {
+		const restartErrno = 513 // ERESTARTNOINTR
+		l.response = response{id: n.id, errno: -restartErrno}
+	} else if err != nil {
 		l.response = response{id: n.id, errno: -int32(unix.EIO)}
 	}
 	return l.sendRequest(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&l.response))

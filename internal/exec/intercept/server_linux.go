@@ -162,7 +162,7 @@ func (s *Server) reportPaths(c *call, description callDescription) error {
 		if err := s.reportPath(c.tid, path, err, effect); err != nil {
 			return err
 		}
-		if s.hasStoppedPatching.Load() {
+		if s.hasStoppedPatching.Load() || s.config.ReportsOnlyWrites {
 			s.memos.close()
 		} else if err == nil {
 			s.memos.recordCall(c, effect, name, path)

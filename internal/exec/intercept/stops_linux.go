@@ -41,6 +41,9 @@ func (s *Server) isInterruptible(c call) bool {
 	if _, isInTable := callTable[c.number]; !c.isKnown || !isInTable && s.config.Test == nil || c.number == unix.SYS_IOCTL || c.number == unix.SYS_SENDTO && c.arguments[4] == 0 {
 		return true
 	}
+	if s.config.ReportsOnlyWrites && !c.mayAllocate() {
+		return true
+	}
 	lastCall := s.blockingCalls.getLastCall(c.tid)
 	if lastCall.number != c.number || lastCall.arguments != [2]uint64(c.arguments[:]) {
 		return false

@@ -34,6 +34,7 @@ var machineCalls = map[string][]uint32{
 	},
 	"uses a keyring of the kernel":       {unix.SYS_ADD_KEY, unix.SYS_REQUEST_KEY, unix.SYS_KEYCTL},
 	"uses io_uring or openat2":           {unix.SYS_IO_URING_SETUP, unix.SYS_OPENAT2},
+	"uses asynchronous I/O":              {unix.SYS_IO_SETUP},
 	"changes its priority or its policy": {unix.SYS_SETPRIORITY, unix.SYS_SCHED_SETSCHEDULER, unix.SYS_SCHED_SETPARAM, unix.SYS_IOPRIO_SET},
 	// The filter reports ioctl only with the requests that do so.
 	"sets the flags of a file": {unix.SYS_IOCTL},

@@ -34,7 +34,7 @@ func (e *Executor) createDirectory(job *Job, process *command.Command, slotCount
 	})
 }
 
-// runUntilRefusal is runProcess, but kills the command and returns the cause if the disk refuses one of its writes.
+// runUntilRefusal is runProcess, but kills the command and returns the cause if a shortage of the node affects it.
 func (e *Executor) runUntilRefusal(ctx context.Context, job *Job, process *command.Command, description command.Process, result *pb.CommandResult) error {
 	refusal := make(chan error, 1)
 	description.HandleRefusal = func(cause error) {

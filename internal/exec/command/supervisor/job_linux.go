@@ -190,7 +190,6 @@ func (j *job) mountView() error {
 // awaitEnd waits until the first process has exited, the agent has killed the command, or the command has
 // exceeded a limit. It then kills all descendants, and returns once none can run.
 func (j *job) awaitEnd() Reply {
-	j.memory.kernelKillCount = readKernelKillCount()
 	timer := time.NewTimer(j.memory.getInterval())
 	defer timer.Stop()
 	threadTimer := time.NewTimer(j.getThreadSampleInterval(0))
@@ -198,7 +197,6 @@ func (j *job) awaitEnd() Reply {
 	for {
 		select {
 		case reply := <-j.finished:
-			reply.Exit.IsOutOfMemory = reply.Exit.Code == KilledExitCode && j.memory.hasKernelKilled()
 			reply.Exit.HasLeftProcesses = hasChildren()
 			// The first process may have failed because the kernel refused a fork, before a sample has shown the excess.
 			if reply.Exit.Code != 0 && j.countThreads() >= j.request.ThreadLimits.Command {

@@ -214,6 +214,8 @@ func (j *job) installFilter() error {
 		}
 	} else if j.request.IsObserved {
 		install = intercept.InstallFilter
+	} else if j.request.IsWatched {
+		install = intercept.InstallWriteFilter
 	}
 	listener, err := install()
 	if err != nil && !j.request.IsObserved {

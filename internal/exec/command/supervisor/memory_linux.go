@@ -33,18 +33,6 @@ type memoryMonitor struct {
 	sampleDuration time.Duration
 	// sharedMemory is the command's own tmpfs, or nil.
 	sharedMemory *os.File
-	// kernelKillCount is the host's oom_kill counter at the start of the command.
-	kernelKillCount int64
-}
-
-func readKernelKillCount() int64 {
-	content, _ := kernel.ReadFile("/proc/vmstat")
-	return kernel.ParseField(content, "oom_kill ")
-}
-
-// hasKernelKilled reports whether the kernel has killed any process for lack of memory since the command began.
-func (m *memoryMonitor) hasKernelKilled() bool {
-	return readKernelKillCount() > m.kernelKillCount
 }
 
 func (m *memoryMonitor) watchSharedMemory(path string) {

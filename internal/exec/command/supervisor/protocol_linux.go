@@ -65,7 +65,7 @@ type PrepareRequest struct {
 	// VolumePath, unless empty, is the agent's path of a volume. A detached mount of it follows the other descriptors.
 	VolumePath   string
 	VolumeLimits VolumeLimits
-	// IsWatched asks for Reply.LauncherTID even if the command is not observed.
+	// IsWatched requests the interception of the calls that write to a path, if the command is not observed.
 	IsWatched bool
 	// Session is nil for a command of a build.
 	Session *SessionView

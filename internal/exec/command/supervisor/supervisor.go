@@ -21,12 +21,14 @@ type Exit struct {
 	Signal syscall.Signal
 	// IsOutputTruncated is set if command.Command.ReadOutput omits a part of a stream.
 	IsOutputTruncated bool
-	// IsOutOfMemory is set if the command was killed at its memory limit, or by the kernel for lack of memory.
+	// IsOutOfMemory is set if the command was killed at its memory limit.
 	IsOutOfMemory bool
 	// IsKilledOnRequest is set if a request to kill the command has preceded its failure. In-place commands do not report it.
 	IsKilledOnRequest bool
 	// HasOutgrownVolume is set if the command was killed at its VolumeLimits.
 	HasOutgrownVolume bool
+	// HasUncheckedWrites is set if the command could write to a disk while it traced one of its own threads, which the agent then cannot.
+	HasUncheckedWrites bool
 	// IsSupervisorLost is set if the command was killed because its supervisor ended.
 	IsSupervisorLost bool
 	// HasLeftProcesses is set if processes have outlived a first process that no signal has ended. Only those of an in-place command keep running.

@@ -3,6 +3,7 @@ package supervisor
 import (
 	"cmp"
 	"os"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -17,6 +18,9 @@ import (
 // volumeInodeSize is what each file of a volume counts for in addition to its content.
 const volumeInodeSize = 4 << 10
 
+// VolumeCapacity is the size that statfs reports for a volume, and for an overlay whose changes go to one.
+const VolumeCapacity = 1 << 50
+
 // createVolume returns the detached mount of a new volume.
 func createVolume() (*os.File, error) {
 	context, err := unix.Fsopen("tmpfs", unix.FSOPEN_CLOEXEC)
@@ -25,7 +29,7 @@ func createVolume() (*os.File, error) {
 	}
 	defer unix.Close(context)
 	// Without any limit, statfs would report no usage.
-	err = cmp.Or(unix.FsconfigSetString(context, "size", "1p"), unix.FsconfigSetString(context, "nr_inodes", "2g"),
+	err = cmp.Or(unix.FsconfigSetString(context, "size", strconv.FormatInt(VolumeCapacity, 10)), unix.FsconfigSetString(context, "nr_inodes", "2g"),
 		unix.FsconfigSetString(context, "mode", "700"), unix.FsconfigCreate(context))
 	if err != nil {
 		return nil, os.NewSyscallError("fsconfig", err)

@@ -26,12 +26,14 @@ type systemCall struct {
 	arguments      [6]uint64
 }
 
-// RefusalDetector finds the stops at which the kernel has refused a write for lack of space. The kernel
-// reports that in three ways: with an error, with a short count, and with SIGBUS for a store to a mapped file.
-// Its methods must run on the tracer's thread. The zero value is ready for use.
+// RefusalDetector finds the stops at which the kernel has refused a fork, or a write for lack of space. The kernel
+// reports the latter in three ways: with an error, with a short count, and with SIGBUS for a store to a mapped file.
+// Its methods must run on the tracer's thread.
 type RefusalDetector struct {
 	// entries holds the call that each thread is in.
 	entries map[int]systemCall
+	// IsOwnThreadLimit reports whether a limit of the command, and not one of the node, explains that tid could not fork.
+	IsOwnThreadLimit func(tid int) bool
 }
 
 // FindRefusal returns nil unless stop shows a refusal. It needs every stop of a Watch with StopsAtSystemCalls.
@@ -55,6 +57,8 @@ func (d *RefusalDetector) FindRefusal(stop Stop) error {
 	switch errno := unix.Errno(-result); {
 	case errno == unix.EDQUOT, errno == unix.ENFILE, errno == unix.ENOSPC && !entry.writesToDevice(stop.TID):
 		return fmt.Errorf("a system call of the command failed: %w", errno)
+	case errno == unix.EAGAIN && slices.Contains(forkCallsByABI[entry.architecture], entry.numberOrResult) && !d.IsOwnThreadLimit(stop.TID):
+		return fmt.Errorf("the command could not create a process or thread: %w", errno)
 	case result > 0 && entry.isShortWrite(stop.TID, uint64(result)):
 		return fmt.Errorf("a write of the command ended after %d bytes: %w", result, unix.ENOSPC)
 	}
@@ -83,6 +87,12 @@ var (
 		unix.AUDIT_ARCH_ARM:     {[]int64{4, 181}, []int64{146, 362, 393}, []int64{187, 239}, 4},
 	}
 )
+
+// forkCallsByABI lists clone3, clone, and fork and vfork where they exist.
+var forkCallsByABI = map[uint32][]int64{
+	unix.AUDIT_ARCH_X86_64: {435, 56, 57, 58}, unix.AUDIT_ARCH_AARCH64: {435, 220},
+	unix.AUDIT_ARCH_I386: {435, 120, 2, 190}, unix.AUDIT_ARCH_ARM: {435, 120, 2, 190},
+}
 
 func (c *systemCall) getTargetPath(tid int) string {
 	return fmt.Sprintf("/proc/%d/fd/%d", tid, int32(c.arguments[0]))

@@ -59,6 +59,23 @@ type Watch struct {
 	StopsAtSystemCalls bool
 	// HandleStop runs on the tracer's thread. If it returns true, all stops are held until a call of ReleaseStops.
 	HandleStop func(Stop) (isHeld bool)
+	// HandleExit, unless nil, runs on the tracer's thread when tid has ended, or has begun to, with status.
+	HandleExit func(tid int, status unix.WaitStatus)
+}
+
+// reportExit calls HandleExit if stop is an exit. w may be nil.
+func (w *Watch) reportExit(stop Stop) {
+	switch {
+	case w == nil || w.HandleExit == nil:
+	case !stop.Status.Stopped():
+		w.HandleExit(stop.TID, stop.Status)
+	case stop.GetEvent() == unix.PTRACE_EVENT_EXIT:
+		status, err := unix.PtraceGetEventMsg(stop.TID)
+		if err != nil {
+			status = uint(unix.SIGKILL) // Nothing else ends a ptrace stop.
+		}
+		w.HandleExit(stop.TID, unix.WaitStatus(status))
+	}
 }
 
 // Stop is a ptrace stop of one thread.
@@ -178,6 +195,7 @@ func (t *Tracer) recordEvent(stop Stop) {
 	defer t.mutex.Unlock()
 	t.stops = slices.DeleteFunc(t.stops, func(earlier Stop) bool { return earlier.TID == stop.TID })
 	delete(t.exitingTIDs, stop.TID)
+	t.watch.reportExit(stop)
 	switch {
 	case !stop.Status.Stopped():
 		t.follower.ForgetThread(stop.TID)
