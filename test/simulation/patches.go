@@ -96,9 +96,10 @@ var basePatches = []patch{
 	prependStatement("allstop/internal/net/transport", "(t *throttle) waitForAdmission(", "t = getProcessThrottle(t)"),
 
 	// Whether the log was frozen at a partial stop is ground truth, which a session that was absent cannot know.
-	addFile("allstop/internal/control/debugserver", "package debugserver; var IsLogFrozenAtPartialStop bool"),
+	addFile("allstop/internal/control/debugserver", `package debugserver; import "allstop/test/simulation/kernel"
+		func recordLogFreeze(isComplete bool) { kernel.IsLogFrozenAtPartialStop = !isComplete }`),
 	prependStatement("allstop/internal/control/debugserver", "(s *Server) publishEvent(",
-		"if stopped := event.GetStopped(); stopped != nil && s.output.frozenVersion == 0 && !s.ContinuesSavedStop() { IsLogFrozenAtPartialStop = !stopped.Complete }"),
+		"if stopped := event.GetStopped(); stopped != nil && s.output.frozenVersion == 0 && !s.ContinuesSavedStop() { recordLogFreeze(stopped.Complete) }"),
 
 	// Native processes, and what a client keeps for shells beside them.
 	addFile("allstop/internal/exec/command", commandSource),

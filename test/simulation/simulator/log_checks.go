@@ -3,7 +3,7 @@ package main
 import (
 	"slices"
 
-	"allstop/internal/control/debugserver"
+	"allstop/test/simulation/kernel"
 )
 
 // frozenLog is what is known of the log from the announcement of a stop until the session asks for a resume or a step.
@@ -30,7 +30,7 @@ func (b *build) freezeLog(completeKeys []string) {
 		return
 	}
 	b.frozenLog = &frozenLog{completeKeys: completeKeys}
-	if !debugserver.IsLogFrozenAtPartialStop {
+	if !kernel.IsLogFrozenAtPartialStop {
 		b.frozenLog.requiredKeys = completeKeys
 	} else if b.isObserved && !b.hasReconnected && b.stop.revision.GetSnapshot().Revision == 1 {
 		// The session has not missed an earlier revision or epoch of this stop.
