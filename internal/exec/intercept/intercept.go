@@ -10,7 +10,7 @@ import "errors"
 // ErrUnavailable is wrapped by the errors of a host on which no command can be observed.
 var ErrUnavailable = errors.New("this node cannot record what a command reads")
 
-// ErrRestart, from a Handler that has interrupted the calling thread with ptrace, makes that thread repeat its call. It needs a listener.
+// ErrRestart makes the calling thread repeat its call. It needs a listener, and a Handler that has interrupted that thread with ptrace.
 var ErrRestart = errors.New("the call must be repeated")
 
 // Config configures a Server.
