@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,7 +23,8 @@ var roleNames = []string{string(identity.RoleNode), string(identity.RoleControll
 
 func (app *application) newCredentialsCommand() *cobra.Command {
 	return newParentCommand("credentials", "Create the pool's certificate authority, and issue, renew and revoke credentials",
-		app.newCreateAuthorityCommand(), app.newIssueCommand(), app.newRenewCommand(), app.newShowCredentialsCommand(), app.newRevokeCommand())
+		app.newCreateAuthorityCommand(), app.newIssueCommand(), app.newRequestCredentialsCommand(), app.newAcceptCredentialsCommand(),
+		app.newRenewCommand(), app.newShowCredentialsCommand(), app.newRevokeCommand())
 }
 
 // wrapLocalRun is wrapRun for a command that involves no cluster, so that every error is a usage error.
@@ -78,22 +80,26 @@ func (app *application) newCreateAuthorityCommand() *cobra.Command {
 
 func (app *application) newIssueCommand() *cobra.Command {
 	var flags issuerFlags
-	var outputPath string
-	var controllers []string
+	var outputPath, requestPath string
+	var controllers, groupNames []string
 	var mayRoute bool
 	command := &cobra.Command{
 		Use:   "issue ROLE NAME --authority DIR --output FILE",
 		Short: "Issue credentials for a node, controller, user or administrator",
 		Long: `Write a new private key and certificate to FILE, which must not exist, with mode 0600. For the ROLE
 node or controller, FILE is the daemon's --credentials. For user or administrator it is a client
-configuration, which needs --controllers.`,
+configuration, which needs --controllers. With --request, FILE has no key, and is for "credentials accept".`,
 		Example: `  allstop credentials issue node build-017 --authority ca --output build-017.pem
   allstop credentials issue user dimitra --authority ca --controllers c1:7400,c2:7400,c3:7400 --output dimitra.json`,
 		Args:      cobra.ExactArgs(2),
 		ValidArgs: roleNames,
 		RunE: app.wrapLocalRun(func(arguments []string) error {
 			role := identity.Role(arguments[0])
-			bundle, err := flags.issueBundle(identity.Identity{Role: role, Name: arguments[1], MayRoute: mayRoute})
+			groups, err := identity.NewGroupSet(groupNames)
+			if err != nil {
+				return err
+			}
+			bundle, err := flags.issueForRequest(identity.Identity{Role: role, Name: arguments[1], MayRoute: mayRoute, Groups: groups}, requestPath)
 			if err != nil {
 				return err
 			}
@@ -113,6 +119,8 @@ configuration, which needs --controllers.`,
 	command.Flags().StringVarP(&outputPath, "output", "o", "", "`FILE` to create")
 	command.Flags().StringSliceVar(&controllers, "controllers", nil, "the controllers, as `HOST:PORT,...`")
 	command.Flags().BoolVar(&mayRoute, "router", false, "let the node start with --router, and so carry the messages of all builds")
+	command.Flags().StringSliceVar(&groupNames, "group", nil, "make the user a member of this `GROUP`; repeatable")
+	command.Flags().StringVar(&requestPath, "request", "", "certify the key of this `FILE` from \"credentials request\"")
 	markRequired(command, "output")
 	app.addJSONFlag(command)
 	return command
@@ -162,6 +170,9 @@ func (app *application) newShowCredentialsCommand() *cobra.Command {
 		RunE: app.wrapLocalRun(func(arguments []string) error {
 			file, err := readCredentialsFile(arguments[0])
 			if err != nil {
+				return err
+			}
+			if _, err := identity.ParseCredentials(file.bundle); err != nil {
 				return err
 			}
 			return app.printCredentials(file.bundle)
@@ -233,16 +244,20 @@ func (app *application) writeCredentialsFile(path string, file credentialsFile) 
 }
 
 func (app *application) printCredentials(bundle []byte) error {
-	credentials, err := identity.ParseCredentials(bundle)
+	holder, notAfter, err := identity.DescribeCertificates(bundle)
 	if err != nil {
 		return err
 	}
-	holder, expiryTime := credentials.GetIdentity(), credentials.GetExpiryTime().UTC().Format(time.RFC3339)
+	expiryTime := notAfter.UTC().Format(time.RFC3339)
 	if app.json {
-		return writeJSON(app.Stdout, map[string]any{"role": holder.Role, "name": holder.Name, "serial": holder.Serial, "expiry_time": expiryTime, "router": holder.MayRoute})
+		return writeJSON(app.Stdout, map[string]any{"role": holder.Role, "name": holder.Name, "serial": holder.Serial, "expiry_time": expiryTime, "router": holder.MayRoute,
+			"groups": holder.Groups.ListNames()})
 	}
 	if holder.MayRoute {
 		holder.Name += " (router)"
+	}
+	if holder.Groups != "" {
+		holder.Name += " (groups " + strings.Join(holder.Groups.ListNames(), ", ") + ")"
 	}
 	return writeText(app.Stdout, fmt.Sprintf("%s %s, serial %s, expires %s", holder.Role, holder.Name, holder.Serial, expiryTime))
 }

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -9,7 +10,6 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"fmt"
-	"net/url"
 	"path/filepath"
 	"time"
 
@@ -31,14 +31,14 @@ type Authority struct {
 // CreateAuthority stores a new authority in directory, which it creates if needed.
 // If directory already holds one, the error matches fs.ErrExist.
 func CreateAuthority(directory string) (*Authority, error) {
-	bundle, err := createBundle(&x509.Certificate{
+	bundle, err := createRootBundle(&x509.Certificate{
 		Subject:               pkix.Name{CommonName: "Allstop pool authority"},
 		NotAfter:              time.Now().Add(authorityValidity),
 		KeyUsage:              x509.KeyUsageCertSign,
 		BasicConstraintsValid: true,
 		IsCA:                  true,
 		MaxPathLenZero:        true,
-	}, nil)
+	})
 	if err == nil {
 		err = writePrivateFile(filepath.Join(directory, authorityFileName), bundle, durablefile.CreateFile)
 	}
@@ -68,11 +68,27 @@ func (a *Authority) IssueBundle(role Role, name string, validity time.Duration) 
 
 // IssueBundleFor is IssueBundle for all that holder states, except its serial number.
 func (a *Authority) IssueBundleFor(holder Identity, validity time.Duration) ([]byte, error) {
+	key, encodedKey, err := createKey()
+	if err != nil {
+		return nil, err
+	}
+	certificates, err := a.issueCertificates(holder, key.Public(), validity)
+	if err != nil {
+		return nil, err
+	}
+	return append(encodedKey, certificates...), nil
+}
+
+// issueCertificates returns the certificate of publicKey and that of the authority in PEM.
+func (a *Authority) issueCertificates(holder Identity, publicKey crypto.PublicKey, validity time.Duration) ([]byte, error) {
 	role, name := holder.Role, holder.Name
 	if err := ValidateSubject(role, name); err != nil {
 		return nil, err
 	}
-	var permissions []*url.URL
+	if holder.Groups != "" && role != RoleUser && role != RoleAdministrator {
+		return nil, fmt.Errorf("a member of a group has the role %s or %s, not %s", RoleUser, RoleAdministrator, role)
+	}
+	permissions := holder.Groups.listURIs()
 	if holder.MayRoute {
 		if role != RoleNode {
 			return nil, fmt.Errorf("a router has the role %s, not %s", RoleNode, role)
@@ -82,39 +98,45 @@ func (a *Authority) IssueBundleFor(holder Identity, validity time.Duration) ([]b
 	if validity <= 0 {
 		return nil, fmt.Errorf("validity %v is invalid: expected a positive duration", validity)
 	}
-	bundle, err := createBundle(&x509.Certificate{
+	certificate, err := createCertificate(&x509.Certificate{
 		Subject:     pkix.Name{CommonName: name, OrganizationalUnit: []string{string(role)}},
 		URIs:        permissions,
 		NotAfter:    time.Now().Add(validity),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
-	}, &a.pair)
+	}, publicKey, &a.pair)
 	if err != nil {
 		return nil, fmt.Errorf("issue certificate for %s %q: %w", role, name, err)
 	}
-	return append(bundle, encodeCertificate(a.pair.Leaf.Raw)...), nil
+	return append(certificate, encodeCertificate(a.pair.Leaf.Raw)...), nil
 }
 
-// createBundle returns a new key and its certificate in PEM. A nil issuer makes it self-signed.
-func createBundle(template *x509.Certificate, issuer *tls.Certificate) ([]byte, error) {
+// createRootBundle returns a new key and its self-signed certificate in PEM.
+func createRootBundle(template *x509.Certificate) ([]byte, error) {
+	key, encodedKey, err := createKey()
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := createCertificate(template, key.Public(), &tls.Certificate{Leaf: template, PrivateKey: key})
+	return append(encodedKey, certificate...), err
+}
+
+// createKey also returns the key in PEM.
+func createKey() (*ecdsa.PrivateKey, []byte, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
-		return nil, err
-	}
-	if issuer == nil {
-		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
-	}
-	template.NotBefore = time.Now().Add(-clockSkew)
-	template.URIs = append(template.URIs, newFormatURI())
-	certificate, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
-	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return nil, err
-	}
-	return append(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), encodeCertificate(certificate)...), nil
+	return key, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), err
+}
+
+// createCertificate returns the certificate in PEM.
+func createCertificate(template *x509.Certificate, publicKey crypto.PublicKey, issuer *tls.Certificate) ([]byte, error) {
+	template.NotBefore = time.Now().Add(-clockSkew)
+	template.URIs = append(template.URIs, newFormatURI())
+	certificate, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, publicKey, issuer.PrivateKey)
+	return encodeCertificate(certificate), err
 }
 
 func encodeCertificate(certificate []byte) []byte {

@@ -65,7 +65,7 @@ func LoadCredentials(path string) (*Credentials, error) {
 // The credentials follow that file whenever it has a bundle of the same holder and authority, and otherwise ignore it.
 func ParseRenewableCredentials(bundle []byte, path string, readBundle func(path string) []byte) (*Credentials, error) {
 	readRenewal := func() []byte {
-		if candidate := readBundle(path); !bytes.Equal(candidate, bundle) && isRenewalOf(candidate, bundle) {
+		if candidate := readBundle(path); !bytes.Equal(candidate, bundle) && IsRenewalOf(candidate, bundle) {
 			bundle = candidate
 		}
 		return bundle
@@ -79,8 +79,8 @@ func ParseRenewableCredentials(bundle []byte, path string, readBundle func(path 
 	return credentials, nil
 }
 
-// isRenewalOf reports whether candidate is a valid bundle with the holder and authority of previous, which may have expired.
-func isRenewalOf(candidate, previous []byte) bool {
+// IsRenewalOf reports whether candidate is a valid bundle with the holder and authority of previous, which may have expired.
+func IsRenewalOf(candidate, previous []byte) bool {
 	renewed, err := parseBundle(candidate)
 	pair, previousErr := tls.X509KeyPair(previous, previous)
 	if err != nil || previousErr != nil {
@@ -91,6 +91,9 @@ func isRenewalOf(candidate, previous []byte) bool {
 }
 
 func parseBundle(bundle []byte) (*parsedBundle, error) {
+	if findBlock(bundle, "CERTIFICATE") != nil && !bytes.Contains(bundle, []byte("PRIVATE KEY")) {
+		return nil, errors.New("there is no private key; `allstop credentials accept` adds it to the answer to a request")
+	}
 	pair, err := tls.X509KeyPair(bundle, bundle)
 	if err != nil {
 		return nil, err

@@ -34,6 +34,8 @@ type Identity struct {
 	Serial string
 	// MayRoute lets a node be a dedicated router, which reads the messages of all builds and names their senders.
 	MayRoute bool
+	// Groups is empty unless the holder is a user or an administrator.
+	Groups GroupSet
 }
 
 // String returns the role and the quoted name.
@@ -90,5 +92,6 @@ func parseIdentity(certificate *x509.Certificate) (Identity, error) {
 	}
 	holder := Identity{Role: Role(subject.OrganizationalUnit[0]), Name: subject.CommonName, Serial: certificate.SerialNumber.Text(16)}
 	holder.MayRoute = slices.ContainsFunc(certificate.URIs, func(uri *url.URL) bool { return *uri == routingURI })
+	holder.Groups = parseGroups(certificate.URIs)
 	return holder, ValidateSubject(holder.Role, holder.Name)
 }
