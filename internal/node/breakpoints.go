@@ -11,7 +11,6 @@ func (t *threadRun) CountHit(breakpointID uint32) bool {
 	b, h := t.build, t.host
 	b.Lock()
 	defer b.Unlock()
-	t.endReplay()
 	pass := shard.CopyPass(t.image, breakpointID, t.interpreter.GetSiteCount())
 	if pass.IsAnswered {
 		return pass.IsSatisfied
@@ -24,6 +23,7 @@ func (t *threadRun) CountHit(breakpointID uint32) bool {
 		return false
 	}
 	if pass.Ordinal == 0 {
+		t.recordPositionIn(pb.Activity_ACTIVITY_CODE)
 		pass.Ordinal = h.shard.GetPassCount(breakpointID) + 1
 		h.applyEffects(h.shard.RecordPass(t.id, pass.CloneVT(), nil))
 	}
@@ -54,9 +54,9 @@ func (b *build) HasConcurrentPasses() bool { return b.concurrentPassCount > 0 }
 func (t *threadRun) WriteLogpoint(breakpointID uint32, text string) {
 	t.build.Lock()
 	defer t.build.Unlock()
-	t.endReplay()
 	pass := shard.CopyPass(t.image, breakpointID, t.interpreter.GetSiteCount())
 	if !pass.IsWritten && t.waitForLogCapacity() == nil {
+		t.recordPositionIn(pb.Activity_ACTIVITY_CODE)
 		pass.IsWritten = true
 		line := &pb.LogLine{Node: t.build.node.record.Peer.Name, ClockNs: t.build.clock.ReadNs(), Text: []byte(text), LogpointId: breakpointID}
 		t.host.applyEffects(t.host.shard.RecordPass(t.id, pass, line))

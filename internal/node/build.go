@@ -94,8 +94,11 @@ type build struct {
 	heldHits    breakpoints.HeldHits
 
 	threads map[ids.Thread]*thread
-	// recoveringCount is the number of threads in stateCatchingUp, and concurrentPassCount of those with isPassConcurrent.
-	recoveringCount, concurrentPassCount int
+	replays replaySet
+	// schedulePositions has recordPositions called.
+	schedulePositions func()
+	// concurrentPassCount is the number of threads with isPassConcurrent.
+	concurrentPassCount int
 	// stepper is the thread whose interpreter is set to step.
 	stepper *thread
 	step    stepProgress
@@ -129,6 +132,7 @@ func newBuild(n *node, id ids.Build) *build {
 		ctx: b.ctx, build: id, self: n.record.Peer, lock: &b.buildLock, link: b.link, mesh: n.mesh, logs: n.logs, segments: b.segments,
 		clock: b.clock, isStopOrdered: b.participant.IsStopOrdered, startThread: b.startThread, notifyCommit: b.gate.AdvanceStop, memory: n.memory,
 	})
+	b.schedulePositions = b.newDelayedCall(positionDelay, b.recordPositions)
 	b.balancer = newBalancer(b.link, n.runner, n.countFreeSlots, &b.buildLock)
 	return b
 }

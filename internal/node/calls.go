@@ -17,6 +17,9 @@ const maxUnsavedLogSize = 2 << 20
 
 // CallBuiltin implements interpreter.Host. It answers request from the thread's history while that lasts.
 func (t *threadRun) CallBuiltin(request *pb.Request) *pb.Outcome {
+	if t.replay.offset >= t.replay.end && t.interpreter.EndReplay() != nil {
+		return newErrorOutcome(errInterrupted)
+	}
 	t.build.Lock()
 	defer t.build.Unlock()
 	t.isPinned = t.isPinned || isPinning(request)
@@ -47,11 +50,10 @@ func newErrorOutcome(err error) *pb.Outcome {
 // performCall executes a builtin and records it. The failure of the builtin is an outcome like any other.
 func (t *threadRun) performCall(request *pb.Request) (*pb.Outcome, error) {
 	t.replay.passedSiteCount = 0
-	t.endReplay()
 	if t.prepareFailedJob(request) != nil {
 		return nil, errInterrupted
 	}
-	h, call := t.host, &pb.CallRecord{Operation: shard.GetOperation(request)}
+	call := &pb.CallRecord{Operation: shard.GetOperation(request)}
 	if shard.NeedsSite(request) {
 		call.Site = t.interpreter.HashCallSite()
 	}
@@ -83,10 +85,10 @@ func (t *threadRun) performCall(request *pb.Request) (*pb.Outcome, error) {
 	}
 	if content := call.Outcome.GetContent(); len(content) > maxInlineSize {
 		call.Outcome = nil
-		h.applyEffects(h.shard.RecordCall(t.id, call))
+		t.recordCall(call)
 		return &pb.Outcome{Content: content}, nil
 	}
-	return h.applyEffects(h.shard.RecordCall(t.id, call)), nil
+	return t.recordCall(call), nil
 }
 
 // prepareCall waits until request can complete and the thread has passed the gate, and fills in call.
@@ -189,7 +191,6 @@ func (t *threadRun) printLine(request *pb.Request, call *pb.CallRecord, match sh
 func (t *threadRun) YieldProcessor() {
 	t.build.Lock()
 	defer t.build.Unlock()
-	t.advanceReplay()
 	if t.hasWholeSlice {
 		t.waker = waker{}
 		t.task.SetFresh(false)
@@ -198,8 +199,8 @@ func (t *threadRun) YieldProcessor() {
 	defer func() { t.hasWholeSlice = true }()
 	t.releasePermit()
 	t.task.AgeReservation()
-	if t.getStopBehavior() == delaysStop {
-		t.awaitResumption()
+	if t.storedState == stateCatchingUp {
+		_ = t.waitForReplayMemory(t.interpreter.GetAnnouncedSize())
 		return
 	}
 	if t.interpreter.IsAssigningResult() && !t.isInterrupted() && !t.build.suspension.isPermanent {

@@ -52,19 +52,24 @@ func getAnswerError(answer *pb.ClientAnswer) error {
 // callClient waits for the client's answer to request, and sets the outcome of call.
 func (t *threadRun) callClient(request *pb.ClientCallRequest, call *pb.CallRecord) error {
 	h := t.host
+	activity := pb.Activity_ACTIVITY_RECEIVE
+	if request.IsCommand {
+		activity = pb.Activity_ACTIVITY_COMMAND
+	} else if request.AwaitsArtifacts {
+		activity = pb.Activity_ACTIVITY_ARTIFACT
+	}
 	if isRepeated := t.image.OpenClientCall != pb.Operation_OPERATION_UNSPECIFIED; !isRepeated {
 		if err := t.passGate(pb.Activity_ACTIVITY_CODE); err != nil {
 			return err
 		}
 		t.recordWakeup()
+		// A recovered thread must not stop at a breakpoint before a call that the client is already serving.
+		t.recordPositionIn(activity)
 		h.applyEffects(h.shard.BeginClientCall(t.id, call.Operation))
 	}
-	activity := pb.Activity_ACTIVITY_RECEIVE
 	if request.IsCommand {
-		activity, t.client.failedCommand = pb.Activity_ACTIVITY_COMMAND, nil
+		t.client.failedCommand = nil
 		defer h.trace.EndSpan(h.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND, t.image.Info.Id, "command on the client"), "")
-	} else if request.AwaitsArtifacts {
-		activity = pb.Activity_ACTIVITY_ARTIFACT
 	}
 	sent := &pb.ClientCall{
 		Thread: t.image.Info.Id, Sequence: t.image.ClientCallCount, ThreadName: t.image.Info.Name, Node: t.build.node.record.Peer.Name,

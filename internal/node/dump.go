@@ -35,7 +35,9 @@ func (t *thread) newRecording(errorText string) *pb.ThreadRecording {
 		command.Stdout = []byte(interpreter.ShortenText(string(command.Stdout), limits.RecordedOutputSize))
 		command.Stderr = []byte(interpreter.ShortenText(string(command.Stderr), limits.RecordedOutputSize))
 	}
-	if t.hasCurrentStack() {
+	if t.isAtLoggedPosition() {
+		recording.Point = t.image.Position
+	} else if t.hasCurrentStack() {
 		recording.Point = t.interpreter.GetExecutionPoint()
 	}
 	return recording
@@ -115,7 +117,7 @@ func (b *build) sendGateFrame(frame *pb.NodeFrame) {
 		b.link.sendFrame(frame)
 		return
 	}
-	term, isPartial := b.participant.GetTerm(), b.IsRecovering()
+	term, isPartial := b.participant.GetTerm(), b.IsRestoringForCut()
 	sendPart := func(stored *pb.NodeResponse) {
 		if stored.Error != "" {
 			slog.Warn("cannot store this node's part of the cut of a failed build", "build", b.id, "error", stored.Error)

@@ -9,7 +9,6 @@ import (
 	"allstop/internal/base/pb"
 	"allstop/internal/language/interpreter"
 	"allstop/internal/node/gate"
-	"allstop/internal/threads/shard"
 )
 
 // answerRequest serves a debugger's request from the stopped state, once recovery would restore that state.
@@ -35,17 +34,7 @@ func (b *build) answerRequest(request *pb.NodeRequest) {
 	case request.GetDump() != nil:
 		b.storeNodeDump(b.newNodeDump(ids.Thread(request.GetDump().Thread)), maxInlineDumpSize, respond)
 	case request.GetQuery() != nil:
-		b.answerQuery(request.GetQuery(), respond)
-	}
-}
-
-// recordPosition makes a recovery return t to the statement whose variables a debugger is about to see.
-func (t *thread) recordPosition() {
-	if !t.hasCurrentStack() || t.isInterrupted() || t.getReportedState() != pb.ThreadState_THREAD_STATE_STOPPED {
-		return
-	}
-	if siteCount := t.interpreter.GetSiteCount(); siteCount > shard.GetReachedSiteCount(t.image) {
-		t.host.applyEffects(t.host.shard.RecordPosition(t.id, siteCount))
+		b.answerQuery(request.GetQuery(), respond, func() { b.answerRequest(request) })
 	}
 }
 
@@ -63,7 +52,11 @@ func (b *build) restartThread(id ids.Thread, respond func(*pb.NodeResponse)) {
 	t.host.runAfterCommit(func() { respond(&pb.NodeResponse{}) })
 }
 
-func (b *build) answerQuery(query *pb.Query, respond func(*pb.NodeResponse)) {
+// answerQuery calls retry instead of respond if it must first wait for a replay.
+func (b *build) answerQuery(query *pb.Query, respond func(*pb.NodeResponse), retry func()) {
+	refuse := func(reason string) {
+		respond(&pb.NodeResponse{Query: &pb.QueryResult{Error: fmt.Sprintf("thread %d %s", query.Thread, reason)}})
+	}
 	switch t := b.threads[ids.Thread(query.Thread)]; {
 	case t == nil || t.getReportedState() != pb.ThreadState_THREAD_STATE_STOPPED:
 		respond(&pb.NodeResponse{Error: fmt.Sprintf("thread %d is not stopped on %s", query.Thread, b.node.record.Peer.Name)})
@@ -71,8 +64,14 @@ func (b *build) answerQuery(query *pb.Query, respond func(*pb.NodeResponse)) {
 		respond(&pb.NodeResponse{Query: interpreter.QueryCommand(t.client.failedCommand, query)})
 	case query.GetCommand():
 		respond(&pb.NodeResponse{Query: b.executor.QueryJob(cmp.Or(t.job, t.failedJob), query)})
+	case t.bypassesGate() && b.admitOnHost(t.host, nil):
+		t.deferRequest(retry)
+	case t.storedState == stateCatchingUp:
+		refuse("has no variables, because it is about to end, restart or change its node before it has replayed its history")
 	case !t.hasCurrentStack():
-		respond(&pb.NodeResponse{Query: &pb.QueryResult{Error: fmt.Sprintf("thread %d %s", t.id, stateRules[t.getState()].noStackReason)}})
+		refuse("has not started")
+	case t.isAtLoggedPosition() && !slices.Equal(t.getFrames(), t.image.Position.Frames):
+		refuse("has no variables, because its replay has not reached its stack")
 	default:
 		t.getFrames()
 		t.queryCount++

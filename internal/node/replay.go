@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"math"
 	"strings"
 
 	"allstop/internal/base/pb"
@@ -11,66 +10,70 @@ import (
 	"allstop/internal/threads/tieredlog"
 )
 
-// replay is the position of an interpreter in its thread's history.
+// A thread that has moved, restarted or been recovered is at the position in its event log. A replay only rebuilds
+// its interpreter there, and has no effects. So a stop shows the logged stack, and does not wait for the replay.
+
+// replay is the progress of one run of the interpreter through its thread's history.
 type replay struct {
 	// The steps from offset to end are still to be replayed.
 	offset, end uint64
 	// reader is nil once it is not needed.
 	reader *tieredlog.Reader
-	// passedSiteCount keeps breakpoints off up to that site, or until the next new call. The thread has passed them after its last step.
+	// passedSiteCount keeps breakpoints off up to that site, or until the next new call. A step has begun there on another node.
 	passedSiteCount uint64
 }
 
-func (t *threadRun) beginReplay() {
-	t.replay = replay{end: shard.GetHistorySize(t.image), passedSiteCount: shard.GetPassedSiteCount(t.image)}
-	if hit := t.image.UnconsumedHit; hit != nil {
-		t.interpreter.RepeatTrap(t.image.TrapSiteCount, interpreter.Trap{Reason: hit.Reason, BreakpointIDs: hit.BreakpointIds, Text: hit.Text})
+// beginAttemptState sets the state of a thread that has no interpreter for its present attempt.
+func (t *thread) beginAttemptState() {
+	if t.image.Position == nil || t.getStartError() != "" {
+		t.setState(stateQueued)
+		return
 	}
-	if t.image.PassedBreakpoints {
-		t.replay.passedSiteCount = math.MaxUint64
+	t.setState(stateCatchingUp)
+	t.build.replays.setAwaited(t, t.image.Position.Kind == pb.ExecutionPoint_KIND_RESULT)
+}
+
+// beginReplay prepares the thread's new interpreter.
+func (t *threadRun) beginReplay() {
+	t.replay = replay{end: shard.GetHistorySize(t.image)}
+	if t.storedState != stateCatchingUp {
+		t.setState(stateLive)
+		return
 	}
 	if t.replay.end > 0 {
 		t.replay.reader = tieredlog.NewReader(t.image.History, threadStore{t.thread})
 	}
-	switch {
-	case t.storedState == stateCatchingUp:
-		t.interpreter.IgnoreStopRequests(math.MaxUint64)
-	case t.image.PassedBreakpoints:
-		t.setState(stateArriving)
-	default:
-		t.setState(stateReplaying)
-	}
-	t.advanceReplay()
+	t.interpreter.ReplayTo(t.image.Position, t.handleReplayEnd)
+	t.build.replays.addInterpreter(t.thread)
 }
 
-// advanceReplay makes the transitions that depend on the progress of the interpreter.
-func (t *threadRun) advanceReplay() {
-	if t.storedState == stateArriving && t.interpreter.GetStepCount() > maxAwaitedReplayStepCount {
-		t.setState(stateArrivingSlowly)
-	}
-	if t.replay.offset < t.replay.end {
-		return
-	}
-	if t.storedState == stateReplaying {
-		t.setState(stateLive)
-	}
+// handleReplayEnd holds the thread at its logged position until the gate admits it. If no report has shown a
+// position of KIND_RESULT, the thread completes that statement instead, and then stops as any other does.
+func (t *threadRun) handleReplayEnd() {
+	t.build.Lock()
+	defer t.build.Unlock()
 	if t.storedState != stateCatchingUp {
 		return
 	}
-	if siteCount := shard.GetReachedSiteCount(t.image); t.interpreter.GetSiteCount() < siteCount {
-		t.interpreter.IgnoreStopRequests(siteCount)
-	} else if t.image.UnconsumedHit == nil {
-		t.endReplay()
+	t.frames = t.frames[:0]
+	if !t.catchUp.isAwaited {
+		t.setState(stateCaughtUp)
+	} else if t.setState(stateLive); t.interpreter.ContinueToSite() {
+		return
 	}
+	_ = t.passGate(pb.Activity_ACTIVITY_CODE)
 }
 
-// endReplay makes the thread stop at its next statement if the gate is closed.
-func (t *threadRun) endReplay() {
-	if t.setState(stateLive); t.replay.offset < t.replay.end {
-		// The replay has failed, so the stack is from the past.
-		t.setState(stateReplaying)
+// leavePosition follows the passing of the gate by a thread that bypasses it no longer.
+func (t *thread) leavePosition() {
+	switch t.storedState {
+	case stateCaughtUp:
+		t.setState(stateLive)
+		t.completeStepOrigin()
+	case stateCatchingUp:
+		t.setState(stateQueued)
+	default:
 	}
-	t.interpreter.IgnoreStopRequests(0)
 }
 
 func (t *threadRun) IsReplaying() bool {
@@ -93,7 +96,9 @@ func (t *threadRun) replayCall(request *pb.Request) (*pb.Outcome, error) {
 	}
 	if r.offset = nextOffset; r.offset == r.end {
 		r.reader = nil
-		t.advanceReplay()
+		if t.storedState == stateCatchingUp && t.image.Position.Kind == pb.ExecutionPoint_KIND_RESULT {
+			t.interpreter.PinFrames()
+		}
 	}
 	return outcome, err
 }
@@ -104,11 +109,12 @@ func (t *threadRun) redoCall(request *pb.Request, match shard.Match) (*pb.Outcom
 		return nil, err
 	}
 	if match.Verdict == shard.Repeat {
+		match.Redo.Position = t.interpreter.GetResultPoint()
 		return t.host.applyEffects(t.host.shard.RecordRedo(t.id, match.Redo)), nil
 	}
 	operation := shard.GetOperation(request)
 	divergence := t.describeDivergence(match.Redo.Step, t.describeCall(operation, request))
-	return t.host.applyEffects(t.host.shard.RecordCall(t.id, &pb.CallRecord{Operation: operation, Outcome: &pb.Outcome{Error: divergence}})), nil
+	return t.recordCall(&pb.CallRecord{Operation: operation, Outcome: &pb.Outcome{Error: divergence}}), nil
 }
 
 // describeDivergence explains that a restarted thread did actual where an earlier attempt did expected.

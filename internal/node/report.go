@@ -35,6 +35,7 @@ func (b *build) DescribeState(report *pb.Report) {
 		host.isReported = true
 		report.Shards = append(report.Shards, host.newReport())
 	}
+	b.schedulePositions()
 	for _, hit := range report.Hits {
 		if t := b.threads[ids.Thread(hit.Thread)]; t != nil {
 			t.recordHit()
@@ -54,28 +55,33 @@ func (t *thread) newReport() *pb.ThreadReport {
 	if report.State != pb.ThreadState_THREAD_STATE_STOPPED {
 		return report
 	}
-	if !t.hasCurrentStack() {
+	switch stateRules[t.storedState].stack {
+	case noStack:
 		// A queued thread has its own activity, which may be its failure to start.
-		if t.getState() != stateQueued {
+		if t.storedState != stateQueued {
 			report.Activity = pb.Activity_ACTIVITY_QUEUED
 		}
-		return report
-	}
-	report.Frames, report.Blocked, report.WaitsForSlot = t.getFrames(), t.isBlocked, t.waitsForSlot()
-	if t.isBlocked && t.condition.listAwaited != nil {
-		for _, id := range t.condition.listAwaited() {
-			report.WaitsFor = append(report.WaitsFor, uint32(id))
-		}
+	case stackFromLog:
+		t.describePosition(report)
+	case stackFromInterpreter:
+		report.Frames, report.Blocked, report.WaitsForSlot, report.WaitsFor = t.getFrames(), t.isBlocked, t.waitsForSlot(), t.listAwaitedThreads()
 	}
 	return report
 }
 
-// getReportedState returns stopped only if the thread has finished any replay and is at a safe point, and its command cannot run.
+// listAwaitedThreads returns pb.ThreadReport.WaitsFor.
+func (t *thread) listAwaitedThreads() (threads []uint32) {
+	if t.isBlocked && t.condition.listAwaited != nil {
+		for _, id := range t.condition.listAwaited() {
+			threads = append(threads, uint32(id))
+		}
+	}
+	return threads
+}
+
+// getReportedState returns stopped only if the thread can have no effect without passing the gate, and its command cannot run.
 func (t *thread) getReportedState() pb.ThreadState {
-	switch {
-	case t.getStopBehavior() == bypassesGate:
-		return pb.ThreadState_THREAD_STATE_LOST
-	case t.task.GetStatus() == scheduler.Active, !t.build.gate.IsFrozen() && t.hasUnconfirmedCommand():
+	if t.task.GetStatus() == scheduler.Active && !stateRules[t.storedState].bypassesGate || !t.build.gate.IsFrozen() && t.hasUnconfirmedCommand() {
 		return pb.ThreadState_THREAD_STATE_UNCONFIRMED
 	}
 	return pb.ThreadState_THREAD_STATE_STOPPED

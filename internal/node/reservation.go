@@ -52,16 +52,16 @@ func (m *sharedMemory) runLoad(ctx context.Context, size int, load func() error)
 // reserveMemory precedes the creation or loading of size bytes. If it must wait, it passes the gate afterwards.
 // The reservation lasts until the thread blocks, runs a command, hits or ends.
 func (t *thread) reserveMemory(activity pb.Activity, size int) error {
-	// During a step, and while a stop waits for a replay, no other thread would release its reservation.
-	if size < minReservationSize || t.getStopBehavior() == delaysStop || t.build.gate.IsStepping(t.id) {
+	switch {
+	case size < minReservationSize:
+		return nil
+	case t.storedState == stateCatchingUp:
+		return t.waitForReplayMemory(size)
+	case t.build.gate.IsStepping(t.id):
+		// No other thread would release its reservation.
 		return nil
 	}
-	if t.storedState == stateCatchingUp {
-		t.task.ReserveBackgroundMemory(size)
-	} else {
-		t.task.ReserveMemory(size)
-	}
-	if t.task.HasReservedMemory() {
+	if t.task.ReserveMemory(size); t.task.HasReservedMemory() {
 		return nil
 	}
 	err := t.waitUntil(activity, condition{isMet: t.task.HasReservedMemory, needsBuild: true})
@@ -69,11 +69,4 @@ func (t *thread) reserveMemory(activity pb.Activity, size int) error {
 		t.task.ReleaseMemory()
 	}
 	return err
-}
-
-// isBlockingRecovery reports whether the thread has stopped with the reservation of its replay, which other recovered threads
-// may need to complete the stop. Without room in the heap they must wait for the resume, or their values could fail the build.
-// The heap may have doubled since GetLiveSize was measured.
-func (t *thread) isBlockingRecovery() bool {
-	return t.task.HasBackgroundReservation() && t.storedState != stateCatchingUp && !t.isAdmittedByGate() && guard.GetLiveSize() < guard.GetHeapLimit()/3
 }

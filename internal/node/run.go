@@ -30,34 +30,40 @@ type threadRun struct {
 	matcher shard.Matcher
 }
 
+// runUntilExit repeats a run whose replay has been discarded.
+func (t *thread) runUntilExit() interpreter.Exit {
+	if t.storedState == stateQueued {
+		t.beginAttemptState()
+	}
+	for {
+		exit := (&threadRun{thread: t, matcher: shard.NewMatcher(t.image, threadStore{t})}).runInterpreter()
+		if !t.catchUp.isDiscarded {
+			return exit
+		}
+		t.catchUp.isDiscarded = false
+	}
+}
+
 func (t *threadRun) runInterpreter() interpreter.Exit {
 	b := t.build
 	if !b.admitOnHost(t.host, nil) {
 		_ = t.waitForRelocation(pb.Activity_ACTIVITY_QUEUED)
 		return interpreter.Exit{Aborted: true}
 	}
-	isFirstRun := t.interpreter == nil && shard.GetHistorySize(t.image) == 0 && t.image.TrapSiteCount == 0 && !t.image.PassedBreakpoints
+	if t.storedState == stateCatchingUp && t.waitForReplayMemory(0) != nil {
+		return interpreter.Exit{Aborted: true}
+	}
+	isFirstRun := t.interpreter == nil && t.image.Position == nil
 	t.interpreter = b.program.NewThread(shard.GetAddress(t.image), t.getEntry(), t)
 	t.interpreter.DelegateHeapLimit(func() { b.node.heap.RequestMemory(t.interpreter.GetRequestedSize()) })
-	t.hasExceededMemory = false
+	t.hasExceededMemory, t.isInterpreting = false, true
 	t.beginReplay()
 	t.beginEntryStep(isFirstRun)
 	b.Unlock()
 	exit := t.interpreter.RunEntry()
 	b.Lock()
 	t.waitSet.Close()
-	t.frames, t.replay, t.memoryError = t.frames[:0], replay{}, nil
-	if t.storedState == stateArriving || t.storedState == stateArrivingSlowly || t.storedState == stateReplaying {
-		t.setState(stateQueued)
-	}
-	if t.mayHaveBypassedGate && !exit.Aborted {
-		// The replay has ended in the thread's last statement, perhaps behind a closed gate.
-		// Ending the thread is an effect, so it must pass the gate.
-		t.endReplay()
-		if t.passGate(pb.Activity_ACTIVITY_CODE) != nil {
-			return interpreter.Exit{Aborted: true}
-		}
-	}
+	t.frames, t.replay, t.memoryError, t.isInterpreting = t.frames[:0], replay{}, nil, false
 	if t.storedState == stateClosed || exit.Aborted || exit.Continued || exit.Error != "" {
 		return exit
 	}

@@ -100,6 +100,9 @@ func (h *shardHost) activateLog() {
 		h.applyEffects(h.shard.SetOpen(h.set.isOpen))
 	}
 	h.applyEffects(h.shard.ActivateLog())
+	for _, t := range h.threads {
+		t.repeatHit()
+	}
 	h.runCommitWaiters()
 }
 

@@ -68,12 +68,6 @@ func (s threadStore) ReadChunk(chunk *pb.LogChunk) (content []byte, err error) {
 // useSegments calls use at a safe point, and passes the gate afterwards.
 func (t *thread) useSegments(use func(segmentStore) error) error {
 	b := t.build
-	if t.getStopBehavior() == delaysStop {
-		t.releasePermit()
-		b.Unlock()
-		defer b.Lock()
-		return use(b.segments)
-	}
 	return t.runIndependentOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) error {
 		store := b.segments
 		store.ctx = ctx

@@ -24,9 +24,22 @@ func (t *thread) recordStepOrigin(step *pb.Step) {
 	if b := t.build; b.step.id != step.Id {
 		b.step = stepProgress{id: step.Id, origin: &pb.StepOrigin{Attempt: t.image.Attempt}}
 		if t.hasCurrentStack() && t.getReportedState() == pb.ThreadState_THREAD_STATE_STOPPED {
-			b.step.origin.Depth, b.step.origin.SiteCount = uint32(t.interpreter.GetCallDepth()), t.interpreter.GetSiteCount()
+			t.setStepOrigin()
 		}
 	}
+}
+
+// completeStepOrigin follows a replay, before which the depth of the step's origin was not known.
+func (t *thread) completeStepOrigin() {
+	if b := t.build; b.gate.IsStepping(t.id) && b.step.origin != nil && b.step.origin.Depth == 0 {
+		t.setStepOrigin()
+	}
+}
+
+func (t *thread) setStepOrigin() {
+	// A frame for the coordinator may share the previous origin.
+	step := &t.build.step
+	step.origin = &pb.StepOrigin{Attempt: step.origin.Attempt, Depth: uint32(t.interpreter.GetCallDepth()), SiteCount: t.interpreter.GetSiteCount()}
 }
 
 // GetStepOrigin implements gate.Host.
@@ -64,6 +77,9 @@ func (t *thread) beginEntryStep(isFirstRun bool) {
 		t.stepID, b.stepper = step.Id, t
 		t.replay.passedSiteCount = max(t.replay.passedSiteCount, origin.SiteCount)
 		t.interpreter.SetStepFromDepth(step.Kind, int(origin.Depth))
+		return
+	case t.storedState == stateCatchingUp && b.stepper != t:
+		// A step begins at the logged position.
 		return
 	case step != nil && (ids.Thread(step.Thread) == t.id && step.Id != t.stepID || b.stepper == t || isFirstRun && step.Id == t.image.EntryStepId):
 		t.stepID, b.stepper = step.Id, t

@@ -20,15 +20,11 @@ func (t *threadRun) HandleTrap(trap interpreter.Trap) {
 	b := t.build
 	b.Lock()
 	defer b.Unlock()
-	t.endReplay()
 	activity := pb.Activity_ACTIVITY_CODE
 	if trap.Reason == pb.HitReason_HIT_REASON_FAILURE {
 		activity = pb.Activity_ACTIVITY_FAILED
 	}
 	hit := &pb.Hit{Thread: t.image.Info.Id, Reason: trap.Reason, BreakpointIds: trap.BreakpointIDs, Text: trap.Text}
-	if earlier := t.image.UnconsumedHit; trap.IsRepeated {
-		hit.FirstId = cmp.Or(earlier.GetFirstId(), earlier.GetId())
-	}
 	if trap.CompletesStep {
 		if t.stepID == entryStepID {
 			hit.Reason = pb.HitReason_HIT_REASON_ENTRY
@@ -41,23 +37,33 @@ func (t *threadRun) HandleTrap(trap interpreter.Trap) {
 		}
 	}
 	if !t.isInterrupted() {
-		t.hit, t.unrecordedHitSiteCount = hit, t.interpreter.GetSiteCount()
+		t.hit, t.isHitUnrecorded = hit, true
 		t.addHit(hit)
 	}
 	_ = t.passGate(activity)
 }
 
+// repeatHit gives a recovered thread the hit that its event log has. The replay need not have ended.
+func (t *thread) repeatHit() {
+	if earlier := t.image.UnconsumedHit; t.mustRepeatHit && earlier != nil && !t.isInterrupted() {
+		t.hit = &pb.Hit{Thread: earlier.Thread, Reason: earlier.Reason, BreakpointIds: earlier.BreakpointIds, Text: earlier.Text, FirstId: cmp.Or(earlier.FirstId, earlier.Id)}
+		t.addHit(t.hit)
+	}
+	t.mustRepeatHit = false
+}
+
 // recordHit writes the thread's hit to the event log, so that the coordinator recognizes its repetition after a recovery.
 // It is called only when a report includes the hit. If the node fails before that, the recovered thread hits anew.
 func (t *thread) recordHit() {
-	if siteCount := t.unrecordedHitSiteCount; t.hit != nil && siteCount != 0 && !t.isInterrupted() {
-		t.unrecordedHitSiteCount = 0
-		// A recovery cancels a step, and a recovered thread fails anew.
-		repeated := t.hit
-		if repeated.Reason == pb.HitReason_HIT_REASON_STEP || repeated.Reason == pb.HitReason_HIT_REASON_FAILURE {
+	if t.hit != nil && t.isHitUnrecorded && !t.isInterrupted() {
+		t.isHitUnrecorded = false
+		// A recovery cancels a step. It repeats the hit of a failure only if the replay fails too, which one for memory does not.
+		repeated, record := t.hit, t.newPositionRecord(t.activity)
+		if repeated.Reason == pb.HitReason_HIT_REASON_STEP ||
+			repeated.Reason == pb.HitReason_HIT_REASON_FAILURE && record.Position.GetKind() != pb.ExecutionPoint_KIND_FAILURE {
 			repeated = nil
 		}
-		t.host.applyEffects(t.host.shard.RecordTrap(t.id, siteCount, repeated))
+		t.host.applyEffects(t.host.shard.RecordTrap(t.id, record, repeated))
 		// A debugger asks for this thread's variables first, and the answer waits for the commit.
 		t.host.writer.FlushEntries()
 	}
@@ -84,9 +90,6 @@ func (b *build) applyDirective(term ids.Term, directive *pb.Directive, receiveTi
 		stepper.recordStepOrigin(directive.Step)
 	}
 	b.gate.ApplyDirective(term, directive, stepper != nil, receiveTime)
-	if b.IsRecovering() {
-		b.scheduler.RetryDeferredTasks()
-	}
 	if stepper != nil && stepper.needsBuild && b.gate.IsStepping(stepper.id) {
 		b.gate.BlockStep()
 	}
@@ -124,6 +127,7 @@ func (b *build) ApplyPhase(phase gate.Phase) {
 		b.commandClock.StopClock()
 	}
 	b.updateShardAdmission()
+	b.replays.waiters.RetryTasks()
 }
 
 // updateShardAdmission also closes the shards of a suspended build, whose mailboxes would otherwise keep growing.
@@ -143,20 +147,9 @@ func (b *build) EstimateDelay(directive *pb.Directive) time.Duration {
 
 func (b *build) HasThreads() bool { return len(b.threads) > 0 }
 
-func (b *build) IsRecovering() bool {
-	// A live stop asks again once a shard has been restored, but a cut is requested only once.
-	if b.participant.GetSequence() == epoch.CutSequence && slices.ContainsFunc(b.shards.hosts, (*shardHost).isRestoring) {
-		return true
-	}
-	if b.recoveringCount == 0 {
-		return false
-	}
-	for _, t := range b.threads {
-		if t.getStopBehavior() == bypassesGate {
-			return true
-		}
-	}
-	return false
+// IsRestoringForCut implements gate.Host. A live stop asks again once a shard has been restored, but a cut is requested only once.
+func (b *build) IsRestoringForCut() bool {
+	return b.participant.GetSequence() == epoch.CutSequence && slices.ContainsFunc(b.shards.hosts, (*shardHost).isRestoring)
 }
 
 func (b *build) HostsShard(id ids.Shard) bool { return b.shards.findHost(id) != nil }

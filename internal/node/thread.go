@@ -42,8 +42,9 @@ type thread struct {
 	// time slice, so it may yield immediately after one.
 	hasWholeSlice bool
 
-	// storedState is read through getState, unless a pending interruption must not count.
 	storedState threadState
+	// isInterpreting is set during interpreter.RunEntry.
+	isInterpreting bool
 	// move is the order that the thread is carrying out. isPinned is set once it cannot move.
 	move     *pb.MoveOrder
 	isPinned bool
@@ -52,15 +53,14 @@ type thread struct {
 	hasExceededMemory, isReplaySuspended bool
 	// loadedSize is the content that read_artifact has loaded, and has yet to return.
 	loadedSize int
-	// mayHaveBypassedGate is set if the thread was recovering when it last passed the gate, so that the gate may have been closed.
-	mayHaveBypassedGate bool
+	catchUp    catchUpState
 	// Only the thread's goroutine changes replay.
 	replay replay
 
 	// hit is the unconsumed hit that holds the thread.
 	hit *pb.Hit
-	// unrecordedHitSiteCount is the position of hit, until the event log has it.
-	unrecordedHitSiteCount uint64
+	// isHitUnrecorded is set until the event log has hit. mustRepeatHit is set while only the event log has it.
+	isHitUnrecorded, mustRepeatHit bool
 	// isPassConcurrent is set while the coordinator counts a pass that the thread has made in its first time slice since a wakeup.
 	isPassConcurrent bool
 	// stepID is the last debugger step that the thread has begun.
@@ -95,10 +95,9 @@ func (b *build) startThread(host *shardHost, image *pb.ThreadImage, isRecovered 
 		build: b, host: host, id: shard.GetThreadID(image), image: image,
 		isArriving: true, activity: pb.Activity_ACTIVITY_QUEUED,
 	}
-	if isRecovered {
-		t.setState(stateCatchingUp)
-	}
+	t.catchUp.isRecovered, t.mustRepeatHit = isRecovered, image.UnconsumedHit != nil
 	t.task = b.scheduler.NewTask(t.runGoroutine, t.wakeIfRunnable)
+	t.beginAttemptState()
 	t.span = host.trace.StartThreadSpan(image.Info)
 	b.executor.BeginArrival(t.id)
 	b.threads[t.id], host.threads[t.id] = t, t
@@ -157,7 +156,7 @@ func (t *thread) runAttempt() *pb.ThreadResult {
 	case t.getStartError() != "":
 		return t.failWithoutRunning(t.getStartError())
 	default:
-		exit = (&threadRun{thread: t, matcher: shard.NewMatcher(image, threadStore{t})}).runInterpreter()
+		exit = t.runUntilExit()
 		isFatal := exit.Error != "" && image.RetriesLeft == 0
 		if isFatal && !t.isInterrupted() {
 			// After an error the recording has fewer messages, and the thread's own failure stays the cause of its end.
@@ -226,6 +225,8 @@ func (t *thread) restartAttempt(failure string) {
 		t.attachSpans()
 	}
 	t.host.applyEffects(t.host.shard.BeginAttempt(t.id, attempt))
+	t.catchUp.isRecovered = false
+	t.beginAttemptState()
 	if !t.task.HasPermit() {
 		_ = t.passGate(pb.Activity_ACTIVITY_QUEUED)
 	}

@@ -33,7 +33,7 @@ type condition struct {
 }
 
 func (t *thread) hasReasonToRun() bool {
-	hasReason := t.condition.isMet == nil || t.isInterrupted() || t.condition.isMet()
+	hasReason := t.condition.isMet == nil || t.isInterrupted() || t.catchUp.isDiscarded || t.condition.isMet()
 	if !hasReason && t.condition.waiters != nil {
 		t.condition.waiters.AddTask(t.task)
 	}
@@ -51,8 +51,7 @@ func (t *thread) mayRun() bool {
 }
 
 func (t *thread) isAdmittedByGate() bool {
-	return t.hit == nil && (t.build.gate.AdmitsThread(t.id, t.task.IsFresh() || t.isPassConcurrent) ||
-		t.getStopBehavior() == bypassesGate && t.build.participant.IsStopOrdered())
+	return t.bypassesGate() || t.hit == nil && t.build.gate.AdmitsThread(t.id, t.task.IsFresh() || t.isPassConcurrent)
 }
 
 // wakeIfRunnable makes the thread active if it has a reason to run, now or as soon as the gate lets it.
@@ -105,6 +104,8 @@ func (t *thread) waitUntil(activity pb.Activity, awaited condition) error {
 	defer func() { t.condition = condition{} }()
 	for {
 		switch {
+		case t.catchUp.isDiscarded:
+			return errInterrupted
 		case !t.hasReasonToRun():
 			t.beginWait(awaited.needsBuild)
 			t.setBlocked(awaited.blocks)
@@ -113,27 +114,36 @@ func (t *thread) waitUntil(activity pb.Activity, awaited condition) error {
 			}
 			t.parkGoroutine()
 		case !t.mayRun():
-			if t.hit != nil || t.isBlockingRecovery() {
-				// The threads that wait for memory may be on their way to the same breakpoint or stop.
+			if t.hit != nil {
+				// The threads that wait for memory may be on their way to the same breakpoint.
 				t.task.ReleaseMemory()
+			}
+			if t.isInterrupted() {
+				t.build.replays.releaseTurn(t)
+				t.retryRequests()
 			}
 			t.task.DeferWakeup()
 			t.parkGoroutine()
 		case t.isInterrupted():
+			if t.move != nil {
+				t.recordPositionIn(pb.Activity_ACTIVITY_COMMAND)
+			}
+			t.leavePosition()
 			t.beginStep()
 			t.interruptExecution()
 			return errInterrupted
-		case !t.task.HasPermit() && t.storedState == stateCatchingUp:
-			t.task.AcquireBackgroundPermit()
 		case !t.task.HasPermit():
 			t.task.AcquirePermit()
-		case t.host.isCongested() && t.storedState != stateCatchingUp:
+		case t.storedState == stateCatchingUp:
+			return nil
+		case t.host.isCongested():
 			t.beginWait(t.host.shard.IsOutboxFull())
 			t.host.congestionWaiters.AddTask(t.task)
 			t.parkGoroutine()
 		default:
+			t.leavePosition()
 			t.beginStep()
-			t.frames, t.mayHaveBypassedGate = t.frames[:0], t.storedState == stateCatchingUp
+			t.frames = t.frames[:0]
 			return nil
 		}
 	}
@@ -173,8 +183,8 @@ func (t *thread) parkGoroutine() {
 // runOperation runs operation without the lock, with the thread at a safe point, and passes the
 // gate afterwards. An interruption cancels ctx. A stop does not: a transfer goes on, and only the freezer holds a command.
 func (t *thread) runOperation(activity pb.Activity, operation func(ctx context.Context) error) error {
-	// A replay reads only replicated artifacts, which no command has to regenerate.
-	t.setNeedsBuild(t.getStopBehavior() != delaysStop)
+	// After a move or a restart, a replay reads only artifacts that no command has to regenerate.
+	t.setNeedsBuild(t.storedState != stateCatchingUp || t.catchUp.isRecovered)
 	return t.runIndependentOperation(activity, operation)
 }
 

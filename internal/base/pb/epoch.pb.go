@@ -1157,7 +1157,7 @@ func (x *ThreadInfo) GetSpawnLine() uint32 {
 type ThreadReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Info  *ThreadInfo            `protobuf:"bytes,1,opt,name=info" json:"info,omitempty"`
-	// From a node: STOPPED; UNCONFIRMED if the thread or its command is slow to stop; LOST until its replay has finished.
+	// From a node: STOPPED; UNCONFIRMED if the thread or its command is slow to stop.
 	State    ThreadState `protobuf:"varint,2,opt,name=state,enum=allstop.v1.ThreadState" json:"state,omitempty"`
 	Activity Activity    `protobuf:"varint,3,opt,name=activity,enum=allstop.v1.Activity" json:"activity,omitempty"`
 	Attempt  uint32      `protobuf:"varint,4,opt,name=attempt" json:"attempt,omitempty"`

@@ -34,6 +34,8 @@ const (
 	ExecutionPoint_KIND_CALL    ExecutionPoint_Kind = 2
 	ExecutionPoint_KIND_FAILURE ExecutionPoint_Kind = 3
 	ExecutionPoint_KIND_RETURN  ExecutionPoint_Kind = 4
+	// In the statement of the last call that the history has, once that has assigned its result. The frames are those of the call.
+	ExecutionPoint_KIND_RESULT ExecutionPoint_Kind = 5
 )
 
 // Enum value maps for ExecutionPoint_Kind.
@@ -44,6 +46,7 @@ var (
 		2: "KIND_CALL",
 		3: "KIND_FAILURE",
 		4: "KIND_RETURN",
+		5: "KIND_RESULT",
 	}
 	ExecutionPoint_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -51,6 +54,7 @@ var (
 		"KIND_CALL":        2,
 		"KIND_FAILURE":     3,
 		"KIND_RETURN":      4,
+		"KIND_RESULT":      5,
 	}
 )
 
@@ -248,9 +252,11 @@ type ExecutionPoint struct {
 	SiteCount        uint64 `protobuf:"varint,2,opt,name=site_count,json=siteCount" json:"site_count,omitempty"`
 	InstructionCount uint64 `protobuf:"varint,3,opt,name=instruction_count,json=instructionCount" json:"instruction_count,omitempty"`
 	// As ThreadReport.frames. Empty for KIND_RETURN, and for a thread that was cancelled.
-	Frames        []uint32 `protobuf:"varint,4,rep,packed,name=frames" json:"frames,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Frames []uint32 `protobuf:"varint,4,rep,packed,name=frames" json:"frames,omitempty"`
+	// Set if the thread is still evaluating the breakpoints of the site.
+	PrecedesBreakpoints bool `protobuf:"varint,5,opt,name=precedes_breakpoints,json=precedesBreakpoints" json:"precedes_breakpoints,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ExecutionPoint) Reset() {
@@ -309,6 +315,13 @@ func (x *ExecutionPoint) GetFrames() []uint32 {
 		return x.Frames
 	}
 	return nil
+}
+
+func (x *ExecutionPoint) GetPrecedesBreakpoints() bool {
+	if x != nil {
+		return x.PrecedesBreakpoints
+	}
+	return false
 }
 
 // RecordedCommand is a native command with its output until a stop.
@@ -465,19 +478,21 @@ const file_allstop_v1_recording_proto_rawDesc = "" +
 	" \x03(\v2\x1a.allstop.v1.PendingMessageR\amailbox\x125\n" +
 	"\acommand\x18\v \x01(\v2\x1b.allstop.v1.RecordedCommandR\acommand\x12#\n" +
 	"\rhas_continued\x18\f \x01(\bR\fhasContinued\x128\n" +
-	"\x19is_last_command_on_client\x18F \x01(\bR\x15isLastCommandOnClient\"\x8f\x02\n" +
+	"\x19is_last_command_on_client\x18F \x01(\bR\x15isLastCommandOnClient\"\xd3\x02\n" +
 	"\x0eExecutionPoint\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.allstop.v1.ExecutionPoint.KindR\x04kind\x12\x1d\n" +
 	"\n" +
 	"site_count\x18\x02 \x01(\x04R\tsiteCount\x12+\n" +
 	"\x11instruction_count\x18\x03 \x01(\x04R\x10instructionCount\x12\x16\n" +
-	"\x06frames\x18\x04 \x03(\rR\x06frames\"d\n" +
+	"\x06frames\x18\x04 \x03(\rR\x06frames\x121\n" +
+	"\x14precedes_breakpoints\x18\x05 \x01(\bR\x13precedesBreakpoints\"u\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10KIND_INSTRUCTION\x10\x01\x12\r\n" +
 	"\tKIND_CALL\x10\x02\x12\x10\n" +
 	"\fKIND_FAILURE\x10\x03\x12\x0f\n" +
-	"\vKIND_RETURN\x10\x04\"i\n" +
+	"\vKIND_RETURN\x10\x04\x12\x0f\n" +
+	"\vKIND_RESULT\x10\x05\"i\n" +
 	"\x0fRecordedCommand\x12\x12\n" +
 	"\x04argv\x18\x01 \x03(\tR\x04argv\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +

@@ -185,7 +185,7 @@ func (x SpillRecord_Log) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SpillRecord_Log.Descriptor instead.
 func (SpillRecord_Log) EnumDescriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{16, 0}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type RegenerateRequest struct {
@@ -758,10 +758,12 @@ type ThreadImage struct {
 	// After a restart: what remains of earlier attempts, if anything, and by site the lines and warnings that the thread has not repeated.
 	Redo    *Redo                    `protobuf:"bytes,11,opt,name=redo" json:"redo,omitempty"`
 	Printed map[uint64]*PrintedLines `protobuf:"bytes,111,rep,name=printed" json:"printed,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// ExecutionPoint.site_count of the last hit that the node has reported since the thread's last step, or 0.
-	TrapSiteCount uint64 `protobuf:"varint,13,opt,name=trap_site_count,json=trapSiteCount" json:"trap_site_count,omitempty"`
-	// Set if the thread has moved since its last step, and so has passed the breakpoints before its command once already.
-	PassedBreakpoints bool `protobuf:"varint,40,opt,name=passed_breakpoints,json=passedBreakpoints" json:"passed_breakpoints,omitempty"`
+	// The last point that the thread is known to have reached in this attempt, at which a replay ends. Absent at its entry.
+	Position *ExecutionPoint `protobuf:"bytes,150,opt,name=position" json:"position,omitempty"`
+	// Absent if the thread was computing at position.
+	Wait *ThreadWait `protobuf:"bytes,151,opt,name=wait" json:"wait,omitempty"`
+	// The position at checkpoint_offset.
+	CheckpointPosition *ExecutionPoint `protobuf:"bytes,152,opt,name=checkpoint_position,json=checkpointPosition" json:"checkpoint_position,omitempty"`
 	// The number of recoveries since the thread last made progress or waited.
 	CrashCount uint32 `protobuf:"varint,14,opt,name=crash_count,json=crashCount" json:"crash_count,omitempty"`
 	LogSize    uint64 `protobuf:"varint,15,opt,name=log_size,json=logSize" json:"log_size,omitempty"`
@@ -780,7 +782,7 @@ type ThreadImage struct {
 	OpenClientCall Operation `protobuf:"varint,42,opt,name=open_client_call,json=openClientCall,enum=allstop.v1.Operation" json:"open_client_call,omitempty"`
 	// Set if the last command that the thread has finished was one of run_on_client.
 	IsLastCommandOnClient bool `protobuf:"varint,144,opt,name=is_last_command_on_client,json=isLastCommandOnClient" json:"is_last_command_on_client,omitempty"`
-	// The hit at trap_site_count, until a directive has consumed it. A recovered thread repeats it.
+	// The hit at position, until a directive has consumed it. A recovered thread repeats it.
 	UnconsumedHit *Hit `protobuf:"bytes,60,opt,name=unconsumed_hit,json=unconsumedHit" json:"unconsumed_hit,omitempty"`
 	// The passes since the thread's last step that have the highest site count.
 	Passes []*BreakpointPass `protobuf:"bytes,61,rep,name=passes" json:"passes,omitempty"`
@@ -912,18 +914,25 @@ func (x *ThreadImage) GetPrinted() map[uint64]*PrintedLines {
 	return nil
 }
 
-func (x *ThreadImage) GetTrapSiteCount() uint64 {
+func (x *ThreadImage) GetPosition() *ExecutionPoint {
 	if x != nil {
-		return x.TrapSiteCount
+		return x.Position
 	}
-	return 0
+	return nil
 }
 
-func (x *ThreadImage) GetPassedBreakpoints() bool {
+func (x *ThreadImage) GetWait() *ThreadWait {
 	if x != nil {
-		return x.PassedBreakpoints
+		return x.Wait
 	}
-	return false
+	return nil
+}
+
+func (x *ThreadImage) GetCheckpointPosition() *ExecutionPoint {
+	if x != nil {
+		return x.CheckpointPosition
+	}
+	return nil
 }
 
 func (x *ThreadImage) GetCrashCount() uint32 {
@@ -1045,6 +1054,120 @@ func (x *ThreadImage) GetWaitStartNs() int64 {
 	return 0
 }
 
+// ThreadWait has the fields of a ThreadReport that say what the thread waits for.
+type ThreadWait struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Activity      Activity               `protobuf:"varint,1,opt,name=activity,enum=allstop.v1.Activity" json:"activity,omitempty"`
+	Blocked       bool                   `protobuf:"varint,2,opt,name=blocked" json:"blocked,omitempty"`
+	WaitsFor      []uint32               `protobuf:"varint,3,rep,packed,name=waits_for,json=waitsFor" json:"waits_for,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ThreadWait) Reset() {
+	*x = ThreadWait{}
+	mi := &file_allstop_v1_shard_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ThreadWait) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ThreadWait) ProtoMessage() {}
+
+func (x *ThreadWait) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_shard_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ThreadWait.ProtoReflect.Descriptor instead.
+func (*ThreadWait) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ThreadWait) GetActivity() Activity {
+	if x != nil {
+		return x.Activity
+	}
+	return Activity_ACTIVITY_UNSPECIFIED
+}
+
+func (x *ThreadWait) GetBlocked() bool {
+	if x != nil {
+		return x.Blocked
+	}
+	return false
+}
+
+func (x *ThreadWait) GetWaitsFor() []uint32 {
+	if x != nil {
+		return x.WaitsFor
+	}
+	return nil
+}
+
+// PositionRecord replaces ThreadImage.position and ThreadImage.wait, unless position is absent.
+type PositionRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      *ExecutionPoint        `protobuf:"bytes,1,opt,name=position" json:"position,omitempty"`
+	Wait          *ThreadWait            `protobuf:"bytes,2,opt,name=wait" json:"wait,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PositionRecord) Reset() {
+	*x = PositionRecord{}
+	mi := &file_allstop_v1_shard_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PositionRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PositionRecord) ProtoMessage() {}
+
+func (x *PositionRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_shard_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PositionRecord.ProtoReflect.Descriptor instead.
+func (*PositionRecord) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PositionRecord) GetPosition() *ExecutionPoint {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *PositionRecord) GetWait() *ThreadWait {
+	if x != nil {
+		return x.Wait
+	}
+	return nil
+}
+
 // BreakpointPass is the pass of one logpoint, or breakpoint with a hit condition, at one site.
 type BreakpointPass struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1062,7 +1185,7 @@ type BreakpointPass struct {
 
 func (x *BreakpointPass) Reset() {
 	*x = BreakpointPass{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[7]
+	mi := &file_allstop_v1_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1197,7 @@ func (x *BreakpointPass) String() string {
 func (*BreakpointPass) ProtoMessage() {}
 
 func (x *BreakpointPass) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[7]
+	mi := &file_allstop_v1_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1210,7 @@ func (x *BreakpointPass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BreakpointPass.ProtoReflect.Descriptor instead.
 func (*BreakpointPass) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BreakpointPass) GetBreakpointId() uint32 {
@@ -1142,7 +1265,7 @@ type PassRecord struct {
 
 func (x *PassRecord) Reset() {
 	*x = PassRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[8]
+	mi := &file_allstop_v1_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1277,7 @@ func (x *PassRecord) String() string {
 func (*PassRecord) ProtoMessage() {}
 
 func (x *PassRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[8]
+	mi := &file_allstop_v1_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1290,7 @@ func (x *PassRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassRecord.ProtoReflect.Descriptor instead.
 func (*PassRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PassRecord) GetPass() *BreakpointPass {
@@ -1199,7 +1322,7 @@ type Redo struct {
 
 func (x *Redo) Reset() {
 	*x = Redo{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[9]
+	mi := &file_allstop_v1_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1334,7 @@ func (x *Redo) String() string {
 func (*Redo) ProtoMessage() {}
 
 func (x *Redo) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[9]
+	mi := &file_allstop_v1_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1347,7 @@ func (x *Redo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redo.ProtoReflect.Descriptor instead.
 func (*Redo) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Redo) GetSteps() *TieredLog {
@@ -1267,7 +1390,7 @@ type PrintedLines struct {
 
 func (x *PrintedLines) Reset() {
 	*x = PrintedLines{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[10]
+	mi := &file_allstop_v1_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1402,7 @@ func (x *PrintedLines) String() string {
 func (*PrintedLines) ProtoMessage() {}
 
 func (x *PrintedLines) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[10]
+	mi := &file_allstop_v1_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1415,7 @@ func (x *PrintedLines) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrintedLines.ProtoReflect.Descriptor instead.
 func (*PrintedLines) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PrintedLines) GetHashes() []uint64 {
@@ -1320,7 +1443,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[11]
+	mi := &file_allstop_v1_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1455,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[11]
+	mi := &file_allstop_v1_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1468,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Channel) GetSequence() uint64 {
@@ -1381,7 +1504,7 @@ type HistoryStep struct {
 
 func (x *HistoryStep) Reset() {
 	*x = HistoryStep{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[12]
+	mi := &file_allstop_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1516,7 @@ func (x *HistoryStep) String() string {
 func (*HistoryStep) ProtoMessage() {}
 
 func (x *HistoryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[12]
+	mi := &file_allstop_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1529,7 @@ func (x *HistoryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryStep.ProtoReflect.Descriptor instead.
 func (*HistoryStep) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HistoryStep) GetOperation() Operation {
@@ -1469,6 +1592,7 @@ type Record struct {
 	//	*Record_Recover
 	//	*Record_Settle
 	//	*Record_Trap
+	//	*Record_Position
 	//	*Record_Move
 	//	*Record_Spill
 	//	*Record_ClientCall
@@ -1493,7 +1617,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[13]
+	mi := &file_allstop_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1629,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[13]
+	mi := &file_allstop_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1642,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Record) GetThread() uint32 {
@@ -1634,13 +1758,22 @@ func (x *Record) GetSettle() bool {
 	return false
 }
 
-func (x *Record) GetTrap() uint64 {
+func (x *Record) GetTrap() *PositionRecord {
 	if x != nil {
 		if x, ok := x.Kind.(*Record_Trap); ok {
 			return x.Trap
 		}
 	}
-	return 0
+	return nil
+}
+
+func (x *Record) GetPosition() *PositionRecord {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Position); ok {
+			return x.Position
+		}
+	}
+	return nil
 }
 
 func (x *Record) GetMove() uint32 {
@@ -1796,8 +1929,11 @@ type Record_Settle struct {
 
 type Record_Trap struct {
 	// The thread has hit a breakpoint.
-	// The new ThreadImage.trap_site_count.
-	Trap uint64 `protobuf:"varint,13,opt,name=trap,oneof"`
+	Trap *PositionRecord `protobuf:"bytes,13,opt,name=trap,oneof"`
+}
+
+type Record_Position struct {
+	Position *PositionRecord `protobuf:"bytes,64,opt,name=position,oneof"`
 }
 
 type Record_Move struct {
@@ -1857,6 +1993,8 @@ func (*Record_Settle) isRecord_Kind() {}
 
 func (*Record_Trap) isRecord_Kind() {}
 
+func (*Record_Position) isRecord_Kind() {}
+
 func (*Record_Move) isRecord_Kind() {}
 
 func (*Record_Spill) isRecord_Kind() {}
@@ -1889,15 +2027,17 @@ type CallRecord struct {
 	// For a checkpoint: the LineageOffset.digest of each lineage record of a synced artifact.
 	SyncedDigests [][]byte `protobuf:"bytes,8,rep,name=synced_digests,json=syncedDigests" json:"synced_digests,omitempty"`
 	// As in HistoryStep.
-	TextHash      uint64 `protobuf:"fixed64,9,opt,name=text_hash,json=textHash" json:"text_hash,omitempty"`
-	Site          uint64 `protobuf:"fixed64,10,opt,name=site" json:"site,omitempty"`
+	TextHash uint64 `protobuf:"fixed64,9,opt,name=text_hash,json=textHash" json:"text_hash,omitempty"`
+	Site     uint64 `protobuf:"fixed64,10,opt,name=site" json:"site,omitempty"`
+	// The new ThreadImage.position.
+	Position      *ExecutionPoint `protobuf:"bytes,11,opt,name=position" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CallRecord) Reset() {
 	*x = CallRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[14]
+	mi := &file_allstop_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +2049,7 @@ func (x *CallRecord) String() string {
 func (*CallRecord) ProtoMessage() {}
 
 func (x *CallRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[14]
+	mi := &file_allstop_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +2062,7 @@ func (x *CallRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallRecord.ProtoReflect.Descriptor instead.
 func (*CallRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CallRecord) GetOperation() Operation {
@@ -1995,19 +2135,28 @@ func (x *CallRecord) GetSite() uint64 {
 	return 0
 }
 
+func (x *CallRecord) GetPosition() *ExecutionPoint {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
 // RedoRecord copies a redo step into the history.
 type RedoRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Step  *HistoryStep           `protobuf:"bytes,1,opt,name=step" json:"step,omitempty"`
 	// The new Redo.offset.
-	NextOffset    uint64 `protobuf:"varint,2,opt,name=next_offset,json=nextOffset" json:"next_offset,omitempty"`
+	NextOffset uint64 `protobuf:"varint,2,opt,name=next_offset,json=nextOffset" json:"next_offset,omitempty"`
+	// The new ThreadImage.position.
+	Position      *ExecutionPoint `protobuf:"bytes,3,opt,name=position" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RedoRecord) Reset() {
 	*x = RedoRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[15]
+	mi := &file_allstop_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2168,7 @@ func (x *RedoRecord) String() string {
 func (*RedoRecord) ProtoMessage() {}
 
 func (x *RedoRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[15]
+	mi := &file_allstop_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2181,7 @@ func (x *RedoRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoRecord.ProtoReflect.Descriptor instead.
 func (*RedoRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RedoRecord) GetStep() *HistoryStep {
@@ -2049,6 +2198,13 @@ func (x *RedoRecord) GetNextOffset() uint64 {
 	return 0
 }
 
+func (x *RedoRecord) GetPosition() *ExecutionPoint {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
 // SpillRecord declares that the start of the tail of a tiered log is in a synced segment.
 type SpillRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2061,7 +2217,7 @@ type SpillRecord struct {
 
 func (x *SpillRecord) Reset() {
 	*x = SpillRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[16]
+	mi := &file_allstop_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2229,7 @@ func (x *SpillRecord) String() string {
 func (*SpillRecord) ProtoMessage() {}
 
 func (x *SpillRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[16]
+	mi := &file_allstop_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2242,7 @@ func (x *SpillRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpillRecord.ProtoReflect.Descriptor instead.
 func (*SpillRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SpillRecord) GetLog() SpillRecord_Log {
@@ -2114,7 +2270,7 @@ type AcceptRecord struct {
 
 func (x *AcceptRecord) Reset() {
 	*x = AcceptRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[17]
+	mi := &file_allstop_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2282,7 @@ func (x *AcceptRecord) String() string {
 func (*AcceptRecord) ProtoMessage() {}
 
 func (x *AcceptRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[17]
+	mi := &file_allstop_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2295,7 @@ func (x *AcceptRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRecord.ProtoReflect.Descriptor instead.
 func (*AcceptRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AcceptRecord) GetFromShard() uint32 {
@@ -2166,7 +2322,7 @@ type AcknowledgeRecord struct {
 
 func (x *AcknowledgeRecord) Reset() {
 	*x = AcknowledgeRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[18]
+	mi := &file_allstop_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2334,7 @@ func (x *AcknowledgeRecord) String() string {
 func (*AcknowledgeRecord) ProtoMessage() {}
 
 func (x *AcknowledgeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[18]
+	mi := &file_allstop_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2347,7 @@ func (x *AcknowledgeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRecord.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AcknowledgeRecord) GetToShard() uint32 {
@@ -2224,7 +2380,7 @@ type AttemptRecord struct {
 
 func (x *AttemptRecord) Reset() {
 	*x = AttemptRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[19]
+	mi := &file_allstop_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2392,7 @@ func (x *AttemptRecord) String() string {
 func (*AttemptRecord) ProtoMessage() {}
 
 func (x *AttemptRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[19]
+	mi := &file_allstop_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2405,7 @@ func (x *AttemptRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptRecord.ProtoReflect.Descriptor instead.
 func (*AttemptRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AttemptRecord) GetUsesRetry() bool {
@@ -2325,7 +2481,7 @@ type ShardImage struct {
 
 func (x *ShardImage) Reset() {
 	*x = ShardImage{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[20]
+	mi := &file_allstop_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2493,7 @@ func (x *ShardImage) String() string {
 func (*ShardImage) ProtoMessage() {}
 
 func (x *ShardImage) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[20]
+	mi := &file_allstop_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2506,7 @@ func (x *ShardImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardImage.ProtoReflect.Descriptor instead.
 func (*ShardImage) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardImage) GetFormatVersion() uint32 {
@@ -2533,7 +2689,7 @@ type LinkImage struct {
 
 func (x *LinkImage) Reset() {
 	*x = LinkImage{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[21]
+	mi := &file_allstop_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2701,7 @@ func (x *LinkImage) String() string {
 func (*LinkImage) ProtoMessage() {}
 
 func (x *LinkImage) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[21]
+	mi := &file_allstop_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2714,7 @@ func (x *LinkImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkImage.ProtoReflect.Descriptor instead.
 func (*LinkImage) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LinkImage) GetAcknowledged() uint64 {
@@ -2594,7 +2750,7 @@ type LineageOffset struct {
 
 func (x *LineageOffset) Reset() {
 	*x = LineageOffset{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[22]
+	mi := &file_allstop_v1_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2762,7 @@ func (x *LineageOffset) String() string {
 func (*LineageOffset) ProtoMessage() {}
 
 func (x *LineageOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[22]
+	mi := &file_allstop_v1_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2775,7 @@ func (x *LineageOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageOffset.ProtoReflect.Descriptor instead.
 func (*LineageOffset) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{22}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LineageOffset) GetDigest() []byte {
@@ -2682,7 +2838,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"endClockNs\"8\n" +
 	"\x06Credit\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\rR\breceiver\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xf4\x0e\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xdd\x0f\n" +
 	"\vThreadImage\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12'\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.allstop.v1.EntryR\x05entry\x12#\n" +
@@ -2696,9 +2852,10 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\ahistory\x18\b \x01(\v2\x15.allstop.v1.TieredLogR\ahistory\x12+\n" +
 	"\x11checkpoint_offset\x18\t \x01(\x04R\x10checkpointOffset\x12$\n" +
 	"\x04redo\x18\v \x01(\v2\x10.allstop.v1.RedoR\x04redo\x12>\n" +
-	"\aprinted\x18o \x03(\v2$.allstop.v1.ThreadImage.PrintedEntryR\aprinted\x12&\n" +
-	"\x0ftrap_site_count\x18\r \x01(\x04R\rtrapSiteCount\x12-\n" +
-	"\x12passed_breakpoints\x18( \x01(\bR\x11passedBreakpoints\x12\x1f\n" +
+	"\aprinted\x18o \x03(\v2$.allstop.v1.ThreadImage.PrintedEntryR\aprinted\x127\n" +
+	"\bposition\x18\x96\x01 \x01(\v2\x1a.allstop.v1.ExecutionPointR\bposition\x12+\n" +
+	"\x04wait\x18\x97\x01 \x01(\v2\x16.allstop.v1.ThreadWaitR\x04wait\x12L\n" +
+	"\x13checkpoint_position\x18\x98\x01 \x01(\v2\x1a.allstop.v1.ExecutionPointR\x12checkpointPosition\x12\x1f\n" +
 	"\vcrash_count\x18\x0e \x01(\rR\n" +
 	"crashCount\x12\x19\n" +
 	"\blog_size\x18\x0f \x01(\x04R\alogSize\x12,\n" +
@@ -2734,7 +2891,15 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x14RequiredCreditsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\n" +
-	"\x10\vJ\x04\b\f\x10\rJ\x04\b+\x10,J\x04\bZ\x10[J\x04\bn\x10o\"\xd1\x01\n" +
+	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b(\x10)J\x04\b+\x10,J\x04\bZ\x10[J\x04\bn\x10o\"u\n" +
+	"\n" +
+	"ThreadWait\x120\n" +
+	"\bactivity\x18\x01 \x01(\x0e2\x14.allstop.v1.ActivityR\bactivity\x12\x18\n" +
+	"\ablocked\x18\x02 \x01(\bR\ablocked\x12\x1b\n" +
+	"\twaits_for\x18\x03 \x03(\rR\bwaitsFor\"t\n" +
+	"\x0ePositionRecord\x126\n" +
+	"\bposition\x18\x01 \x01(\v2\x1a.allstop.v1.ExecutionPointR\bposition\x12*\n" +
+	"\x04wait\x18\x02 \x01(\v2\x16.allstop.v1.ThreadWaitR\x04wait\"\xd1\x01\n" +
 	"\x0eBreakpointPass\x12#\n" +
 	"\rbreakpoint_id\x18\x01 \x01(\rR\fbreakpointId\x12\x1d\n" +
 	"\n" +
@@ -2766,7 +2931,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\aoutcome\x18\x03 \x01(\v2\x13.allstop.v1.OutcomeR\aoutcome\x123\n" +
 	"\amessage\x18\x04 \x01(\v2\x19.allstop.v1.ThreadMessageR\amessage\x12\x1b\n" +
 	"\ttext_hash\x18\x05 \x01(\x06R\btextHash\x12\x12\n" +
-	"\x04site\x18\x06 \x01(\x06R\x04site\"\xa7\b\n" +
+	"\x04site\x18\x06 \x01(\x06R\x04site\"\xfd\b\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x12,\n" +
 	"\x04call\x18\x02 \x01(\v2\x16.allstop.v1.CallRecordH\x00R\x04call\x12,\n" +
@@ -2780,8 +2945,9 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x05start\x18\n" +
 	" \x01(\v2\x17.allstop.v1.ThreadImageH\x00R\x05start\x12\x1a\n" +
 	"\arecover\x18\v \x01(\bH\x00R\arecover\x12\x18\n" +
-	"\x06settle\x18\f \x01(\bH\x00R\x06settle\x12\x14\n" +
-	"\x04trap\x18\r \x01(\x04H\x00R\x04trap\x12\x14\n" +
+	"\x06settle\x18\f \x01(\bH\x00R\x06settle\x120\n" +
+	"\x04trap\x18\r \x01(\v2\x1a.allstop.v1.PositionRecordH\x00R\x04trap\x128\n" +
+	"\bposition\x18@ \x01(\v2\x1a.allstop.v1.PositionRecordH\x00R\bposition\x12\x14\n" +
 	"\x04move\x18\x0e \x01(\rH\x00R\x04move\x12/\n" +
 	"\x05spill\x18\x10 \x01(\v2\x17.allstop.v1.SpillRecordH\x00R\x05spill\x128\n" +
 	"\vclient_call\x18\x1e \x01(\x0e2\x15.allstop.v1.OperationH\x00R\n" +
@@ -2795,7 +2961,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\trecording\x18\x19 \x01(\v2\x1b.allstop.v1.ThreadRecordingR\trecording\x12+\n" +
 	"\x05spans\x18\x11 \x01(\v2\x15.allstop.v1.SpanBatchR\x05spans\x12(\n" +
 	"\x10saved_span_count\x18\x12 \x01(\x04R\x0esavedSpanCountB\x06\n" +
-	"\x04kindJ\x04\bn\x10o\"\xa5\x03\n" +
+	"\x04kindJ\x04\bn\x10o\"\xdd\x03\n" +
 	"\n" +
 	"CallRecord\x123\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x15.allstop.v1.OperationR\toperation\x12-\n" +
@@ -2808,12 +2974,14 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x0esynced_digests\x18\b \x03(\fR\rsyncedDigests\x12\x1b\n" +
 	"\ttext_hash\x18\t \x01(\x06R\btextHash\x12\x12\n" +
 	"\x04site\x18\n" +
-	" \x01(\x06R\x04siteJ\x04\b\x14\x10\x18\"Z\n" +
+	" \x01(\x06R\x04site\x126\n" +
+	"\bposition\x18\v \x01(\v2\x1a.allstop.v1.ExecutionPointR\bpositionJ\x04\b\x14\x10\x18\"\x92\x01\n" +
 	"\n" +
 	"RedoRecord\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.allstop.v1.HistoryStepR\x04step\x12\x1f\n" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +
-	"nextOffset\"\xd9\x01\n" +
+	"nextOffset\x126\n" +
+	"\bposition\x18\x03 \x01(\v2\x1a.allstop.v1.ExecutionPointR\bposition\"\xd9\x01\n" +
 	"\vSpillRecord\x12-\n" +
 	"\x03log\x18\x01 \x01(\x0e2\x1b.allstop.v1.SpillRecord.LogR\x03log\x12-\n" +
 	"\x06stored\x18\x02 \x01(\v2\x15.allstop.v1.TieredLogR\x06stored\"l\n" +
@@ -2931,7 +3099,7 @@ func file_allstop_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_allstop_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_allstop_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_allstop_v1_shard_proto_goTypes = []any{
 	(Operation)(0),            // 0: allstop.v1.Operation
 	(SpillRecord_Log)(0),      // 1: allstop.v1.SpillRecord.Log
@@ -2942,129 +3110,143 @@ var file_allstop_v1_shard_proto_goTypes = []any{
 	(*ResultEntry)(nil),       // 6: allstop.v1.ResultEntry
 	(*Credit)(nil),            // 7: allstop.v1.Credit
 	(*ThreadImage)(nil),       // 8: allstop.v1.ThreadImage
-	(*BreakpointPass)(nil),    // 9: allstop.v1.BreakpointPass
-	(*PassRecord)(nil),        // 10: allstop.v1.PassRecord
-	(*Redo)(nil),              // 11: allstop.v1.Redo
-	(*PrintedLines)(nil),      // 12: allstop.v1.PrintedLines
-	(*Channel)(nil),           // 13: allstop.v1.Channel
-	(*HistoryStep)(nil),       // 14: allstop.v1.HistoryStep
-	(*Record)(nil),            // 15: allstop.v1.Record
-	(*CallRecord)(nil),        // 16: allstop.v1.CallRecord
-	(*RedoRecord)(nil),        // 17: allstop.v1.RedoRecord
-	(*SpillRecord)(nil),       // 18: allstop.v1.SpillRecord
-	(*AcceptRecord)(nil),      // 19: allstop.v1.AcceptRecord
-	(*AcknowledgeRecord)(nil), // 20: allstop.v1.AcknowledgeRecord
-	(*AttemptRecord)(nil),     // 21: allstop.v1.AttemptRecord
-	(*ShardImage)(nil),        // 22: allstop.v1.ShardImage
-	(*LinkImage)(nil),         // 23: allstop.v1.LinkImage
-	(*LineageOffset)(nil),     // 24: allstop.v1.LineageOffset
-	nil,                       // 25: allstop.v1.ThreadImage.PrintedEntry
-	nil,                       // 26: allstop.v1.ThreadImage.ChannelsEntry
-	nil,                       // 27: allstop.v1.ThreadImage.UncreditedEntry
-	nil,                       // 28: allstop.v1.ThreadImage.AcceptedSequencesEntry
-	nil,                       // 29: allstop.v1.ThreadImage.RequiredCreditsEntry
-	nil,                       // 30: allstop.v1.AttemptRecord.PrintedEntry
-	nil,                       // 31: allstop.v1.ShardImage.ForwardsEntry
-	nil,                       // 32: allstop.v1.ShardImage.PassCountsEntry
-	nil,                       // 33: allstop.v1.ShardImage.AnsweredPassCountsEntry
-	nil,                       // 34: allstop.v1.ShardImage.SatisfiedPassCountsEntry
-	(*ArtifactRef)(nil),       // 35: allstop.v1.ArtifactRef
-	(*ThreadRef)(nil),         // 36: allstop.v1.ThreadRef
-	(*Value)(nil),             // 37: allstop.v1.Value
-	(*ThreadResult)(nil),      // 38: allstop.v1.ThreadResult
-	(*LogEntryRef)(nil),       // 39: allstop.v1.LogEntryRef
-	(*ThreadInfo)(nil),        // 40: allstop.v1.ThreadInfo
-	(*Entry)(nil),             // 41: allstop.v1.Entry
-	(*TieredLog)(nil),         // 42: allstop.v1.TieredLog
-	(*Hit)(nil),               // 43: allstop.v1.Hit
-	(*LogLine)(nil),           // 44: allstop.v1.LogLine
-	(*Request)(nil),           // 45: allstop.v1.Request
-	(*Outcome)(nil),           // 46: allstop.v1.Outcome
-	(*ThreadRecording)(nil),   // 47: allstop.v1.ThreadRecording
-	(*SpanBatch)(nil),         // 48: allstop.v1.SpanBatch
-	(*RecordingArchive)(nil),  // 49: allstop.v1.RecordingArchive
+	(*ThreadWait)(nil),        // 9: allstop.v1.ThreadWait
+	(*PositionRecord)(nil),    // 10: allstop.v1.PositionRecord
+	(*BreakpointPass)(nil),    // 11: allstop.v1.BreakpointPass
+	(*PassRecord)(nil),        // 12: allstop.v1.PassRecord
+	(*Redo)(nil),              // 13: allstop.v1.Redo
+	(*PrintedLines)(nil),      // 14: allstop.v1.PrintedLines
+	(*Channel)(nil),           // 15: allstop.v1.Channel
+	(*HistoryStep)(nil),       // 16: allstop.v1.HistoryStep
+	(*Record)(nil),            // 17: allstop.v1.Record
+	(*CallRecord)(nil),        // 18: allstop.v1.CallRecord
+	(*RedoRecord)(nil),        // 19: allstop.v1.RedoRecord
+	(*SpillRecord)(nil),       // 20: allstop.v1.SpillRecord
+	(*AcceptRecord)(nil),      // 21: allstop.v1.AcceptRecord
+	(*AcknowledgeRecord)(nil), // 22: allstop.v1.AcknowledgeRecord
+	(*AttemptRecord)(nil),     // 23: allstop.v1.AttemptRecord
+	(*ShardImage)(nil),        // 24: allstop.v1.ShardImage
+	(*LinkImage)(nil),         // 25: allstop.v1.LinkImage
+	(*LineageOffset)(nil),     // 26: allstop.v1.LineageOffset
+	nil,                       // 27: allstop.v1.ThreadImage.PrintedEntry
+	nil,                       // 28: allstop.v1.ThreadImage.ChannelsEntry
+	nil,                       // 29: allstop.v1.ThreadImage.UncreditedEntry
+	nil,                       // 30: allstop.v1.ThreadImage.AcceptedSequencesEntry
+	nil,                       // 31: allstop.v1.ThreadImage.RequiredCreditsEntry
+	nil,                       // 32: allstop.v1.AttemptRecord.PrintedEntry
+	nil,                       // 33: allstop.v1.ShardImage.ForwardsEntry
+	nil,                       // 34: allstop.v1.ShardImage.PassCountsEntry
+	nil,                       // 35: allstop.v1.ShardImage.AnsweredPassCountsEntry
+	nil,                       // 36: allstop.v1.ShardImage.SatisfiedPassCountsEntry
+	(*ArtifactRef)(nil),       // 37: allstop.v1.ArtifactRef
+	(*ThreadRef)(nil),         // 38: allstop.v1.ThreadRef
+	(*Value)(nil),             // 39: allstop.v1.Value
+	(*ThreadResult)(nil),      // 40: allstop.v1.ThreadResult
+	(*LogEntryRef)(nil),       // 41: allstop.v1.LogEntryRef
+	(*ThreadInfo)(nil),        // 42: allstop.v1.ThreadInfo
+	(*Entry)(nil),             // 43: allstop.v1.Entry
+	(*TieredLog)(nil),         // 44: allstop.v1.TieredLog
+	(*ExecutionPoint)(nil),    // 45: allstop.v1.ExecutionPoint
+	(*Hit)(nil),               // 46: allstop.v1.Hit
+	(Activity)(0),             // 47: allstop.v1.Activity
+	(*LogLine)(nil),           // 48: allstop.v1.LogLine
+	(*Request)(nil),           // 49: allstop.v1.Request
+	(*Outcome)(nil),           // 50: allstop.v1.Outcome
+	(*ThreadRecording)(nil),   // 51: allstop.v1.ThreadRecording
+	(*SpanBatch)(nil),         // 52: allstop.v1.SpanBatch
+	(*RecordingArchive)(nil),  // 53: allstop.v1.RecordingArchive
 }
 var file_allstop_v1_shard_proto_depIdxs = []int32{
-	35, // 0: allstop.v1.RegenerateRequest.artifact:type_name -> allstop.v1.ArtifactRef
+	37, // 0: allstop.v1.RegenerateRequest.artifact:type_name -> allstop.v1.ArtifactRef
 	4,  // 1: allstop.v1.EnvelopeBatch.envelopes:type_name -> allstop.v1.Envelope
 	5,  // 2: allstop.v1.Envelope.message:type_name -> allstop.v1.ThreadMessage
 	8,  // 3: allstop.v1.Envelope.spawn:type_name -> allstop.v1.ThreadImage
 	6,  // 4: allstop.v1.Envelope.result:type_name -> allstop.v1.ResultEntry
 	7,  // 5: allstop.v1.Envelope.credit:type_name -> allstop.v1.Credit
-	36, // 6: allstop.v1.ThreadMessage.from:type_name -> allstop.v1.ThreadRef
-	37, // 7: allstop.v1.ThreadMessage.value:type_name -> allstop.v1.Value
-	38, // 8: allstop.v1.ResultEntry.result:type_name -> allstop.v1.ThreadResult
-	39, // 9: allstop.v1.ResultEntry.ref:type_name -> allstop.v1.LogEntryRef
-	40, // 10: allstop.v1.ThreadImage.info:type_name -> allstop.v1.ThreadInfo
-	41, // 11: allstop.v1.ThreadImage.entry:type_name -> allstop.v1.Entry
-	42, // 12: allstop.v1.ThreadImage.history:type_name -> allstop.v1.TieredLog
-	11, // 13: allstop.v1.ThreadImage.redo:type_name -> allstop.v1.Redo
-	25, // 14: allstop.v1.ThreadImage.printed:type_name -> allstop.v1.ThreadImage.PrintedEntry
-	5,  // 15: allstop.v1.ThreadImage.mailbox:type_name -> allstop.v1.ThreadMessage
-	26, // 16: allstop.v1.ThreadImage.channels:type_name -> allstop.v1.ThreadImage.ChannelsEntry
-	27, // 17: allstop.v1.ThreadImage.uncredited:type_name -> allstop.v1.ThreadImage.UncreditedEntry
-	0,  // 18: allstop.v1.ThreadImage.open_client_call:type_name -> allstop.v1.Operation
-	43, // 19: allstop.v1.ThreadImage.unconsumed_hit:type_name -> allstop.v1.Hit
-	9,  // 20: allstop.v1.ThreadImage.passes:type_name -> allstop.v1.BreakpointPass
-	28, // 21: allstop.v1.ThreadImage.accepted_sequences:type_name -> allstop.v1.ThreadImage.AcceptedSequencesEntry
-	29, // 22: allstop.v1.ThreadImage.required_credits:type_name -> allstop.v1.ThreadImage.RequiredCreditsEntry
-	9,  // 23: allstop.v1.PassRecord.pass:type_name -> allstop.v1.BreakpointPass
-	44, // 24: allstop.v1.PassRecord.line:type_name -> allstop.v1.LogLine
-	42, // 25: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
-	0,  // 26: allstop.v1.HistoryStep.operation:type_name -> allstop.v1.Operation
-	45, // 27: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
-	46, // 28: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
-	5,  // 29: allstop.v1.HistoryStep.message:type_name -> allstop.v1.ThreadMessage
-	16, // 30: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
-	17, // 31: allstop.v1.Record.redo:type_name -> allstop.v1.RedoRecord
-	19, // 32: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
-	20, // 33: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
-	38, // 34: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
-	21, // 35: allstop.v1.Record.attempt:type_name -> allstop.v1.AttemptRecord
-	36, // 36: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
-	8,  // 37: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
-	18, // 38: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
-	0,  // 39: allstop.v1.Record.client_call:type_name -> allstop.v1.Operation
-	10, // 40: allstop.v1.Record.pass:type_name -> allstop.v1.PassRecord
-	43, // 41: allstop.v1.Record.hit:type_name -> allstop.v1.Hit
-	47, // 42: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
-	48, // 43: allstop.v1.Record.spans:type_name -> allstop.v1.SpanBatch
-	0,  // 44: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
-	45, // 45: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
-	46, // 46: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
-	8,  // 47: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
-	44, // 48: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
-	14, // 49: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
-	1,  // 50: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
-	42, // 51: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
-	4,  // 52: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
-	11, // 53: allstop.v1.AttemptRecord.redo:type_name -> allstop.v1.Redo
-	5,  // 54: allstop.v1.AttemptRecord.returned:type_name -> allstop.v1.ThreadMessage
-	30, // 55: allstop.v1.AttemptRecord.printed:type_name -> allstop.v1.AttemptRecord.PrintedEntry
-	8,  // 56: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
-	42, // 57: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
-	38, // 58: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
-	23, // 59: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
-	44, // 60: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
-	48, // 61: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
-	42, // 62: allstop.v1.ShardImage.lineage:type_name -> allstop.v1.TieredLog
-	24, // 63: allstop.v1.ShardImage.lineage_offsets:type_name -> allstop.v1.LineageOffset
-	49, // 64: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
-	31, // 65: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
-	32, // 66: allstop.v1.ShardImage.pass_counts:type_name -> allstop.v1.ShardImage.PassCountsEntry
-	33, // 67: allstop.v1.ShardImage.answered_pass_counts:type_name -> allstop.v1.ShardImage.AnsweredPassCountsEntry
-	34, // 68: allstop.v1.ShardImage.satisfied_pass_counts:type_name -> allstop.v1.ShardImage.SatisfiedPassCountsEntry
-	4,  // 69: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
-	12, // 70: allstop.v1.ThreadImage.PrintedEntry.value:type_name -> allstop.v1.PrintedLines
-	13, // 71: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
-	12, // 72: allstop.v1.AttemptRecord.PrintedEntry.value:type_name -> allstop.v1.PrintedLines
-	2,  // 73: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
-	35, // 74: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
-	74, // [74:75] is the sub-list for method output_type
-	73, // [73:74] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	38, // 6: allstop.v1.ThreadMessage.from:type_name -> allstop.v1.ThreadRef
+	39, // 7: allstop.v1.ThreadMessage.value:type_name -> allstop.v1.Value
+	40, // 8: allstop.v1.ResultEntry.result:type_name -> allstop.v1.ThreadResult
+	41, // 9: allstop.v1.ResultEntry.ref:type_name -> allstop.v1.LogEntryRef
+	42, // 10: allstop.v1.ThreadImage.info:type_name -> allstop.v1.ThreadInfo
+	43, // 11: allstop.v1.ThreadImage.entry:type_name -> allstop.v1.Entry
+	44, // 12: allstop.v1.ThreadImage.history:type_name -> allstop.v1.TieredLog
+	13, // 13: allstop.v1.ThreadImage.redo:type_name -> allstop.v1.Redo
+	27, // 14: allstop.v1.ThreadImage.printed:type_name -> allstop.v1.ThreadImage.PrintedEntry
+	45, // 15: allstop.v1.ThreadImage.position:type_name -> allstop.v1.ExecutionPoint
+	9,  // 16: allstop.v1.ThreadImage.wait:type_name -> allstop.v1.ThreadWait
+	45, // 17: allstop.v1.ThreadImage.checkpoint_position:type_name -> allstop.v1.ExecutionPoint
+	5,  // 18: allstop.v1.ThreadImage.mailbox:type_name -> allstop.v1.ThreadMessage
+	28, // 19: allstop.v1.ThreadImage.channels:type_name -> allstop.v1.ThreadImage.ChannelsEntry
+	29, // 20: allstop.v1.ThreadImage.uncredited:type_name -> allstop.v1.ThreadImage.UncreditedEntry
+	0,  // 21: allstop.v1.ThreadImage.open_client_call:type_name -> allstop.v1.Operation
+	46, // 22: allstop.v1.ThreadImage.unconsumed_hit:type_name -> allstop.v1.Hit
+	11, // 23: allstop.v1.ThreadImage.passes:type_name -> allstop.v1.BreakpointPass
+	30, // 24: allstop.v1.ThreadImage.accepted_sequences:type_name -> allstop.v1.ThreadImage.AcceptedSequencesEntry
+	31, // 25: allstop.v1.ThreadImage.required_credits:type_name -> allstop.v1.ThreadImage.RequiredCreditsEntry
+	47, // 26: allstop.v1.ThreadWait.activity:type_name -> allstop.v1.Activity
+	45, // 27: allstop.v1.PositionRecord.position:type_name -> allstop.v1.ExecutionPoint
+	9,  // 28: allstop.v1.PositionRecord.wait:type_name -> allstop.v1.ThreadWait
+	11, // 29: allstop.v1.PassRecord.pass:type_name -> allstop.v1.BreakpointPass
+	48, // 30: allstop.v1.PassRecord.line:type_name -> allstop.v1.LogLine
+	44, // 31: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
+	0,  // 32: allstop.v1.HistoryStep.operation:type_name -> allstop.v1.Operation
+	49, // 33: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
+	50, // 34: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
+	5,  // 35: allstop.v1.HistoryStep.message:type_name -> allstop.v1.ThreadMessage
+	18, // 36: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
+	19, // 37: allstop.v1.Record.redo:type_name -> allstop.v1.RedoRecord
+	21, // 38: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
+	22, // 39: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
+	40, // 40: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
+	23, // 41: allstop.v1.Record.attempt:type_name -> allstop.v1.AttemptRecord
+	38, // 42: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
+	8,  // 43: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
+	10, // 44: allstop.v1.Record.trap:type_name -> allstop.v1.PositionRecord
+	10, // 45: allstop.v1.Record.position:type_name -> allstop.v1.PositionRecord
+	20, // 46: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
+	0,  // 47: allstop.v1.Record.client_call:type_name -> allstop.v1.Operation
+	12, // 48: allstop.v1.Record.pass:type_name -> allstop.v1.PassRecord
+	46, // 49: allstop.v1.Record.hit:type_name -> allstop.v1.Hit
+	51, // 50: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
+	52, // 51: allstop.v1.Record.spans:type_name -> allstop.v1.SpanBatch
+	0,  // 52: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
+	49, // 53: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
+	50, // 54: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
+	8,  // 55: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
+	48, // 56: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
+	45, // 57: allstop.v1.CallRecord.position:type_name -> allstop.v1.ExecutionPoint
+	16, // 58: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
+	45, // 59: allstop.v1.RedoRecord.position:type_name -> allstop.v1.ExecutionPoint
+	1,  // 60: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
+	44, // 61: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
+	4,  // 62: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
+	13, // 63: allstop.v1.AttemptRecord.redo:type_name -> allstop.v1.Redo
+	5,  // 64: allstop.v1.AttemptRecord.returned:type_name -> allstop.v1.ThreadMessage
+	32, // 65: allstop.v1.AttemptRecord.printed:type_name -> allstop.v1.AttemptRecord.PrintedEntry
+	8,  // 66: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
+	44, // 67: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
+	40, // 68: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
+	25, // 69: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
+	48, // 70: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
+	52, // 71: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
+	44, // 72: allstop.v1.ShardImage.lineage:type_name -> allstop.v1.TieredLog
+	26, // 73: allstop.v1.ShardImage.lineage_offsets:type_name -> allstop.v1.LineageOffset
+	53, // 74: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
+	33, // 75: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
+	34, // 76: allstop.v1.ShardImage.pass_counts:type_name -> allstop.v1.ShardImage.PassCountsEntry
+	35, // 77: allstop.v1.ShardImage.answered_pass_counts:type_name -> allstop.v1.ShardImage.AnsweredPassCountsEntry
+	36, // 78: allstop.v1.ShardImage.satisfied_pass_counts:type_name -> allstop.v1.ShardImage.SatisfiedPassCountsEntry
+	4,  // 79: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
+	14, // 80: allstop.v1.ThreadImage.PrintedEntry.value:type_name -> allstop.v1.PrintedLines
+	15, // 81: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
+	14, // 82: allstop.v1.AttemptRecord.PrintedEntry.value:type_name -> allstop.v1.PrintedLines
+	2,  // 83: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
+	37, // 84: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
+	84, // [84:85] is the sub-list for method output_type
+	83, // [83:84] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_shard_proto_init() }
@@ -3088,7 +3270,7 @@ func file_allstop_v1_shard_proto_init() {
 		(*Envelope_Credit)(nil),
 		(*Envelope_WatchConfirmation)(nil),
 	}
-	file_allstop_v1_shard_proto_msgTypes[13].OneofWrappers = []any{
+	file_allstop_v1_shard_proto_msgTypes[15].OneofWrappers = []any{
 		(*Record_Call)(nil),
 		(*Record_Redo)(nil),
 		(*Record_Accept)(nil),
@@ -3101,6 +3283,7 @@ func file_allstop_v1_shard_proto_init() {
 		(*Record_Recover)(nil),
 		(*Record_Settle)(nil),
 		(*Record_Trap)(nil),
+		(*Record_Position)(nil),
 		(*Record_Move)(nil),
 		(*Record_Spill)(nil),
 		(*Record_ClientCall)(nil),
@@ -3115,7 +3298,7 @@ func file_allstop_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_shard_proto_rawDesc), len(file_allstop_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

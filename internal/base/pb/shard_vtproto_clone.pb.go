@@ -206,8 +206,9 @@ func (m *ThreadImage) CloneVT() *ThreadImage {
 	r.History = m.History.CloneVT()
 	r.CheckpointOffset = m.CheckpointOffset
 	r.Redo = m.Redo.CloneVT()
-	r.TrapSiteCount = m.TrapSiteCount
-	r.PassedBreakpoints = m.PassedBreakpoints
+	r.Position = m.Position.CloneVT()
+	r.Wait = m.Wait.CloneVT()
+	r.CheckpointPosition = m.CheckpointPosition.CloneVT()
 	r.CrashCount = m.CrashCount
 	r.LogSize = m.LogSize
 	r.LastLineSequence = m.LastLineSequence
@@ -283,6 +284,29 @@ func (m *ThreadImage) CloneVT() *ThreadImage {
 }
 
 func (m *ThreadImage) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ThreadWait) CloneVT() *ThreadWait {
+	if m == nil {
+		return (*ThreadWait)(nil)
+	}
+	r := new(ThreadWait)
+	r.Activity = m.Activity
+	r.Blocked = m.Blocked
+	if rhs := m.WaitsFor; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.WaitsFor = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ThreadWait) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -725,9 +749,6 @@ func (this *ThreadImage) EqualVT(that *ThreadImage) bool {
 	if !this.Redo.EqualVT(that.Redo) {
 		return false
 	}
-	if this.TrapSiteCount != that.TrapSiteCount {
-		return false
-	}
 	if this.CrashCount != that.CrashCount {
 		return false
 	}
@@ -796,9 +817,6 @@ func (this *ThreadImage) EqualVT(that *ThreadImage) bool {
 		return false
 	}
 	if this.HasContinued != that.HasContinued {
-		return false
-	}
-	if this.PassedBreakpoints != that.PassedBreakpoints {
 		return false
 	}
 	if this.ClientCallCount != that.ClientCallCount {
@@ -883,11 +901,51 @@ func (this *ThreadImage) EqualVT(that *ThreadImage) bool {
 	if this.IsLastCommandOnClient != that.IsLastCommandOnClient {
 		return false
 	}
+	if !this.Position.EqualVT(that.Position) {
+		return false
+	}
+	if !this.Wait.EqualVT(that.Wait) {
+		return false
+	}
+	if !this.CheckpointPosition.EqualVT(that.CheckpointPosition) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *ThreadImage) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*ThreadImage)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *ThreadWait) EqualVT(that *ThreadWait) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Activity != that.Activity {
+		return false
+	}
+	if this.Blocked != that.Blocked {
+		return false
+	}
+	if len(this.WaitsFor) != len(that.WaitsFor) {
+		return false
+	}
+	for i, vx := range this.WaitsFor {
+		vy := that.WaitsFor[i]
+		if vx != vy {
+			return false
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ThreadWait) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ThreadWait)
 	if !ok {
 		return false
 	}

@@ -79,7 +79,7 @@ func (t *Thread) DescribeState() string {
 		return "lost: this thread recovers from a node failure after the resume"
 	}
 	if t.Activity == pb.Activity_ACTIVITY_QUEUED {
-		return "queued: this thread has not started, or has yet to replay after a move or restart"
+		return "queued: this thread has not started, or is on its way to another node"
 	}
 	return "stopped: " + t.DescribeActivity() + " on " + node
 }

@@ -73,10 +73,11 @@ func (p *Program) SetBreakpoints(set *pb.BreakpointSet) {
 // trapAtSite traps if one of breakpoints, which may be nil, applies or the step ends at site.
 func (t *Thread) trapAtSite(site int, breakpoints *[]*breakpoint) error {
 	completesStep := t.doesStepEndAt(site)
-	if breakpoints == nil && !completesStep || t.host.IsReplaying() {
+	if breakpoints == nil && !completesStep || t.isReplaying() {
 		return nil
 	}
 	t.recordInstructionPoint()
+	t.point.precedesBreakpoints = true
 	trap := Trap{Reason: pb.HitReason_HIT_REASON_STEP}
 	if breakpoints != nil {
 		for _, b := range *breakpoints {
@@ -118,31 +119,17 @@ func (t *Thread) applyBreakpoint(b *breakpoint) (isHit bool, err error) {
 	return false, nil
 }
 
-// RepeatTrap makes the thread report trap when its replay reaches siteCount. It must precede RunEntry.
-func (t *Thread) RepeatTrap(siteCount uint64, trap Trap) {
-	trap.IsRepeated = true
-	t.repeatedTrap, t.repeatedSiteCount = &trap, siteCount
-}
-
-// takeRepeatedTrap returns the argument of RepeatTrap, once, if it belongs to the present site or call of breakpoint().
-func (t *Thread) takeRepeatedTrap(isInBuiltin bool) *Trap {
-	trap := t.repeatedTrap
-	if trap == nil || t.point.siteCount != t.repeatedSiteCount || isInBuiltin != (trap.Reason == pb.HitReason_HIT_REASON_BUILTIN) {
-		return nil
-	}
-	t.repeatedTrap = nil
-	return trap
-}
-
 // callBreakpoint implements breakpoint().
 func callBreakpoint(t *Thread, c call) (starlark.Value, error) {
 	if err := c.unpackArguments(); err != nil {
 		return nil, err
 	}
-	if trap := t.takeRepeatedTrap(true); trap != nil {
-		return starlark.None, t.trapToHost(*trap)
+	if t.pinnedFrames != nil {
+		if err := t.EndReplay(); err != nil {
+			return nil, err
+		}
 	}
-	if !t.program.breakpointSet.Load().GetAttached() || t.host.IsReplaying() {
+	if !t.program.breakpointSet.Load().GetAttached() || t.isReplaying() {
 		return starlark.None, nil
 	}
 	return starlark.None, t.trapToHost(Trap{Reason: pb.HitReason_HIT_REASON_BUILTIN})

@@ -46,7 +46,10 @@ func (t *Thread) reportFailure(err error) Exit {
 		// That depends on the node's heap, so a rerun would not fail.
 		t.recordInstructionPoint()
 	}
-	if t.rerun == nil && !t.program.breakpointSet.Load().GetStopOnFailure() {
+	if t.EndReplay() != nil {
+		return Exit{Aborted: true}
+	}
+	if t.rerun == nil && !t.program.breakpointSet.Load().GetStopOnFailure() || t.hasReplayedFailure() {
 		return Exit{Error: text}
 	}
 	if t.trapToHost(Trap{Reason: pb.HitReason_HIT_REASON_FAILURE, Text: text}) != nil {

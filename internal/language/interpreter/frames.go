@@ -13,6 +13,10 @@ import (
 // listFrames yields the Starlark frames, innermost first.
 func (t *Thread) listFrames() iter.Seq[guard.Frame] {
 	return func(yield func(guard.Frame) bool) {
+		if t.pinnedFrames != nil {
+			slices.Values(t.pinnedFrames)(yield)
+			return
+		}
 		for _, frame := range t.unwoundFrames {
 			if !yield(frame) {
 				return

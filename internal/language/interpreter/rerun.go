@@ -16,12 +16,13 @@ import (
 type executionPoint struct {
 	kind                        pb.ExecutionPoint_Kind
 	siteCount, instructionCount uint64
+	precedesBreakpoints         bool
 	// failedFrames is the encoded stack of a failure.
 	failedFrames []uint32
 }
 
 func (t *Thread) recordInstructionPoint() {
-	t.point.kind, t.point.instructionCount = pb.ExecutionPoint_KIND_INSTRUCTION, t.meter.CountStatementSteps()
+	t.point.kind, t.point.instructionCount, t.point.precedesBreakpoints = pb.ExecutionPoint_KIND_INSTRUCTION, t.meter.CountStatementSteps(), false
 }
 
 // GetSiteCount returns pb.ExecutionPoint.SiteCount. Only the goroutine of the thread may call it.
@@ -33,7 +34,10 @@ func (t *Thread) GetExecutionPoint() *pb.ExecutionPoint {
 	if t.point.kind == pb.ExecutionPoint_KIND_UNSPECIFIED {
 		return nil
 	}
-	point := &pb.ExecutionPoint{Kind: t.point.kind, SiteCount: t.point.siteCount, InstructionCount: t.point.instructionCount, Frames: t.point.failedFrames}
+	point := &pb.ExecutionPoint{
+		Kind: t.point.kind, SiteCount: t.point.siteCount, InstructionCount: t.point.instructionCount,
+		Frames: t.point.failedFrames, PrecedesBreakpoints: t.point.precedesBreakpoints,
+	}
 	if point.Frames == nil {
 		point.Frames = t.AppendFrames(nil)
 	}
@@ -217,6 +221,7 @@ func (r *Rerun) saveEnd() error {
 			*r.endState = r.SaveState()
 		}
 	}
+	r.thread.UnpinFrames()
 	r.thread.AbortExecution()
 	return errAborted
 }
@@ -233,6 +238,8 @@ func (a rerunAdapter) CallBuiltin(request *pb.Request) (outcome *pb.Outcome) {
 		r.AbortExecution()
 	} else if outcome == nil {
 		_ = r.saveEnd()
+	} else if r.end.Kind == pb.ExecutionPoint_KIND_RESULT && r.GetSiteCount() == r.end.SiteCount {
+		r.thread.PinFrames()
 	}
 	return outcome
 }

@@ -13,6 +13,9 @@ func (t *Thread) SetStep(kind pb.StepKind) { t.SetStepFromDepth(kind, t.GetCallD
 
 // GetCallDepth returns the depth of the innermost Starlark function in the call stack, or 0. It is valid when AppendFrames is.
 func (t *Thread) GetCallDepth() int {
+	if t.pinnedFrames != nil {
+		return t.pinnedFrames[0].CallDepth
+	}
 	callDepth := t.meter.Thread.CallStackDepth()
 	for depth := 0; callDepth > 0; depth++ {
 		if _, isFunction := t.meter.GetFrame(depth); isFunction {
@@ -58,7 +61,7 @@ func (t *Thread) trapAfterReturn() error {
 		t.meter.SetInstructionHook(nil)
 		return nil
 	}
-	if t.meter.Thread.CallStackDepth() >= t.stepDepth || t.host.IsReplaying() {
+	if t.meter.Thread.CallStackDepth() >= t.stepDepth || t.isReplaying() {
 		return nil
 	}
 	t.endStep()

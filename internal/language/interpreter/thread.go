@@ -46,8 +46,6 @@ type Trap struct {
 	Text string
 	// CompletesStep is set if the step that SetStep began has ended.
 	CompletesStep bool
-	// IsRepeated is set for the argument of RepeatTrap.
-	IsRepeated bool
 }
 
 // Exit describes how a run of a thread ended. Exactly one field is set.
@@ -86,8 +84,6 @@ type Thread struct {
 	sliceStart   time.Time
 	// isYieldDue makes the next statement yield, or the next poll inside a long statement.
 	isYieldDue bool
-	// firstStopSiteCount is the argument of IgnoreStopRequests.
-	firstStopSiteCount uint64
 
 	// request is the argument of the pending call of Host.CallBuiltin, or nil.
 	request *pb.Request
@@ -96,9 +92,9 @@ type Thread struct {
 	// awaitedThreads is the last argument of wait_any_thread, if that was a list or tuple.
 	awaitedThreads []value.Thread
 
-	// repeatedTrap is nil, or is due at repeatedSiteCount.
-	repeatedTrap      *Trap
-	repeatedSiteCount uint64
+	replay replayTarget
+	// pinnedFrames replaces the call stack from PinFrames to UnpinFrames.
+	pinnedFrames []guard.Frame
 
 	// stepKind is a pb.StepKind. stepDepth is the depth of the call stack at which the step began.
 	stepKind  atomic.Int32
@@ -117,7 +113,7 @@ type Thread struct {
 func (p *Program) NewThread(self *pb.ThreadRef, entry *pb.Entry, host Host) *Thread {
 	t := &Thread{program: p, self: value.NewThread(self), entry: entry, host: host, target: -1}
 	t.meter = guard.NewMeter(threadObserver{t})
-	t.meter.OperationPermits, t.meter.IgnoresThreadLimit = p.operationPermits, host.IsReplaying
+	t.meter.OperationPermits, t.meter.IgnoresThreadLimit = p.operationPermits, t.isReplaying
 	t.meter.ChargeOptions = p.chargeOptions
 	return t
 }
@@ -142,6 +138,9 @@ func (t *Thread) RunEntry() Exit {
 		t.point.kind = pb.ExecutionPoint_KIND_RETURN
 		if t.rerun != nil {
 			t.rerun.saveReturn()
+		}
+		if t.EndReplay() != nil {
+			return Exit{Aborted: true}
 		}
 		return Exit{Value: result, returnedFrame: t.meter.GetOutermostFrame(syntax.Position{})}
 	}
@@ -202,7 +201,7 @@ func (t *Thread) callHost(request *pb.Request) (*pb.Outcome, error) {
 	t.meter.ReleaseFrames()
 	// FailExecution during the call must not have the point of the instruction's start.
 	t.meter.AdvanceStepCount()
-	t.point.kind = pb.ExecutionPoint_KIND_CALL
+	t.point.kind, t.point.precedesBreakpoints = pb.ExecutionPoint_KIND_CALL, false
 	t.request, t.assignmentEndStep = request, 0
 	outcome := t.host.CallBuiltin(request)
 	t.request = nil
@@ -255,14 +254,9 @@ func (t *Thread) trapToHost(trap Trap) error {
 	return t.checkAborted()
 }
 
-// IgnoreStopRequests makes the thread keep whole time slices despite Program.SetStopRequested, until its site count
-// is firstStopSiteCount. Only its own goroutine may call it.
-func (t *Thread) IgnoreStopRequests(firstStopSiteCount uint64) {
-	t.firstStopSiteCount = firstStopSiteCount
-}
-
+// isStopRequested is false during a replay, which no stop waits for.
 func (t *Thread) isStopRequested() bool {
-	return t.program.isStopRequested.Load() && t.point.siteCount >= t.firstStopSiteCount
+	return t.program.isStopRequested.Load() && !t.replay.isPending()
 }
 
 // threadObserver keeps the methods of guard.Observer out of the API of Thread.
@@ -272,13 +266,12 @@ func (t threadObserver) getProgram() *Program { return t.program }
 
 func (t threadObserver) ReachSite(site int) error {
 	t.assignmentEndStep = 0
-	if t.point.siteCount++; t.rerun != nil {
-		return t.rerun.reachSite(site)
-	}
-	if trap := t.takeRepeatedTrap(false); trap != nil {
-		if err := t.trapToHost(*trap); err != nil {
+	if t.replay.isPending() {
+		if err := t.replaySite(); err != nil {
 			return err
 		}
+	} else if t.point.siteCount++; t.rerun != nil {
+		return t.rerun.reachSite(site)
 	}
 	breakpoints := t.program.siteBreakpoints[site].Load()
 	if breakpoints != nil || t.getStepKind() != pb.StepKind_STEP_KIND_UNSPECIFIED {
@@ -295,6 +288,11 @@ func (t threadObserver) ReachSite(site int) error {
 func (t threadObserver) PollThread() error {
 	if t.rerun != nil {
 		return cmp.Or(t.rerun.checkEnd(), t.checkAborted())
+	}
+	if t.replay.isPending() {
+		if err := t.endReplayAtInstruction(); err != nil {
+			return err
+		}
 	}
 	t.isYieldDue = t.isYieldDue || t.isStopRequested() || time.Since(t.sliceStart) >= timeSlice || t.meter.GetAnnouncedSize() > 0
 	if t.isYieldDue && t.meter.CanSuspend() {

@@ -43,8 +43,10 @@ type Host interface {
 	EstimateDelay(directive *pb.Directive) time.Duration
 	// HasThreads reports whether any thread is on this node.
 	HasThreads() bool
-	// IsRecovering reports whether any thread has yet to replay its history, which it does also behind a closed gate.
-	IsRecovering() bool
+	// IsRestoringForCut reports whether the cut of a failed build waits for the event log of a shard.
+	IsRestoringForCut() bool
+	// HasAwaitedReplays reports whether a report would show a thread at its next statement, if its replay ended first.
+	HasAwaitedReplays() bool
 	// HasConcurrentPasses reports whether a thread waits, within its first time slice, for the coordinator to count its pass of a breakpoint, or for write_artifact.
 	HasConcurrentPasses() bool
 	// GetStepOrigin returns where the stepping thread stood when its step began.

@@ -35,7 +35,8 @@ type fixture struct {
 
 func (f *fixture) AcceptDirective(*pb.Directive, []*pb.Hit) {}
 func (f *fixture) ApplyPhase(Phase)                         {}
-func (f *fixture) IsRecovering() bool                       { return false }
+func (f *fixture) IsRestoringForCut() bool                  { return false }
+func (f *fixture) HasAwaitedReplays() bool                  { return false }
 func (f *fixture) HasConcurrentPasses() bool                { return false }
 func (f *fixture) GetStepOrigin() *pb.StepOrigin            { return nil }
 func (f *fixture) HasThreads() bool                         { return f.hasThreads }

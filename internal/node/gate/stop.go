@@ -122,6 +122,9 @@ func (g *Gate) moveGate(directive *pb.Directive, readingNs int64) {
 	}
 }
 
+// replayTimeout is how long a report waits for Host.HasAwaitedReplays. It is complete either way.
+const replayTimeout = 50 * time.Millisecond
+
 type pendingReport struct {
 	// receiveTime is when the directive arrived. parkTime is zero until all threads are at safe points, and freezeTime until all commands are frozen.
 	receiveTime, parkTime, freezeTime time.Time
@@ -142,15 +145,17 @@ func (g *Gate) AdvanceStop() {
 	if g.phase != Closed || report == nil {
 		return
 	}
-	if g.config.Scheduler.CountActiveTasks() == 0 && report.parkTime.IsZero() {
+	if g.config.Scheduler.CountForegroundTasks() == 0 && report.parkTime.IsZero() {
 		report.parkTime = now
 	}
 	if g.isFrozen && report.freezeTime.IsZero() {
 		report.freezeTime = now
 	}
 	deadline := report.receiveTime.Add(epoch.ReportTimeout)
-	isStopped := g.config.Scheduler.CountActiveTasks() == 0 && g.isFrozen && !g.config.Host.IsRecovering()
-	switch {
+	isStopped := g.config.Scheduler.CountForegroundTasks() == 0 && g.isFrozen && !g.config.Host.IsRestoringForCut()
+	switch replayDeadline := report.receiveTime.Add(replayTimeout); {
+	case isStopped && now.Before(replayDeadline) && g.config.Host.HasAwaitedReplays():
+		g.setTimer(replayDeadline)
 	case !isStopped && now.Before(deadline):
 		g.setTimer(deadline)
 	case !isStopped && report.hasBeenSent:

@@ -1,7 +1,5 @@
 package scheduler
 
-import "slices"
-
 // Time slices make all runnable tasks advance together, so a thousand tasks that each need a large value
 // briefly would hold them all at once. A task therefore reserves memory before it creates or loads such a
 // value, and waits in order while the reservations of others fill the budget. Tasks without large values never wait.
@@ -14,7 +12,6 @@ const reservationSliceCount = 100
 // reservation is the part of the budget that one task holds or waits for.
 type reservation struct {
 	task             *Task
-	queue            *reservationQueue
 	size, sliceCount int
 	isGranted        bool
 }
@@ -27,35 +24,16 @@ type reservationQueue struct {
 
 // ReserveMemory adds size bytes to the task's reservation. The task must not use them until HasReservedMemory
 // returns true, which it learns through its retry function. A granted reservation grows without a wait, so no deadlock is possible.
-func (t *Task) ReserveMemory(size int) { t.reserveInQueue(&t.scheduler.reservations, size) }
-
-// ReserveBackgroundMemory is ReserveMemory for a task that keeps running during a stop. Its budget is separate, since stopped tasks release nothing.
-// Such a task may stop with all its values alive, so a reservation that outgrows the budget is revoked, and waits at the front of the queue.
-func (t *Task) ReserveBackgroundMemory(size int) {
-	queue := &t.scheduler.backgroundReservations
-	if t.HasBackgroundReservation() && t.reservation.isGranted && queue.reservedSize+size > queue.memoryBudget {
-		t.reservation.isGranted = false
-		queue.reservedSize -= t.reservation.size
-		queue.pendingReservations = slices.Insert(queue.pendingReservations, 0, t.reservation)
-	}
-	t.reserveInQueue(queue, size)
-}
-
-// reserveInQueue ignores queue if the task has a reservation.
-func (t *Task) reserveInQueue(queue *reservationQueue, size int) {
+func (t *Task) ReserveMemory(size int) {
+	queue := &t.scheduler.reservations
 	if t.reservation == nil {
-		t.reservation = &reservation{task: t, queue: queue}
+		t.reservation = &reservation{task: t}
 		queue.pendingReservations = append(queue.pendingReservations, t.reservation)
 	}
 	if t.reservation.size += size; t.reservation.isGranted {
-		t.reservation.queue.reservedSize += size
+		queue.reservedSize += size
 	}
-	t.reservation.queue.grantReservations()
-}
-
-// HasBackgroundReservation reports whether the task's reservation began with ReserveBackgroundMemory.
-func (t *Task) HasBackgroundReservation() bool {
-	return t.reservation != nil && t.reservation.queue == &t.scheduler.backgroundReservations
+	queue.grantReservations()
 }
 
 // HasReservedMemory reports whether the task's reservation has been granted.
@@ -68,9 +46,9 @@ func (t *Task) ReleaseMemory() {
 		return
 	}
 	if t.reservation = nil; released.isGranted {
-		released.queue.reservedSize -= released.size
+		t.scheduler.reservations.reservedSize -= released.size
 	}
-	released.queue.grantReservations()
+	t.scheduler.reservations.grantReservations()
 }
 
 // AgeReservation is called after each time slice.

@@ -32,21 +32,3 @@ func TestReservationsAreGrantedInOrderWithinTheBudget(t *testing.T) {
 	large.ReleaseMemory()
 	require.Equal(t, []string{"oversized", "large", "small", "last", "oversized"}, granted)
 }
-
-func TestBackgroundReservationsGrowOnlyWithinTheBudget(t *testing.T) {
-	s := New(&sync.Mutex{}, NewPool(1), 100)
-	first, second, last := s.NewTask(nil, func() {}), s.NewTask(nil, func() {}), s.NewTask(nil, func() {})
-	first.ReserveBackgroundMemory(50)
-	second.ReserveBackgroundMemory(50)
-	last.ReserveBackgroundMemory(50)
-	listGrants := func() []bool {
-		return []bool{first.HasReservedMemory(), second.HasReservedMemory(), last.HasReservedMemory()}
-	}
-	first.ReserveBackgroundMemory(200)
-	second.ReserveBackgroundMemory(200)
-	require.Equal(t, []bool{false, true, false}, listGrants())
-	second.ReleaseMemory()
-	require.Equal(t, []bool{true, false, false}, listGrants())
-	first.ReleaseMemory()
-	require.Equal(t, []bool{false, false, true}, listGrants())
-}

@@ -24,22 +24,22 @@ type Scheduler struct {
 	// stopping makes the waits for the pool urgent, and halted ends all waits.
 	stopping, halted latch
 
-	activeCount, freshCount int
-	deferred                WaitList
+	activeCount, foregroundCount, freshCount int
+	deferred                                 WaitList
 	// pendingStarts wait, in order, until startingCount is below maxStartingCount.
 	pendingStarts []*Task
 	startingCount int
 
-	reservations, backgroundReservations reservationQueue
+	reservations reservationQueue
 
 	// busyTime is the time for which tasks have held permits since measurementTime. Both are on the clock of pool.
 	busyTime, measurementTime atomic.Int64
 }
 
-// New returns a halted scheduler. Tasks release lock while they wait. memoryBudget bounds their reservations, in bytes, and again those in the background.
+// New returns a halted scheduler. Tasks release lock while they wait. memoryBudget bounds their reservations, in bytes.
 func New(lock sync.Locker, pool *Pool, memoryBudget int) *Scheduler {
 	s := &Scheduler{lock: lock, pool: pool, permits: make(chan permitGrant, len(pool.permits)), stopping: make(latch), halted: make(latch)}
-	s.reservations.memoryBudget, s.backgroundReservations.memoryBudget = memoryBudget, memoryBudget
+	s.reservations.memoryBudget = memoryBudget
 	for range pool.permits {
 		s.permits <- permitGrant{}
 	}
@@ -66,6 +66,9 @@ func (s *Scheduler) MeasureCPUCount() float32 {
 
 // CountActiveTasks returns the number of tasks that are not at a safe point.
 func (s *Scheduler) CountActiveTasks() int { return s.activeCount }
+
+// CountForegroundTasks returns the number of active tasks that a stop must wait for.
+func (s *Scheduler) CountForegroundTasks() int { return s.foregroundCount }
 
 // CountFreshTasks returns the number of active tasks that have not had a whole time slice since they were woken.
 func (s *Scheduler) CountFreshTasks() int { return s.freshCount }
@@ -116,6 +119,7 @@ type Task struct {
 	// wakeup is nil until the goroutine exists.
 	wakeup                     chan struct{}
 	isFresh, hasPermit         bool
+	isBackground               bool
 	isStartPending, isStarting bool
 	lastList                   *WaitList
 	grant                      permitGrant
@@ -200,16 +204,33 @@ func (t *Task) AwaitWakeup() {
 // LeaveSafePoint makes the task active.
 func (t *Task) LeaveSafePoint(isFresh bool) {
 	t.status = Active
-	t.scheduler.activeCount++
+	t.countActivity(1)
 	t.SetFresh(isFresh)
 }
 
 // EnterSafePoint gives an active task without a permit another status.
 func (t *Task) EnterSafePoint(next Status) {
 	t.status = next
-	t.scheduler.activeCount--
+	t.countActivity(-1)
 	t.SetFresh(false)
 	t.endStart()
+}
+
+func (t *Task) countActivity(delta int) {
+	if t.scheduler.activeCount += delta; !t.isBackground {
+		t.scheduler.foregroundCount += delta
+	}
+}
+
+// SetBackground marks a task that keeps running during a stop. It is never fresh, and ignores
+// SetStopProgress: it gets no priority, and waits for its permit even while the scheduler is halted.
+func (t *Task) SetBackground(isBackground bool) {
+	if t.status == Active {
+		t.countActivity(-1)
+		defer t.countActivity(1)
+	}
+	t.isBackground = isBackground
+	t.SetFresh(t.isFresh)
 }
 
 // SetFresh begins a new time slice of an active task, or ends the present one.
@@ -217,23 +238,17 @@ func (t *Task) SetFresh(isFresh bool) {
 	if t.isFresh {
 		t.scheduler.freshCount--
 	}
-	if t.isFresh = isFresh; isFresh {
+	if t.isFresh = isFresh && !t.isBackground; t.isFresh {
 		t.scheduler.freshCount++
 	}
 }
 
 // AcquirePermit waits, without the lock, until the task has a permit or the scheduler is halted.
-func (t *Task) AcquirePermit() { t.acquirePermit(false) }
-
-// AcquireBackgroundPermit is AcquirePermit for a task that keeps running during a stop. It ignores
-// SetStopProgress: the task gets no priority, and waits even while the scheduler is halted.
-func (t *Task) AcquireBackgroundPermit() { t.acquirePermit(true) }
-
-func (t *Task) acquirePermit(ignoresStop bool) {
+func (t *Task) AcquirePermit() {
 	s := t.scheduler
 	// A nil latch never closes.
 	getLatches := func() (stopping, halted latch) {
-		if ignoresStop {
+		if t.isBackground {
 			return nil, nil
 		}
 		return s.stopping, s.halted

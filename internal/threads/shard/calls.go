@@ -57,7 +57,7 @@ func (s *state) applyCall(thread *pb.ThreadImage, call *pb.CallRecord) {
 		s.applyEffect(thread, call, step)
 	}
 	s.changes.outcome = GetOutcome(step)
-	s.appendStep(thread, step)
+	s.appendStep(thread, step, call.Position)
 	if call.Outcome.GetError() != "" {
 		return
 	}
@@ -68,7 +68,7 @@ func (s *state) applyCall(thread *pb.ThreadImage, call *pb.CallRecord) {
 		s.setCheckpoint(thread, call)
 		s.countLog(thread.History, -1)
 		thread.Entry, thread.History, thread.HasContinued = call.Request.GetContinueAs(), nil, true
-		thread.CheckpointOffset = 0
+		thread.CheckpointOffset, thread.CheckpointPosition, thread.Position = 0, nil, nil
 	}
 }
 
@@ -130,6 +130,6 @@ func (s *state) appendLine(thread *pb.ThreadImage, line *pb.LogLine) {
 // setCheckpoint moves the restart point of thread to its present step. The node has synced its artifacts.
 func (s *state) setCheckpoint(thread *pb.ThreadImage, call *pb.CallRecord) {
 	s.deleteLineage(call.SyncedDigests...)
-	thread.CheckpointOffset = GetHistorySize(thread)
+	thread.CheckpointOffset, thread.CheckpointPosition = GetHistorySize(thread), call.Position
 	discardPrintedHashes(thread)
 }

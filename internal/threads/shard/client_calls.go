@@ -21,6 +21,4 @@ func (s *Shard) BeginClientCall(thread ids.Thread, operation pb.Operation) Effec
 func (s *state) openClientCall(thread *pb.ThreadImage, operation pb.Operation) {
 	thread.ClientCallCount++
 	thread.OpenClientCall = operation
-	// A recovered thread must not stop at a breakpoint before a call that the client is already serving.
-	thread.PassedBreakpoints = true
 }

@@ -38,14 +38,6 @@ func CopyPass(thread *pb.ThreadImage, breakpointID uint32, siteCount uint64) *pb
 	return &pb.BreakpointPass{BreakpointId: breakpointID, SiteCount: siteCount}
 }
 
-// GetPassedSiteCount returns the last site count at which thread is known to have dealt with all breakpoints since its last step.
-func GetPassedSiteCount(thread *pb.ThreadImage) uint64 {
-	if len(thread.Passes) == 0 {
-		return thread.TrapSiteCount
-	}
-	return max(thread.TrapSiteCount, thread.Passes[0].SiteCount-1)
-}
-
 func (s *state) applyPass(thread *pb.ThreadImage, record *pb.PassRecord) {
 	pass := record.Pass
 	thread.Passes = append(slices.DeleteFunc(thread.Passes, func(other *pb.BreakpointPass) bool {
@@ -65,20 +57,24 @@ func (s *state) applyPass(thread *pb.ThreadImage, record *pb.PassRecord) {
 	}
 }
 
-// clearBreakpointState follows a change of the history, whose replay then decides which breakpoints thread has passed.
-func clearBreakpointState(thread *pb.ThreadImage) {
-	thread.TrapSiteCount, thread.UnconsumedHit, thread.Passes, thread.PassedBreakpoints = 0, nil, nil, false
+// RecordPosition notes where thread is, so that a replay ends there. record belongs to the shard afterwards.
+func (s *Shard) RecordPosition(thread ids.Thread, record *pb.PositionRecord) Effects {
+	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Position{Position: record}})
 }
 
-// GetReachedSiteCount returns the highest site count that thread is known to have reached since its last step, or 0.
-func GetReachedSiteCount(thread *pb.ThreadImage) uint64 {
-	if len(thread.Passes) == 0 {
-		return thread.TrapSiteCount
+func applyPosition(thread *pb.ThreadImage, record *pb.PositionRecord) {
+	if record.GetPosition() != nil {
+		thread.Position, thread.Wait = record.Position, record.Wait
 	}
-	return max(thread.TrapSiteCount, thread.Passes[0].SiteCount)
 }
 
-// RecordPosition notes that thread has reached siteCount, which must exceed GetReachedSiteCount. It is the pass of no breakpoint.
-func (s *Shard) RecordPosition(thread ids.Thread, siteCount uint64) Effects {
-	return s.RecordPass(thread, &pb.BreakpointPass{SiteCount: siteCount}, nil)
+// resetPosition follows a change of the history. position is that of its last step, or nil.
+func resetPosition(thread *pb.ThreadImage, position *pb.ExecutionPoint) {
+	thread.Position, thread.Wait, thread.UnconsumedHit, thread.Passes = position, nil, nil, nil
+}
+
+// IsBlockedAtPosition reports whether only another thread can end the logged wait of thread.
+func (s *Shard) IsBlockedAtPosition(thread *pb.ThreadImage) bool {
+	hasEnded := func(id uint32) bool { return s.HasResult(ids.Thread(id)) }
+	return thread.Wait.GetBlocked() && !slices.ContainsFunc(thread.Wait.WaitsFor, hasEnded)
 }

@@ -8,12 +8,12 @@ import (
 )
 
 // appendStep extends the history of thread.
-func (s *state) appendStep(thread *pb.ThreadImage, step *pb.HistoryStep) {
+func (s *state) appendStep(thread *pb.ThreadImage, step *pb.HistoryStep, position *pb.ExecutionPoint) {
 	if thread.History == nil {
 		thread.History = &pb.TieredLog{}
 	}
 	s.appendEntry(thread.History, step)
-	clearBreakpointState(thread)
+	resetPosition(thread, position)
 	if step.Operation == pb.Operation_OPERATION_RUN_COMMAND || step.Operation == pb.Operation_OPERATION_RUN_ON_CLIENT {
 		thread.HasHitSinceCommand, thread.IsLastCommandOnClient = false, step.Operation == pb.Operation_OPERATION_RUN_ON_CLIENT
 	}

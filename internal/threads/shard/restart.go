@@ -107,7 +107,7 @@ func (s *state) beginAttempt(thread *pb.ThreadImage, attempt *pb.AttemptRecord) 
 		thread.Printed = addPrintedHashes(thread.Printed, site, lines.Hashes...)
 	}
 	thread.Mailbox = slices.Concat(attempt.Returned, thread.Mailbox)
-	clearBreakpointState(thread)
+	resetPosition(thread, thread.CheckpointPosition)
 	thread.HasHitSinceCommand, thread.WaitStartNs, thread.OpenClientCall = false, nil, pb.Operation_OPERATION_UNSPECIFIED
 	thread.Attempt, thread.IsRestartRequested = thread.Attempt+1, false
 	if attempt.UsesRetry {
@@ -131,5 +131,5 @@ func (s *state) applyRedo(thread *pb.ThreadImage, record *pb.RedoRecord) {
 		thread.Redo = nil
 	}
 	s.changes.outcome = GetOutcome(record.Step)
-	s.appendStep(thread, record.Step)
+	s.appendStep(thread, record.Step, record.Position)
 }

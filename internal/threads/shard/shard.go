@@ -126,9 +126,9 @@ func (s *Shard) RecordCall(thread ids.Thread, call *pb.CallRecord) Effects {
 	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Call{Call: call}})
 }
 
-// RecordTrap notes that a hit of thread at siteCount has been reported. Until RecordConsumption, a recovery repeats hit, which may be nil.
-func (s *Shard) RecordTrap(thread ids.Thread, siteCount uint64, hit *pb.Hit) Effects {
-	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Trap{Trap: siteCount}, Hit: hit})
+// RecordTrap notes that a hit of thread at position has been reported. Until RecordConsumption, a recovery repeats hit, which may be nil.
+func (s *Shard) RecordTrap(thread ids.Thread, position *pb.PositionRecord, hit *pb.Hit) Effects {
+	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Trap{Trap: position}, Hit: hit})
 }
 
 // RecordWait notes that thread waits for something. It is then not the cause of its node's crashes, whose count returns to 0.

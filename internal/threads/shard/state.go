@@ -134,7 +134,10 @@ func (s *state) applyRecord(record *pb.Record) {
 	case *pb.Record_WaitStartNs:
 		thread.WaitStartNs = &kind.WaitStartNs
 	case *pb.Record_Trap:
-		thread.TrapSiteCount, thread.UnconsumedHit, thread.HasHitSinceCommand = kind.Trap, record.Hit, true
+		applyPosition(thread, kind.Trap)
+		thread.UnconsumedHit, thread.HasHitSinceCommand = record.Hit, true
+	case *pb.Record_Position:
+		applyPosition(thread, kind.Position)
 	case *pb.Record_Consume:
 		thread.UnconsumedHit = nil
 	case *pb.Record_Pass:
@@ -147,6 +150,9 @@ func (s *state) applyRecord(record *pb.Record) {
 		s.moveThread(thread, ids.Shard(kind.Move))
 	case *pb.Record_Spill:
 		s.applySpill(ids.Thread(record.Thread), kind.Spill)
+	}
+	if woken := s.threads[s.changes.woken]; woken.GetWait() != nil {
+		woken.Wait.Blocked = false
 	}
 }
 
@@ -183,7 +189,7 @@ func (s *state) moveThread(thread *pb.ThreadImage, toShard ids.Shard) {
 	id := GetThreadID(thread)
 	delete(s.threads, id)
 	s.countThreadLogs(thread, -1)
-	s.forwards[id], thread.PassedBreakpoints = toShard, true
+	s.forwards[id] = toShard
 	if !slices.Contains(thread.Watchers, uint32(s.id)) {
 		thread.Watchers = append(thread.Watchers, uint32(s.id))
 	}

@@ -36,6 +36,14 @@ func (f Frame) GetLocal(index int) (starlark.Binding, starlark.Value) {
 	return binding, v
 }
 
+// Detach returns a frame that shares the variables of f, and stays valid after its function has returned.
+func (f Frame) Detach() Frame {
+	original := reflect.ValueOf(f.locals).Elem()
+	detached := retainedFrame{reflect.New(original.Type()).Elem()}
+	detached.copy.Set(original)
+	return detached.restoreFrame(f.Position, f.CallDepth)
+}
+
 // cellType is the type under which DebugFrame returns a variable that a closure captures.
 const cellType = "cell"
 
