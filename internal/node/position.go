@@ -34,14 +34,14 @@ func (t *thread) newPositionRecord(activity pb.Activity) *pb.PositionRecord {
 
 // recordPositionIn logs the position of a thread that is inside a method of interpreter.Host, unless the log has it.
 func (t *thread) recordPositionIn(activity pb.Activity) {
-	if record := t.newPositionRecord(activity); record.Position != nil && !(record.Position.EqualVT(t.image.Position) && record.Wait.EqualVT(t.image.Wait)) {
+	if record := t.newPositionRecord(activity); record.Position != nil && (!record.Position.EqualVT(t.image.Position) || !record.Wait.EqualVT(t.image.Wait)) {
 		t.host.applyEffects(t.host.shard.RecordPosition(t.id, record))
 	}
 }
 
 // recordPosition makes a replay of t end at its present safe point, if it is at one. A hit that the log lacks must be repeated instead.
 func (t *thread) recordPosition() {
-	if t.task.GetStatus() != scheduler.Active && !t.isInterrupted() && !(t.hit != nil && t.isHitUnrecorded) {
+	if t.task.GetStatus() != scheduler.Active && !t.isInterrupted() && (t.hit == nil || !t.isHitUnrecorded) {
 		t.recordPositionIn(t.activity)
 	}
 }

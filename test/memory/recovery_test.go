@@ -4,12 +4,10 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"allstop/test/dapclient"
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
-	"allstop/test/harness/knownbug"
 )
 
 const sequentialWorkersSource = `
@@ -67,12 +65,8 @@ def work(parent):
     send_length(parent)
     receive_message()
 `)
-	isComplete := false
-	for deadline := time.Now().Add(10 * time.Second); !isComplete && time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
-		isComplete = isRecovered()
-	}
+	harness.WaitUntil(t, "the stop is complete after the recovery", isRecovered)
 	finishBuild()
-	knownbug.AllowFailure(t, "core-61", true, isComplete)
 }
 
 // No element of texts is large enough for a reservation, so all replays may hold their lists at once.
@@ -93,9 +87,5 @@ def work(parent):
 	cluster.RunAllstop("resume", build).RequireSuccess(t)
 	cluster.KillMember(node)
 	e2e.CreateFile(t, gatePath)
-	ended := cluster.WaitForBuild(build)
-	if ended.State != "succeeded" {
-		e2e.RequireFailure(t, ended, "holds more than the limit of")
-	}
-	knownbug.AllowFailure(t, "threads-36", "succeeded", ended.State)
+	e2e.RequireResult(t, `null`, cluster.WaitForBuild(build))
 }

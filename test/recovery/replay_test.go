@@ -1,12 +1,10 @@
 package recovery_test
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"allstop/test/dapclient"
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
 )
@@ -48,13 +46,17 @@ def main():
 		snapshot = cluster.InspectBuild(snapshot.Build)
 		reader := e2e.FindThread(t, snapshot, "reader")
 		if reader.State == "stopped" {
-			require.True(t, slices.ContainsFunc(reader.Frames, func(frame dapclient.Frame) bool { return frame.Line == 9 }), "frames: %v", reader.Frames)
-			t.Logf("the reader replayed in %d stops", replayingStopCount)
+			require.Contains(t, []int{8, 9}, reader.Frames[0].Line, "the line of its last call, or the next")
+			frames, err := session.GetStack(session.Context, reader.ID)
+			require.NoError(t, err)
+			size, err := session.EvaluateExpression(session.Context, frames[0].Id, "size")
+			require.NoError(t, err)
+			require.Equal(t, "70000000", size)
 			return
 		}
 		if reader.Node != failedNode {
 			replayingStopCount++
 		}
-		require.Less(t, replayingStopCount, 30, "the replay needs a fraction of a second, and each stop waits 230 ms for it")
+		require.Less(t, replayingStopCount, 30, "the recovery needs a fraction of a second, and each stop waits 230 ms for it")
 	}
 }

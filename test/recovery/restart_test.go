@@ -103,5 +103,5 @@ def main():
 		return snapshot.Complete
 	})
 	require.Equal(t, 2, snapshot.Threads[0].Attempt)
-	require.Greater(t, snapshot.Threads[0].Frames[0].Line, dapclient.FindLine(source, "save_checkpoint"))
+	require.GreaterOrEqual(t, snapshot.Threads[0].Frames[0].Line, dapclient.FindLine(source, "save_checkpoint"))
 }

@@ -20,7 +20,7 @@ func TestRefreshCompletesAStopAfterTheRecoveryOfAPendingRestart(t *testing.T) {
 	cluster.RunAllstop("restart", build, fmt.Sprint(before.ID)).RequireSuccess(t)
 	cluster.KillMember(before.Node)
 	harness.WaitUntil(t, "the stop is partial", func() bool { return !cluster.InspectBuild(build).Complete })
-	require.Equal(t, "queued", e2e.FindThread(t, cluster.WaitForCompleteStop(build), "main").Activity)
+	require.Equal(t, before.Frames[0].Function, e2e.FindThread(t, cluster.WaitForCompleteStop(build), "main").Frames[0].Function)
 	harness.WaitUntil(t, "the thread has restarted", func() bool {
 		cluster.RunAllstop("resume", build).RequireSuccess(t)
 		return e2e.FindThread(t, cluster.PauseBuild(build), "main").Attempt == 2

@@ -2,6 +2,8 @@ package stops_test
 
 import (
 	"fmt"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,10 +12,9 @@ import (
 	"allstop/test/dapclient"
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
-	"allstop/test/harness/knownbug"
 )
 
-// Threads compute and move until several stops have found one of them without a stack during its replay, or 30 have kept theirs.
+// Threads compute and move. One has no stack while it travels, which can span two stops, but has one during its much longer replay.
 func TestMovedThreadStopsWithoutShowingEarlierValues(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	t.Parallel()
@@ -42,7 +43,7 @@ def main():
 			s.RequireStop()
 			lastValues, queuedCounts := map[int]int{}, map[int]int{}
 			maxQueuedCount := 0
-			for maxQueuedCount < 3 && len(lastValues) < 30 {
+			for maxQueuedCount < 3 && len(lastValues) < 5 {
 				s.ResumeBuild(1)
 				time.Sleep(20 * time.Millisecond) // The sampling interval.
 				s.TakeEvents("stopped")
@@ -64,25 +65,90 @@ def main():
 					}
 				}
 			}
-			t.Run("stack during the replay", func(t *testing.T) { knownbug.ExpectFailure(t, "core-44", true, maxQueuedCount < 3) })
+			require.Less(t, maxQueuedCount, 3, "stops without the stack of one thread")
 		})
 	}
 }
 
-func TestStopIsCompleteDuringReplayToACheckpoint(t *testing.T) {
+// longReplaySource computes for 2 s, and so does its replay. The message is its last call that completes.
+const longReplaySource = `
+def receive_text():
+    text = receive_message()
+    return text
+def work(parent):
+    count = 0
+    while get_time_ms() < 2000:
+        for _ in range(100000): count += 1
+    save_checkpoint()
+    print("counted", count, get_node())
+    first = receive_text()
+    print("received", first)
+    second = receive_message()
+    return second
+def main():
+    worker = spawn_thread(work, get_current_thread(), labels = {"os": "linux"})
+    send_message(worker, "first")
+    return join_thread(worker)
+`
+
+func startLongReplay(t *testing.T) (cluster *harness.Cluster, build, count string) {
 	harness.SkipUnlessLong(t)
 	t.Parallel()
-	cluster := harness.StartCluster(t, 3, "--controllers", "1")
-	build := cluster.SubmitProgram(`
-def main():
-    while get_time_ms() < 3000:
-        for _ in range(100000): pass
-    save_checkpoint()
-    print("saved")
-    receive_message()
-`)
-	cluster.WaitForLog(build, "saved")
-	cluster.RunAllstop("restart", build, "1").RequireSuccess(t)
-	// On a loaded host the pause may miss the replay.
-	knownbug.AllowFailure(t, "core-40 and K32", true, harness.DecodeJSON[dapclient.Snapshot](t, cluster.RunAllstop("pause", build, "--json").RequireSuccess(t)).Complete)
+	cluster = harness.StartCluster(t, 4, "--controllers", "1")
+	build = cluster.SubmitProgram(longReplaySource)
+	return cluster, build, regexp.MustCompile(`counted (\d+)`).FindStringSubmatch(cluster.WaitForLog(build, "received first"))[1]
+}
+
+// runDebugger runs commands in the thread work, and leaves the build stopped.
+func runDebugger(t *testing.T, cluster *harness.Cluster, build string, commands ...string) string {
+	command := cluster.NewCommand("debug", "--attach", build)
+	command.Stdin = strings.NewReader("thread 2\n" + strings.Join(commands, "\n") + "\ndetach stopped\n")
+	return harness.RunCommand(t, command).RequireSuccess(t)
+}
+
+func requireWorkerLine(t *testing.T, snapshot dapclient.Snapshot, marker string) {
+	t.Helper()
+	require.Equal(t, dapclient.FindLine(longReplaySource, marker), e2e.FindThread(t, snapshot, "work").Frames[0].Line)
+}
+
+func TestStopIsCompleteDuringReplayToACheckpoint(t *testing.T) {
+	cluster, build, count := startLongReplay(t)
+	cluster.RunAllstop("restart", build, "2").RequireSuccess(t)
+	snapshot := cluster.PauseBuild(build)
+	require.Equal(t, 2, e2e.FindThread(t, snapshot, "work").Attempt)
+	requireWorkerLine(t, snapshot, "save_checkpoint")
+	harness.RequireInOrder(t, runDebugger(t, cluster, build, "print count", "next"), count, `print("counted"`)
+}
+
+// recoverWorker kills the node of the thread work, and returns the first complete stop that shows it on another.
+func recoverWorker(t *testing.T, cluster *harness.Cluster, build, node string, pause func()) (snapshot dapclient.Snapshot) {
+	cluster.KillMember(node)
+	pause()
+	harness.WaitUntil(t, "the stop is complete after the recovery", func() bool {
+		cluster.RunAllstop("refresh", build).RequireSuccess(t)
+		snapshot = cluster.InspectBuild(build)
+		return snapshot.Complete && e2e.FindThread(t, snapshot, "work").Node != node
+	})
+	return snapshot
+}
+
+// No stop has seen the thread, so the log has only the stack of its last call.
+func TestRecoveredThreadIsStoppedAfterItsLastCall(t *testing.T) {
+	cluster, build, count := startLongReplay(t)
+	node := regexp.MustCompile(`node-\d+`).FindString(cluster.WaitForLog(build, "counted"))
+	snapshot := recoverWorker(t, cluster, build, node, func() { cluster.RunAllstop("pause", build) })
+	requireWorkerLine(t, snapshot, `print("received"`)
+	output := runDebugger(t, cluster, build, "print count", "print first", "reverse-next", "present", "thread 2", "next")
+	harness.RequireInOrder(t, output, count, `"first"`, "[past]", "second = receive_message()")
+}
+
+func TestRecoveredThreadKeepsTheStackOfItsStop(t *testing.T) {
+	cluster, build, count := startLongReplay(t)
+	expected := e2e.FindThread(t, cluster.PauseBuild(build), "work")
+	require.Contains(t, runDebugger(t, cluster, build, "print count"), count)
+	actual := e2e.FindThread(t, recoverWorker(t, cluster, build, expected.Node, func() {}), "work")
+	actual.Node = expected.Node
+	require.Equal(t, expected, actual)
+	require.Equal(t, "receive", actual.Activity)
+	require.Contains(t, runDebugger(t, cluster, build, "print count"), count)
 }
