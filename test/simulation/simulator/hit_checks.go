@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -77,7 +78,11 @@ func (b *build) recordHits(stop *debugger.Stop) {
 		case hit.GetReason() == pb.HitReason_HIT_REASON_BUILTIN:
 			truth.isHitShown, h.keysByHit[identity] = true, thread.Name
 		case hit != nil && b.isObserved && slices.ContainsFunc(b.session.ListHitBreakpoints(stop, hit), func(cause *pb.Breakpoint) bool { return cause.Id == countedBreakpointID }):
-			key := truth.findLastRun(func(run *threadRun) bool { return run.process.Host.Name == string(thread.Node) }).lastPassKey
+			// A repeated hit can precede the replay on its node.
+			key := cmp.Or(h.keysByHit[shownHit{thread.ID, hit.FirstId}], truth.leadingRun.lastPassKey)
+			if hit.FirstId == 0 {
+				key = truth.findLastRun(func(run *threadRun) bool { return run.process.Host.Name == string(thread.Node) }).lastPassKey
+			}
 			h.keysByHit[identity], h.countedKeys[key] = key, true
 		}
 		key := h.keysByHit[identity]

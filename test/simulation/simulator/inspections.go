@@ -18,6 +18,9 @@ import (
 func (b *build) inspectSnapshot(ctx context.Context) error {
 	s := b.stop
 	revision := s.revision
+	if err := b.finishReplays(ctx); err != nil {
+		return err
+	}
 	fetched, err := debugger.GetStop(ctx, b.pool.client, b.id)
 	if err != nil {
 		return err
@@ -55,9 +58,38 @@ func (b *build) inspectSnapshot(ctx context.Context) error {
 	return nil
 }
 
+// finishReplays asks for the variables of each thread that may be replaying. The answer requires that the replay has reached the stack
+// that the stop shows. The thread's run is then its ground truth: it must fit the cut, and have no further event.
+func (b *build) finishReplays(ctx context.Context) error {
+	s := b.stop
+	revision := s.revision
+	for name, thread := range s.stoppedThreads {
+		if !thread.mayReplay || len(thread.Frames) == 0 {
+			continue
+		}
+		result, err := revision.InspectValue(ctx, debugger.Selector{Scope: debugger.ScopeLocals, Thread: thread.ID}, 0, 0)
+		if err != nil || b.stop != s || s.revision != revision {
+			return err
+		}
+		if strings.Contains(result.Error, "is about to end, restart or change its node") || b.pool.findMember(string(thread.Node)).killTime.After(b.resumeTime) {
+			continue
+		}
+		if counts["check: variables after a replay"]++; result.Error != "" {
+			reportViolation("P1 wrong stack", "%s is shown at %v, and its variables give the error %q", name, thread.Frames, result.Error)
+		}
+		s.stoppedThreads[name] = stoppedThread{Thread: thread.Thread, run: b.findRunOnNode(thread.Thread)}
+		s.checkCut()
+	}
+	return nil
+}
+
 // inspectVariables evaluates an expression in a peer.
 func (b *build) inspectVariables(ctx context.Context) error {
-	for _, peer := range b.stop.listStoppedPeers() {
+	s := b.stop
+	if err := b.finishReplays(ctx); err != nil || b.stop != s {
+		return err
+	}
+	for _, peer := range s.listStoppedPeers() {
 		frame := slices.IndexFunc(peer.Frames, func(frame debugger.Frame) bool { return frame.Function == "run_peer" })
 		if frame < 0 || len(peer.run.received) == 0 {
 			continue

@@ -33,7 +33,10 @@ type reportedStop struct {
 type stoppedThread struct {
 	*debugger.Thread
 	// run is nil if the thread is queued or shown on the client, or if its node has been killed, which makes the reported run ambiguous.
+	// It is also nil while mayReplay is set.
 	run *threadRun
+	// mayReplay is set if the thread has done nothing new on its node, until finishReplays has waited for it.
+	mayReplay bool
 }
 
 // checkRevision compares a revision of b.stop with the ground truth at the instant at which the session receives it.
@@ -53,7 +56,7 @@ func (b *build) checkRevision(revision *debugger.Stop) {
 			reportViolation("P2 duplicate thread", "%s is stopped twice", thread.Name)
 		}
 		if thread.IsStopped() {
-			s.stoppedThreads[thread.Name] = stoppedThread{thread, b.findStoppedRun(thread)}
+			s.stoppedThreads[thread.Name] = b.newStoppedThread(thread)
 			b.checkConfirmation(thread, snapshot)
 		} else if snapshot.Complete {
 			reportViolation("P1 falsely complete", "%s is %s", thread.Name, debugger.FormatState(thread.State))
@@ -71,6 +74,10 @@ func (b *build) checkRevision(revision *debugger.Stop) {
 	if len(snapshot.CutViolations) > 0 {
 		reportViolation("P2 inconsistent cut", "the coordinator reports %q", snapshot.CutViolations)
 	}
+	s.checkCut()
+}
+
+func (s *reportedStop) checkCut() {
 	s.forEachPeerPair(func(sender, receiver stoppedThread, sent, received []string) {
 		if !hasPrefix(sent, received) {
 			reportViolation("P2 inconsistent cut", "%s has received %q, and %s has sent %q", receiver.Name, received, sender.Name, sent)
@@ -78,12 +85,21 @@ func (b *build) checkRevision(revision *debugger.Stop) {
 	})
 }
 
-func (b *build) findStoppedRun(thread *debugger.Thread) *threadRun {
+func (b *build) newStoppedThread(thread *debugger.Thread) stoppedThread {
 	node := b.pool.findMember(string(thread.Node))
 	if thread.Activity == pb.Activity_ACTIVITY_QUEUED || node == b.pool.agentHost || node.killTime.After(b.resumeTime) {
-		return nil
+		return stoppedThread{Thread: thread}
 	}
-	return b.getThread(thread.Name).findLastRun(func(run *threadRun) bool { return run.process == node.process })
+	if run := b.findRunOnNode(thread); run != nil && run == run.thread.leadingRun {
+		return stoppedThread{Thread: thread, run: run}
+	}
+	counts["threads stopped with nothing new since a replay"]++
+	return stoppedThread{Thread: thread, mayReplay: true}
+}
+
+func (b *build) findRunOnNode(thread *debugger.Thread) *threadRun {
+	process := b.pool.findMember(string(thread.Node)).process
+	return b.getThread(thread.Name).findLastRun(func(run *threadRun) bool { return run.process == process })
 }
 
 // checkDescendantsListed requires that a thread, and all that it has spawned, is listed or has ended.
@@ -153,7 +169,7 @@ func (b *build) checkFailureDetection(node *member) {
 }
 
 // checkThreadMayRun is called at each event of a thread. Of a stopped thread, only two kinds of runs may have events:
-// a replay that begins during the stop, and an earlier run on a node that has been declared dead.
+// a replay that no debugger has waited for, and an earlier run on a node that has been declared dead.
 func (b *build) checkThreadMayRun(run *threadRun, event string, isReplay bool) {
 	if b.stop == nil {
 		return
@@ -169,7 +185,8 @@ func (b *build) checkCommandMayRun(name string) {
 	if b.stop == nil {
 		return
 	}
-	if thread := b.stop.stoppedThreads[name]; thread.run != nil && thread.run.process == kernel.GetProcess() {
+	if thread := b.stop.stoppedThreads[name]; thread.run != nil && thread.run.process == kernel.GetProcess() ||
+		thread.mayReplay && b.pool.findMember(string(thread.Node)).process == kernel.GetProcess() {
 		reportViolation("P1 stopped command ran", "%s is shown as stopped on %s, and its command runs", name, thread.Node)
 	}
 	// A regeneration belongs to no listed thread.

@@ -17,6 +17,8 @@ type threadTruth struct {
 	runs []*threadRun
 	// knownStates holds every value that the checksum of a run has had. A replay reaches only known states.
 	knownStates map[uint64]bool
+	// leadingRun is the last run that has reached a new state.
+	leadingRun *threadRun
 	// hasTrapped is set once the thread has passed breakpoint(), and isHitShown once a stop has shown that hit.
 	hasTrapped, isHitShown bool
 	isCancelled            bool
@@ -85,7 +87,9 @@ func (r *threadRun) recordEvent(kind, detail string) {
 	}
 	r.checksum = crc64.Update(r.checksum, eventChecksumTable, []byte(kind+detail))
 	isReplay := r.thread.knownStates[r.checksum]
-	r.thread.knownStates[r.checksum] = true
+	if r.thread.knownStates[r.checksum] = true; !isReplay {
+		r.thread.leadingRun = r
+	}
 	if !r.process.IsKilled {
 		r.build.checkThreadMayRun(r, kind+" "+detail, isReplay)
 	}
