@@ -50,6 +50,22 @@ func TestEdgeRunsAfterARemovalOutsideAnyScript(t *testing.T) {
 	})
 }
 
+func TestEdgeRunsAfterAnUndatedChangeBeforeAScript(t *testing.T) {
+	runCases(t, []mode{withoutPool}, map[string][3]string{
+		"listing": {"ls ../data", "rm data/first", "second\n"},
+		"rename":  {"cat ../data/first", "mv data old; mv other data", "replaced\n"},
+	}, func(_ *testing.T, p *project, c [3]string) {
+		p.runShell("mkdir data other; echo first | tee data/first >data/second; echo replaced >other/first")
+		waitForClockTick()
+		p.addObservedEdge("index:", c[0]+" > index")
+		p.addObservedEdge("pause: index", waitAtGate+"; touch pause")
+		p.addScript("check: pause", "true")
+		p.buildWithEdit(c[1])
+		p.requireBuild("index")
+		p.requireFile("out/index", c[2])
+	})
+}
+
 func TestEdgeThatRanUnderATracerRunsOnceItCanBeObserved(t *testing.T) {
 	harness.SkipWithoutPrograms(t, "strace")
 	runInModes(t, []mode{withoutPool}, func(t *testing.T, p *project) {

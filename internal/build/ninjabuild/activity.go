@@ -34,8 +34,8 @@ type activity struct {
 	unobservedPeriods []period
 	// writers has the observed jobs that have written or removed an absolute path, and descendantWriters those that have done so below it.
 	writers, descendantWriters map[string][]*task
-	// removalTimes is as in removalLog. It is nil unless the activity is a plan of this invocation.
-	removalTimes map[pathVersion]int64
+	// removals is as in removalLog. It is nil unless the activity is a plan of this invocation.
+	removals map[pathVersion]removal
 	// dependentEdges caches the results of needsEdge for each producer.
 	dependentEdges map[*ninja.Edge]map[*ninja.Edge]bool
 }
@@ -87,9 +87,9 @@ func (b *build) findForeignActivity() *activity {
 }
 
 // describeActivity returns that of a plan that began at startTime, once all its jobs have returned.
-func (s *scan) describeActivity(startTime int64, removalTimes map[pathVersion]int64) *activity {
+func (s *scan) describeActivity(startTime int64, removals map[pathVersion]removal) *activity {
 	a := &activity{
-		startTime: startTime, removalTimes: removalTimes,
+		startTime: startTime, removals: removals,
 		writers: map[string][]*task{}, descendantWriters: map[string][]*task{}, dependentEdges: map[*ninja.Edge]map[*ninja.Edge]bool{},
 	}
 	for _, t := range s.tasks {
@@ -132,7 +132,7 @@ func (d *directory) findChangePeriod(name string, isEntry bool, earliestTime int
 // findEntryPeriod returns when an entry of the absolute path directory, or directory itself, may have been removed after earliestTime.
 // Only the last change of a directory has a time. If that follows the activity of another tool, so may the removal, and the edge runs.
 func (a *activity) findEntryPeriod(files *directory, directory string, earliestTime int64) period {
-	if a.removalTimes != nil {
+	if a.removals != nil {
 		return newOpenPeriod(earliestTime)
 	}
 	status := files.statFile(directory)

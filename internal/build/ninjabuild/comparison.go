@@ -134,7 +134,7 @@ func (c *comparison) adoptVersion(version pathVersion, status fileStatus) bool {
 	present := pathVersion{path: version.path, fingerprint: computeFingerprint(status)}
 	switch {
 	case isListing(version.path) && status.kind == kindDirectory:
-		return c.adoptListing(name)
+		return (!c.hasEndedOutsideScripts(version) || c.activity.hasWriter(name, newOpenPeriod(c.getEarliestChangeTime()), c.getListingEligibility(name))) && c.adoptListing(name)
 	case c.isGenerated(name):
 		// The manifest alone says who depends on a generated file. Meson, for example, avoids relinking that way.
 	case version.fingerprint == changedFingerprint:
@@ -146,7 +146,7 @@ func (c *comparison) adoptVersion(version pathVersion, status fileStatus) bool {
 			isAdopted = isAdopted && (!entry.IsDir() || c.adoptListing(name))
 		})
 		return isAdopted
-	case !status.exists() && !c.isRemovalCovered(version, name), status.exists() && !c.isCovered(name, c.isDependent):
+	case !c.isVersionCovered(version, name, status):
 		return false
 	default:
 		present = new(versionCache).computeVersion(c.files, version.path, status)
@@ -157,8 +157,7 @@ func (c *comparison) adoptVersion(version pathVersion, status fileStatus) bool {
 
 // adoptListing is adoptVersion for the entries of the absolute path directory.
 func (c *comparison) adoptListing(directory string) bool {
-	// Every edge adds entries to the build directory, in any order.
-	isEligible := func(t *task) bool { return c.files.containsPath(directory+"/") || c.isDependent(t) }
+	isEligible := c.getListingEligibility(directory)
 	if c.activity == nil || !c.activity.coversChange(directory, c.activity.findEntryPeriod(c.files, directory, c.getEarliestChangeTime()), isEligible) {
 		return false
 	}
@@ -171,6 +170,12 @@ func (c *comparison) adoptListing(directory string) bool {
 	}
 	c.adoptedVersions = append(c.adoptedVersions, pathVersion{path: directory + "/", fingerprint: c.hashListing(directory+"/", kinds)})
 	return true
+}
+
+// getListingEligibility selects the jobs whose changes of the entries of directory are adopted.
+func (c *comparison) getListingEligibility(directory string) func(*task) bool {
+	// Every edge adds entries to the build directory, in any order.
+	return func(t *task) bool { return c.files.containsPath(directory+"/") || c.isDependent(t) }
 }
 
 // getEarliestChangeTime returns when the run was last known to match the files.
@@ -187,16 +192,23 @@ func (c *comparison) isCovered(name string, isEligible func(*task) bool) bool {
 	return c.activity.coversChange(name, changePeriod, isEligible)
 }
 
-// isRemovalCovered is isCovered for a version whose absolute path name is missing.
-func (c *comparison) isRemovalCovered(version pathVersion, name string) bool {
+// isVersionCovered is isCovered for version, whose absolute path name now has status.
+func (c *comparison) isVersionCovered(version pathVersion, name string, status fileStatus) bool {
 	if c.activity == nil {
 		return false
 	}
-	changePeriod := c.activity.findEntryPeriod(c.files, path.Dir(name), c.getEarliestChangeTime())
-	if c.activity.removalTimes[version] > c.run.InputTimeNs {
+	changePeriod, isExact := c.files.findChangePeriod(name, false, c.getEarliestChangeTime())
+	if !status.exists() {
+		changePeriod = c.activity.findEntryPeriod(c.files, path.Dir(name), c.getEarliestChangeTime())
+	}
+	if !isExact && c.hasEndedOutsideScripts(version) {
 		return c.activity.hasWriter(name, changePeriod, c.isDependent)
 	}
 	return c.activity.coversChange(name, changePeriod, c.isDependent)
+}
+
+func (c *comparison) hasEndedOutsideScripts(version pathVersion) bool {
+	return c.activity != nil && c.activity.removals[version].appliesToRun(c.run)
 }
 
 // isDependent reports whether t would follow another run of the edge, and so repeat its change.

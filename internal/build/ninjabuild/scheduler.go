@@ -115,10 +115,10 @@ func (b *build) runPlan(ctx context.Context, s *scan, isRegeneration bool) (*sca
 		outcome = ErrInterrupted
 	}
 	endErr := b.executor.EndPlan(context.WithoutCancel(ctx), outcome)
-	removalTimes := r.listRemovals()
+	removals := r.listRemovals()
 	err = errors.Join(r.finalizePlan(), b.logs.prepareBuildLog())
 	next := b.newScan()
-	if err := errors.Join(err, next.compareRuns(s.describeActivity(startTime.UnixNano(), removalTimes))); err != nil {
+	if err := errors.Join(err, next.compareRuns(s.describeActivity(startTime.UnixNano(), removals))); err != nil {
 		b.printer.printWarning(err.Error())
 	}
 	b.printer.endPlan()
