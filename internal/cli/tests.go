@@ -102,14 +102,14 @@ func (app *application) runTestCommand(ctx context.Context, flags *testFlags) (e
 	if app.json = app.json || flags.detach; app.json {
 		output = app.Stderr
 	}
-	if err := app.buildMesonTests(ctx, flags); err != nil {
-		return err
-	}
 	// The tests' own variables may extend these.
 	for name, value := range flags.options.Env {
 		if err := os.Setenv(name, value); err != nil {
 			return newUsageError("--env %s: %v", name, err)
 		}
+	}
+	if err := app.buildMesonTests(ctx, flags); err != nil {
+		return err
 	}
 	start := time.Now()
 	link := app.newPoolLink(&flags.poolFlags, true)

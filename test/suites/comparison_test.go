@@ -66,7 +66,7 @@ func (c *comparison) createProject(files map[string]string, script string) strin
 		mode := map[bool]fs.FileMode{false: 0o644, true: 0o755}[strings.HasSuffix(name, ".sh")]
 		require.NoError(c.t, os.WriteFile(filepath.Join(directory, name), []byte(content), mode))
 	}
-	if os.Geteuid() == 0 {
+	if os.Geteuid() == 0 && c.wrapper != nil {
 		owner := strconv.Itoa(harness.UnprivilegedID)
 		harness.RunCommand(c.t, exec.Command("chown", "-R", owner+":"+owner, filepath.Dir(directory))).RequireSuccess(c.t)
 	}

@@ -30,11 +30,11 @@ func TestFileOfAnotherUserInTheProjectKeepsItsOwner(t *testing.T) {
 func TestMappingOfAnInputShowsALaterWrite(t *testing.T) {
 	harness.SkipWithoutPrograms(t, "cc")
 	// The program succeeds only if its mapping is stale.
-	const setupScript = `echo old | tee input >other; echo 'int main(void) { char *text = mmap(0, 1, PROT_READ, MAP_SHARED, open("input", O_RDONLY), 0);
+	const setupScript = `echo old >input; echo 'int main(void) { char *text = mmap(0, 1, PROT_READ, MAP_SHARED, open("input", O_RDONLY), 0);
 		return write(open("input", O_WRONLY), "n", 1) != 1 || *text != 111; }' | cc -include sys/mman.h -include fcntl.h -include unistd.h -xc -o ../program -`
-	log := newComparison(t).requireResultsOfCTest("", setupScript,
-		scriptTest{name: "mapped", script: "../program"}, scriptTest{name: "closed", script: "cat other; echo new >>other"})
-	require.Contains(t, log, "closed: it ran on node-")
+	c := newComparison(t)
+	c.requireResultsOfCTest("", setupScript, scriptTest{name: "mapped", script: "../program"})
+	require.Contains(t, c.requireStatus("echo old >input", "cat input; echo new >>input", "passed"), "unit: it ran on node-")
 }
 
 // A dump has the parameters of a build, and all values that its threads have received.

@@ -312,7 +312,11 @@ func (r *testRun) findHardLink(paths []string) string {
 }
 
 // findOtherOwner returns a reason if the test has used a path of the project that a node wrongly shows as the user's own.
+// A run that has used the network cannot move, and the reason would only fail it.
 func (r *testRun) findOtherOwner(verification *userfiles.Verification) string {
+	if verification.UsedNetwork {
+		return ""
+	}
 	for _, name := range slices.Concat(verification.UsedPaths, verification.UsedDirectories) {
 		if !slices.ContainsFunc(r.executor.roots, func(root string) bool { return filetree.IsWithin(name, root) }) {
 			continue
