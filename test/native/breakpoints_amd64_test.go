@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -209,11 +210,12 @@ func TestRunningCommandsGetAndLoseTheirBreakpoints(t *testing.T) {
 		e.waitForHit(9, -1)
 	}
 	listing := cluster.RunAllstop("inspect", build, "processes").RequireSuccess(t)
-	require.NoError(t, e.CallAdapter(ctx, "disconnect", dapclient.Object{}, nil))
 	matches := regexp.MustCompile(`node-\d +\d+ +(\d+) .*MiB +\./parser\n`).FindAllStringSubmatch(listing, -1)
 	require.Len(t, matches, 6, listing)
+	require.True(t, slices.ContainsFunc(matches, func(match []string) bool { return !hasOriginalCode(t, match[1]) }), "no process has a trap")
+	require.NoError(t, e.CallAdapter(ctx, "disconnect", dapclient.Object{}, nil))
 	for _, match := range matches {
-		harness.WaitUntil(t, "the process is no longer traced", func() bool { return strings.Contains(e2e.ReadFile("/proc/"+match[1]+"/status"), "TracerPid:\t0\n") })
+		harness.WaitUntil(t, "the process has no trap", func() bool { return hasOriginalCode(t, match[1]) })
 	}
 	pauseAtReport(t, cluster, build, "native", "6 native threads of parser", "usleep")
 }
