@@ -50,7 +50,7 @@ def main():
 	cluster.SendSignal(suspendedNode, syscall.SIGSTOP)
 	defer cluster.SendSignal(suspendedNode, syscall.SIGCONT)
 	e2e.CreateFile(t, marker)
-	harness.WaitUntil(t, "the cut has begun", func() bool { return !strings.Contains(e2e.ReadFile(statusPath), "TracerPid:\t0\n") })
+	harness.WaitUntil(t, "the cut has begun", func() bool { return strings.Contains(e2e.ReadFile(statusPath), "State:\tt") })
 	require.NoError(t, syscall.Kill(coordinatorPID, syscall.SIGKILL))
 	cluster.SendSignal(suspendedNode, syscall.SIGCONT)
 

@@ -80,6 +80,20 @@ func TestFullHostPathChangesNoResult(t *testing.T) {
 	}
 }
 
+func TestCommandOnTheDiskThatTracesItselfIsNotCached(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	harness.SkipWithoutPrograms(t, "perl", "unshare", "setpriv", "fallocate")
+	t.Parallel()
+	cluster, _ := startClusterWithSmallDisk(t, false)
+	const program = `
+def work():
+    script = "while [ $(stat -f -c %b .) -gt 1000000000 ]; do fallocate -l 32M $(mktemp); sleep 0.05; done; " + get_param("script")
+    return [run_command(["sh", "-c", script], cache = True).cached for _ in range(2)]
+def main(): return join_thread(spawn_thread(work, labels = {"os": "windows"}))`
+	e2e.RequireResult(t, `[false, true]`, cluster.RunProgram(program, "script=perl -e 1"))
+	e2e.RequireResult(t, `[false, false]`, cluster.RunProgram(program, fmt.Sprintf("script=perl -e 'syscall(%d, 0, 0, 0, 0)'; true", unix.SYS_PTRACE)))
+}
+
 // The command is not traced, so only the cgroup's counter shows the refusal.
 func TestForkThatACgroupRefusesChangesNoResult(t *testing.T) {
 	skipUnlessRoot(t)

@@ -198,7 +198,9 @@ func (e *Executor) executeInSlot(ctx context.Context, job *Job) (result *pb.Comm
 	}
 	e.exposeCommand(job, process, session)
 	if err = e.runUntilRefusal(ctx, job, process, description, result); session != nil {
-		err = cmp.Or(session.EndTransfers(), err)
+		if err = cmp.Or(session.EndTransfers(), err); process.GetExit().HasUncheckedWrites {
+			session.RecordUncheckedWrites()
+		}
 	}
 	if err == nil {
 		err = process.MoveCoreFiles(job.Request.Outputs)
