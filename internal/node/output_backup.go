@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"time"
 
 	"allstop/internal/base/pb"
 	"allstop/internal/node/executor"
@@ -33,17 +35,39 @@ func (t *threadRun) runCommand(request *pb.CommandRequest) (*pb.CommandResult, e
 	return result, err
 }
 
-// backUpOutputs is called without the lock. It returns nil, errOutputLost or the error of ctx. If no other node can take
-// a copy, the output keeps its only one and its lineage record: a shortage elsewhere must not fail a command.
+// backUpOutputs is called without the lock. It returns errOutputLost, the error of ctx, or why no other node has room.
 func (b *build) backUpOutputs(ctx context.Context, result *pb.CommandResult) error {
 	return executor.ForEachOutput(ctx, result, func(ctx context.Context, output *pb.CommandFile) error {
-		err := b.node.artifacts.BackUpArtifact(ctx, b.id, output.Artifact)
+		err := repeatBackup(ctx, b.executor.SleepOnBuildClock, func() error { return b.node.artifacts.BackUpArtifact(ctx, b.id, output.Artifact) })
 		if errors.Is(err, artifact.ErrLost) {
 			return errOutputLost
 		}
 		if err != nil && ctx.Err() == nil {
-			slog.Warn("cannot back up an output", "build", b.id, "path", output.Path, "error", err)
+			return fmt.Errorf("cannot copy the output %q to a second node: %w", output.Path, err)
 		}
 		return ctx.Err()
 	})
+}
+
+// repeatBackup calls backUp again after each timeout, because a silent node may only delay a command. It waits for
+// disk space as long as a command does after any other shortage.
+func repeatBackup(ctx context.Context, sleep func(context.Context, time.Duration) error, backUp func() error) error {
+	for totalDelay := time.Duration(0); ctx.Err() == nil; {
+		err := backUp()
+		if errors.Is(err, artifact.ErrUnreachable) {
+			continue
+		}
+		delay := executor.GetShortageDelay(totalDelay)
+		if !errors.Is(err, artifact.ErrDisksRefused) || delay <= 0 {
+			return err
+		}
+		if totalDelay == 0 {
+			slog.Warn("the backup of an output waits for disk space", "error", err)
+		}
+		if err := sleep(ctx, delay); err != nil {
+			return err
+		}
+		totalDelay += delay
+	}
+	return ctx.Err()
 }

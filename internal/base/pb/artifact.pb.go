@@ -1102,7 +1102,9 @@ type ArtifactReplica struct {
 	// A draining node hands over an unsynced copy. The receiver pins it as produced, without fsync, and may evict it once its builds have ended.
 	IsHandover bool `protobuf:"varint,5,opt,name=is_handover,json=isHandover" json:"is_handover,omitempty"`
 	// The receiver keeps an unsynced copy for one running build, and restores the second copy if that is lost.
-	IsBackup      bool `protobuf:"varint,6,opt,name=is_backup,json=isBackup" json:"is_backup,omitempty"`
+	IsBackup bool `protobuf:"varint,6,opt,name=is_backup,json=isBackup" json:"is_backup,omitempty"`
+	// The suitable nodes have refused the backup, so the receiver treats it as PERSIST_PURPOSE_REQUIRED_REPAIR.
+	IsLastResort  bool `protobuf:"varint,7,opt,name=is_last_resort,json=isLastResort" json:"is_last_resort,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1175,6 +1177,13 @@ func (x *ArtifactReplica) GetIsHandover() bool {
 func (x *ArtifactReplica) GetIsBackup() bool {
 	if x != nil {
 		return x.IsBackup
+	}
+	return false
+}
+
+func (x *ArtifactReplica) GetIsLastResort() bool {
+	if x != nil {
+		return x.IsLastResort
 	}
 	return false
 }
@@ -1676,7 +1685,7 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\x0fmissing_indexes\x18\x02 \x03(\rR\x0emissingIndexes\"\x7f\n" +
 	"\x0ePersistRequest\x127\n" +
 	"\breplicas\x18\x02 \x03(\v2\x1b.allstop.v1.ArtifactReplicaR\breplicas\x124\n" +
-	"\apurpose\x18\x03 \x01(\x0e2\x1a.allstop.v1.PersistPurposeR\apurpose\"\xf3\x01\n" +
+	"\apurpose\x18\x03 \x01(\x0e2\x1a.allstop.v1.PersistPurposeR\apurpose\"\x99\x02\n" +
 	"\x0fArtifactReplica\x123\n" +
 	"\bartifact\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12\x1b\n" +
 	"\tbuild_set\x18\x02 \x01(\fR\bbuildSet\x12\x1f\n" +
@@ -1684,7 +1693,8 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\x13committed_placement\x18\x04 \x01(\x06R\x12committedPlacement\x12\x1f\n" +
 	"\vis_handover\x18\x05 \x01(\bR\n" +
 	"isHandover\x12\x1b\n" +
-	"\tis_backup\x18\x06 \x01(\bR\bisBackup\"5\n" +
+	"\tis_backup\x18\x06 \x01(\bR\bisBackup\x12$\n" +
+	"\x0eis_last_resort\x18\a \x01(\bR\fisLastResort\"5\n" +
 	"\x14CheckDrainedResponse\x12\x1d\n" +
 	"\n" +
 	"is_drained\x18\x01 \x01(\bR\tisDrained\"I\n" +

@@ -940,6 +940,16 @@ func (m *ArtifactReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLastResort {
+		i--
+		if m.IsLastResort {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsBackup {
 		i--
 		if m.IsBackup {
@@ -1785,6 +1795,9 @@ func (m *ArtifactReplica) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsBackup {
+		n += 2
+	}
+	if m.IsLastResort {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4228,6 +4241,26 @@ func (m *ArtifactReplica) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBackup = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLastResort", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLastResort = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -42,35 +42,32 @@ func countTrue(conditions ...bool) (count int) {
 
 // backupSet is the backups of one owner.
 type backupSet struct {
-	ownerDomains membership.FailureDomains
-	peers        []*pb.Peer
-	domains      []membership.FailureDomains
-	// sharedZoneCount and sharedSpotCount count the backups that would fail together with the owner.
-	sharedZoneCount, sharedSpotCount int
+	// holders begins with the owner.
+	holders membership.Holders
+	peers   []*pb.Peer
+	domains []membership.FailureDomains
 }
 
 func (s *backupSet) addBackup(record *pb.NodeRecord) {
 	domains := membership.GetFailureDomains(record)
-	s.peers, s.domains = append(s.peers, record.Peer), append(s.domains, domains)
-	s.sharedZoneCount += countTrue(s.ownerDomains.SharesZone(domains))
-	s.sharedSpotCount += countTrue(s.ownerDomains.IsSpot && domains.IsSpot)
+	s.holders, s.peers, s.domains = s.holders.AddHolder(domains), append(s.peers, record.Peer), append(s.domains, domains)
 }
 
+// getFatalCount returns how many of an owner and its backupCount backups must fail for no read quorum to remain.
+func getFatalCount(backupCount int) int { return 2 + backupCount - eventlog.GetReadQuorum(backupCount) }
+
 // countRisks returns the number of the owner's failure domains whose loss leaves no read quorum.
-func (s *backupSet) countRisks() int {
-	spareCount := len(s.peers) - eventlog.GetReadQuorum(len(s.peers))
-	return countTrue(s.sharedZoneCount > spareCount, s.sharedSpotCount > spareCount)
-}
+func (s *backupSet) countRisks() int { return s.holders.CountRisks(getFatalCount(len(s.peers))) }
 
 // scoreCandidate is higher for a better next backup. In descending order of weight, that one is not the second to share a domain with the
 // owner, is not the first either, is no spot node, is stable, and shares no zone with another backup, so that commits go on without that zone.
 // The rendezvous order breaks ties, so that all logs of a node share the same links.
 func (s *backupSet) scoreCandidate(key backupKey, ownerHash uint64) uint64 {
-	sharesZone, sharesSpot := s.ownerDomains.SharesZone(key.domains), s.ownerDomains.IsSpot && key.domains.IsSpot
+	pair := membership.Holders{}.AddHolder(s.holders.First).AddHolder(key.domains)
 	var score uint64
 	for _, penalty := range [...]int{
-		countTrue(sharesZone && s.sharedZoneCount > 0, sharesSpot && s.sharedSpotCount > 0),
-		countTrue(sharesZone, sharesSpot),
+		s.holders.AddHolder(key.domains).CountRisks(getFatalCount(backupCount)),
+		pair.CountRisks(pair.Count),
 		countTrue(key.domains.IsSpot),
 		countTrue(key.stability == 0),
 		countTrue(slices.ContainsFunc(s.domains, key.domains.SharesZone)),
@@ -92,11 +89,11 @@ func (n nodeIndex) isAvoidedAsBackup(node, owner *pb.NodeStatus) bool {
 // chooseBackups keeps the usable ones of present and adds others, unless a new choice has fewer risks.
 func (n nodeIndex) chooseBackups(owner *pb.NodeStatus, present []*pb.Peer) []*pb.Peer {
 	kept := n.completeBackups(owner, present)
-	if leastRisks, isKnown := n.leastRisks[kept.ownerDomains]; len(present) == 0 || kept.countRisks() == 0 || isKnown && kept.countRisks() <= leastRisks {
+	if leastRisks, isKnown := n.leastRisks[kept.holders.First]; len(present) == 0 || kept.countRisks() == 0 || isKnown && kept.countRisks() <= leastRisks {
 		return kept.peers
 	}
 	best := n.completeBackups(owner, nil)
-	if n.leastRisks[kept.ownerDomains] = best.countRisks(); best.countRisks() < kept.countRisks() {
+	if n.leastRisks[kept.holders.First] = best.countRisks(); best.countRisks() < kept.countRisks() {
 		return best.peers
 	}
 	return kept.peers
@@ -104,8 +101,8 @@ func (n nodeIndex) chooseBackups(owner *pb.NodeStatus, present []*pb.Peer) []*pb
 
 func (n nodeIndex) completeBackups(owner *pb.NodeStatus, present []*pb.Peer) backupSet {
 	set := backupSet{
-		ownerDomains: membership.GetFailureDomains(owner.Record),
-		peers:        make([]*pb.Peer, 0, backupCount), domains: make([]membership.FailureDomains, 0, backupCount),
+		holders: membership.Holders{}.AddHolder(membership.GetFailureDomains(owner.Record)),
+		peers:   make([]*pb.Peer, 0, backupCount), domains: make([]membership.FailureDomains, 0, backupCount),
 	}
 	for _, peer := range present {
 		if node := n.findStatus(peer); isUsable(node) && peer.Name != owner.Record.Peer.Name && !n.isAvoidedAsBackup(node, owner) {

@@ -6,6 +6,10 @@ import (
 	"allstop/internal/base/pb"
 )
 
+// This file is the placement rule for every kind of copy: event logs, replicas of artifacts and backups of outputs.
+// A pool tolerates one group failure at a time: any two nodes, one zone, or all spot nodes. The number of copies
+// covers the first, and Holders.CountRisks the other two.
+
 // SpotLabel has the value "true" on a machine that may vanish at any time, together with all others of its kind.
 const SpotLabel = "spot"
 
@@ -28,4 +32,92 @@ func GetFailureDomains(record *pb.NodeRecord) FailureDomains {
 // SharesZone reports whether the loss of one zone can take both nodes.
 func (d FailureDomains) SharesZone(other FailureDomains) bool {
 	return d.Zone == other.Zone && d.Zone != unique.Handle[string]{}
+}
+
+// Holders counts the nodes that have copies of one thing. Only a failure that includes the first can destroy it: the
+// owner of an event log replaces any number of backups, and an artifact needs just one copy. The zero value is empty.
+type Holders struct {
+	First FailureDomains
+	Count int
+	// zoneCount and spotCount count the holders in each domain of First, including First.
+	zoneCount, spotCount int
+}
+
+// AddHolder returns h with one more holder.
+func (h Holders) AddHolder(domains FailureDomains) Holders {
+	if h.Count++; h.Count == 1 {
+		h.First = domains
+	}
+	h.zoneCount += countTrue(h.First.SharesZone(domains))
+	h.spotCount += countTrue(h.First.IsSpot && domains.IsSpot)
+	return h
+}
+
+// CountRisks returns the number of the first holder's domains whose failure takes at least fatalCount holders, which must be positive.
+func (h Holders) CountRisks(fatalCount int) int {
+	return countTrue(h.zoneCount >= fatalCount) + countTrue(h.spotCount >= fatalCount)
+}
+
+func countTrue(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+// Census counts the nodes that can take copies, by failure domain.
+type Census struct {
+	nodeCount, spotCount int
+	zoneCounts           map[unique.Handle[string]]int
+}
+
+// NewCensus counts those of nodes that are in service. One that is only unreachable or slow is, since it has not failed yet.
+func NewCensus(nodes []*pb.NodeStatus) Census {
+	census := Census{zoneCounts: map[unique.Handle[string]]int{}}
+	for _, node := range nodes {
+		impairment := node.GetImpairment().GetKind()
+		if node.GetHealth() == pb.NodeHealth_NODE_HEALTH_DEAD || node.GetRecord().GetDraining() ||
+			impairment == pb.ImpairmentKind_IMPAIRMENT_KIND_DISK || impairment == pb.ImpairmentKind_IMPAIRMENT_KIND_NETWORK {
+			continue
+		}
+		domains := GetFailureDomains(node.GetRecord())
+		census.nodeCount++
+		census.spotCount += countTrue(domains.IsSpot)
+		if domains.SharesZone(domains) {
+			census.zoneCounts[domains.Zone]++
+		}
+	}
+	return census
+}
+
+const (
+	// minNodeCount is the number of nodes that must remain for builds to go on.
+	minNodeCount = 2
+	// maxFailedNodeCount is the most nodes outside a common failure domain that may fail at once.
+	maxFailedNodeCount = 2
+)
+
+// GetFailedNodeCount returns how many arbitrary nodes may fail at once.
+func (c Census) GetFailedNodeCount() int {
+	return min(max(c.nodeCount-minNodeCount, 0), maxFailedNodeCount)
+}
+
+// CountAvoidableRisks returns the number of failure domains that contain all of holders, but not all nodes in service.
+func (c Census) CountAvoidableRisks(holders Holders) int {
+	if c.zoneCounts[holders.First.Zone] == c.nodeCount {
+		holders.zoneCount = 0
+	}
+	if c.spotCount == c.nodeCount {
+		holders.spotCount = 0
+	}
+	return holders.CountRisks(max(holders.Count, 1))
+}
+
+// ComputeFingerprint changes whenever the holders that were sufficient may no longer be.
+func (c Census) ComputeFingerprint() uint64 {
+	hasOneZone := false
+	for _, count := range c.zoneCounts {
+		hasOneZone = hasOneZone || count == c.nodeCount
+	}
+	return MixBits(uint64(c.GetFailedNodeCount()<<2 | countTrue(hasOneZone)<<1 | countTrue(c.spotCount == c.nodeCount)))
 }

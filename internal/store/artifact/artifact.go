@@ -8,8 +8,8 @@
 // Invariants:
 //   - Content is verified against its digest before it reaches a thread, command or client.
 //     A copy that fails verification is deleted; its pins remain, so that it is restored.
-//   - A sync returns only after two failure domains have run fsync on the file, its directory and
-//     a pin for the build.
+//   - A sync returns only after a sufficient set of nodes (isSufficient) has run fsync on the file, its
+//     directory and a pin for the build: three, or two in a pool of three, neither in one zone nor all spot nodes.
 //   - An intact replica is deleted only after all its pins have expired. Replicas never move, so a
 //     query of all nodes cannot miss one.
 //   - ErrLost is returned only after every node that is not dead has answered. Silence proves nothing.
@@ -49,10 +49,11 @@ var (
 	ErrLost = errors.New("artifact is lost")
 	// ErrCorrupt reports content that does not match its digest or size.
 	ErrCorrupt = errors.New("artifact is corrupt")
+	// ErrDisksRefused reports that the only nodes that could complete a sync or a backup have full or broken disks.
+	ErrDisksRefused = errors.New("too few nodes can store the artifact")
 
-	errAbsent       = errors.New("node has no copy of the artifact")
-	errInvalid      = errors.New("invalid artifact")
-	errDisksRefused = errors.New("too few nodes can store the artifact")
+	errAbsent  = errors.New("node has no copy of the artifact")
+	errInvalid = errors.New("invalid artifact")
 )
 
 const (

@@ -3,9 +3,12 @@ package artifact
 import (
 	"bytes"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"allstop/internal/base/pb"
 )
 
 func TestBackupSurvivesOneCrashAtATime(t *testing.T) {
@@ -37,4 +40,49 @@ func TestBackupOfALostArtifactFails(t *testing.T) {
 	ref := c.nodes[0].putContent([]byte("output"))
 	c.nodes[0].crashNode()
 	require.ErrorIs(t, c.nodes[1].BackUpArtifact(c.ctx, testBuild, ref), ErrLost)
+}
+
+func TestBackupUsesAReserveOrTheSameZoneBeforeItFails(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.setLabels(zoneA, zoneA, zoneB)
+	c.nodes[1].SetSpaceCheck(hasOnlyReserve)
+	c.nodes[2].SetSpaceCheck(func(int64, bool) bool { return false })
+	ref := c.nodes[0].putContent([]byte("fits"))
+	require.NoError(t, c.nodes[0].BackUpArtifact(c.ctx, testBuild, ref))
+	require.True(t, c.nodes[1].hasIntactFile(ref))
+
+	c.nodes[1].freeSize.Store(0)
+	require.ErrorIs(t, c.nodes[0].BackUpArtifact(c.ctx, testBuild, c.nodes[0].putContent([]byte("does not fit"))), ErrDisksRefused)
+}
+
+func TestFullNodeMovesOnlyItsBackups(t *testing.T) {
+	t.Parallel()
+	for name, fillDisk := range map[string]func(full, other *testNode){
+		"into its reserve": func(full, _ *testNode) { full.SetSpaceCheck(hasOnlyReserve) },
+		"until a write fails": func(full, other *testNode) {
+			other.SetSpaceCheck(hasOnlyReserve)
+			full.freeSize.Store(0)
+			_, err := full.PutContent(testBuild, bytes.NewReader(generateContent(1, 100)), false)
+			require.ErrorIs(t, err, syscall.ENOSPC)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3)
+			c.setLabels(zoneA, zoneB, zoneA)
+			producer, full, other := c.nodes[0], c.nodes[1], c.nodes[2]
+			moved, shared, own := producer.putContent([]byte("moved")), producer.putContent([]byte("shared")), full.putContent([]byte("own"))
+			full.putContent([]byte("shared"))
+			for _, ref := range []*pb.ArtifactRef{moved, shared, own} {
+				require.NoError(t, producer.BackUpArtifact(c.ctx, testBuild, ref))
+				require.True(t, full.hasIntactFile(ref))
+			}
+			c.setLabels(nil, nil, nil)
+			fillDisk(full, other)
+			(&backupMover{service: full.Service}).moveBackups(c.ctx)
+			require.Equal(t, []bool{false, true, true}, []bool{full.hasIntactFile(moved), full.hasIntactFile(shared), full.hasIntactFile(own)})
+			producer.crashNode()
+			full.requireContent(moved, []byte("moved"))
+		})
+	}
 }

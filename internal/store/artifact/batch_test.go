@@ -19,7 +19,7 @@ func TestWaitingSyncsShareOneBatchAndOutliveItsFirstCaller(t *testing.T) {
 				results <- batcher.syncReplica(ctx, &pb.ArtifactReplica{}, func(_ context.Context, replicas ...*pb.ArtifactReplica) error {
 					batchSizes <- len(replicas)
 					<-released
-					return errDisksRefused
+					return ErrDisksRefused
 				})
 			}()
 			synctest.Wait()
@@ -40,7 +40,7 @@ func TestWaitingSyncsShareOneBatchAndOutliveItsFirstCaller(t *testing.T) {
 		close(released)
 		require.Equal(t, 3, <-batchSizes)
 		for range maxActiveBatchCount + 3 {
-			require.ErrorIs(t, <-results, errDisksRefused)
+			require.ErrorIs(t, <-results, ErrDisksRefused)
 		}
 	})
 }

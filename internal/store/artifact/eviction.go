@@ -74,17 +74,23 @@ func (s *store) evictIf(isEvictable evictionFilter, name digest, o *object) {
 	}
 }
 
-// newEvictionFilter accepts the unsynced copies that only ended builds pin. With includesFetched it also accepts
-// the copies that running builds can fetch again.
-func (s *Service) newEvictionFilter(ended buildSet, includesFetched bool) evictionFilter {
-	view := s.remote.getView()
-	haveAllEnded := memoizeSets(func(builds buildSet) bool { return builds.removeBuilds(ended).isEmpty() })
+// listPendingDigests returns the artifacts of the Persist requests in progress.
+func (s *Service) listPendingDigests() map[digest]bool {
 	isPending := map[digest]bool{}
 	for _, pins := range s.pendingReplicas.Range {
 		for _, replica := range pins.([]replicaPins) {
 			isPending[replica.id.digest] = true
 		}
 	}
+	return isPending
+}
+
+// newEvictionFilter accepts the unsynced copies that only ended builds pin. With includesFetched it also accepts
+// the copies that running builds can fetch again.
+func (s *Service) newEvictionFilter(ended buildSet, includesFetched bool) evictionFilter {
+	view := s.remote.getView()
+	haveAllEnded := memoizeSets(func(builds buildSet) bool { return builds.removeBuilds(ended).isEmpty() })
+	isPending := s.listPendingDigests()
 	return func(name digest, o *object) bool {
 		isReplica := slices.ContainsFunc(o.pins, func(p groupPins) bool {
 			return !p.removeReleasedBuilds(p.getBuilds(pinSynced), ended).isEmpty() || !p.removeReleasedBuilds(p.initiated, ended).isEmpty()

@@ -15,7 +15,7 @@ const replicaCount = 3
 // member is a node as of one poolView.
 type member struct {
 	*pb.Peer
-	zone       string
+	domains    membership.FailureDomains
 	health     pb.NodeHealth
 	isDraining bool
 	isRouter   bool
@@ -41,8 +41,7 @@ type poolView struct {
 	nodes         []*pb.NodeStatus
 	members       []*member
 	membersByName map[ids.Node]*member
-	// hasZones is true if the nodes that accept replicas have at least two zone labels.
-	hasZones bool
+	census        membership.Census
 	// fingerprint changes whenever placement or the validity of a confirmed replica may.
 	fingerprint uint64
 	// changeTime is when this process first saw fingerprint.
@@ -53,12 +52,13 @@ type poolView struct {
 
 func newPoolView(nodes []*pb.NodeStatus) *poolView {
 	view := &poolView{nodes: slices.Clone(nodes), membersByName: make(map[ids.Node]*member, len(nodes))}
-	zones := map[string]bool{}
+	view.census = membership.NewCensus(nodes)
+	view.fingerprint = view.census.ComputeFingerprint()
 	for _, node := range nodes {
 		record := node.GetRecord()
 		m := &member{
 			Peer:       record.GetPeer(),
-			zone:       record.GetLabels()[membership.ZoneLabel],
+			domains:    membership.GetFailureDomains(record),
 			health:     node.GetHealth(),
 			isRouter:   record.GetRouter(),
 			isDraining: record.GetDraining(),
@@ -72,12 +72,8 @@ func newPoolView(nodes []*pb.NodeStatus) *poolView {
 		}
 		if m.acceptsReplicas() {
 			view.fingerprint += computeFingerprint(m)
-			if m.zone != "" {
-				zones[m.zone] = true
-			}
 		}
 	}
-	view.hasZones = len(zones) > 1
 	return view
 }
 
@@ -95,8 +91,22 @@ func (v *poolView) isCurrent(m *member) bool {
 	return current != nil && !current.isDead() && current.GetIncarnation() == m.GetIncarnation()
 }
 
-func (v *poolView) shareDomain(a, b *member) bool {
-	return a.nameHash == b.nameHash || v.hasZones && a.zone == b.zone
+// minCopyCount is the number of copies that survives one failure. Nothing is confirmed with fewer, however small the pool is.
+const minCopyCount = 2
+
+// getSyncCount returns the number of copies that a sync waits for.
+func (v *poolView) getSyncCount() int { return max(v.census.GetFailedNodeCount()+1, minCopyCount) }
+
+func countHolders(members []*member) (holders membership.Holders) {
+	for _, m := range members {
+		holders = holders.AddHolder(m.domains)
+	}
+	return holders
+}
+
+// isSufficient reports whether there are copyCount of members, which are distinct, and no zone or the spot nodes can take all of them.
+func isSufficient(census membership.Census, members []*member, copyCount int) bool {
+	return len(members) >= copyCount && census.CountAvoidableRisks(countHolders(members)) == 0
 }
 
 // selectMember returns the eligible member that ranks first in group, or nil.
@@ -111,21 +121,35 @@ func (v *poolView) selectMember(group replicaGroup, isEligible func(*member) boo
 	return best
 }
 
-// selectReplicas returns the placement of name: up to replicaCount eligible members, in as many failure domains as possible.
+// selectReplicas returns the placement of name: up to replicaCount eligible members. Each after the first removes as many
+// risks as possible, so that the first two suffice for a backup, and is in a further zone if there is one.
 func (v *poolView) selectReplicas(name digest, group replicaGroup, isEligible func(*member) bool) []*member {
 	group = v.resolveGroup(name, group)
 	selected := make([]*member, 0, replicaCount)
 	for len(selected) < replicaCount {
-		next := v.selectMember(group, func(m *member) bool {
-			return isEligible(m) && !slices.ContainsFunc(selected, func(other *member) bool { return v.shareDomain(m, other) })
-		})
-		if next == nil {
-			next = v.selectMember(group, func(m *member) bool { return isEligible(m) && !slices.Contains(selected, m) })
+		var best *member
+		var bestPenalty int
+		var bestScore uint64
+		holders := countHolders(selected)
+		for _, m := range v.members {
+			penalty, score := 0, group.computeScore(m)
+			if best != nil && bestPenalty == 0 && score < bestScore {
+				continue
+			}
+			if len(selected) > 0 {
+				penalty = 2 * holders.AddHolder(m.domains).CountRisks(len(selected)+1)
+			}
+			if slices.ContainsFunc(selected, func(other *member) bool { return m.domains.SharesZone(other.domains) }) {
+				penalty++
+			}
+			if (best == nil || penalty < bestPenalty || penalty == bestPenalty && score >= bestScore) && !slices.Contains(selected, m) && isEligible(m) {
+				best, bestPenalty, bestScore = m, penalty, score
+			}
 		}
-		if next == nil {
+		if best == nil {
 			break
 		}
-		selected = append(selected, next)
+		selected = append(selected, best)
 	}
 	return selected
 }

@@ -32,7 +32,7 @@ func TestPlacementIsBalancedStableAndSpansZones(t *testing.T) {
 			group := groups.assignGroup(generationSize)
 			replicas := view.selectReplicas(digest{}, group, (*member).acceptsReplicas)
 			require.Equal(t, producer, replicas[0])
-			require.NotEqual(t, replicas[0].zone, replicas[1].zone)
+			require.NotEqual(t, replicas[0].domains.Zone, replicas[1].domains.Zone)
 			if !slices.Contains(replicas, removed) {
 				require.Equal(t, replicas, view.selectReplicas(digest{}, group, func(m *member) bool { return m != removed }))
 			}

@@ -80,7 +80,7 @@ func prepareRead(ref *pb.ArtifactRef) (contentID, *bytes.Buffer, error) {
 	return id, bytes.NewBuffer(make([]byte, 0, id.size)), nil
 }
 
-// SyncArtifact returns once two failure domains hold ref durably for build. It is cheap when repeated.
+// SyncArtifact returns once a sufficient set of nodes holds ref durably for build. It is cheap when repeated.
 func (r *Remote) SyncArtifact(ctx context.Context, build ids.Build, ref *pb.ArtifactRef) error {
 	id, err := parseRef(ref)
 	if err != nil {

@@ -156,7 +156,8 @@ func (plan *repairPlan) isEligible(m *member) bool {
 
 // excludeIfUnneeded excludes members and returns true if the other eligible nodes suffice for a placement.
 func (plan *repairPlan) excludeIfUnneeded(members []*member) bool {
-	if len(plan.view.selectReplicas(digest{}, 1, func(m *member) bool { return plan.isEligible(m) && !slices.Contains(members, m) })) < replicaCount {
+	placement := plan.view.selectReplicas(digest{}, 1, func(m *member) bool { return plan.isEligible(m) && !slices.Contains(members, m) })
+	if !isSufficient(plan.view.census, placement, replicaCount) {
 		return false
 	}
 	plan.excluded = append(plan.excluded, members...)

@@ -132,7 +132,7 @@ func convertToStatus(err error) error {
 		code = codes.InvalidArgument
 	case errors.Is(err, ErrUnreachable):
 		code = codes.Unavailable
-	case errors.Is(err, errDisksRefused):
+	case errors.Is(err, ErrDisksRefused):
 		code = codes.ResourceExhausted
 	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return status.FromContextError(err).Err()

@@ -108,6 +108,8 @@ func (s *Service) RunMaintenance(ctx context.Context) {
 	scrub := scrubber{store: s.store}
 	startTask(repairInterval, func() { s.repairer.repairReplicas(ctx) })
 	startTask(repairInterval, func() { s.repairBackups(ctx) })
+	mover := backupMover{service: s}
+	startTask(repairInterval, func() { mover.moveBackups(ctx) })
 	startTask(scrubInterval, func() { scrub.scrubCopies(ctx) })
 	startTask(collectionInterval, func() { s.store.collectGarbage(s.remote.pool.IsPinExpired, false) })
 	evict := evictor{service: s}
@@ -123,7 +125,7 @@ func (s *Service) PutContent(build ids.Build, content io.Reader, executable bool
 		hint.group = s.chooseGroup(id)
 		return pinKey{build, hint.group}, nil
 	})
-	if err != nil {
+	if s.backups.recordWrite(err); err != nil {
 		return nil, fmt.Errorf("store artifact on %s: %w", s.name, err)
 	}
 	ref := hint.newRef(id)
@@ -205,14 +207,14 @@ func (s *Service) useContent(ctx context.Context, id contentID, build ids.Build,
 	}
 }
 
-// SyncArtifact returns once two failure domains hold ref durably for build. It is cheap when repeated, and
+// SyncArtifact returns once ref survives every failure that the pool tolerates, also a power loss, for build. It is cheap when repeated, and
 // does not copy the artifact to this node unless this node is chosen as a replica.
 func (s *Service) SyncArtifact(ctx context.Context, build ids.Build, ref *pb.ArtifactRef) error {
 	return s.remote.SyncArtifact(ctx, build, ref)
 }
 
-// RetainArtifact returns once ref survives the failure of any one failure domain, and lets repair sync it
-// later. That is at once if this node has fetched it from its producer in another, live domain;
+// RetainArtifact returns once ref survives what a backup survives, and lets repair sync it
+// later. That is at once if this node has fetched it from a live producer that shares no failure domain with it;
 // otherwise RetainArtifact is SyncArtifact. Unlike SyncArtifact, it does not protect against a power loss of both nodes.
 func (s *Service) RetainArtifact(ctx context.Context, build ids.Build, ref *pb.ArtifactRef) error {
 	id, err := parseRef(ref)
@@ -231,7 +233,7 @@ func (s *Service) hasCopyFromProducer(id contentID, producer ids.Node) bool {
 	stored, view := s.store.findCopy(id), s.remote.getView()
 	self, current := view.membersByName[s.name], view.membersByName[producer]
 	return stored != nil && stored.source != nil && stored.source.GetName() == producer && view.isCurrent(stored.source) &&
-		current.acceptsReplicas() && s.remote.isResponsive(current) && self != nil && !view.shareDomain(self, current)
+		current.acceptsReplicas() && s.remote.isResponsive(current) && self != nil && self != current && isSufficient(view.census, []*member{self, current}, minCopyCount)
 }
 
 // offerLocalCopy makes this node the source of replica if it has a copy, and inlines small content.

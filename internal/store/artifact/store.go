@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -35,6 +36,8 @@ type store struct {
 	partitions [256]partition
 	chunks     chunkCache
 	copySyncs  singleflight.Group // by the address of the storedCopy
+	// refusedSize is the size that a file would have had after the last write for which the disk had no space, until backupMover takes it.
+	refusedSize atomic.Int64
 
 	loadMutex    sync.Mutex  // taken before a partition's
 	loadedBuilds []ids.Build // whose logs were read at the start, until fsync has covered them

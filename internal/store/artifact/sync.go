@@ -8,15 +8,19 @@ import (
 	"time"
 
 	"allstop/internal/base/pb"
+	"allstop/internal/net/membership"
 )
 
 const (
 	// eagerSize bounds the artifacts whose third copy starts together with the first two.
 	eagerSize = 64 << 10
-	// thirdCopyDelay is the hedge delay of the third copy, which repair would make anyway.
+	// thirdCopyDelay is the hedge delay of a third copy that the sync does not need, and which repair would make anyway.
+	// It is also the least time for which a sync waits for its last copy before it asks for a spare one.
 	thirdCopyDelay = 25 * time.Millisecond
 	// maxThirdCopyDelay bounds that delay for large artifacts.
 	maxThirdCopyDelay = 2 * time.Second
+	// spareDelayFactor times the duration of two copies is how long a sync waits for the third before it asks for a spare one.
+	spareDelayFactor = 2
 	// extraCopyDelay is the hedge delay of each further copy, which is for disks that hang. It is long, since
 	// further copies would add to the load of a slow pool. A node that is silent is replaced without it.
 	extraCopyDelay = 5 * time.Second
@@ -48,7 +52,7 @@ type attempt struct {
 	state  attemptState
 }
 
-// syncTask is the progress of one artifact towards two failure domains.
+// syncTask is the progress of one artifact towards a sufficient set of holders.
 type syncTask struct {
 	replica  *pb.ArtifactReplica
 	name     digest
@@ -57,7 +61,9 @@ type syncTask struct {
 	goal int
 	// isOverdue is set by the first hedge.
 	isOverdue bool
-	refusal   string
+	// hasSpare is set once the last missing copy has taken much longer than the others.
+	hasSpare bool
+	refusal  string
 }
 
 func (t *syncTask) listTargets(states ...attemptState) (targets []*member) {
@@ -74,32 +80,54 @@ func (t *syncTask) countPromising(r *Remote) int {
 	return len(t.listTargets(attemptConfirmed)) + len(slices.DeleteFunc(t.listTargets(attemptPending), func(m *member) bool { return !r.isResponsive(m) }))
 }
 
+// getCopyCount returns the number of confirmations that t needs.
+func (t *syncTask) getCopyCount(view *poolView) int {
+	if t.replica.GetIsBackup() {
+		return minCopyCount
+	}
+	return view.getSyncCount()
+}
+
+// getCensus returns the nodes over whose failure domains t must spread. An empty census asks for none.
+func (t *syncTask) getCensus(view *poolView) membership.Census {
+	if t.replica.GetIsLastResort() {
+		return membership.Census{}
+	}
+	return view.census
+}
+
+// isSufficient reports whether t would be complete if all its attempts in states were confirmed.
+func (t *syncTask) isSufficient(view *poolView, states ...attemptState) bool {
+	return isSufficient(t.getCensus(view), t.listTargets(states...), t.getCopyCount(view))
+}
+
 // isSynced first discards the answers of nodes that have since died or restarted.
 func (t *syncTask) isSynced(view *poolView) bool {
 	t.attempts = slices.DeleteFunc(t.attempts, func(a *attempt) bool { return !view.isCurrent(a.target) })
-	return view.spanDomains(t.listTargets(attemptConfirmed))
-}
-
-// spanDomains reports whether members are in at least two failure domains.
-func (v *poolView) spanDomains(members []*member) bool {
-	return slices.ContainsFunc(members, func(m *member) bool { return !v.shareDomain(m, members[0]) })
+	return t.isSufficient(view, attemptConfirmed)
 }
 
 // needsAttempt reports whether t is below its goal, or could not complete even if all its attempts were confirmed.
 func (t *syncTask) needsAttempt(r *Remote, view *poolView) bool {
-	return t.countPromising(r) < t.goal && len(t.listTargets(attemptPending)) < maxPendingCopyCount ||
-		!view.spanDomains(t.listTargets(attemptPending, attemptConfirmed))
+	goal := max(t.goal, t.getCopyCount(view))
+	if t.hasSpare {
+		goal = max(goal, t.getCopyCount(view)+1)
+	}
+	return t.countPromising(r) < goal && len(t.listTargets(attemptPending)) < maxPendingCopyCount || !t.isSufficient(view, attemptPending, attemptConfirmed)
 }
 
-// selectTarget returns the next node to ask, or nil. The node that has the content comes first, then
-// the placement. A node is useful only outside the failure domain that is already covered.
+// selectTarget returns the next node to ask, or nil. The node that has the content comes first, then the placement. A node
+// is useful if it removes a risk of the holders so far, or if enough copies remain to be made for all those risks.
 func (t *syncTask) selectTarget(r *Remote, view *poolView) *member {
-	covered := t.listTargets(attemptConfirmed)
-	if pending := t.listTargets(attemptPending); len(covered) == 0 && !view.spanDomains(pending) {
-		covered = pending
+	isHedge, holders := t.isSufficient(view, attemptPending, attemptConfirmed), countHolders(t.listTargets(attemptPending, attemptConfirmed))
+	if isHedge {
+		holders = countHolders(t.listTargets(attemptConfirmed))
 	}
+	census := t.getCensus(view)
+	riskCount := census.CountAvoidableRisks(holders)
+	isAnyUseful := riskCount == 0 || holders.Count+riskCount < t.getCopyCount(view)
 	isUseful := func(m *member) bool {
-		return m.acceptsReplicas() && (len(covered) == 0 || !view.shareDomain(m, covered[0])) &&
+		return m.acceptsReplicas() && (isAnyUseful || census.CountAvoidableRisks(holders.AddHolder(m.domains)) < riskCount) &&
 			!slices.ContainsFunc(t.attempts, func(a *attempt) bool { return a.target.nameHash == m.nameHash })
 	}
 	isPreferred := func(m *member) bool { return isUseful(m) && r.isResponsive(m) && !m.isImpaired() }
@@ -116,14 +144,14 @@ func (t *syncTask) selectTarget(r *Remote, view *poolView) *member {
 		return target
 	}
 	// A node that is slow or impaired is asked only if the sync needs it.
-	if len(t.listTargets(attemptPending, attemptConfirmed)) >= 2 && !t.isOverdue {
+	if isHedge && !t.isOverdue {
 		return nil
 	}
 	if target := view.selectMember(group, func(m *member) bool { return isUseful(m) && !m.isImpaired() }); target != nil {
 		return target
 	}
 	// While three other nodes may still confirm, an impaired one is not asked before extraCopyDelay.
-	if len(t.listTargets(attemptPending, attemptConfirmed)) >= replicaCount && t.goal <= replicaCount {
+	if isHedge && len(t.listTargets(attemptPending, attemptConfirmed)) >= replicaCount && t.goal <= replicaCount {
 		return nil
 	}
 	return view.selectMember(group, isUseful)
@@ -136,7 +164,7 @@ type persistOutcome struct {
 	err      error
 }
 
-// syncReplicas returns once two failure domains hold each replica, durably unless it is a backup. It sends each node one
+// syncReplicas returns once a sufficient set of nodes holds each replica, durably unless it is a backup. It sends each node one
 // request at a time for all its replicas, and hedges to further nodes. The references are valid.
 func (r *Remote) syncReplicas(ctx context.Context, replicas ...*pb.ArtifactReplica) error {
 	callContext, cancelCalls := context.WithCancel(context.WithoutCancel(ctx))
@@ -144,7 +172,7 @@ func (r *Remote) syncReplicas(ctx context.Context, replicas ...*pb.ArtifactRepli
 	defer func() { time.AfterFunc(linger, cancelCalls) }()
 	tasks := make([]*syncTask, len(replicas))
 	for index, replica := range replicas {
-		tasks[index] = &syncTask{replica: replica, name: digest(replica.GetArtifact().GetDigest()), goal: 2}
+		tasks[index] = &syncTask{replica: replica, name: digest(replica.GetArtifact().GetDigest())}
 		if replica.GetArtifact().GetSize() <= eagerSize && !replica.GetIsBackup() {
 			tasks[index].goal = replicaCount
 		}
@@ -154,6 +182,8 @@ func (r *Remote) syncReplicas(ctx context.Context, replicas ...*pb.ArtifactRepli
 	defer hedgeTimer.Stop()
 	retryTicker := time.NewTicker(retryInterval)
 	defer retryTicker.Stop()
+	// A slow pool gets no spare copies, since their delay grows with the time that the other copies have taken.
+	var spareTimeout <-chan time.Time
 	outcomes := make(chan persistOutcome)
 	wait := waitState{progressTime: startTime}
 	for hedgedGoal := replicaCount; ; {
@@ -172,6 +202,13 @@ func (r *Remote) syncReplicas(ctx context.Context, replicas ...*pb.ArtifactRepli
 		case outcome := <-outcomes:
 			if err := outcome.updateAttempts(); err != nil {
 				return err
+			}
+			if spareTimeout == nil && slices.ContainsFunc(outcome.attempts, func(a *attempt) bool { return len(a.task.listTargets(attemptConfirmed)) == replicaCount-1 }) {
+				spareTimeout = time.After(max(spareDelayFactor*time.Since(startTime), thirdCopyDelay+expectedDuration))
+			}
+		case <-spareTimeout:
+			for _, t := range tasks {
+				t.hasSpare = true
 			}
 		case <-hedgeTimer.C:
 			for _, t := range tasks {
@@ -210,7 +247,7 @@ func (r *Remote) startAttempts(ctx context.Context, view *poolView, tasks []*syn
 			batches[target] = append(batches[target], next)
 		}
 		if len(t.listTargets(attemptRefused)) > 0 && len(t.listTargets(attemptPending, attemptUnreachable)) == 0 {
-			return fmt.Errorf("%w %s: %s", errDisksRefused, t.name, t.refusal)
+			return fmt.Errorf("%w %s: %s", ErrDisksRefused, t.name, t.refusal)
 		}
 	}
 	for target, attempts := range batches {

@@ -1,10 +1,12 @@
 package artifact
 
 import (
+	"errors"
 	"io"
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"allstop/internal/base/pb"
 	"allstop/internal/base/sparse"
@@ -39,6 +41,9 @@ func (s *store) createTemporary(mirror io.Writer) (*temporaryFile, error) {
 	writer.WriteAt = d.writeAt
 	t.hashingWriter = newHashingWriter(writerFunc(func(content []byte) error {
 		size, err := writer.Write(content)
+		if errors.Is(err, syscall.ENOSPC) {
+			s.refusedSize.Store(t.writtenSize + int64(len(content)))
+		}
 		t.publishProgress(int64(size), false)
 		return err
 	}), mirror)
