@@ -18,10 +18,27 @@ Other paths missed the loss: the output of a cache hit on another node, and a ch
 | **One unsynced copy before the result is logged** | Chosen. Nothing has seen the result until then, so a recovery just runs the command, and no rewind is left. |
 
 The copy uses the code of a sync, with its choice of nodes, batches and hedging. The command has released its CPU slot by then. Each holder restores the other copy when the pool changes.
-If the only copy is lost before its backup, as for a cache hit on a node that has just died, the command runs again. If no other disk has room, the thread goes on with one copy and the lineage record.
+If the only copy is lost before its backup, as for a cache hit on a node that has just died, the command runs again.
 Edges and tests of `allstop ninja` and `allstop test` have no such outputs, and pay nothing.
 
 A first version trusted the store's index for a copy that a node already had. A test that deleted the file showed that, so the holder now checks its size and time, as for a sync.
+
+## When no other disk has room
+
+A first version went on with one copy and a warning, also after a timeout (threads-39). Now a timeout is repeated for as long as it takes. If the suitable nodes refuse,
+any node may use its reserve. If none has room, the command waits like any other after a shortage, and fails after two minutes.
+
+That made a second bug certain, which had been occasional (threads-41). Five nodes with 256 MiB each run threads that cannot move, and each writes 120 MiB. All backups of one producer
+go to one node, so a node could receive 218 MiB of them and then have no room for its own outputs. The drains in the report were not the cause: they leave each disk at 60 MiB or less, all of it evictable.
+
+| Option | Result |
+|---|---|
+| Evict backups when the disk is short | Rejected: that is threads-39 again. |
+| Release a backup once its thread has dropped the handle | Not built. It needs weak pointers into the interpreter, a commit before each release and a request from the holder. It would also halve the disk space of dropped outputs. |
+| A full node passes its backups on, and deletes them once two others have confirmed theirs | 5 of 6 runs passed. Other nodes refilled the freed space before the write was repeated. |
+| **The same, and it takes no backup until that repetition** | 5 of 5 runs passed, with 1,200 of the pool's 1,280 MiB in use. |
+
+A build whose outputs need more than half of the pool's disks now fails with that reason. With 814fc310 it ran, and any crash could fail it.
 
 ## Cost
 
@@ -45,6 +62,8 @@ Outputs also take twice the disk space until their build ends.
 | threads-32 | Fixed | `…/read_after_another_output` |
 | threads-37 | Fixed | `…/read_after_a_poll` |
 | threads-38 | Fixed | `…/read_after_a_message` |
+| threads-39 | Fixed | `TestCommandWaitsUntilASecondNodeHasRoomForItsOutput` in `test/operations`; `TestBackupIsRepeatedUntilItSucceedsOrTheShortageHasLasted` in `internal/node` |
+| threads-41 | Fixed | `TestBackupsLeaveADiskThatItsOwnThreadNeeds` in `test/operations` |
 | A checkpoint gives up a private output | Fixed | `…/checkpoint_after_a_send`, `…/continue_as_after_a_send` |
 | The output of a cache hit is lost | Fixed | `TestOutputOfACacheHitSurvivesTheLossOfItsHolder` |
 
