@@ -42,7 +42,7 @@ var All = []Defect{
 	},
 	{
 		Promise: "P4", Name: "sync-with-one-copy", Path: "internal/store/artifact/sync.go",
-		Original:    "return view.spanDomains(t.listTargets(attemptConfirmed))",
+		Original:    "return t.isSufficient(view, attemptConfirmed)",
 		Replacement: "return len(t.listTargets(attemptConfirmed)) > 0",
 	},
 	{
