@@ -35,3 +35,5 @@ Keeping the values too was rejected. No stop could be announced before they had 
 **Cost.** One request after each stop to each node that has a message in flight and no thread.
 
 **Narrowed.** The report of such a node now counts only with its messages, so only those beyond 32 MiB can lose their values: `TestMessageBeyondTheRetainedSizeKeepsItsValueIfItsNodeFails` is expected to fail. See [the decision](../frozen-log-and-two-clocks.md).
+
+**Closed.** Impossible beyond 32 MiB: see [the limits of pools and stops](../undecidable-cases.md).

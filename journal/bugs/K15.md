@@ -19,3 +19,5 @@ any check before the rename leaves the same interval. That needs a fence on ever
 **Cost** One round trip to a backup before each sync; not measured. A third copy whose write ends more than 250 ms after its sync has returned is discarded, and repair makes it again. Wire format: `EventLogFrame.fenced_writer_id`.
 
 **Still open.** A download finds any copy that the build pins, so a fence on syncs would not suffice: the old owner's own copy appears when its node returns. Downloads would have to use only the pins that the event log has committed.
+
+**Closed.** Impossible for the storing of a copy: see [the limits of pools and stops](../undecidable-cases.md).

@@ -46,3 +46,5 @@ With 300 nodes on those cores, neither version reached its first storm in 130 s.
 
 **Closed beside a silent node.** Impossible. In one run the node is dead, and in the other it is suspended with hits. The coordinator receives the same frames for 300 ms, and must announce in the first run but wait in the second.
 The safe side is a partial stop that loses no hit, which `docs/guarantees.md` states. The limit of ten rounds after 60 ms is a choice, and that part stays open.
+
+**Closed.** Rounds that add hits have no limit but the budget. The rest is impossible, as an independent model has checked: see [the limits of pools and stops](../undecidable-cases.md).

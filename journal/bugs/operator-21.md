@@ -28,3 +28,5 @@ Waiting for the nodes only moves the case: nodes that were off during the growth
 **Independent check.** Another model read this argument, and found that it holds.
 
 **End.** Impossible for reads without any contact. The controller accepts no build alone, and a restarted node now exposes it too. See [the declared history](../declared-pool-history.md).
+
+**Checked by an independent model.** The argument holds, also for builds if the only node that joins was off during the growth. A client that has seen the growth now refuses the controller: see [the limits of pools and stops](../undecidable-cases.md).

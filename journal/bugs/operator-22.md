@@ -28,3 +28,5 @@ The argument also does not cover two revoked controllers, or a second controller
 **Wrong guess.** The first fix gave up on the second answer after 1 s, because the others might have been replaced. Their replacements can answer instead, and a quorum of several controllers always has two.
 
 **End.** Impossible: a pool of one that is created anew with the same credentials looks the same. See [the declared history](../declared-pool-history.md).
+
+**Checked by an independent model.** The argument holds only for a first contact. Later ones are fixed: see [the limits of pools and stops](../undecidable-cases.md).

@@ -18,3 +18,5 @@ A later change covers a disk that has room again at the command's end. While it 
 **Cost.** One `statfs` for each command. A successful command that prints that text, or during which the disk was full, runs again. One that ends with under 256 KiB or 16 inodes free fails if no other node can take it. One that meets a briefly full disk in four consecutive runs fails too ([recheck-17](recheck-17.md)).
 
 **End.** Commands now write to a private tmpfs, or are traced on the disk; the cases that remain are in [command-volumes.md](../command-volumes.md).
+
+**Ended.** Forks, kills for memory, host paths and asynchronous I/O are fixed, and a thread with another tracer is impossible: see [watched-commands.md](../watched-commands.md).

@@ -1,0 +1,43 @@
+# Every command is watched for shortages
+
+## Problem
+
+[A private tmpfs](command-volumes.md) kept a full disk out of a command's own files. A refused fork, a kill for the node's lack of memory, and a refused write to a path of the host still changed results.
+Reading the result of every system call shows all three, but costs two stops for each call.
+
+**The rule:** a command runs without that tracing only while the kernel shows in another way that nothing was refused.
+
+| Shortage | The kernel's fact | Test |
+|---|---|---|
+| A write to a host path | A seccomp filter reports each call that may need space. Unless its path is on the command's tmpfs, tracing begins, and the call is restarted under it. | `TestFullHostPathChangesNoResult`, `TestOnlyAWriteToTheHostBeginsTracing` |
+| `SIGBUS` from a mapped file | As before. The seeded test had passed without this detection; this one waits for exactly that cause. | `TestFullHostPathChangesNoResult/mapped_file` |
+| A process that `SIGSTOP` had detached | It stays traced. | `TestFullHostPathChangesNoResult/after_SIGSTOP` |
+| Asynchronous I/O | `io_setup` and `io_uring_setup` fail with `ENOSYS`. | `TestWatchedCommandHasNoAsynchronousWrites` |
+| A fork that a cgroup refuses | `pids.events` has changed. | `TestForkThatACgroupRefusesChangesNoResult` |
+| A fork that another limit refuses | It cannot have happened while the host's threads at one sample, plus its forks until the next, are below the limit. Otherwise the run is discarded and the next is traced. | `TestRunIsDiscardedIfTheHostMayHaveReachedItsThreadLimit`, `TestForkThatTheAccountsLimitRefusesChangesNoResult` |
+| A kill for lack of memory | A process gets `SIGKILL`, and `oom_kill` of the agent's cgroup has risen. | `TestKillCountsAsAShortageOnlyIfTheKernelHasCountedIt`, with a file in place of the counter |
+
+## Options that were rejected, by reasoning
+
+| Option | Why |
+|---|---|
+| `SECCOMP_RET_TRACE` for forks | They would fail with `ENOSYS` in a thread that a debugger or sanitizer has taken. |
+| A notification for each fork, with a check of the free ids | It races with other processes, and every fork pays. |
+| Discarding all commands when `oom_kill` rises | One runaway command would repeat its neighbors until they fail. |
+| A listener without a tracer | A signal during the wait would make `open` or `mkdir` fail with `EINTR`. |
+| Tracing the commands that name a host path | A script can compute the path. |
+
+A wrong guess: a call that is answered right after `PTRACE_INTERRUPT` would be traced. By the kernel's code it can run before the stop, so the answer is `ERESTARTNOINTR`.
+
+## Cost
+
+`BenchmarkRun`, in ms for each `/bin/true`, alternating, on eight cores with a load average of 270: 19.0, 22.3 and 37.5 unwatched; 30.9, 24.7 and 52.5 watched. Ninja edges, tests and cached commands were watched before, as were all commands on a host that pipes its core files.
+A command that writes to a host path is traced from then on. So are all commands of a host that has about as many threads as the agent's `RLIMIT_NPROC`; the node logs that. No command can create a seccomp listener of its own any more.
+
+## What is impossible
+
+A thread has one tracer. In two runs a command traces its own thread, which ignores the result of a write to a disk, or of a fork near the host's limit. The call succeeds in one run and fails in the other, and the kernel counts neither.
+Refusing `ptrace` would fail every debugger and LeakSanitizer. The safe side is not to cache a result with such writes: `TestCommandOnTheDiskThatTracesItselfIsNotCached`.
+The kernel also allows one seccomp listener, so on a host that has its own, a command that is not observed is not watched either.
+
+Not examined: `ENFILE` in a command that is not traced, and allocations that `vm.overcommit_memory=2` refuses.
