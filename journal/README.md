@@ -180,6 +180,8 @@ These describe designs that have been replaced. Their measurements explain why.
 |---|---|
 | [call-matching](call-matching.md) | A repeated call is identified by its site and occurrence |
 | [command-volumes](command-volumes.md) | A node's shortage never changes a result |
+| [watched-commands](watched-commands.md) | Every command is watched for shortages |
+| [undecidable-cases](undecidable-cases.md) | What a pool or a stop cannot know |
 | [declared-pool-history](declared-pool-history.md) | A pool's history is declared |
 | [ending-a-test](ending-a-test.md) | One routine ends a test |
 | [unobserved-copies](unobserved-copies.md) | Copies of excluded files by Ninja, a configuration or another build |

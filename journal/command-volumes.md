@@ -43,7 +43,6 @@ The wait for the end of a shortage is limited, because a local cluster on a disk
 | storage-2 | Fixed | `TestCommandSucceedsDespiteAShortageThatNoCheckHasSeen` |
 | recheck-18 | Fixed | `TestPassedNetworkTestThatOnlyPrintsNoSpaceRunsOnce` |
 
-## What remains
+## What remained
 
-- A command on the disk can still hide a refused write in a thread that the agent cannot trace, or through asynchronous I/O. So can one with a tmpfs, in a path of the node outside its own directories.
-- A fork that the node's lack of processes refuses inside a command, and a kill by the kernel for the node's lack of memory, still reach the command.
+Forks, kills for memory, host paths, untraceable threads and asynchronous I/O: see [watched-commands.md](watched-commands.md).
