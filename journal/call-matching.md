@@ -14,7 +14,7 @@ the search for a `math` result ended after 256 steps ([core-60](bugs/core-60.md)
 | From where occurrences count | The last effect or received message, whose position since the checkpoint is fixed | From the checkpoint: a polling loop that is shorter in one iteration would hand its timeouts to the next. |
 | Sends, spawns and cancels | By position and content | Also by site: other threads cannot tell, so it would only fail programs that work. |
 | Received messages | In order, to the next receive that repeats no timeout | Only to the same site: a retry that polls on another line would never get its message. |
-| A poll that no earlier attempt made, before an effect that is yet to be repeated | It times out. | Divergence, as before: a longer wait for a service would fail. The price is that a retry which polls forever in that position hangs. |
+| A poll that no earlier attempt made, before an effect that is yet to be repeated | It times out while the thread has no message, and otherwise diverges. | Always divergence, as before: a longer wait for a service would fail. Always a timeout, which was built first: a loop that polls for that message hangs, and it looks like a finite loop at each poll. |
 | `math` | Function and arguments stand for the site | One result for all equal calls: a thread that has moved can have two. |
 | A restart before all effects were repeated | The same redo steps again | Merging with the history, which drops the calls that this attempt has omitted. |
 

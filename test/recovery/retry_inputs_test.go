@@ -67,13 +67,38 @@ def work(parent):
     attempt = count_attempts()
     polls = [(get_time_ms(), receive_message(timeout_ms = 2))[1] for _ in range(2 * attempt)]
     send_message(parent, get_time_ms())
-    answer = receive_message()
-    return [polls, answer] if attempt == 2 else fail("transient failure")
+    if attempt == 1:
+        fail("transient failure")
+    send_message(parent, "question")
+    return [polls, receive_message()]
 def main():
     worker = spawn_thread(work, get_current_thread(), retries = 1)
-    receive_message()
+    receive_message(), receive_message()
     send_message(worker, "answer")
     return join_thread(worker)
 `
 	e2e.RequireResult(t, `[[null, null, null, null], "answer"]`, harness.BorrowCluster(t).RunProgram(source, "directory="+t.TempDir()))
+}
+
+func TestRetryThatPollsForAMessageBeforeItsEffectDiverges(t *testing.T) {
+	t.Parallel()
+	const source = attemptCountFunction + `
+def work():
+    if count_attempts() == 2:
+        for _ in range(20):
+            if receive_message(timeout_ms = 1):
+                break
+        fail("the polls have ended")
+    send_message(get_current_thread(), "answer")
+    if get_param("receives") == "yes":
+        receive_message()
+    fail("transient failure")
+def main():
+    return join_thread(spawn_thread(work, retries = 1))
+`
+	cluster := harness.BorrowCluster(t)
+	for _, receives := range []string{"yes", "no"} {
+		result := cluster.RunProgram(source, "directory="+t.TempDir(), "receives="+receives)
+		e2e.RequireFailure(t, result, "diverged from its earlier attempt")
+	}
 }

@@ -46,7 +46,7 @@ type Match struct {
 	Verdict Verdict
 	// Redo has the step that the call repeats or should have repeated. It is nil for Fresh.
 	Redo *pb.RedoRecord
-	// MustTimeOut is set for a fresh receive with a timeout, if every message that remains follows a step that is yet to be repeated.
+	// MustTimeOut is set for a fresh receive with a timeout, if a step is yet to be repeated and the thread has no message.
 	MustTimeOut bool
 }
 
@@ -110,6 +110,8 @@ type Matcher struct {
 	inputs inputIndex
 	// historyOffset is the end of the steps of the history that inputs has counted.
 	historyOffset uint64
+	// hasRepeatedAllMessages is set once the remaining redo steps are known to have no message.
+	hasRepeatedAllMessages bool
 }
 
 // NewMatcher returns a Matcher that is valid until thread begins another attempt or calls continue_as.
@@ -144,9 +146,26 @@ func (m *Matcher) MatchCall(call Call) (Match, error) {
 	case IsRepetition(request, m.next.Step) && (request.GetWaitAny() == nil || call.WaitSet.HasMember(ids.Thread(m.next.Step.Outcome.Thread.Id))):
 		return Match{Verdict: Repeat, Redo: m.next}, nil
 	case request.GetReceive() != nil && request.GetReceive().TimeoutNs >= 0:
-		return Match{MustTimeOut: true}, nil
+		// No message may overtake m.next. A timeout would hide that message, and a loop that waits for it would never end.
+		if hasMessage, err := m.hasPendingMessage(); err != nil || !hasMessage {
+			return Match{MustTimeOut: true}, err
+		}
 	}
 	return Match{Verdict: Diverged, Redo: m.next}, nil
+}
+
+// hasPendingMessage reports whether the mailbox or the remaining redo steps have a message.
+func (m *Matcher) hasPendingMessage() (bool, error) {
+	hasMessage := len(m.thread.Mailbox) > 0
+	if hasMessage || m.hasRepeatedAllMessages {
+		return hasMessage, nil
+	}
+	err := VisitSteps(m.thread.Redo.Steps, m.thread.Redo.Offset, m.store, func(step *pb.HistoryStep, _ uint64) error {
+		hasMessage = hasMessage || step.Message != nil
+		return nil
+	})
+	m.hasRepeatedAllMessages = err == nil && !hasMessage
+	return hasMessage, err
 }
 
 // findNextOrderedStep updates next and inputs. The redo steps have such a step, or they would be complete.
