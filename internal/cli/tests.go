@@ -209,6 +209,7 @@ func (app *application) reportTestResult(ctx context.Context, result *testsuite.
 		state, exitCode = pb.BuildState_BUILD_STATE_CANCELLED, exitInterrupted
 	case status.GetState() == pb.BuildState_BUILD_STATE_CANCELLED:
 		state = status.State
+		app.printNotice("allstop: " + err.Error())
 	default:
 		return err
 	}

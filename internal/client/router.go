@@ -185,7 +185,7 @@ func (r *router) routeRequest(ctx context.Context, request request) error {
 			return &callError{fmt.Errorf("cannot connect to the cluster: %w", err)}
 		case outage > timeout:
 			return &callError{fmt.Errorf("the cluster has been unavailable for %s: %w", timeout, err)}
-		case hasContact && outage > r.timeouts.notice && timeout > announcedTimeout:
+		case hasContact && !isBrief && outage > r.timeouts.notice && timeout > announcedTimeout:
 			announcedTimeout = timeout
 			r.announceOutage(timeout, err)
 		}

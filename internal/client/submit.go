@@ -42,6 +42,8 @@ type PreparedBuild struct {
 	Options *pb.BuildOptions
 
 	fileSet Upload
+	// uploadID is set by SubmitBuild.
+	uploadID string
 }
 
 // Upload is the workspace of a build. *workspace.FileSet implements it.
@@ -127,7 +129,8 @@ func resolveMainFile(file, directory string) (absoluteDirectory, mainFile string
 // SubmitBuild uploads the workspace and starts the build. If ctx ends during the upload, no build starts.
 // The final request ignores the end of ctx, so that no build starts without the caller learning its id.
 func (c *Client) SubmitBuild(ctx context.Context, build *PreparedBuild) (*pb.BuildStatus, error) {
-	request := &pb.SubmitBuildRequest{UploadId: rand.Text(), Program: build.Program, Options: build.Options}
+	build.uploadID = rand.Text()
+	request := &pb.SubmitBuildRequest{UploadId: build.uploadID, Program: build.Program, Options: build.Options}
 	err := c.callTransfer(ctx, "the upload of the workspace", func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
 		build.Program.Workspace, err = build.fileSet.UploadFiles(ctx, connection, request.UploadId)
 		return err
@@ -139,6 +142,14 @@ func (c *Client) SubmitBuild(ctx context.Context, build *PreparedBuild) (*pb.Bui
 	status, err := c.SendSubmission(context.WithoutCancel(ctx), request)
 	c.SetCleanup(Cleanup{Build: status.GetBuild()})
 	return status, err
+}
+
+// RepeatUpload restores the files of the workspace that the pool has lost since SubmitBuild.
+func (c *Client) RepeatUpload(ctx context.Context, build *PreparedBuild) error {
+	return c.callTransfer(ctx, "the upload of the workspace", func(ctx context.Context, connection grpc.ClientConnInterface) error {
+		_, err := build.fileSet.UploadFiles(ctx, connection, build.uploadID)
+		return err
+	})
 }
 
 // SendSubmission starts the build of an uploaded workspace. A repetition returns the same build.

@@ -55,6 +55,8 @@ type Snapshot struct {
 	IsSummary bool `protobuf:"varint,16,opt,name=is_summary,json=isSummary" json:"is_summary,omitempty"`
 	// Covers each node's name, incarnation and run count. If two complete stops have the same, no thread ran between them.
 	RunDigest []byte `protobuf:"bytes,17,opt,name=run_digest,json=runDigest" json:"run_digest,omitempty"`
+	// The same without the client agent, if the build has one, and everything else has stopped.
+	NodeRunDigest []byte `protobuf:"bytes,60,opt,name=node_run_digest,json=nodeRunDigest" json:"node_run_digest,omitempty"`
 	// The nodes whose threads may be missing, because they have not told a new coordinator of them yet.
 	UnlistedNodes []ids.Node `protobuf:"bytes,40,rep,name=unlisted_nodes,json=unlistedNodes" json:"unlisted_nodes,omitempty"`
 	// Only in a stream of DebugService: the next message continues this snapshot, and is to be merged into it.
@@ -208,6 +210,13 @@ func (x *Snapshot) GetIsSummary() bool {
 func (x *Snapshot) GetRunDigest() []byte {
 	if x != nil {
 		return x.RunDigest
+	}
+	return nil
+}
+
+func (x *Snapshot) GetNodeRunDigest() []byte {
+	if x != nil {
+		return x.NodeRunDigest
 	}
 	return nil
 }
@@ -590,7 +599,7 @@ var File_allstop_v1_snapshot_proto protoreflect.FileDescriptor
 const file_allstop_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"\x19allstop/v1/snapshot.proto\x12\n" +
-	"allstop.v1\x1a\x16allstop/v1/epoch.proto\"\xae\x05\n" +
+	"allstop.v1\x1a\x16allstop/v1/epoch.proto\"\xd6\x05\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -611,7 +620,8 @@ const file_allstop_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"is_summary\x18\x10 \x01(\bR\tisSummary\x12\x1d\n" +
 	"\n" +
-	"run_digest\x18\x11 \x01(\fR\trunDigest\x12%\n" +
+	"run_digest\x18\x11 \x01(\fR\trunDigest\x12&\n" +
+	"\x0fnode_run_digest\x18< \x01(\fR\rnodeRunDigest\x12%\n" +
 	"\x0eunlisted_nodes\x18( \x03(\tR\runlistedNodes\x12\"\n" +
 	"\rhas_next_page\x182 \x01(\bR\vhasNextPage\"\xaf\x03\n" +
 	"\x0eSnapshotThread\x12*\n" +

@@ -2,6 +2,7 @@ package poolsession
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -23,7 +24,11 @@ const (
 	maxExtraJobCount = 128
 	// poolRefreshInterval is how soon a build uses nodes that have joined.
 	poolRefreshInterval = 10 * time.Second
+	// emptyPoolTimeout equals the timeout after which a client that can finish alone gives up the controllers.
+	emptyPoolTimeout = 30 * time.Second
 )
+
+var errNoLiveNode = status.Error(codes.Unavailable, "no node is alive")
 
 // Capacity decides how many remote jobs are in flight. The others wait in the engine, where the critical path can overtake them.
 // It is safe for concurrent use.
@@ -56,7 +61,7 @@ func (c *Capacity) measurePool(ctx context.Context, pool *client.Client) error {
 		}
 	}
 	if size.nodeCount == 0 {
-		return status.Error(codes.Unavailable, "no node is alive")
+		return errNoLiveNode
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -64,10 +69,15 @@ func (c *Capacity) measurePool(ctx context.Context, pool *client.Client) error {
 	return nil
 }
 
-// monitorPool returns when ctx ends.
-func (c *Capacity) monitorPool(ctx context.Context, pool *client.Client) {
-	for wakeup.SleepFor(ctx, poolRefreshInterval) {
-		_ = c.measurePool(ctx, pool) // The last size remains.
+// monitorPool returns when ctx ends. It calls handleLoss after each measurement once no node has been alive for emptyPoolTimeout.
+func (c *Capacity) monitorPool(ctx context.Context, pool *client.Client, handleLoss func(cause error)) {
+	for emptyDuration := time.Duration(0); wakeup.SleepFor(ctx, poolRefreshInterval); {
+		// After an error, the last size remains.
+		if err := c.measurePool(ctx, pool); !errors.Is(err, errNoLiveNode) {
+			emptyDuration = 0
+		} else if emptyDuration += poolRefreshInterval; emptyDuration > emptyPoolTimeout {
+			handleLoss(fmt.Errorf("no node has been alive for %v", emptyPoolTimeout))
+		}
 	}
 }
 

@@ -36,6 +36,14 @@ type dispatcher struct {
 	// batches holds those since main's checkpoint, which a restart of main asks for again. The first has the number firstNumber.
 	batches     []*batch
 	firstNumber int
+	// result is nil until endMain, which also sets failure.
+	result  starlark.Value
+	failure string
+
+	// thread_loss.go has the use of the following fields.
+	mainShard      ids.Shard
+	failures       []string
+	hasLostThreads wakeup.Signal
 }
 
 // batch is one answer to main.
@@ -43,9 +51,6 @@ type batch struct {
 	spawns []*taskThread
 	// The next three list serial numbers. Main drops the handle of each thread, after cancelling it or collecting its failure.
 	cancellations, joins, removals []int
-	// result or failure ends main.
-	result  starlark.Value
-	failure string
 
 	answer starlark.Value
 }
@@ -53,7 +58,7 @@ type batch struct {
 func newDispatcher() *dispatcher {
 	return &dispatcher{
 		threads: map[int]*taskThread{}, threadsByID: map[ids.Thread]*taskThread{}, unknownEnds: map[ids.Thread]bool{},
-		nextChanged: wakeup.NewSignal(),
+		nextChanged: wakeup.NewSignal(), hasLostThreads: wakeup.NewSignal(),
 	}
 }
 
@@ -91,6 +96,7 @@ func (d *dispatcher) releaseThread(t *taskThread, mode releaseMode) {
 	switch {
 	case t.spawn != nil:
 		// takeBatch skips it.
+	case t.isLost():
 	case mode == cancelThread:
 		d.next.cancellations = append(d.next.cancellations, t.serial)
 		d.nextChanged.NotifyReceiver()
@@ -105,7 +111,7 @@ func (d *dispatcher) releaseThread(t *taskThread, mode releaseMode) {
 func (d *dispatcher) endMain(result starlark.Value, failure string) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.next.result, d.next.failure = result, failure
+	d.result, d.failure = result, failure
 	d.nextChanged.NotifyReceiver()
 }
 
@@ -116,6 +122,7 @@ func (d *dispatcher) handleCall(ctx context.Context, call *clientagent.Call) (st
 		return nil, err
 	}
 	if m.serial == mainSerial {
+		d.adoptMain(call.MainShard)
 		return d.waitForBatch(ctx, m)
 	}
 	d.mutex.Lock()
@@ -200,17 +207,17 @@ func (d *dispatcher) takeBatch() *batch {
 		}
 	}
 	taken := d.next
-	if len(spawns) == 0 && len(taken.cancellations) == 0 && taken.result == nil {
+	if len(spawns) == 0 && len(taken.cancellations) == 0 && d.result == nil {
 		return nil
 	}
 	d.next = batch{}
-	var result starlark.Value = starlark.None
-	if taken.result != nil {
-		result = taken.result
+	var result, failure starlark.Value = starlark.None, starlark.None
+	if d.result != nil {
+		result, failure = d.result, starlark.String(d.getMainFailureLocked())
 	}
 	taken.answer = newStruct(starlark.StringDict{
 		"spawns": starlark.NewList(spawns), "cancellations": newIntegerList(taken.cancellations), "joins": newIntegerList(taken.joins),
-		"removals": newIntegerList(taken.removals), "result": result, "failure": starlark.String(taken.failure),
+		"removals": newIntegerList(taken.removals), "result": result, "failure": failure,
 	})
 	return &taken
 }

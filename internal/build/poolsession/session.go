@@ -283,7 +283,8 @@ func (s *Session) submitBuild(ctx context.Context, description BuildDescription,
 	}
 	s.Background, s.cancelBackground = context.WithCancel(s.extendOutageTimeout(context.WithoutCancel(ctx)))
 	s.downloader = s.downloadPool.NewDownloader(s.Background, s.id)
-	s.Goroutines.Go(func() { s.Capacity.monitorPool(s.Background, s.pool) })
+	s.Goroutines.Go(func() { s.Capacity.monitorPool(s.Background, s.pool, s.agent.LeaveBuild) })
+	s.Goroutines.Go(func() { s.monitorThreadLosses(s.Background, submission) })
 	s.Goroutines.Go(func() { s.Clock.monitorGate(s.Background, s.agent) })
 	return nil
 }

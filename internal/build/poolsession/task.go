@@ -28,6 +28,8 @@ type Task struct {
 	listVariables func() (variables starlark.Tuple, size int)
 	// thread belongs to the task's goroutine. It is nil until the first step, and after the end of a thread.
 	thread *taskThread
+	// hasThreadCalled is set once a thread of the task has called the client, and so has passed the breakpoints of its target.
+	hasThreadCalled bool
 	// withheldResult is the last run on the client whose output must stay there, or nil. A run on a node resets it.
 	withheldResult *clientagent.CommandResult
 	// HasInterruptedCommand is set if the last process that RunOnClient has started was ended by a restart or by the end of the build.
@@ -95,7 +97,7 @@ func (t *Task) takeStep(ctx context.Context, next Step) (*ThreadCall, error) {
 		backup.answerCall(next)
 		select {
 		case t.thread.openCall = <-t.thread.calls:
-			if next.kind == stepRemote && t.thread.openCall.kind != stepRemote {
+			if t.hasThreadCalled = true; next.kind == stepRemote && t.thread.openCall.kind != stepRemote {
 				// Nodes may have cached what the user has edited, and a command that hangs would never get that corrected.
 				return nil, NewFallbackError("its thread was restarted")
 			}
@@ -111,6 +113,12 @@ func (t *Task) takeStep(ctx context.Context, next Step) (*ThreadCall, error) {
 		case <-backup.ended:
 			t.dispatcher.releaseThread(backup, collectFailure)
 			backup = &taskThread{}
+		case <-t.thread.lost:
+			if next.kind == stepRemote {
+				t.replaceLostThread(stepAsk)
+				return nil, &repetitionError{"its thread was lost"}
+			}
+			t.replaceLostThread(next.kind)
 		case <-t.thread.ended:
 			t.releaseThread(collectFailure)
 			return nil, errThreadEnded
@@ -127,7 +135,7 @@ func (t *Task) takeStep(ctx context.Context, next Step) (*ThreadCall, error) {
 
 // EnsureThread gives the task a thread that waits for its next step, unless it has one.
 func (t *Task) EnsureThread(ctx context.Context) (err error) {
-	if t.thread == nil {
+	if t.thread == nil || t.thread.openCall == nil || t.thread.isLost() {
 		_, err = t.takeStep(ctx, Step{kind: stepAsk})
 	}
 	return err
@@ -171,12 +179,6 @@ func (t *Task) runCommand(ctx context.Context, call *ThreadCall, process command
 	defer context.AfterFunc(ctx, func() { t.abortBuild(ctx) })()
 	commandCtx, killCommand := context.WithCancel(context.WithoutCancel(ctx))
 	defer killCommand()
-	defer context.AfterFunc(call.ctx, func() {
-		// At its own end, the agent decides how the command ends.
-		if ctx.Err() == nil && t.agent.Err() == nil {
-			killCommand()
-		}
-	})()
 	expired := make(chan struct{})
 	if timeout > 0 {
 		go func() {
@@ -188,7 +190,15 @@ func (t *Task) runCommand(ctx context.Context, call *ThreadCall, process command
 	t.Writes.AddLocalCommands(1)
 	defer t.Writes.AddLocalCommands(-1)
 	startTime := t.Clock.ReadTime()
-	result, err := t.agent.RunCommandUntil(commandCtx, call.Call, process, expired)
+	var result clientagent.CommandResult
+	var endTime time.Duration
+	done, signalEnd := context.WithCancel(context.Background())
+	go func() {
+		defer signalEnd()
+		result, err = t.agent.RunCommandUntil(commandCtx, call.Call, process, expired)
+		endTime = t.Clock.ReadTime()
+	}()
+	isAbandoned := t.superviseCommand(ctx, done, call, killCommand)
 	t.HasInterruptedCommand = t.HasInterruptedCommand || result.HasStarted
 	if result.HasLeftProcesses {
 		endCommand = t.deferUntilEnd(endCommand)
@@ -196,10 +206,10 @@ func (t *Task) runCommand(ctx context.Context, call *ThreadCall, process command
 	switch {
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
-	case call.ctx.Err() != nil && t.agent.Err() != nil:
+	case isAbandoned && t.agent.Err() != nil:
 		// The command has started, so it must not run again without the pool.
 		return nil, t.agent.Err()
-	case call.ctx.Err() != nil:
+	case isAbandoned:
 		return nil, nil
 	case err != nil:
 		return nil, &StartError{t.name, err}
@@ -207,7 +217,7 @@ func (t *Task) runCommand(ctx context.Context, call *ThreadCall, process command
 	if t.HasInterruptedCommand = false; result.IsOutputWithheld {
 		t.withheldResult = &result
 	}
-	return &ClientRun{result, max(t.Clock.ReadTime()-startTime, time.Millisecond)}, nil
+	return &ClientRun{result, max(endTime-startTime, time.Millisecond)}, nil
 }
 
 // deferUntilEnd returns a function that makes EndBuild call action.
@@ -253,18 +263,35 @@ func (t *Task) FailThread(ctx context.Context, failure Step) (isFinal bool, err 
 		message, _ := starlark.AsString(failure.fields["failure"])
 		failure = NewFailureStep(heading, "", result.Code, result.TimedOut, []byte(t.withholdMessage(t.name, message)))
 	}
-	t.thread.answerCall(failure)
-	select {
-	case t.thread.openCall = <-t.thread.calls:
-		return false, nil
-	case <-t.thread.ended:
-	case <-t.agent.Done():
-	case <-ctx.Done():
-		return false, ctx.Err()
+	for isLost := true; isLost; {
+		if err := t.EnsureThread(ctx); ctx.Err() != nil {
+			return false, ctx.Err()
+		} else if err != nil {
+			break // The failure stands, although no debugger has seen it.
+		}
+		t.thread.answerCall(failure)
+		select {
+		case t.thread.openCall = <-t.thread.calls:
+			return false, nil
+		case <-t.thread.lost:
+		case <-t.thread.ended:
+			isLost = false
+		case <-t.agent.Done():
+			isLost = false
+		case <-ctx.Done():
+			return false, ctx.Err()
+		}
 	}
+	message, _ := starlark.AsString(failure.fields["failure"])
+	t.dispatcher.recordFailure(t.name + ": " + message)
 	t.releaseThread(leaveThread)
 	return true, nil
 }
 
-// GetThreadID returns the id of the task's thread, which must be waiting for its next step.
-func (t *Task) GetThreadID() ids.Thread { return t.thread.openCall.Thread }
+// GetThreadID returns the id of the task's thread if that is waiting for its next step, and otherwise 0.
+func (t *Task) GetThreadID() ids.Thread {
+	if t.thread == nil || t.thread.openCall == nil {
+		return 0
+	}
+	return t.thread.openCall.Thread
+}

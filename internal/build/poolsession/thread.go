@@ -15,6 +15,8 @@ type taskThread struct {
 	calls  chan *ThreadCall
 	// ended closes when the thread has ended, and released when its task no longer receives its calls.
 	ended, released chan struct{}
+	// lost closes if the pool has lost the thread, which then neither calls nor ends.
+	lost chan struct{}
 
 	// dispatcher.mutex guards the next three fields. spawn is the element of a batch, until it is in one.
 	spawn     starlark.Value
@@ -37,6 +39,7 @@ type ThreadCall struct {
 func newTaskThread(serial int, spawn starlark.Value, spawnSize int) *taskThread {
 	return &taskThread{
 		serial: serial, calls: make(chan *ThreadCall), ended: make(chan struct{}), released: make(chan struct{}), spawn: spawn, spawnSize: spawnSize,
+		lost: make(chan struct{}),
 	}
 }
 

@@ -134,6 +134,16 @@ func (a *Agent) isIdle() bool {
 	return !a.gate.isClosedOrDebugged() && len(a.calls.listCommands()) == 0
 }
 
+// HasEnded reports whether the agent has begun to end, for whatever reason.
+func (a *Agent) HasEnded() bool { return a.ctx.Err() != nil }
+
+// LeaveBuild ends the agent with cause as its Err, unless NeedsPool holds.
+func (a *Agent) LeaveBuild(cause error) {
+	if !a.NeedsPool() {
+		a.cancel(cause)
+	}
+}
+
 // NeedsPool reports whether the agent has not ended, and would wait for a long outage.
 func (a *Agent) NeedsPool() bool {
 	return a.ctx.Err() == nil && (a.config.CanLeave == nil || !a.config.CanLeave() || !a.isIdle())

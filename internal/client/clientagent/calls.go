@@ -14,6 +14,7 @@ import (
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/command"
 	"allstop/internal/language/interpreter/value"
+	"allstop/internal/threads/shard"
 )
 
 // Call is one call of call_client or run_on_client. A thread that is recovered on another node repeats the same call,
@@ -23,6 +24,8 @@ type Call struct {
 	ThreadName string
 	// Node is where the thread was when it made the call.
 	Node ids.Node
+	// MainShard is the shard of a calling main thread. It rises if the pool has lost all earlier threads.
+	MainShard ids.Shard
 	// IsCommand is set for run_on_client.
 	IsCommand bool
 	// Payload comes from the pool, and must not be trusted to name a program.
@@ -35,6 +38,8 @@ type Call struct {
 	// callTable.mutex guards the following fields.
 	command     *localCommand
 	hasReturned bool
+	// successor is the call to which MoveCommand has given the command, or nil.
+	successor *Call
 }
 
 // threadEntry is the latest call of one thread. A thread begins a call only once the event log has committed the end of
@@ -125,7 +130,7 @@ func (a *Agent) admitCall(request *pb.ClientCall) *Call {
 	}
 	ctx, cancel := context.WithCancel(a.ctx)
 	call := &Call{
-		Thread: thread, ThreadName: request.ThreadName, Node: request.Node, IsCommand: request.IsCommand,
+		Thread: thread, ThreadName: request.ThreadName, Node: request.Node, IsCommand: request.IsCommand, MainShard: shard.GetMainShard(request.Sequence),
 		cancel: cancel, done: make(chan struct{}),
 	}
 	t.threads[thread] = threadEntry{sequence: request.Sequence, call: call}
@@ -191,6 +196,9 @@ func (a *Agent) endThreads(threads []uint32) {
 	// Once the agent has ended, all calls are cancelled anyway.
 	_ = a.RunEffect(a.ctx, func() {
 		for _, thread := range threads {
+			if ids.Thread(thread) == ids.MainThread {
+				continue // Main starts again if its shard is lost before the end of the build.
+			}
 			if a.calls.abandonCalls(ids.Thread(thread), math.MaxUint64); a.config.HandleThreadEnd != nil {
 				a.config.HandleThreadEnd(ids.Thread(thread))
 			}

@@ -38,6 +38,8 @@ type CommandResult struct {
 type localCommand struct {
 	argv    []string
 	process *command.Command
+	// subject, which callTable.mutex guards, names the present thread of the command. It is constant once final is set.
+	subject *commanddebug.Subject
 	// isWithheld reports whether output must not reach the pool.
 	isWithheld func(output []byte) bool
 	// final is nil until the command has ended. It has the output up to limits.RecordedOutputSize.
@@ -87,13 +89,7 @@ func (a *Agent) RunCommandUntil(ctx context.Context, call *Call, process command
 		return result, err
 	}
 	defer local.process.Close()
-	subject := &commanddebug.Subject{
-		Build: a.build, Thread: uint32(call.Thread), Command: local.process, MatchesModule: a.config.MatchesModule, RedactArguments: local.redactArguments,
-	}
-	if err := a.RunEffect(ctx, func() {
-		a.calls.addCommand(call, local)
-		a.debugger.AddSubject(subject)
-	}); err != nil {
+	if err := a.RunEffect(ctx, func() { a.addCommand(call, local) }); err != nil {
 		return result, err
 	}
 	defer context.AfterFunc(ctx, local.process.KillProcesses)()
@@ -101,7 +97,7 @@ func (a *Agent) RunCommandUntil(ctx context.Context, call *Call, process command
 	if process.IsConsole {
 		stopCatchingInterrupts = processgroup.CatchInterrupts()
 	}
-	process.HandleHit = a.gate.newHitHandler(uint32(call.Thread))
+	process.HandleHit = a.gate.newHitHandler(func() uint32 { return a.calls.getSubject(local).Thread })
 	err = local.process.StartProcess(ctx, process)
 	result.HasStarted = err == nil
 	result.TimedOut = waitForCommand(ctx, local.process, expired)
@@ -116,6 +112,7 @@ func (a *Agent) RunCommandUntil(ctx context.Context, call *Call, process command
 	// The gate opens at the latest when the agent has ended.
 	_ = a.RunEffect(context.Background(), func() {
 		a.calls.finishCommand(local, result)
+		subject := local.subject
 		if result.Code == 0 || err != nil || ctx.Err() != nil {
 			a.debugger.RemoveSubject(subject)
 			return
@@ -172,12 +169,6 @@ func (t *callTable) listCommands() []*command.Command {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return slices.Collect(maps.Keys(t.commandThreads))
-}
-
-func (t *callTable) addCommand(call *Call, local *localCommand) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	call.command, t.commandThreads[local.process] = local, call.Thread
 }
 
 func (t *callTable) finishCommand(local *localCommand, result CommandResult) {

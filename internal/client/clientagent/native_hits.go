@@ -60,10 +60,10 @@ func (g *gate) sendBreakpointStatus(status *pb.BreakpointStatus) {
 	g.hits.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_BreakpointStatus{BreakpointStatus: status}})
 }
 
-// newHitHandler returns the handler for a command of thread.
-func (g *gate) newHitHandler(thread uint32) breakpoints.HitHandler {
+// newHitHandler returns the handler for a command, whose thread can change.
+func (g *gate) newHitHandler(getThread func() uint32) breakpoints.HitHandler {
 	return func(ctx context.Context, hit *pb.Hit) {
-		if hit.Thread = thread; g.commands.GetBreakpoints().ApplyHitConditions(hit, func(id uint32) bool { return g.countPass(ctx, id) }) {
+		if hit.Thread = getThread(); g.commands.GetBreakpoints().ApplyHitConditions(hit, func(id uint32) bool { return g.countPass(ctx, id) }) {
 			select {
 			case <-g.addHit(hit):
 			case <-ctx.Done():

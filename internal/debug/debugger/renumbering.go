@@ -33,10 +33,15 @@ func (s *Stop) classifySnapshot(later *pb.Snapshot) stopRelation {
 	if later.Epoch == earlier.Epoch {
 		return relationSame
 	}
-	if !earlier.Complete || !later.Complete || len(earlier.RunDigest) == 0 {
+	earlierDigest, laterDigest := earlier.RunDigest, later.RunDigest
+	if !earlier.Complete || !later.Complete {
+		// A stop that lacks only a sleeping client claims nothing about that, and the refresh that admits it is a new revision.
+		earlierDigest, laterDigest = earlier.NodeRunDigest, later.NodeRunDigest
+	}
+	if len(earlierDigest) == 0 || len(laterDigest) == 0 {
 		return relationUnknown
 	}
-	hasSameDigest, sharedHitCount := bytes.Equal(earlier.RunDigest, later.RunDigest), countSharedHits(earlier, later)
+	hasSameDigest, sharedHitCount := bytes.Equal(earlierDigest, laterDigest), countSharedHits(earlier, later)
 	// A successor omits the hit of a step that it has no record of, so later may have fewer hits.
 	isNewPause := len(later.Hits) == 0 && later.PausedBy != ""
 	switch {

@@ -26,6 +26,6 @@ func (r *Revision) NewSummary() *pb.Snapshot {
 		IsSummary: true, Build: full.Build, Epoch: full.Epoch, Revision: full.Revision, Complete: full.Complete,
 		Hits: slices.Clone(full.Hits), FocusThread: focus,
 		PausedBy: full.PausedBy, StepCancelled: full.StepCancelled, InFlightCount: full.InFlightCount, Timing: full.Timing, ClockNs: full.ClockNs,
-		RunDigest: full.RunDigest,
+		RunDigest: full.RunDigest, NodeRunDigest: full.NodeRunDigest,
 	}
 }

@@ -128,3 +128,11 @@ func (t *ThreadTable) ListEndedThreads() (threads []uint32) {
 func (t *ThreadTable) CountThreads() (liveCount, endedCount int) {
 	return len(t.locations), len(t.ended)
 }
+
+// DiscardLiveThreads forgets the threads that have not ended, the failures, and the end of main, which is to start again.
+func (t *ThreadTable) DiscardLiveThreads() {
+	ended := t.ended
+	delete(ended, ids.MainThread)
+	*t = *NewThreadTable()
+	t.ended = ended
+}

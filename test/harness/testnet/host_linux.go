@@ -146,10 +146,13 @@ func (h *Host) Listen(port int) (net.Listener, error) {
 }
 
 // requestSocket returns a new TCP socket of the host's namespace.
-func (h *Host) requestSocket() (descriptor int, err error) {
+func (h *Host) requestSocket() (descriptor int, err error) { return h.sendRequest([]byte{0}) }
+
+// sendRequest returns the answer of runOwner.
+func (h *Host) sendRequest(request []byte) (descriptor int, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if _, err := h.control.Write([]byte{0}); err != nil {
+	if _, err := h.control.Write(request); err != nil {
 		return 0, err
 	}
 	return h.receiveSocket()

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 )
 
 const (
@@ -57,6 +58,20 @@ func (n *Network) AddHost(name string) (*Host, error) {
 	n.hosts[address] = host
 	n.forwarders.Go(func() { n.forwardFrames(host) })
 	return host, nil
+}
+
+// ChangeAddress moves the host called name to a new address, as a laptop joins another network. Its connections die silently.
+func (n *Network) ChangeAddress(name string) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	host, address := n.selectHostsLocked(name)[0], n.nextAddress
+	descriptor, err := host.sendRequest(address.AsSlice())
+	if err != nil {
+		return fmt.Errorf("change the address of %s to %s: %w", name, address, err)
+	}
+	delete(n.hosts, netip.MustParseAddr(host.Address))
+	n.hosts[address], host.Address, n.nextAddress = host, address.String(), address.Next()
+	return syscall.Close(descriptor)
 }
 
 // Close disconnects all hosts. It does not end the programs on them.

@@ -33,7 +33,7 @@ func init() {
 }
 
 // runOwner configures the network namespace of this process. Its standard input is a Unix socket, over which it
-// sends the wire, and then a TCP socket for each byte that it receives. This takes a process of its own,
+// sends the wire, and then a TCP socket for each request: one byte, or an IPv4 address that replaces the host's. This takes a process of its own,
 // because a process with several threads can neither create nor enter a user namespace.
 func runOwner(address string) error {
 	socket, err := createWire(address)
@@ -41,8 +41,13 @@ func runOwner(address string) error {
 		if err := errors.Join(unix.Sendmsg(unix.Stdin, []byte{0}, unix.UnixRights(socket), nil, 0), unix.Close(socket)); err != nil {
 			return err
 		}
-		if size, _ := os.Stdin.Read(make([]byte, 1)); size == 0 {
+		request := make([]byte, net.IPv4len)
+		if size, _ := os.Stdin.Read(request); size == 0 {
 			return nil
+		} else if size == net.IPv4len {
+			if err := replaceAddress(request); err != nil {
+				return err
+			}
 		}
 		socket, err = unix.Socket(unix.AF_INET, unix.SOCK_STREAM, 0)
 	}
@@ -79,4 +84,16 @@ func createWire(address string) (socket int, err error) {
 		unix.SetsockoptInt(socket, unix.SOL_PACKET, unix.PACKET_VNET_HDR, 1),
 		unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_RCVBUF, wireBufferSize),
 		unix.Bind(socket, &unix.SockaddrLinklayer{Protocol: protocol, Ifindex: peer.Attrs().Index}))
+}
+
+func replaceAddress(address net.IP) error {
+	device, err := netlink.LinkByName("eth0")
+	if err != nil {
+		return err
+	}
+	previous, err := netlink.AddrList(device, unix.AF_INET)
+	if err != nil {
+		return err
+	}
+	return errors.Join(netlink.AddrDel(device, &previous[0]), netlink.AddrAdd(device, &netlink.Addr{IPNet: &net.IPNet{IP: address, Mask: previous[0].Mask}}))
 }
