@@ -59,7 +59,8 @@ func (t *thread) beginStep() {
 	b := t.build
 	if step := b.participant.GetStep(); ids.Thread(step.GetThread()) == t.id && step.Id != t.stepID && t.interpreter != nil {
 		t.stepID, b.stepper = step.Id, t
-		if t.hasCurrentStack() {
+		// The thread of a native step gets here if its command has ended first.
+		if t.hasCurrentStack() && step.Native == nil {
 			t.interpreter.SetStep(step.Kind)
 		} else {
 			t.interpreter.SetStep(pb.StepKind_STEP_KIND_IN)
@@ -73,7 +74,7 @@ func (t *thread) beginEntryStep(isFirstRun bool) {
 	b := t.build
 	step := b.participant.GetStep()
 	switch origin := step.GetOrigin(); {
-	case origin.GetDepth() > 0 && ids.Thread(step.Thread) == t.id && step.Id != t.stepID && origin.Attempt == t.image.Attempt:
+	case origin.GetDepth() > 0 && step.Native == nil && ids.Thread(step.Thread) == t.id && step.Id != t.stepID && origin.Attempt == t.image.Attempt:
 		t.stepID, b.stepper = step.Id, t
 		t.replay.passedSiteCount = max(t.replay.passedSiteCount, origin.SiteCount)
 		t.interpreter.SetStepFromDepth(step.Kind, int(origin.Depth))

@@ -102,6 +102,7 @@ func (b *build) AcceptDirective(directive *pb.Directive, consumed []*pb.Hit) {
 		b.configureProgram()
 		b.setNativeBreakpoints()
 	}
+	b.applyNativeStep()
 	b.heldHits.ReleaseHits(consumed)
 	for _, hit := range consumed {
 		if t := b.threads[ids.Thread(hit.Thread)]; t != nil && t.hit == hit {

@@ -153,7 +153,6 @@ func TestEditorStopsInCachedCommand(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "9", value)
 
-	require.ErrorContains(t, e.CallAdapter(ctx, "next", dapclient.Object{"threadId": stop.ThreadId}, nil), "steps in native code are not supported")
 	replies := e.replaceBreakpoints(dap.SourceBreakpoint{Line: 7, LogMessage: "{depth}"}, dap.SourceBreakpoint{Line: 7, Condition: "depth = 1"})
 	require.Contains(t, replies[0].Message, "logpoints in native code are not supported")
 	require.Contains(t, replies[1].Message, "invalid condition: unexpected `=`")

@@ -955,8 +955,10 @@ type ResumeRequest struct {
 	// 0 for whichever epoch is open.
 	Epoch ids.Epoch `protobuf:"varint,3,opt,name=epoch" json:"epoch,omitempty"`
 	// If set, steps this thread instead.
-	StepThread    uint32   `protobuf:"varint,4,opt,name=step_thread,json=stepThread" json:"step_thread,omitempty"`
-	StepKind      StepKind `protobuf:"varint,5,opt,name=step_kind,json=stepKind,enum=allstop.v1.StepKind" json:"step_kind,omitempty"`
+	StepThread uint32   `protobuf:"varint,4,opt,name=step_thread,json=stepThread" json:"step_thread,omitempty"`
+	StepKind   StepKind `protobuf:"varint,5,opt,name=step_kind,json=stepKind,enum=allstop.v1.StepKind" json:"step_kind,omitempty"`
+	// As Step.native.
+	NativeStep    *NativeHit `protobuf:"bytes,6,opt,name=native_step,json=nativeStep" json:"native_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1024,6 +1026,13 @@ func (x *ResumeRequest) GetStepKind() StepKind {
 		return x.StepKind
 	}
 	return StepKind_STEP_KIND_UNSPECIFIED
+}
+
+func (x *ResumeRequest) GetNativeStep() *NativeHit {
+	if x != nil {
+		return x.NativeStep
+	}
+	return nil
 }
 
 type ListMessagesRequest struct {
@@ -1379,14 +1388,16 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\x0fstop_on_failure\x18\x04 \x01(\bR\rstopOnFailure\x12\"\n" +
 	"\rstop_on_entry\x18\x05 \x01(\bR\vstopOnEntry\"*\n" +
 	"\x16SetBreakpointsResponse\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\rR\x03ids\"\xa9\x01\n" +
+	"\x03ids\x18\x01 \x03(\rR\x03ids\"\xe1\x01\n" +
 	"\rResumeRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vstep_thread\x18\x04 \x01(\rR\n" +
 	"stepThread\x121\n" +
-	"\tstep_kind\x18\x05 \x01(\x0e2\x14.allstop.v1.StepKindR\bstepKind\"u\n" +
+	"\tstep_kind\x18\x05 \x01(\x0e2\x14.allstop.v1.StepKindR\bstepKind\x126\n" +
+	"\vnative_step\x18\x06 \x01(\v2\x15.allstop.v1.NativeHitR\n" +
+	"nativeStep\"u\n" +
 	"\x13ListMessagesRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1467,12 +1478,13 @@ var file_allstop_v1_build_api_proto_goTypes = []any{
 	(*BreakpointStatus)(nil),       // 25: allstop.v1.BreakpointStatus
 	(*Breakpoint)(nil),             // 26: allstop.v1.Breakpoint
 	(StepKind)(0),                  // 27: allstop.v1.StepKind
-	(*PendingMessage)(nil),         // 28: allstop.v1.PendingMessage
-	(*Query)(nil),                  // 29: allstop.v1.Query
-	(*ThreadInfo)(nil),             // 30: allstop.v1.ThreadInfo
-	(*TraceSegment)(nil),           // 31: allstop.v1.TraceSegment
-	(*QueryResult)(nil),            // 32: allstop.v1.QueryResult
-	(*Program)(nil),                // 33: allstop.v1.Program
+	(*NativeHit)(nil),              // 28: allstop.v1.NativeHit
+	(*PendingMessage)(nil),         // 29: allstop.v1.PendingMessage
+	(*Query)(nil),                  // 30: allstop.v1.Query
+	(*ThreadInfo)(nil),             // 31: allstop.v1.ThreadInfo
+	(*TraceSegment)(nil),           // 32: allstop.v1.TraceSegment
+	(*QueryResult)(nil),            // 33: allstop.v1.QueryResult
+	(*Program)(nil),                // 34: allstop.v1.Program
 }
 var file_allstop_v1_build_api_proto_depIdxs = []int32{
 	19, // 0: allstop.v1.BuildStatus.state:type_name -> allstop.v1.BuildState
@@ -1488,46 +1500,47 @@ var file_allstop_v1_build_api_proto_depIdxs = []int32{
 	18, // 10: allstop.v1.DebugEvent.line_counts:type_name -> allstop.v1.DebugEvent.LineCountsEntry
 	26, // 11: allstop.v1.SetBreakpointsRequest.breakpoints:type_name -> allstop.v1.Breakpoint
 	27, // 12: allstop.v1.ResumeRequest.step_kind:type_name -> allstop.v1.StepKind
-	28, // 13: allstop.v1.MessageList.messages:type_name -> allstop.v1.PendingMessage
-	29, // 14: allstop.v1.QueryThreadRequest.query:type_name -> allstop.v1.Query
-	30, // 15: allstop.v1.ThreadList.threads:type_name -> allstop.v1.ThreadInfo
-	3,  // 16: allstop.v1.BuildService.WatchBuild:input_type -> allstop.v1.WatchBuildRequest
-	1,  // 17: allstop.v1.BuildService.KillBuild:input_type -> allstop.v1.BuildRequest
-	1,  // 18: allstop.v1.BuildService.GetTrace:input_type -> allstop.v1.BuildRequest
-	6,  // 19: allstop.v1.DebugService.Attach:input_type -> allstop.v1.AttachRequest
-	7,  // 20: allstop.v1.DebugService.Detach:input_type -> allstop.v1.DetachRequest
-	9,  // 21: allstop.v1.DebugService.SetBreakpoints:input_type -> allstop.v1.SetBreakpointsRequest
-	5,  // 22: allstop.v1.DebugService.Start:input_type -> allstop.v1.SessionRequest
-	5,  // 23: allstop.v1.DebugService.Pause:input_type -> allstop.v1.SessionRequest
-	11, // 24: allstop.v1.DebugService.Resume:input_type -> allstop.v1.ResumeRequest
-	1,  // 25: allstop.v1.DebugService.GetSnapshot:input_type -> allstop.v1.BuildRequest
-	1,  // 26: allstop.v1.DebugService.Refresh:input_type -> allstop.v1.BuildRequest
-	12, // 27: allstop.v1.DebugService.ListMessages:input_type -> allstop.v1.ListMessagesRequest
-	14, // 28: allstop.v1.DebugService.QueryThread:input_type -> allstop.v1.QueryThreadRequest
-	15, // 29: allstop.v1.DebugService.RestartThread:input_type -> allstop.v1.RestartThreadRequest
-	1,  // 30: allstop.v1.DebugService.ListThreads:input_type -> allstop.v1.BuildRequest
-	1,  // 31: allstop.v1.DebugService.GetProgram:input_type -> allstop.v1.BuildRequest
-	4,  // 32: allstop.v1.BuildService.WatchBuild:output_type -> allstop.v1.BuildProgress
-	2,  // 33: allstop.v1.BuildService.KillBuild:output_type -> allstop.v1.BuildStatus
-	31, // 34: allstop.v1.BuildService.GetTrace:output_type -> allstop.v1.TraceSegment
-	8,  // 35: allstop.v1.DebugService.Attach:output_type -> allstop.v1.DebugEvent
-	0,  // 36: allstop.v1.DebugService.Detach:output_type -> allstop.v1.Empty
-	10, // 37: allstop.v1.DebugService.SetBreakpoints:output_type -> allstop.v1.SetBreakpointsResponse
-	0,  // 38: allstop.v1.DebugService.Start:output_type -> allstop.v1.Empty
-	23, // 39: allstop.v1.DebugService.Pause:output_type -> allstop.v1.Snapshot
-	0,  // 40: allstop.v1.DebugService.Resume:output_type -> allstop.v1.Empty
-	23, // 41: allstop.v1.DebugService.GetSnapshot:output_type -> allstop.v1.Snapshot
-	23, // 42: allstop.v1.DebugService.Refresh:output_type -> allstop.v1.Snapshot
-	13, // 43: allstop.v1.DebugService.ListMessages:output_type -> allstop.v1.MessageList
-	32, // 44: allstop.v1.DebugService.QueryThread:output_type -> allstop.v1.QueryResult
-	0,  // 45: allstop.v1.DebugService.RestartThread:output_type -> allstop.v1.Empty
-	16, // 46: allstop.v1.DebugService.ListThreads:output_type -> allstop.v1.ThreadList
-	33, // 47: allstop.v1.DebugService.GetProgram:output_type -> allstop.v1.Program
-	32, // [32:48] is the sub-list for method output_type
-	16, // [16:32] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	28, // 13: allstop.v1.ResumeRequest.native_step:type_name -> allstop.v1.NativeHit
+	29, // 14: allstop.v1.MessageList.messages:type_name -> allstop.v1.PendingMessage
+	30, // 15: allstop.v1.QueryThreadRequest.query:type_name -> allstop.v1.Query
+	31, // 16: allstop.v1.ThreadList.threads:type_name -> allstop.v1.ThreadInfo
+	3,  // 17: allstop.v1.BuildService.WatchBuild:input_type -> allstop.v1.WatchBuildRequest
+	1,  // 18: allstop.v1.BuildService.KillBuild:input_type -> allstop.v1.BuildRequest
+	1,  // 19: allstop.v1.BuildService.GetTrace:input_type -> allstop.v1.BuildRequest
+	6,  // 20: allstop.v1.DebugService.Attach:input_type -> allstop.v1.AttachRequest
+	7,  // 21: allstop.v1.DebugService.Detach:input_type -> allstop.v1.DetachRequest
+	9,  // 22: allstop.v1.DebugService.SetBreakpoints:input_type -> allstop.v1.SetBreakpointsRequest
+	5,  // 23: allstop.v1.DebugService.Start:input_type -> allstop.v1.SessionRequest
+	5,  // 24: allstop.v1.DebugService.Pause:input_type -> allstop.v1.SessionRequest
+	11, // 25: allstop.v1.DebugService.Resume:input_type -> allstop.v1.ResumeRequest
+	1,  // 26: allstop.v1.DebugService.GetSnapshot:input_type -> allstop.v1.BuildRequest
+	1,  // 27: allstop.v1.DebugService.Refresh:input_type -> allstop.v1.BuildRequest
+	12, // 28: allstop.v1.DebugService.ListMessages:input_type -> allstop.v1.ListMessagesRequest
+	14, // 29: allstop.v1.DebugService.QueryThread:input_type -> allstop.v1.QueryThreadRequest
+	15, // 30: allstop.v1.DebugService.RestartThread:input_type -> allstop.v1.RestartThreadRequest
+	1,  // 31: allstop.v1.DebugService.ListThreads:input_type -> allstop.v1.BuildRequest
+	1,  // 32: allstop.v1.DebugService.GetProgram:input_type -> allstop.v1.BuildRequest
+	4,  // 33: allstop.v1.BuildService.WatchBuild:output_type -> allstop.v1.BuildProgress
+	2,  // 34: allstop.v1.BuildService.KillBuild:output_type -> allstop.v1.BuildStatus
+	32, // 35: allstop.v1.BuildService.GetTrace:output_type -> allstop.v1.TraceSegment
+	8,  // 36: allstop.v1.DebugService.Attach:output_type -> allstop.v1.DebugEvent
+	0,  // 37: allstop.v1.DebugService.Detach:output_type -> allstop.v1.Empty
+	10, // 38: allstop.v1.DebugService.SetBreakpoints:output_type -> allstop.v1.SetBreakpointsResponse
+	0,  // 39: allstop.v1.DebugService.Start:output_type -> allstop.v1.Empty
+	23, // 40: allstop.v1.DebugService.Pause:output_type -> allstop.v1.Snapshot
+	0,  // 41: allstop.v1.DebugService.Resume:output_type -> allstop.v1.Empty
+	23, // 42: allstop.v1.DebugService.GetSnapshot:output_type -> allstop.v1.Snapshot
+	23, // 43: allstop.v1.DebugService.Refresh:output_type -> allstop.v1.Snapshot
+	13, // 44: allstop.v1.DebugService.ListMessages:output_type -> allstop.v1.MessageList
+	33, // 45: allstop.v1.DebugService.QueryThread:output_type -> allstop.v1.QueryResult
+	0,  // 46: allstop.v1.DebugService.RestartThread:output_type -> allstop.v1.Empty
+	16, // 47: allstop.v1.DebugService.ListThreads:output_type -> allstop.v1.ThreadList
+	34, // 48: allstop.v1.DebugService.GetProgram:output_type -> allstop.v1.Program
+	33, // [33:49] is the sub-list for method output_type
+	17, // [17:33] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_build_api_proto_init() }

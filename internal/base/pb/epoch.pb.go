@@ -523,7 +523,10 @@ type Step struct {
 	Thread uint32   `protobuf:"varint,2,opt,name=thread" json:"thread,omitempty"`
 	Kind   StepKind `protobuf:"varint,3,opt,name=kind,enum=allstop.v1.StepKind" json:"kind,omitempty"`
 	// Set once the step has blocked. From then on the thread can move, and continues the step on its new node.
-	Origin        *StepOrigin `protobuf:"bytes,4,opt,name=origin" json:"origin,omitempty"`
+	Origin *StepOrigin `protobuf:"bytes,4,opt,name=origin" json:"origin,omitempty"`
+	// If set, this thread of the thread's command steps, from the position that the debugger shows for it. Without frames,
+	// that is the position of its address. If the command ends first, the step ends at the thread's next statement.
+	Native        *NativeHit `protobuf:"bytes,5,opt,name=native" json:"native,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -582,6 +585,13 @@ func (x *Step) GetKind() StepKind {
 func (x *Step) GetOrigin() *StepOrigin {
 	if x != nil {
 		return x.Origin
+	}
+	return nil
+}
+
+func (x *Step) GetNative() *NativeHit {
+	if x != nil {
+		return x.Native
 	}
 	return nil
 }
@@ -2257,12 +2267,13 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\n" +
 	"from_shard\x18\x01 \x01(\rR\tfromShard\x12\x19\n" +
 	"\bto_shard\x18\x02 \x01(\rR\atoShard\x12#\n" +
-	"\rlink_sequence\x18\x03 \x01(\x04R\flinkSequence\"\x88\x01\n" +
+	"\rlink_sequence\x18\x03 \x01(\x04R\flinkSequence\"\xb7\x01\n" +
 	"\x04Step\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06thread\x18\x02 \x01(\rR\x06thread\x12(\n" +
 	"\x04kind\x18\x03 \x01(\x0e2\x14.allstop.v1.StepKindR\x04kind\x12.\n" +
-	"\x06origin\x18\x04 \x01(\v2\x16.allstop.v1.StepOriginR\x06origin\"[\n" +
+	"\x06origin\x18\x04 \x01(\v2\x16.allstop.v1.StepOriginR\x06origin\x12-\n" +
+	"\x06native\x18\x05 \x01(\v2\x15.allstop.v1.NativeHitR\x06native\"[\n" +
 	"\n" +
 	"StepOrigin\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x14\n" +
@@ -2500,34 +2511,35 @@ var file_allstop_v1_epoch_proto_depIdxs = []int32{
 	6,  // 4: allstop.v1.DeliveryRound.awaited:type_name -> allstop.v1.LinkPosition
 	29, // 5: allstop.v1.Step.kind:type_name -> allstop.v1.StepKind
 	8,  // 6: allstop.v1.Step.origin:type_name -> allstop.v1.StepOrigin
-	0,  // 7: allstop.v1.GateStatus.mode:type_name -> allstop.v1.Mode
-	8,  // 8: allstop.v1.StepBlocked.origin:type_name -> allstop.v1.StepOrigin
-	1,  // 9: allstop.v1.Hit.reason:type_name -> allstop.v1.HitReason
-	13, // 10: allstop.v1.Hit.native:type_name -> allstop.v1.NativeHit
-	30, // 11: allstop.v1.NativeHit.frames:type_name -> allstop.v1.NativeFrame
-	14, // 12: allstop.v1.ThreadReport.info:type_name -> allstop.v1.ThreadInfo
-	3,  // 13: allstop.v1.ThreadReport.state:type_name -> allstop.v1.ThreadState
-	2,  // 14: allstop.v1.ThreadReport.activity:type_name -> allstop.v1.Activity
-	27, // 15: allstop.v1.ThreadReport.accepted_sequences:type_name -> allstop.v1.ThreadReport.AcceptedSequencesEntry
-	14, // 16: allstop.v1.EnvelopeHeader.spawn:type_name -> allstop.v1.ThreadInfo
-	15, // 17: allstop.v1.ShardReport.threads:type_name -> allstop.v1.ThreadReport
-	16, // 18: allstop.v1.ShardReport.unacknowledged:type_name -> allstop.v1.EnvelopeHeader
-	12, // 19: allstop.v1.Report.hits:type_name -> allstop.v1.Hit
-	17, // 20: allstop.v1.Report.shards:type_name -> allstop.v1.ShardReport
-	31, // 21: allstop.v1.PendingMessage.value:type_name -> allstop.v1.Value
-	32, // 22: allstop.v1.NodeRequest.query:type_name -> allstop.v1.Query
-	23, // 23: allstop.v1.NodeRequest.messages:type_name -> allstop.v1.MessageFilter
-	21, // 24: allstop.v1.NodeRequest.dump:type_name -> allstop.v1.DumpRequest
-	33, // 25: allstop.v1.StoredPart.artifact:type_name -> allstop.v1.ArtifactRef
-	19, // 26: allstop.v1.MessageFilter.after:type_name -> allstop.v1.PendingMessage
-	34, // 27: allstop.v1.NodeResponse.query:type_name -> allstop.v1.QueryResult
-	19, // 28: allstop.v1.NodeResponse.messages:type_name -> allstop.v1.PendingMessage
-	22, // 29: allstop.v1.NodeResponse.dump:type_name -> allstop.v1.StoredPart
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	13, // 7: allstop.v1.Step.native:type_name -> allstop.v1.NativeHit
+	0,  // 8: allstop.v1.GateStatus.mode:type_name -> allstop.v1.Mode
+	8,  // 9: allstop.v1.StepBlocked.origin:type_name -> allstop.v1.StepOrigin
+	1,  // 10: allstop.v1.Hit.reason:type_name -> allstop.v1.HitReason
+	13, // 11: allstop.v1.Hit.native:type_name -> allstop.v1.NativeHit
+	30, // 12: allstop.v1.NativeHit.frames:type_name -> allstop.v1.NativeFrame
+	14, // 13: allstop.v1.ThreadReport.info:type_name -> allstop.v1.ThreadInfo
+	3,  // 14: allstop.v1.ThreadReport.state:type_name -> allstop.v1.ThreadState
+	2,  // 15: allstop.v1.ThreadReport.activity:type_name -> allstop.v1.Activity
+	27, // 16: allstop.v1.ThreadReport.accepted_sequences:type_name -> allstop.v1.ThreadReport.AcceptedSequencesEntry
+	14, // 17: allstop.v1.EnvelopeHeader.spawn:type_name -> allstop.v1.ThreadInfo
+	15, // 18: allstop.v1.ShardReport.threads:type_name -> allstop.v1.ThreadReport
+	16, // 19: allstop.v1.ShardReport.unacknowledged:type_name -> allstop.v1.EnvelopeHeader
+	12, // 20: allstop.v1.Report.hits:type_name -> allstop.v1.Hit
+	17, // 21: allstop.v1.Report.shards:type_name -> allstop.v1.ShardReport
+	31, // 22: allstop.v1.PendingMessage.value:type_name -> allstop.v1.Value
+	32, // 23: allstop.v1.NodeRequest.query:type_name -> allstop.v1.Query
+	23, // 24: allstop.v1.NodeRequest.messages:type_name -> allstop.v1.MessageFilter
+	21, // 25: allstop.v1.NodeRequest.dump:type_name -> allstop.v1.DumpRequest
+	33, // 26: allstop.v1.StoredPart.artifact:type_name -> allstop.v1.ArtifactRef
+	19, // 27: allstop.v1.MessageFilter.after:type_name -> allstop.v1.PendingMessage
+	34, // 28: allstop.v1.NodeResponse.query:type_name -> allstop.v1.QueryResult
+	19, // 29: allstop.v1.NodeResponse.messages:type_name -> allstop.v1.PendingMessage
+	22, // 30: allstop.v1.NodeResponse.dump:type_name -> allstop.v1.StoredPart
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_epoch_proto_init() }

@@ -49,7 +49,7 @@ func TestEachCallRunsAtMostOnceInAnyOrderOfDelivery(t *testing.T) {
 			}
 			return call.Payload, err
 		})
-		a.gate.applyDirective(t.Context(), 1, &pb.Directive{Sequence: 1, Mode: pb.Mode_MODE_RUN})
+		a.gate.applyDirective(t.Context(), 1, &pb.Directive{Sequence: 1, Mode: pb.Mode_MODE_RUN}, nil)
 		var requests []*pb.ClientRequest
 		for sequence := uint64(1); sequence <= lastSequence; sequence++ {
 			requests = append(requests, newCallRequest(t, sequence), newCallRequest(t, sequence))
@@ -84,7 +84,7 @@ func TestClosedGateHoldsCallsAndAnswers(t *testing.T) {
 		var sequence uint64
 		applyMode := func(mode pb.Mode) {
 			sequence++
-			a.gate.applyDirective(t.Context(), 1, &pb.Directive{Sequence: sequence, Mode: mode})
+			a.gate.applyDirective(t.Context(), 1, &pb.Directive{Sequence: sequence, Mode: mode}, nil)
 			synctest.Wait()
 		}
 		go func() { answers <- a.answerRequest(t.Context(), newCallRequest(t, 1)) }()

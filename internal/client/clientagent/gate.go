@@ -53,10 +53,11 @@ func (g *gate) admitTerm(term ids.Term) bool {
 }
 
 // applyDirective opens or closes the gate. It returns the status to send and the stop to confirm, each nil if there is none.
-func (g *gate) applyDirective(ctx context.Context, term ids.Term, directive *pb.Directive) (*pb.GateStatus, *stop) {
+// stepping is the command of the thread of the directive's step, or nil.
+func (g *gate) applyDirective(ctx context.Context, term ids.Term, directive *pb.Directive, stepping *command.Command) (*pb.GateStatus, *stop) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	effects := g.participant.ApplyDirective(term, directive, false, 0)
+	effects := g.participant.ApplyDirective(term, directive, directive.Step.GetNative() != nil, 0)
 	if !effects.Applied || g.isReleased {
 		return nil, nil
 	}
@@ -67,8 +68,11 @@ func (g *gate) applyDirective(ctx context.Context, term ids.Term, directive *pb.
 	g.hits.held.ReleaseHits(effects.Consumed)
 	g.hits.sendStopRequest(effects.StopRequest)
 	g.cancelStop()
-	if g.participant.GetGate() == epoch.GateOpen {
-		g.openLocked()
+	g.hits.sendStepBlocked(effects.StepBlocked)
+	if state := g.participant.GetGate(); state != epoch.GateClosed {
+		if g.applyStepLocked(stepping); state == epoch.GateOpen {
+			g.openLocked()
+		}
 		return effects.GateStatus, nil
 	}
 	pendingStop := &stop{idle: g.idle, frozen: g.closeLocked(), report: g.participant.NewReport(0)}

@@ -76,7 +76,7 @@ func (g *gate) newHitHandler(getThread func() uint32) breakpoints.HitHandler {
 func (g *gate) addHit(hit *pb.Hit) (released <-chan struct{}) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if released = g.hits.held.HoldHit(hit); g.commands.GetBreakpoints().IsEmpty() {
+	if released = g.hits.held.HoldHit(hit); g.commands.GetBreakpoints().IsEmpty() && !g.isCurrentStepLocked(hit.StepId) {
 		g.hits.held.ReleaseHits([]*pb.Hit{hit})
 		return released
 	}
@@ -98,6 +98,7 @@ func (g *gate) removeBreakpoints() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.commands.SetBreakpoints(nil, nil)
+	g.commands.SetStep(nil, nil)
 	g.hits.held.ReleaseHits(slices.Collect(maps.Keys(g.hits.held)))
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/klauspost/compress/s2"
 	"google.golang.org/protobuf/proto"
 
+	"allstop/internal/base/ids"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
 	"allstop/internal/stop/epoch"
@@ -15,7 +16,7 @@ import (
 func (a *Agent) applyDirective(s sender, directive *pb.Directive) {
 	receiveTime := time.Now()
 	a.gate.adoptStream(s.sendFrame)
-	status, pendingStop := a.gate.applyDirective(a.ctx, s.term, directive)
+	status, pendingStop := a.gate.applyDirective(a.ctx, s.term, directive, a.calls.findCommand(ids.Thread(directive.Step.GetThread())))
 	if status != nil {
 		s.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_GateStatus{GateStatus: status}})
 	}

@@ -80,7 +80,7 @@ func (c *Coordinator) applyClientFrame(frame *pb.NodeFrame) {
 		c.client.cut = &pb.StoredPart{Content: kind.Cut.Content}
 	case *pb.NodeFrame_Ended:
 		c.client.ended, c.client.survivors = true, frame.Survivors
-	case *pb.NodeFrame_GateStatus, *pb.NodeFrame_Response, *pb.NodeFrame_StopRequest, *pb.NodeFrame_HitCountRequest, *pb.NodeFrame_BreakpointStatus:
+	case *pb.NodeFrame_GateStatus, *pb.NodeFrame_Response, *pb.NodeFrame_StopRequest, *pb.NodeFrame_StepBlocked, *pb.NodeFrame_HitCountRequest, *pb.NodeFrame_BreakpointStatus:
 		c.debug.HandleFrame(ids.ClientNode, frame, time.Now())
 	}
 }

@@ -63,7 +63,7 @@ func (s *Server) Resume(ctx context.Context, user string, request *pb.ResumeRequ
 		if request.StepThread == 0 {
 			s.ResumeBuild(time.Now())
 			action, version = "resumed the build", s.requestSave()
-		} else if err := s.StepThread(ids.Thread(request.StepThread), request.StepKind, time.Now()); err != nil {
+		} else if err := s.StepThread(ids.Thread(request.StepThread), request.StepKind, request.NativeStep, time.Now()); err != nil {
 			return status.Error(codes.FailedPrecondition, err.Error())
 		}
 		s.log.Info("epoch ended", "user", user, "epoch", endedEpoch, "step_thread", request.StepThread)

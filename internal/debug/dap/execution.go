@@ -59,7 +59,7 @@ func (a *adapter) handleStep(request *request, arguments threadArguments) (any, 
 		return nil, fmt.Errorf("thread %d cannot step; it is %s", thread.ID, thread.DescribeState())
 	}
 	return a.enqueueResume(request, func(ctx context.Context, session *debugger.Session, stop *debugger.Stop) error {
-		return session.StepThread(ctx, stop, thread.ID, stepKinds[request.Command])
+		return session.StepFirstFrame(ctx, stop, thread, stepKinds[request.Command])
 	})
 }
 

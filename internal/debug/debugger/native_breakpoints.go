@@ -27,7 +27,6 @@ var (
 	nativeExtensions = strings.Fields(".c .cc .cp .cpp .cxx .c++ .cppm .ixx .h .hh .hpp .hxx .h++ .inc .inl .ipp .tcc .tpp .def .y .yy .l .ll .s .rs")
 	// nativeFunctionPattern matches a qualified name, with any template arguments, or an operator.
 	nativeFunctionPattern = regexp.MustCompile(`^([\pL_][\pL\w]*(<.*>)?::)*(~?[\pL_][\pL\w]*(<.*>)?|operator(\(\)|\[\]|[-+*/%^&|~!=<>,]+))$`)
-	errNativeStep         = errors.New("steps in native code are not supported; set a breakpoint on the line that you want to reach, and continue")
 )
 
 // IsNativeSource reports whether a breakpoint in the file called name is one in native code.

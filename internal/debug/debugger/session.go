@@ -189,12 +189,13 @@ func (s *Session) ResumeBuild(ctx context.Context, stop *Stop) error {
 func (s *Session) StepThread(ctx context.Context, stop *Stop, thread uint32, kind pb.StepKind) error {
 	if stop.IsInPast(thread) {
 		return s.moveThread(ctx, stop, thread, replay.Motion{Kind: kind})
-	} else if stop.GetHit(thread).GetNative() != nil {
-		return errNativeStep
 	}
+	return s.requestResume(ctx, &resumeRequest{stop: stop.GetPresent(), thread: thread, kind: kind})
+}
+
+func (s *Session) requestResume(ctx context.Context, resume *resumeRequest) error {
 	s.resumeMutex.Lock()
 	defer s.resumeMutex.Unlock()
-	resume := &resumeRequest{stop.GetPresent(), thread, kind}
 	err := s.sendResume(ctx, resume)
 	if err == nil {
 		s.lastResume = resume
@@ -207,11 +208,12 @@ type resumeRequest struct {
 	stop   *Stop
 	thread uint32
 	kind   pb.StepKind
+	native *pb.NativeHit
 }
 
 func (s *Session) sendResume(ctx context.Context, resume *resumeRequest) error {
 	return resume.stop.callInEpoch(ctx, func(id revisionID) error {
-		request := &pb.ResumeRequest{Build: s.GetBuild(), Session: s.id, Epoch: id.epoch, StepThread: resume.thread, StepKind: resume.kind}
+		request := &pb.ResumeRequest{Build: s.GetBuild(), Session: s.id, Epoch: id.epoch, StepThread: resume.thread, StepKind: resume.kind, NativeStep: resume.native}
 		_, err := callMethod(ctx, s.pool, request.Build, pb.DebugServiceClient.Resume, request)
 		return err
 	})

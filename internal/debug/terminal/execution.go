@@ -82,7 +82,9 @@ func (s *shell) continueBuild(ctx context.Context, _ string) error {
 func newStepCommand(kind pb.StepKind) func(*shell, context.Context, string) error {
 	return func(s *shell, ctx context.Context, countText string) error {
 		return s.repeatMove(ctx, countText, func(ctx context.Context, thread uint32) error {
-			step := func(ctx context.Context) error { return s.session.StepThread(ctx, s.stop, thread, kind) }
+			step := func(ctx context.Context) error {
+				return s.session.StepFrame(ctx, s.stop, thread, s.newSelector(debugger.ScopeLocals).Native, kind)
+			}
 			if s.stop.IsInPast(thread) {
 				return s.runInterruptibly(ctx, step)
 			}

@@ -2,6 +2,7 @@ package backtrace
 
 import (
 	"cmp"
+	"debug/dwarf"
 	"errors"
 	"fmt"
 	"io"
@@ -32,6 +33,8 @@ type Unwinder struct {
 	// modules is indexed by the device and inode of a file, and also by its size and build id, which its copies share.
 	modules   map[any]*module
 	locations map[moduleAddress][]location
+	// steppingUnits is indexed by the first entry of a unit.
+	steppingUnits map[*dwarf.Entry]*steppingUnit
 }
 
 type moduleAddress struct {
@@ -42,7 +45,7 @@ type moduleAddress struct {
 // NewUnwinder returns an Unwinder with empty caches. openMissingFile returns a file with debug information that the root directory of
 // a process lacks, or nil.
 func NewUnwinder(openMissingFile func(path string) *os.File) *Unwinder {
-	return &Unwinder{files: debugFiles{openMissingFile: openMissingFile}, modules: map[any]*module{}, locations: map[moduleAddress][]location{}}
+	return &Unwinder{files: debugFiles{openMissingFile: openMissingFile}, modules: map[any]*module{}, locations: map[moduleAddress][]location{}, steppingUnits: map[*dwarf.Entry]*steppingUnit{}}
 }
 
 // OpenFile opens a regular file as a process with the root directory root would.
@@ -179,16 +182,25 @@ func (p *process) loadModule(mapping *Mapping) *module {
 		}
 		return nil
 	}
-	file, info, err := OpenFile(p.files.root, mapping.Path)
+	file, _, err := OpenFile(p.files.root, mapping.Path)
 	if err != nil {
 		return nil
 	}
 	defer file.Close()
+	return p.loadFile(file, mapping.Path)
+}
+
+// loadFile returns nil unless file, which may be nil, is an ELF file.
+func (p *process) loadFile(file *os.File, filePath string) *module {
+	info, err := file.Stat()
+	if err != nil {
+		return nil
+	}
 	status := info.Sys().(*syscall.Stat_t)
 	key := [2]any{status.Dev, status.Ino}
 	if p.modules[key] == nil {
 		if mapped, err := mapFile(file); err == nil {
-			p.modules[key] = p.internModule(mapped, mapping.Path)
+			p.modules[key] = p.internModule(mapped, filePath)
 		}
 	}
 	return p.modules[key]

@@ -12,6 +12,8 @@ type Config struct {
 	Table     *Table
 	Tracer    *tracing.Tracer
 	HandleHit HitHandler
+	// NewLocator returns the locator for steps, which ends with ctx.
+	NewLocator func(ctx context.Context) Locator
 	// WatchOptions are the ptrace options that the tracer's watch needs, or 0 if it has none.
 	WatchOptions int
 	// UndoInterruption is as intercept.Server.UndoInterruption.

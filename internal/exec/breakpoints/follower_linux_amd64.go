@@ -1,6 +1,7 @@
 package breakpoints
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -34,6 +35,9 @@ type Follower struct {
 	modules   moduleCache
 	// step is nil unless a thread executes a displaced instruction. There is one for the whole command, since processes can share memory.
 	step *displacedStep
+	// stepping is nil unless a debugger steps a thread. stepVersion then has no breakpoints, and keeps the command followed if the table has none.
+	stepping    *activeStep
+	stepVersion *version
 
 	// launcherTID is the supervisor's thread that starts the command, until the first program has been executed.
 	launcherTID int
@@ -59,6 +63,10 @@ type thread struct {
 	expectsStepTrap bool
 	// isAtHit is set while the HitHandler runs.
 	isAtHit bool
+	// holdingStep is set while the stepper of that step examines the thread or reports its hit.
+	holdingStep *activeStep
+	// hasTakenSingleStep is set from a single step of the instruction in place until its SIGTRAP.
+	hasTakenSingleStep bool
 	// awaitedPID is a process that the thread is about to trace, or 0.
 	awaitedPID int
 	// mayCheckLeaks is set once the thread may be on its way into a check of LeakSanitizer.
@@ -91,7 +99,7 @@ func (f *Follower) FollowLauncher(tid int) {
 // IsTracingLauncher reports whether the supervisor would pass this command's tracer on to the next command.
 func (f *Follower) IsTracingLauncher() bool { return f.tracedLauncherTID.Load() != 0 }
 
-func (f *Follower) getVersion() *version { return f.config.Table.current.Load() }
+func (f *Follower) getVersion() *version { return cmp.Or(f.config.Table.current.Load(), f.stepVersion) }
 
 // getThread registers a thread at its first stop, which can precede the event of its creation.
 func (f *Follower) getThread(tid int) *thread {
@@ -132,6 +140,7 @@ func (f *Follower) removeThread(tid int) {
 		f.step = nil
 	}
 	t.process.trapSignal.forgetThread(t)
+	f.forgetSteppingThread(t, "has ended")
 	if t.process.threadCount--; t.process.threadCount == 0 {
 		t.process.memory.Close()
 		delete(f.processes, t.process.pid)
@@ -144,6 +153,7 @@ func (f *Follower) Close() {
 	for tid := range f.threads {
 		f.removeThread(tid)
 	}
+	f.setStep(nil)
 	// A failed command outlives its build, to which these refer.
 	f.config.HandleHit, f.modules = nil, moduleCache{}
 }
@@ -187,6 +197,7 @@ func (f *Follower) HandleStop(stop tracing.Stop) (isConsumed bool) {
 
 // handleExecution forgets the threads and the memory that process pid had before it executed a program.
 func (f *Follower) handleExecution(pid int) {
+	f.forgetSteppingThread(f.threads[pid], "has been replaced by another program")
 	f.removeThread(pid)
 	for tid, t := range f.threads {
 		if t.process != nil && t.process.pid == pid {
@@ -239,14 +250,19 @@ func (f *Follower) chooseResumption(t *thread, stop tracing.Stop, isDetaching bo
 		}
 		return tracing.ResumeLater
 	}
-	if !f.updateTraps(p, t.tid, current) {
+	if f.planResumption(t, stop); !f.updateTraps(p, t.tid, current) {
 		return tracing.ResumeLater
 	}
 	if resumption, isDecided := f.synchronizeAction(t, stop); isDecided {
 		return resumption
 	}
 	switch {
-	case t.isAtHit, f.awaitsRelease(t):
+	case t.isAtHit, t.holdingStep != nil, f.holdsThread(t):
+		return tracing.ResumeLater
+	case f.awaitsRelease(t):
+		if f.stepping.isMoving(t) {
+			go f.stepping.HandleWait()
+		}
 		return tracing.ResumeLater
 	case p.isReleased && !hasPendingTrap(t.tid):
 		return tracing.ResumeUnfollowed
@@ -255,7 +271,10 @@ func (f *Follower) chooseResumption(t *thread, stop tracing.Stop, isDetaching bo
 	case p.traps[t.passedTrap].isInserted:
 		return f.beginStep(t)
 	}
-	if t.passedTrap = 0; t.mayCheckLeaks && p.hasLeakChecker {
+	if t.passedTrap = 0; f.takesSingleStep(t) {
+		t.hasTakenSingleStep = true
+		return tracing.ResumeOneInstruction
+	} else if t.mayCheckLeaks && p.hasLeakChecker {
 		return tracing.ResumeUntilSystemCall
 	}
 	return tracing.ResumeTraced

@@ -11,10 +11,13 @@ type Follower struct{ table *Table }
 func NewFollower(config Config) *Follower { return &Follower{config.Table} }
 
 // FollowLauncher is AttachThreads.
-func (f *Follower) FollowLauncher(int) { f.AttachThreads() }
+func (f *Follower) FollowLauncher(int) { f.AttachThreads(nil) }
 
-// AttachThreads reports the refusal.
-func (f *Follower) AttachThreads() {
+// AttachThreads reports the refusal. A step ends after the command.
+func (f *Follower) AttachThreads(step *Step) {
+	if step != nil {
+		go step.HandleWait()
+	}
 	f.table.current.Load().reportProblem("breakpoints in native code need amd64, and this machine is " + runtime.GOARCH)
 }
 

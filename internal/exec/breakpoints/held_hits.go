@@ -28,11 +28,14 @@ func (h HeldHits) ReleaseHits(consumed []*pb.Hit) {
 	}
 }
 
-// ApplyHitConditions removes each breakpoint from hit whose hit condition countPass finds unsatisfied, and reports whether any remains.
+// ApplyHitConditions removes each breakpoint from hit whose hit condition countPass finds unsatisfied, and reports whether any remains or hit ends a step.
 // The error of a condition stops whatever the count is.
 func (t *Table) ApplyHitConditions(hit *pb.Hit, countPass func(breakpointID uint32) (isSatisfied bool)) bool {
 	hit.BreakpointIds = slices.DeleteFunc(hit.BreakpointIds, func(id uint32) bool {
 		return hit.Text == "" && t.current.Load().findBreakpoint(id).GetHitCondition() != "" && !countPass(id)
 	})
-	return len(hit.BreakpointIds) > 0
+	if len(hit.BreakpointIds) == 0 && hit.StepId != 0 {
+		hit.Reason = pb.HitReason_HIT_REASON_STEP
+	}
+	return len(hit.BreakpointIds) > 0 || hit.StepId != 0
 }

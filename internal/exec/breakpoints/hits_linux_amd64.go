@@ -21,40 +21,59 @@ func transferValue[Value any](request, tid int, value *Value) bool {
 
 // handleTrapSignal returns false if the SIGTRAP at which t has stopped is the program's own.
 func (f *Follower) handleTrapSignal(t *thread) (isConsumed bool) {
-	const sentByKernel = 0x80 // SI_KERNEL
+	const sentByKernel, singleStepCode = 0x80, 2 // SI_KERNEL, TRAP_TRACE
 	var info unix.Siginfo
 	var registers unix.PtraceRegs
 	if !transferValue(unix.PTRACE_GETSIGINFO, t.tid, &info) {
 		return false
 	}
 	isSentByProgram := info.Code <= 0
-	if t.expectsStepTrap {
-		t.expectsStepTrap = false
-		t.undoForcedSignal(isSentByProgram)
+	isRead := unix.PtraceGetRegs(t.tid, &registers) == nil
+	// Only a trap delivers a signal that the thread blocks.
+	hasTakenPendingSignal := isSentByProgram && t.trapSignal.isBlocked
+	if t.expectsStepTrap || t.hasTakenSingleStep && (info.Code == singleStepCode || hasTakenPendingSignal) {
+		t.expectsStepTrap, t.hasTakenSingleStep = false, false
+		if t.undoForcedSignal(isSentByProgram); isRead && f.takesSingleStep(t) {
+			f.handleArrival(t, &registers, true)
+		}
 		return true
 	}
-	// Only a trap delivers a signal that the thread blocks.
-	if isTrap := info.Code == sentByKernel || isSentByProgram && t.trapSignal.isBlocked; !isTrap || unix.PtraceGetRegs(t.tid, &registers) != nil {
-		return false
-	}
 	registers.Rip--
-	trap, isKnown := t.process.traps[registers.Rip]
-	if !isKnown {
+	if _, isKnown := t.process.traps[registers.Rip]; !isRead || !isKnown || info.Code != sentByKernel && !hasTakenPendingSignal {
 		return false
 	}
 	_ = unix.PtraceSetRegs(t.tid, &registers) // The thread may have been killed.
+	t.hasTakenSingleStep = false
 	t.undoForcedSignal(isSentByProgram)
-	if trap.isInserted && !t.process.isReleased {
-		t.passedTrap = registers.Rip
-		f.handleHook(t, trap.hook, &registers)
-		f.reportHit(t, trap.site, &registers)
-	}
+	f.handleArrival(t, &registers, false)
 	return true
 }
 
-// reportHit holds t and calls the HitHandler, if the condition of any breakpoint at site is true or fails.
-func (f *Follower) reportHit(t *thread, site *site, registers *unix.PtraceRegs) {
+// handleArrival deals with the trap at the address of t, if there is one, and advances the motion of t.
+func (f *Follower) handleArrival(t *thread, registers *unix.PtraceRegs, isAfterStep bool) {
+	if t.process.isReleased {
+		return
+	}
 	var hit *pb.Hit
+	if t.passedTrap = registers.Rip; t.process.traps[registers.Rip].isInserted {
+		site := t.process.traps[registers.Rip].site
+		f.handleHook(t, site.hook, registers)
+		hit = f.findHit(t, site, registers)
+	}
+	if f.stepping.isMoving(t) {
+		if end, hasEnded := f.stepping.advanceMotion(registers, isAfterStep); hasEnded {
+			end.hit = hit
+			f.stepping.endMotion(end)
+			return
+		}
+	}
+	if hit != nil {
+		f.reportHit(t, hit)
+	}
+}
+
+// findHit returns nil unless the condition of any breakpoint at site is true or fails.
+func (f *Follower) findHit(t *thread, site *site, registers *unix.PtraceRegs) (hit *pb.Hit) {
 	for _, use := range site.uses {
 		if f.getVersion().findBreakpoint(use.breakpointID) == nil {
 			continue
@@ -70,10 +89,15 @@ func (f *Follower) reportHit(t *thread, site *site, registers *unix.PtraceRegs) 
 			hit.Text = "error in the condition of the breakpoint: " + err.Error()
 		}
 	}
-	if hit == nil {
-		return
+	if hit != nil {
+		hit.Native.Tid = uint32(kernel.ParseInnerID(kernel.ReadThreadStatus(t.tid), "NSpid:"))
 	}
-	hit.Native.Tid, t.isAtHit = uint32(kernel.ParseInnerID(kernel.ReadThreadStatus(t.tid), "NSpid:")), true
+	return hit
+}
+
+// reportHit holds t while the HitHandler runs.
+func (f *Follower) reportHit(t *thread, hit *pb.Hit) {
+	t.isAtHit = true
 	go func(handleHit HitHandler) {
 		handleHit(f.ctx, hit)
 		f.config.Tracer.SubmitOperation(func() { t.isAtHit = false })

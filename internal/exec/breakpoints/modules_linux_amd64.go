@@ -33,6 +33,8 @@ type site struct {
 	// hook is one of hooks, or empty.
 	hook string
 	uses []siteUse
+	// isDestination is set while a motion needs the trap.
+	isDestination bool
 }
 
 // siteUse is one breakpoint at a site.

@@ -23,20 +23,21 @@ const (
 	hookRecoverableLeakCheck = "__lsan_do_recoverable_leak_check"
 )
 
-var hooks = []string{hookLoader, hookPtrace, hookPrctl, hookInheritingCall, hookSignalCall, hookExit, hookLeakCheck, hookRecoverableLeakCheck}
+var hooks = append([]string{hookLoader, hookPtrace, hookPrctl, hookInheritingCall, hookSignalCall, hookExit, hookLeakCheck, hookRecoverableLeakCheck}, jumpHooks...)
 
 const tracedProcessProblem = "a process that has another tracer, or forbids tracing, passes all breakpoints"
 
 // needsHook reports whether p must stop at hook, which may be empty.
 func (p *process) needsHook(hook string) bool {
-	return hook != "" && (hook != hookExit || p.hasLeakChecker) && (hook != hookInheritingCall || p.trapSignal.action.handler != defaultHandler)
+	return hook != "" && (p.isStepping || !slices.Contains(jumpHooks, hook)) && (hook != hookExit || p.hasLeakChecker) && (hook != hookInheritingCall || p.trapSignal.action.handler != defaultHandler)
 }
 
-// AttachThreads brings a frozen command up to date with the table: each of its threads stops before it runs again.
-func (f *Follower) AttachThreads() {
+// AttachThreads brings a frozen command up to date with the table and with step, which may be nil: each of its threads stops before it runs again.
+func (f *Follower) AttachThreads(step *Step) {
 	tracer := f.config.Tracer
 	<-tracer.SubmitOperation(func() {
-		if f.isAttached || f.getVersion() == nil {
+		defer f.findSteppingThread()
+		if f.setStep(step); f.isAttached || f.getVersion() == nil {
 			for tid, t := range f.threads {
 				if t.process != nil {
 					_ = unix.PtraceInterrupt(tid) // The thread may have been killed.

@@ -26,6 +26,8 @@ type HitHandler func(ctx context.Context, hit *pb.Hit)
 // Locator runs backtrace.Locator in another process. It is safe for concurrent use.
 type Locator interface {
 	LocateSites(file *os.File, filePath string, root *os.File, queries []backtrace.SiteQuery, openMissingFile func(path string) *os.File) ([]backtrace.SiteList, error)
+	// LocatePosition runs backtrace.Unwinder.LocatePosition.
+	LocatePosition(query backtrace.PositionQuery, memory, file, root *os.File, openMissingFile func(path string) *os.File) (backtrace.Position, error)
 	Close()
 }
 
@@ -68,12 +70,16 @@ func (t *Table) ReplaceBreakpoints(set *pb.BreakpointSet, newLocator func(contex
 	case previous != nil:
 		next.locator, next.closeLocator = previous.locator, previous.closeLocator
 	default:
-		ctx, cancel := context.WithCancel(context.Background())
-		next.locator, next.closeLocator = newLocator(ctx), cancel
-		context.AfterFunc(ctx, next.locator.Close)
+		next.startLocator(newLocator)
 	}
 	t.current.Store(next)
 	return true
+}
+
+func (v *version) startLocator(newLocator func(context.Context) Locator) {
+	ctx, cancel := context.WithCancel(context.Background())
+	v.locator, v.closeLocator = newLocator(ctx), cancel
+	context.AfterFunc(ctx, v.locator.Close)
 }
 
 // IsEmpty reports whether there is no native breakpoint.

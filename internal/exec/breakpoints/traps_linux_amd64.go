@@ -38,6 +38,8 @@ type process struct {
 	stepAddress    uint64
 	hasLeakChecker bool
 	trapSignal     processSignalState
+	// isStepping is set while one of its threads has a step.
+	isStepping bool
 }
 
 func (p *process) hasTraps() bool { return p.version != nil && len(p.traps) > 0 }
@@ -121,7 +123,7 @@ func (p *process) writeTraps(mappings []backtrace.Mapping, isActive bool) (err e
 			if _, err := p.memory.ReadAt(content, int64(address)); err != nil || content[0] != trapOpcode && (content[0] != site.firstByte || mapping.Flags&elf.PF_X == 0) {
 				continue
 			}
-			isInserted, expected := isActive && (len(site.uses) > 0 || p.needsHook(site.hook)), site.firstByte
+			isInserted, expected := isActive && (len(site.uses) > 0 || site.isDestination || p.needsHook(site.hook)), site.firstByte
 			if p.traps[address] = (trap{site, isInserted}); isInserted {
 				expected = trapOpcode
 			}

@@ -12,8 +12,7 @@ import (
 func (g *Group) SetBreakpoints(set *pb.BreakpointSet, handleStatus func(*pb.BreakpointStatus)) {
 	g.runner.mutex.Lock()
 	defer g.runner.mutex.Unlock()
-	newLocator := func(ctx context.Context) breakpoints.Locator { return g.runner.NewUnwinder(ctx) }
-	if g.closed || !g.breakpoints.ReplaceBreakpoints(set, newLocator, handleStatus) {
+	if g.closed || !g.breakpoints.ReplaceBreakpoints(set, g.runner.newLocator, handleStatus) {
 		return
 	}
 	for command := range g.running {
@@ -22,6 +21,8 @@ func (g *Group) SetBreakpoints(set *pb.BreakpointSet, handleStatus func(*pb.Brea
 		}
 	}
 }
+
+func (r *Runner) newLocator(ctx context.Context) breakpoints.Locator { return r.NewUnwinder(ctx) }
 
 // GetBreakpoints returns the table that SetBreakpoints changes.
 func (g *Group) GetBreakpoints() *breakpoints.Table { return &g.breakpoints }
@@ -38,7 +39,7 @@ func (c *Command) freezeForBreakpoints(tree processTree) (exit Exit, hasExited b
 func (c *Command) applyChangedBreakpoints(tree processTree) {
 	select {
 	case <-c.breakpointsChanged:
-		tree.applyBreakpoints()
+		tree.applyBreakpoints(c.getStep())
 	default:
 	}
 }

@@ -24,7 +24,7 @@ type treeBreakpoints struct {
 func newTreeBreakpoints(process Process) treeBreakpoints {
 	overlay, observer := process.Overlay, process.Observer
 	return treeBreakpoints{config: breakpoints.Config{
-		Table: process.breakpoints, HandleHit: process.HandleHit,
+		Table: process.breakpoints, HandleHit: process.HandleHit, NewLocator: process.newLocator,
 		OpenRoot: func(tid int) (root *os.File) {
 			// In an overlay, the kernel would cache the result of a lookup that no Observer has prepared. After an error, root is nil.
 			if overlay == nil {
@@ -39,8 +39,8 @@ func newTreeBreakpoints(process Process) treeBreakpoints {
 }
 
 // getFollower returns nil if the command needs none.
-func (t *supervisedTree) getFollower() *breakpoints.Follower {
-	if b := &t.breakpoints; b.follower == nil && b.config.Table != nil && !b.config.Table.IsEmpty() {
+func (t *supervisedTree) getFollower(step *breakpoints.Step) *breakpoints.Follower {
+	if b := &t.breakpoints; b.follower == nil && b.config.Table != nil && (step != nil || !b.config.Table.IsEmpty()) {
 		server := cmp.Or(t.server, intercept.NewServer(intercept.Config{}))
 		server.StopPatching()
 		b.config.Tracer, b.config.UndoInterruption = t.tracer, server.UndoInterruption
@@ -51,16 +51,16 @@ func (t *supervisedTree) getFollower() *breakpoints.Follower {
 
 // followLauncher directly precedes the start of the command.
 func (t *supervisedTree) followLauncher() {
-	if follower := t.getFollower(); follower != nil && t.platform.isInPlace {
+	if follower := t.getFollower(nil); follower != nil && t.platform.isInPlace {
 		follower.FollowLauncher(t.supervisor.inPlaceLauncherTID)
 	} else if follower != nil {
 		follower.FollowLauncher(t.supervisor.findThread(t.breakpoints.launcherTID))
 	}
 }
 
-func (t *supervisedTree) applyBreakpoints() {
-	if follower := t.getFollower(); follower != nil {
-		follower.AttachThreads()
+func (t *supervisedTree) applyBreakpoints(step *breakpoints.Step) {
+	if follower := t.getFollower(step); follower != nil {
+		follower.AttachThreads(step)
 	}
 }
 

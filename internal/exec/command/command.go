@@ -83,6 +83,7 @@ type Process struct {
 	volume volume
 	// breakpoints is nil if HandleHit is.
 	breakpoints *breakpoints.Table
+	newLocator  func(context.Context) breakpoints.Locator
 	// slotCount is 0 if the command holds no slot.
 	slotCount int
 	priority  kernel.Priority
@@ -127,6 +128,8 @@ type Command struct {
 	process             Process
 	// diskNotice is the result of GetDiskNotice.
 	diskNotice string
+	// endFreeze lets the command leave its last freeze before the rest of its group. It is nil before the first.
+	endFreeze context.CancelFunc
 	// frozen is nil unless a freeze is confirmed.
 	frozen *stableState
 	ended  stableState
@@ -252,7 +255,7 @@ func (c *Command) markStarted(process *Process) error {
 		process.volume = c.volume
 	}
 	if process.HandleHit != nil {
-		process.breakpoints = &c.group.breakpoints
+		process.breakpoints, process.newLocator = &c.group.breakpoints, c.group.runner.newLocator
 	}
 	c.isStarted, c.process = true, *process
 	// These functions refer to the build, and would keep it in memory while a failed command is retained.
@@ -299,10 +302,8 @@ func (c *Command) controlTree(tree processTree) Exit {
 		case request := <-c.signals:
 			tree.signalProcesses(request)
 		case <-c.freezeRequested:
-			if request := c.group.getFreezeRequest(); request != nil {
-				if exit, hasExited := c.holdFrozen(tree, request.thawed, func() { c.group.confirmFreezeLocked(request, c) }); hasExited {
-					return exit
-				}
+			if exit, hasExited := c.applyFreezeRequest(tree); hasExited {
+				return exit
 			}
 		case <-c.breakpointsChanged:
 			if exit, hasExited := c.freezeForBreakpoints(tree); hasExited {
@@ -314,6 +315,26 @@ func (c *Command) controlTree(tree processTree) Exit {
 			}
 		}
 	}
+}
+
+// applyFreezeRequest keeps tree frozen for as long as its group requires.
+func (c *Command) applyFreezeRequest(tree processTree) (exit Exit, hasExited bool) {
+	g := c.group
+	g.runner.mutex.Lock()
+	request := g.freeze
+	if request == nil || request.exempt == c {
+		g.runner.mutex.Unlock()
+		return exit, false
+	}
+	ctx, cancel := context.WithCancel(request.ctx)
+	defer cancel()
+	c.endFreeze = cancel
+	g.runner.mutex.Unlock()
+	return c.holdFrozen(tree, ctx.Done(), func() {
+		if ctx.Err() == nil {
+			g.confirmFreezeLocked(request, c)
+		}
+	})
 }
 
 // holdFrozen keeps tree frozen until thawed closes, or tree has exited or been killed. It calls

@@ -23,8 +23,9 @@ type Group struct {
 	// running holds the commands that may have a process.
 	running map[*Command]struct{}
 	// freeze is nil unless the group is frozen.
-	freeze *freezeRequest
-	closed bool
+	freeze   *freezeRequest
+	stepping steppingCommand
+	closed   bool
 	// survivors collects Exit.Survivors of the commands.
 	survivors []string
 }
@@ -34,7 +35,11 @@ type freezeRequest struct {
 	// unconfirmed holds the commands that have neither confirmed this request nor exited.
 	unconfirmed map[*Command]struct{}
 	confirmed   chan struct{}
-	thawed      chan struct{}
+	// ctx ends with a call of thaw.
+	ctx  context.Context
+	thaw context.CancelFunc
+	// exempt is nil, or the command that runs for a step until the next FreezeCommands.
+	exempt *Command
 }
 
 // NewGroup returns an empty group. name appears in logs and errors.
@@ -81,18 +86,22 @@ func (g *Group) AddBlockingWaits(delta int) {
 
 // FreezeCommands begins to freeze the group and lends its slots to other groups. It never blocks. The channel
 // closes once the kernel has confirmed that no process of the group runs; it never closes if ThawCommands comes
-// first. Repeated calls return the same channel until ThawCommands.
+// first. Repeated calls return the same channel until ThawCommands or SetStep.
 func (g *Group) FreezeCommands() <-chan struct{} {
 	g.runner.mutex.Lock()
 	defer g.runner.mutex.Unlock()
 	if g.freeze != nil {
+		if exempt := g.freeze.exempt; exempt != nil {
+			g.freeze.exempt = nil
+			exempt.freezeRequested.NotifyReceiver()
+		}
 		return g.freeze.confirmed
 	}
 	g.freeze = &freezeRequest{
 		unconfirmed: make(map[*Command]struct{}, len(g.running)),
 		confirmed:   make(chan struct{}),
-		thawed:      make(chan struct{}),
 	}
+	g.freeze.ctx, g.freeze.thaw = context.WithCancel(context.Background())
 	for command := range g.running {
 		g.freeze.unconfirmed[command] = struct{}{}
 		command.freezeRequested.NotifyReceiver()
@@ -121,7 +130,7 @@ func (g *Group) ThawCommands() {
 	if g.freeze == nil {
 		return
 	}
-	close(g.freeze.thawed)
+	g.freeze.thaw()
 	g.freeze = nil
 	g.runner.slots.setFrozen(&g.account, false)
 }
@@ -196,18 +205,11 @@ func (g *Group) admitCommand(ctx context.Context, command *Command) error {
 			return nil
 		}
 		select {
-		case <-freeze.thawed:
+		case <-freeze.ctx.Done():
 		case <-command.killed:
 		case <-ctx.Done():
 		}
 	}
-}
-
-// getFreezeRequest returns nil unless the group is frozen.
-func (g *Group) getFreezeRequest() *freezeRequest {
-	g.runner.mutex.Lock()
-	defer g.runner.mutex.Unlock()
-	return g.freeze
 }
 
 // confirmFreezeLocked records that command has no running process under request, which may be stale or nil.

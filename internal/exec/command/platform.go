@@ -6,6 +6,7 @@ import (
 
 	"allstop/internal/base/pb"
 	"allstop/internal/base/wakeup"
+	"allstop/internal/exec/breakpoints"
 	"allstop/internal/exec/command/inspector"
 	"allstop/internal/exec/command/supervisor"
 )
@@ -49,8 +50,8 @@ type processTree interface {
 	freezeProcesses(thawed, killed <-chan struct{}, confirm func())
 	// hasProcesses is false for a frozen tree whose processes have all exited, even if getExit has not delivered yet.
 	hasProcesses() bool
-	// applyBreakpoints makes a frozen tree adopt the breakpoints of its group before it runs again.
-	applyBreakpoints()
+	// applyBreakpoints makes a frozen tree adopt the breakpoints of its group, and step, before it runs again.
+	applyBreakpoints(step *breakpoints.Step)
 	thawProcesses()
 	signalProcesses(request supervisor.SignalRequest)
 	killProcesses()

@@ -102,6 +102,8 @@ type Gate struct {
 	// cancelFreeze is nil while the commands run. isFrozen is set once the kernel has confirmed that none does.
 	cancelFreeze context.CancelFunc
 	isFrozen     bool
+	// hasSteppingCommand is set if the host may have let one command leave the freeze, for the step of a native thread.
+	hasSteppingCommand bool
 
 	// pendingReport is set from a directive to stop until the node has reported that all its threads and commands have stopped.
 	pendingReport *pendingReport
@@ -133,7 +135,8 @@ func (g *Gate) AdmitsThread(id ids.Thread, isFresh bool) bool {
 
 // IsStepping reports whether thread id runs alone, for a debugger's step.
 func (g *Gate) IsStepping(id ids.Thread) bool {
-	return g.phase == Stepping && ids.Thread(g.config.Participant.GetStep().GetThread()) == id
+	step := g.config.Participant.GetStep()
+	return g.phase == Stepping && ids.Thread(step.GetThread()) == id && step.Native == nil
 }
 
 // BlockStep asks the coordinator to resume the whole build, because the step in progress cannot end otherwise.
@@ -149,7 +152,10 @@ func (g *Gate) setPhase(next Phase) {
 		g.config.Clock.StopClock()
 	}
 	g.config.Host.ApplyPhase(next)
-	if next != Open {
+	if next == Stepping && g.config.Participant.GetStep().GetNative() != nil && g.cancelFreeze != nil {
+		g.cancelFreeze()
+		g.isFrozen, g.hasSteppingCommand = false, true
+	} else if next != Open {
 		g.freezeCommands()
 	}
 	if next == Open || next == Stepping {
@@ -158,9 +164,10 @@ func (g *Gate) setPhase(next Phase) {
 }
 
 func (g *Gate) freezeCommands() {
-	if g.cancelFreeze != nil {
+	if g.cancelFreeze != nil && !g.hasSteppingCommand {
 		return
 	}
+	g.hasSteppingCommand = false
 	var ctx context.Context
 	ctx, g.cancelFreeze = context.WithCancel(g.ctx)
 	confirmed := g.config.Freezer.FreezeCommands()

@@ -134,7 +134,7 @@ func (f *fixture) resumeBuild() {
 }
 
 func (f *fixture) stepThread(thread uint32) *pb.Step {
-	require.NoError(f.t, f.StepThread(ids.Thread(thread), pb.StepKind_STEP_KIND_OVER, f.now))
+	require.NoError(f.t, f.StepThread(ids.Thread(thread), pb.StepKind_STEP_KIND_OVER, nil, f.now))
 	f.collectEffects()
 	return f.getDirective(int(thread - 1)).Step
 }
@@ -380,7 +380,7 @@ func TestStepInvolvesOnlyItsNode(t *testing.T) {
 	f.confirmNodes(0)
 	f.sendReport(1, f.newReport(1, newHit(1, 2)))
 	f.advanceTime(epoch.StopTimeout)
-	require.ErrorContains(t, f.StepThread(3, pb.StepKind_STEP_KIND_IN, f.now), "thread 3 is not stopped")
+	require.ErrorContains(t, f.StepThread(3, pb.StepKind_STEP_KIND_IN, nil, f.now), "thread 3 is not stopped")
 
 	step := f.stepThread(1)
 	require.Equal(t, []ids.Node{"node-0"}, f.directedNodes)

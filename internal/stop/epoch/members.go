@@ -194,7 +194,7 @@ func (c *Coordinator) updateMembers(nodes []*pb.NodeStatus) (contacted []*member
 // chooseMode returns the mode that the member must be in; unspecified while the build waits for Start.
 func (c *Coordinator) chooseMode(m *member) pb.Mode {
 	switch {
-	case c.phase == PhaseStepping && m.nodeIncarnation == c.step.ownership.owner:
+	case c.phase == PhaseStepping && m.nodeIncarnation == c.step.runner:
 		return pb.Mode_MODE_STEP
 	case c.phase == PhaseStepping || c.stop != nil:
 		return pb.Mode_MODE_STOP

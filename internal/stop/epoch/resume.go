@@ -14,6 +14,8 @@ type step struct {
 	request   *pb.Step
 	shard     ids.Shard
 	ownership shardOwnership
+	// runner is the owner of shard, or the client agent for a native thread there.
+	runner nodeIncarnation
 	// sequence precedes those of all directives that this term has sent during the step.
 	sequence uint64
 	// blocked is set once the whole build runs for the step.
@@ -44,8 +46,8 @@ func (c *Coordinator) IsRenumbered(epoch ids.Epoch) bool {
 }
 
 // StepThread ends the published epoch, as ResumeBuild does, for one thread. Only its node gets a directive;
-// the next epoch reuses the reports of all others.
-func (c *Coordinator) StepThread(thread ids.Thread, kind pb.StepKind, now time.Time) error {
+// the next epoch reuses the reports of all others. native is as in pb.Step.
+func (c *Coordinator) StepThread(thread ids.Thread, kind pb.StepKind, native *pb.NativeHit, now time.Time) error {
 	if err := c.CheckEpoch(0); err != nil {
 		return err
 	}
@@ -60,8 +62,11 @@ func (c *Coordinator) StepThread(thread ids.Thread, kind pb.StepKind, now time.T
 	c.endEpoch()
 	c.sequence++
 	id := uint64(c.config.Term)<<40 | c.sequence
-	request := &pb.Step{Id: id, Thread: uint32(thread), Kind: kind}
+	request := &pb.Step{Id: id, Thread: uint32(thread), Kind: kind, Native: native}
 	c.phase, c.step = PhaseStepping, &step{request: request, shard: shard, ownership: r.ownerships[shard], sequence: c.sequence}
+	if c.step.runner = c.step.ownership.owner; native != nil && r.nodes[r.FindThread(thread).Node].name == ids.ClientNode {
+		c.step.runner = nodeIncarnation{name: ids.ClientNode}
+	}
 	c.directChangedMembers(now)
 	return nil
 }
@@ -70,7 +75,7 @@ func (c *Coordinator) StepThread(thread ids.Thread, kind pb.StepKind, now time.T
 func (c *Coordinator) HandleStepBlocked(blocked *pb.StepBlocked, now time.Time) {
 	if c.phase == PhaseStepping && blocked.StepId == c.step.request.Id {
 		request := c.step.request
-		c.step.blocked, c.step.request = true, &pb.Step{Id: request.Id, Thread: request.Thread, Kind: request.Kind, Origin: blocked.Origin}
+		c.step.blocked, c.step.request = true, &pb.Step{Id: request.Id, Thread: request.Thread, Kind: request.Kind, Origin: blocked.Origin, Native: request.Native}
 		c.clearUnprobed()
 		c.runAll(now)
 	}
@@ -88,8 +93,8 @@ func (c *Coordinator) CheckEpoch(epoch ids.Epoch) error {
 }
 
 func (c *Coordinator) isStepReachable() bool {
-	owner := c.findOwner(c.step.shard)
-	return owner != nil && owner.isAlive() && c.shards[c.step.shard].shardOwnership == c.step.ownership
+	owner, runner := c.findOwner(c.step.shard), c.membersByName[c.step.runner.name]
+	return owner != nil && owner.isAlive() && runner != nil && runner.isAlive() && c.shards[c.step.shard].shardOwnership == c.step.ownership
 }
 
 // ResumeBuild ends any stop and any hold, and cancels any step.

@@ -450,7 +450,7 @@ func (s *simulation) actAsUser() {
 				c.ResumeBuild(s.now)
 			}
 		case 3, 4, 5:
-			_ = c.StepThread(ids.Thread(1+s.random.IntN(2*len(s.shards))), pb.StepKind_STEP_KIND_OVER, s.now)
+			_ = c.StepThread(ids.Thread(1+s.random.IntN(2*len(s.shards))), pb.StepKind_STEP_KIND_OVER, nil, s.now)
 		case 6:
 			c.PauseBuild("user", s.now)
 		case 7:

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -44,6 +45,8 @@ type UnwinderRequest struct {
 	// descriptors are then that module and, optionally, the root directory.
 	SiteQueries []backtrace.SiteQuery
 	ModulePath  string
+	// PositionQuery, if set, makes this a request for a position. Its descriptors are then the memory and, optionally, the module and the root directory.
+	PositionQuery *backtrace.PositionQuery
 }
 
 // UnwinderReply has the stacks, and their sources by path.
@@ -52,6 +55,8 @@ type UnwinderReply struct {
 	Sources map[string][]byte
 	// SiteLists answers SiteQueries.
 	SiteLists []backtrace.SiteList
+	// Position answers PositionQuery.
+	Position backtrace.Position
 	// MissingPath, if set, makes this a request for a file with debug information. The agent answers with a boolean, which is true if the
 	// file's descriptor accompanies it, and awaits another reply.
 	MissingPath string
@@ -125,6 +130,13 @@ func (u *Unwinder) LocateSites(file *os.File, filePath string, root *os.File, qu
 	return reply.SiteLists, err
 }
 
+// LocatePosition runs backtrace.Unwinder.LocatePosition in the process. root must be nil if file is.
+func (u *Unwinder) LocatePosition(query backtrace.PositionQuery, memory, file, root *os.File, openMissingFile func(path string) *os.File) (backtrace.Position, error) {
+	files := slices.DeleteFunc([]*os.File{memory, file, root}, func(file *os.File) bool { return file == nil })
+	reply, err := u.ExchangeMessages(UnwinderRequest{PositionQuery: &query}, openMissingFile, files...)
+	return reply.Position, err
+}
+
 // receiveReply serves the unwinder's requests for files until the stacks arrive.
 func (u *Unwinder) receiveReply(openMissingFile func(path string) *os.File) (UnwinderReply, error) {
 	for {
@@ -181,6 +193,9 @@ func RunProcess() error {
 		if request.SiteQueries != nil {
 			files = append(files, nil)
 			reply.SiteLists = locator.LocateSites(files[0], request.ModulePath, files[1], request.SiteQueries)
+		} else if request.PositionQuery != nil {
+			files = append(files, nil, nil)
+			reply.Position = unwinder.LocatePosition(*request.PositionQuery, files[0], files[1], files[2])
 		} else {
 			reply.Threads = unwinder.UnwindProcess(request.Image, files[1], files[0])
 			request.setModuleTimes(reply.Threads, files[0])

@@ -22,6 +22,8 @@ type displacedStep struct {
 	instruction *instruction
 	// signalMask and baseValue are the thread's own signal mask and value of instruction.baseRegister.
 	signalMask, baseValue uint64
+	// isSingle is set if the processor, and not the trap after the copy, ends the step.
+	isSingle bool
 }
 
 // beginStep prepares t, which is at an inserted trap, to execute the original instruction. Its calls fail only if t has been killed.
@@ -40,7 +42,7 @@ func (f *Follower) beginStep(t *thread) tracing.Resumption {
 	step.baseValue, *base, registers.Rip = *base, t.passedTrap+uint64(len(step.instruction.code)), p.stepAddress
 	_ = unix.PtraceSetRegs(t.tid, &registers)
 	transferValue(unix.PTRACE_SETSIGMASK, t.tid, new(step.signalMask|^faultSignals))
-	if f.step = step; step.instruction.isBranch {
+	if f.step, step.isSingle = step, step.instruction.isBranch || f.takesSingleStep(t); step.isSingle {
 		return tracing.ResumeOneInstruction
 	} else if step.instruction.isSystemCall() {
 		// The step ends at the entry of the call, which may block or create a thread.
@@ -66,7 +68,7 @@ func (f *Follower) RestoreRegisters(tid int) {
 	distance := registers.Rip - t.process.stepAddress
 	switch {
 	case distance == 0 || !step.instruction.isBranch:
-		registers.Rip, t.expectsStepTrap = t.passedTrap+min(distance, size), distance > size
+		registers.Rip, t.expectsStepTrap = t.passedTrap+min(distance, size), distance > size || step.isSingle && distance > 0
 	case step.instruction.isAbsolute:
 		t.expectsStepTrap = true
 	default:
