@@ -6,6 +6,7 @@ import (
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/node/executor"
+	"allstop/internal/node/gate"
 )
 
 // nativeHits passes the hits of one command to the gate. They are not logged, because a recovered thread runs its command anew.
@@ -46,7 +47,7 @@ func (h nativeHits) isCurrent() bool { return h.thread.job == h.job && !h.thread
 // handleHit is a breakpoints.HitHandler.
 func (h nativeHits) handleHit(ctx context.Context, hit *pb.Hit) {
 	b := h.thread.build
-	if !b.commands.GetBreakpoints().ApplyHitConditions(hit, func(id uint32) bool { return h.countPass(ctx, id) }) {
+	if !b.commands.GetBreakpoints().FilterHit(ctx, hit, h) {
 		return
 	}
 	// The command of an interrupted thread is about to be killed, and stays at its breakpoint until then.
@@ -64,8 +65,26 @@ func (h nativeHits) handleHit(ctx context.Context, hit *pb.Hit) {
 	}
 }
 
-// countPass is threadRun.CountHit for a command.
-func (h nativeHits) countPass(ctx context.Context, breakpointID uint32) bool {
+// TryWriteMessage implements breakpoints.PassHandler, as threadRun.WriteLogpoint does for Starlark.
+func (h nativeHits) TryWriteMessage(_ context.Context, message *pb.NativeMessage) bool {
+	t, b := h.thread, h.thread.build
+	b.Lock()
+	defer b.Unlock()
+	if !h.isCurrent() {
+		return true
+	}
+	isStepping := b.gate.GetPhase() == gate.Stepping && ids.Thread(b.participant.GetStep().GetThread()) == t.id
+	if !isStepping && !b.gate.AdmitsThread(t.id, true) || t.host.isCongested() || t.host.shard.GetUnsavedLogSize() >= maxUnsavedLogSize {
+		return false
+	}
+	pass := &pb.BreakpointPass{BreakpointId: message.BreakpointId, SiteCount: t.interpreter.GetSiteCount(), IsWritten: true}
+	line := &pb.LogLine{Node: b.node.record.Peer.Name, ClockNs: b.clock.ReadNs(), Text: []byte(message.Text), LogpointId: message.BreakpointId}
+	t.host.applyEffects(t.host.shard.RecordPass(t.id, pass, line))
+	return true
+}
+
+// CountPass implements breakpoints.PassHandler, as threadRun.CountHit does for Starlark.
+func (h nativeHits) CountPass(ctx context.Context, breakpointID uint32) bool {
 	t, answer := h.thread, make(chan bool, 1)
 	t.build.runLocked(func() {
 		if !h.isCurrent() {

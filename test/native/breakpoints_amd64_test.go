@@ -153,8 +153,8 @@ func TestEditorStopsInCachedCommand(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "9", value)
 
-	replies := e.replaceBreakpoints(dap.SourceBreakpoint{Line: 7, LogMessage: "{depth}"}, dap.SourceBreakpoint{Line: 7, Condition: "depth = 1"})
-	require.Contains(t, replies[0].Message, "logpoints in native code are not supported")
+	replies := e.replaceBreakpoints(dap.SourceBreakpoint{Line: 7, LogMessage: "{depth"}, dap.SourceBreakpoint{Line: 7, Condition: "depth = 1"})
+	require.Contains(t, replies[0].Message, "invalid log message: an opening brace has no closing brace")
 	require.Contains(t, replies[1].Message, "invalid condition: unexpected `=`")
 	require.NoError(t, e.CallAdapter(ctx, "setFunctionBreakpoints", dap.SetFunctionBreakpointsArguments{Breakpoints: []dap.FunctionBreakpoint{{Name: "parse"}}}, nil))
 	e.continueBuild()

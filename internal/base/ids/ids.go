@@ -26,6 +26,9 @@ func JoinNodes(nodes []Node) string {
 // ClientNode stands for the client agent of a build wherever a node name does. It is not a valid name of a node.
 const ClientNode = "(client)"
 
+// ClientShard stands for the client agent where the passes of breakpoints are counted. No shard has this id.
+const ClientShard Shard = 1<<32 - 1
+
 // MainThread runs the function main, in MainShard.
 const (
 	MainThread Thread = 1

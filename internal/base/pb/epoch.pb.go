@@ -674,9 +674,12 @@ type GateStatus struct {
 	// The directive to run has arrived late, and the gate stays closed until the coordinator repeats it.
 	NeedsClockReading bool `protobuf:"varint,8,opt,name=needs_clock_reading,json=needsClockReading" json:"needs_clock_reading,omitempty"`
 	// The highest epoch of any directive to run or to step.
-	EndedEpoch    ids.Epoch `protobuf:"varint,9,opt,name=ended_epoch,json=endedEpoch" json:"ended_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EndedEpoch ids.Epoch `protobuf:"varint,9,opt,name=ended_epoch,json=endedEpoch" json:"ended_epoch,omitempty"`
+	// From a client agent, as in ShardEvents.
+	AnsweredPassCounts  map[uint32]uint64 `protobuf:"bytes,40,rep,name=answered_pass_counts,json=answeredPassCounts" json:"answered_pass_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	SatisfiedPassCounts map[uint32]uint64 `protobuf:"bytes,41,rep,name=satisfied_pass_counts,json=satisfiedPassCounts" json:"satisfied_pass_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GateStatus) Reset() {
@@ -770,6 +773,20 @@ func (x *GateStatus) GetEndedEpoch() ids.Epoch {
 		return x.EndedEpoch
 	}
 	return 0
+}
+
+func (x *GateStatus) GetAnsweredPassCounts() map[uint32]uint64 {
+	if x != nil {
+		return x.AnsweredPassCounts
+	}
+	return nil
+}
+
+func (x *GateStatus) GetSatisfiedPassCounts() map[uint32]uint64 {
+	if x != nil {
+		return x.SatisfiedPassCounts
+	}
+	return nil
 }
 
 // StopRequest asks for an epoch. A node sends it at its first unconsumed hit, and again after each
@@ -1027,7 +1044,9 @@ type NativeHit struct {
 	Tid uint32 `protobuf:"varint,1,opt,name=tid" json:"tid,omitempty"`
 	// The position of the breakpoint, and then the inlined calls that lead to it. The address alone can stand for several
 	// positions. The last frame has no function, and there is none without debug information.
-	Frames        []*NativeFrame `protobuf:"bytes,2,rep,name=frames" json:"frames,omitempty"`
+	Frames []*NativeFrame `protobuf:"bytes,2,rep,name=frames" json:"frames,omitempty"`
+	// The messages of the logpoints among Hit.breakpoint_ids. They are removed before the hit leaves its machine.
+	Messages      []*NativeMessage `protobuf:"bytes,10,rep,name=messages" json:"messages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1076,6 +1095,65 @@ func (x *NativeHit) GetFrames() []*NativeFrame {
 	return nil
 }
 
+func (x *NativeHit) GetMessages() []*NativeMessage {
+	if x != nil {
+		return x.Messages
+	}
+	return nil
+}
+
+type NativeMessage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BreakpointId  uint32                 `protobuf:"varint,1,opt,name=breakpoint_id,json=breakpointId" json:"breakpoint_id,omitempty"`
+	Text          string                 `protobuf:"bytes,2,opt,name=text" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NativeMessage) Reset() {
+	*x = NativeMessage{}
+	mi := &file_allstop_v1_epoch_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NativeMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NativeMessage) ProtoMessage() {}
+
+func (x *NativeMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_epoch_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NativeMessage.ProtoReflect.Descriptor instead.
+func (*NativeMessage) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *NativeMessage) GetBreakpointId() uint32 {
+	if x != nil {
+		return x.BreakpointId
+	}
+	return 0
+}
+
+func (x *NativeMessage) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
 // ThreadInfo is the part of a thread that is fixed at its spawn.
 type ThreadInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1094,7 +1172,7 @@ type ThreadInfo struct {
 
 func (x *ThreadInfo) Reset() {
 	*x = ThreadInfo{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[10]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1184,7 @@ func (x *ThreadInfo) String() string {
 func (*ThreadInfo) ProtoMessage() {}
 
 func (x *ThreadInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[10]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1197,7 @@ func (x *ThreadInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThreadInfo.ProtoReflect.Descriptor instead.
 func (*ThreadInfo) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ThreadInfo) GetId() uint32 {
@@ -1192,7 +1270,7 @@ type ThreadReport struct {
 
 func (x *ThreadReport) Reset() {
 	*x = ThreadReport{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[11]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1282,7 @@ func (x *ThreadReport) String() string {
 func (*ThreadReport) ProtoMessage() {}
 
 func (x *ThreadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[11]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1295,7 @@ func (x *ThreadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThreadReport.ProtoReflect.Descriptor instead.
 func (*ThreadReport) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ThreadReport) GetInfo() *ThreadInfo {
@@ -1325,7 +1403,7 @@ type EnvelopeHeader struct {
 
 func (x *EnvelopeHeader) Reset() {
 	*x = EnvelopeHeader{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[12]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1415,7 @@ func (x *EnvelopeHeader) String() string {
 func (*EnvelopeHeader) ProtoMessage() {}
 
 func (x *EnvelopeHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[12]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1428,7 @@ func (x *EnvelopeHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnvelopeHeader.ProtoReflect.Descriptor instead.
 func (*EnvelopeHeader) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EnvelopeHeader) GetToShard() uint32 {
@@ -1419,7 +1497,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1509,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1522,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -1519,7 +1597,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1609,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1622,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Report) GetSequence() uint64 {
@@ -1637,7 +1715,7 @@ type PendingMessage struct {
 
 func (x *PendingMessage) Reset() {
 	*x = PendingMessage{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1727,7 @@ func (x *PendingMessage) String() string {
 func (*PendingMessage) ProtoMessage() {}
 
 func (x *PendingMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1740,7 @@ func (x *PendingMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingMessage.ProtoReflect.Descriptor instead.
 func (*PendingMessage) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PendingMessage) GetFrom() uint32 {
@@ -1746,7 +1824,7 @@ type NodeRequest struct {
 
 func (x *NodeRequest) Reset() {
 	*x = NodeRequest{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1836,7 @@ func (x *NodeRequest) String() string {
 func (*NodeRequest) ProtoMessage() {}
 
 func (x *NodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1849,7 @@ func (x *NodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRequest.ProtoReflect.Descriptor instead.
 func (*NodeRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeRequest) GetId() uint64 {
@@ -1871,7 +1949,7 @@ type DumpRequest struct {
 
 func (x *DumpRequest) Reset() {
 	*x = DumpRequest{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +1961,7 @@ func (x *DumpRequest) String() string {
 func (*DumpRequest) ProtoMessage() {}
 
 func (x *DumpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +1974,7 @@ func (x *DumpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DumpRequest.ProtoReflect.Descriptor instead.
 func (*DumpRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DumpRequest) GetThread() uint32 {
@@ -1917,7 +1995,7 @@ type StoredPart struct {
 
 func (x *StoredPart) Reset() {
 	*x = StoredPart{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[18]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2007,7 @@ func (x *StoredPart) String() string {
 func (*StoredPart) ProtoMessage() {}
 
 func (x *StoredPart) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[18]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2020,7 @@ func (x *StoredPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPart.ProtoReflect.Descriptor instead.
 func (*StoredPart) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{18}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StoredPart) GetContent() []byte {
@@ -1976,7 +2054,7 @@ type MessageFilter struct {
 
 func (x *MessageFilter) Reset() {
 	*x = MessageFilter{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[19]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2066,7 @@ func (x *MessageFilter) String() string {
 func (*MessageFilter) ProtoMessage() {}
 
 func (x *MessageFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[19]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2079,7 @@ func (x *MessageFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageFilter.ProtoReflect.Descriptor instead.
 func (*MessageFilter) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{19}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MessageFilter) GetThread() uint32 {
@@ -2047,7 +2125,7 @@ type NodeResponse struct {
 
 func (x *NodeResponse) Reset() {
 	*x = NodeResponse{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[20]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2137,7 @@ func (x *NodeResponse) String() string {
 func (*NodeResponse) ProtoMessage() {}
 
 func (x *NodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[20]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2150,7 @@ func (x *NodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeResponse.ProtoReflect.Descriptor instead.
 func (*NodeResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{20}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeResponse) GetId() uint64 {
@@ -2124,14 +2202,17 @@ type HitCountRequest struct {
 	BreakpointId uint32                 `protobuf:"varint,2,opt,name=breakpoint_id,json=breakpointId" json:"breakpoint_id,omitempty"`
 	Shard        uint32                 `protobuf:"varint,3,opt,name=shard" json:"shard,omitempty"`
 	// Counts the shard's passes of that breakpoint, from 1.
-	Ordinal       uint64 `protobuf:"varint,4,opt,name=ordinal" json:"ordinal,omitempty"`
+	Ordinal uint64 `protobuf:"varint,4,opt,name=ordinal" json:"ordinal,omitempty"`
+	// From a client agent, instead of ordinal: the encrypted message of a logpoint in the command of thread.
+	SealedMessage []byte `protobuf:"bytes,5,opt,name=sealed_message,json=sealedMessage" json:"sealed_message,omitempty"`
+	Thread        uint32 `protobuf:"varint,6,opt,name=thread" json:"thread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HitCountRequest) Reset() {
 	*x = HitCountRequest{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[21]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2224,7 @@ func (x *HitCountRequest) String() string {
 func (*HitCountRequest) ProtoMessage() {}
 
 func (x *HitCountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[21]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2237,7 @@ func (x *HitCountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HitCountRequest.ProtoReflect.Descriptor instead.
 func (*HitCountRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{21}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HitCountRequest) GetId() uint64 {
@@ -2187,6 +2268,20 @@ func (x *HitCountRequest) GetOrdinal() uint64 {
 	return 0
 }
 
+func (x *HitCountRequest) GetSealedMessage() []byte {
+	if x != nil {
+		return x.SealedMessage
+	}
+	return nil
+}
+
+func (x *HitCountRequest) GetThread() uint32 {
+	if x != nil {
+		return x.Thread
+	}
+	return 0
+}
+
 type HitCountResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
@@ -2197,7 +2292,7 @@ type HitCountResponse struct {
 
 func (x *HitCountResponse) Reset() {
 	*x = HitCountResponse{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[22]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2304,7 @@ func (x *HitCountResponse) String() string {
 func (*HitCountResponse) ProtoMessage() {}
 
 func (x *HitCountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[22]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2317,7 @@ func (x *HitCountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HitCountResponse.ProtoReflect.Descriptor instead.
 func (*HitCountResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{22}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HitCountResponse) GetId() uint64 {
@@ -2279,7 +2374,7 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05depth\x18\x02 \x01(\rR\x05depth\x12\x1d\n" +
 	"\n" +
-	"site_count\x18\x03 \x01(\x04R\tsiteCount\"\xa3\x02\n" +
+	"site_count\x18\x03 \x01(\x04R\tsiteCount\"\xf9\x04\n" +
 	"\n" +
 	"GateStatus\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12$\n" +
@@ -2291,7 +2386,15 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\bhas_step\x18\a \x01(\bR\ahasStep\x12.\n" +
 	"\x13needs_clock_reading\x18\b \x01(\bR\x11needsClockReading\x12\x1f\n" +
 	"\vended_epoch\x18\t \x01(\x04R\n" +
-	"endedEpoch\"\x88\x01\n" +
+	"endedEpoch\x12`\n" +
+	"\x14answered_pass_counts\x18( \x03(\v2..allstop.v1.GateStatus.AnsweredPassCountsEntryR\x12answeredPassCounts\x12c\n" +
+	"\x15satisfied_pass_counts\x18) \x03(\v2/.allstop.v1.GateStatus.SatisfiedPassCountsEntryR\x13satisfiedPassCounts\x1aE\n" +
+	"\x17AnsweredPassCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aF\n" +
+	"\x18SatisfiedPassCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x88\x01\n" +
 	"\vStopRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +
@@ -2312,10 +2415,15 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"timeUnixNs\x12\x19\n" +
 	"\bfirst_id\x18\b \x01(\x04R\afirstId\x12-\n" +
 	"\x06native\x18\x1e \x01(\v2\x15.allstop.v1.NativeHitR\x06native\x12!\n" +
-	"\fis_withdrawn\x18Z \x01(\bR\visWithdrawn\"N\n" +
+	"\fis_withdrawn\x18Z \x01(\bR\visWithdrawn\"\x85\x01\n" +
 	"\tNativeHit\x12\x10\n" +
 	"\x03tid\x18\x01 \x01(\rR\x03tid\x12/\n" +
-	"\x06frames\x18\x02 \x03(\v2\x17.allstop.v1.NativeFrameR\x06frames\"\xa4\x01\n" +
+	"\x06frames\x18\x02 \x03(\v2\x17.allstop.v1.NativeFrameR\x06frames\x125\n" +
+	"\bmessages\x18\n" +
+	" \x03(\v2\x19.allstop.v1.NativeMessageR\bmessages\"H\n" +
+	"\rNativeMessage\x12#\n" +
+	"\rbreakpoint_id\x18\x01 \x01(\rR\fbreakpointId\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\xa4\x01\n" +
 	"\n" +
 	"ThreadInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -2410,12 +2518,14 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\x05query\x18\x03 \x01(\v2\x17.allstop.v1.QueryResultR\x05query\x126\n" +
 	"\bmessages\x18\x04 \x03(\v2\x1a.allstop.v1.PendingMessageR\bmessages\x12\x12\n" +
 	"\x04more\x18\x05 \x01(\bR\x04more\x12*\n" +
-	"\x04dump\x18\x14 \x01(\v2\x16.allstop.v1.StoredPartR\x04dump\"v\n" +
+	"\x04dump\x18\x14 \x01(\v2\x16.allstop.v1.StoredPartR\x04dump\"\xb5\x01\n" +
 	"\x0fHitCountRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
 	"\rbreakpoint_id\x18\x02 \x01(\rR\fbreakpointId\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x18\n" +
-	"\aordinal\x18\x04 \x01(\x04R\aordinal\"@\n" +
+	"\aordinal\x18\x04 \x01(\x04R\aordinal\x12%\n" +
+	"\x0esealed_message\x18\x05 \x01(\fR\rsealedMessage\x12\x16\n" +
+	"\x06thread\x18\x06 \x01(\rR\x06thread\"@\n" +
 	"\x10HitCountResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tsatisfied\x18\x02 \x01(\bR\tsatisfied*X\n" +
@@ -2465,7 +2575,7 @@ func file_allstop_v1_epoch_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_epoch_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_allstop_v1_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_allstop_v1_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_allstop_v1_epoch_proto_goTypes = []any{
 	(Mode)(0),                // 0: allstop.v1.Mode
 	(HitReason)(0),           // 1: allstop.v1.HitReason
@@ -2481,65 +2591,71 @@ var file_allstop_v1_epoch_proto_goTypes = []any{
 	(*StepBlocked)(nil),      // 11: allstop.v1.StepBlocked
 	(*Hit)(nil),              // 12: allstop.v1.Hit
 	(*NativeHit)(nil),        // 13: allstop.v1.NativeHit
-	(*ThreadInfo)(nil),       // 14: allstop.v1.ThreadInfo
-	(*ThreadReport)(nil),     // 15: allstop.v1.ThreadReport
-	(*EnvelopeHeader)(nil),   // 16: allstop.v1.EnvelopeHeader
-	(*ShardReport)(nil),      // 17: allstop.v1.ShardReport
-	(*Report)(nil),           // 18: allstop.v1.Report
-	(*PendingMessage)(nil),   // 19: allstop.v1.PendingMessage
-	(*NodeRequest)(nil),      // 20: allstop.v1.NodeRequest
-	(*DumpRequest)(nil),      // 21: allstop.v1.DumpRequest
-	(*StoredPart)(nil),       // 22: allstop.v1.StoredPart
-	(*MessageFilter)(nil),    // 23: allstop.v1.MessageFilter
-	(*NodeResponse)(nil),     // 24: allstop.v1.NodeResponse
-	(*HitCountRequest)(nil),  // 25: allstop.v1.HitCountRequest
-	(*HitCountResponse)(nil), // 26: allstop.v1.HitCountResponse
-	nil,                      // 27: allstop.v1.ThreadReport.AcceptedSequencesEntry
-	(*BreakpointSet)(nil),    // 28: allstop.v1.BreakpointSet
-	(StepKind)(0),            // 29: allstop.v1.StepKind
-	(*NativeFrame)(nil),      // 30: allstop.v1.NativeFrame
-	(*Value)(nil),            // 31: allstop.v1.Value
-	(*Query)(nil),            // 32: allstop.v1.Query
-	(*ArtifactRef)(nil),      // 33: allstop.v1.ArtifactRef
-	(*QueryResult)(nil),      // 34: allstop.v1.QueryResult
+	(*NativeMessage)(nil),    // 14: allstop.v1.NativeMessage
+	(*ThreadInfo)(nil),       // 15: allstop.v1.ThreadInfo
+	(*ThreadReport)(nil),     // 16: allstop.v1.ThreadReport
+	(*EnvelopeHeader)(nil),   // 17: allstop.v1.EnvelopeHeader
+	(*ShardReport)(nil),      // 18: allstop.v1.ShardReport
+	(*Report)(nil),           // 19: allstop.v1.Report
+	(*PendingMessage)(nil),   // 20: allstop.v1.PendingMessage
+	(*NodeRequest)(nil),      // 21: allstop.v1.NodeRequest
+	(*DumpRequest)(nil),      // 22: allstop.v1.DumpRequest
+	(*StoredPart)(nil),       // 23: allstop.v1.StoredPart
+	(*MessageFilter)(nil),    // 24: allstop.v1.MessageFilter
+	(*NodeResponse)(nil),     // 25: allstop.v1.NodeResponse
+	(*HitCountRequest)(nil),  // 26: allstop.v1.HitCountRequest
+	(*HitCountResponse)(nil), // 27: allstop.v1.HitCountResponse
+	nil,                      // 28: allstop.v1.GateStatus.AnsweredPassCountsEntry
+	nil,                      // 29: allstop.v1.GateStatus.SatisfiedPassCountsEntry
+	nil,                      // 30: allstop.v1.ThreadReport.AcceptedSequencesEntry
+	(*BreakpointSet)(nil),    // 31: allstop.v1.BreakpointSet
+	(StepKind)(0),            // 32: allstop.v1.StepKind
+	(*NativeFrame)(nil),      // 33: allstop.v1.NativeFrame
+	(*Value)(nil),            // 34: allstop.v1.Value
+	(*Query)(nil),            // 35: allstop.v1.Query
+	(*ArtifactRef)(nil),      // 36: allstop.v1.ArtifactRef
+	(*QueryResult)(nil),      // 37: allstop.v1.QueryResult
 }
 var file_allstop_v1_epoch_proto_depIdxs = []int32{
 	0,  // 0: allstop.v1.Directive.mode:type_name -> allstop.v1.Mode
 	7,  // 1: allstop.v1.Directive.step:type_name -> allstop.v1.Step
-	28, // 2: allstop.v1.Directive.breakpoints:type_name -> allstop.v1.BreakpointSet
+	31, // 2: allstop.v1.Directive.breakpoints:type_name -> allstop.v1.BreakpointSet
 	5,  // 3: allstop.v1.Directive.delivery_round:type_name -> allstop.v1.DeliveryRound
 	6,  // 4: allstop.v1.DeliveryRound.awaited:type_name -> allstop.v1.LinkPosition
-	29, // 5: allstop.v1.Step.kind:type_name -> allstop.v1.StepKind
+	32, // 5: allstop.v1.Step.kind:type_name -> allstop.v1.StepKind
 	8,  // 6: allstop.v1.Step.origin:type_name -> allstop.v1.StepOrigin
 	13, // 7: allstop.v1.Step.native:type_name -> allstop.v1.NativeHit
 	0,  // 8: allstop.v1.GateStatus.mode:type_name -> allstop.v1.Mode
-	8,  // 9: allstop.v1.StepBlocked.origin:type_name -> allstop.v1.StepOrigin
-	1,  // 10: allstop.v1.Hit.reason:type_name -> allstop.v1.HitReason
-	13, // 11: allstop.v1.Hit.native:type_name -> allstop.v1.NativeHit
-	30, // 12: allstop.v1.NativeHit.frames:type_name -> allstop.v1.NativeFrame
-	14, // 13: allstop.v1.ThreadReport.info:type_name -> allstop.v1.ThreadInfo
-	3,  // 14: allstop.v1.ThreadReport.state:type_name -> allstop.v1.ThreadState
-	2,  // 15: allstop.v1.ThreadReport.activity:type_name -> allstop.v1.Activity
-	27, // 16: allstop.v1.ThreadReport.accepted_sequences:type_name -> allstop.v1.ThreadReport.AcceptedSequencesEntry
-	14, // 17: allstop.v1.EnvelopeHeader.spawn:type_name -> allstop.v1.ThreadInfo
-	15, // 18: allstop.v1.ShardReport.threads:type_name -> allstop.v1.ThreadReport
-	16, // 19: allstop.v1.ShardReport.unacknowledged:type_name -> allstop.v1.EnvelopeHeader
-	12, // 20: allstop.v1.Report.hits:type_name -> allstop.v1.Hit
-	17, // 21: allstop.v1.Report.shards:type_name -> allstop.v1.ShardReport
-	31, // 22: allstop.v1.PendingMessage.value:type_name -> allstop.v1.Value
-	32, // 23: allstop.v1.NodeRequest.query:type_name -> allstop.v1.Query
-	23, // 24: allstop.v1.NodeRequest.messages:type_name -> allstop.v1.MessageFilter
-	21, // 25: allstop.v1.NodeRequest.dump:type_name -> allstop.v1.DumpRequest
-	33, // 26: allstop.v1.StoredPart.artifact:type_name -> allstop.v1.ArtifactRef
-	19, // 27: allstop.v1.MessageFilter.after:type_name -> allstop.v1.PendingMessage
-	34, // 28: allstop.v1.NodeResponse.query:type_name -> allstop.v1.QueryResult
-	19, // 29: allstop.v1.NodeResponse.messages:type_name -> allstop.v1.PendingMessage
-	22, // 30: allstop.v1.NodeResponse.dump:type_name -> allstop.v1.StoredPart
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	28, // 9: allstop.v1.GateStatus.answered_pass_counts:type_name -> allstop.v1.GateStatus.AnsweredPassCountsEntry
+	29, // 10: allstop.v1.GateStatus.satisfied_pass_counts:type_name -> allstop.v1.GateStatus.SatisfiedPassCountsEntry
+	8,  // 11: allstop.v1.StepBlocked.origin:type_name -> allstop.v1.StepOrigin
+	1,  // 12: allstop.v1.Hit.reason:type_name -> allstop.v1.HitReason
+	13, // 13: allstop.v1.Hit.native:type_name -> allstop.v1.NativeHit
+	33, // 14: allstop.v1.NativeHit.frames:type_name -> allstop.v1.NativeFrame
+	14, // 15: allstop.v1.NativeHit.messages:type_name -> allstop.v1.NativeMessage
+	15, // 16: allstop.v1.ThreadReport.info:type_name -> allstop.v1.ThreadInfo
+	3,  // 17: allstop.v1.ThreadReport.state:type_name -> allstop.v1.ThreadState
+	2,  // 18: allstop.v1.ThreadReport.activity:type_name -> allstop.v1.Activity
+	30, // 19: allstop.v1.ThreadReport.accepted_sequences:type_name -> allstop.v1.ThreadReport.AcceptedSequencesEntry
+	15, // 20: allstop.v1.EnvelopeHeader.spawn:type_name -> allstop.v1.ThreadInfo
+	16, // 21: allstop.v1.ShardReport.threads:type_name -> allstop.v1.ThreadReport
+	17, // 22: allstop.v1.ShardReport.unacknowledged:type_name -> allstop.v1.EnvelopeHeader
+	12, // 23: allstop.v1.Report.hits:type_name -> allstop.v1.Hit
+	18, // 24: allstop.v1.Report.shards:type_name -> allstop.v1.ShardReport
+	34, // 25: allstop.v1.PendingMessage.value:type_name -> allstop.v1.Value
+	35, // 26: allstop.v1.NodeRequest.query:type_name -> allstop.v1.Query
+	24, // 27: allstop.v1.NodeRequest.messages:type_name -> allstop.v1.MessageFilter
+	22, // 28: allstop.v1.NodeRequest.dump:type_name -> allstop.v1.DumpRequest
+	36, // 29: allstop.v1.StoredPart.artifact:type_name -> allstop.v1.ArtifactRef
+	20, // 30: allstop.v1.MessageFilter.after:type_name -> allstop.v1.PendingMessage
+	37, // 31: allstop.v1.NodeResponse.query:type_name -> allstop.v1.QueryResult
+	20, // 32: allstop.v1.NodeResponse.messages:type_name -> allstop.v1.PendingMessage
+	23, // 33: allstop.v1.NodeResponse.dump:type_name -> allstop.v1.StoredPart
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_epoch_proto_init() }
@@ -2549,7 +2665,7 @@ func file_allstop_v1_epoch_proto_init() {
 	}
 	file_allstop_v1_interpreter_proto_init()
 	file_allstop_v1_native_proto_init()
-	file_allstop_v1_epoch_proto_msgTypes[16].OneofWrappers = []any{
+	file_allstop_v1_epoch_proto_msgTypes[17].OneofWrappers = []any{
 		(*NodeRequest_Query)(nil),
 		(*NodeRequest_Messages)(nil),
 		(*NodeRequest_RestartThread)(nil),
@@ -2561,7 +2677,7 @@ func file_allstop_v1_epoch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_epoch_proto_rawDesc), len(file_allstop_v1_epoch_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   24,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -59,6 +59,13 @@ func (m *NativeHit) CloneVT() *NativeHit {
 		}
 		r.Frames = tmpContainer
 	}
+	if rhs := m.Messages; rhs != nil {
+		tmpContainer := make([]*NativeMessage, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Messages = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -67,6 +74,24 @@ func (m *NativeHit) CloneVT() *NativeHit {
 }
 
 func (m *NativeHit) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *NativeMessage) CloneVT() *NativeMessage {
+	if m == nil {
+		return (*NativeMessage)(nil)
+	}
+	r := new(NativeMessage)
+	r.BreakpointId = m.BreakpointId
+	r.Text = m.Text
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *NativeMessage) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -320,11 +345,50 @@ func (this *NativeHit) EqualVT(that *NativeHit) bool {
 			}
 		}
 	}
+	if len(this.Messages) != len(that.Messages) {
+		return false
+	}
+	for i, vx := range this.Messages {
+		vy := that.Messages[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &NativeMessage{}
+			}
+			if q == nil {
+				q = &NativeMessage{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *NativeHit) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*NativeHit)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *NativeMessage) EqualVT(that *NativeMessage) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.BreakpointId != that.BreakpointId {
+		return false
+	}
+	if this.Text != that.Text {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *NativeMessage) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*NativeMessage)
 	if !ok {
 		return false
 	}

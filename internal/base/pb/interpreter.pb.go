@@ -2739,7 +2739,9 @@ type Breakpoint struct {
 	// each source whose path ends with it.
 	IsNative bool `protobuf:"varint,9,opt,name=is_native,json=isNative" json:"is_native,omitempty"`
 	// Further names that the debug information of a native program may have for file.
-	FileAliases   []string `protobuf:"bytes,10,rep,name=file_aliases,json=fileAliases" json:"file_aliases,omitempty"`
+	FileAliases []string `protobuf:"bytes,10,rep,name=file_aliases,json=fileAliases" json:"file_aliases,omitempty"`
+	// Set by the coordinator unless the breakpoint's session is one of the build's owner.
+	IsOfOtherUser bool `protobuf:"varint,11,opt,name=is_of_other_user,json=isOfOtherUser" json:"is_of_other_user,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2842,6 +2844,13 @@ func (x *Breakpoint) GetFileAliases() []string {
 		return x.FileAliases
 	}
 	return nil
+}
+
+func (x *Breakpoint) GetIsOfOtherUser() bool {
+	if x != nil {
+		return x.IsOfOtherUser
+	}
+	return false
 }
 
 // BreakpointStatus reports that a process has the code of a native breakpoint, or why one cannot stop there.
@@ -3488,7 +3497,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\battached\x18\x01 \x01(\bR\battached\x12&\n" +
 	"\x0fstop_on_failure\x18\x02 \x01(\bR\rstopOnFailure\x12\"\n" +
 	"\rstop_on_entry\x18\x03 \x01(\bR\vstopOnEntry\x128\n" +
-	"\vbreakpoints\x18\x04 \x03(\v2\x16.allstop.v1.BreakpointR\vbreakpoints\"\xa9\x02\n" +
+	"\vbreakpoints\x18\x04 \x03(\v2\x16.allstop.v1.BreakpointR\vbreakpoints\"\xd2\x02\n" +
 	"\n" +
 	"Breakpoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -3502,7 +3511,8 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\rtarget_ranges\x18\b \x03(\rR\ftargetRanges\x12\x1b\n" +
 	"\tis_native\x18\t \x01(\bR\bisNative\x12!\n" +
 	"\ffile_aliases\x18\n" +
-	" \x03(\tR\vfileAliases\"e\n" +
+	" \x03(\tR\vfileAliases\x12'\n" +
+	"\x10is_of_other_user\x18\v \x01(\bR\risOfOtherUser\"e\n" +
 	"\x10BreakpointStatus\x12#\n" +
 	"\rbreakpoint_id\x18\x01 \x01(\rR\fbreakpointId\x12\x12\n" +
 	"\x04line\x18\x02 \x01(\rR\x04line\x12\x18\n" +

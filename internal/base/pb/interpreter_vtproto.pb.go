@@ -2592,6 +2592,16 @@ func (m *Breakpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsOfOtherUser {
+		i--
+		if m.IsOfOtherUser {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.FileAliases) > 0 {
 		for iNdEx := len(m.FileAliases) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.FileAliases[iNdEx])
@@ -4206,6 +4216,9 @@ func (m *Breakpoint) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsOfOtherUser {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11061,6 +11074,26 @@ func (m *Breakpoint) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FileAliases = append(m.FileAliases, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOfOtherUser", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOfOtherUser = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -154,6 +154,7 @@ func (m *Breakpoint) CloneVT() *Breakpoint {
 	r.HitCondition = m.HitCondition
 	r.LogMessage = m.LogMessage
 	r.IsNative = m.IsNative
+	r.IsOfOtherUser = m.IsOfOtherUser
 	if rhs := m.TargetRanges; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -399,6 +400,9 @@ func (this *Breakpoint) EqualVT(that *Breakpoint) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsOfOtherUser != that.IsOfOtherUser {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }

@@ -63,8 +63,9 @@ func (g *gate) applyDirective(ctx context.Context, term ids.Term, directive *pb.
 	}
 	if directive.Breakpoints != nil {
 		g.isDebugged = directive.Breakpoints.Attached
-		g.commands.SetBreakpoints(directive.Breakpoints, g.sendBreakpointStatus)
+		g.setBreakpointsLocked(directive.Breakpoints)
 	}
+	g.hits.addPassCounts(effects.GateStatus)
 	g.hits.held.ReleaseHits(effects.Consumed)
 	g.hits.sendStopRequest(effects.StopRequest)
 	g.cancelStop()

@@ -3,7 +3,6 @@ package clientagent
 import (
 	"context"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -11,18 +10,15 @@ import (
 	"allstop/internal/exec/breakpoints"
 )
 
-// clientShard stands for the client in a pb.HitCountRequest. No shard has this id.
-const clientShard = math.MaxUint32
-
 // nativeHits is the state of the breakpoints in local commands. gate.mutex guards it.
 type nativeHits struct {
 	held breakpoints.HeldHits
 	// sendFrame uses the stream of the last directive. No command runs before the first.
 	sendFrame func(*pb.NodeFrame)
-	// passCounts is indexed by the id of a breakpoint, and requests by that of an unanswered request.
-	passCounts    map[uint32]uint64
-	requests      map[uint64]hitCountRequest
-	lastRequestID uint64
+	// The counts are indexed by the id of a breakpoint, and requests by that of an unanswered request.
+	passCounts, answeredCounts, satisfiedCounts map[uint32]uint64
+	requests                                    map[uint64]hitCountRequest
+	lastRequestID                               uint64
 }
 
 type hitCountRequest struct {
@@ -31,7 +27,7 @@ type hitCountRequest struct {
 }
 
 func newNativeHits() nativeHits {
-	return nativeHits{passCounts: map[uint32]uint64{}, requests: map[uint64]hitCountRequest{}}
+	return nativeHits{passCounts: map[uint32]uint64{}, answeredCounts: map[uint32]uint64{}, satisfiedCounts: map[uint32]uint64{}, requests: map[uint64]hitCountRequest{}}
 }
 
 func (h *nativeHits) sendStopRequest(request *pb.StopRequest) {
@@ -63,7 +59,7 @@ func (g *gate) sendBreakpointStatus(status *pb.BreakpointStatus) {
 // newHitHandler returns the handler for a command, whose thread can change.
 func (g *gate) newHitHandler(getThread func() uint32) breakpoints.HitHandler {
 	return func(ctx context.Context, hit *pb.Hit) {
-		if hit.Thread = getThread(); g.commands.GetBreakpoints().ApplyHitConditions(hit, func(id uint32) bool { return g.countPass(ctx, id) }) {
+		if hit.Thread = getThread(); g.commands.GetBreakpoints().FilterHit(ctx, hit, clientPasses{g, hit.Thread}) {
 			select {
 			case <-g.addHit(hit):
 			case <-ctx.Done():
@@ -100,30 +96,4 @@ func (g *gate) removeBreakpoints() {
 	g.commands.SetBreakpoints(nil, nil)
 	g.commands.SetStep(nil, nil)
 	g.hits.held.ReleaseHits(slices.Collect(maps.Keys(g.hits.held)))
-}
-
-// countPass asks the coordinator whether this pass of a breakpoint satisfies its hit condition.
-func (g *gate) countPass(ctx context.Context, breakpointID uint32) bool {
-	h, answer := &g.hits, make(chan bool, 1)
-	g.mutex.Lock()
-	h.lastRequestID++
-	h.passCounts[breakpointID]++
-	h.requests[h.lastRequestID] = hitCountRequest{&pb.HitCountRequest{Id: h.lastRequestID, BreakpointId: breakpointID, Shard: clientShard, Ordinal: h.passCounts[breakpointID]}, answer}
-	h.sendCountRequest(h.lastRequestID)
-	g.mutex.Unlock()
-	select {
-	case isSatisfied := <-answer:
-		return isSatisfied
-	case <-ctx.Done():
-		return false
-	}
-}
-
-func (g *gate) handleCountResponse(response *pb.HitCountResponse) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if request, isPending := g.hits.requests[response.Id]; isPending {
-		delete(g.hits.requests, response.Id)
-		request.answer <- response.Satisfied
-	}
 }

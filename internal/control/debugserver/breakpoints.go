@@ -53,6 +53,7 @@ func (s *Server) SetBreakpoints(ctx context.Context, user string, request *pb.Se
 			Breakpoints: s.assignBreakpointIDs(request.Breakpoints, session.saved.Breakpoints),
 		}
 		for _, breakpoint := range session.saved.Breakpoints {
+			breakpoint.IsOfOtherUser = user != s.config.Record.Owner
 			response.Ids = append(response.Ids, breakpoint.Id)
 		}
 		s.applyBreakpoints()

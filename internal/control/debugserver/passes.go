@@ -46,15 +46,20 @@ func (s *Server) AddPassCounts(events *pb.ShardEvents) {
 	}
 }
 
-// answerHitCounts answers the waiting requests, unless the passes of a shard are still unknown.
+// answerHitCounts answers the waiting requests, unless the passes of a shard or of the client are still unknown.
 func (s *Server) answerHitCounts() {
-	if s.HasUnlistedShards() {
+	if s.HasUnlistedShards() || s.IsClientUnprobed() {
 		return
 	}
 	for _, waiting := range s.hitCountRequests {
 		answer := &pb.HitCountResponse{Id: waiting.request.Id}
-		if breakpoint := s.breakpoints[waiting.request.BreakpointId]; breakpoint != nil {
-			answer.Satisfied = breakpoint.countPass(waiting.request.Shard, waiting.request.Ordinal)
+		if request := waiting.request; len(request.SealedMessage) > 0 {
+			// The session drops a repetition by its sequence.
+			s.enqueueLines([]*pb.LogLine{{
+				Shard: uint32(ids.ClientShard), Sequence: request.Id, Thread: request.Thread, Node: ids.ClientNode, Text: request.SealedMessage, LogpointId: request.BreakpointId,
+			}})
+		} else if breakpoint := s.breakpoints[request.BreakpointId]; breakpoint != nil {
+			answer.Satisfied = breakpoint.countPass(request.Shard, request.Ordinal)
 		}
 		s.sendFrame(waiting.node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_HitCountResponse{HitCountResponse: answer}})
 	}

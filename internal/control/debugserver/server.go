@@ -219,6 +219,7 @@ func (s *Server) HandleFrame(node ids.Node, frame *pb.NodeFrame, now time.Time) 
 	case *pb.NodeFrame_StepBlocked:
 		s.HandleStepBlocked(kind.StepBlocked, now)
 	case *pb.NodeFrame_GateStatus:
+		s.AddPassCounts(&pb.ShardEvents{Shard: uint32(ids.ClientShard), AnsweredPassCounts: kind.GateStatus.AnsweredPassCounts, SatisfiedPassCounts: kind.GateStatus.SatisfiedPassCounts})
 		s.HandleGateStatus(node, kind.GateStatus, now)
 	case *pb.NodeFrame_Response:
 		s.requests.handleResponse(node, kind.Response)

@@ -17,6 +17,7 @@ import (
 	"allstop/internal/base/pb"
 	"allstop/internal/base/wakeup"
 	"allstop/internal/client"
+	"allstop/internal/client/clientagent"
 )
 
 const (
@@ -330,7 +331,11 @@ func (e *eventStream) releaseLines() {
 	for lines := e.heldLines; len(lines) > 0; {
 		count := slices.IndexFunc(lines, func(line *pb.LogLine) bool { return line.LogpointId != 0 })
 		if count == 0 {
-			e.handle(Event{Kind: EventLogpoint, Thread: lines[0].Thread, Text: string(lines[0].Text)})
+			text := string(lines[0].Text)
+			if ids.Shard(lines[0].Shard) == ids.ClientShard {
+				text = clientagent.OpenMessage(lines[0].Text)
+			}
+			e.handle(Event{Kind: EventLogpoint, Thread: lines[0].Thread, Text: text})
 			lines = lines[1:]
 			continue
 		} else if count < 0 {

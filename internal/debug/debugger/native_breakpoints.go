@@ -63,6 +63,7 @@ func (c *Checkout) SetNativeFile(breakpoint *pb.Breakpoint, name string) {
 			breakpoint.FileAliases = append(breakpoint.FileAliases, suffix)
 		}
 	}
+	breakpoint.FileAliases = append(breakpoint.FileAliases, c.applyPrefixMaps(normalizePath(name), breakpoint.FileAliases)...)
 	breakpoint.FileAliases = slices.DeleteFunc(breakpoint.FileAliases, func(alias string) bool { return alias == breakpoint.File })
 }
 
@@ -74,12 +75,13 @@ func (s *Session) resolveNativeBreakpoint(breakpoint *pb.Breakpoint) (*pb.Breakp
 	switch {
 	case s.IsPostMortem():
 		return nil, errors.New("a recording has no past of native code, so a breakpoint there can never hit")
-	case breakpoint.LogMessage != "":
-		return nil, errors.New("logpoints in native code are not supported")
 	case breakpoint.File == "" && !nativeFunctionPattern.MatchString(breakpoint.Function):
 		return nil, fmt.Errorf("%q is not the name of a native function, expected one such as parse or Parser::parse, without parameters", breakpoint.Function)
 	case breakpoint.File != "" && breakpoint.Line == 0:
 		return nil, errors.New("lines count from 1")
+	}
+	if err := condition.CheckMessageSyntax(breakpoint.LogMessage); err != nil {
+		return nil, fmt.Errorf("invalid log message: %w", err)
 	}
 	if breakpoint.Condition = strings.TrimSpace(breakpoint.Condition); breakpoint.Condition != "" {
 		if err := condition.CheckSyntax(breakpoint.Condition); err != nil {

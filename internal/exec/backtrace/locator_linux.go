@@ -119,6 +119,11 @@ func (s *siteSearch) addSite(address uint64, unit *unitIndex, scope *scope, row 
 			site.Condition, site.ConditionError = nil, cleanText(err.Error())
 		}
 	}
+	if s.query.LogMessage != "" && scope != nil {
+		site.Message = condition.CompileMessage(s.query.LogMessage, &variableScope{s.module, unit, scope, address})
+	} else if s.query.LogMessage != "" {
+		site.Message = condition.CompileMessage(s.query.LogMessage, nil)
+	}
 	s.Sites = append(s.Sites, site)
 }
 

@@ -2,6 +2,9 @@ package backtrace
 
 import "regexp"
 
+// WorkDirectory is the working directory of an isolated command.
+const WorkDirectory = "/allstop/work"
+
 // workDirectoryPattern matches the working directory of a command, with and without isolation.
 var workDirectoryPattern = regexp.MustCompile(`^(/allstop|/tmp/allstop-commands-\d+/[^/]+)/work/`)
 

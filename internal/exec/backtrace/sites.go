@@ -21,6 +21,7 @@ type SiteQuery struct {
 	FileAliases []string
 	Line        int
 	Condition   string
+	LogMessage  string
 	// SystemCalls replaces all other fields. It selects the amd64 instructions that may make a call with one of these numbers.
 	SystemCalls []uint64
 }
@@ -43,6 +44,8 @@ type Site struct {
 	// Condition is nil if the query has none, or if ConditionError is set.
 	Condition      *condition.Expression
 	ConditionError string
+	// Message is nil unless the query has a LogMessage.
+	Message condition.Message
 }
 
 // matchesFile reports whether q selects the source that debug information calls name, which is clean.

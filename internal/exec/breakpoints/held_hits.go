@@ -1,9 +1,12 @@
 package breakpoints
 
 import (
+	"context"
 	"slices"
+	"time"
 
 	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
 )
 
 // HeldHits has the hits of one machine whose epochs have not ended. Its zero value is empty. It is not safe for concurrent use.
@@ -28,14 +31,35 @@ func (h HeldHits) ReleaseHits(consumed []*pb.Hit) {
 	}
 }
 
-// ApplyHitConditions removes each breakpoint from hit whose hit condition countPass finds unsatisfied, and reports whether any remains or hit ends a step.
-// The error of a condition stops whatever the count is.
-func (t *Table) ApplyHitConditions(hit *pb.Hit, countPass func(breakpointID uint32) (isSatisfied bool)) bool {
+// PassHandler connects the passes of one command to the coordinator.
+type PassHandler interface {
+	// CountPass reports whether this pass satisfies the hit condition of its breakpoint.
+	CountPass(ctx context.Context, breakpointID uint32) (isSatisfied bool)
+	// TryWriteMessage returns false, without an effect, while the build is stopped or its log is congested.
+	TryWriteMessage(ctx context.Context, message *pb.NativeMessage) (isDone bool)
+}
+
+// maxMessageDelay is the longest time between two calls of TryWriteMessage.
+const maxMessageDelay = 100 * time.Millisecond
+
+// FilterHit writes the messages of hit, and removes from it the logpoints and each breakpoint whose hit condition is not
+// satisfied. It reports whether hit stops the build. The error of a condition stops whatever the count is.
+func (t *Table) FilterHit(ctx context.Context, hit *pb.Hit, handler PassHandler) bool {
 	hit.BreakpointIds = slices.DeleteFunc(hit.BreakpointIds, func(id uint32) bool {
-		return hit.Text == "" && t.current.Load().findBreakpoint(id).GetHitCondition() != "" && !countPass(id)
+		index := slices.IndexFunc(hit.Native.GetMessages(), func(message *pb.NativeMessage) bool { return message.BreakpointId == id })
+		if (hit.Text == "" || index >= 0) && t.current.Load().findBreakpoint(id).GetHitCondition() != "" && !handler.CountPass(ctx, id) {
+			return true
+		}
+		for delay := time.Millisecond; index >= 0 && !handler.TryWriteMessage(ctx, hit.Native.Messages[index]) && wakeup.SleepFor(ctx, delay); {
+			delay = min(2*delay, maxMessageDelay)
+		}
+		return index >= 0
 	})
+	if hit.Native != nil {
+		hit.Native.Messages = nil
+	}
 	if len(hit.BreakpointIds) == 0 && hit.StepId != 0 {
 		hit.Reason = pb.HitReason_HIT_REASON_STEP
 	}
-	return len(hit.BreakpointIds) > 0 || hit.StepId != 0
+	return len(hit.BreakpointIds) > 0 || hit.Reason != pb.HitReason_HIT_REASON_BREAKPOINT
 }

@@ -3,11 +3,13 @@ package breakpoints
 import (
 	"encoding/binary"
 	"errors"
+	"strings"
 	"unsafe"
 
 	"github.com/go-delve/delve/pkg/dwarf/op"
 	"golang.org/x/sys/unix"
 
+	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
 	"allstop/internal/exec/command/kernel"
 	"allstop/internal/exec/condition"
@@ -87,6 +89,10 @@ func (f *Follower) findHit(t *thread, site *site, registers *unix.PtraceRegs) (h
 		}
 		if hit.BreakpointIds = append(hit.BreakpointIds, use.breakpointID); err != nil {
 			hit.Text = "error in the condition of the breakpoint: " + err.Error()
+		} else if use.Message != nil {
+			text := use.Message.FormatText(use.readThread(t, registers))
+			text = strings.ToValidUTF8(text[:min(len(text), limits.LogLineSize)], "\uFFFD")
+			hit.Native.Messages = append(hit.Native.Messages, &pb.NativeMessage{BreakpointId: use.breakpointID, Text: text})
 		}
 	}
 	if hit != nil {
@@ -110,6 +116,10 @@ func (u siteUse) evaluateCondition(t *thread, r *unix.PtraceRegs) (bool, error) 
 	} else if u.Condition == nil {
 		return true, nil
 	}
+	return u.Condition.IsTrue(u.readThread(t, r))
+}
+
+func (u siteUse) readThread(t *thread, r *unix.PtraceRegs) *condition.Thread {
 	// The values are in the order of their DWARF numbers. The low halves of the 16 vector registers follow.
 	values := []uint64{r.Rax, r.Rdx, r.Rcx, r.Rbx, r.Rsi, r.Rdi, r.Rbp, r.Rsp, r.R8, r.R9, r.R10, r.R11, r.R12, r.R13, r.R14, r.R15, r.Rip}
 	// This is struct user_fpregs_struct.
@@ -127,5 +137,5 @@ func (u siteUse) evaluateCondition(t *thread, r *unix.PtraceRegs) (bool, error) 
 	for number, value := range values {
 		registers[number] = op.DwarfRegisterFromUint64(value)
 	}
-	return u.Condition.IsTrue(&condition.Thread{Registers: *op.NewDwarfRegisters(r.Rip-u.Address, registers, binary.LittleEndian, 0, 0, 0, 0), Memory: t.process.memory})
+	return &condition.Thread{Registers: *op.NewDwarfRegisters(r.Rip-u.Address, registers, binary.LittleEndian, 0, 0, 0, 0), Memory: t.process.memory}
 }

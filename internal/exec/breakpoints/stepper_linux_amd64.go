@@ -62,14 +62,14 @@ func (s *stepper) runStep() {
 		}
 	})
 	frames, err := s.findEnd()
-	if errors.Is(err, errStepCancelled) {
-		s.reportBreakpoint()
-		return
-	}
 	hit := cmp.Or(s.arrival.hit, &pb.Hit{Reason: pb.HitReason_HIT_REASON_STEP, Native: &pb.NativeHit{Tid: s.request.Native.Tid, Frames: frames}})
-	if hit.StepId = s.request.Id; err != nil {
-		hit.Text, hit.Native = fmt.Sprintf("native thread %d %v", s.request.Native.Tid, err), nil
+	if err != nil {
+		if s.reportBreakpoint(); errors.Is(err, errStepCancelled) {
+			return
+		}
+		hit = &pb.Hit{Reason: pb.HitReason_HIT_REASON_STEP, Text: fmt.Sprintf("native thread %d %v", s.request.Native.Tid, err)}
 	}
+	hit.StepId = s.request.Id
 	s.config.HandleHit(s.follower.ctx, hit)
 }
 
@@ -193,9 +193,11 @@ func (s *stepper) returnToSource() ([]*pb.NativeFrame, error) {
 		position, err := s.locateFrame(*frame)
 		if err != nil {
 			return nil, err
-		} else if len(position.Frames) > 0 {
+		}
+		if len(position.Frames) > 0 {
 			break
-		} else if position.Caller != nil && position.Caller.IsInCall && decodeFrame(position.Caller).stackPointer <= decodeFrame(frame).stackPointer {
+		}
+		if position.Caller != nil && position.Caller.IsInCall && decodeFrame(position.Caller).stackPointer <= decodeFrame(frame).stackPointer {
 			position.Caller = nil // The stack is damaged.
 		}
 		frame = position.Caller

@@ -97,15 +97,19 @@ func (f Format) normalize(value uint64) uint64 {
 }
 
 // IsTrue evaluates the condition in thread.
-func (e *Expression) IsTrue(thread *Thread) (isTrue bool, err error) {
+func (e *Expression) IsTrue(thread *Thread) (bool, error) {
+	value, err := e.evaluateSafely(thread)
+	return value != 0, err
+}
+
+func (e *Expression) evaluateSafely(thread *Thread) (value uint64, err error) {
 	// A command supplies the debug information, and the interpreter of locations panics on some that are malformed.
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("invalid debug information: %v", cause)
 		}
 	}()
-	value, err := e.computeValue(thread)
-	return value != 0, err
+	return e.computeValue(thread)
 }
 
 func (e *Expression) computeValue(thread *Thread) (result uint64, err error) {

@@ -190,13 +190,14 @@ func RunProcess() error {
 		}
 		files := socket.TakeFiles()
 		var reply UnwinderReply
-		if request.SiteQueries != nil {
+		switch {
+		case request.SiteQueries != nil:
 			files = append(files, nil)
 			reply.SiteLists = locator.LocateSites(files[0], request.ModulePath, files[1], request.SiteQueries)
-		} else if request.PositionQuery != nil {
+		case request.PositionQuery != nil:
 			files = append(files, nil, nil)
 			reply.Position = unwinder.LocatePosition(*request.PositionQuery, files[0], files[1], files[2])
-		} else {
+		default:
 			reply.Threads = unwinder.UnwindProcess(request.Image, files[1], files[0])
 			request.setModuleTimes(reply.Threads, files[0])
 			reply.Sources = request.readSources(reply.Threads, files[0])

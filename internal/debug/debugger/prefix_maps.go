@@ -1,0 +1,63 @@
+package debugger
+
+import (
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"allstop/internal/exec/backtrace"
+)
+
+// prefixMapPatterns match the flags with which GCC, Clang and rustc replace a prefix of the paths in debug information. Each begins with a
+// literal, which makes the search of a large manifest quick.
+var prefixMapPatterns = []*regexp.Regexp{
+	regexp.MustCompile(`-prefix-map=["']?([^="'\n]+)=([^\s"'\\]*)`),
+	regexp.MustCompile(`--remap-path-prefix[= ]["']?([^="'\n]+)=([^\s"'\\]*)`),
+}
+
+// prefixMap is the argument of one such flag.
+type prefixMap struct{ old, replacement string }
+
+// listPrefixMaps returns those of the build's program, and of the files in which generators record the commands of a build directory.
+func (c *Checkout) listPrefixMaps() (found []prefixMap) {
+	var texts [][]byte
+	for _, module := range c.modules {
+		texts = append(texts, module.Source)
+	}
+	for _, name := range []string{"build.ninja", "compile_commands.json"} {
+		content, _ := os.ReadFile(joinPath(c.directory, name)) // Most directories lack it.
+		texts = append(texts, content)
+	}
+	for _, text := range texts {
+		for _, pattern := range prefixMapPatterns {
+			for _, match := range pattern.FindAllSubmatch(text, -1) {
+				if added := (prefixMap{strings.ReplaceAll(string(match[1]), "$ ", " "), string(match[2])}); !slices.Contains(found, added) {
+					found = append(found, added)
+				}
+			}
+		}
+	}
+	return found
+}
+
+// applyPrefixMaps returns the absolute names that the prefix maps of the build give to the source at absolutePath, which also has the names aliases.
+func (c *Checkout) applyPrefixMaps(absolutePath string, aliases []string) (mapped []string) {
+	relativePath, _ := filepath.Rel(c.directory, absolutePath) // After an error it is empty, and has no prefix.
+	names := append([]string{relativePath}, aliases...)
+	for _, alias := range aliases {
+		if !path.IsAbs(alias) {
+			names = append(names, path.Join(backtrace.WorkDirectory, alias))
+		}
+	}
+	for _, flag := range c.listPrefixMaps() {
+		for _, name := range names {
+			if rest, hasPrefix := strings.CutPrefix(name, flag.old); hasPrefix && path.IsAbs(flag.replacement+rest) {
+				mapped = append(mapped, path.Clean(flag.replacement+rest))
+			}
+		}
+	}
+	return mapped
+}
