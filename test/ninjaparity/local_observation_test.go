@@ -85,3 +85,37 @@ func TestEdgeThatRanUnderATracerRunsOnceItCanBeObserved(t *testing.T) {
 		p.requireNoWork()
 	})
 }
+
+func TestDaemonOfAnObservedProgramCanOpenFilesAfterTheBuild(t *testing.T) {
+	runInModes(t, []mode{withoutPool}, func(t *testing.T, p *project) {
+		// The edge ends once the daemon has closed stdout and stderr. The daemon then blocks on the FIFO.
+		p.writeFile("out/generator", "#!/bin/sh\nexec 3<> request 4> reply\n: > result\n"+
+			"(exec > /dev/null 2>&1; read line <&3; if echo > probe; then echo opened; else echo failed; fi >&4) &\n")
+		p.runShell("chmod +x out/generator; mkfifo out/request")
+		p.addStatements(formatEdge("result:", "./generator"))
+		p.requireBuild("--remote", "generator")
+		require.Equal(t, "opened\n", p.runShell("timeout 60 sh -c 'echo > out/request; until test -s out/reply; do sleep 0.01; done' && cat out/reply"))
+	})
+}
+
+func TestObservedCommandsShareASupervisor(t *testing.T) {
+	runInModes(t, []mode{withoutPool}, func(t *testing.T, p *project) {
+		p.writeFile("out/generator", "#!/bin/sh\necho $2 > $1\n")
+		p.runShell("chmod +x out/generator")
+		p.addStatements(formatEdge("first:", "./generator first $PPID") + formatEdge("second: first", "./generator second $PPID"))
+		p.requireBuild("--remote", "generator")
+		p.requireFile("out/second", p.readFile("out/first"))
+		require.Regexp(t, `^\d+\n$`, p.readFile("out/first"))
+	})
+}
+
+func TestGDBRunsAnObservedBuildToItsEnd(t *testing.T) {
+	harness.SkipWithoutPrograms(t, "gdb")
+	runInModes(t, []mode{withoutPool}, func(t *testing.T, p *project) {
+		p.addObservedEdge("result:", "touch result")
+		build := p.newBuildCommand(withoutPool)
+		command := exec.Command("gdb", append([]string{"-nx", "-batch", "-readnever", "-ex", "run", "--args"}, build.Args...)...)
+		command.Dir, command.Env = build.Dir, build.Env
+		require.Contains(t, harness.RunCommand(t, command).Stdout, "exited normally")
+	})
+}

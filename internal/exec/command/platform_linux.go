@@ -271,9 +271,11 @@ func (p *linuxPlatform) close() {
 }
 
 // RunHelperIfRequested must be the first statement of main, and of TestMain in every package that runs
-// commands. It returns unless this process was started as a supervisor or an unwinder.
+// commands. It returns unless this process was started as a supervisor, an unwinder or the keeper of a listener.
 func RunHelperIfRequested() {
-	helpers := map[string]func() error{supervisor.ProcessName: supervisor.RunProcess, inspector.ProcessName: inspector.RunProcess}
+	helpers := map[string]func() error{
+		supervisor.ProcessName: supervisor.RunProcess, inspector.ProcessName: inspector.RunProcess, keeperProcessName: runKeeperProcess,
+	}
 	if len(os.Args) != 1 || helpers[os.Args[0]] == nil {
 		return
 	}

@@ -46,6 +46,8 @@ type supervisedTree struct {
 	shortages *shortageWatch
 	// server is nil unless the command has a watcher.
 	server *intercept.Server
+	// listenerLease is nil unless the command is in place and has a listener.
+	listenerLease *listenerLease
 	// crashes is nil if the kernel writes the core files, or if none are written.
 	crashes *inspector.CrashRecorder
 	// stderr is nil if the output is merged. Both are nil if the command uses the caller's streams.
@@ -53,7 +55,7 @@ type supervisedTree struct {
 	awaitsOutputEnd bool
 	exit            chan Exit
 	// The following are set before startProcess fails or exit delivers.
-	isSupervisorBroken, hasSurvivors, hasDaemons bool
+	isSupervisorBroken, hasSurvivors, hasDaemons, hasNewLauncher bool
 	// hasSentKillSignal is set once the agent itself has killed processes, whose exit the supervisor may see before the request to kill them.
 	hasSentKillSignal atomic.Bool
 }
@@ -241,6 +243,9 @@ func (t *supervisedTree) receiveReplies(started chan<- error) {
 		cmp.Or(t.stderr, t.stdout).appendNotice("the command was killed, because " + reply.Notice)
 	}
 	t.isSupervisorBroken, t.hasSurvivors, t.hasDaemons = reply.IsUnusable, reply.HasSurvivors, reply.HasDaemons
+	if t.hasNewLauncher = reply.LauncherTID != 0; t.hasNewLauncher {
+		t.supervisor.inPlaceLauncherTID = reply.LauncherTID
+	}
 	if reply.HasSurvivors {
 		reply.Exit.Survivors = t.describeSurvivors()
 		cmp.Or(t.stderr, t.stdout).appendNotice(reply.Exit.Survivors)
@@ -355,7 +360,7 @@ func (t *supervisedTree) releaseResources() {
 	if t.tracer != nil {
 		t.tracer.Close()
 	}
-	if t.server != nil {
+	if t.listenerLease.endLease(t.hasDaemons); t.server != nil {
 		t.server.Close()
 	}
 	if t.crashes != nil {
@@ -365,7 +370,7 @@ func (t *supervisedTree) releaseResources() {
 	case t.hasSurvivors:
 		t.platform.abandonSupervisor(t.supervisor)
 	// The launcher thread of an in-place supervisor would pass the tracer and the filter on to the next command.
-	case t.isSupervisorBroken, t.platform.isInPlace && t.server != nil:
+	case t.isSupervisorBroken, t.platform.isInPlace && t.server != nil && !t.hasNewLauncher:
 		t.platform.closeSupervisor(t.supervisor)
 	case t.supervisor != nil:
 		t.platform.releaseSupervisor(t.supervisor)

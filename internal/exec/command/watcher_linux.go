@@ -53,11 +53,18 @@ func (t *supervisedTree) startWatcher(reply supervisor.Reply, workPath string, o
 			t.isSupervisorBroken = true
 			return fmt.Errorf("the seccomp listener has not arrived: %w", unix.EMFILE)
 		}
-		go func() {
-			if err := w.server.ServeListener(listener); err != nil && observer != nil {
+		handleError := func(err error) {
+			if err != nil && observer != nil {
 				slog.Error("cannot observe a command", "program", t.program, "error", errors.Join(err, observer.HandleUnobservable(err)))
 			}
-		}()
+		}
+		var err error
+		if !t.platform.isInPlace {
+			go func() { handleError(w.server.ServeListener(listener)) }()
+		} else if t.listenerLease, err = leaseListener(w.server, listener, handleError); err != nil {
+			t.isSupervisorBroken = true
+			return err
+		}
 	}
 	t.server = w.server
 	t.tracer.SetWatch(watch)

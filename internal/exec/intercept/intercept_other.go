@@ -34,6 +34,12 @@ func NewServer(Config) *Server { return &Server{} }
 // ServeListener fails on this system.
 func (*Server) ServeListener(*os.File) error { return errUnsupported }
 
+// ServeListenerUntil fails on this system.
+func (*Server) ServeListenerUntil(_, _ *os.File) error { return errUnsupported }
+
+// ContinueCalls fails on this system.
+func ContinueCalls(*os.File) error { return errUnsupported }
+
 // PrepareStoppedCall fails on this system.
 func (*Server) PrepareStoppedCall(int) func() error { return func() error { return errUnsupported } }
 

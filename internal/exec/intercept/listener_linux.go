@@ -38,14 +38,30 @@ type listenerConnection struct {
 // ServeListener handles calls until no thread has the filter, and closes listener.
 func (s *Server) ServeListener(listener *os.File) error {
 	defer listener.Close()
+	return s.ServeListenerUntil(listener, nil)
+}
+
+// ServeListenerUntil is ServeListener, but leaves listener open. It also returns, between two calls, once the pipe stop has no writer.
+func (s *Server) ServeListenerUntil(listener, stop *os.File) error {
+	return serveCalls(listener, stop, s.reportCall)
+}
+
+// ContinueCalls lets the kernel perform all calls, until no thread has the filter.
+func ContinueCalls(listener *os.File) error {
+	return serveCalls(listener, nil, func(call) error { return nil })
+}
+
+// serveCalls accepts a nil stop, whose descriptor -1 poll ignores.
+func serveCalls(listener, stop *os.File, reportCall func(call) error) error {
 	connection := &listenerConnection{descriptor: listener.Fd()}
 	// Since Linux 6.6, this flag makes the kernel switch directly between the calling thread and this one, on the same CPU.
 	_ = unix.IoctlSetInt(int(connection.descriptor), unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
 	// Before Linux 6.11, only poll reports the end of the last thread.
-	for events := []unix.PollFd{{Fd: int32(connection.descriptor), Events: unix.POLLIN}}; events[0].Revents&unix.POLLHUP == 0; {
+	events := []unix.PollFd{{Fd: int32(connection.descriptor), Events: unix.POLLIN}, {Fd: int32(stop.Fd())}}
+	for (events[0].Revents|events[1].Revents)&unix.POLLHUP == 0 {
 		_, err := unix.Poll(events, -1)
 		if err == nil && events[0].Revents&unix.POLLIN != 0 {
-			err = s.serveNotification(connection)
+			err = connection.serveNotification(reportCall)
 		}
 		// ENOENT means that a signal has interrupted the call.
 		if err != nil && !errors.Is(err, unix.EINTR) && !errors.Is(err, unix.ENOENT) {
@@ -66,14 +82,14 @@ func (l *listenerConnection) sendRequest(request uintptr, argument unsafe.Pointe
 	}
 }
 
-func (s *Server) serveNotification(l *listenerConnection) error {
+func (l *listenerConnection) serveNotification(reportCall func(call) error) error {
 	l.notification = notification{}
 	if err := l.sendRequest(unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&l.notification)); err != nil {
 		return err
 	}
 	n := &l.notification
 	l.response = response{id: n.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
-	if err := s.reportCall(newCall(int(n.tid), n.architecture, n.number, n.returnAddress, n.arguments)); errors.Is(err, ErrRestart) {
+	if err := reportCall(newCall(int(n.tid), n.architecture, n.number, n.returnAddress, n.arguments)); errors.Is(err, ErrRestart) {
 		const restartErrno = 513 // ERESTARTNOINTR
 		l.response = response{id: n.id, errno: -restartErrno}
 	} else if err != nil {

@@ -126,6 +126,12 @@ func (j *job) superviseCommand() {
 	}
 	reply.HasEnded = true
 	reply.IsUnusable = reply.HasSurvivors || reply.HasDaemons || j.request.ProcessGroupID != 0 || j.limits.applyLimits() != nil
+	if j.IsInPlace && j.preparation.NeedsWatcher && !reply.IsUnusable && reply.Error == "" {
+		// A thread cannot remove its filter.
+		launcher.Close()
+		j.startLauncher()
+		reply.LauncherTID = j.launcher.TID
+	}
 	j.sendReply(reply)
 }
 

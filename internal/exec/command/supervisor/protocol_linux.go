@@ -83,6 +83,7 @@ type Reply struct {
 	IsUnobservable bool
 	// LauncherTID is the thread that forks the command. In the reply to a preparation, NeedsWatcher asks the agent
 	// to trace that thread. With HasListener, the last descriptor of the reply is a seccomp listener.
+	// With HasEnded, LauncherTID is 0 unless an in-place supervisor has replaced that thread.
 	LauncherTID                     int
 	NeedsWatcher                    bool
 	HasListener, NeedsCrashRecorder bool

@@ -18,8 +18,8 @@ import (
 const (
 	// SeizeTimeout bounds one wait for the tracer's thread, which PTRACE_SEIZE blocks while the target thread is inside execve.
 	SeizeTimeout = time.Millisecond
-	// wakeupSignal interrupts the wait4 of a tracer's thread. The Go runtime discards it.
-	wakeupSignal = unix.Signal(kernel.SignalCount - 1)
+	// wakeupSignal interrupts the wait4 of a tracer's thread. The Go runtime discards it, and GDB passes it without stopping.
+	wakeupSignal = unix.SIGVTALRM
 )
 
 // Tracer makes all of the agent's ptrace calls on the threads of one command. Unlike SIGSTOP and SIGCONT, a
