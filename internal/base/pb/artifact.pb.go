@@ -131,9 +131,11 @@ type LocateRequest struct {
 	// If not 0, each location lists at most this many builds, the newest ones.
 	BuildLimit uint32 `protobuf:"varint,3,opt,name=build_limit,json=buildLimit" json:"build_limit,omitempty"`
 	// If not 0, only copies that this build pins are reported, and only this build is listed.
-	Build         ids.Build `protobuf:"varint,4,opt,name=build" json:"build,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Build ids.Build `protobuf:"varint,4,opt,name=build" json:"build,omitempty"`
+	// Also report each synced artifact whose copy is gone, with the builds that have synced it.
+	IncludesMissing bool `protobuf:"varint,5,opt,name=includes_missing,json=includesMissing" json:"includes_missing,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LocateRequest) Reset() {
@@ -187,6 +189,13 @@ func (x *LocateRequest) GetBuild() ids.Build {
 	return 0
 }
 
+func (x *LocateRequest) GetIncludesMissing() bool {
+	if x != nil {
+		return x.IncludesMissing
+	}
+	return false
+}
+
 type LocateResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Locations     []*ArtifactLocation    `protobuf:"bytes,1,rep,name=locations" json:"locations,omitempty"`
@@ -238,7 +247,9 @@ type ArtifactLocation struct {
 	Index uint32 `protobuf:"varint,1,opt,name=index" json:"index,omitempty"`
 	Size  int64  `protobuf:"varint,2,opt,name=size" json:"size,omitempty"`
 	// The builds that pin the copy.
-	Builds        []ids.Build `protobuf:"varint,3,rep,packed,name=builds" json:"builds,omitempty"`
+	Builds []ids.Build `protobuf:"varint,3,rep,packed,name=builds" json:"builds,omitempty"`
+	// The node has only the pins.
+	IsMissing     bool `protobuf:"varint,4,opt,name=is_missing,json=isMissing" json:"is_missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,6 +303,13 @@ func (x *ArtifactLocation) GetBuilds() []ids.Build {
 		return x.Builds
 	}
 	return nil
+}
+
+func (x *ArtifactLocation) GetIsMissing() bool {
+	if x != nil {
+		return x.IsMissing
+	}
+	return false
 }
 
 // ReadArtifactRequest is a call on a transport.Stream, which is faster than gRPC.
@@ -1617,18 +1635,21 @@ var File_allstop_v1_artifact_proto protoreflect.FileDescriptor
 const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\n" +
 	"\x19allstop/v1/artifact.proto\x12\n" +
-	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x1callstop/v1/interpreter.proto\"`\n" +
+	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x1callstop/v1/interpreter.proto\"\x8b\x01\n" +
 	"\rLocateRequest\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\fR\adigests\x12\x1f\n" +
 	"\vbuild_limit\x18\x03 \x01(\rR\n" +
 	"buildLimit\x12\x14\n" +
-	"\x05build\x18\x04 \x01(\x04R\x05build\"L\n" +
+	"\x05build\x18\x04 \x01(\x04R\x05build\x12)\n" +
+	"\x10includes_missing\x18\x05 \x01(\bR\x0fincludesMissing\"L\n" +
 	"\x0eLocateResponse\x12:\n" +
-	"\tlocations\x18\x01 \x03(\v2\x1c.allstop.v1.ArtifactLocationR\tlocations\"T\n" +
+	"\tlocations\x18\x01 \x03(\v2\x1c.allstop.v1.ArtifactLocationR\tlocations\"s\n" +
 	"\x10ArtifactLocation\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
-	"\x06builds\x18\x03 \x03(\x04R\x06builds\"\xb9\x01\n" +
+	"\x06builds\x18\x03 \x03(\x04R\x06builds\x12\x1d\n" +
+	"\n" +
+	"is_missing\x18\x04 \x01(\bR\tisMissing\"\xb9\x01\n" +
 	"\x13ReadArtifactRequest\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x03R\x04size\x12\x16\n" +

@@ -227,6 +227,25 @@ func (g *gateway) forwardUpload(stream uploadReceiver, node ids.Node, header *pb
 	return status.Errorf(failureCode, "store artifact %x on %s: %s", header.Artifacts[0].Digest, node, status.Convert(err).Message())
 }
 
+// newAbsenceError explains a search that has found no copy for user. isPinned means that a node still has the pin of a synced
+// copy for a build that user may read. Otherwise the answer depends on no artifact, so that users cannot probe for the content of others.
+func newAbsenceError(name digest, user identity.Identity, isPinned bool, deadNodes []*member) error {
+	var message string
+	switch {
+	case isPinned:
+		message = fmt.Sprintf("artifact %s is lost: it was synced, but no live node has an intact copy", name)
+	case len(deadNodes) > 1:
+		message = fmt.Sprintf("artifact %s is lost, if a retained build that %s may read has synced it: it is not found on any live node", name, user.Name)
+	default:
+		message = fmt.Sprintf("artifact %s is not found, or %s has no permission to read a build that holds it; "+
+			"if a retained build that you may read has synced it, it is lost", name, user.Name)
+	}
+	if len(deadNodes) > 1 {
+		message += "; these dead nodes could not be asked: " + formatMembers(deadNodes)
+	}
+	return status.Error(codes.NotFound, message)
+}
+
 func (g *gateway) Download(request *pb.DownloadRequest, stream grpc.ServerStreamingServer[pb.ArtifactChunk]) error {
 	ctx := stream.Context()
 	user, err := g.admitUser(ctx)
@@ -239,9 +258,9 @@ func (g *gateway) Download(request *pb.DownloadRequest, stream grpc.ServerStream
 	}
 	hint := locationHint{group: replicaGroup(request.GetReplicaGroup())}
 	pins := &pb.ArtifactLocation{}
-	s := &search{remote: g.remote, digests: []digest{name}, hint: hint, accept: func(_ int, location *pb.ArtifactLocation) bool {
+	s := &search{remote: g.remote, digests: []digest{name}, hint: hint, includesMissing: true, accept: func(_ int, location *pb.ArtifactLocation) bool {
 		pins.Builds = append(pins.Builds, location.GetBuilds()...)
-		return g.canReadCopy(user, location)
+		return !location.GetIsMissing() && g.canReadCopy(user, location)
 	}}
 	s.queryPredictedNodes(ctx)
 	if err := s.queryAllNodes(ctx); err != nil {
@@ -249,12 +268,7 @@ func (g *gateway) Download(request *pb.DownloadRequest, stream grpc.ServerStream
 	}
 	found, ok := s.holders[0]
 	if !ok {
-		// One answer for both cases, so that users cannot probe for the content of others.
-		message := fmt.Sprintf("artifact %s is not found, or %s has no permission to read a build that holds it", name, user.Name)
-		if len(s.silent) > 1 {
-			message += "; these dead nodes could not be asked: " + formatMembers(s.silent)
-		}
-		return status.Error(codes.NotFound, message)
+		return newAbsenceError(name, user, g.canReadCopy(user, pins), s.silent)
 	}
 	hint.node = found.node.GetName()
 	options := readOptions{hint: hint, verifyFirst: true}

@@ -76,6 +76,21 @@ func TestConfirmedCopiesSurviveAGroupFailure(t *testing.T) {
 	}
 }
 
+func TestLossWithAGroupIsReportedWithoutAGracePeriod(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	for _, n := range c.nodes[:3] {
+		n.crashNode()
+	}
+	s := &search{remote: c.nodes[4].remote, digests: []digest{{}}}
+	for _, labels := range []map[string]string{zoneA, spotOnly, nil} {
+		c.setLabels(labels, labels, labels)
+		view := s.remote.getView()
+		s.silent = view.members[:3]
+		require.Equal(t, labels == nil, s.isAbsenceUncertain(view), "labels %v", labels)
+	}
+}
+
 func TestSyncWaitsForAThirdCopyUnlessTwoOfFourNodesHaveFailed(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)

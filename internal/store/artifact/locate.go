@@ -43,9 +43,10 @@ type search struct {
 	hint locationHint
 	// refs, if set, parallels digests, and overrides the group of hint.
 	refs []*pb.ArtifactRef
-	// buildLimit and build are as in pb.LocateRequest.
-	buildLimit uint32
-	build      ids.Build
+	// includesMissing, buildLimit and build are as in pb.LocateRequest.
+	includesMissing bool
+	buildLimit      uint32
+	build           ids.Build
 	// accept filters the copies of digests[index].
 	accept func(index int, location *pb.ArtifactLocation) bool
 
@@ -131,6 +132,10 @@ func (s *search) isAbsenceUncertain(view *poolView) bool {
 			return true
 		}
 	}
+	// One zone, or the spot nodes, cannot have had all copies of an artifact that has several.
+	if view.census.CountAvoidableRisks(countHolders(s.silent)) > 0 {
+		return false
+	}
 	candidates := s.silent
 	// A node has the handle, and must not wait for unrelated dead nodes before it has the artifact regenerated.
 	if s.remote.local != nil && 2*len(s.silent) < len(view.members) {
@@ -171,7 +176,7 @@ func (s *search) queryMembers(ctx context.Context, queries map[*member][]int, ti
 			for position, index := range indexes {
 				digests[position] = s.digests[index][:]
 			}
-			response, err := s.remote.locateOnNode(ctx, m, &pb.LocateRequest{Digests: digests, BuildLimit: s.buildLimit, Build: s.build})
+			response, err := s.remote.locateOnNode(ctx, m, &pb.LocateRequest{Digests: digests, BuildLimit: s.buildLimit, Build: s.build, IncludesMissing: s.includesMissing})
 			answers <- answer{m, response, err}
 		}()
 	}

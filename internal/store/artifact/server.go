@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -48,6 +49,9 @@ func (s *store) locateCopies(request *pb.LocateRequest) (*pb.LocateResponse, err
 }
 
 func describeLocation(o *object, request *pb.LocateRequest) *pb.ArtifactLocation {
+	if synced := o.getBuilds(pinSynced); o.copy == nil && request.GetIncludesMissing() && !synced.isEmpty() {
+		return &pb.ArtifactLocation{Size: o.size, Builds: slices.Collect(synced.iterateBuilds()), IsMissing: true}
+	}
 	if o.copy == nil || request.GetBuild() != 0 && !o.isPinnedBy(request.GetBuild()) {
 		return nil
 	}
