@@ -121,8 +121,12 @@ func (app *application) newNodeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "node",
 		Short: "Run a node agent in the foreground",
-		Long:  "Run the agent of one build machine until SIGTERM. Its commands die with it.",
-		RunE: app.wrapRun(func(ctx context.Context, _ []string) (err error) {
+		Long: `Run the agent of one build machine. On SIGTERM it hands its threads and artifacts to other nodes, and exits
+within --leave-timeout. On SIGINT it exits at once. Its commands die with it.`,
+		RunE: app.wrapNodeRun(func(ctx context.Context, leave <-chan struct{}) (err error) {
+			if config.Leave = leave; config.LeaveTimeout < 0 {
+				return newUsageError("--leave-timeout is %v, expected at least 0s", config.LeaveTimeout)
+			}
 			if isSpot {
 				labels = append(labels, membership.SpotLabel+"=true")
 			}
@@ -153,6 +157,7 @@ func (app *application) newNodeCommand() *cobra.Command {
 	command.Flags().Uint32Var(&config.CacheSizeMiB, "cache-size-mib", 10<<10, "disk space of the node's part of the action cache, in `MIB`")
 	command.Flags().BoolVar(&config.IsRouter, "router", false, "route the messages of other nodes in place of the controllers, and take no work")
 	command.Flags().BoolVar(&isSpot, "spot", false, "the machine may vanish at any time, together with any number of its kind; sets the label spot=true")
+	command.Flags().DurationVar(&config.LeaveTimeout, "leave-timeout", node.DefaultLeaveTimeout, "how long the agent may hand over its work after SIGTERM")
 	addFreezerFlag(command, &config.Freezer, "auto")
 	return command
 }

@@ -70,12 +70,11 @@ func (b *balancer) resendStatus() {
 func (b *balancer) sendStatus() {
 	b.waiting = slices.DeleteFunc(b.waiting, waitingThread.isStale)
 	status := &pb.SlotStatus{FreeSlots: b.countFreeSlots(), MovableCounts: map[uint32]uint32{}}
-	if b.runner.GetFreeSlots() == 0 {
-		for _, waiting := range b.waiting {
-			if t := waiting.thread; t.host.shard.CanMove(t.image) {
-				status.MovableCounts[uint32(t.host.id)]++
-				status.MaxPriority = max(status.MaxPriority, waiting.job.Request.View.GetPriority())
-			}
+	isFull := b.runner.GetFreeSlots() == 0
+	for _, waiting := range b.waiting {
+		if t := waiting.thread; (isFull || t.host.handover != nil) && t.host.shard.CanMove(t.image) {
+			status.MovableCounts[uint32(t.host.id)]++
+			status.MaxPriority = max(status.MaxPriority, waiting.job.Request.View.GetPriority())
 		}
 	}
 	// The coordinator subtracts each move from the last status, so an unchanged status must be sent again unless it is empty.

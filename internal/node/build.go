@@ -92,6 +92,7 @@ type build struct {
 	program     *interpreter.Program
 	breakpoints *pb.BreakpointSet
 	heldHits    breakpoints.HeldHits
+	inheritance inheritance
 
 	threads map[ids.Thread]*thread
 	replays replaySet
@@ -131,6 +132,7 @@ func newBuild(n *node, id ids.Build) *build {
 	b.shards = newShardSet(shardServices{
 		ctx: b.ctx, build: id, self: n.record.Peer, lock: &b.buildLock, link: b.link, mesh: n.mesh, logs: n.logs, segments: b.segments,
 		clock: b.clock, isStopOrdered: b.participant.IsStopOrdered, startThread: b.startThread, notifyCommit: b.gate.AdvanceStop, memory: n.memory,
+		peers: n.shared.Peers, followHandover: b.followHandover, inheritCommands: b.inheritCommands,
 	})
 	b.schedulePositions = b.newDelayedCall(positionDelay, b.recordPositions)
 	b.balancer = newBalancer(b.link, n.runner, n.countFreeSlots, &b.buildLock)
@@ -165,10 +167,14 @@ func (b *build) handleFrame(session *membership.Session, frame *pb.ControllerFra
 	b.link.adoptSession(session, frame.Term)
 	switch kind := frame.Kind.(type) {
 	case *pb.ControllerFrame_Directive:
-		b.applyDirective(frame.Term, kind.Directive, receiveTime)
+		if b.applyDirective(frame.Term, kind.Directive, receiveTime); kind.Directive.Mode != pb.Mode_MODE_PROBE {
+			b.shards.handleDirective(directivePosition{frame.Term, kind.Directive.Sequence})
+		}
 	case *pb.ControllerFrame_TakeCut:
 		b.stopForCut(frame.Term, receiveTime)
+		b.shards.handleDirective(directivePosition{frame.Term, epoch.CutSequence})
 	case *pb.ControllerFrame_Assignment:
+		b.shards.lastAssignment = directivePosition{frame.Term, kind.Assignment.DirectiveSequence}
 		b.applyAssignment(kind.Assignment)
 		// The stop may have been waiting for a shard that has left the node.
 		b.gate.AdvanceStop()
@@ -180,8 +186,6 @@ func (b *build) handleFrame(session *membership.Session, frame *pb.ControllerFra
 		b.link.dispatchResponse(kind.ClientAnswer.Id, frame)
 	case *pb.ControllerFrame_Move:
 		b.balancer.applyMove(kind.Move)
-	case *pb.ControllerFrame_RequirementRequest:
-		b.reportRequirement(ids.Shard(kind.RequirementRequest))
 	case *pb.ControllerFrame_Request:
 		b.answerRequest(kind.Request)
 	case *pb.ControllerFrame_LogAcknowledgement:

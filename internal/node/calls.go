@@ -24,7 +24,6 @@ func (t *threadRun) CallBuiltin(request *pb.Request) *pb.Outcome {
 	defer t.build.Unlock()
 	t.isPinned = t.isPinned || isPinning(request)
 	t.maxCPUCount, t.maxMemoryMiB = max(t.maxCPUCount, request.GetCommand().GetCpus()), max(t.maxMemoryMiB, request.GetCommand().GetMemoryMib())
-	t.updateRequiredResources(request)
 	if waitAny := request.GetWaitAny(); waitAny != nil {
 		t.updateWaitSet(waitAny)
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -39,8 +40,14 @@ func (t *threadRun) runJob(request *pb.CommandRequest, forceReason string) (resu
 		})
 	}
 	job.HandleExit = func(result *pb.CommandResult) { t.host.recordCommandExit(span, result) }
+	t.job, t.client.failedCommand = job, nil
+	if err := t.waitForAdmission(job); err != nil {
+		t.job = nil
+		t.recordCommandEnd(span, nil)
+		return nil, err
+	}
 	b.executor.EnqueueJob(job, !t.hasRunCommand)
-	t.job, t.hasRunCommand, t.client.failedCommand = job, true, nil
+	t.hasRunCommand = true
 	if t.fitsEveryCandidate() {
 		b.balancer.addThread(t.thread)
 	}
@@ -60,6 +67,10 @@ func (t *threadRun) runJob(request *pb.CommandRequest, forceReason string) (resu
 		t.failedJob, t.failedJobStepCount = job, t.interpreter.GetStepCount()
 	}
 	t.recordCommandEnd(span, result)
+	wasWithdrawn := t.isJobWithdrawn
+	if t.isJobWithdrawn = false; wasWithdrawn && errors.Is(err, context.Canceled) {
+		return t.runJob(request, forceReason)
+	}
 	return result, err
 }
 

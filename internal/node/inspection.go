@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -41,6 +40,10 @@ func (b *build) answerRequest(request *pb.NodeRequest) {
 // restartThread responds once a recovery would restore the request.
 func (b *build) restartThread(id ids.Thread, respond func(*pb.NodeResponse)) {
 	t := b.threads[id]
+	if t != nil && t.host.handover.isFrozen() || t == nil && slices.ContainsFunc(b.shards.hosts, (*shardHost).isRestoring) {
+		respond(&pb.NodeResponse{Error: fmt.Sprintf("thread %d is changing its node", id), IsRetryable: true})
+		return
+	}
 	if t == nil {
 		respond(&pb.NodeResponse{Error: fmt.Sprintf("thread %d has ended or has not started", id)})
 		return
@@ -60,10 +63,8 @@ func (b *build) answerQuery(query *pb.Query, respond func(*pb.NodeResponse), ret
 	switch t := b.threads[ids.Thread(query.Thread)]; {
 	case t == nil || t.getReportedState() != pb.ThreadState_THREAD_STATE_STOPPED:
 		respond(&pb.NodeResponse{Error: fmt.Sprintf("thread %d is not stopped on %s", query.Thread, b.node.record.Peer.Name)})
-	case query.GetCommand() && t.client.failedCommand != nil:
-		respond(&pb.NodeResponse{Query: interpreter.QueryCommand(t.client.failedCommand, query)})
 	case query.GetCommand():
-		respond(&pb.NodeResponse{Query: b.executor.QueryJob(cmp.Or(t.job, t.failedJob), query)})
+		respond(&pb.NodeResponse{Query: interpreter.QueryCommand(t.recordCommand(), query)})
 	case t.bypassesGate() && b.admitOnHost(t.host, nil):
 		t.deferRequest(retry)
 	case t.storedState == stateCatchingUp:

@@ -17,6 +17,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -64,6 +65,9 @@ type Config struct {
 	CacheSizeMiB uint32
 	// IsRouter makes the node route the messages of others, and take no work.
 	IsRouter bool
+	// Once Leave is closed, the node hands over its work for up to LeaveTimeout, and then RunDaemon returns. Leave may be nil.
+	Leave        <-chan struct{}
+	LeaveTimeout time.Duration
 }
 
 type node struct {
@@ -80,6 +84,7 @@ type node struct {
 	runner    *command.Runner
 	shared    *executor.Shared
 	health    *health.Monitor
+	departure *departure
 	// interpreterPool leaves one of Go's processors
 	// free, so that a control frame never waits behind a thread.
 	interpreterPool *scheduler.Pool
@@ -92,7 +97,7 @@ type node struct {
 	closingBuilds map[ids.Build]*closingBuild
 }
 
-// RunDaemon serves until ctx ends, then kills all commands.
+// RunDaemon serves until ctx ends or the node has left the pool, then kills all commands.
 func RunDaemon(ctx context.Context, config Config) error {
 	if config.Slots == 0 {
 		config.Slots = runtime.NumCPU()
@@ -120,6 +125,8 @@ func RunDaemon(ctx context.Context, config Config) error {
 		return err
 	}
 
+	ctx, exit := context.WithCancel(ctx)
+	defer exit()
 	group, ctx := errgroup.WithContext(ctx)
 	n := &node{
 		ctx:             ctx,
@@ -206,7 +213,9 @@ func RunDaemon(ctx context.Context, config Config) error {
 	pb.RegisterNativeServiceServer(n.server.GetRegistrar(), n.shared.Debugger)
 	pb.RegisterRegenerationServiceServer(n.server.GetRegistrar(), n)
 	pb.RegisterLineageServiceServer(n.server.GetRegistrar(), lineageServer{node: n})
+	pb.RegisterHandoverServiceServer(n.server.GetRegistrar(), handoverServer{node: n})
 	goprofile.RegisterService(n.server)
+	n.departure = &departure{self: peer, dialer: n.dialer, agent: n.agent, controllers: config.Controllers, isDrained: n.artifacts.IsDrained}
 
 	slog.Info("node started", "name", peer.Name, "address", peer.Address, "incarnation", peer.Incarnation, "slots", config.Slots)
 	group.Go(func() error {
@@ -226,6 +235,15 @@ func RunDaemon(ctx context.Context, config Config) error {
 	})
 	group.Go(func() error { n.shared.Debugger.ExpireSubjects(ctx); return nil })
 	group.Go(func() error { n.heap.EnforceLimit(ctx); return nil })
+	group.Go(func() error {
+		select {
+		case <-ctx.Done():
+		case <-config.Leave:
+			n.departure.leavePool(ctx, config.LeaveTimeout)
+			exit()
+		}
+		return nil
+	})
 	gauges := append(n.listGauges(), metrics.NewExpiryGauge(credentials.GetExpiryTime))
 	group.Go(func() error { return metrics.ServeMetrics(ctx, config.MetricsAddress, n.agent.CheckHealth, gauges...) })
 	err = group.Wait()

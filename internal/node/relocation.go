@@ -3,7 +3,6 @@ package node
 import (
 	"slices"
 
-	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/node/executor"
 	"allstop/internal/threads/shard"
@@ -37,48 +36,4 @@ func (b *build) admitOnHost(host *shardHost, command *pb.CommandRequest) bool {
 // waitForRelocation returns errInterrupted once the shard has left this node, or the thread is interrupted otherwise.
 func (t *thread) waitForRelocation(activity pb.Activity) error {
 	return t.waitUntil(activity, condition{isMet: func() bool { return false }, needsBuild: true})
-}
-
-// resourceRequirement is what a thread needs of its node: the size of its largest commands, since it may run more of them.
-type resourceRequirement struct {
-	cpuCount, memoryMiB uint32
-	// isKnown is set from the thread's first command or wait on this node that is not replayed.
-	isKnown bool
-}
-
-func (t *thread) updateRequiredResources(request *pb.Request) {
-	required := &t.requiredResources
-	switch kind := request.Kind.(type) {
-	case *pb.Request_Command:
-		// A thread that waits for a larger node can do so on any other.
-		if executor.FitsNode(t.build.node.record, kind.Command) {
-			required.cpuCount, required.memoryMiB = max(required.cpuCount, kind.Command.Cpus), max(required.memoryMiB, kind.Command.MemoryMib)
-		}
-	case *pb.Request_Receive, *pb.Request_Join, *pb.Request_WaitAny, *pb.Request_SleepNs, *pb.Request_SleepUntilNs, *pb.Request_ClientCall:
-	default:
-		return
-	}
-	required.isKnown = required.isKnown || t.replay.offset >= t.replay.end
-}
-
-// reportRequirement tells the coordinator what the threads of shard id need, if that is known. The coordinator repeats its request.
-func (b *build) reportRequirement(id ids.Shard) {
-	host, largest := b.shards.findRunningHost(id), &pb.CommandRequest{}
-	if host == nil {
-		return
-	}
-	for _, t := range host.threads {
-		required := t.requiredResources
-		if !required.isKnown && !t.isBlocked {
-			return
-		}
-		largest.Cpus, largest.MemoryMib = max(largest.Cpus, required.cpuCount), max(largest.MemoryMib, required.memoryMiB)
-	}
-	original := b.shards.table[id].GetSelector()
-	selector := shard.RequireResources(shard.RemoveResources(original), largest)
-	if shard.MatchNode(b.node.record, original) {
-		// After a continue_as, a history lacks the command for which its thread has moved to this shard.
-		selector = shard.MergeSelectors(selector, original)
-	}
-	b.link.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_LeaseRequest{LeaseRequest: &pb.LeaseRequest{Selector: selector, DrainingShard: new(uint32(id))}}})
 }

@@ -40,6 +40,9 @@ type shardHost struct {
 	isReady, isActive, isRunning bool
 	// isRelocated is set if the shard has had another host, whose node may have been larger.
 	isRelocated bool
+	// handover is nil unless the shard has a successor, and succession unless it has been handed over and has yet to start.
+	handover   *handover
+	succession *succession
 	// requestedSelectors holds the formatted selectors that the host has asked the coordinator for.
 	requestedSelectors []string
 	// isReported is set if the shard was in the node's last report.
@@ -84,7 +87,7 @@ func (h *shardHost) applyEffectsFrom(sender ids.Shard, effects shard.Effects) *p
 		h.sendEvents(events)
 	}
 	h.shard.SetBufferSize(h.set.memory.getBufferSize())
-	if h.isRunning && !h.isSpilling && h.shard.NeedsSpill() {
+	if h.isRunning && !h.isSpilling && !h.handover.isFrozen() && h.shard.NeedsSpill() {
 		h.isSpilling = true
 		go h.runSpill(h.shard.PlanSpill())
 	}
@@ -107,6 +110,9 @@ func (h *shardHost) sendEvents(events *pb.ShardEvents) {
 	h.set.link.sendEvents(&pb.BuildEvents{Shards: []*pb.ShardEvents{events}})
 }
 
+// isOpen reports whether the shard may accept and release envelopes.
+func (h *shardHost) isOpen() bool { return h.set.isOpen && !h.handover.holdsThreads() }
+
 // isPassive reports whether only an envelope can wake a thread of the shard.
 func (h *shardHost) isPassive() bool { return h.blockedCount == len(h.threads) }
 
@@ -128,6 +134,9 @@ func (h *shardHost) isCongested() bool {
 }
 
 func (h *shardHost) discardLines(savedCount uint64) {
+	if h.handover.isFrozen() {
+		return
+	}
 	h.applyEffects(h.shard.DiscardLines(savedCount))
 	h.lineWaiters.RetryTasks()
 }

@@ -94,10 +94,14 @@ func (h *shardHost) activateLog() {
 		for image := range h.shard.IterateThreads() {
 			h.set.startThread(h, image, true)
 		}
+		if inherited := h.succession; inherited != nil {
+			h.succession = nil
+			h.set.inheritCommands(inherited.frozen)
+		}
 		if h.id == ids.MainShard {
 			h.applyEffects(h.shard.StartMain())
 		}
-		h.applyEffects(h.shard.SetOpen(h.set.isOpen))
+		h.applyEffects(h.shard.SetOpen(h.isOpen()))
 	}
 	h.applyEffects(h.shard.ActivateLog())
 	for _, t := range h.threads {
@@ -106,12 +110,17 @@ func (h *shardHost) activateLog() {
 	h.runCommitWaiters()
 }
 
-func (h *shardHost) appendRecord(record *pb.Record) { h.writer.AppendEntry(record) }
+// appendRecord leaves a record of a frozen shard uncommitted. Any other end of the handover begins a log whose image has it.
+func (h *shardHost) appendRecord(record *pb.Record) {
+	if !h.handover.isFrozen() {
+		h.writer.AppendEntry(record)
+	}
+}
 
 func (h *shardHost) handleCommit(count uint64) {
 	h.applyEffects(h.shard.CommitRecords(count))
 	h.runCommitWaiters()
-	if h.writer.ShouldCompact() && h.hasMemoryForImage() {
+	if h.writer.ShouldCompact() && !h.handover.isFrozen() && h.hasMemoryForImage() {
 		h.writer.CompactLog(h.shard.EncodeImage())
 	}
 }

@@ -3,11 +3,13 @@ package node
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 
 	"allstop/internal/base/ids"
 	"allstop/internal/base/pb"
 	"allstop/internal/net/mesh"
+	"allstop/internal/net/transport"
 	"allstop/internal/node/buildclock"
 	"allstop/internal/store/eventlog"
 	"allstop/internal/threads/shard"
@@ -24,11 +26,16 @@ type shardServices struct {
 	link     *coordinatorLink
 	mesh     *mesh.Mesh
 	logs     *eventlog.Service
+	peers    *transport.Peers
 	segments tieredlog.Store
 	clock    *buildclock.Clock
 	memory   *sharedMemory
 	// startThread runs the thread for an image of host. isRecovered is set if the image comes from an event log.
 	startThread func(host *shardHost, image *pb.ThreadImage, isRecovered bool)
+	// followHandover applies the record of the handover of host, which is nil if it has none.
+	followHandover func(host *shardHost, record *pb.Handover)
+	// inheritCommands is called when a shard that was handed over starts.
+	inheritCommands func(frozen *pb.FrozenShard)
 	// isStopOrdered reports whether the coordinator's last directive was to stop.
 	isStopOrdered func() bool
 	// notifyCommit is called after a shard has committed records and released their effects.
@@ -41,6 +48,10 @@ type shardSet struct {
 	// table is the coordinator's record of each shard of the build.
 	table map[ids.Shard]*pb.Shard
 	hosts []*shardHost
+	// standbys holds the hosts of the shards that are to be handed over to this node.
+	standbys map[ids.Shard]*shardHost
+	// lastDirective is that of the last directive other than a probe, and lastAssignment is Assignment.directive_sequence.
+	lastDirective, lastAssignment directivePosition
 	// previousOwners holds every ownership that the table has replaced.
 	previousOwners map[shardOwner]bool
 	// isOpen is set while the shards may accept and release envelopes.
@@ -78,7 +89,7 @@ func newShardSet(services shardServices) *shardSet {
 	s := &shardSet{
 		shardServices: services,
 		table:         map[ids.Shard]*pb.Shard{}, hasOpened: map[ids.Shard]bool{}, retainedImages: map[ids.Shard]retainedImage{},
-		refusedThreads: map[ids.Thread]bool{}, previousOwners: map[shardOwner]bool{},
+		refusedThreads: map[ids.Thread]bool{}, previousOwners: map[shardOwner]bool{}, standbys: map[ids.Shard]*shardHost{},
 	}
 	s.scheduleTick = s.lock.newDelayedCall(shard.TickInterval, s.handleTick)
 	s.scheduleSpanFlush = s.lock.newDelayedCall(spanFlushDelay, s.flushSpans)
@@ -127,6 +138,7 @@ func (s *shardSet) applyRecord(record *pb.Shard) {
 	s.previousOwners[shardOwner{id, active.GetOwner().GetName()}] = true
 	delete(s.previousOwners, shardOwner{id, current.GetOwner().GetName()})
 
+	s.followSuccession(record)
 	host := s.findHost(id)
 	isOwner := s.self.EqualVT(current.GetOwner())
 	if host != nil && (!isOwner || host.configuration.Generation != current.Generation) {
@@ -145,9 +157,9 @@ func (s *shardSet) applyRecord(record *pb.Shard) {
 	if host == nil && isOwner && s.retainedImages[id].generation < current.Generation {
 		host = s.openShard(id, record)
 	}
-	if host != nil && host.shard != nil && !host.isActive && active.Generation == current.Generation {
-		host.activateLog()
-		s.receiveEarlyBatches()
+	if host != nil {
+		s.followHandover(host, record.Handover)
+		s.activateIfCurrent(host)
 	}
 	if !previousOwner.EqualVT(current.GetOwner()) {
 		for other := range s.iterateRunningHosts {
@@ -156,11 +168,24 @@ func (s *shardSet) applyRecord(record *pb.Shard) {
 	}
 }
 
-// openShard starts a shard empty, from its retained image, or from the event log of its previous owner.
-func (s *shardSet) openShard(id ids.Shard, record *pb.Shard) *shardHost {
-	host := &shardHost{set: s, id: id, configuration: record.Current, threads: map[ids.Thread]*thread{}}
+// activateIfCurrent starts to use the present log of host once the shard table has made it the active one.
+func (s *shardSet) activateIfCurrent(host *shardHost) {
+	if host.shard != nil && !host.isActive && !host.awaitsDirective() && s.table[host.id].Active.Generation == host.configuration.Generation {
+		host.activateLog()
+		s.receiveEarlyBatches()
+	}
+}
+
+func (s *shardSet) newHost(id ids.Shard, configuration *pb.LogConfiguration) *shardHost {
+	host := &shardHost{set: s, id: id, configuration: configuration, threads: map[ids.Thread]*thread{}}
 	host.ctx, host.cancel = context.WithCancel(s.ctx)
 	host.trace = trace.NewRecorder(s.self.Name, s.scheduleSpanFlush)
+	return host
+}
+
+// openShard starts a shard empty, from its retained image, or from the event log of its previous owner.
+func (s *shardSet) openShard(id ids.Shard, record *pb.Shard) *shardHost {
+	host := s.newHost(id, record.Current)
 	s.hosts = append(s.hosts, host)
 	wasLastOwner, hasOpened := s.self.EqualVT(record.Active.Owner), s.hasOpened[id]
 	s.hasOpened[id] = true
@@ -188,15 +213,18 @@ func (s *shardSet) releaseShard(host *shardHost) {
 	}
 	host.close()
 	s.hosts = slices.DeleteFunc(s.hosts, func(other *shardHost) bool { return other == host })
+	maps.DeleteFunc(s.standbys, func(_ ids.Shard, other *shardHost) bool { return other == host })
 }
 
 func (s *shardSet) releaseAllShards() {
+	s.closeStandbys()
 	for len(s.hosts) > 0 {
 		s.releaseShard(s.hosts[0])
 	}
 }
 
 func (s *shardSet) close() {
+	s.closeStandbys()
 	for _, host := range s.hosts {
 		host.close()
 	}
@@ -206,7 +234,7 @@ func (s *shardSet) close() {
 func (s *shardSet) setOpen(isOpen bool) {
 	s.isOpen = isOpen
 	for host := range s.iterateRunningHosts {
-		host.applyEffects(host.shard.SetOpen(isOpen))
+		host.applyEffects(host.shard.SetOpen(host.isOpen()))
 	}
 	if s.isTickDue {
 		s.handleTick()
@@ -215,6 +243,9 @@ func (s *shardSet) setOpen(isOpen bool) {
 
 func (s *shardSet) resendState() {
 	s.flushSpans()
+	for _, standby := range s.standbys {
+		standby.reportLogState()
+	}
 	for _, host := range s.hosts {
 		if host.reportLogState(); host.isActive {
 			host.applyEffects(host.shard.ResendState())
@@ -231,7 +262,7 @@ func (s *shardSet) handleTick() {
 
 // estimateMemory returns the approximate size of the shards in bytes.
 func (s *shardSet) estimateMemory() (size int) {
-	for _, host := range s.hosts {
+	for _, host := range slices.AppendSeq(slices.Clip(s.hosts), maps.Values(s.standbys)) {
 		if host.shard != nil {
 			size += host.shard.EstimateMemory()
 		}

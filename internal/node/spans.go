@@ -19,7 +19,9 @@ const spanFlushDelay = 250 * time.Millisecond
 
 func (s *shardSet) flushSpans() {
 	for host := range s.iterateRunningHosts {
-		host.applyEffects(host.shard.FlushSpans(host.trace.TakeAllSpans()))
+		if !host.handover.isFrozen() {
+			host.applyEffects(host.shard.FlushSpans(host.trace.TakeAllSpans()))
+		}
 	}
 }
 

@@ -46,7 +46,8 @@ func (t *threadRun) HandleTrap(trap interpreter.Trap) {
 // repeatHit gives a recovered thread the hit that its event log has. The replay need not have ended.
 func (t *thread) repeatHit() {
 	if earlier := t.image.UnconsumedHit; t.mustRepeatHit && earlier != nil && !t.isInterrupted() {
-		t.hit = &pb.Hit{Thread: earlier.Thread, Reason: earlier.Reason, BreakpointIds: earlier.BreakpointIds, Text: earlier.Text, FirstId: cmp.Or(earlier.FirstId, earlier.Id)}
+		t.hit = &pb.Hit{Thread: earlier.Thread, Reason: earlier.Reason, BreakpointIds: earlier.BreakpointIds, Text: earlier.Text}
+		t.hit.StepId, t.hit.FirstId = earlier.StepId, cmp.Or(earlier.FirstId, earlier.Id)
 		t.addHit(t.hit)
 	}
 	t.mustRepeatHit = false
@@ -106,7 +107,7 @@ func (b *build) AcceptDirective(directive *pb.Directive, consumed []*pb.Hit) {
 	b.heldHits.ReleaseHits(consumed)
 	for _, hit := range consumed {
 		if t := b.threads[ids.Thread(hit.Thread)]; t != nil && t.hit == hit {
-			if t.hit = nil; t.image.UnconsumedHit != nil {
+			if t.hit = nil; t.image.UnconsumedHit != nil && !t.host.handover.isFrozen() {
 				t.host.applyEffects(t.host.shard.RecordConsumption(t.id))
 			}
 		}
@@ -123,6 +124,7 @@ func (b *build) ApplyPhase(phase gate.Phase) {
 	b.pendingMessages = nil
 	b.configureProgram()
 	if b.shards.followsPeerClocks = phase == gate.Open; phase == gate.Open {
+		b.dropInheritance()
 		b.commandClock.StartAt(b.commandClock.ReadNs())
 	} else {
 		b.commandClock.StopClock()
@@ -156,12 +158,14 @@ func (b *build) IsRestoringForCut() bool {
 func (b *build) HostsShard(id ids.Shard) bool { return b.shards.findHost(id) != nil }
 
 func (b *build) HasUnreleasedEnvelopes() bool {
-	return slices.ContainsFunc(b.shards.hosts, func(host *shardHost) bool { return host.isRunning && host.shard.HasUnreleasedEnvelopes() })
+	return slices.ContainsFunc(b.shards.hosts, func(host *shardHost) bool {
+		return host.isRunning && !host.handover.holdsThreads() && host.shard.HasUnreleasedEnvelopes()
+	})
 }
 
 func (b *build) IsEnvelopePending(position *pb.LinkPosition) bool {
 	host := b.shards.findRunningHost(ids.Shard(position.ToShard))
-	return host != nil && host.shard.GetAcceptedCount(ids.Shard(position.FromShard)) < position.LinkSequence
+	return host != nil && !host.handover.holdsThreads() && host.shard.GetAcceptedCount(ids.Shard(position.FromShard)) < position.LinkSequence
 }
 
 func (b *build) ExpediteCommits() { b.shards.mesh.SuspendThrottles() }

@@ -75,7 +75,8 @@ type thread struct {
 	// job is the thread's native command, if it has one. failedJob is the last one, until releaseFailedJob.
 	// fatalJob is the one whose failure ends the thread.
 	job, failedJob, fatalJob *executor.Job
-	requiredResources        resourceRequirement
+	// isJobWithdrawn is set if a handover has cancelled job before its start.
+	isJobWithdrawn bool
 	// isArriving is set until the end of the thread's first time slice.
 	isArriving, hasRunCommand bool
 	span                      *pb.Span

@@ -51,7 +51,7 @@ func (t *thread) mayRun() bool {
 }
 
 func (t *thread) isAdmittedByGate() bool {
-	return t.bypassesGate() || t.hit == nil && t.build.gate.AdmitsThread(t.id, t.task.IsFresh() || t.isPassConcurrent)
+	return t.bypassesGate() || t.hit == nil && !t.isHeldByHandover() && t.build.gate.AdmitsThread(t.id, t.task.IsFresh() || t.isPassConcurrent)
 }
 
 // wakeIfRunnable makes the thread active if it has a reason to run, now or as soon as the gate lets it.

@@ -176,7 +176,7 @@ func (s *daemonSet) stopMembers() error {
 	defer cancel()
 	for _, d := range slices.Backward(s.daemons) {
 		if d.isRunning() {
-			_ = d.process.Signal(syscall.SIGTERM) // It may have exited meanwhile.
+			_ = d.process.Signal(os.Interrupt) // It may have exited meanwhile.
 			context.AfterFunc(ctx, func() { _ = d.process.Kill() })
 			<-d.exited
 		}

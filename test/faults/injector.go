@@ -50,6 +50,8 @@ func (i *injector) injectFault(ctx context.Context, plan plan) error {
 	switch {
 	case i.network != nil:
 		err = i.disturbNetwork(ctx, armed, &fault)
+	case i.options.hasDepartures:
+		err = i.departNode(ctx, armed, &fault)
 	case plan.kind == kindCorrupt || plan.kind == kindTruncate:
 		err = i.damageArtifacts(ctx, armed)
 	default:

@@ -32,6 +32,8 @@ type options struct {
 	nodeCount, buildCount, peerCount                    int
 	duration, buildTimeout, maxClockSkew                time.Duration
 	stopsOnFailure, runsNinja                           bool
+	// hasDepartures selects the faults of departures.go.
+	hasDepartures bool
 	// networkKinds is nil for faults of processes and disks.
 	networkKinds []string
 	// hasMachineFaults means that networkKinds is from machineKinds.
@@ -53,6 +55,7 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.DurationVar(&o.buildTimeout, "build-timeout", 5*time.Minute, "time after which a build counts as hung")
 	flags.BoolVar(&o.stopsOnFailure, "stop-on-failure", false, "also stop at the tasks' failures, and restart them there")
 	flags.BoolVar(&o.runsNinja, "ninja", false, "make the debugged builds Ninja builds with local and remote edges")
+	flags.BoolVar(&o.hasDepartures, "departures", false, "end nodes with SIGTERM instead, some with a crash during the handover")
 	flags.Func("network", "inject network faults of these `kinds` instead: all, or a list of "+strings.Join(networkKinds, ","), func(text string) (err error) {
 		o.networkKinds, err = parseNetworkKinds(text, networkKinds)
 		return err
@@ -84,6 +87,9 @@ func parseOptions(arguments []string) (*options, error) {
 	if o.configPath != "" && o.networkKinds != nil {
 		return nil, errors.New("--network needs clusters of its own, and cannot be combined with --config")
 	}
+	if o.hasDepartures && (o.configPath != "" || o.networkKinds != nil) {
+		return nil, errors.New("--departures cannot be combined with --config, --network or --machine")
+	}
 	if o.configPath == "" {
 		o.duration, o.maxClockSkew = 0, 0
 	}
@@ -92,6 +98,9 @@ func parseOptions(arguments []string) (*options, error) {
 
 func (o *options) drawPlans() []plan {
 	random := rand.New(rand.NewPCG(o.seed, 0))
+	if o.hasDepartures {
+		return drawDeparturePlans(random, o.faultCount)
+	}
 	if o.networkKinds != nil {
 		return drawNetworkPlans(random, o.faultCount, o.networkKinds)
 	}

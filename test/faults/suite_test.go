@@ -61,6 +61,13 @@ func TestShortRunOfNinjaBuildsKeepsPromises(t *testing.T) {
 	require.Positive(t, report.Counts[checker.CountRemoteSteps])
 }
 
+func TestShortRunWithDeparturesKeepsPromises(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	report := requireCleanRun(t, "--departures", "--seed", "1", "--faults", "10", "--parallel", "1")
+	require.Equal(t, 10, report.Counts["faults"])
+	require.Positive(t, report.CheckCounts[checker.RuleHandoverLosesNothing])
+}
+
 func TestShortRunWithNetworkFaultsKeepsPromises(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	report := requireCleanRun(t, "--network", "isolate", "--seed", "1", "--faults", "3", "--parallel", "1", "--nodes", "5")

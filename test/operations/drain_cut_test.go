@@ -39,7 +39,7 @@ def main():
 	p.waitForLog(build, "computed")
 	addWorkerNode()
 	p.runClient("drain", "n2", "--detach")
-	movePattern := regexp.MustCompile(`shard reassigned.*n2.*n3`)
+	movePattern := regexp.MustCompile(`shard handover planned.*n2.*n3`)
 	harness.WaitUntil(t, "the shard is moving", func() bool { return movePattern.MatchString(p.controllers[0].readLog()) })
 	p.runClient("kill", build)
 

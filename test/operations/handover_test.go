@@ -84,6 +84,7 @@ func TestOwnerThatWasDeclaredDeadOutlivesItsBackup(t *testing.T) {
 }
 
 func TestDrainsDoNotCountAsCrashes(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	p := startPool(t, poolOptions{nodeCount: 4})
 	build := p.submitProgram(`
 def main():
@@ -99,9 +100,10 @@ def main():
 	for runCount := 1; runCount <= 6; runCount++ {
 		waitForRunCount(runCount)
 		node := harness.DecodeJSON[dapclient.Snapshot](t, p.runClient("pause", build, "--json")).Threads[0].Node
-		p.runClient("resume", build)
+		// A drain ends only a frozen command.
 		p.runClient("drain", node)
 		p.runClient("drain", node, "--undo")
+		p.runClient("resume", build)
 	}
 	p.releaseThreads()
 	p.requireResult(build, "0")

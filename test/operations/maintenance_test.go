@@ -33,15 +33,14 @@ func TestEveryNodeIsDrainedAndReplacedUnderLoad(t *testing.T) {
 	load.finishLoad()
 }
 
-func TestDrainWaitsForAStoppedBuild(t *testing.T) {
+func TestDrainDoesNotWaitForAStoppedBuild(t *testing.T) {
 	t.Parallel()
 	p := startPool(t, poolOptions{nodeCount: 4})
 	load := p.startLoad()
 	p.runClient("pause", load.build)
-	require.Contains(t, p.runClient("drain", "n0", "--detach"), "still used by "+load.build)
+	p.runClient("drain", "n0")
 	require.NotContains(t, p.runClient("inspect", load.build, "--json"), `"lost"`)
 	p.runClient("resume", load.build)
-	p.runClient("drain", "n0")
 	load.finishLoad()
 }
 

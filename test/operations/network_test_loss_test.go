@@ -12,8 +12,8 @@ import (
 
 func TestNetworkTestWhoseRunIsLostFailsWithoutASecondRequest(t *testing.T) {
 	for name, loseRun := range map[string]func(*networkTest){
-		"drain": func(n *networkTest) { n.runClient("drain", "n2", "--detach") },
-		"death": func(n *networkTest) { n.nodes[2].killProcess() },
+		"departure": func(n *networkTest) { n.nodes[2].stopProcess() },
+		"death":     func(n *networkTest) { n.nodes[2].killProcess() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetworkTest(t, "true")

@@ -87,7 +87,7 @@ def main():
 		}
 	}()
 	if !scenario.hasStops {
-		movePattern := regexp.MustCompile(`"shard reassigned".*"from":"node-1","to":"node-[^1]`)
+		movePattern := regexp.MustCompile(`"shard handover planned".*"from":"node-1","to":"node-[^1]`)
 		harness.WaitUntil(t, "a shard leaves "+member.Name, func() bool {
 			log, err := os.ReadFile(logPath)
 			require.NoError(t, err)

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness/e2e"
-	"allstop/test/harness/knownbug"
 )
 
 func TestDrainMovesAThreadThatNoLongerNeedsTheLargeNode(t *testing.T) {
@@ -24,15 +23,10 @@ def main():
 	large := p.addWorker(4)
 	p.resumeProgram()
 	p.Client.WaitForLog(build, "linked")
-	drain, drained := p.Client.NewCommand("drain", large.Name), make(chan error, 1)
-	go func() { drained <- drain.Run() }()
-	// The bug is an endless wait, so only a duration can show it.
-	time.Sleep(10 * time.Second)
-	hasDrained := len(drained) > 0
+	p.Client.RunAllstop("drain", large.Name).RequireSuccess(t)
+	large.KillProcess()
 	p.resumeProgram()
 	e2e.RequireResult(t, `null`, p.Client.WaitForBuild(build))
-	require.NoError(t, <-drained)
-	knownbug.ExpectFailure(t, "storage-3", true, hasDrained)
 }
 
 func TestDrainWaitsForCommandsThatNeedTheLargeNode(t *testing.T) {
@@ -61,7 +55,7 @@ def main():
 	require.NoError(t, <-drained)
 }
 
-func TestDrainWaitsForAThreadBetweenTwoLargeCommands(t *testing.T) {
+func TestThreadReturnsToADrainedNodeForItsNextLargeCommand(t *testing.T) {
 	p := startRelocationPool(t, 95)
 	build := p.submitProgram(`
 def link():
@@ -72,18 +66,19 @@ def link():
     wait_for_test()
     sleep_ms(1000)
     run_command(["true"], cpus = 4)
+    print("linked again")
+    wait_for_test()
 def main():
     join_thread(spawn_thread(link))
 `)
 	large := p.addWorker(4)
 	p.resumeProgram()
 	p.Client.WaitForLog(build, "linked")
-	drain, drained := p.Client.NewCommand("drain", large.Name), make(chan error, 1)
-	go func() { drained <- drain.Run() }()
-	// Only a duration can show that the drain waits.
-	time.Sleep(3 * time.Second)
-	require.Empty(t, drained)
+	p.Client.RunAllstop("drain", large.Name).RequireSuccess(t)
+	p.resumeProgram()
+	p.Client.WaitForLog(build, "linked again")
+	p.Client.RunAllstop("drain", large.Name).RequireSuccess(t)
+	large.KillProcess()
 	p.resumeProgram()
 	e2e.RequireResult(t, `null`, p.Client.WaitForBuild(build))
-	require.NoError(t, <-drained)
 }

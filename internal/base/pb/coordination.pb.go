@@ -429,7 +429,6 @@ type ControllerFrame struct {
 	//	*ControllerFrame_Move
 	//	*ControllerFrame_TakeCut
 	//	*ControllerFrame_LastLinesRequest
-	//	*ControllerFrame_RequirementRequest
 	//	*ControllerFrame_TunnelOffer
 	//	*ControllerFrame_ClientAnswer
 	//	*ControllerFrame_ClientRequest
@@ -589,15 +588,6 @@ func (x *ControllerFrame) GetLastLinesRequest() *LastLinesRequest {
 	return nil
 }
 
-func (x *ControllerFrame) GetRequirementRequest() uint32 {
-	if x != nil {
-		if x, ok := x.Kind.(*ControllerFrame_RequirementRequest); ok {
-			return x.RequirementRequest
-		}
-	}
-	return 0
-}
-
 func (x *ControllerFrame) GetTunnelOffer() *TunnelOffer {
 	if x != nil {
 		if x, ok := x.Kind.(*ControllerFrame_TunnelOffer); ok {
@@ -686,11 +676,6 @@ type ControllerFrame_LastLinesRequest struct {
 	LastLinesRequest *LastLinesRequest `protobuf:"bytes,26,opt,name=last_lines_request,json=lastLinesRequest,oneof"`
 }
 
-type ControllerFrame_RequirementRequest struct {
-	// No node in service matches this shard of the draining node, which answers with LeaseRequest.draining_shard.
-	RequirementRequest uint32 `protobuf:"varint,27,opt,name=requirement_request,json=requirementRequest,oneof"`
-}
-
 type ControllerFrame_TunnelOffer struct {
 	// Belongs to no build.
 	TunnelOffer *TunnelOffer `protobuf:"bytes,30,opt,name=tunnel_offer,json=tunnelOffer,oneof"`
@@ -730,8 +715,6 @@ func (*ControllerFrame_Move) isControllerFrame_Kind() {}
 func (*ControllerFrame_TakeCut) isControllerFrame_Kind() {}
 
 func (*ControllerFrame_LastLinesRequest) isControllerFrame_Kind() {}
-
-func (*ControllerFrame_RequirementRequest) isControllerFrame_Kind() {}
 
 func (*ControllerFrame_TunnelOffer) isControllerFrame_Kind() {}
 
@@ -973,9 +956,12 @@ type Assignment struct {
 	// Instead of a table: the node owns no shard, and closes any that it still runs.
 	RevokeShards bool `protobuf:"varint,3,opt,name=revoke_shards,json=revokeShards" json:"revoke_shards,omitempty"`
 	// The receiver is to start or activate another generation of a shard, whose threads wait for that.
-	IsUrgent      bool `protobuf:"varint,4,opt,name=is_urgent,json=isUrgent" json:"is_urgent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUrgent bool `protobuf:"varint,4,opt,name=is_urgent,json=isUrgent" json:"is_urgent,omitempty"`
+	// The sequence of the coordinator's last directive to any node. A shard that is handed over to the receiver starts only
+	// after a later one, because the receiver's gate may be in the state of a time when it was no member.
+	DirectiveSequence uint64 `protobuf:"varint,5,opt,name=directive_sequence,json=directiveSequence" json:"directive_sequence,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -1036,6 +1022,13 @@ func (x *Assignment) GetIsUrgent() bool {
 	return false
 }
 
+func (x *Assignment) GetDirectiveSequence() uint64 {
+	if x != nil {
+		return x.DirectiveSequence
+	}
+	return 0
+}
+
 // LeaseRequest asks for thread ids and placements, so that a spawn needs no round trip.
 type LeaseRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1048,10 +1041,8 @@ type LeaseRequest struct {
 	WaitingShard *uint32 `protobuf:"varint,5,opt,name=waiting_shard,json=waitingShard" json:"waiting_shard,omitempty"`
 	// Instead of count: the answer lists the shards that have never had an owner.
 	ListsUnplacedShards bool `protobuf:"varint,6,opt,name=lists_unplaced_shards,json=listsUnplacedShards" json:"lists_unplaced_shards,omitempty"`
-	// Instead of count: selector is what the threads of this shard of the sender need at present. There is no answer.
-	DrainingShard *uint32 `protobuf:"varint,7,opt,name=draining_shard,json=drainingShard" json:"draining_shard,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LeaseRequest) Reset() {
@@ -1124,13 +1115,6 @@ func (x *LeaseRequest) GetListsUnplacedShards() bool {
 		return x.ListsUnplacedShards
 	}
 	return false
-}
-
-func (x *LeaseRequest) GetDrainingShard() uint32 {
-	if x != nil && x.DrainingShard != nil {
-		return *x.DrainingShard
-	}
-	return 0
 }
 
 // Lease places the thread with id first_thread_id + i on shards[i].
@@ -1888,7 +1872,7 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"partialCut\x12B\n" +
 	"\x0eclient_request\x182 \x01(\v2\x19.allstop.v1.ClientRequestH\x00R\rclientRequest\x12?\n" +
 	"\rclient_answer\x183 \x01(\v2\x18.allstop.v1.ClientAnswerH\x00R\fclientAnswerB\x06\n" +
-	"\x04kind\"\xbb\a\n" +
+	"\x04kind\"\x88\a\n" +
 	"\x0fControllerFrame\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x125\n" +
@@ -1906,8 +1890,7 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x03end\x18\x0f \x01(\bH\x00R\x03end\x12+\n" +
 	"\x04move\x18\x10 \x01(\v2\x15.allstop.v1.MoveOrderH\x00R\x04move\x12\x1b\n" +
 	"\btake_cut\x18\x19 \x01(\bH\x00R\atakeCut\x12L\n" +
-	"\x12last_lines_request\x18\x1a \x01(\v2\x1c.allstop.v1.LastLinesRequestH\x00R\x10lastLinesRequest\x121\n" +
-	"\x13requirement_request\x18\x1b \x01(\rH\x00R\x12requirementRequest\x12<\n" +
+	"\x12last_lines_request\x18\x1a \x01(\v2\x1c.allstop.v1.LastLinesRequestH\x00R\x10lastLinesRequest\x12<\n" +
 	"\ftunnel_offer\x18\x1e \x01(\v2\x17.allstop.v1.TunnelOfferH\x00R\vtunnelOffer\x12?\n" +
 	"\rclient_answer\x182 \x01(\v2\x18.allstop.v1.ClientAnswerH\x00R\fclientAnswer\x12B\n" +
 	"\x0eclient_request\x183 \x01(\v2\x19.allstop.v1.ClientRequestH\x00R\rclientRequest\x12?\n" +
@@ -1925,21 +1908,21 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\athreads\x18\x01 \x03(\rR\athreads\"R\n" +
 	"\vTunnelOffer\x12-\n" +
 	"\x12controller_address\x18\x01 \x01(\tR\x11controllerAddress\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"\xa8\x01\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\xd7\x01\n" +
 	"\n" +
 	"Assignment\x12-\n" +
 	"\aprogram\x18\x01 \x01(\v2\x13.allstop.v1.ProgramR\aprogram\x12)\n" +
 	"\x06shards\x18\x02 \x03(\v2\x11.allstop.v1.ShardR\x06shards\x12#\n" +
 	"\rrevoke_shards\x18\x03 \x01(\bR\frevokeShards\x12\x1b\n" +
-	"\tis_urgent\x18\x04 \x01(\bR\bisUrgent\"\xd7\x02\n" +
+	"\tis_urgent\x18\x04 \x01(\bR\bisUrgent\x12-\n" +
+	"\x12directive_sequence\x18\x05 \x01(\x04R\x11directiveSequence\"\xa9\x02\n" +
 	"\fLeaseRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12B\n" +
 	"\bselector\x18\x02 \x03(\v2&.allstop.v1.LeaseRequest.SelectorEntryR\bselector\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x12\n" +
 	"\x04node\x18\x04 \x01(\tR\x04node\x12*\n" +
 	"\rwaiting_shard\x18\x05 \x01(\rB\x05\xaa\x01\x02\b\x01R\fwaitingShard\x122\n" +
-	"\x15lists_unplaced_shards\x18\x06 \x01(\bR\x13listsUnplacedShards\x12,\n" +
-	"\x0edraining_shard\x18\a \x01(\rB\x05\xaa\x01\x02\b\x01R\rdrainingShard\x1a;\n" +
+	"\x15lists_unplaced_shards\x18\x06 \x01(\bR\x13listsUnplacedShards\x1a;\n" +
 	"\rSelectorEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x87\x01\n" +
@@ -2174,7 +2157,6 @@ func file_allstop_v1_coordination_proto_init() {
 		(*ControllerFrame_Move)(nil),
 		(*ControllerFrame_TakeCut)(nil),
 		(*ControllerFrame_LastLinesRequest)(nil),
-		(*ControllerFrame_RequirementRequest)(nil),
 		(*ControllerFrame_TunnelOffer)(nil),
 		(*ControllerFrame_ClientAnswer)(nil),
 		(*ControllerFrame_ClientRequest)(nil),

@@ -659,20 +659,6 @@ func (m *ControllerFrame_LastLinesRequest) MarshalToSizedBufferVT(dAtA []byte) (
 	}
 	return len(dAtA) - i, nil
 }
-func (m *ControllerFrame_RequirementRequest) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ControllerFrame_RequirementRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequirementRequest))
-	i--
-	dAtA[i] = 0x1
-	i--
-	dAtA[i] = 0xd8
-	return len(dAtA) - i, nil
-}
 func (m *ControllerFrame_TunnelOffer) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -1005,6 +991,11 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DirectiveSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectiveSequence))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.IsUrgent {
 		i--
 		if m.IsUrgent {
@@ -1079,11 +1070,6 @@ func (m *LeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.DrainingShard != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.DrainingShard))
-		i--
-		dAtA[i] = 0x38
 	}
 	if m.ListsUnplacedShards {
 		i--
@@ -2221,15 +2207,6 @@ func (m *ControllerFrame_LastLinesRequest) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *ControllerFrame_RequirementRequest) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	n += 2 + protohelpers.SizeOfVarint(uint64(m.RequirementRequest))
-	return n
-}
 func (m *ControllerFrame_TunnelOffer) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2378,6 +2355,9 @@ func (m *Assignment) SizeVT() (n int) {
 	if m.IsUrgent {
 		n += 2
 	}
+	if m.DirectiveSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DirectiveSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2411,9 +2391,6 @@ func (m *LeaseRequest) SizeVT() (n int) {
 	}
 	if m.ListsUnplacedShards {
 		n += 2
-	}
-	if m.DrainingShard != nil {
-		n += 1 + protohelpers.SizeOfVarint(uint64(*m.DrainingShard))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3923,26 +3900,6 @@ func (m *ControllerFrame) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &ControllerFrame_LastLinesRequest{LastLinesRequest: v}
 			}
 			iNdEx = postIndex
-		case 27:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RequirementRequest", wireType)
-			}
-			var v uint32
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Kind = &ControllerFrame_RequirementRequest{RequirementRequest: v}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TunnelOffer", wireType)
@@ -4776,6 +4733,25 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUrgent = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectiveSequence", wireType)
+			}
+			m.DirectiveSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectiveSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5064,26 +5040,6 @@ func (m *LeaseRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ListsUnplacedShards = bool(v != 0)
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DrainingShard", wireType)
-			}
-			var v uint32
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.DrainingShard = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

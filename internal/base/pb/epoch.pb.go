@@ -2116,9 +2116,11 @@ type NodeResponse struct {
 	Error string                 `protobuf:"bytes,2,opt,name=error" json:"error,omitempty"`
 	Query *QueryResult           `protobuf:"bytes,3,opt,name=query" json:"query,omitempty"`
 	// One page of the selected messages, in order. more is set if later ones exist.
-	Messages      []*PendingMessage `protobuf:"bytes,4,rep,name=messages" json:"messages,omitempty"`
-	More          bool              `protobuf:"varint,5,opt,name=more" json:"more,omitempty"`
-	Dump          *StoredPart       `protobuf:"bytes,20,opt,name=dump" json:"dump,omitempty"`
+	Messages []*PendingMessage `protobuf:"bytes,4,rep,name=messages" json:"messages,omitempty"`
+	More     bool              `protobuf:"varint,5,opt,name=more" json:"more,omitempty"`
+	// With error: the request has had no effect, and the thread's owner will soon be able to serve it.
+	IsRetryable   bool        `protobuf:"varint,6,opt,name=is_retryable,json=isRetryable" json:"is_retryable,omitempty"`
+	Dump          *StoredPart `protobuf:"bytes,20,opt,name=dump" json:"dump,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2184,6 +2186,13 @@ func (x *NodeResponse) GetMessages() []*PendingMessage {
 func (x *NodeResponse) GetMore() bool {
 	if x != nil {
 		return x.More
+	}
+	return false
+}
+
+func (x *NodeResponse) GetIsRetryable() bool {
+	if x != nil {
+		return x.IsRetryable
 	}
 	return false
 }
@@ -2511,13 +2520,14 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x120\n" +
 	"\x05after\x18\x02 \x01(\v2\x1a.allstop.v1.PendingMessageR\x05after\x12(\n" +
 	"\x10page_memory_size\x18\x03 \x01(\rR\x0epageMemorySize\x12,\n" +
-	"\x12omits_large_values\x18\x04 \x01(\bR\x10omitsLargeValues\"\xdb\x01\n" +
+	"\x12omits_large_values\x18\x04 \x01(\bR\x10omitsLargeValues\"\xfe\x01\n" +
 	"\fNodeResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12-\n" +
 	"\x05query\x18\x03 \x01(\v2\x17.allstop.v1.QueryResultR\x05query\x126\n" +
 	"\bmessages\x18\x04 \x03(\v2\x1a.allstop.v1.PendingMessageR\bmessages\x12\x12\n" +
-	"\x04more\x18\x05 \x01(\bR\x04more\x12*\n" +
+	"\x04more\x18\x05 \x01(\bR\x04more\x12!\n" +
+	"\fis_retryable\x18\x06 \x01(\bR\visRetryable\x12*\n" +
 	"\x04dump\x18\x14 \x01(\v2\x16.allstop.v1.StoredPartR\x04dump\"\xb5\x01\n" +
 	"\x0fHitCountRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +

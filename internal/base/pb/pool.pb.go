@@ -24,6 +24,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Departure is how far a node that was told to exit has left the pool.
+type Departure int32
+
+const (
+	Departure_DEPARTURE_UNSPECIFIED Departure = 0
+	Departure_DEPARTURE_BEGUN       Departure = 1
+	// No build uses the node, and other nodes have its artifacts.
+	Departure_DEPARTURE_COMPLETE Departure = 2
+)
+
+// Enum value maps for Departure.
+var (
+	Departure_name = map[int32]string{
+		0: "DEPARTURE_UNSPECIFIED",
+		1: "DEPARTURE_BEGUN",
+		2: "DEPARTURE_COMPLETE",
+	}
+	Departure_value = map[string]int32{
+		"DEPARTURE_UNSPECIFIED": 0,
+		"DEPARTURE_BEGUN":       1,
+		"DEPARTURE_COMPLETE":    2,
+	}
+)
+
+func (x Departure) Enum() *Departure {
+	p := new(Departure)
+	*p = x
+	return p
+}
+
+func (x Departure) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Departure) Descriptor() protoreflect.EnumDescriptor {
+	return file_allstop_v1_pool_proto_enumTypes[0].Descriptor()
+}
+
+func (Departure) Type() protoreflect.EnumType {
+	return &file_allstop_v1_pool_proto_enumTypes[0]
+}
+
+func (x Departure) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Departure.Descriptor instead.
+func (Departure) EnumDescriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{0}
+}
+
 // NodeHealth is the state of a node in one controller's failure detector.
 type NodeHealth int32
 
@@ -63,11 +114,11 @@ func (x NodeHealth) String() string {
 }
 
 func (NodeHealth) Descriptor() protoreflect.EnumDescriptor {
-	return file_allstop_v1_pool_proto_enumTypes[0].Descriptor()
+	return file_allstop_v1_pool_proto_enumTypes[1].Descriptor()
 }
 
 func (NodeHealth) Type() protoreflect.EnumType {
-	return &file_allstop_v1_pool_proto_enumTypes[0]
+	return &file_allstop_v1_pool_proto_enumTypes[1]
 }
 
 func (x NodeHealth) Number() protoreflect.EnumNumber {
@@ -76,7 +127,7 @@ func (x NodeHealth) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeHealth.Descriptor instead.
 func (NodeHealth) EnumDescriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{0}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{1}
 }
 
 // ImpairmentKind lists the causes. A node with several reports the first.
@@ -127,11 +178,11 @@ func (x ImpairmentKind) String() string {
 }
 
 func (ImpairmentKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_allstop_v1_pool_proto_enumTypes[1].Descriptor()
+	return file_allstop_v1_pool_proto_enumTypes[2].Descriptor()
 }
 
 func (ImpairmentKind) Type() protoreflect.EnumType {
-	return &file_allstop_v1_pool_proto_enumTypes[1]
+	return &file_allstop_v1_pool_proto_enumTypes[2]
 }
 
 func (x ImpairmentKind) Number() protoreflect.EnumNumber {
@@ -140,7 +191,7 @@ func (x ImpairmentKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImpairmentKind.Descriptor instead.
 func (ImpairmentKind) EnumDescriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{1}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{2}
 }
 
 type BuildState int32
@@ -189,11 +240,11 @@ func (x BuildState) String() string {
 }
 
 func (BuildState) Descriptor() protoreflect.EnumDescriptor {
-	return file_allstop_v1_pool_proto_enumTypes[2].Descriptor()
+	return file_allstop_v1_pool_proto_enumTypes[3].Descriptor()
 }
 
 func (BuildState) Type() protoreflect.EnumType {
-	return &file_allstop_v1_pool_proto_enumTypes[2]
+	return &file_allstop_v1_pool_proto_enumTypes[3]
 }
 
 func (x BuildState) Number() protoreflect.EnumNumber {
@@ -202,7 +253,7 @@ func (x BuildState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BuildState.Descriptor instead.
 func (BuildState) EnumDescriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{2}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{3}
 }
 
 // Peer is one run of a node agent.
@@ -287,8 +338,10 @@ type NodeRecord struct {
 	LastCommonBuild ids.Build `protobuf:"varint,15,opt,name=last_common_build,json=lastCommonBuild" json:"last_common_build,omitempty"`
 	// The data directory had no intact record of the pool's history at the node's start.
 	LacksSavedHistory bool `protobuf:"varint,16,opt,name=lacks_saved_history,json=lacksSavedHistory" json:"lacks_saved_history,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Concerns only this incarnation. Pool views show a node that has one as draining.
+	Departure     Departure `protobuf:"varint,50,opt,name=departure,enum=allstop.v1.Departure" json:"departure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -389,6 +442,13 @@ func (x *NodeRecord) GetLacksSavedHistory() bool {
 		return x.LacksSavedHistory
 	}
 	return false
+}
+
+func (x *NodeRecord) GetDeparture() Departure {
+	if x != nil {
+		return x.Departure
+	}
+	return Departure_DEPARTURE_UNSPECIFIED
 }
 
 // NodeLoad covers all builds on a node.
@@ -688,9 +748,13 @@ type Shard struct {
 	Current *LogConfiguration `protobuf:"bytes,3,opt,name=current" json:"current,omitempty"`
 	// The newest configuration under which effects may have been released, which recovery reads.
 	// Absent if there was none. The owner releases effects only while its generation equals current's.
-	Active        *LogConfiguration `protobuf:"bytes,4,opt,name=active" json:"active,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Active *LogConfiguration `protobuf:"bytes,4,opt,name=active" json:"active,omitempty"`
+	// Present while the owner is to hand the shard over.
+	Handover *Handover `protobuf:"bytes,5,opt,name=handover" json:"handover,omitempty"`
+	// The node from which the shard was last handed over to a smaller one.
+	LargerPredecessor *Peer `protobuf:"bytes,6,opt,name=larger_predecessor,json=largerPredecessor" json:"larger_predecessor,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
@@ -751,6 +815,74 @@ func (x *Shard) GetActive() *LogConfiguration {
 	return nil
 }
 
+func (x *Shard) GetHandover() *Handover {
+	if x != nil {
+		return x.Handover
+	}
+	return nil
+}
+
+func (x *Shard) GetLargerPredecessor() *Peer {
+	if x != nil {
+		return x.LargerPredecessor
+	}
+	return nil
+}
+
+type Handover struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The successor's, with a generation above the current one. It becomes current and active at once.
+	Log *LogConfiguration `protobuf:"bytes,1,opt,name=log" json:"log,omitempty"`
+	// The owner lets its running commands finish first.
+	AwaitsCommands bool `protobuf:"varint,2,opt,name=awaits_commands,json=awaitsCommands" json:"awaits_commands,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Handover) Reset() {
+	*x = Handover{}
+	mi := &file_allstop_v1_pool_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Handover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Handover) ProtoMessage() {}
+
+func (x *Handover) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Handover.ProtoReflect.Descriptor instead.
+func (*Handover) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Handover) GetLog() *LogConfiguration {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+func (x *Handover) GetAwaitsCommands() bool {
+	if x != nil {
+		return x.AwaitsCommands
+	}
+	return false
+}
+
 // LogConfiguration names the writer and the backups of one generation of a shard's event log.
 type LogConfiguration struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -758,14 +890,16 @@ type LogConfiguration struct {
 	Owner      *Peer                  `protobuf:"bytes,2,opt,name=owner" json:"owner,omitempty"`
 	Backups    []*Peer                `protobuf:"bytes,3,rep,name=backups" json:"backups,omitempty"`
 	// Set if the active generation's owner was dead when this one was planned, as opposed to draining.
-	FollowsCrash  bool `protobuf:"varint,4,opt,name=follows_crash,json=followsCrash" json:"follows_crash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FollowsCrash bool `protobuf:"varint,4,opt,name=follows_crash,json=followsCrash" json:"follows_crash,omitempty"`
+	// Set if this generation begins with the state in which the previous owner has frozen the shard.
+	FollowsHandover bool `protobuf:"varint,5,opt,name=follows_handover,json=followsHandover" json:"follows_handover,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LogConfiguration) Reset() {
 	*x = LogConfiguration{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[7]
+	mi := &file_allstop_v1_pool_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +911,7 @@ func (x *LogConfiguration) String() string {
 func (*LogConfiguration) ProtoMessage() {}
 
 func (x *LogConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[7]
+	mi := &file_allstop_v1_pool_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +924,7 @@ func (x *LogConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogConfiguration.ProtoReflect.Descriptor instead.
 func (*LogConfiguration) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogConfiguration) GetGeneration() uint32 {
@@ -817,6 +951,13 @@ func (x *LogConfiguration) GetBackups() []*Peer {
 func (x *LogConfiguration) GetFollowsCrash() bool {
 	if x != nil {
 		return x.FollowsCrash
+	}
+	return false
+}
+
+func (x *LogConfiguration) GetFollowsHandover() bool {
+	if x != nil {
+		return x.FollowsHandover
 	}
 	return false
 }
@@ -867,7 +1008,7 @@ type BuildRecord struct {
 
 func (x *BuildRecord) Reset() {
 	*x = BuildRecord{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[8]
+	mi := &file_allstop_v1_pool_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +1020,7 @@ func (x *BuildRecord) String() string {
 func (*BuildRecord) ProtoMessage() {}
 
 func (x *BuildRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[8]
+	mi := &file_allstop_v1_pool_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +1033,7 @@ func (x *BuildRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildRecord.ProtoReflect.Descriptor instead.
 func (*BuildRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BuildRecord) GetId() ids.Build {
@@ -1071,7 +1212,7 @@ type BuildOptions struct {
 
 func (x *BuildOptions) Reset() {
 	*x = BuildOptions{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1224,7 @@ func (x *BuildOptions) String() string {
 func (*BuildOptions) ProtoMessage() {}
 
 func (x *BuildOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1237,7 @@ func (x *BuildOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildOptions.ProtoReflect.Descriptor instead.
 func (*BuildOptions) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BuildOptions) GetDebugSession() string {
@@ -1171,7 +1312,7 @@ type BuildEnd struct {
 
 func (x *BuildEnd) Reset() {
 	*x = BuildEnd{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1324,7 @@ func (x *BuildEnd) String() string {
 func (*BuildEnd) ProtoMessage() {}
 
 func (x *BuildEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1337,7 @@ func (x *BuildEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildEnd.ProtoReflect.Descriptor instead.
 func (*BuildEnd) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BuildEnd) GetState() BuildState {
@@ -1281,7 +1422,7 @@ type StoredOutcome struct {
 
 func (x *StoredOutcome) Reset() {
 	*x = StoredOutcome{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1434,7 @@ func (x *StoredOutcome) String() string {
 func (*StoredOutcome) ProtoMessage() {}
 
 func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1447,7 @@ func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredOutcome.ProtoReflect.Descriptor instead.
 func (*StoredOutcome) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoredOutcome) GetFormatVersion() uint32 {
@@ -1362,7 +1503,7 @@ type BuildUpdate struct {
 
 func (x *BuildUpdate) Reset() {
 	*x = BuildUpdate{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1515,7 @@ func (x *BuildUpdate) String() string {
 func (*BuildUpdate) ProtoMessage() {}
 
 func (x *BuildUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1528,7 @@ func (x *BuildUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildUpdate.ProtoReflect.Descriptor instead.
 func (*BuildUpdate) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BuildUpdate) GetBuild() ids.Build {
@@ -1516,7 +1657,7 @@ type LogLine struct {
 
 func (x *LogLine) Reset() {
 	*x = LogLine{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1669,7 @@ func (x *LogLine) String() string {
 func (*LogLine) ProtoMessage() {}
 
 func (x *LogLine) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1682,7 @@ func (x *LogLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogLine.ProtoReflect.Descriptor instead.
 func (*LogLine) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogLine) GetShard() uint32 {
@@ -1617,7 +1758,7 @@ type LogSegment struct {
 
 func (x *LogSegment) Reset() {
 	*x = LogSegment{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[14]
+	mi := &file_allstop_v1_pool_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1770,7 @@ func (x *LogSegment) String() string {
 func (*LogSegment) ProtoMessage() {}
 
 func (x *LogSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[14]
+	mi := &file_allstop_v1_pool_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1783,7 @@ func (x *LogSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogSegment.ProtoReflect.Descriptor instead.
 func (*LogSegment) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogSegment) GetFormatVersion() uint32 {
@@ -1668,7 +1809,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xbf\x03\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xf4\x03\n" +
 	"\n" +
 	"NodeRecord\x12$\n" +
 	"\x04peer\x18\x01 \x01(\v2\x10.allstop.v1.PeerR\x04peer\x12:\n" +
@@ -1683,7 +1824,8 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"last_build\x18\r \x01(\x04R\tlastBuild\x12*\n" +
 	"\x11has_pool_identity\x18\x0e \x01(\bR\x0fhasPoolIdentity\x12*\n" +
 	"\x11last_common_build\x18\x0f \x01(\x04R\x0flastCommonBuild\x12.\n" +
-	"\x13lacks_saved_history\x18\x10 \x01(\bR\x11lacksSavedHistory\x1a9\n" +
+	"\x13lacks_saved_history\x18\x10 \x01(\bR\x11lacksSavedHistory\x123\n" +
+	"\tdeparture\x182 \x01(\x0e2\x15.allstop.v1.DepartureR\tdeparture\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\f\x10\r\"\xed\x02\n" +
@@ -1718,22 +1860,28 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\n" +
 	"impairment\x18\x05 \x01(\v2\x16.allstop.v1.ImpairmentR\n" +
 	"impairment\x12\x1b\n" +
-	"\tis_absent\x18\x14 \x01(\bR\bisAbsent\"\xff\x01\n" +
+	"\tis_absent\x18\x14 \x01(\bR\bisAbsent\"\xf2\x02\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12;\n" +
 	"\bselector\x18\x02 \x03(\v2\x1f.allstop.v1.Shard.SelectorEntryR\bselector\x126\n" +
 	"\acurrent\x18\x03 \x01(\v2\x1c.allstop.v1.LogConfigurationR\acurrent\x124\n" +
-	"\x06active\x18\x04 \x01(\v2\x1c.allstop.v1.LogConfigurationR\x06active\x1a;\n" +
+	"\x06active\x18\x04 \x01(\v2\x1c.allstop.v1.LogConfigurationR\x06active\x120\n" +
+	"\bhandover\x18\x05 \x01(\v2\x14.allstop.v1.HandoverR\bhandover\x12?\n" +
+	"\x12larger_predecessor\x18\x06 \x01(\v2\x10.allstop.v1.PeerR\x11largerPredecessor\x1a;\n" +
 	"\rSelectorEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xab\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"c\n" +
+	"\bHandover\x12.\n" +
+	"\x03log\x18\x01 \x01(\v2\x1c.allstop.v1.LogConfigurationR\x03log\x12'\n" +
+	"\x0fawaits_commands\x18\x02 \x01(\bR\x0eawaitsCommands\"\xd6\x01\n" +
 	"\x10LogConfiguration\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
 	"generation\x12&\n" +
 	"\x05owner\x18\x02 \x01(\v2\x10.allstop.v1.PeerR\x05owner\x12*\n" +
 	"\abackups\x18\x03 \x03(\v2\x10.allstop.v1.PeerR\abackups\x12#\n" +
-	"\rfollows_crash\x18\x04 \x01(\bR\ffollowsCrash\"\xe1\a\n" +
+	"\rfollows_crash\x18\x04 \x01(\bR\ffollowsCrash\x12)\n" +
+	"\x10follows_handover\x18\x05 \x01(\bR\x0ffollowsHandover\"\xe1\a\n" +
 	"\vBuildRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1f\n" +
@@ -1831,7 +1979,11 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\n" +
 	"LogSegment\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
-	"\x05lines\x18\x02 \x03(\v2\x13.allstop.v1.LogLineR\x05lines*s\n" +
+	"\x05lines\x18\x02 \x03(\v2\x13.allstop.v1.LogLineR\x05lines*S\n" +
+	"\tDeparture\x12\x19\n" +
+	"\x15DEPARTURE_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fDEPARTURE_BEGUN\x10\x01\x12\x16\n" +
+	"\x12DEPARTURE_COMPLETE\x10\x02*s\n" +
 	"\n" +
 	"NodeHealth\x12\x1b\n" +
 	"\x17NODE_HEALTH_UNSPECIFIED\x10\x00\x12\x15\n" +
@@ -1867,80 +2019,86 @@ func file_allstop_v1_pool_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_pool_proto_rawDescData
 }
 
-var file_allstop_v1_pool_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_allstop_v1_pool_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_allstop_v1_pool_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_allstop_v1_pool_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_allstop_v1_pool_proto_goTypes = []any{
-	(NodeHealth)(0),          // 0: allstop.v1.NodeHealth
-	(ImpairmentKind)(0),      // 1: allstop.v1.ImpairmentKind
-	(BuildState)(0),          // 2: allstop.v1.BuildState
-	(*Peer)(nil),             // 3: allstop.v1.Peer
-	(*NodeRecord)(nil),       // 4: allstop.v1.NodeRecord
-	(*NodeLoad)(nil),         // 5: allstop.v1.NodeLoad
-	(*FreeSlots)(nil),        // 6: allstop.v1.FreeSlots
-	(*Impairment)(nil),       // 7: allstop.v1.Impairment
-	(*NodeStatus)(nil),       // 8: allstop.v1.NodeStatus
-	(*Shard)(nil),            // 9: allstop.v1.Shard
-	(*LogConfiguration)(nil), // 10: allstop.v1.LogConfiguration
-	(*BuildRecord)(nil),      // 11: allstop.v1.BuildRecord
-	(*BuildOptions)(nil),     // 12: allstop.v1.BuildOptions
-	(*BuildEnd)(nil),         // 13: allstop.v1.BuildEnd
-	(*StoredOutcome)(nil),    // 14: allstop.v1.StoredOutcome
-	(*BuildUpdate)(nil),      // 15: allstop.v1.BuildUpdate
-	(*LogLine)(nil),          // 16: allstop.v1.LogLine
-	(*LogSegment)(nil),       // 17: allstop.v1.LogSegment
-	nil,                      // 18: allstop.v1.NodeRecord.LabelsEntry
-	nil,                      // 19: allstop.v1.NodeLoad.UserDemandsEntry
-	nil,                      // 20: allstop.v1.Shard.SelectorEntry
-	nil,                      // 21: allstop.v1.BuildRecord.SavedLineCountsEntry
-	nil,                      // 22: allstop.v1.BuildUpdate.SavedLineCountsEntry
-	(*Program)(nil),          // 23: allstop.v1.Program
-	(*ArtifactRef)(nil),      // 24: allstop.v1.ArtifactRef
-	(*Value)(nil),            // 25: allstop.v1.Value
+	(Departure)(0),           // 0: allstop.v1.Departure
+	(NodeHealth)(0),          // 1: allstop.v1.NodeHealth
+	(ImpairmentKind)(0),      // 2: allstop.v1.ImpairmentKind
+	(BuildState)(0),          // 3: allstop.v1.BuildState
+	(*Peer)(nil),             // 4: allstop.v1.Peer
+	(*NodeRecord)(nil),       // 5: allstop.v1.NodeRecord
+	(*NodeLoad)(nil),         // 6: allstop.v1.NodeLoad
+	(*FreeSlots)(nil),        // 7: allstop.v1.FreeSlots
+	(*Impairment)(nil),       // 8: allstop.v1.Impairment
+	(*NodeStatus)(nil),       // 9: allstop.v1.NodeStatus
+	(*Shard)(nil),            // 10: allstop.v1.Shard
+	(*Handover)(nil),         // 11: allstop.v1.Handover
+	(*LogConfiguration)(nil), // 12: allstop.v1.LogConfiguration
+	(*BuildRecord)(nil),      // 13: allstop.v1.BuildRecord
+	(*BuildOptions)(nil),     // 14: allstop.v1.BuildOptions
+	(*BuildEnd)(nil),         // 15: allstop.v1.BuildEnd
+	(*StoredOutcome)(nil),    // 16: allstop.v1.StoredOutcome
+	(*BuildUpdate)(nil),      // 17: allstop.v1.BuildUpdate
+	(*LogLine)(nil),          // 18: allstop.v1.LogLine
+	(*LogSegment)(nil),       // 19: allstop.v1.LogSegment
+	nil,                      // 20: allstop.v1.NodeRecord.LabelsEntry
+	nil,                      // 21: allstop.v1.NodeLoad.UserDemandsEntry
+	nil,                      // 22: allstop.v1.Shard.SelectorEntry
+	nil,                      // 23: allstop.v1.BuildRecord.SavedLineCountsEntry
+	nil,                      // 24: allstop.v1.BuildUpdate.SavedLineCountsEntry
+	(*Program)(nil),          // 25: allstop.v1.Program
+	(*ArtifactRef)(nil),      // 26: allstop.v1.ArtifactRef
+	(*Value)(nil),            // 27: allstop.v1.Value
 }
 var file_allstop_v1_pool_proto_depIdxs = []int32{
-	3,  // 0: allstop.v1.NodeRecord.peer:type_name -> allstop.v1.Peer
-	18, // 1: allstop.v1.NodeRecord.labels:type_name -> allstop.v1.NodeRecord.LabelsEntry
-	7,  // 2: allstop.v1.NodeLoad.impairment:type_name -> allstop.v1.Impairment
-	6,  // 3: allstop.v1.NodeLoad.free_slots:type_name -> allstop.v1.FreeSlots
-	19, // 4: allstop.v1.NodeLoad.user_demands:type_name -> allstop.v1.NodeLoad.UserDemandsEntry
-	1,  // 5: allstop.v1.Impairment.kind:type_name -> allstop.v1.ImpairmentKind
-	4,  // 6: allstop.v1.NodeStatus.record:type_name -> allstop.v1.NodeRecord
-	0,  // 7: allstop.v1.NodeStatus.health:type_name -> allstop.v1.NodeHealth
-	5,  // 8: allstop.v1.NodeStatus.load:type_name -> allstop.v1.NodeLoad
-	7,  // 9: allstop.v1.NodeStatus.impairment:type_name -> allstop.v1.Impairment
-	20, // 10: allstop.v1.Shard.selector:type_name -> allstop.v1.Shard.SelectorEntry
-	10, // 11: allstop.v1.Shard.current:type_name -> allstop.v1.LogConfiguration
-	10, // 12: allstop.v1.Shard.active:type_name -> allstop.v1.LogConfiguration
-	3,  // 13: allstop.v1.LogConfiguration.owner:type_name -> allstop.v1.Peer
-	3,  // 14: allstop.v1.LogConfiguration.backups:type_name -> allstop.v1.Peer
-	23, // 15: allstop.v1.BuildRecord.program:type_name -> allstop.v1.Program
-	12, // 16: allstop.v1.BuildRecord.options:type_name -> allstop.v1.BuildOptions
-	9,  // 17: allstop.v1.BuildRecord.shards:type_name -> allstop.v1.Shard
-	24, // 18: allstop.v1.BuildRecord.log_segments:type_name -> allstop.v1.ArtifactRef
-	17, // 19: allstop.v1.BuildRecord.log_tail:type_name -> allstop.v1.LogSegment
-	21, // 20: allstop.v1.BuildRecord.saved_line_counts:type_name -> allstop.v1.BuildRecord.SavedLineCountsEntry
-	13, // 21: allstop.v1.BuildRecord.end:type_name -> allstop.v1.BuildEnd
-	24, // 22: allstop.v1.BuildRecord.trace_segments:type_name -> allstop.v1.ArtifactRef
-	13, // 23: allstop.v1.BuildRecord.decided_end:type_name -> allstop.v1.BuildEnd
-	2,  // 24: allstop.v1.BuildEnd.state:type_name -> allstop.v1.BuildState
-	25, // 25: allstop.v1.BuildEnd.result:type_name -> allstop.v1.Value
-	24, // 26: allstop.v1.BuildEnd.stored_outcome:type_name -> allstop.v1.ArtifactRef
-	24, // 27: allstop.v1.BuildEnd.failure_cut:type_name -> allstop.v1.ArtifactRef
-	25, // 28: allstop.v1.StoredOutcome.result:type_name -> allstop.v1.Value
-	9,  // 29: allstop.v1.BuildUpdate.shards:type_name -> allstop.v1.Shard
-	24, // 30: allstop.v1.BuildUpdate.log_segment:type_name -> allstop.v1.ArtifactRef
-	17, // 31: allstop.v1.BuildUpdate.log_tail:type_name -> allstop.v1.LogSegment
-	22, // 32: allstop.v1.BuildUpdate.saved_line_counts:type_name -> allstop.v1.BuildUpdate.SavedLineCountsEntry
-	13, // 33: allstop.v1.BuildUpdate.end:type_name -> allstop.v1.BuildEnd
-	24, // 34: allstop.v1.BuildUpdate.trace_segment:type_name -> allstop.v1.ArtifactRef
-	13, // 35: allstop.v1.BuildUpdate.decided_end:type_name -> allstop.v1.BuildEnd
-	25, // 36: allstop.v1.LogLine.attachment:type_name -> allstop.v1.Value
-	16, // 37: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	4,  // 0: allstop.v1.NodeRecord.peer:type_name -> allstop.v1.Peer
+	20, // 1: allstop.v1.NodeRecord.labels:type_name -> allstop.v1.NodeRecord.LabelsEntry
+	0,  // 2: allstop.v1.NodeRecord.departure:type_name -> allstop.v1.Departure
+	8,  // 3: allstop.v1.NodeLoad.impairment:type_name -> allstop.v1.Impairment
+	7,  // 4: allstop.v1.NodeLoad.free_slots:type_name -> allstop.v1.FreeSlots
+	21, // 5: allstop.v1.NodeLoad.user_demands:type_name -> allstop.v1.NodeLoad.UserDemandsEntry
+	2,  // 6: allstop.v1.Impairment.kind:type_name -> allstop.v1.ImpairmentKind
+	5,  // 7: allstop.v1.NodeStatus.record:type_name -> allstop.v1.NodeRecord
+	1,  // 8: allstop.v1.NodeStatus.health:type_name -> allstop.v1.NodeHealth
+	6,  // 9: allstop.v1.NodeStatus.load:type_name -> allstop.v1.NodeLoad
+	8,  // 10: allstop.v1.NodeStatus.impairment:type_name -> allstop.v1.Impairment
+	22, // 11: allstop.v1.Shard.selector:type_name -> allstop.v1.Shard.SelectorEntry
+	12, // 12: allstop.v1.Shard.current:type_name -> allstop.v1.LogConfiguration
+	12, // 13: allstop.v1.Shard.active:type_name -> allstop.v1.LogConfiguration
+	11, // 14: allstop.v1.Shard.handover:type_name -> allstop.v1.Handover
+	4,  // 15: allstop.v1.Shard.larger_predecessor:type_name -> allstop.v1.Peer
+	12, // 16: allstop.v1.Handover.log:type_name -> allstop.v1.LogConfiguration
+	4,  // 17: allstop.v1.LogConfiguration.owner:type_name -> allstop.v1.Peer
+	4,  // 18: allstop.v1.LogConfiguration.backups:type_name -> allstop.v1.Peer
+	25, // 19: allstop.v1.BuildRecord.program:type_name -> allstop.v1.Program
+	14, // 20: allstop.v1.BuildRecord.options:type_name -> allstop.v1.BuildOptions
+	10, // 21: allstop.v1.BuildRecord.shards:type_name -> allstop.v1.Shard
+	26, // 22: allstop.v1.BuildRecord.log_segments:type_name -> allstop.v1.ArtifactRef
+	19, // 23: allstop.v1.BuildRecord.log_tail:type_name -> allstop.v1.LogSegment
+	23, // 24: allstop.v1.BuildRecord.saved_line_counts:type_name -> allstop.v1.BuildRecord.SavedLineCountsEntry
+	15, // 25: allstop.v1.BuildRecord.end:type_name -> allstop.v1.BuildEnd
+	26, // 26: allstop.v1.BuildRecord.trace_segments:type_name -> allstop.v1.ArtifactRef
+	15, // 27: allstop.v1.BuildRecord.decided_end:type_name -> allstop.v1.BuildEnd
+	3,  // 28: allstop.v1.BuildEnd.state:type_name -> allstop.v1.BuildState
+	27, // 29: allstop.v1.BuildEnd.result:type_name -> allstop.v1.Value
+	26, // 30: allstop.v1.BuildEnd.stored_outcome:type_name -> allstop.v1.ArtifactRef
+	26, // 31: allstop.v1.BuildEnd.failure_cut:type_name -> allstop.v1.ArtifactRef
+	27, // 32: allstop.v1.StoredOutcome.result:type_name -> allstop.v1.Value
+	10, // 33: allstop.v1.BuildUpdate.shards:type_name -> allstop.v1.Shard
+	26, // 34: allstop.v1.BuildUpdate.log_segment:type_name -> allstop.v1.ArtifactRef
+	19, // 35: allstop.v1.BuildUpdate.log_tail:type_name -> allstop.v1.LogSegment
+	24, // 36: allstop.v1.BuildUpdate.saved_line_counts:type_name -> allstop.v1.BuildUpdate.SavedLineCountsEntry
+	15, // 37: allstop.v1.BuildUpdate.end:type_name -> allstop.v1.BuildEnd
+	26, // 38: allstop.v1.BuildUpdate.trace_segment:type_name -> allstop.v1.ArtifactRef
+	15, // 39: allstop.v1.BuildUpdate.decided_end:type_name -> allstop.v1.BuildEnd
+	27, // 40: allstop.v1.LogLine.attachment:type_name -> allstop.v1.Value
+	18, // 41: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_pool_proto_init() }
@@ -1954,8 +2112,8 @@ func file_allstop_v1_pool_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_pool_proto_rawDesc), len(file_allstop_v1_pool_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   20,
+			NumEnums:      4,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -48,6 +48,7 @@ type PoolCommand struct {
 	//	*PoolCommand_AddMarker
 	//	*PoolCommand_SetMaxRunningBuilds
 	//	*PoolCommand_ConfirmHistory
+	//	*PoolCommand_DepartNode
 	Kind isPoolCommand_Kind `protobuf_oneof:"kind"`
 	// With add_marker, if all controllers have restarted: the build ids up to this one count as allocated.
 	LastBuild ids.Build `protobuf:"varint,30,opt,name=last_build,json=lastBuild" json:"last_build,omitempty"`
@@ -253,6 +254,15 @@ func (x *PoolCommand) GetConfirmHistory() bool {
 	return false
 }
 
+func (x *PoolCommand) GetDepartNode() *NodeDeparture {
+	if x != nil {
+		if x, ok := x.Kind.(*PoolCommand_DepartNode); ok {
+			return x.DepartNode
+		}
+	}
+	return nil
+}
+
 func (x *PoolCommand) GetLastBuild() ids.Build {
 	if x != nil {
 		return x.LastBuild
@@ -368,6 +378,10 @@ type PoolCommand_ConfirmHistory struct {
 	ConfirmHistory bool `protobuf:"varint,19,opt,name=confirm_history,json=confirmHistory,oneof"`
 }
 
+type PoolCommand_DepartNode struct {
+	DepartNode *NodeDeparture `protobuf:"bytes,50,opt,name=depart_node,json=departNode,oneof"`
+}
+
 func (*PoolCommand_RegisterNode) isPoolCommand_Kind() {}
 
 func (*PoolCommand_DrainNode) isPoolCommand_Kind() {}
@@ -399,6 +413,8 @@ func (*PoolCommand_AddMarker) isPoolCommand_Kind() {}
 func (*PoolCommand_SetMaxRunningBuilds) isPoolCommand_Kind() {}
 
 func (*PoolCommand_ConfirmHistory) isPoolCommand_Kind() {}
+
+func (*PoolCommand_DepartNode) isPoolCommand_Kind() {}
 
 type StampedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -936,7 +952,7 @@ var File_allstop_v1_pool_state_proto protoreflect.FileDescriptor
 const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1ballstop/v1/pool_state.proto\x12\n" +
-	"allstop.v1\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/pool_api.proto\"\x9e\n" +
+	"allstop.v1\x1a\x19allstop/v1/handover.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/pool_api.proto\"\xdc\n" +
 	"\n" +
 	"\vPoolCommand\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
@@ -961,7 +977,9 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\n" +
 	"add_marker\x18\x10 \x01(\x06H\x00R\taddMarker\x125\n" +
 	"\x16set_max_running_builds\x18\x12 \x01(\rH\x00R\x13setMaxRunningBuilds\x12)\n" +
-	"\x0fconfirm_history\x18\x13 \x01(\bH\x00R\x0econfirmHistory\x12\x1d\n" +
+	"\x0fconfirm_history\x18\x13 \x01(\bH\x00R\x0econfirmHistory\x12<\n" +
+	"\vdepart_node\x182 \x01(\v2\x19.allstop.v1.NodeDepartureH\x00R\n" +
+	"departNode\x12\x1d\n" +
 	"\n" +
 	"last_build\x18\x1e \x01(\x04R\tlastBuild\x12(\n" +
 	"\x10is_group_restart\x18\x1f \x01(\bR\x0eisGroupRestart\x12\x1d\n" +
@@ -1047,10 +1065,11 @@ var file_allstop_v1_pool_state_proto_goTypes = []any{
 	(*Revocation)(nil),              // 13: allstop.v1.Revocation
 	(*AuditRecordList)(nil),         // 14: allstop.v1.AuditRecordList
 	(*AuditRecord)(nil),             // 15: allstop.v1.AuditRecord
-	(*RequestStamp)(nil),            // 16: allstop.v1.RequestStamp
-	(*SubmitBuildRequest)(nil),      // 17: allstop.v1.SubmitBuildRequest
-	(*BuildRecord)(nil),             // 18: allstop.v1.BuildRecord
-	(*HistoryMarker)(nil),           // 19: allstop.v1.HistoryMarker
+	(*NodeDeparture)(nil),           // 16: allstop.v1.NodeDeparture
+	(*RequestStamp)(nil),            // 17: allstop.v1.RequestStamp
+	(*SubmitBuildRequest)(nil),      // 18: allstop.v1.SubmitBuildRequest
+	(*BuildRecord)(nil),             // 19: allstop.v1.BuildRecord
+	(*HistoryMarker)(nil),           // 20: allstop.v1.HistoryMarker
 }
 var file_allstop_v1_pool_state_proto_depIdxs = []int32{
 	8,  // 0: allstop.v1.PoolCommand.register_node:type_name -> allstop.v1.NodeRecord
@@ -1066,22 +1085,23 @@ var file_allstop_v1_pool_state_proto_depIdxs = []int32{
 	13, // 10: allstop.v1.PoolCommand.revoke:type_name -> allstop.v1.Revocation
 	14, // 11: allstop.v1.PoolCommand.audit:type_name -> allstop.v1.AuditRecordList
 	15, // 12: allstop.v1.PoolCommand.withdraw_audit_record:type_name -> allstop.v1.AuditRecord
-	15, // 13: allstop.v1.PoolCommand.audit_record:type_name -> allstop.v1.AuditRecord
-	1,  // 14: allstop.v1.PoolCommand.request:type_name -> allstop.v1.StampedRequest
-	16, // 15: allstop.v1.StampedRequest.stamp:type_name -> allstop.v1.RequestStamp
-	17, // 16: allstop.v1.BuildSubmission.request:type_name -> allstop.v1.SubmitBuildRequest
-	8,  // 17: allstop.v1.PoolSnapshot.nodes:type_name -> allstop.v1.NodeRecord
-	2,  // 18: allstop.v1.PoolSnapshot.reservations:type_name -> allstop.v1.BuildReservation
-	18, // 19: allstop.v1.PoolSnapshot.builds:type_name -> allstop.v1.BuildRecord
-	13, // 20: allstop.v1.PoolSnapshot.revocations:type_name -> allstop.v1.Revocation
-	15, // 21: allstop.v1.PoolSnapshot.audit_records:type_name -> allstop.v1.AuditRecord
-	19, // 22: allstop.v1.PoolSnapshot.markers:type_name -> allstop.v1.HistoryMarker
-	1,  // 23: allstop.v1.PoolSnapshot.requests:type_name -> allstop.v1.StampedRequest
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	16, // 13: allstop.v1.PoolCommand.depart_node:type_name -> allstop.v1.NodeDeparture
+	15, // 14: allstop.v1.PoolCommand.audit_record:type_name -> allstop.v1.AuditRecord
+	1,  // 15: allstop.v1.PoolCommand.request:type_name -> allstop.v1.StampedRequest
+	17, // 16: allstop.v1.StampedRequest.stamp:type_name -> allstop.v1.RequestStamp
+	18, // 17: allstop.v1.BuildSubmission.request:type_name -> allstop.v1.SubmitBuildRequest
+	8,  // 18: allstop.v1.PoolSnapshot.nodes:type_name -> allstop.v1.NodeRecord
+	2,  // 19: allstop.v1.PoolSnapshot.reservations:type_name -> allstop.v1.BuildReservation
+	19, // 20: allstop.v1.PoolSnapshot.builds:type_name -> allstop.v1.BuildRecord
+	13, // 21: allstop.v1.PoolSnapshot.revocations:type_name -> allstop.v1.Revocation
+	15, // 22: allstop.v1.PoolSnapshot.audit_records:type_name -> allstop.v1.AuditRecord
+	20, // 23: allstop.v1.PoolSnapshot.markers:type_name -> allstop.v1.HistoryMarker
+	1,  // 24: allstop.v1.PoolSnapshot.requests:type_name -> allstop.v1.StampedRequest
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_pool_state_proto_init() }
@@ -1089,6 +1109,7 @@ func file_allstop_v1_pool_state_proto_init() {
 	if File_allstop_v1_pool_state_proto != nil {
 		return
 	}
+	file_allstop_v1_handover_proto_init()
 	file_allstop_v1_membership_proto_init()
 	file_allstop_v1_pool_proto_init()
 	file_allstop_v1_pool_api_proto_init()
@@ -1109,6 +1130,7 @@ func file_allstop_v1_pool_state_proto_init() {
 		(*PoolCommand_AddMarker)(nil),
 		(*PoolCommand_SetMaxRunningBuilds)(nil),
 		(*PoolCommand_ConfirmHistory)(nil),
+		(*PoolCommand_DepartNode)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -49,6 +49,7 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.HasPoolIdentity = m.HasPoolIdentity
 	r.LastCommonBuild = m.LastCommonBuild
 	r.LacksSavedHistory = m.LacksSavedHistory
+	r.Departure = m.Departure
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -247,6 +248,9 @@ func (this *NodeRecord) EqualVT(that *NodeRecord) bool {
 		return false
 	}
 	if this.LacksSavedHistory != that.LacksSavedHistory {
+		return false
+	}
+	if this.Departure != that.Departure {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

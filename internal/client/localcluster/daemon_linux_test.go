@@ -56,7 +56,7 @@ func runFakeDaemon(role string) error {
 	if err := flags.Parse(os.Args[2:]); err != nil {
 		return err
 	}
-	ctx, cancel := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	ctx, cancel := signal.NotifyContext(context.Background(), syscall.SIGTERM, syscall.SIGINT)
 	defer cancel()
 	credentials, err := identity.LoadCredentials(*credentialsPath)
 	if err != nil {

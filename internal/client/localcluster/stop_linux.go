@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// terminationTimeout is the time between SIGTERM and SIGKILL.
+	// terminationTimeout is the time between SIGINT and SIGKILL.
 	terminationTimeout = 5 * time.Second
 	// killTimeout bounds the wait after SIGKILL.
 	killTimeout = 30 * time.Second
@@ -51,7 +51,7 @@ func (c *cluster) listAliveProcesses() ([]process, error) {
 	return processes, nil
 }
 
-// stopMembers gives the members gracePeriod, which may be 0, to end on SIGTERM, and then kills them.
+// stopMembers gives the members gracePeriod, which may be 0, to end on SIGINT, and then kills them. On SIGTERM a node would try to hand over its work.
 func (c *cluster) stopMembers(ctx context.Context, gracePeriod time.Duration) error {
 	processes, err := c.listAliveProcesses()
 	if err != nil {
@@ -64,7 +64,7 @@ func (c *cluster) stopMembers(ctx context.Context, gracePeriod time.Duration) er
 		}
 	}
 	if gracePeriod > 0 {
-		if err := errors.Join(signalProcesses(processes, syscall.SIGTERM), signalProcesses(processes, syscall.SIGCONT)); err != nil {
+		if err := errors.Join(signalProcesses(processes, syscall.SIGINT), signalProcesses(processes, syscall.SIGCONT)); err != nil {
 			return err
 		}
 		if waitForSessions(ctx, sessions, gracePeriod) == nil {

@@ -217,6 +217,7 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 	pb.RegisterAdministrationServiceServer(server.GetRegistrar(), &administrationService{controller: c})
 	registerProfileServices(server, c)
 	pb.RegisterNativeServiceServer(server.GetRegistrar(), &nativeGateway{controller: c})
+	pb.RegisterDepartureServiceServer(server.GetRegistrar(), &departureService{controller: c})
 	pb.RegisterControllerServiceServer(server.GetRegistrar(), &controllerService{controller: c})
 	return c, nil
 }

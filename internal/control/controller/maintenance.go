@@ -28,6 +28,7 @@ func (c *controller) requestMaintenance() { c.maintenanceNeeded.NotifyReceiver()
 func (c *controller) runMaintenance(ctx context.Context) {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
+	var absences absenceTracker
 	for {
 		isTick := false
 		select {
@@ -49,7 +50,9 @@ func (c *controller) runMaintenance(ctx context.Context) {
 			commands = append(commands, &pb.PoolCommand{Kind: &pb.PoolCommand_RegisterNode{RegisterNode: record}, Request: request})
 		}
 		if isTick {
-			commands = slices.Concat(commands, c.planHandovers(ctx), c.planExpiry(status), c.planAdmission(status))
+			var removals []*pb.PoolCommand
+			removals, absences = c.planRemovals(status, absences)
+			commands = slices.Concat(commands, removals, c.planHandovers(ctx), c.planExpiry(status), c.planAdmission(status))
 			c.updateOwnAddress(ctx, status)
 		}
 		if len(commands) > 0 {

@@ -6,7 +6,7 @@ import (
 )
 
 // assignmentEncoder encodes a list of shards once for all its receivers. Each receives the full
-// records of its own shards, and of the others only the owner and the active generation.
+// records of the shards that it owns or is to take over, and of the others only the owner and the active generation.
 type assignmentEncoder struct {
 	shards []*pb.Shard
 	// summaries is an encoded pb.Assignment in which shards[i] is from offsets[i] to offsets[i+1].
@@ -14,17 +14,21 @@ type assignmentEncoder struct {
 	offsets        []int
 	indexesByOwner map[ids.Node][]int
 	buffer         []byte
+	// directiveSequence is as in pb.Assignment.
+	directiveSequence uint64
 }
 
-func newAssignmentEncoder(shards []*pb.Shard) *assignmentEncoder {
-	e := &assignmentEncoder{shards: shards, offsets: []int{0}, indexesByOwner: map[ids.Node][]int{}}
+func newAssignmentEncoder(shards []*pb.Shard, directiveSequence uint64) *assignmentEncoder {
+	e := &assignmentEncoder{shards: shards, directiveSequence: directiveSequence, offsets: []int{0}, indexesByOwner: map[ids.Node][]int{}}
 	for index, record := range shards {
 		owner := record.Current.GetOwner()
 		e.summaries = appendShardField(e.summaries, &pb.Shard{
 			Id: record.Id, Current: &pb.LogConfiguration{Owner: owner}, Active: &pb.LogConfiguration{Generation: record.Active.GetGeneration()},
 		})
 		e.offsets = append(e.offsets, len(e.summaries))
-		e.indexesByOwner[owner.GetName()] = append(e.indexesByOwner[owner.GetName()], index)
+		for _, name := range listShardNodes(record) {
+			e.indexesByOwner[name] = append(e.indexesByOwner[name], index)
+		}
 	}
 	return e
 }
@@ -39,12 +43,12 @@ func (e *assignmentEncoder) newFrame(node ids.Node, program *pb.Program) *pb.Con
 	e.buffer = e.buffer[:0]
 	offset, isUrgent := 0, false
 	for _, index := range e.indexesByOwner[node] {
-		isUrgent = isUrgent || e.shards[index].Current.GetGeneration() > 1
+		isUrgent = isUrgent || getNextGeneration(e.shards[index]) > 2
 		e.buffer = appendShardField(append(e.buffer, e.summaries[offset:e.offsets[index]]...), e.shards[index])
 		offset = e.offsets[index+1]
 	}
 	e.buffer = append(e.buffer, e.summaries[offset:]...)
-	assignment := &pb.Assignment{Program: program, IsUrgent: isUrgent}
+	assignment := &pb.Assignment{Program: program, IsUrgent: isUrgent, DirectiveSequence: e.directiveSequence}
 	// An encoder copies unknown fields verbatim, and the node decodes these as Assignment.shards.
 	assignment.ProtoReflect().SetUnknown(e.buffer)
 	return &pb.ControllerFrame{Kind: &pb.ControllerFrame_Assignment{Assignment: assignment}}

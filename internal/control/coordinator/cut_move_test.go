@@ -15,7 +15,7 @@ func TestCutActivatesMovedShardAndWaitsForItsPart(t *testing.T) {
 		pool := newEncodingPool(4)
 		p := growBuild(t, pool)
 		c, previousOwner := p.c, p.c.shards[0].Current.Owner.Name
-		pool.nodes[slices.IndexFunc(pool.nodes, func(node *pb.NodeStatus) bool { return node.Record.Peer.Name == previousOwner })].Record.Draining = true
+		pool.nodes[slices.IndexFunc(pool.nodes, func(node *pb.NodeStatus) bool { return node.Record.Peer.Name == previousOwner })].Impairment = diskImpairment
 		require.NoError(t, p.runRound(t.Context()))
 		moved := c.shards[0].Current
 		require.NotEqual(t, previousOwner, moved.Owner.Name)

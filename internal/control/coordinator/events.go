@@ -110,8 +110,9 @@ func (c *Coordinator) ExecuteEffects() (deadline time.Time) {
 		if event.GetStopped() != nil {
 			c.flushLines()
 		}
-		if event.GetRunning() != 0 && c.nodes.unimpairedCount < len(c.nodes.usable) {
-			// Shards leave an impaired node only between epochs, and the next epoch may open before the next periodic placement round.
+		if event.GetRunning() != 0 && c.nodes.unimpairedCount < len(c.nodes.usable) || slices.ContainsFunc(c.shards, hasHandover) {
+			// Shards leave an impaired node only between epochs, and no handover ends while one opens. The next
+			// epoch may open before the next periodic placement round.
 			c.placementSignal.NotifyReceiver()
 		}
 		c.trace.AddDebugEvent(event)
@@ -180,12 +181,15 @@ func (c *Coordinator) applyEvents(node ids.Node, m *member, events *pb.BuildEven
 	c.releaseReport(node, m)
 }
 
-// isCurrent reports whether events come from the present generation of their shard.
+// isCurrent reports whether events come from the present generation of their shard, or announce that its successor is ready.
 func (c *Coordinator) isCurrent(node ids.Node, events *pb.ShardEvents) bool {
 	if int(events.Shard) >= len(c.shards) {
 		return false
 	}
 	current := c.shards[events.Shard].Current
+	if log := c.shards[events.Shard].Handover.GetLog(); events.Ready && log.GetGeneration() == events.Generation {
+		current = log
+	}
 	return current.GetGeneration() == events.Generation && current.GetOwner().GetName() == node
 }
 

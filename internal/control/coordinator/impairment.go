@@ -66,32 +66,33 @@ func (p *plan) resetDiskEvictions(listThreads func(ids.Shard) []*pb.ThreadInfo) 
 	}
 }
 
-// chooseSuccessor returns the node that should have the shard of the live node owner, which may be owner.
-func (p *plan) chooseSuccessor(record *pb.Shard, owner *pb.NodeStatus) *pb.NodeStatus {
+// evictShard moves the shard off the live node owner if that is too small for it, or impaired.
+func (p *plan) evictShard(record *pb.Shard, owner *pb.NodeStatus) {
 	selector := p.getRequiredSelector(record)
 	if p.requirements[ids.Shard(record.Id)].owner.EqualVT(owner.Record.Peer) {
-		if successor := p.chooseOwner(selector); successor != nil {
-			return successor
+		if successor := cmp.Or(p.chooseOwner(selector), p.findLargerPredecessor(record, selector)); successor != nil {
+			p.reassignShard(record, successor)
+			return
 		}
 		p.waitForNode(selector)
-	}
-	if owner.Record.Draining && p.emptyShards[record.Id] {
-		return cmp.Or(p.chooseReplacement(record), owner)
-	} else if owner.Record.Draining {
-		return cmp.Or(p.chooseDrainTarget(record), owner)
 	}
 	kind := owner.Impairment.GetKind()
 	key := evictionKey{ids.Shard(record.Id), kind}
 	mayBeCausedByShard := kind != pb.ImpairmentKind_IMPAIRMENT_KIND_NETWORK
 	if owner.Impairment == nil || kind == pb.ImpairmentKind_IMPAIRMENT_KIND_MEMORY || mayBeCausedByShard && p.evictionCounts[key] >= maxEvictionCount {
-		return owner
+		return
 	}
 	successor := p.chooseOwner(selector)
 	if successor == nil || successor.Impairment != nil {
-		return owner
+		return
 	}
 	if mayBeCausedByShard {
 		p.evictionCounts[key]++
 	}
-	return successor
+	if kind == pb.ImpairmentKind_IMPAIRMENT_KIND_LAG {
+		p.beginHandover(record, successor, false)
+	} else {
+		// The owner may be unable to take part in a handover.
+		p.reassignShard(record, successor)
+	}
 }

@@ -10,7 +10,7 @@ import (
 	"allstop/internal/stop/snapshot"
 )
 
-// member is a node that owns a shard of the build.
+// member is a node that owns a shard of the build, or is to take one over.
 type member struct {
 	// eventSequence is that of the last events applied.
 	eventSequence uint64
@@ -41,7 +41,7 @@ func (c *Coordinator) resendState(node ids.Node) {
 		// The sequences of a restarted node are lower if its wall clock was set back.
 		m.eventSequence, m.heldReport = 0, nil
 		c.requestMissingCutPart(node, m)
-		c.sendFrame(newAssignmentEncoder(c.shards).newFrame(node, c.record.Program), node)
+		c.sendFrame(newAssignmentEncoder(c.shards, c.debug.GetSequence()).newFrame(node, c.record.Program), node)
 		c.refreshTopology(c.pool.ListNodes())
 		c.debug.HandleSessionStart(node, time.Now())
 	case len(c.shards) > 0:
@@ -73,9 +73,19 @@ func (c *Coordinator) publishShards(shards []*pb.Shard) {
 	hasNewRoute, changedOwners := false, map[ids.Node]bool{}
 	for index, record := range shards {
 		if index >= len(c.shards) || c.shards[index] != record {
-			changed, changedOwners[record.Current.GetOwner().GetName()] = append(changed, record), true
-			hasNewRoute = hasNewRoute || index >= len(c.shards) || !c.shards[index].Current.GetOwner().EqualVT(record.Current.GetOwner())
-			c.termination.updateShard(record)
+			var previous *pb.Shard
+			if index < len(c.shards) {
+				previous = c.shards[index]
+			}
+			changed = append(changed, record)
+			for _, name := range append(listShardNodes(previous), listShardNodes(record)...) {
+				changedOwners[name] = true
+			}
+			hasNewRoute = hasNewRoute || previous == nil || !previous.Current.GetOwner().EqualVT(record.Current.GetOwner())
+			// Only the activation of a log makes the owner send its passive state again.
+			if previous == nil || previous.Current != record.Current || previous.Active != record.Active {
+				c.termination.updateShard(record)
+			}
 		}
 		if index < len(c.shards) {
 			if previous := c.shards[index].Current.GetOwner(); previous != nil && record.Current.GetFollowsCrash() && previous.EqualVT(record.Active.GetOwner()) && !previous.EqualVT(record.Current.Owner) {
@@ -85,12 +95,12 @@ func (c *Coordinator) publishShards(shards []*pb.Shard) {
 				formerOwners[previous.Name] = true
 			}
 		}
-		if owner := record.Current.GetOwner(); owner != nil {
-			owners[owner.Name] = true
+		for _, name := range listShardNodes(record) {
+			owners[name] = true
 		}
 	}
 	c.shards, c.nodes = shards, newNodeIndex(c.pool.ListNodes())
-	changes, table := newAssignmentEncoder(changed), newAssignmentEncoder(shards)
+	changes, table := newAssignmentEncoder(changed, c.debug.GetSequence()), newAssignmentEncoder(shards, c.debug.GetSequence())
 	for name := range formerOwners {
 		if c.members[name] == nil && !owners[name] {
 			// The node has left the build, but keeps the state of its shards until they are active elsewhere.

@@ -82,6 +82,7 @@ func (p *placer) runRound(ctx context.Context) error {
 		plan, isInEpoch = p.planner.newPlan(c.shards, nodes), c.debug.IsInEpoch()
 		requests, readyGenerations, plan.recoveryErrors = c.leaseRequests, maps.Clone(c.readyGenerations), maps.Clone(c.recoveryErrors)
 		c.leaseRequests, c.nodes, plan.poolNodes = nil, plan.nodes, c.pool.ListPoolNodes()
+		plan.isStopping = isInEpoch && !c.debug.IsStopped()
 		plan.resetDiskEvictions(c.threads.ListShardThreads)
 		plan.findEmptyShards(c.threads.ListShardThreads)
 		c.checkTermination(c.debug.IsStopped())
@@ -134,7 +135,6 @@ func (p *placer) runRound(ctx context.Context) error {
 		for index, request := range requests {
 			c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_Lease{Lease: leases[index]}}, request.node)
 		}
-		c.requestRequirements(plan.undrainedShards)
 		c.waitingReason = plan.waitingReason
 	})
 	return nil
@@ -164,6 +164,10 @@ func (p *placer) commitPlan(ctx context.Context, plan *plan) error {
 			reassignmentCount.Inc()
 			slog.Info("shard reassigned", "build", p.c.record.Id, "shard", record.Id, "generation", current.Generation,
 				"from", active.Owner.Name, "to", current.Owner.Name)
+		} else if log := record.Handover.GetLog(); log != nil {
+			reassignmentCount.Inc()
+			slog.Info("shard handover planned", "build", p.c.record.Id, "shard", record.Id, "generation", log.Generation,
+				"from", current.Owner.Name, "to", log.Owner.Name)
 		}
 	}
 	if len(plan.changed) > 0 {

@@ -43,10 +43,8 @@ type plan struct {
 	rotations map[string][]uint32
 	// emptyShards holds the shards that must leave their owners, and have no known thread.
 	emptyShards map[uint32]bool
-	// currentRequirements holds the answers to requestRequirements that have arrived for this round.
-	currentRequirements map[ids.Shard]leaseRequest
-	// undrainedShards lists the shards whose drain needs such an answer.
-	undrainedShards []*pb.Shard
+	// isStopping is set while a stop collects its reports.
+	isStopping bool
 	// recoveryErrors holds, by shard, the last failure of an owner to recover it.
 	recoveryErrors map[ids.Shard]recoveryError
 	// poolNodes is the pool as all controllers together hear it.
@@ -70,10 +68,12 @@ func newPlanner(maxNodeCount int) *planner {
 
 func (p *planner) newPlan(shards []*pb.Shard, nodes []*pb.NodeStatus) *plan {
 	result := &plan{planner: p, nodes: newNodeIndex(nodes), shards: slices.Clone(shards), shardCounts: make(map[ids.Node]int, len(shards)), rotations: map[string][]uint32{}}
-	result.currentRequirements = map[ids.Shard]leaseRequest{}
 	for _, record := range shards {
 		if owner := record.Current.GetOwner(); owner != nil && result.nodes.findStatus(owner) != nil {
 			result.shardCounts[owner.Name]++
+		}
+		if successor := record.Handover.GetLog().GetOwner(); successor != nil && result.nodes.findStatus(successor) != nil {
+			result.shardCounts[successor.Name]++
 		}
 	}
 	return result
@@ -114,10 +114,10 @@ func (p *plan) reassignShard(record *pb.Shard, owner *pb.NodeStatus) bool {
 	if slices.EqualFunc(backups, present, (*pb.Peer).EqualVT) {
 		return true
 	}
-	current := &pb.LogConfiguration{Generation: record.Current.GetGeneration() + 1, Owner: owner.Record.Peer, Backups: backups}
+	current := &pb.LogConfiguration{Generation: getNextGeneration(record), Owner: owner.Record.Peer, Backups: backups}
 	current.FollowsCrash = record.Active != nil && p.nodes.isDead(record.Active.Owner)
 	// The first generation starts from nothing, so it is active at once.
-	p.setShard(&pb.Shard{Id: record.Id, Selector: record.Selector, Current: current, Active: cmp.Or(record.Active, current)})
+	p.setLogs(record, current, cmp.Or(record.Active, current), renewHandover(record, current))
 	if present == nil {
 		p.shardCounts[current.Owner.Name]++
 	}
@@ -125,7 +125,7 @@ func (p *plan) reassignShard(record *pb.Shard, owner *pb.NodeStatus) bool {
 }
 
 // repairShards activates the generations that are ready, moves shards off dead, draining and impaired nodes,
-// and replaces failed backups. A stopped build is not drained, since its threads would show as lost.
+// and replaces failed backups. Only a drain moves a shard of a stopped build, since a move ends its frozen commands.
 func (p *plan) repairShards(readyGenerations map[ids.Shard]uint32, isStopped bool, now time.Time) {
 	if p.waitsForHandover(now) {
 		return
@@ -145,11 +145,17 @@ func (p *plan) repairShards(readyGenerations map[ids.Shard]uint32, isStopped boo
 			continue
 		}
 		isActive := current.Generation == record.Active.Generation
-		// A silent backup is replaced first, so that the next owner can seal the log although another one fails.
-		if isActive && !isStopped && !slices.ContainsFunc(current.Backups, p.nodes.isSilent) {
-			owner = p.chooseSuccessor(record, owner)
+		switch {
+		case record.Handover != nil:
+			p.advanceHandover(record, owner, readyGenerations[ids.Shard(record.Id)])
+		case !isActive, owner.Record.Draining && p.drainShard(record, owner):
+		case !isStopped && !slices.ContainsFunc(current.Backups, p.nodes.isSilent):
+			// A silent backup is replaced first, so that the next owner can seal the log although another one fails.
+			p.evictShard(record, owner)
 		}
-		p.activateIfReady(record, readyGenerations[ids.Shard(record.Id)])
+		if len(p.changed) == changedCount {
+			p.activateIfReady(record, readyGenerations[ids.Shard(record.Id)])
+		}
 		if len(p.changed) == changedCount {
 			p.reassignShard(record, owner)
 		}
@@ -159,7 +165,7 @@ func (p *plan) repairShards(readyGenerations map[ids.Shard]uint32, isStopped boo
 func (p *plan) activateIfReady(record *pb.Shard, readyGeneration uint32) {
 	current := record.Current
 	if current.GetGeneration() != record.Active.GetGeneration() && readyGeneration == current.Generation && hasReadQuorum(current.Backups, p.nodes.isDead) {
-		p.setShard(&pb.Shard{Id: record.Id, Selector: record.Selector, Current: current, Active: current})
+		p.setLogs(record, current, current, record.Handover)
 	}
 }
 

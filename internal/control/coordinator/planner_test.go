@@ -64,7 +64,10 @@ func (p *testPool) repairShards(isStopped bool) *plan {
 
 func (p *testPool) reportReady() {
 	for _, record := range p.shards {
-		p.ready[ids.Shard(record.Id)] = record.Current.GetGeneration()
+		// An owner freezes its shard only with an active log.
+		if p.ready[ids.Shard(record.Id)] = record.Current.GetGeneration(); record.Handover != nil && record.Current == record.Active {
+			p.ready[ids.Shard(record.Id)] = record.Handover.Log.Generation
+		}
 	}
 }
 
@@ -212,21 +215,11 @@ func TestShardMovesOnlyOffADeadOwnerAndActivatesOnlyWhenReady(t *testing.T) {
 	require.EqualValues(t, 2, pool.shards[0].Active.Generation)
 }
 
-func TestDrainWaitsForTheResume(t *testing.T) {
-	pool := newTestPool(4, 1)
-	pool.placeThreads(nil, 1)
-	owner := pool.shards[0].Current.Owner
-	pool.findNode(owner).Record.Draining = true
-	require.Empty(t, pool.repairShards(true).changed)
-	pool.repairShards(false)
-	require.NotEqual(t, owner.Name, pool.shards[0].Current.Owner.Name)
-}
-
-func TestDrainReplacesASilentBackupFirst(t *testing.T) {
+func TestEvictionReplacesASilentBackupFirst(t *testing.T) {
 	pool := newTestPool(5, 1)
 	pool.placeThreads(nil, 1)
 	first := pool.shards[0].Current
-	pool.findNode(first.Owner).Record.Draining = true
+	pool.findNode(first.Owner).Impairment = diskImpairment
 	pool.findNode(first.Backups[0]).Health = healthUnreachable
 	pool.repairShards(false)
 	require.Same(t, first.Owner, pool.shards[0].Current.Owner)
@@ -238,12 +231,12 @@ func TestDrainReplacesASilentBackupFirst(t *testing.T) {
 	require.NotEqual(t, first.Owner.Name, pool.shards[0].Current.Owner.Name)
 }
 
-// startDrain returns a pool whose one shard is on its way to a node that is not one of its backups.
-func startDrain(t *testing.T) (pool *testPool, first *pb.LogConfiguration) {
+// startEviction returns a pool whose one shard is on its way to a node that is not one of its backups.
+func startEviction(t *testing.T) (pool *testPool, first *pb.LogConfiguration) {
 	pool = newTestPool(5, 1)
 	pool.placeThreads(nil, 1)
 	first = pool.shards[0].Current
-	pool.findNode(first.Owner).Record.Draining = true
+	pool.findNode(first.Owner).Impairment = diskImpairment
 	for _, backup := range first.Backups {
 		pool.findNode(backup).Load = &pb.NodeLoad{BuildCount: 1}
 	}
@@ -253,8 +246,8 @@ func startDrain(t *testing.T) (pool *testPool, first *pb.LogConfiguration) {
 	return pool, first
 }
 
-func TestShardReturnsToItsOwnerIfTwoBackupsDieDuringADrain(t *testing.T) {
-	pool, first := startDrain(t)
+func TestShardReturnsToItsOwnerIfTwoBackupsDieDuringAnEviction(t *testing.T) {
+	pool, first := startEviction(t)
 	pool.findNode(first.Backups[0]).Health, pool.findNode(first.Backups[1]).Health = healthDead, healthDead
 	pool.repairShards(false)
 	require.Same(t, first.Owner, pool.shards[0].Current.Owner)
@@ -274,7 +267,7 @@ func TestRecoveryErrorIsFatalOnlyWithoutThePreviousOwner(t *testing.T) {
 		"silent":    {changeOwner: func(node *pb.NodeStatus) { node.Health = healthDead }, expectedWaitText: "to return"},
 		"restarted": {changeOwner: restartNode, expectedError: "log dropped"},
 	} {
-		pool, first := startDrain(t)
+		pool, first := startEviction(t)
 		test.changeOwner(pool.findNode(first.Owner))
 		plan := pool.planner.newPlan(pool.shards, pool.nodes)
 		plan.recoveryErrors = map[ids.Shard]recoveryError{0: {generation: 2, text: "log dropped"}}
@@ -353,10 +346,21 @@ func (p *testPool) checkTransition(t *rapid.T, old, record *pb.Shard) {
 		require.Same(t, current, record.Active)
 		require.True(t, current.Generation == 1 || p.ready[ids.Shard(record.Id)] == current.Generation, "a generation is active before it is ready")
 	}
+	if log := record.Handover.GetLog(); log != nil && log != old.GetHandover().GetLog() {
+		require.Greater(t, log.Generation, max(current.Generation, old.GetHandover().GetLog().GetGeneration()), "a generation has two writers")
+		require.NotEqual(t, current.Owner.Name, log.Owner.Name)
+	}
 	if current == old.GetCurrent() {
+		require.True(t, old.GetHandover() == nil || record.Handover == old.Handover, "a frozen owner gets no new log")
 		return
 	}
-	require.Equal(t, old.GetCurrent().GetGeneration()+1, current.Generation)
+	if current.FollowsHandover {
+		require.Same(t, old.Handover.Log, current)
+		require.Same(t, current, record.Active)
+		require.True(t, hasReadQuorum(current.Backups, newNodeIndex(p.nodes).isDead))
+		return
+	}
+	require.Equal(t, max(old.GetCurrent().GetGeneration(), old.GetHandover().GetLog().GetGeneration())+1, current.Generation)
 	require.Equal(t, healthAlive, p.findNode(current.Owner).GetHealth())
 	require.NotEmpty(t, current.Backups)
 	names := map[ids.Node]bool{current.Owner.Name: true}

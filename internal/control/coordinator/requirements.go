@@ -18,10 +18,6 @@ type requirement struct {
 
 // acceptRequirement reports whether request states a requirement. It records one that the shard's present owner does not meet.
 func (p *plan) acceptRequirement(request leaseRequest) bool {
-	if request.DrainingShard != nil {
-		p.currentRequirements[ids.Shard(request.GetDrainingShard())] = request
-		return true
-	}
 	if request.WaitingShard == nil {
 		return false
 	}
@@ -61,32 +57,6 @@ func (p *plan) chooseReplacement(record *pb.Shard) *pb.NodeStatus {
 		owner = p.chooseOwner(nil)
 	}
 	return owner
-}
-
-// chooseDrainTarget returns the successor of the draining owner of a shard that has threads, or nil. That is a
-// smaller node than getRequiredSelector demands only if there is no other, and the owner reports that it suffices at present.
-func (p *plan) chooseDrainTarget(record *pb.Shard) *pb.NodeStatus {
-	if target := p.chooseOwner(p.getRequiredSelector(record)); target != nil || p.chooseOwner(shard.RemoveResources(record.Selector)) == nil {
-		return target
-	}
-	current := p.currentRequirements[ids.Shard(record.Id)]
-	if current.node != record.Current.Owner.Name {
-		p.undrainedShards = append(p.undrainedShards, record)
-		return nil
-	}
-	target := p.chooseOwner(current.Selector)
-	if target != nil {
-		// target reports what it lacks.
-		delete(p.requirements, ids.Shard(record.Id))
-	}
-	return target
-}
-
-// requestRequirements asks the owners of shards what their threads need at present.
-func (c *Coordinator) requestRequirements(shards []*pb.Shard) {
-	for _, record := range shards {
-		c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_RequirementRequest{RequirementRequest: record.Id}}, record.Current.Owner.Name)
-	}
 }
 
 // waitForNode notes that no live node matches selector.

@@ -48,7 +48,11 @@ func (s *Server) Resume(ctx context.Context, user string, request *pb.ResumeRequ
 		return status.Errorf(codes.InvalidArgument, "step kind %d is invalid: expected over, in or out", kind)
 	}
 	var version uint64
-	err := s.runAfterStopping(ctx, func() error {
+	runWhenReady := s.runAfterStopping
+	if request.StepThread != 0 {
+		runWhenReady = s.runAfterHandovers
+	}
+	err := runWhenReady(ctx, func() error {
 		isRepeatable := request.Session == "" && request.StepThread == 0 && request.Epoch != 0
 		switch {
 		case isRepeatable && s.IsRenumbered(request.Epoch):

@@ -11,6 +11,7 @@ import (
 	"allstop/internal/base/ids"
 	"allstop/internal/base/limits"
 	"allstop/internal/base/pb"
+	"allstop/internal/base/wakeup"
 	"allstop/internal/control/eventloop"
 	"allstop/internal/stop/snapshot"
 )
@@ -20,9 +21,14 @@ const (
 	maxInspectionCount = 16
 	// restartTimeout exceeds the time after which a silent node is declared dead.
 	restartTimeout = 5 * time.Second
+	// restartRetryDelay separates the requests to restart a thread that is being handed over.
+	restartRetryDelay = 10 * time.Millisecond
 )
 
-var errRevisionEnded = status.Error(codes.Aborted, "the revision was replaced or the build resumed")
+var (
+	errRevisionEnded  = status.Error(codes.Aborted, "the revision was replaced or the build resumed")
+	errThreadIsMoving = status.Error(codes.FailedPrecondition, "the thread is changing its node; repeat the request")
+)
 
 // QueryThread reads values of a stopped thread. A thread whose spawn is in flight has none.
 func (s *Server) QueryThread(ctx context.Context, user string, request *pb.QueryThreadRequest) (*pb.QueryResult, error) {
@@ -77,13 +83,24 @@ func (s *Server) startQuery(revision *snapshot.Revision, query *pb.Query) (*node
 
 // RestartThread restarts a thread from its checkpoint, at once or when the build next runs.
 func (s *Server) RestartThread(ctx context.Context, user string, request *pb.RestartThreadRequest) error {
-	restart := &nodeRequest{request: &pb.NodeRequest{Kind: &pb.NodeRequest_RestartThread{RestartThread: request.Thread}}}
+	s.log.Info("thread restart requested", "user", user, "thread", request.Thread)
+	for deadline := time.Now().Add(waitTimeout); ; {
+		restart := &nodeRequest{request: &pb.NodeRequest{Kind: &pb.NodeRequest_RestartThread{RestartThread: request.Thread}}}
+		err := s.requestRestart(ctx, request, restart)
+		if !errors.Is(err, errThreadIsMoving) || time.Now().After(deadline) || !wakeup.SleepFor(ctx, restartRetryDelay) {
+			return err
+		}
+	}
+}
+
+func (s *Server) requestRestart(ctx context.Context, request *pb.RestartThreadRequest, restart *nodeRequest) error {
 	if err := s.runAfterTakeover(ctx, func() error { return s.sendToThreadOwner(ids.Thread(request.Thread), restart) }); err != nil {
 		return err
 	}
 	defer s.loop.PostEvent(eventloop.Control, func() { s.requests.removePending(restart) })
-	s.log.Info("thread restart requested", "user", user, "thread", request.Thread)
 	switch err := s.loop.WaitUntil(ctx, eventloop.Condition{IsMet: restart.isAnswered, Timeout: restartTimeout}); {
+	case err == nil && restart.response.IsRetryable:
+		return errThreadIsMoving
 	case err == nil:
 		return restart.getError()
 	case status.Code(err) == codes.DeadlineExceeded && ctx.Err() == nil:

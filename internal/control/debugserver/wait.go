@@ -61,14 +61,22 @@ func (s *Server) saveChange(ctx context.Context, change func() error) error {
 // runAfterStopping waits until an open epoch, if there is one, is published, and its stopVersion is saved.
 func (s *Server) runAfterStopping(ctx context.Context, handle func() error) error {
 	// The state machine bounds the wait for nodes, so only the controllers can cause a timeout.
-	return s.runWhen(ctx, "a majority of the controllers to record the stop", func() bool {
-		return s.GetPhase() != epoch.PhaseProbing && s.GetPhase() != epoch.PhaseStopping && s.isSaved(s.saver.stopVersion)
-	}, handle)
+	return s.runWhen(ctx, "a majority of the controllers to record the stop", s.isStopRecorded, handle)
+}
+
+func (s *Server) isStopRecorded() bool {
+	return s.GetPhase() != epoch.PhaseProbing && s.GetPhase() != epoch.PhaseStopping && s.isSaved(s.saver.stopVersion)
+}
+
+// runAfterHandovers is runAfterStopping, which also waits until the published revision names the nodes that can answer for its threads.
+func (s *Server) runAfterHandovers(ctx context.Context, handle func() error) error {
+	reason := "a majority of the controllers to record the stop, or for the new node of threads that were handed over"
+	return s.runWhen(ctx, reason, func() bool { return s.isStopRecorded() && !s.IsHandingOver() }, handle)
 }
 
 // runInStop passes handle the published revision, which must be of expectedEpoch unless that is 0.
 func (s *Server) runInStop(ctx context.Context, expectedEpoch ids.Epoch, handle func(*snapshot.Revision) error) error {
-	return s.runAfterStopping(ctx, func() error {
+	return s.runAfterHandovers(ctx, func() error {
 		if err := s.requireStop(expectedEpoch); err != nil {
 			return err
 		}

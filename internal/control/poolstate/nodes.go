@@ -22,7 +22,9 @@ func (s *State) listBuildsOnNode(node ids.Node) []ids.Build {
 	}
 	var builds []ids.Build
 	for _, record := range listValues(s.unended) {
-		if slices.ContainsFunc(record.Shards, func(shard *pb.Shard) bool { return usesNode(shard.Current) || usesNode(shard.Active) }) {
+		if slices.ContainsFunc(record.Shards, func(shard *pb.Shard) bool {
+			return usesNode(shard.Current) || usesNode(shard.Active) || usesNode(shard.Handover.GetLog())
+		}) {
 			builds = append(builds, record.Id)
 		}
 	}
@@ -32,6 +34,9 @@ func (s *State) listBuildsOnNode(node ids.Node) []ids.Build {
 func (s *State) registerNode(record *pb.NodeRecord, timeUnixMs int64) {
 	previous := s.nodes[record.Peer.Name]
 	record.Draining = record.Router || previous.GetDraining() && !previous.GetRouter()
+	if record.Peer.EqualVT(previous.GetPeer()) {
+		record.Departure = previous.Departure
+	}
 	s.replayNodeReport(record, timeUnixMs)
 	s.nodes[record.Peer.Name] = record
 }
@@ -44,6 +49,45 @@ func (s *State) drainNode(request *pb.DrainNodeRequest) error {
 	record.Draining = request.Draining || record.Router
 	s.nodes[request.Node] = record
 	return nil
+}
+
+// GetDeparture returns how far the incarnation peer has left the pool.
+func (s *State) GetDeparture(peer *pb.Peer) pb.Departure {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if record := s.nodes[peer.Name]; record.GetPeer().EqualVT(peer) {
+		return record.Departure
+	}
+	return pb.Departure_DEPARTURE_UNSPECIFIED
+}
+
+// IsDrainedByAdministrator reports whether the node stays out of service across its restarts.
+func (s *State) IsDrainedByAdministrator(node ids.Node) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.nodes[node].GetDraining() && !s.nodes[node].Router
+}
+
+func (s *State) departNode(request *pb.NodeDeparture) error {
+	name := request.Peer.GetName()
+	record := s.nodes[name].CloneVT()
+	if record == nil || !record.Peer.EqualVT(request.Peer) {
+		return fmt.Errorf("incarnation %d of node %q %w", request.Peer.GetIncarnation(), name, ErrNotFound)
+	}
+	if record.Departure = max(record.Departure, pb.Departure_DEPARTURE_BEGUN); len(s.listBuildsOnNode(name)) == 0 {
+		record.Departure = max(record.Departure, request.Departure)
+	}
+	s.nodes[name] = record
+	return nil
+}
+
+// describeNode returns record as the pool's view has it. The stored draining flag is the administrator's, which outlasts a restart.
+func describeNode(record *pb.NodeRecord) *pb.NodeRecord {
+	if record.Departure != pb.Departure_DEPARTURE_UNSPECIFIED {
+		record = record.CloneVT()
+		record.Draining = true
+	}
+	return record
 }
 
 func (s *State) removeNode(node ids.Node, isDead bool) error {

@@ -111,6 +111,8 @@ func (s *State) ApplyCommand(index uint64, data []byte) (any, error) {
 		s.registerNode(kind.RegisterNode, command.TimeUnixMs)
 	case *pb.PoolCommand_DrainNode:
 		result.Err = s.drainNode(kind.DrainNode)
+	case *pb.PoolCommand_DepartNode:
+		result.Err = s.departNode(kind.DepartNode)
 	case *pb.PoolCommand_RemoveNode:
 		result.Err = s.removeNode(kind.RemoveNode.Node, command.IsNodeDead)
 	case *pb.PoolCommand_Revoke:
@@ -195,7 +197,7 @@ func (s *State) GetView() *pb.PoolView {
 	defer s.mu.RUnlock()
 	view := &pb.PoolView{Index: s.viewIndex, LastBuild: s.lastBuild, Revocations: s.revocations, Markers: s.markers}
 	for _, record := range listValues(s.nodes) {
-		view.Nodes = append(view.Nodes, &pb.NodeStatus{Record: record})
+		view.Nodes = append(view.Nodes, &pb.NodeStatus{Record: describeNode(record)})
 	}
 	for _, build := range slices.Sorted(maps.Keys(s.reservations)) {
 		if s.builds[build].GetEnd() == nil {

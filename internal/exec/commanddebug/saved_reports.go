@@ -35,7 +35,25 @@ func (s *Service) saveReport(subject *Subject, expiryTime time.Time) {
 	if len(reports) == 0 || len(reports[0].Processes) == 0 || s.FindSubject(subject.Build, subject.Thread) != subject {
 		return
 	}
-	r.reports = append(r.reports, savedReport{subject.getKey(), reports[0], proto.Size(reports[0]), expiryTime})
+	r.addReportLocked(subject.Build, reports[0], expiryTime)
+}
+
+// KeepReport serves report for a thread of build whose command has ended with another node, until the thread's next command or DropReport.
+func (s *Service) KeepReport(build ids.Build, report *pb.NativeCommand) {
+	s.DropReport(build, report.Thread)
+	r := &s.savedReports
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.addReportLocked(build, report, time.Now().Add(RetentionDuration))
+}
+
+// DropReport removes the saved report of a thread, if it has one.
+func (s *Service) DropReport(build ids.Build, thread uint32) {
+	s.savedReports.removeReports(func(saved savedReport) bool { return saved.key == threadKey{build, thread} })
+}
+
+func (r *savedReports) addReportLocked(build ids.Build, report *pb.NativeCommand, expiryTime time.Time) {
+	r.reports = append(r.reports, savedReport{threadKey{build, report.Thread}, report, proto.Size(report), expiryTime})
 	totalSize := 0
 	for index, saved := range slices.Backward(r.reports) {
 		if totalSize += saved.size; totalSize > limits.RetainedStackSize {

@@ -10,7 +10,7 @@ import (
 	"allstop/internal/stop/snapshot"
 )
 
-// A published stop changes in two ways. A user's refresh admits the reports that arrived late, and a node's failure marks its
+// Apart from a handover, a published stop changes in two ways. A user's refresh admits the reports that arrived late, and a node's failure marks its
 // threads as unreachable or lost. Such a revision has the nodes and shards of the one before, in the same order,
 // unless a refresh follows shards that have been recovered or added during the stop.
 
@@ -63,13 +63,18 @@ func (c *Coordinator) buildRelocatedRevision() *revision {
 	if !r.Snapshot.Complete || len(r.Violations) > 0 {
 		return nil
 	}
-	for _, cursor := range c.stop.revision.hitCursors {
+	r.keepHitCursors(c.stop.revision)
+	c.numberRevision(r)
+	return r
+}
+
+// keepHitCursors adds the cursors of previous for the nodes that r no longer has.
+func (r *revision) keepHitCursors(previous *revision) {
+	for _, cursor := range previous.hitCursors {
 		if r.findCursor(nodeIncarnation{cursor.Node, cursor.Incarnation}) == 0 {
 			r.hitCursors = append(r.hitCursors, cursor)
 		}
 	}
-	c.numberRevision(r)
-	return r
 }
 
 // rejectViolators takes the newly admitted reports that break the cut out of nodes, and reports whether there were any.
@@ -98,7 +103,7 @@ func (r *revision) addsRecoveredShard(node *revisionNode, report *snapshot.Repor
 			return false
 		}
 		shown := r.Shards[shard.Shard]
-		return shown.State == stateLost && shown.Report == nil && r.nodes[shown.Node].nodeIncarnation == node.nodeIncarnation
+		return shown.State != stateStopped && shown.Report == nil && r.nodes[shown.Node].nodeIncarnation == node.nodeIncarnation
 	})
 }
 
@@ -138,12 +143,12 @@ func (c *Coordinator) reviseSilentShards() {
 		if m := c.membersByName[node.name]; m != nil && m.nodeIncarnation == node.nodeIncarnation {
 			state = m.getSilentState()
 		}
-		if state != stateUnconfirmed && state > node.state {
+		if state != stateUnconfirmed && state > node.state && !c.hasHandedOverAll(uint32(index)) {
 			nodes[index].state, changed = state, true
 		}
 	}
 	for shard, ownership := range previous.ownerships {
-		changed = changed || ownership != c.shards[shard].shardOwnership && previous.Shards[shard].State != stateLost ||
+		changed = changed || ownership != c.shards[shard].shardOwnership && previous.Shards[shard].State != c.getMovedState(ids.Shard(shard)) ||
 			c.isNewlyListed(ids.Shard(shard), previous.Shards[shard])
 	}
 	if changed {
@@ -151,7 +156,7 @@ func (c *Coordinator) reviseSilentShards() {
 	}
 }
 
-// buildNextRevision merges the published revision again, with nodes in place of its own. Shards that have moved are lost.
+// buildNextRevision merges the published revision again, with nodes in place of its own. Shards that have moved are lost, unless they were handed over.
 func (c *Coordinator) buildNextRevision(nodes []revisionNode) *revision {
 	previous := c.stop.revision
 	r := &revision{ownerships: previous.ownerships, nodes: nodes}
@@ -160,7 +165,7 @@ func (c *Coordinator) buildNextRevision(nodes []revisionNode) *revision {
 	for id, old := range previous.Shards {
 		switch node := nodes[old.Node]; {
 		case r.ownerships[id] != c.shards[id].shardOwnership:
-			shards[id].State = stateLost
+			shards[id].State = c.getMovedState(ids.Shard(id))
 		case node.report == previous.nodes[old.Node].report:
 			shards[id].State = max(old.State, node.state)
 		default:
@@ -173,6 +178,7 @@ func (c *Coordinator) buildNextRevision(nodes []revisionNode) *revision {
 		}
 	}
 	c.mergeReports(r, shards, previous.ListThreads().Snapshot.Hits)
+	r.keepHitCursors(previous)
 	c.numberRevision(r)
 	return r
 }

@@ -78,6 +78,8 @@ type shardOwnership struct {
 type shardEntry struct {
 	shardOwnership
 	generation uint32
+	// firstUnbrokenGeneration begins the earliest ownership from which only handovers lead to the present one.
+	firstUnbrokenGeneration uint32
 }
 
 // SetTopology makes the owners of shards the members, with the health and incarnation in nodes.
@@ -89,8 +91,9 @@ func (c *Coordinator) SetTopology(shards []*pb.Shard, nodes []*pb.NodeStatus, no
 		// The budget begins when main is placed.
 		c.stop.budgetEnd = now.Add(StopTimeout)
 	}
-	c.updateOwnership(shards)
-	c.directMembers(c.updateMembers(nodes), now)
+	handedOver := c.updateOwnership(shards)
+	contacted := c.updateMembers(nodes)
+	c.directMembers(c.followHandovers(handedOver, contacted), now)
 	if c.step != nil && c.stop == nil && !c.isStepReachable() {
 		c.openEpoch(&stop{required: true}, now)
 	}
@@ -135,7 +138,8 @@ func (c *Coordinator) findOwner(shard ids.Shard) *member {
 	return nil
 }
 
-func (c *Coordinator) updateOwnership(shards []*pb.Shard) {
+// updateOwnership returns the shards that have been handed over since its last call.
+func (c *Coordinator) updateOwnership(shards []*pb.Shard) (handedOver []ids.Shard) {
 	inherited := c.config.Term > 1 && len(c.shards) == 0
 	for index, shard := range shards {
 		ownership := shardOwnership{getNodeIncarnation(shard.Current.GetOwner()), shard.Current.GetGeneration()}
@@ -144,15 +148,19 @@ func (c *Coordinator) updateOwnership(shards []*pb.Shard) {
 			if shard.Active != nil && getNodeIncarnation(shard.Active.Owner) == ownership.owner {
 				ownership.firstGeneration = shard.Active.Generation
 			}
-			c.shards = append(c.shards, shardEntry{shardOwnership: ownership})
+			c.shards = append(c.shards, shardEntry{shardOwnership: ownership, firstUnbrokenGeneration: ownership.firstGeneration})
 			if inherited && shard.Active != nil {
 				c.unlistedShards[ids.Shard(index)] = true
 			}
-		case c.shards[index].owner != ownership.owner:
-			c.shards[index].shardOwnership = ownership
+		case c.shards[index].owner == ownership.owner:
+		case shard.Current.GetFollowsHandover():
+			c.shards[index].shardOwnership, handedOver = ownership, append(handedOver, ids.Shard(index))
+		default:
+			c.shards[index].shardOwnership, c.shards[index].firstUnbrokenGeneration = ownership, ownership.firstGeneration
 		}
 		c.shards[index].generation = shard.Current.GetGeneration()
 	}
+	return handedOver
 }
 
 // updateMembers returns the members that have joined or come back into contact.

@@ -6,9 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/base/ids"
-	"allstop/internal/base/pb"
 	"allstop/internal/stop/epoch"
-	"allstop/test/harness/knownbug"
 )
 
 func TestThreadThatLeavesALateNodeIsNotLost(t *testing.T) {
@@ -19,13 +17,12 @@ func TestThreadThatLeavesALateNodeIsNotLost(t *testing.T) {
 	require.Equal(t, []ids.Node{"node-1"}, f.TakeEffects().LateNodes)
 	f.resumeBuild()
 
-	// The planner moves the shard after three such misses, although its node is alive.
-	f.shards[1].Current = &pb.LogConfiguration{Generation: 2, Owner: f.shards[0].Current.Owner}
-	f.applyTopology()
+	// The planner hands the shard over after three such misses, although its node is alive.
+	f.handOverShard(1, 0)
 	f.pauseBuild()
 	f.confirmNodes(0)
-	f.advanceTime(epoch.StopTimeout)
-	require.True(t, f.IsStopped())
-	require.Len(t, f.GetRevision().Snapshot.Threads, 2)
-	knownbug.ExpectFailure(t, "K38", stateStopped, f.GetRevision().FindThread(2).GetState())
+	require.False(t, f.IsStopped(), "the report precedes the start of the shard")
+	f.sendShardState(1)
+	f.sendReport(0, f.newSuccessorReport(0, 1))
+	require.True(t, f.requireStop(2, 1, "ss").Complete)
 }

@@ -80,6 +80,9 @@ func (p *Participant) GetGate() Gate { return p.gate }
 // IsStopOrdered reports whether the last directive other than a probe was to stop.
 func (p *Participant) IsStopOrdered() bool { return p.mode == pb.Mode_MODE_STOP }
 
+// HasHitsOutsideStop reports whether a hit has yet to cause a directive to stop.
+func (p *Participant) HasHitsOutsideStop() bool { return len(p.hits) > 0 && !p.IsStopOrdered() }
+
 // GetRunCount returns the number of times that the gate has opened, for a step or for all threads.
 func (p *Participant) GetRunCount() uint64 { return p.runCount }
 

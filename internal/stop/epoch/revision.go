@@ -102,13 +102,16 @@ func (r *revision) listUnlistedNodes() (names []ids.Node) {
 }
 
 // describeShard finds the shard in its owner's report. If the report lacks it, a shard of the first generation counts as
-// stopped, because it has never been open. One of a later generation is still being recovered, and so is lost.
+// stopped, because it has never been open. One of a later generation is still being recovered, and so is lost,
+// unless it was handed over.
 func (c *Coordinator) describeShard(id ids.Shard, nodeIndex uint32, node revisionNode) snapshot.Shard {
 	shard := snapshot.Shard{Node: nodeIndex, State: node.state, IsUnplaced: node.name == ""}
 	if node.report == nil {
 		return shard
 	}
-	if shard.Report = c.findShardReport(id, node.report); shard.Report == nil && c.shards[id].generation > 1 {
+	if shard.Report = c.findShardReport(id, node.report); shard.Report == nil && c.shards[id].isHandedOver() {
+		shard.State = stateUnconfirmed
+	} else if shard.Report == nil && c.shards[id].generation > 1 {
 		shard.State = stateLost
 	}
 	return shard

@@ -111,7 +111,7 @@ func (c *Coordinator) openEpoch(s *stop, now time.Time) {
 	// After a step, only the stepping node gets a directive. The others have not run, so their reports still hold.
 	// A node that has joined during the step is awaited too, but not one that missed the previous deadline.
 	for _, m := range c.members {
-		m.awaited = wasStepping && m.modeSequence > c.step.sequence && m.isAlive() && m.report == nil
+		m.awaited = wasStepping && m.isAlive() && (m.modeSequence > c.step.sequence && m.report == nil || m.report != nil && c.lacksHandedOverShard(m))
 	}
 	c.directChangedMembers(now)
 	s.coalescedRequest = nil
@@ -152,6 +152,7 @@ func (c *Coordinator) HandleReport(node ids.Node, report *snapshot.Report, now t
 		c.stop.recordReport(node, report, now)
 	}
 	c.publishIfReady(now)
+	c.admitSuccessor(m)
 	c.announceLateReport(m, now)
 	c.announceLateClient(m)
 }

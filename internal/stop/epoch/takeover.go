@@ -65,8 +65,9 @@ func (c *Coordinator) HandleGateStatus(node ids.Node, status *pb.GateStatus, now
 
 // HandleShardState notes that the shard has sent its whole state, with its threads and its unsaved log lines.
 func (c *Coordinator) HandleShardState(shard ids.Shard, now time.Time) {
-	if m := c.findOwner(shard); m != nil && m.mode == pb.Mode_MODE_STOP && c.shards[shard].generation > 1 && (m.report == nil || c.findShardReport(shard, m.report) == nil) {
-		// The shard has been recovered during a stop. A report that is on its way may lack it too.
+	if m := c.findOwner(shard); m != nil && (m.mode == pb.Mode_MODE_STEP && c.shards[shard].isHandedOver() ||
+		m.mode == pb.Mode_MODE_STOP && c.shards[shard].generation > 1 && (m.report == nil || c.findShardReport(shard, m.report) == nil)) {
+		// The shard has started during a step or a stop. A report that is on its way may lack it too.
 		c.directMembers([]*member{m}, now)
 	}
 	if c.unlistedShards[shard] {

@@ -113,6 +113,9 @@ func (r *Report) FindShard(shard ids.Shard) *ShardReport {
 	return nil
 }
 
+// IsStopped reports whether the report exists, and all its threads are stopped.
+func (r *ShardReport) IsStopped() bool { return r != nil && !r.hasUnstoppedThread }
+
 // HasThread reports whether the report, which may be nil, lists the thread.
 func (r *ShardReport) HasThread(id ids.Thread) bool {
 	return r != nil && slices.Contains(r.threadIDs, id)

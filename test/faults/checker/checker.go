@@ -101,6 +101,7 @@ func CheckRecord(entries []record.Entry) *Report {
 		c.checkCuts(b)
 		c.checkDelivery(b)
 		c.checkReachability(b)
+		c.checkHandovers(b)
 		c.checkBuildDirectory(b)
 		c.checkSuspendedClient(b)
 		c.checkOutcome(b)

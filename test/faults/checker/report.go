@@ -37,6 +37,8 @@ const (
 	RuleRevisedInTime         Rule = "P3 a node that falls silent during a stop is listed within 5 s"
 	RuleStopCompletes         Rule = "P3 a stop completes for the other threads within 5 s"
 	RuleThreadList            Rule = "P3 a snapshot lists each live thread once, with its state"
+	RuleHandoverLosesNothing  Rule = "P3 no thread is unreachable or lost while a node leaves"
+	RuleHandoverMovesOnly     Rule = "P1 a handover changes only the nodes of threads"
 	RuleSyncedReadable        Rule = "P4 a synced artifact stays readable with its digest"
 	RuleSyncReplicates        Rule = "P4 a sync returns only once two nodes have a copy"
 	RuleNeverCorrupt          Rule = "P4 a thread never reads corrupt content"

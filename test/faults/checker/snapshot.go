@@ -43,7 +43,8 @@ func (c *checker) checkSuccession(b *build, previous *dapclient.Snapshot, entry 
 		hasNewSilentThread := slices.ContainsFunc(snapshot.Threads, func(thread dapclient.Thread) bool {
 			return isListedAsSilent(thread) && findThread(previous, thread.ID).State != thread.State
 		})
-		c.checkRule(hasNewSilentThread, RuleRevisions, entry, "epoch %d has revision %d without a refresh or a newly unreachable or lost thread",
+		c.checkRule(hasNewSilentThread || c.hasFault(b.snapshots[len(b.snapshots)-1].Start, entry.End, (*record.Fault).IsDeparture), RuleRevisions, entry,
+			"epoch %d has revision %d without a refresh, a handover or a newly unreachable or lost thread",
 			snapshot.Epoch, snapshot.Revision)
 	}
 }

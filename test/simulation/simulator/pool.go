@@ -38,6 +38,7 @@ type member struct {
 	runCount     int
 	process      *kernel.Process
 	cancelDaemon context.CancelFunc
+	departure    *departure
 
 	killTime time.Time
 	// The member sends no packet from silenceStart to silenceEnd.
@@ -70,7 +71,7 @@ func (m *member) startDaemon() {
 	m.runCount++
 	ctx, cancel := context.WithCancel(context.Background())
 	process, directory := m.NewProcess(), m.getDataDirectory(m.runCount)
-	m.process, m.cancelDaemon = process, cancel
+	m.process, m.cancelDaemon, m.departure = process, cancel, newDeparture()
 	process.StartGoroutine(func() {
 		if err := m.runDaemon(ctx, directory); !process.IsKilled {
 			reportViolation("P0 daemon exit", "%s exited: %v", m.Name, err)
@@ -109,6 +110,8 @@ type pool struct {
 	// clockStepEndTime is when all wall clocks are right again.
 	clockStepEndTime time.Time
 	diskFailureTime  time.Time
+	// isDepartureAlone is set during a schedule that has a departure and no failure.
+	isDepartureAlone bool
 }
 
 func (p *pool) listMembers() []*member { return slices.Concat(p.controllers, p.nodes) }
@@ -150,7 +153,7 @@ func startPool(clientHost *kernel.Host) *pool {
 	for index := range minNodeCount + rand.N(maxNodeCount-minNodeCount+1) {
 		m := newMember(identity.RoleNode, fmt.Sprint("node-", index))
 		m.runDaemon = func(ctx context.Context, dataDirectory string) error {
-			return node.RunDaemon(ctx, node.Config{
+			return m.runNode(ctx, node.Config{
 				ListenAddress: m.getAddress(), DataDirectory: dataDirectory, CredentialsFile: m.getCredentialsPath(),
 				Controllers: addresses, Slots: 1, Labels: map[string]string{"zone": strconv.Itoa(index % 2)},
 			})

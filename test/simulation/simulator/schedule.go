@@ -88,6 +88,7 @@ func (d *driver) runSchedule() {
 	if d.repairDuration > 0 {
 		d.waitForRepair()
 		b.inspectStop()
+		d.pool.isDepartureAlone = false
 	}
 	// A build without a debugger would exceed hangTimeout.
 	if b.agent != nil && !d.hasUndebuggedBuild && rand.N(32) == 0 {
@@ -141,11 +142,15 @@ func (d *driver) drawPlan(coordinator *member) {
 			addFailure(target)
 		}
 	}
+	if rand.N(2*d.failureInterval) == 0 {
+		d.planDeparture(node, addFault)
+	}
 	if rand.N(4) == 0 {
 		kind, duration := drawAgentFault(d.repairDuration > 0)
 		addFault(kind, d.pool.agentHost, duration)
 	}
-	if rand.N(4*d.failureInterval) == 0 {
+	// Beside a departure, a drain could leave too few nodes in service.
+	if rand.N(4*d.failureInterval) == 0 && !slices.ContainsFunc(d.plan, isDeparture) {
 		addFault(drain, drawElement(d.pool.nodes), kernel.DrawDuration(2*time.Second))
 	}
 	for len(d.plan) == 0 || len(d.plan) < 5 && rand.N(2) == 0 {

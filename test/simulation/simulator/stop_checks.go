@@ -48,6 +48,7 @@ func (b *build) checkRevision(revision *debugger.Stop) {
 			reportViolation("P1 revision order", "revision %d of epoch %d follows revision %d", snapshot.Revision, snapshot.Epoch, previous.Revision)
 		}
 	}
+	b.checkHandover(s.revision, revision)
 	s.revision, s.revisionTime, s.inspection, s.stoppedThreads = revision, time.Now(), nil, map[string]stoppedThread{}
 	listedNames := map[string]bool{}
 	for _, thread := range revision.ListThreads(debugger.Filter{}) {

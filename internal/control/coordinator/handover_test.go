@@ -1,0 +1,65 @@
+package coordinator
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/internal/base/pb"
+)
+
+// startHandover returns a stopped pool whose one shard has a draining owner and a successor.
+func startHandover(t *testing.T) (pool *testPool, first, successor *pb.LogConfiguration) {
+	pool = newTestPool(8, 1)
+	pool.placeThreads(nil, 1)
+	first = pool.shards[0].Current
+	pool.findNode(first.Owner).Record.Draining = true
+	pool.repairShards(true)
+	require.Same(t, first, pool.shards[0].Current)
+	require.True(t, pool.shards[0].Handover.AwaitsCommands)
+	return pool, first, pool.shards[0].Handover.Log
+}
+
+func TestOwnerKeepsItsShardUntilTheSuccessorIsReady(t *testing.T) {
+	pool, _, successor := startHandover(t)
+	require.Empty(t, pool.repairShards(true).changed)
+
+	pool.reportReady()
+	stopping := pool.planner.newPlan(pool.shards, pool.nodes)
+	stopping.isStopping = true
+	stopping.repairShards(pool.ready, true, pool.now)
+	require.Empty(t, stopping.changed)
+
+	pool.repairShards(true)
+	require.Same(t, successor, pool.shards[0].Current)
+	require.Same(t, successor, pool.shards[0].Active)
+	require.Nil(t, pool.shards[0].Handover)
+}
+
+func TestInterruptedHandoverNeverReusesItsGeneration(t *testing.T) {
+	for name, test := range map[string]struct {
+		interrupt               func(owner, successor *pb.NodeStatus)
+		hasHandover, keepsOwner bool
+	}{
+		"undone drain":       {func(owner, _ *pb.NodeStatus) { owner.Record.Draining = false }, false, true},
+		"dead owner":         {func(owner, _ *pb.NodeStatus) { owner.Health = healthDead }, false, false},
+		"silent successor":   {func(_, successor *pb.NodeStatus) { successor.Health = healthUnreachable }, true, true},
+		"draining successor": {func(_, successor *pb.NodeStatus) { successor.Record.Draining = true }, true, true},
+	} {
+		pool, first, successor := startHandover(t)
+		test.interrupt(pool.findNode(first.Owner), pool.findNode(successor.Owner))
+		pool.repairShards(true)
+		record := pool.shards[0]
+		require.Equal(t, successor.Generation+1, record.Current.Generation, name)
+		require.Equal(t, test.hasHandover, record.Handover != nil, name)
+		require.Equal(t, test.keepsOwner, record.Current.Owner == first.Owner, name)
+		require.Same(t, first, record.Active, name)
+	}
+}
+
+func TestHandoverDoesNotAwaitTheCommandsOfABrokenDisk(t *testing.T) {
+	pool, first, _ := startHandover(t)
+	pool.findNode(first.Owner).Impairment = diskImpairment
+	pool.repairShards(false)
+	require.False(t, pool.shards[0].Handover.AwaitsCommands)
+}

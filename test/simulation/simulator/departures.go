@@ -1,0 +1,110 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"allstop/internal/base/ids"
+	"allstop/internal/base/pb"
+	"allstop/internal/debug/debugger"
+	"allstop/internal/node"
+	"allstop/test/simulation/kernel"
+)
+
+// maxCrashDelay covers the usual duration of a handover, from SIGTERM.
+const maxCrashDelay = 300 * time.Millisecond
+
+var (
+	completeDeparture = faultKind{"departure", func(f *fault) { f.departNode(node.DefaultLeaveTimeout + failureDetectionTimeout) }}
+	abortedDeparture  = faultKind{"departure, then kill", func(f *fault) { f.departNode(kernel.DrawDuration(maxCrashDelay)) }}
+)
+
+// departure stands for SIGTERM in one run of a node, and for the exit that follows.
+type departure struct{ leave, hasExited chan struct{} }
+
+func newDeparture() *departure { return &departure{make(chan struct{}), make(chan struct{})} }
+
+// runNode keeps the data directory of a node that has left until its process is killed.
+func (m *member) runNode(ctx context.Context, config node.Config) error {
+	d := m.departure
+	config.Leave, config.LeaveTimeout = d.leave, node.DefaultLeaveTimeout
+	err := node.RunDaemon(ctx, config)
+	select {
+	case <-d.leave:
+		if err == nil {
+			close(d.hasExited)
+			<-ctx.Done()
+		}
+	default:
+	}
+	return err
+}
+
+func isDeparture(planned plannedFault) bool {
+	return strings.HasPrefix(planned.kind.name, completeDeparture.name)
+}
+
+// planDeparture adds the departure of a node other than the one whose failure the plan may have. Only without that may it end in a crash.
+func (d *driver) planDeparture(failingNode *member, addFault func(faultKind, *member, time.Duration)) {
+	kind, target := completeDeparture, failingNode
+	switch {
+	case d.repairDuration > 0:
+		target = drawElement(slices.DeleteFunc(slices.Clone(d.pool.nodes), func(m *member) bool { return m == failingNode }))
+	case rand.N(3) == 0:
+		kind = abortedDeparture
+	default:
+		d.pool.isDepartureAlone = true
+	}
+	addFault(kind, target, kernel.DrawDuration(maxFailureDuration))
+	d.repairDuration = logRepairDuration
+}
+
+// departNode kills the node once it has exited or after timeout, and starts it again after the fault's duration.
+func (f *fault) departNode(timeout time.Duration) {
+	m := f.target
+	close(m.departure.leave)
+	select {
+	case <-m.departure.hasExited:
+	case <-time.After(timeout):
+		if timeout > node.DefaultLeaveTimeout {
+			reportViolation("P0 hang", "%s has not exited %v after SIGTERM", m.Name, timeout)
+		}
+	}
+	f.endTime = time.Now().Add(f.duration)
+	f.restartDaemon(m.getDataDirectory(m.runCount))
+}
+
+// checkHandover compares revision with previous, which may be nil, while a departure is the only cause for a change of nodes.
+// The client agent has faults of its own, so its threads do not count.
+func (b *build) checkHandover(previous, revision *debugger.Stop) {
+	if !b.pool.isDepartureAlone {
+		return
+	}
+	for _, thread := range revision.ListThreads(debugger.Filter{}) {
+		if thread.State == pb.ThreadState_THREAD_STATE_LOST && thread.Node != ids.ClientNode {
+			reportViolation("P3 lost in a handover", "%s on %s is lost, and no node has failed", thread.Name, thread.Node)
+		}
+	}
+	if previous == nil || !previous.GetSnapshot().Complete || previous.GetSnapshot().Epoch != revision.GetSnapshot().Epoch {
+		return
+	}
+	counts["check: revision of a handover"]++
+	if expected, actual := describeWithoutNodes(previous), describeWithoutNodes(revision); !slices.Equal(expected, actual) {
+		reportViolation("P1 handover changed a thread", "%q became %q", expected, actual)
+	}
+}
+
+func describeWithoutNodes(revision *debugger.Stop) (descriptions []string) {
+	snapshot := revision.GetSnapshot()
+	for _, thread := range snapshot.Threads {
+		if snapshot.Nodes[thread.Node].Name == ids.ClientNode {
+			continue
+		}
+		descriptions = append(descriptions, fmt.Sprint(thread.Info.Name, thread.State, thread.Activity, thread.Hit, thread.Attempt, thread.PendingCount, snapshot.Stacks[thread.Stack].Frames))
+	}
+	return descriptions
+}
