@@ -241,7 +241,9 @@ func (e *eventStream) handleReconnection(ctx context.Context, state *pb.DebugEve
 
 // repeatResume repeats resume if snapshot still shows its stop, and reports whether that stop has ended now.
 func (e *eventStream) repeatResume(ctx context.Context, resume *resumeRequest, snapshot *pb.Snapshot) bool {
-	if resume.stop.classifySnapshot(snapshot) != relationSame {
+	// snapshot may be partial and prove nothing, although a later revision has let the request follow the failover to its epoch.
+	renumbered := resume.stop.renumbered.Load()
+	if (renumbered == nil || renumbered.epoch != snapshot.Epoch) && resume.stop.classifySnapshot(snapshot) != relationSame {
 		return false
 	}
 	if e.session.sendResume(ctx, resume) == nil {

@@ -82,3 +82,17 @@ func TestFailoverRepeatsAcknowledgedStepInRenumberedStop(t *testing.T) {
 	expectSequence(t, events, "running")
 	expectSequence(t, pool.calls, "resume 1", "resume 1001")
 }
+
+func TestStopThatAStepHasEndedDuringAReconnectionIsNotAnnounced(t *testing.T) {
+	pool := newFakePool(t)
+	pool.sendEvents(newSnapshotEvent(newCompleteSnapshot(1, "a", 7)))
+	session, events := attachRecorder(t, pool)
+	expectSequence(t, events, "stopped 1")
+	// The step finds the successor's complete revision before the stream has handled its partial one.
+	partial := newCompleteSnapshot(1001, "a", 7)
+	partial.Complete, pool.newest = false, newCompleteSnapshot(1001, "a", 7)
+	require.NoError(t, session.StepThread(t.Context(), session.GetStop(), 1, pb.StepKind_STEP_KIND_OVER))
+
+	pool.sendEvents(nil, newSnapshotEvent(partial), newSnapshotEvent(pool.newest), newSnapshotEvent(newCompleteSnapshot(1002, "b", 8)))
+	expectSequence(t, events, "running", "stopped 1002")
+}
