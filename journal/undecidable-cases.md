@@ -42,6 +42,8 @@ A user who knows the digest can download the copy, as also that of a `write_arti
 
 **K31.** Rounds that add hits ended after ten, although the budget was not used up. They now go on. Beyond the budget, a slow chain looks like a dead node.
 A message to a thread in other code may or may not lead to a hit, and only running that thread can tell. Such rounds keep their 60 ms, since every busy build has such messages and would otherwise spend the whole budget on each storm.
+`TestStormThatATreeWakesIsOneEpoch` had failed once in CI. In 300 runs on new clusters, at a load average of 230 to 270, 7 split, and each of those stops had used its whole budget; none split in 100 runs on one cluster.
+The test was thus a timing target. It now accepts a split only from a stop that has used its budget, and then requires every hit exactly once in the later stops.
 
 ## Fault checks that had become looser
 

@@ -2,9 +2,11 @@ package stops_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/stop/epoch"
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
 )
@@ -27,7 +29,17 @@ def main():
 `, nil)
 	stopped := s.RequireStop()
 	require.Equal(t, "breakpoint", stopped.Reason)
-	require.Equal(t, 63, stopped.HitCount)
+	// Only a stop that has used its whole budget may leave hits for later ones.
+	hitCount := stopped.HitCount
+	if hitCount < 63 {
+		require.GreaterOrEqual(t, time.Duration(stopped.Timing.PublishNs), epoch.StopTimeout, "the stop has ended at hit %d", hitCount)
+	}
+	for hitCount < 63 {
+		s.ResumeBuild(stopped.ThreadId)
+		stopped = s.RequireStop()
+		hitCount += stopped.HitCount
+	}
+	require.Equal(t, 63, hitCount)
 }
 
 // The first hit is that of a thread that no message has woken, so no node waits for a marker. A late marker has the same effect.
