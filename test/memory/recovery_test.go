@@ -3,7 +3,10 @@ package memory_test
 import (
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"allstop/test/dapclient"
 	"allstop/test/harness"
@@ -21,6 +24,16 @@ def main():
     for thread in threads:
         send_message(thread, None)
         join_thread(thread)
+`
+
+const smallTemporariesSource = `
+def send_length(parent):
+    texts = [str(index % 10) * 100000 for index in range(300)]
+    send_message(parent, len(texts))
+    pass
+def work(parent):
+    send_length(parent)
+    receive_message()
 `
 
 // killWorkersInStop runs the function work of source in 60 threads, each once the previous one has sent a message. It then stops
@@ -69,23 +82,32 @@ def work(parent):
 	finishBuild()
 }
 
+// No stop has seen the threads, so each replay ends with its value. A debugger then asks for all of them, which together exceed the heap.
+func TestVariablesOfRecoveredThreadsStayWithinTheHeap(t *testing.T) {
+	t.Setenv("GOMEMLIMIT", "320MiB")
+	cluster, gatePath := harness.StartCluster(t, 4), filepath.Join(t.TempDir(), "go")
+	build := cluster.SubmitProgram(e2e.WaitForFileFunction+smallTemporariesSource+sequentialWorkersSource, "gate="+gatePath)
+	cluster.WaitForLog(build, "ready")
+	// Only node-0 and node-1 have the label of the threads.
+	cluster.KillMember("node-1")
+	cluster.RunAllstop("pause", build)
+	cluster.WaitForCompleteStop(build)
+	command := cluster.NewCommand("debug", "--attach", build)
+	command.Stdin = strings.NewReader("thread apply function=send_length print len(texts)\ndetach stopped\n")
+	output := harness.RunCommand(t, command).RequireSuccess(t)
+	require.Greater(t, strings.Count(output, "= 300\n"), 10, output)
+	e2e.CreateFile(t, gatePath)
+	cluster.RunAllstop("resume", build).RequireSuccess(t)
+	e2e.RequireResult(t, `null`, cluster.WaitForBuild(build))
+}
+
 // No element of texts is large enough for a reservation, so all replays may hold their lists at once.
 func TestRecoveredThreadsWithManySmallTemporariesStayWithinTheHeap(t *testing.T) {
 	t.Setenv("GOMEMLIMIT", "512MiB")
 	cluster, gatePath := harness.StartCluster(t, 4), filepath.Join(t.TempDir(), "go")
-	build := cluster.SubmitProgram(e2e.WaitForFileFunction+`
-def send_length(parent):
-    texts = [str(index % 10) * 100000 for index in range(300)]
-    send_message(parent, len(texts))
-    pass
-def work(parent):
-    send_length(parent)
-    receive_message()
-`+sequentialWorkersSource, "gate="+gatePath)
+	build := cluster.SubmitProgram(e2e.WaitForFileFunction+smallTemporariesSource+sequentialWorkersSource, "gate="+gatePath)
 	cluster.WaitForLog(build, "ready")
-	node := e2e.FindThread(t, cluster.PauseBuild(build), "work").Node
-	cluster.RunAllstop("resume", build).RequireSuccess(t)
-	cluster.KillMember(node)
+	cluster.KillMember("node-1")
 	e2e.CreateFile(t, gatePath)
 	e2e.RequireResult(t, `null`, cluster.WaitForBuild(build))
 }

@@ -15,6 +15,7 @@ import (
 
 	"go.starlark.net/starlark"
 
+	"allstop/internal/language/interpreter/guard"
 	"allstop/test/simulation/kernel"
 )
 
@@ -23,6 +24,7 @@ const (
 	// stepCount is STEP_COUNT of the workload.
 	stepCount           = 2
 	commandTickInterval = 10 * time.Millisecond
+	maxReplayDelay      = 400 * time.Millisecond
 	// runKey is the key of a starlark.Thread's *threadRun.
 	runKey = "simulator.run"
 )
@@ -42,10 +44,12 @@ func installWorkload() {
 	for name, call := range map[string]func(*starlark.Thread, starlark.Tuple) starlark.Value{
 		"begin_run": func(thread *starlark.Thread, arguments starlark.Tuple) starlark.Value {
 			thread.SetLocal(runKey, buildsByNonce[arguments[0].String()].beginRun(getText(arguments[1])))
+			delayReplay(thread, 2)
 			return starlark.None
 		},
 		"observe": func(thread *starlark.Thread, arguments starlark.Tuple) starlark.Value {
 			thread.Local(runKey).(*threadRun).recordEvent(getText(arguments[0]), getText(arguments[1]))
+			delayReplay(thread, 32)
 			return arguments[len(arguments)-1]
 		},
 		// compute_for_ms stands for a computation without a safe point.
@@ -75,6 +79,15 @@ func installWorkload() {
 		starlark.Universe[name] = starlark.NewBuiltin(name, func(thread *starlark.Thread, _ *starlark.Builtin, arguments starlark.Tuple, _ []starlark.Tuple) (starlark.Value, error) {
 			return call(thread, arguments), nil
 		})
+	}
+}
+
+// delayReplay slows one in interval calls of a replaying thread, so that stops find it there although computation takes no virtual time.
+func delayReplay(thread *starlark.Thread, interval int) {
+	// Only a replay ignores that limit.
+	if guard.GetMeter(thread).IgnoresThreadLimit() && rand.N(interval) == 0 {
+		counts["replays delayed"]++
+		time.Sleep(rand.N(maxReplayDelay))
 	}
 }
 
