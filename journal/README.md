@@ -90,6 +90,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [client-failover](client-failover.md) | How a client leaves a silent coordinator |
 | [log-failover](log-failover.md) | The log of a build across a failover |
 | [impaired-nodes](impaired-nodes.md) | Nodes that are short of disk or memory, or reach no other node |
+| [absent-clients](absent-clients.md) | Telling a client that sleeps from one that has exited, and waiting for the controllers |
 | [client-exits](client-exits.md) | Cleanup after a dead client, slow links, and what editors send |
 
 ## Artifacts

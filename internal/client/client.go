@@ -47,7 +47,7 @@ func New(config *Config) (*Client, error) {
 	dialer.UseControllerTunnels(config.Controllers)
 	fetcher := newRevocationFetcher(dialer, credentials, config.Controllers)
 	router := newRouter(config.Controllers, fetcher.connectController, dialer.CountTraffic())
-	router.reloadControllers = config.reloadControllers
+	router.reloadControllers, router.isTemporary = config.reloadControllers, config.IsTemporary
 	router.poolIdentity = cmp.Or(config.PoolIdentity, router.poolIdentity)
 	fetcher.recordContact = func() { router.hasContact.Store(true) }
 	return &Client{config: config, dialer: dialer, router: router, user: credentials.GetIdentity()}, nil

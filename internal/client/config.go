@@ -27,6 +27,8 @@ type Config struct {
 	Credentials string `json:"credentials"`
 	// Path is the absolute path from which LoadConfig has read the configuration, or empty. The file does not contain it.
 	Path string `json:"path,omitempty"`
+	// IsTemporary is set for a cluster that nobody restarts, so that no request waits for a long outage. The file does not contain it.
+	IsTemporary bool `json:"is_temporary,omitempty"`
 	// PoolIdentity is shared by all clients of a loaded configuration, and otherwise nil. The file does not contain it.
 	PoolIdentity *PoolIdentity `json:"pool_identity,omitempty"`
 }

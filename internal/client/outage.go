@@ -50,7 +50,7 @@ func (r *router) getOutageTimeout(ctx context.Context, current *attempt) (timeou
 	case policy.isBrief:
 		return briefOutageTimeout, true
 	// A controller that answers, and lacks the nodes with some stored data, is no outage of the controllers.
-	case policy.shouldWait != nil && (current.route.address == "" || !current.needsNodes()) && policy.shouldWait():
+	case policy.shouldWait != nil && !r.isTemporary && (current.route.address == "" || !current.needsNodes()) && policy.shouldWait():
 		return longOutageTimeout, false
 	}
 	return r.timeouts.failover, false

@@ -45,3 +45,11 @@ func TestRequestAfterAnInterruptDoesNotWaitForAKnownOutage(t *testing.T) {
 		require.Zero(t, time.Since(interruptTime))
 	})
 }
+
+func TestNoRequestWaitsLongForATemporaryCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, client := newPoolWithoutQuorum()
+		client.router.isTemporary = true
+		require.ErrorContains(t, client.CallBuild(WithLongOutageTimeout(t.Context()), testBuild, succeedAtOnce), "unavailable for 30s")
+	})
+}

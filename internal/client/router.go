@@ -78,6 +78,8 @@ type router struct {
 	// routes maps a routeKey to the route that last served it.
 	routes sync.Map
 	outage sharedOutage
+	// isTemporary is as in Config.
+	isTemporary bool
 }
 
 // route names the controller that serves a build.

@@ -1,5 +1,5 @@
 # operator-54: the build of `run` outlives a client that timed out without a controller majority
-Ids: operator-54. Tier 3. Status: open
+Ids: operator-54. Tier 3. Status: fixed
 
 **Found by** an independent model that tested disks, drains and access.
 
@@ -12,3 +12,5 @@ Ids: operator-54. Tier 3. Status: open
 **Test.** The expected failures `TestBuildEndsWithAClientThatTimedOutWithoutAMajority` and `TestBuildEndsWithAClientThatWasKilledDuringAnOutage` (test/operations).
 
 **Cost.** The build uses the pool until it ends, or until `allstop kill`.
+
+**Fixed** as [absent-clients](../absent-clients.md) describes: `run` waits, its watchdog delivers the kill, and the pool cancels the build of a client that stays absent.

@@ -56,6 +56,7 @@ func StartTemporaryPool(ctx context.Context, nodeCount int) (*Pool, error) {
 		config, err = client.LoadConfig(configPath)
 	}
 	if err == nil {
+		config.IsTemporary = true
 		pool.Client, err = client.New(config)
 	}
 	if err != nil {
