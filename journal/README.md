@@ -190,6 +190,8 @@ These describe designs that have been replaced. Their measurements explain why.
 | [frozen-log-and-two-clocks](frozen-log-and-two-clocks.md) | A frozen log, two clocks and one budget for a stop |
 | [log-quorums](log-quorums.md) | Where event logs live |
 | [native-breakpoints](native-breakpoints.md) | Breakpoints in native code |
+| [forced-sigtrap](forced-sigtrap.md) | Traps that keep a program's mask and handler of `SIGTRAP` |
+| [native-steps](native-steps.md) | Steps and logpoints in native code, and hits that come together |
 | [output-backups](output-backups.md) | A command returns once its outputs have a backup |
 | [rebuild-rules](rebuild-rules.md) | Two rules for rebuilds |
 | [thread-states](thread-states.md) | Explicit states of a thread |

@@ -43,16 +43,14 @@ On one core a false condition took 167 to 173 µs, and 66 µs in one later run. 
 Before the agent cached the locator's answers for system libraries, a command took 15 to 18 ms against 4.5, at a load average of 115.
 Polling for 100 µs after a trap gave 179 to 197 µs against 202 to 296, and nothing on one core. It was dropped.
 
+[forced-sigtrap](forced-sigtrap.md) and [native-steps](native-steps.md) continue this entry, and close native-1, native-3 and native-4.
+
 ## Open
 
-- The kernel forces the signal of a trap. If `SIGTRAP` is blocked or ignored there, it becomes unblocked and loses its handler. This is from reading, and has no test.
 - A program cannot gain privileges while a tracer without them follows it.
-- After a failover, a hit count lacks the client's passes until its next one.
-- The editor's path does not match a source whose prefix map gives another absolute path. Two sources that are staged under one name share their breakpoints.
+- Two sources that are staged under one name share their breakpoints.
 
 ## Plan
 
 - **One stop for a false condition:** a slot for each site that ends in a jump back, with the registers repaired at the thread's next stop.
-- **Steps:** temporary sites for one thread at the rows of its function and at its return address. The cgroup thaws while the follower answers `ResumeLater` for all other threads. A system call that blocks calls `Gate.BlockStep`.
 - **Stops at crashes:** `Follower.HandleStop` sees each signal first. A fatal one becomes a hit with the reason failure, through the same handler.
-- **Logpoints:** `exec/condition` already computes scalars. The client lacks a path for log lines.

@@ -3,6 +3,7 @@ package breakpoints_test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -113,6 +114,22 @@ func BenchmarkFalseCondition(b *testing.B) {
 	b.ResetTimer()
 	require.Zero(b, f.waitForOutcome(f.startCommand(program, "loop", fmt.Sprint(b.N))).exitCode)
 	require.Empty(b, f.takeHits())
+}
+
+// BenchmarkFalseConditionInGDB leaves out the start of GDB.
+func BenchmarkFalseConditionInGDB(b *testing.B) {
+	const passCount = 5000
+	program := compileProgram(b, "gcc -g -pthread processes.c")
+	measureRun := func(count int) time.Duration {
+		start := time.Now()
+		if err := exec.Command("gdb", "-nx", "-batch", "-ex", "break visit if index < 0", "-ex", "run", "--args", program, "loop", fmt.Sprint(count)).Run(); err != nil {
+			b.Skip(err)
+		}
+		return time.Since(start)
+	}
+	for b.Loop() {
+		b.ReportMetric(float64(measureRun(passCount)-measureRun(0))/passCount, "ns/op")
+	}
 }
 
 func BenchmarkCommand(b *testing.B) {
