@@ -8,7 +8,7 @@ import (
 )
 
 // The client agent of a build is a member without shards or a build clock. It is a member if the nodes passed to
-// SetTopology include ids.ClientNode. It never steps: a thread that calls it needs the whole build to run.
+// SetTopology include ids.ClientNode. It steps only native threads: a thread that calls it needs the whole build to run.
 
 func (m *member) isClient() bool { return m.name == ids.ClientNode }
 
