@@ -19,7 +19,8 @@ func (app *application) newDrainCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "drain NODE",
 		Short: "Move all work off a node, without failing builds",
-		Long: `Give NODE no new work, move its present work away, and return once its agent can be stopped.
+		Long: `Give NODE no new work, let its running commands finish, move its threads and artifacts away, and return
+once its agent can be stopped. Commands that a stop has frozen start again after the resume.
 Ctrl-C ends the waiting, not the draining. For administrators.`,
 		Args: cobra.ExactArgs(1),
 		RunE: app.wrapPoolRun(func(ctx context.Context, pool *client.Client, arguments []string) error {

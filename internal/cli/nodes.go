@@ -19,6 +19,7 @@ type nodeListing struct {
 	Name             string            `json:"name"`
 	State            string            `json:"state"`
 	Draining         bool              `json:"draining"`
+	Leaving          bool              `json:"leaving"`
 	Router           bool              `json:"router"`
 	Impairment       string            `json:"impairment,omitempty"`
 	ImpairmentReason string            `json:"impairment_reason,omitempty"`
@@ -82,7 +83,7 @@ func newNodeListing(node *pb.NodeStatus) nodeListing {
 	maps.Copy(labels, record.GetLabels())
 	return nodeListing{
 		Name: string(record.GetPeer().GetName()), State: strings.ToLower(strings.TrimPrefix(node.Health.String(), "NODE_HEALTH_")),
-		Draining: record.GetDraining(), Router: record.GetRouter(),
+		Draining: record.GetDraining(), Leaving: record.GetDeparture() != pb.Departure_DEPARTURE_UNSPECIFIED, Router: record.GetRouter(),
 		Address: record.GetPeer().GetAddress(), Labels: labels, Slots: record.GetSlots(),
 		SlotDemand: load.GetSlotDemand(), ThreadCount: load.GetThreadCount(), BuildCount: load.GetBuildCount(),
 		Impairment: formatImpairmentKind(node.GetImpairment()), ImpairmentReason: node.GetImpairment().GetReason(),
@@ -99,9 +100,12 @@ func formatImpairmentKind(impairment *pb.Impairment) string {
 func newNodeTable(nodes []nodeListing) [][]string {
 	rows := [][]string{{"NODE", "STATE", "ADDRESS", "SLOTS", "THREADS", "BUILDS", "LABELS"}}
 	for _, node := range nodes {
-		if node.Router {
+		switch {
+		case node.Router:
 			node.State += ", router"
-		} else if node.Draining {
+		case node.Leaving:
+			node.State += ", leaving"
+		case node.Draining:
 			node.State += ", draining"
 		}
 		if node.Impairment != "" {

@@ -21,7 +21,7 @@ const (
 	DefaultLeaveTimeout = 25 * time.Second
 	// commandTimePercent is the share of the timeout for which running commands may go on. The rest is for the shards and artifacts.
 	commandTimePercent = 60
-	leavePollInterval  = 50 * time.Millisecond
+	leavePollInterval  = 100 * time.Millisecond
 	// leaveCallTimeout bounds one request, after which the next goes to another controller.
 	leaveCallTimeout = time.Second
 )
@@ -37,8 +37,8 @@ type departure struct {
 
 	// hasGivenUpCommands is set once handovers no longer wait for commands.
 	hasGivenUpCommands atomic.Bool
-	// failedCallCount selects the controller.
-	failedCallCount int
+	// failedCallCount selects the controller, together with the random incarnation.
+	failedCallCount uint64
 }
 
 // leavePool returns once the pool no longer needs the node, once it cannot take over its work, or after timeout.
@@ -62,20 +62,23 @@ func (d *departure) waitForHandovers(ctx context.Context) error {
 	request, answerTime := &pb.NodeDeparture{Peer: d.self, Departure: pb.Departure_DEPARTURE_BEGUN}, time.Now()
 	for {
 		response, err := d.callController(ctx, request)
+		if err == nil || d.agent.CheckHealth() == nil {
+			answerTime = time.Now()
+		}
 		switch {
 		case err != nil && time.Since(answerTime) >= membership.DeadTimeout:
-			return fmt.Errorf("no controller has answered for %v: %w", membership.DeadTimeout, err)
+			return fmt.Errorf("no controller with a quorum has answered for %v: %w", membership.DeadTimeout, err)
 		case err != nil:
 		case response.IsComplete:
 			return nil
 		case response.LacksSuccessors:
 			return errors.New("fewer than two other nodes are in service")
-		case len(response.Builds) == 0 && d.isDrained():
+		case len(response.Builds) == 0 && request.Departure == pb.Departure_DEPARTURE_BEGUN && d.isDrained():
 			// The artifacts are checked after the last shard has left, so the check covers every output that a build has accepted.
-			request.Departure, answerTime = pb.Departure_DEPARTURE_COMPLETE, time.Now()
+			request.Departure = pb.Departure_DEPARTURE_COMPLETE
 			continue
 		default:
-			request.Departure, answerTime = pb.Departure_DEPARTURE_BEGUN, time.Now()
+			request.Departure = pb.Departure_DEPARTURE_BEGUN
 		}
 		if !wakeup.SleepFor(ctx, leavePollInterval) {
 			return context.Cause(ctx)
@@ -87,7 +90,8 @@ func (d *departure) callController(ctx context.Context, request *pb.NodeDepartur
 	ctx, cancel := context.WithTimeout(ctx, leaveCallTimeout)
 	defer cancel()
 	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(d.controllers, d.agent.ListControllerAddresses()))))
-	connection, err := d.dialer.GetConnection(transport.Target{Address: addresses[d.failedCallCount%len(addresses)], Role: identity.RoleController})
+	address := addresses[(d.self.Incarnation+d.failedCallCount)%uint64(len(addresses))]
+	connection, err := d.dialer.GetConnection(transport.Target{Address: address, Role: identity.RoleController})
 	if err == nil {
 		response, err = pb.NewDepartureServiceClient(connection).LeavePool(ctx, request)
 	}

@@ -40,9 +40,10 @@ type shardHost struct {
 	isReady, isActive, isRunning bool
 	// isRelocated is set if the shard has had another host, whose node may have been larger.
 	isRelocated bool
-	// handover is nil unless the shard has a successor, and succession unless it has been handed over and has yet to start.
-	handover   *handover
-	succession *succession
+	// handover is nil unless the shard has a successor.
+	handover *handover
+	// inherited is what the previous owner has handed over, without the image, until the threads have started.
+	inherited *pb.FrozenShard
 	// requestedSelectors holds the formatted selectors that the host has asked the coordinator for.
 	requestedSelectors []string
 	// isReported is set if the shard was in the node's last report.

@@ -94,9 +94,9 @@ func (h *shardHost) activateLog() {
 		for image := range h.shard.IterateThreads() {
 			h.set.startThread(h, image, true)
 		}
-		if inherited := h.succession; inherited != nil {
-			h.succession = nil
-			h.set.inheritCommands(inherited.frozen)
+		if h.inherited != nil {
+			h.set.inheritCommands(h.inherited)
+			h.inherited = nil
 		}
 		if h.id == ids.MainShard {
 			h.applyEffects(h.shard.StartMain())

@@ -35,14 +35,6 @@ func (p directivePosition) isAfter(other directivePosition) bool {
 	return p.term > other.term || p.term == other.term && p.sequence > other.sequence
 }
 
-// succession is what a host has from the previous owner of its shard, until its threads have started.
-type succession struct {
-	// frozen lacks the image.
-	frozen *pb.FrozenShard
-	// assignment precedes the first directive that accounts for the handover.
-	assignment directivePosition
-}
-
 // followSuccession opens, promotes or closes the standby for the shard of record. It precedes the rest of applyRecord.
 func (s *shardSet) followSuccession(record *pb.Shard) {
 	id, log := ids.Shard(record.Id), record.Handover.GetLog()
@@ -51,7 +43,7 @@ func (s *shardSet) followSuccession(record *pb.Shard) {
 	case standby == nil || standby.configuration.Generation == log.GetGeneration():
 	case standby.shard != nil && s.self.EqualVT(record.Active.GetOwner()) && standby.configuration.Generation == record.Active.Generation:
 		delete(s.standbys, id)
-		standby.succession.assignment, s.hasOpened[id] = s.lastAssignment, true
+		s.handoverAssignments[id], s.hasOpened[id] = s.lastAssignment, true
 		s.hosts = append(s.hosts, standby)
 	default:
 		delete(s.standbys, id)
@@ -94,7 +86,7 @@ func (h *shardHost) fetchFrozenState(source *pb.LogConfiguration) {
 			return
 		}
 		slog.Info("received a shard", "build", s.build, "shard", h.id, "from", source.Owner.Name, "image_size", len(frozen.Image))
-		frozen.Image, h.succession = nil, &succession{frozen: frozen}
+		frozen.Image, h.inherited = nil, frozen
 		h.adoptState(restored, source)
 	})
 }
@@ -119,7 +111,8 @@ func requestFreeze(ctx context.Context, peers *transport.Peers, owner ids.Node, 
 
 // awaitsDirective reports whether the host has been handed its shard, and the gate may not yet be in the state that the build is in.
 func (h *shardHost) awaitsDirective() bool {
-	return h.succession != nil && !h.set.lastDirective.isAfter(h.succession.assignment)
+	assignment, isHandedOver := h.set.handoverAssignments[h.id]
+	return isHandedOver && !h.set.lastDirective.isAfter(assignment)
 }
 
 // handleDirective follows each directive other than a probe, once the gate has applied it.
@@ -128,7 +121,7 @@ func (s *shardSet) handleDirective(position directivePosition) {
 		s.lastDirective = position
 	}
 	for _, host := range s.hosts {
-		if host.succession != nil {
+		if !host.isRunning {
 			s.activateIfCurrent(host)
 		}
 	}

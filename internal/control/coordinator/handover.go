@@ -70,10 +70,14 @@ func canFinishCommands(node *pb.NodeStatus) bool {
 	return node.Impairment == nil || kind == pb.ImpairmentKind_IMPAIRMENT_KIND_LAG || kind == pb.ImpairmentKind_IMPAIRMENT_KIND_MEMORY
 }
 
-// drainShard hands over the shard of the draining node owner, if another node can take it. That may be too small for a later
-// command of a thread, which then returns (findLargerPredecessor).
+// drainShard hands over the shard of the draining node owner, if another node can take it. That is smaller than owner only if no
+// other is, and a thread then returns for a command that is too large (findLargerPredecessor).
 func (p *plan) drainShard(record *pb.Shard, owner *pb.NodeStatus) bool {
-	successor := p.chooseReplacement(record)
+	size := &pb.CommandRequest{Cpus: owner.Record.Slots, MemoryMib: owner.Record.MemoryMib}
+	successor := p.chooseOwner(shard.RequireResources(p.getRequiredSelector(record), size))
+	if successor == nil || successor.Impairment != nil {
+		successor = p.chooseReplacement(record)
+	}
 	return successor != nil && p.beginHandover(record, successor, canFinishCommands(owner))
 }
 

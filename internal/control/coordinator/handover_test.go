@@ -63,3 +63,12 @@ func TestHandoverDoesNotAwaitTheCommandsOfABrokenDisk(t *testing.T) {
 	pool.repairShards(false)
 	require.False(t, pool.shards[0].Handover.AwaitsCommands)
 }
+
+func TestDrainPrefersASuccessorOfTheOwnersSize(t *testing.T) {
+	pool := newTestPool(20, 1)
+	pool.placeThreads(nil, 1)
+	owner, large := pool.findNode(pool.shards[0].Current.Owner), pool.findNode(pool.shards[0].Current.Backups[0])
+	owner.Record.Slots, large.Record.Slots, owner.Record.Draining = 8, 8, true
+	pool.repairShards(false)
+	require.Same(t, large.Record.Peer, pool.shards[0].Handover.Log.Owner)
+}
