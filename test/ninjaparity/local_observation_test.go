@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
+	"allstop/test/harness/knownbug"
 )
 
 func TestLocalCompilationRunsAfterItsIncbinFileChanges(t *testing.T) {
@@ -86,15 +87,25 @@ func TestEdgeThatRanUnderATracerRunsOnceItCanBeObserved(t *testing.T) {
 	})
 }
 
+// probeDaemon builds an edge whose program leaves a daemon, and returns whether that can then open a file.
+func (p *project) probeDaemon() (canOpen bool) {
+	// The edge ends once the daemon has closed stdout and stderr. The daemon then blocks on the FIFO.
+	p.writeFile("out/generator", "#!/bin/sh\nexec 3<> request 4> reply\n: > result\n"+
+		"(exec > /dev/null 2>&1; read line <&3; if echo > probe; then echo opened; else echo failed; fi >&4) &\n")
+	p.runShell("chmod +x out/generator; mkfifo out/request")
+	p.addStatements(formatEdge("result:", "./generator"))
+	p.requireBuild("--remote", "generator")
+	return p.runShell("timeout 60 sh -c 'echo > out/request; until test -s out/reply; do sleep 0.01; done' && cat out/reply") == "opened\n"
+}
+
 func TestDaemonOfAnObservedProgramCanOpenFilesAfterTheBuild(t *testing.T) {
+	runInModes(t, []mode{withoutPool}, func(t *testing.T, p *project) { require.True(t, p.probeDaemon()) })
+}
+
+func TestDaemonCanOpenFilesOnAHostWithASeccompListener(t *testing.T) {
 	runInModes(t, []mode{withoutPool}, func(t *testing.T, p *project) {
-		// The edge ends once the daemon has closed stdout and stderr. The daemon then blocks on the FIFO.
-		p.writeFile("out/generator", "#!/bin/sh\nexec 3<> request 4> reply\n: > result\n"+
-			"(exec > /dev/null 2>&1; read line <&3; if echo > probe; then echo opened; else echo failed; fi >&4) &\n")
-		p.runShell("chmod +x out/generator; mkfifo out/request")
-		p.addStatements(formatEdge("result:", "./generator"))
-		p.requireBuild("--remote", "generator")
-		require.Equal(t, "opened\n", p.runShell("timeout 60 sh -c 'echo > out/request; until test -s out/reply; do sleep 0.01; done' && cat out/reply"))
+		restrictedHosts["seccompListener"](p)
+		knownbug.ExpectFailure(t, "rebuilds-4", true, p.probeDaemon())
 	})
 }
 
