@@ -193,5 +193,6 @@ These describe designs that have been replaced. Their measurements explain why.
 | [forced-sigtrap](forced-sigtrap.md) | Traps that keep a program's mask and handler of `SIGTRAP` |
 | [native-steps](native-steps.md) | Steps and logpoints in native code, and hits that come together |
 | [output-backups](output-backups.md) | A command returns once its outputs have a backup |
+| [local-observation](local-observation.md) | Observing local compilations, dating removals, and daemons under the filter |
 | [rebuild-rules](rebuild-rules.md) | Two rules for rebuilds |
 | [thread-states](thread-states.md) | Explicit states of a thread |

@@ -13,6 +13,8 @@ Every guess had a counterexample, and a wrong one repeated a download or a patch
 
 ## The mechanism
 
+[Local observation](local-observation.md) has since changed what this entry says of local compilations, removals and supervisors.
+
 `comparison.go` compares all runs with the files before and after each plan. A difference is adopted, or gives the run a reason that stays until its edge runs.
 The scan uses that reason only if the present command is no script, which also disarms all that earlier releases have recorded for scripts.
 

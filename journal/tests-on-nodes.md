@@ -70,6 +70,7 @@ A model that wrote none of the above checked the four rows that were left.
 - **review-1 holds.** The only safe side is to keep every test on the client while any variable is masked, which is so in nearly every login.
 - **A write to a mapped input (clients-30) was not impossible.** The first write is an intercepted call, and `/proc` then shows whether the test has the file open or mapped. Such a test now runs on the client.
 - **Other users' files in the project (clients-38) were not impossible.** The client has the used paths and their owners, so such a test now runs there. That moves most tests of a checkout that another account owns.
+  A first version also failed a labelled test that had used the network, and so could not move. Such a run now stands.
 - **The remainder is one case.** Two programs call `stat` on `/etc/passwd` and exit with 0 on a node, and one has required `st_uid` to be its own. Their calls, files and output are equal, but `ctest` fails only that one.
   The same pair exists for `st_nlink`, `d_ino`, `getppid` and the core flag of a wait status. Every dynamic program examines a file of root, and every shell calls `getppid`, so the safe side is to use no node.
   This is an impossibility of detection. A tracer could instead rewrite the results of `stat` and `getdents`, at two stops for each call; that was not built.
