@@ -1,11 +1,15 @@
 package operations_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
@@ -18,18 +22,25 @@ func TestCommandSucceedsDespiteAShortageThatNoCheckHasSeen(t *testing.T) {
 	if strings.Contains(node.readLog(), "commands write to the disk") {
 		t.Skip("a traced command does not run while its agent is paused")
 	}
-	script := fmt.Sprintf("sleep 1.0%d; head -c 100000 /dev/zero 2>/dev/null >out; exit $?", os.Getpid())
+	// A paused agent holds up each fork and each open for writing, so the command does both before it waits for its input.
+	fifoPath := filepath.Join(harness.CreateSearchableDirectory(t), "fifo")
+	require.NoError(t, syscall.Mkfifo(fifoPath, 0o644))
+	script := "exec cat " + fifoPath + " 2>/dev/null >out"
 	build := p.submitProgram(fmt.Sprintf(`
 def write():
     return run_command(["sh", "-c", %q]).exit_code
 def main():
     return join_thread(spawn_thread(write, labels = {"name": "n2"}))
 `, script))
-	e2e.WaitForProcess(t, "sh", "-c", script)
+	statusPath := fmt.Sprintf("/proc/%d/status", e2e.WaitForProcess(t, "cat", fifoPath))
+	fifo, err := os.OpenFile(fifoPath, os.O_WRONLY, 0)
+	require.NoError(t, err)
 	// The pause stands for the time between two checks of the disk.
 	harness.SignalProcess(t, node.command.Process, syscall.SIGSTOP)
 	node.fillDisk()
-	harness.WaitUntil(t, "the command has ended", func() bool { return len(e2e.ListProcesses("sh", "-c", script)) == 0 })
+	_, err = fifo.Write(make([]byte, 100000))
+	require.NoError(t, errors.Join(err, fifo.Close()))
+	harness.WaitUntil(t, "the command waits for its tracer at its exit", func() bool { return strings.Contains(e2e.ReadFile(statusPath), "State:\tt") })
 	node.removeBallast()
 	harness.SignalProcess(t, node.command.Process, syscall.SIGCONT)
 	p.requireResult(build, "0")
