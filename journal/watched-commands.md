@@ -32,6 +32,7 @@ A wrong guess: a call that is answered right after `PTRACE_INTERRUPT` would be t
 ## Cost
 
 `BenchmarkRun`, in ms for each `/bin/true`, alternating, on eight cores with a load average of 270: 19.0, 22.3 and 37.5 unwatched; 30.9, 24.7 and 52.5 watched. Ninja edges, tests and cached commands were watched before, as were all commands on a host that pipes its core files.
+A stalled agent now holds up its commands, so their timeouts leave out its stalls; two tests of paused agents had shown that.
 A command that writes to a host path is traced from then on. So are all commands of a host that has about as many threads as the agent's `RLIMIT_NPROC`; the node logs that. No command can create a seccomp listener of its own any more.
 
 ## What is impossible

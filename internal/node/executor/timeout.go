@@ -1,31 +1,68 @@
 package executor
 
-import "time"
+import (
+	"sync"
+	"time"
+)
 
-// startTimeout is Host.StartTimeout for the timeout of job. That of a command on a user's files leaves out the waits for those.
-func (e *Executor) startTimeout(job *Job, expire func()) (stop func() (hasExpired bool)) {
-	if job.userRun == nil {
-		return e.Host.StartTimeout(job.Request.TimeoutNs, expire)
+// stallSampleInterval is the time between two samples of a stallMeter. A gap of twice as long is a stall.
+const stallSampleInterval = 250 * time.Millisecond
+
+// stallMeter measures how long the agent has not run. Its commands wait for it meanwhile, since it traces them.
+type stallMeter struct {
+	mutex      sync.Mutex
+	sampleTime time.Time
+	total      time.Duration
+}
+
+// takeSample returns the sum of all stalls.
+func (m *stallMeter) takeSample() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if gap := time.Since(m.sampleTime); gap > 2*stallSampleInterval {
+		m.total += gap
 	}
-	files, stopped, hasExpired := job.userRun.files, make(chan struct{}), make(chan bool, 1)
+	m.sampleTime = time.Now()
+	return m.total
+}
+
+// startTimeout is Host.StartTimeout for the timeout of job. It leaves out the stalls of the agent, and the waits for a user's files.
+func (e *Executor) startTimeout(job *Job, expire func()) (stop func() (hasExpired bool)) {
+	stalls := stallMeter{sampleTime: time.Now()}
+	getWaitDuration := stalls.takeSample
+	if run := job.userRun; run != nil {
+		getWaitDuration = func() time.Duration { return stalls.takeSample() + run.files.GetWaitDuration() }
+	}
+	remaining, waited, isExtended := time.Duration(job.Request.TimeoutNs), getWaitDuration(), make(chan bool, 1)
+	// handleAlarm calls expire itself, so that no stop can begin in between.
+	handleAlarm := func() {
+		// A wait also lasts through a stop, unlike the build clock.
+		previous := waited
+		waited = getWaitDuration()
+		if remaining = min(waited-previous, remaining); remaining <= 0 {
+			expire()
+		}
+		isExtended <- remaining > 0
+	}
+	stopAlarm, stopped, hasExpired := e.Host.StartTimeout(int64(remaining), handleAlarm), make(chan struct{}), make(chan bool, 1)
 	go func() {
-		for remaining, waited := time.Duration(job.Request.TimeoutNs), files.GetWaitDuration(); remaining > 0; {
-			elapsed := make(chan struct{})
-			stopAlarm := e.Host.StartTimeout(int64(remaining), func() { close(elapsed) })
+		ticker := time.NewTicker(stallSampleInterval)
+		defer ticker.Stop()
+		for {
 			select {
-			case <-elapsed:
+			case <-ticker.C:
+				stalls.takeSample()
+			case isRunning := <-isExtended:
+				if !isRunning {
+					hasExpired <- true
+					return
+				}
+				stopAlarm = e.Host.StartTimeout(int64(remaining), handleAlarm)
 			case <-stopped:
-				stopAlarm()
-				hasExpired <- false
+				hasExpired <- stopAlarm() && !<-isExtended
 				return
 			}
-			// A wait also lasts through a stop, unlike the build clock.
-			previous := waited
-			waited = files.GetWaitDuration()
-			remaining = min(waited-previous, remaining)
 		}
-		expire()
-		hasExpired <- true
 	}()
 	return func() bool {
 		close(stopped)
