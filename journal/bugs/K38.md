@@ -1,6 +1,6 @@
 # K38: partial stops under message traffic on starved nodes
 
-Ids: K38. Tier 2. Status: open
+Ids: K38. Tier 2. Status: fixed
 
 **Found by** an independent review of d0559017.
 
@@ -15,3 +15,5 @@ Showing such a thread as `unconfirmed` was rejected: the stop would be as partia
 **Test.** `TestThreadThatLeavesALateNodeIsNotLost`, an expected failure. It shows the `lost` state, not the share of partial stops.
 
 **Cost.** None.
+
+**Closed.** A lagging node now [hands its shards over](../handover.md), so their threads are never `lost`, and the test asserts a complete stop. The share of partial stops on 100 starved nodes was not measured again.

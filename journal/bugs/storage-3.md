@@ -1,6 +1,6 @@
 # storage-3: a shard's selector is not what its live threads need
 
-Ids: storage-3, storage-17, storage-16, operator-10, partitions-6. Tier 2. Status: partly fixed (the drain of the only large node)
+Ids: storage-3, storage-17, storage-16, operator-10, partitions-6. Tier 2. Status: fixed
 
 **Found by** three independent models, which tested artifacts, network faults and the operator's commands
 
@@ -19,3 +19,5 @@ A drain at first still demanded the original selector. If no node matches that, 
 **What is left** A drain of the only large node waits for the end of each live thread that has once needed it. `TestDrainMovesAThreadThatNoLongerNeedsTheLargeNode` in `test/recovery` shows that, as an expected failure.
 
 **Failed attempt** A thread's requirement ended at its next wait or smaller command. That stranded threads between two large commands ([threads-12](threads-12.md)), and was reverted. The runtime does not know which commands a thread will run.
+
+**Closed.** With the [handover](../handover.md), a drain waits only for a large command that runs, and a thread that needs the node again returns to it. `TestDrainMovesAThreadThatNoLongerNeedsTheLargeNode` now asserts that.

@@ -13,3 +13,5 @@ Ids: threads-12. Tier 2. Status: fixed
 **Test.** `TestDrainWaitsForAThreadBetweenTwoLargeCommands` (test/recovery).
 
 **Cost.** The remainder of storage-3 is open again. That drain prints what it waits for, and harms no build.
+
+**Later.** With the [handover](../handover.md) the drain returns, and the thread goes back to the drained node for its next large command: `TestThreadReturnsToADrainedNodeForItsNextLargeCommand` replaces the test above.
