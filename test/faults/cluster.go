@@ -18,6 +18,9 @@ type member struct {
 	PID           int
 	Running       bool
 	DataDirectory string `json:"data_directory"`
+	// zone and isSpot are set only for group faults.
+	zone   string
+	isSpot bool
 }
 
 // memberSet starts and stops the processes of a cluster.

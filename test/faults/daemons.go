@@ -28,6 +28,8 @@ type daemonSet struct {
 	// hasMachineSizes gives each member one of machineSizes, and a file system of its own at one of mountPoints.
 	hasMachineSizes bool
 	mountPoints     []string
+	// hasGroups spreads the members over zones, adds a router to each, and makes most nodes spot nodes.
+	hasGroups bool
 }
 
 type daemon struct {
@@ -45,7 +47,7 @@ func startNetworkCluster(ctx context.Context, network *testnet.Network, options 
 	if err != nil {
 		return nil, err
 	}
-	s := &daemonSet{directory: directory, network: network, hasMachineSizes: options.hasMachineFaults}
+	s := &daemonSet{directory: directory, network: network, hasMachineSizes: options.hasMachineFaults, hasGroups: options.hasGroupFaults}
 	s.client = client{binary: options.binary, configPath: s.getCredentialsPath("operator"), host: clientHost}
 	if err := s.configureDaemons(ctx, options.nodeCount, freezer); err != nil {
 		return nil, errors.Join(err, s.stopMembers())
@@ -76,8 +78,12 @@ func (s *daemonSet) configureDaemons(ctx context.Context, nodeCount int, freezer
 	for _, controller := range s.daemons {
 		controller.arguments = append(controller.arguments, "--controllers", strings.Join(assignments, ","))
 	}
-	for index := range nodeCount {
-		node, err := s.addDaemon(ctx, "node", index)
+	roles := slices.Repeat([]string{"node"}, nodeCount)
+	if s.hasGroups {
+		roles = append(roles, slices.Repeat([]string{"router"}, zoneCount)...)
+	}
+	for index, role := range roles {
+		node, err := s.addDaemon(ctx, role, index)
 		if err != nil {
 			return err
 		}
@@ -100,7 +106,14 @@ func (s *daemonSet) addDaemon(ctx context.Context, role string, index int) (*dae
 		return nil, err
 	}
 	d := &daemon{member: member{Name: name, Role: role, DataDirectory: filepath.Join(s.directory, "data", name)}, host: host}
-	d.arguments = []string{role, "--listen", host.Address + daemonPort, "--credentials", s.getCredentialsPath(name), "--data-directory", d.DataDirectory}
+	var roleFlags []string
+	if role == "router" {
+		role, roleFlags = "node", []string{"--router"}
+	}
+	d.arguments = append([]string{role, "--listen", host.Address + daemonPort, "--credentials", s.getCredentialsPath(name), "--data-directory", d.DataDirectory}, roleFlags...)
+	if s.hasGroups {
+		d.arguments = append(d.arguments, d.assignGroups(index)...)
+	}
 	s.daemons = append(s.daemons, d)
 	if s.hasMachineSizes {
 		if err := mountDisk(d.DataDirectory, machineSizes[index%len(machineSizes)].diskSizeMiB); err != nil {
@@ -108,7 +121,7 @@ func (s *daemonSet) addDaemon(ctx context.Context, role string, index int) (*dae
 		}
 		s.mountPoints = append(s.mountPoints, d.DataDirectory)
 	}
-	return d, s.runCredentialsCommand(ctx, "issue", role, name, "--output", s.getCredentialsPath(name))
+	return d, s.runCredentialsCommand(ctx, append([]string{"issue", role, name, "--output", s.getCredentialsPath(name)}, roleFlags...)...)
 }
 
 func (s *daemonSet) getCredentialsPath(name string) string {
@@ -191,7 +204,9 @@ func (s *daemonSet) stopMembers() error {
 func (s *daemonSet) listMembers(context.Context) ([]member, error) {
 	var members []member
 	for _, d := range s.daemons {
-		members = append(members, member{Name: d.Name, Role: d.Role, DataDirectory: d.DataDirectory, PID: d.process.Pid, Running: d.isRunning()})
+		m := d.member
+		m.PID, m.Running = d.process.Pid, d.isRunning()
+		members = append(members, m)
 	}
 	return members, nil
 }

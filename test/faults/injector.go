@@ -43,7 +43,9 @@ func (i *injector) injectFault(ctx context.Context, plan plan) error {
 	case <-time.After(i.options.buildTimeout):
 		return i.recordTimeout(ctx, "", "the debugged build reaches the phase "+plan.phase)
 	}
-	time.Sleep(plan.delay)
+	if time.Sleep(plan.delay); i.options.hasGroupFaults {
+		return i.failGroup(ctx, armed)
+	}
 	start, faultedMember := time.Now(), armed.getMember()
 	fault := record.Fault{Kind: plan.kind, Target: plan.target, Phase: plan.phase, Member: faultedMember.Name, IsNode: plan.isOnNode()}
 	defer func() { i.recorder.AppendEntry(record.Entry{Start: start, Fault: &fault}) }()
@@ -120,13 +122,13 @@ func (i *injector) interruptMember(ctx context.Context, armed *trigger, fault *r
 	return i.cluster.startMembers(ctx)
 }
 
-func (i *injector) downloadAffectedArtifacts(ctx context.Context, faultedMember string) {
+func (i *injector) downloadAffectedArtifacts(ctx context.Context, faultedMembers ...string) {
 	for _, lane := range i.lanes {
 		if lines, err := i.client.readLog(ctx, lane.getBuild()); err == nil {
 			i.auditor.addLog(lines)
 		}
 	}
-	i.auditor.recordDownloads(ctx, i.replicas.selectAffectedArtifacts(i.auditor.listDigests(), faultedMember, affectedArtifactCount))
+	i.auditor.recordDownloads(ctx, i.replicas.selectAffectedArtifacts(i.auditor.listDigests(), affectedArtifactCount, faultedMembers...))
 }
 
 // measureFailover returns the time until a new client sees another coordinator and reads the log, or 0 if
@@ -155,9 +157,9 @@ func (i *injector) waitUntilHealed(ctx context.Context, start time.Time, fault *
 	for _, lane := range i.lanes {
 		lane.requireRecovery(readyTime)
 	}
-	if !waitUntil(ctx, hangTimeout, func() bool { return i.replicas.isReplicated(digests, "") }) {
-		i.auditor.recordDownloads(ctx, i.replicas.selectAffectedArtifacts(digests, "", affectedArtifactCount))
-		return i.recordTimeout(ctx, "", "all synced artifacts have three intact copies after the fault on "+fault.Member)
+	if !waitUntil(ctx, hangTimeout, func() bool { return i.replicas.isReplicated(digests) && i.replicas.isSpread(digests) }) {
+		i.auditor.recordDownloads(ctx, i.replicas.selectAffectedArtifacts(digests, affectedArtifactCount))
+		return i.recordTimeout(ctx, "", "all synced artifacts have three intact copies, outside each group too, after the fault on "+fault.Member)
 	}
 	if fault.Repair == 0 && fault.IsNode && fault.Network == nil && fault.Kind != kindKillRestart && fault.Kind != kindPauseShort {
 		fault.Repair = time.Since(start)

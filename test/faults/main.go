@@ -38,6 +38,8 @@ type options struct {
 	networkKinds []string
 	// hasMachineFaults means that networkKinds is from machineKinds.
 	hasMachineFaults bool
+	// hasGroupFaults means that networkKinds is from groupKinds.
+	hasGroupFaults bool
 }
 
 func parseOptions(arguments []string) (*options, error) {
@@ -65,6 +67,11 @@ func parseOptions(arguments []string) (*options, error) {
 		selectedMachineKinds, err = parseNetworkKinds(text, machineKinds)
 		return err
 	})
+	var selectedGroupKinds []string
+	flags.Func("group", "fail these `groups` of members instead: all, or a list of "+strings.Join(groupKinds, ","), func(text string) (err error) {
+		selectedGroupKinds, err = parseNetworkKinds(text, groupKinds)
+		return err
+	})
 	flags.StringVar(&o.configPath, "config", "", "external mode: client configuration `file` of a cluster whose faults somebody else injects")
 	flags.DurationVar(&o.duration, "duration", time.Minute, "external mode: time during which builds are started")
 	flags.DurationVar(&o.maxClockSkew, "max-clock-skew", 250*time.Millisecond, "external mode: most that a node's clock differs from this machine's")
@@ -84,11 +91,17 @@ func parseOptions(arguments []string) (*options, error) {
 		}
 		o.networkKinds = selectedMachineKinds
 	}
+	if o.hasGroupFaults = selectedGroupKinds != nil; o.hasGroupFaults {
+		if o.configPath != "" || o.networkKinds != nil || o.nodeCount < minGroupNodeCount {
+			return nil, fmt.Errorf("--group needs at least %d nodes, and cannot be combined with --config, --network or --machine", minGroupNodeCount)
+		}
+		o.networkKinds = selectedGroupKinds
+	}
 	if o.configPath != "" && o.networkKinds != nil {
 		return nil, errors.New("--network needs clusters of its own, and cannot be combined with --config")
 	}
 	if o.hasDepartures && (o.configPath != "" || o.networkKinds != nil) {
-		return nil, errors.New("--departures cannot be combined with --config, --network or --machine")
+		return nil, errors.New("--departures cannot be combined with --config, --network, --machine or --group")
 	}
 	if o.configPath == "" {
 		o.duration, o.maxClockSkew = 0, 0
@@ -100,6 +113,9 @@ func (o *options) drawPlans() []plan {
 	random := rand.New(rand.NewPCG(o.seed, 0))
 	if o.hasDepartures {
 		return drawDeparturePlans(random, o.faultCount)
+	}
+	if o.hasGroupFaults {
+		return drawGroupPlans(random, o.faultCount, o.networkKinds)
 	}
 	if o.networkKinds != nil {
 		return drawNetworkPlans(random, o.faultCount, o.networkKinds)

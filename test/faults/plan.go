@@ -55,6 +55,9 @@ type plan struct {
 	direction string
 	// isLasting extends the outage of a network fault until builds have ended beside it.
 	isLasting bool
+	// method is how the members of a group fail, and spread the time from the first of them to the last.
+	method string
+	spread time.Duration
 }
 
 func (p plan) isOnNode() bool { return p.target == targetNode || p.target == targetMainNode }

@@ -27,10 +27,10 @@ func getObjectDirectory(node member) string {
 }
 
 // countCopies returns, by digest, the number of intact copies on the nodes other than excluded.
-func (r *replicaIndex) countCopies(excluded string) map[string]int {
+func (r *replicaIndex) countCopies(excluded ...string) map[string]int {
 	counts := map[string]int{}
 	for _, node := range r.cluster.members {
-		if node.Name == excluded {
+		if slices.Contains(excluded, node.Name) {
 			continue
 		}
 		entries, _ := os.ReadDir(getObjectDirectory(node)) // Controllers and wiped nodes have none.
@@ -46,14 +46,14 @@ func (r *replicaIndex) countCopies(excluded string) map[string]int {
 	return counts
 }
 
-func (r *replicaIndex) isReplicated(digests []string, excluded string) bool {
-	counts := r.countCopies(excluded)
+func (r *replicaIndex) isReplicated(digests []string, excluded ...string) bool {
+	counts := r.countCopies(excluded...)
 	return !slices.ContainsFunc(digests, func(digest string) bool { return counts[digest] < replicaCount })
 }
 
-// selectAffectedArtifacts returns up to limit of digests: those with the fewest copies beside memberName's, newest first.
-func (r *replicaIndex) selectAffectedArtifacts(digests []string, memberName string, limit int) []string {
-	counts := r.countCopies(memberName)
+// selectAffectedArtifacts returns up to limit of digests: those with the fewest copies beside those of excluded, newest first.
+func (r *replicaIndex) selectAffectedArtifacts(digests []string, limit int, excluded ...string) []string {
+	counts := r.countCopies(excluded...)
 	digests = slices.Clone(digests)
 	slices.Reverse(digests)
 	slices.SortStableFunc(digests, func(a, b string) int { return cmp.Compare(counts[a], counts[b]) })

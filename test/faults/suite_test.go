@@ -78,6 +78,13 @@ func TestShortRunWithNetworkFaultsKeepsPromises(t *testing.T) {
 	}
 }
 
+func TestShortRunWithGroupFaultsKeepsPromises(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	report := requireCleanRun(t, "--group", "all", "--seed", "1", "--faults", "6", "--parallel", "1")
+	require.Equal(t, 6, report.Counts["faults"])
+	require.Positive(t, report.CheckCounts[checker.RuleShownVariablesSurvive])
+}
+
 func TestShortRunWithMachineFaultsKeepsPromises(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	harness.SkipWithoutPrograms(t, "mkfs.ext4", "fsfreeze")

@@ -22,6 +22,7 @@ var (
 	scheduleCount   = flag.Int("schedules", 100, "number of schedules for each seed")
 	failureInterval = flag.Int("failure-interval", 4, "one in this many schedules has a failure; the others have only disturbances")
 	lastingKind     = flag.String("lasting", "", "make every failure one of this `kind`, such as \"cut from random members\", and let it last 45 s")
+	hasGroups       = flag.Bool("groups", false, "make every failure that of two nodes, a zone or all spot nodes")
 	parallelCount   = flag.Int("parallel", min(runtime.NumCPU(), 8), "most seeds at a time; each uses one core")
 	isVerbose       = flag.Bool("verbose", false, "print the faults, the requests, the threads' effects and the daemons' logs")
 	mutantName      = flag.String("mutant", "", "`name` of a defect to build in; \"all\" requires that each one is found")
@@ -48,7 +49,7 @@ func runCommand(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	options := runOptions{scheduleCount: *scheduleCount, isVerbose: *isVerbose, extraArguments: []string{fmt.Sprint("--failure-interval=", *failureInterval), "--lasting=" + *lastingKind}}
+	options := runOptions{scheduleCount: *scheduleCount, isVerbose: *isVerbose, extraArguments: []string{fmt.Sprint("--failure-interval=", *failureInterval), "--lasting=" + *lastingKind, fmt.Sprint("--groups=", *hasGroups)}}
 	if *mutantName == "all" {
 		return checkMutants(ctx, directory, options)
 	}

@@ -39,6 +39,20 @@ func TestSimulation(t *testing.T) {
 		}
 	})
 
+	t.Run("KeepsPromisesWhenGroupsFail", func(t *testing.T) {
+		t.Parallel()
+		groups, totals := runOptions{binaryPath: binaryPath, scheduleCount: 12, extraArguments: []string{"--groups", "--failure-interval=2"}}, map[string]int{}
+		groups.runSeeds(t.Context(), 1, 4, *parallelCount, func(result seedResult) {
+			assert.Empty(t, result.Violation, "replay with: go run ./test/simulation --verbose --groups --failure-interval 2 --schedules %d --seed %d", groups.scheduleCount, result.seed)
+			for key, count := range result.Counts {
+				totals[key] += count
+			}
+		})
+		for _, key := range []string{"group: two nodes", "group: zone", "group: spot nodes", "check: spread of copies"} {
+			assert.Positive(t, totals[key], "count of %q", key)
+		}
+	})
+
 	t.Run("FindsStopBeforeShardState", func(t *testing.T) {
 		patches, err := findMutantPatches("stop-before-shard-state")
 		require.NoError(t, err)

@@ -20,6 +20,9 @@ func (c *checker) addDuration(name string, duration time.Duration) {
 func (c *checker) measureFaults() {
 	for _, entry := range c.faults {
 		fault := entry.Fault
+		if fault.IsCompanion {
+			continue
+		}
 		for _, name := range []string{countFaults, "faults of kind " + fault.Kind, "faults on " + fault.Target, "faults in phase " + fault.Phase} {
 			c.report.Counts[name]++
 		}

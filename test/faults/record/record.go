@@ -145,6 +145,8 @@ type Fault struct {
 	Kind, Target, Phase string
 	Member              string
 	IsNode              bool
+	// IsCompanion is set in the entries of all but the first member of a group that has failed together.
+	IsCompanion bool `json:",omitempty"`
 	// Nobody heard from the member between DownStart and DownEnd, because it did not run or all that it
 	// sent was dropped. Both are zero if there was no such time.
 	DownStart, DownEnd time.Time

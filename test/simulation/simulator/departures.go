@@ -48,12 +48,12 @@ func isDeparture(planned plannedFault) bool {
 	return strings.HasPrefix(planned.kind.name, completeDeparture.name)
 }
 
-// planDeparture adds the departure of a node other than the one whose failure the plan may have. Only without that may it end in a crash.
+// planDeparture adds the departure of a node other than those whose failure the plan may have. Only without that may it end in a crash.
 func (d *driver) planDeparture(failingNode *member, addFault func(faultKind, *member, time.Duration)) {
 	kind, target := completeDeparture, failingNode
 	switch {
 	case d.repairDuration > 0:
-		target = drawElement(slices.DeleteFunc(slices.Clone(d.pool.nodes), func(m *member) bool { return m == failingNode }))
+		target = drawElement(slices.DeleteFunc(slices.Clone(d.pool.nodes), func(m *member) bool { return m == failingNode || slices.Contains(d.plan[0].group, m) }))
 	case rand.N(3) == 0:
 		kind = abortedDeparture
 	default:
@@ -66,6 +66,7 @@ func (d *driver) planDeparture(failingNode *member, addFault func(faultKind, *me
 // departNode kills the node once it has exited or after timeout, and starts it again after the fault's duration.
 func (f *fault) departNode(timeout time.Duration) {
 	m := f.target
+	extendTime(&f.pool.groupRepairTime, time.Now().Add(timeout+f.duration+failureDetectionTimeout))
 	close(m.departure.leave)
 	select {
 	case <-m.departure.hasExited:

@@ -217,9 +217,15 @@ func (f *fault) blockDials() {
 
 func (f *fault) cutRandomRoutes() { f.cutRoutes(drawSubset(f.pool.listMembers())) }
 
-func (f *fault) isolateMember() {
+func (f *fault) isolateMember() { f.isolateGroup(nil) }
+
+// isolateGroup leaves only the target's routes to group.
+func (f *fault) isolateGroup(group []*member) {
 	f.recordSilence()
 	for _, other := range append(f.pool.listMembers(), &member{Host: f.pool.clientHost}, f.pool.agentHost) {
+		if slices.Contains(group, other) {
+			continue
+		}
 		extendTime(&f.target.GetRoute(other.Host).ResumeTime, f.endTime)
 		extendTime(&other.GetRoute(f.target.Host).ResumeTime, f.endTime)
 	}
@@ -267,6 +273,7 @@ func (f *fault) drainNode() {
 		})
 	}
 	extendTime(&f.target.rejoinTime, f.endTime.Add(failureDetectionTimeout))
+	extendTime(&f.pool.groupRepairTime, f.target.rejoinTime)
 	setDraining(true)
 	time.Sleep(f.duration)
 	setDraining(false)

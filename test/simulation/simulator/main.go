@@ -19,6 +19,7 @@ var (
 	scheduleCount   = flag.Int("schedules", 100, "number of schedules")
 	failureInterval = flag.Int("failure-interval", 4, "one in this many schedules has a failure")
 	lastingKind     = flag.String("lasting", "", "kind of every failure, which then lasts 45 s")
+	hasGroups       = flag.Bool("groups", false, "every failure is that of two nodes, a zone or all spot nodes")
 	heapGrowthSize  = flag.Uint64("heap-growth", 96<<20, "bytes of allocation between garbage collections")
 	isVerbose       = flag.Bool("verbose", false, "also log every effect of every thread")
 

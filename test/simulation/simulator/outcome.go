@@ -19,6 +19,10 @@ func (b *build) checkOutcome() {
 	if end.GetState() == pb.BuildState_BUILD_STATE_CANCELLED && (b.hasDeadAgent() || b.isCancelledByAgentTimeout(b.finalStatus)) {
 		return
 	}
+	if b.pool.isPairLoss(end.GetError()) {
+		counts["builds that lost an irreproducible output with two nodes"]++
+		return
+	}
 	if end.GetState() != pb.BuildState_BUILD_STATE_SUCCEEDED {
 		reportViolation("P5 build failed", "%s", end.GetError())
 	}
@@ -87,5 +91,8 @@ func (b *build) checkDurability(kind, digest string) {
 	})
 	if len(holders) < 2 && b.pool.diskFailureTime.Before(b.launchTime) {
 		reportViolation("P4 not durable", "a thread has observed the %s of %s, and %d nodes have it", kind, digest, len(holders))
+	}
+	if *hasGroups && b.pool.groupRepairTime.Before(b.launchTime) {
+		checkSpread(kind, digest, holders)
 	}
 }

@@ -31,6 +31,8 @@ const (
 type member struct {
 	*kernel.Host
 	isController bool
+	zone         string
+	isSpot       bool
 	// runDaemon serves from dataDirectory until ctx ends.
 	runDaemon func(ctx context.Context, dataDirectory string) error
 
@@ -98,6 +100,7 @@ func copyDirectory(destination, source string) {
 
 type pool struct {
 	controllers, nodes []*member
+	routers            []*member
 	clientHost         *kernel.Host
 	clientProcess      *kernel.Process
 	client             *client.Client
@@ -112,9 +115,13 @@ type pool struct {
 	diskFailureTime  time.Time
 	// isDepartureAlone is set during a schedule that has a departure and no failure.
 	isDepartureAlone bool
+	// groupRepairTime is when all members have learned that the nodes of the last group failure, drain or departure are back in service.
+	groupRepairTime time.Time
+	// pairLosses holds the digests of the artifacts whose only copies were on two nodes as those failed together.
+	pairLosses map[string]bool
 }
 
-func (p *pool) listMembers() []*member { return slices.Concat(p.controllers, p.nodes) }
+func (p *pool) listMembers() []*member { return slices.Concat(p.controllers, p.nodes, p.routers) }
 
 // findMember returns nil if neither a member nor the host of the client agents has name.
 func (p *pool) findMember(name string) *member {
@@ -129,36 +136,48 @@ func (p *pool) findMember(name string) *member {
 // startPool creates its files in the working directory, and returns once all members are ready.
 func startPool(clientHost *kernel.Host) *pool {
 	const validity = 365 * 24 * time.Hour
-	p := &pool{clientHost: clientHost, clientProcess: kernel.GetProcess(), agentHost: &member{Host: kernel.NewHost(ids.ClientNode)}}
+	p := &pool{pairLosses: map[string]bool{}, clientHost: clientHost, clientProcess: kernel.GetProcess(), agentHost: &member{Host: kernel.NewHost(ids.ClientNode)}}
 	p.agentHost.process = p.agentHost.NewProcess()
 	authority := requireValue(identity.CreateAuthority("authority"))
-	newMember := func(role identity.Role, name string) *member {
-		m := &member{Host: kernel.NewHost(name), isController: role == identity.RoleController}
-		requireSuccess(identity.WriteCredentials(m.getCredentialsPath(), requireValue(authority.IssueBundle(role, name, validity))))
+	zoneCount, nodeCount, routerCount := 2, minNodeCount+rand.N(maxNodeCount-minNodeCount+1), 0
+	if *hasGroups {
+		zoneCount, nodeCount, routerCount = groupZoneCount, nodeCount+2, groupZoneCount*rand.N(2)
+	}
+	newMember := func(holder identity.Identity, index int) *member {
+		m := &member{Host: kernel.NewHost(holder.Name), isController: holder.Role == identity.RoleController, zone: strconv.Itoa(index % zoneCount)}
+		requireSuccess(identity.WriteCredentials(m.getCredentialsPath(), requireValue(authority.IssueBundleFor(holder, validity))))
 		return m
 	}
 	var addresses []string
 	addressesByName := map[string]string{}
 	for index := range drawElement([]int{3, 3, 3, 3, 3, 3, 3, 5}) {
-		m := newMember(identity.RoleController, fmt.Sprint("ctl-", index))
+		m := newMember(identity.Identity{Role: identity.RoleController, Name: fmt.Sprint("ctl-", index)}, index)
 		addresses, addressesByName[m.Name] = append(addresses, m.getAddress()), m.getAddress()
 		m.runDaemon = func(ctx context.Context, dataDirectory string) error {
 			return controller.RunDaemon(ctx, controller.Config{
 				ListenAddress: m.getAddress(), DataDirectory: dataDirectory, CredentialsFile: m.getCredentialsPath(),
-				Controllers: addressesByName, Bootstrap: m.runCount == 1,
+				Controllers: addressesByName, Bootstrap: m.runCount == 1, Zone: m.zone,
 			})
 		}
 		p.controllers = append(p.controllers, m)
 	}
-	for index := range minNodeCount + rand.N(maxNodeCount-minNodeCount+1) {
-		m := newMember(identity.RoleNode, fmt.Sprint("node-", index))
+	for index := range nodeCount + routerCount {
+		isRouter := index >= nodeCount
+		m := newMember(identity.Identity{Role: identity.RoleNode, Name: fmt.Sprint("node-", index), MayRoute: isRouter}, index)
+		m.isSpot = *hasGroups && index >= zoneCount && !isRouter
+		// No group has all nodes of a half, which the workload's threads ask for.
+		labels := map[string]string{"zone": m.zone, "spot": strconv.FormatBool(m.isSpot), "half": strconv.Itoa(index % 2)}
 		m.runDaemon = func(ctx context.Context, dataDirectory string) error {
 			return m.runNode(ctx, node.Config{
 				ListenAddress: m.getAddress(), DataDirectory: dataDirectory, CredentialsFile: m.getCredentialsPath(),
-				Controllers: addresses, Slots: 1, Labels: map[string]string{"zone": strconv.Itoa(index % 2)},
+				Controllers: addresses, Slots: 1, Labels: labels, IsRouter: isRouter,
 			})
 		}
-		p.nodes = append(p.nodes, m)
+		if isRouter {
+			p.routers = append(p.routers, m)
+		} else {
+			p.nodes = append(p.nodes, m)
+		}
 	}
 	for _, m := range p.listMembers() {
 		m.startDaemon()
@@ -188,7 +207,7 @@ func (p *pool) waitForMembers() {
 		}
 		nodes, err := p.client.ListNodes(ctx)
 		isUnhealthy := func(n *pb.NodeStatus) bool { return n.Health != pb.NodeHealth_NODE_HEALTH_ALIVE || n.Impairment != nil }
-		if err == nil && (len(nodes) < len(p.nodes) || slices.ContainsFunc(nodes, isUnhealthy)) {
+		if err == nil && (len(nodes) < len(p.nodes)+len(p.routers) || slices.ContainsFunc(nodes, isUnhealthy)) {
 			return fmt.Errorf("the nodes are %v", nodes)
 		}
 		return err

@@ -32,6 +32,8 @@ type plannedFault struct {
 	target   *member
 	phase    phase
 	duration time.Duration
+	// group, unless it is nil, begins with target and fails together.
+	group []*member
 }
 
 // driver is the user of the pool, and the source of its faults.
@@ -118,7 +120,7 @@ func (d *driver) drawPlan(coordinator *member) {
 	node := drawElement(d.pool.nodes)
 	addFault := func(kind faultKind, target *member, duration time.Duration) {
 		phases := []phase{phaseRunning, phaseRunning, phaseStopping, phaseStopping, phaseStopped, phaseStepping, phaseResuming}
-		d.plan = append(d.plan, plannedFault{kind, target, drawElement(phases), duration})
+		d.plan = append(d.plan, plannedFault{kind, target, drawElement(phases), duration, nil})
 	}
 	addFailure := func(target *member) {
 		kind, duration := drawElement(failures), rand.N(maxFailureDuration)
@@ -136,7 +138,12 @@ func (d *driver) drawPlan(coordinator *member) {
 		addFault(kind, target, duration)
 		d.repairDuration = logRepairDuration
 	}
-	if rand.N(d.failureInterval) == 0 {
+	if hasFailure := rand.N(d.failureInterval) == 0; hasFailure && *hasGroups {
+		group := d.pool.drawGroup(node, coordinator)
+		kind, duration := drawGroupFailure(group)
+		addFault(kind, group[0], duration)
+		d.plan[0].group, d.repairDuration = group, logRepairDuration
+	} else if hasFailure {
 		controller := drawElement([]*member{coordinator, drawElement(d.pool.controllers)})
 		for _, target := range drawElement([][]*member{{node}, {node}, {controller}, {controller}, {node, controller}}) {
 			addFailure(target)
@@ -176,18 +183,27 @@ func (d *driver) enterPhase(entered phase) {
 			if d.repairDuration > 0 && rand.N(3) == 0 {
 				time.Sleep(rand.N(failureDetectionTimeout)) // The fault may coincide with another's failover or recovery.
 			}
-			var detectionTimer *time.Timer
-			detectionTimer = time.AfterFunc(failureDetectionTimeout, func() {
-				if detectionTimer.Reset(pollInterval); d.build != nil {
-					d.build.checkFailureDetection(planned.target)
-				}
-			})
-			defer detectionTimer.Stop()
-			repairDuration := d.pool.injectFault(planned.kind, planned.target, planned.duration)
-			d.repairDuration = max(d.repairDuration, repairDuration)
+			if planned.group != nil {
+				d.failGroup(planned)
+			} else {
+				d.runFault(planned.kind, planned.target, planned.duration)
+			}
 		})
 		time.Sleep(kernel.DrawDuration(maxDelay))
 	}
+}
+
+// runFault returns once the fault has ended.
+func (d *driver) runFault(kind faultKind, target *member, duration time.Duration) {
+	var detectionTimer *time.Timer
+	detectionTimer = time.AfterFunc(failureDetectionTimeout, func() {
+		if detectionTimer.Reset(pollInterval); d.build != nil {
+			d.build.checkFailureDetection(target)
+		}
+	})
+	defer detectionTimer.Stop()
+	repairDuration := d.pool.injectFault(kind, target, duration)
+	d.repairDuration = max(d.repairDuration, repairDuration)
 }
 
 // waitForRepair returns once the pool tolerates another failure. Meanwhile the user may resume and stop the build again.

@@ -82,7 +82,7 @@ def run_chain(name, chain, index, parent):
     else:
         observe("sleep", "", end_wait(sleep_ms(begin_wait(duration_ms))))
     if index + 1 < ROUND_COUNT:
-        labels = [{}, {}, {"zone": "0"}, {"zone": "1"}][draw_number(name + " labels", 4)]
+        labels = [{}, {}, {"half": "0"}, {"half": "1"}][draw_number(name + " labels", 4)]
         start_thread(run_chain, "chain-%d.%d" % (chain, index + 1), chain, index + 1, parent, labels = labels)
     else:
         observe("report", "", send_message(parent, name))
