@@ -362,6 +362,7 @@ func (x *RevocationList) GetHistoryIndex() uint64 {
 type NodeList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nodes         []*NodeStatus          `protobuf:"bytes,1,rep,name=nodes" json:"nodes,omitempty"`
+	Tolerance     *Tolerance             `protobuf:"bytes,2,opt,name=tolerance" json:"tolerance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,6 +404,128 @@ func (x *NodeList) GetNodes() []*NodeStatus {
 	return nil
 }
 
+func (x *NodeList) GetTolerance() *Tolerance {
+	if x != nil {
+		return x.Tolerance
+	}
+	return nil
+}
+
+// Tolerance lists the failures that the pool would survive now, each by itself.
+type Tolerance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many arbitrary members may fail at once.
+	NodeCount       uint32 `protobuf:"varint,1,opt,name=node_count,json=nodeCount" json:"node_count,omitempty"`
+	ControllerCount uint32 `protobuf:"varint,2,opt,name=controller_count,json=controllerCount" json:"controller_count,omitempty"`
+	// Why the pool would not survive the loss of some zone, or of all spot nodes; empty if it would.
+	ZoneProblem   string `protobuf:"bytes,3,opt,name=zone_problem,json=zoneProblem" json:"zone_problem,omitempty"`
+	SpotProblem   string `protobuf:"bytes,4,opt,name=spot_problem,json=spotProblem" json:"spot_problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tolerance) Reset() {
+	*x = Tolerance{}
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tolerance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tolerance) ProtoMessage() {}
+
+func (x *Tolerance) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tolerance.ProtoReflect.Descriptor instead.
+func (*Tolerance) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Tolerance) GetNodeCount() uint32 {
+	if x != nil {
+		return x.NodeCount
+	}
+	return 0
+}
+
+func (x *Tolerance) GetControllerCount() uint32 {
+	if x != nil {
+		return x.ControllerCount
+	}
+	return 0
+}
+
+func (x *Tolerance) GetZoneProblem() string {
+	if x != nil {
+		return x.ZoneProblem
+	}
+	return ""
+}
+
+func (x *Tolerance) GetSpotProblem() string {
+	if x != nil {
+		return x.SpotProblem
+	}
+	return ""
+}
+
+type ControllerZone struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Zone          string                 `protobuf:"bytes,1,opt,name=zone" json:"zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ControllerZone) Reset() {
+	*x = ControllerZone{}
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ControllerZone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ControllerZone) ProtoMessage() {}
+
+func (x *ControllerZone) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ControllerZone.ProtoReflect.Descriptor instead.
+func (*ControllerZone) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ControllerZone) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 type ControllerList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Controllers   []*ControllerStatus    `protobuf:"bytes,1,rep,name=controllers" json:"controllers,omitempty"`
@@ -412,7 +535,7 @@ type ControllerList struct {
 
 func (x *ControllerList) Reset() {
 	*x = ControllerList{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +547,7 @@ func (x *ControllerList) String() string {
 func (*ControllerList) ProtoMessage() {}
 
 func (x *ControllerList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +560,7 @@ func (x *ControllerList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerList.ProtoReflect.Descriptor instead.
 func (*ControllerList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ControllerList) GetControllers() []*ControllerStatus {
@@ -458,14 +581,16 @@ type ControllerStatus struct {
 	// Added, but not voting until it has caught up.
 	Learner bool `protobuf:"varint,5,opt,name=learner" json:"learner,omitempty"`
 	// The unended builds that it coordinates.
-	BuildCount    uint32 `protobuf:"varint,6,opt,name=build_count,json=buildCount" json:"build_count,omitempty"`
+	BuildCount uint32 `protobuf:"varint,6,opt,name=build_count,json=buildCount" json:"build_count,omitempty"`
+	// Empty if it has none, or has not reported it to the answering controller.
+	Zone          string `protobuf:"bytes,7,opt,name=zone" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +602,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +615,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ControllerStatus) GetName() string {
@@ -535,6 +660,13 @@ func (x *ControllerStatus) GetBuildCount() uint32 {
 	return 0
 }
 
+func (x *ControllerStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 // ControllerReport tells whether the controller can store and fetch artifacts.
 type ControllerReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -548,7 +680,7 @@ type ControllerReport struct {
 
 func (x *ControllerReport) Reset() {
 	*x = ControllerReport{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +692,7 @@ func (x *ControllerReport) String() string {
 func (*ControllerReport) ProtoMessage() {}
 
 func (x *ControllerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +705,7 @@ func (x *ControllerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerReport.ProtoReflect.Descriptor instead.
 func (*ControllerReport) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ControllerReport) GetChecked() bool {
@@ -602,7 +734,7 @@ type RequestStamp struct {
 
 func (x *RequestStamp) Reset() {
 	*x = RequestStamp{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +746,7 @@ func (x *RequestStamp) String() string {
 func (*RequestStamp) ProtoMessage() {}
 
 func (x *RequestStamp) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +759,7 @@ func (x *RequestStamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestStamp.ProtoReflect.Descriptor instead.
 func (*RequestStamp) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RequestStamp) GetId() uint64 {
@@ -655,7 +787,7 @@ type ShareBuildRequest struct {
 
 func (x *ShareBuildRequest) Reset() {
 	*x = ShareBuildRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +799,7 @@ func (x *ShareBuildRequest) String() string {
 func (*ShareBuildRequest) ProtoMessage() {}
 
 func (x *ShareBuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +812,7 @@ func (x *ShareBuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareBuildRequest.ProtoReflect.Descriptor instead.
 func (*ShareBuildRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShareBuildRequest) GetBuild() ids.Build {
@@ -713,7 +845,7 @@ type ShareBuildResponse struct {
 
 func (x *ShareBuildResponse) Reset() {
 	*x = ShareBuildResponse{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +857,7 @@ func (x *ShareBuildResponse) String() string {
 func (*ShareBuildResponse) ProtoMessage() {}
 
 func (x *ShareBuildResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +870,7 @@ func (x *ShareBuildResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareBuildResponse.ProtoReflect.Descriptor instead.
 func (*ShareBuildResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShareBuildResponse) GetSharedWith() []string {
@@ -763,7 +895,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +907,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +920,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AuditRecord) GetTimeUnixMs() int64 {
@@ -835,7 +967,7 @@ type AuditRecordList struct {
 
 func (x *AuditRecordList) Reset() {
 	*x = AuditRecordList{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +979,7 @@ func (x *AuditRecordList) String() string {
 func (*AuditRecordList) ProtoMessage() {}
 
 func (x *AuditRecordList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +992,7 @@ func (x *AuditRecordList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecordList.ProtoReflect.Descriptor instead.
 func (*AuditRecordList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AuditRecordList) GetRecords() []*AuditRecord {
@@ -881,7 +1013,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1025,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1038,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DrainNodeRequest) GetNode() ids.Node {
@@ -932,7 +1064,7 @@ type DrainProgressRequest struct {
 
 func (x *DrainProgressRequest) Reset() {
 	*x = DrainProgressRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[16]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1076,7 @@ func (x *DrainProgressRequest) String() string {
 func (*DrainProgressRequest) ProtoMessage() {}
 
 func (x *DrainProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[16]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1089,7 @@ func (x *DrainProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainProgressRequest.ProtoReflect.Descriptor instead.
 func (*DrainProgressRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DrainProgressRequest) GetNode() ids.Node {
@@ -981,7 +1113,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[17]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1125,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[17]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1138,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DrainNodeResponse) GetBuilds() []ids.Build {
@@ -1039,7 +1171,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[18]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1183,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[18]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1196,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{18}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RemoveNodeRequest) GetNode() ids.Node {
@@ -1084,7 +1216,7 @@ type AddControllerRequest struct {
 
 func (x *AddControllerRequest) Reset() {
 	*x = AddControllerRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[19]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1228,7 @@ func (x *AddControllerRequest) String() string {
 func (*AddControllerRequest) ProtoMessage() {}
 
 func (x *AddControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[19]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1241,7 @@ func (x *AddControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddControllerRequest.ProtoReflect.Descriptor instead.
 func (*AddControllerRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{19}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AddControllerRequest) GetName() string {
@@ -1135,7 +1267,7 @@ type RemoveControllerRequest struct {
 
 func (x *RemoveControllerRequest) Reset() {
 	*x = RemoveControllerRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[20]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1279,7 @@ func (x *RemoveControllerRequest) String() string {
 func (*RemoveControllerRequest) ProtoMessage() {}
 
 func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[20]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1292,7 @@ func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveControllerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveControllerRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{20}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RemoveControllerRequest) GetName() string {
@@ -1199,11 +1331,20 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\fhas_no_state\x18\x03 \x01(\bR\n" +
 	"hasNoState\x12\x17\n" +
 	"\apool_id\x18\x04 \x01(\x06R\x06poolId\x12#\n" +
-	"\rhistory_index\x18\x05 \x01(\x04R\fhistoryIndex\"8\n" +
+	"\rhistory_index\x18\x05 \x01(\x04R\fhistoryIndex\"m\n" +
 	"\bNodeList\x12,\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x16.allstop.v1.NodeStatusR\x05nodes\"P\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x16.allstop.v1.NodeStatusR\x05nodes\x123\n" +
+	"\ttolerance\x18\x02 \x01(\v2\x15.allstop.v1.ToleranceR\ttolerance\"\x9b\x01\n" +
+	"\tTolerance\x12\x1d\n" +
+	"\n" +
+	"node_count\x18\x01 \x01(\rR\tnodeCount\x12)\n" +
+	"\x10controller_count\x18\x02 \x01(\rR\x0fcontrollerCount\x12!\n" +
+	"\fzone_problem\x18\x03 \x01(\tR\vzoneProblem\x12!\n" +
+	"\fspot_problem\x18\x04 \x01(\tR\vspotProblem\"$\n" +
+	"\x0eControllerZone\x12\x12\n" +
+	"\x04zone\x18\x01 \x01(\tR\x04zone\"P\n" +
 	"\x0eControllerList\x12>\n" +
-	"\vcontrollers\x18\x01 \x03(\v2\x1c.allstop.v1.ControllerStatusR\vcontrollers\"\xa9\x01\n" +
+	"\vcontrollers\x18\x01 \x03(\v2\x1c.allstop.v1.ControllerStatusR\vcontrollers\"\xbd\x01\n" +
 	"\x10ControllerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -1211,7 +1352,8 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\x05ready\x18\x04 \x01(\bR\x05ready\x12\x18\n" +
 	"\alearner\x18\x05 \x01(\bR\alearner\x12\x1f\n" +
 	"\vbuild_count\x18\x06 \x01(\rR\n" +
-	"buildCount\"O\n" +
+	"buildCount\x12\x12\n" +
+	"\x04zone\x18\a \x01(\tR\x04zone\"O\n" +
 	"\x10ControllerReport\x12\x18\n" +
 	"\achecked\x18\x01 \x01(\bR\achecked\x12!\n" +
 	"\fnode_problem\x18\x02 \x01(\tR\vnodeProblem\"C\n" +
@@ -1272,11 +1414,12 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"RemoveNode\x12\x1d.allstop.v1.RemoveNodeRequest\x1a\x11.allstop.v1.Empty\x12=\n" +
 	"\x10RevokeCredential\x12\x16.allstop.v1.Revocation\x1a\x11.allstop.v1.Empty\x12M\n" +
 	"\rAddController\x12 .allstop.v1.AddControllerRequest\x1a\x1a.allstop.v1.ControllerList\x12S\n" +
-	"\x10RemoveController\x12#.allstop.v1.RemoveControllerRequest\x1a\x1a.allstop.v1.ControllerList2\xc8\x03\n" +
+	"\x10RemoveController\x12#.allstop.v1.RemoveControllerRequest\x1a\x1a.allstop.v1.ControllerList2\x82\x04\n" +
 	"\x11ControllerService\x12T\n" +
 	"\x15ListCoordinatedBuilds\x12$.allstop.v1.CoordinatedBuildsRequest\x1a\x15.allstop.v1.BuildList\x12A\n" +
 	"\x12WaitForCoordinator\x12\x18.allstop.v1.BuildRequest\x1a\x11.allstop.v1.Empty\x12B\n" +
-	"\x10ListNodeSessions\x12\x11.allstop.v1.Empty\x1a\x1b.allstop.v1.NodeSessionList\x12L\n" +
+	"\x10ListNodeSessions\x12\x11.allstop.v1.Empty\x1a\x1b.allstop.v1.NodeSessionList\x128\n" +
+	"\aGetZone\x12\x11.allstop.v1.Empty\x1a\x1a.allstop.v1.ControllerZone\x12L\n" +
 	"\x12ExchangeDebugState\x12\x1a.allstop.v1.DebugStateCopy\x1a\x1a.allstop.v1.DebugStateCopy\x12B\n" +
 	"\x10StoreAuditRecord\x12\x1b.allstop.v1.AuditRecordCopy\x1a\x11.allstop.v1.Empty\x12D\n" +
 	"\x12ForwardAuditRecord\x12\x1b.allstop.v1.AuditRecordCopy\x1a\x11.allstop.v1.EmptyB!Z\x18allstop/internal/base/pb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
@@ -1293,7 +1436,7 @@ func file_allstop_v1_pool_api_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_pool_api_proto_rawDescData
 }
 
-var file_allstop_v1_pool_api_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_allstop_v1_pool_api_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_allstop_v1_pool_api_proto_goTypes = []any{
 	(*AuditRecordCopy)(nil),          // 0: allstop.v1.AuditRecordCopy
 	(*NodeSessionList)(nil),          // 1: allstop.v1.NodeSessionList
@@ -1302,94 +1445,99 @@ var file_allstop_v1_pool_api_proto_goTypes = []any{
 	(*BuildList)(nil),                // 4: allstop.v1.BuildList
 	(*RevocationList)(nil),           // 5: allstop.v1.RevocationList
 	(*NodeList)(nil),                 // 6: allstop.v1.NodeList
-	(*ControllerList)(nil),           // 7: allstop.v1.ControllerList
-	(*ControllerStatus)(nil),         // 8: allstop.v1.ControllerStatus
-	(*ControllerReport)(nil),         // 9: allstop.v1.ControllerReport
-	(*RequestStamp)(nil),             // 10: allstop.v1.RequestStamp
-	(*ShareBuildRequest)(nil),        // 11: allstop.v1.ShareBuildRequest
-	(*ShareBuildResponse)(nil),       // 12: allstop.v1.ShareBuildResponse
-	(*AuditRecord)(nil),              // 13: allstop.v1.AuditRecord
-	(*AuditRecordList)(nil),          // 14: allstop.v1.AuditRecordList
-	(*DrainNodeRequest)(nil),         // 15: allstop.v1.DrainNodeRequest
-	(*DrainProgressRequest)(nil),     // 16: allstop.v1.DrainProgressRequest
-	(*DrainNodeResponse)(nil),        // 17: allstop.v1.DrainNodeResponse
-	(*RemoveNodeRequest)(nil),        // 18: allstop.v1.RemoveNodeRequest
-	(*AddControllerRequest)(nil),     // 19: allstop.v1.AddControllerRequest
-	(*RemoveControllerRequest)(nil),  // 20: allstop.v1.RemoveControllerRequest
-	nil,                              // 21: allstop.v1.NodeSessionList.HealthStatesEntry
-	(*Program)(nil),                  // 22: allstop.v1.Program
-	(*BuildOptions)(nil),             // 23: allstop.v1.BuildOptions
-	(*BuildStatus)(nil),              // 24: allstop.v1.BuildStatus
-	(*Revocation)(nil),               // 25: allstop.v1.Revocation
-	(*NodeStatus)(nil),               // 26: allstop.v1.NodeStatus
-	(NodeHealth)(0),                  // 27: allstop.v1.NodeHealth
-	(*BuildRequest)(nil),             // 28: allstop.v1.BuildRequest
-	(*Empty)(nil),                    // 29: allstop.v1.Empty
-	(*DebugStateCopy)(nil),           // 30: allstop.v1.DebugStateCopy
+	(*Tolerance)(nil),                // 7: allstop.v1.Tolerance
+	(*ControllerZone)(nil),           // 8: allstop.v1.ControllerZone
+	(*ControllerList)(nil),           // 9: allstop.v1.ControllerList
+	(*ControllerStatus)(nil),         // 10: allstop.v1.ControllerStatus
+	(*ControllerReport)(nil),         // 11: allstop.v1.ControllerReport
+	(*RequestStamp)(nil),             // 12: allstop.v1.RequestStamp
+	(*ShareBuildRequest)(nil),        // 13: allstop.v1.ShareBuildRequest
+	(*ShareBuildResponse)(nil),       // 14: allstop.v1.ShareBuildResponse
+	(*AuditRecord)(nil),              // 15: allstop.v1.AuditRecord
+	(*AuditRecordList)(nil),          // 16: allstop.v1.AuditRecordList
+	(*DrainNodeRequest)(nil),         // 17: allstop.v1.DrainNodeRequest
+	(*DrainProgressRequest)(nil),     // 18: allstop.v1.DrainProgressRequest
+	(*DrainNodeResponse)(nil),        // 19: allstop.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),        // 20: allstop.v1.RemoveNodeRequest
+	(*AddControllerRequest)(nil),     // 21: allstop.v1.AddControllerRequest
+	(*RemoveControllerRequest)(nil),  // 22: allstop.v1.RemoveControllerRequest
+	nil,                              // 23: allstop.v1.NodeSessionList.HealthStatesEntry
+	(*Program)(nil),                  // 24: allstop.v1.Program
+	(*BuildOptions)(nil),             // 25: allstop.v1.BuildOptions
+	(*BuildStatus)(nil),              // 26: allstop.v1.BuildStatus
+	(*Revocation)(nil),               // 27: allstop.v1.Revocation
+	(*NodeStatus)(nil),               // 28: allstop.v1.NodeStatus
+	(NodeHealth)(0),                  // 29: allstop.v1.NodeHealth
+	(*BuildRequest)(nil),             // 30: allstop.v1.BuildRequest
+	(*Empty)(nil),                    // 31: allstop.v1.Empty
+	(*DebugStateCopy)(nil),           // 32: allstop.v1.DebugStateCopy
 }
 var file_allstop_v1_pool_api_proto_depIdxs = []int32{
-	13, // 0: allstop.v1.AuditRecordCopy.record:type_name -> allstop.v1.AuditRecord
-	10, // 1: allstop.v1.AuditRecordCopy.stamp:type_name -> allstop.v1.RequestStamp
-	21, // 2: allstop.v1.NodeSessionList.health_states:type_name -> allstop.v1.NodeSessionList.HealthStatesEntry
-	22, // 3: allstop.v1.SubmitBuildRequest.program:type_name -> allstop.v1.Program
-	23, // 4: allstop.v1.SubmitBuildRequest.options:type_name -> allstop.v1.BuildOptions
-	24, // 5: allstop.v1.BuildList.builds:type_name -> allstop.v1.BuildStatus
-	25, // 6: allstop.v1.RevocationList.revocations:type_name -> allstop.v1.Revocation
-	26, // 7: allstop.v1.NodeList.nodes:type_name -> allstop.v1.NodeStatus
-	8,  // 8: allstop.v1.ControllerList.controllers:type_name -> allstop.v1.ControllerStatus
-	13, // 9: allstop.v1.AuditRecordList.records:type_name -> allstop.v1.AuditRecord
-	27, // 10: allstop.v1.NodeSessionList.HealthStatesEntry.value:type_name -> allstop.v1.NodeHealth
-	3,  // 11: allstop.v1.PoolService.SubmitBuild:input_type -> allstop.v1.SubmitBuildRequest
-	28, // 12: allstop.v1.PoolService.GetBuild:input_type -> allstop.v1.BuildRequest
-	28, // 13: allstop.v1.PoolService.LocateBuild:input_type -> allstop.v1.BuildRequest
-	29, // 14: allstop.v1.PoolService.ListBuilds:input_type -> allstop.v1.Empty
-	29, // 15: allstop.v1.PoolService.ListNodes:input_type -> allstop.v1.Empty
-	29, // 16: allstop.v1.PoolService.ListControllers:input_type -> allstop.v1.Empty
-	29, // 17: allstop.v1.PoolService.ListRevokedControllers:input_type -> allstop.v1.Empty
-	29, // 18: allstop.v1.PoolService.WatchController:input_type -> allstop.v1.Empty
-	29, // 19: allstop.v1.PoolService.CreateRequestStamp:input_type -> allstop.v1.Empty
-	11, // 20: allstop.v1.PoolService.ShareBuild:input_type -> allstop.v1.ShareBuildRequest
-	28, // 21: allstop.v1.PoolService.ListAuditRecords:input_type -> allstop.v1.BuildRequest
-	15, // 22: allstop.v1.AdministrationService.DrainNode:input_type -> allstop.v1.DrainNodeRequest
-	16, // 23: allstop.v1.AdministrationService.GetDrainProgress:input_type -> allstop.v1.DrainProgressRequest
-	18, // 24: allstop.v1.AdministrationService.RemoveNode:input_type -> allstop.v1.RemoveNodeRequest
-	25, // 25: allstop.v1.AdministrationService.RevokeCredential:input_type -> allstop.v1.Revocation
-	19, // 26: allstop.v1.AdministrationService.AddController:input_type -> allstop.v1.AddControllerRequest
-	20, // 27: allstop.v1.AdministrationService.RemoveController:input_type -> allstop.v1.RemoveControllerRequest
-	2,  // 28: allstop.v1.ControllerService.ListCoordinatedBuilds:input_type -> allstop.v1.CoordinatedBuildsRequest
-	28, // 29: allstop.v1.ControllerService.WaitForCoordinator:input_type -> allstop.v1.BuildRequest
-	29, // 30: allstop.v1.ControllerService.ListNodeSessions:input_type -> allstop.v1.Empty
-	30, // 31: allstop.v1.ControllerService.ExchangeDebugState:input_type -> allstop.v1.DebugStateCopy
-	0,  // 32: allstop.v1.ControllerService.StoreAuditRecord:input_type -> allstop.v1.AuditRecordCopy
-	0,  // 33: allstop.v1.ControllerService.ForwardAuditRecord:input_type -> allstop.v1.AuditRecordCopy
-	24, // 34: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
-	24, // 35: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
-	24, // 36: allstop.v1.PoolService.LocateBuild:output_type -> allstop.v1.BuildStatus
-	4,  // 37: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
-	6,  // 38: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
-	7,  // 39: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
-	5,  // 40: allstop.v1.PoolService.ListRevokedControllers:output_type -> allstop.v1.RevocationList
-	9,  // 41: allstop.v1.PoolService.WatchController:output_type -> allstop.v1.ControllerReport
-	10, // 42: allstop.v1.PoolService.CreateRequestStamp:output_type -> allstop.v1.RequestStamp
-	12, // 43: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
-	14, // 44: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
-	17, // 45: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
-	17, // 46: allstop.v1.AdministrationService.GetDrainProgress:output_type -> allstop.v1.DrainNodeResponse
-	29, // 47: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
-	29, // 48: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
-	7,  // 49: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
-	7,  // 50: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
-	4,  // 51: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
-	29, // 52: allstop.v1.ControllerService.WaitForCoordinator:output_type -> allstop.v1.Empty
-	1,  // 53: allstop.v1.ControllerService.ListNodeSessions:output_type -> allstop.v1.NodeSessionList
-	30, // 54: allstop.v1.ControllerService.ExchangeDebugState:output_type -> allstop.v1.DebugStateCopy
-	29, // 55: allstop.v1.ControllerService.StoreAuditRecord:output_type -> allstop.v1.Empty
-	29, // 56: allstop.v1.ControllerService.ForwardAuditRecord:output_type -> allstop.v1.Empty
-	34, // [34:57] is the sub-list for method output_type
-	11, // [11:34] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	15, // 0: allstop.v1.AuditRecordCopy.record:type_name -> allstop.v1.AuditRecord
+	12, // 1: allstop.v1.AuditRecordCopy.stamp:type_name -> allstop.v1.RequestStamp
+	23, // 2: allstop.v1.NodeSessionList.health_states:type_name -> allstop.v1.NodeSessionList.HealthStatesEntry
+	24, // 3: allstop.v1.SubmitBuildRequest.program:type_name -> allstop.v1.Program
+	25, // 4: allstop.v1.SubmitBuildRequest.options:type_name -> allstop.v1.BuildOptions
+	26, // 5: allstop.v1.BuildList.builds:type_name -> allstop.v1.BuildStatus
+	27, // 6: allstop.v1.RevocationList.revocations:type_name -> allstop.v1.Revocation
+	28, // 7: allstop.v1.NodeList.nodes:type_name -> allstop.v1.NodeStatus
+	7,  // 8: allstop.v1.NodeList.tolerance:type_name -> allstop.v1.Tolerance
+	10, // 9: allstop.v1.ControllerList.controllers:type_name -> allstop.v1.ControllerStatus
+	15, // 10: allstop.v1.AuditRecordList.records:type_name -> allstop.v1.AuditRecord
+	29, // 11: allstop.v1.NodeSessionList.HealthStatesEntry.value:type_name -> allstop.v1.NodeHealth
+	3,  // 12: allstop.v1.PoolService.SubmitBuild:input_type -> allstop.v1.SubmitBuildRequest
+	30, // 13: allstop.v1.PoolService.GetBuild:input_type -> allstop.v1.BuildRequest
+	30, // 14: allstop.v1.PoolService.LocateBuild:input_type -> allstop.v1.BuildRequest
+	31, // 15: allstop.v1.PoolService.ListBuilds:input_type -> allstop.v1.Empty
+	31, // 16: allstop.v1.PoolService.ListNodes:input_type -> allstop.v1.Empty
+	31, // 17: allstop.v1.PoolService.ListControllers:input_type -> allstop.v1.Empty
+	31, // 18: allstop.v1.PoolService.ListRevokedControllers:input_type -> allstop.v1.Empty
+	31, // 19: allstop.v1.PoolService.WatchController:input_type -> allstop.v1.Empty
+	31, // 20: allstop.v1.PoolService.CreateRequestStamp:input_type -> allstop.v1.Empty
+	13, // 21: allstop.v1.PoolService.ShareBuild:input_type -> allstop.v1.ShareBuildRequest
+	30, // 22: allstop.v1.PoolService.ListAuditRecords:input_type -> allstop.v1.BuildRequest
+	17, // 23: allstop.v1.AdministrationService.DrainNode:input_type -> allstop.v1.DrainNodeRequest
+	18, // 24: allstop.v1.AdministrationService.GetDrainProgress:input_type -> allstop.v1.DrainProgressRequest
+	20, // 25: allstop.v1.AdministrationService.RemoveNode:input_type -> allstop.v1.RemoveNodeRequest
+	27, // 26: allstop.v1.AdministrationService.RevokeCredential:input_type -> allstop.v1.Revocation
+	21, // 27: allstop.v1.AdministrationService.AddController:input_type -> allstop.v1.AddControllerRequest
+	22, // 28: allstop.v1.AdministrationService.RemoveController:input_type -> allstop.v1.RemoveControllerRequest
+	2,  // 29: allstop.v1.ControllerService.ListCoordinatedBuilds:input_type -> allstop.v1.CoordinatedBuildsRequest
+	30, // 30: allstop.v1.ControllerService.WaitForCoordinator:input_type -> allstop.v1.BuildRequest
+	31, // 31: allstop.v1.ControllerService.ListNodeSessions:input_type -> allstop.v1.Empty
+	31, // 32: allstop.v1.ControllerService.GetZone:input_type -> allstop.v1.Empty
+	32, // 33: allstop.v1.ControllerService.ExchangeDebugState:input_type -> allstop.v1.DebugStateCopy
+	0,  // 34: allstop.v1.ControllerService.StoreAuditRecord:input_type -> allstop.v1.AuditRecordCopy
+	0,  // 35: allstop.v1.ControllerService.ForwardAuditRecord:input_type -> allstop.v1.AuditRecordCopy
+	26, // 36: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
+	26, // 37: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
+	26, // 38: allstop.v1.PoolService.LocateBuild:output_type -> allstop.v1.BuildStatus
+	4,  // 39: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
+	6,  // 40: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
+	9,  // 41: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
+	5,  // 42: allstop.v1.PoolService.ListRevokedControllers:output_type -> allstop.v1.RevocationList
+	11, // 43: allstop.v1.PoolService.WatchController:output_type -> allstop.v1.ControllerReport
+	12, // 44: allstop.v1.PoolService.CreateRequestStamp:output_type -> allstop.v1.RequestStamp
+	14, // 45: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
+	16, // 46: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
+	19, // 47: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
+	19, // 48: allstop.v1.AdministrationService.GetDrainProgress:output_type -> allstop.v1.DrainNodeResponse
+	31, // 49: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
+	31, // 50: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
+	9,  // 51: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
+	9,  // 52: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
+	4,  // 53: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
+	31, // 54: allstop.v1.ControllerService.WaitForCoordinator:output_type -> allstop.v1.Empty
+	1,  // 55: allstop.v1.ControllerService.ListNodeSessions:output_type -> allstop.v1.NodeSessionList
+	8,  // 56: allstop.v1.ControllerService.GetZone:output_type -> allstop.v1.ControllerZone
+	32, // 57: allstop.v1.ControllerService.ExchangeDebugState:output_type -> allstop.v1.DebugStateCopy
+	31, // 58: allstop.v1.ControllerService.StoreAuditRecord:output_type -> allstop.v1.Empty
+	31, // 59: allstop.v1.ControllerService.ForwardAuditRecord:output_type -> allstop.v1.Empty
+	36, // [36:60] is the sub-list for method output_type
+	12, // [12:36] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_pool_api_proto_init() }
@@ -1408,7 +1556,7 @@ func file_allstop_v1_pool_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_pool_api_proto_rawDesc), len(file_allstop_v1_pool_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

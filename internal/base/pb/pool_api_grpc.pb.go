@@ -841,6 +841,7 @@ const (
 	ControllerService_ListCoordinatedBuilds_FullMethodName = "/allstop.v1.ControllerService/ListCoordinatedBuilds"
 	ControllerService_WaitForCoordinator_FullMethodName    = "/allstop.v1.ControllerService/WaitForCoordinator"
 	ControllerService_ListNodeSessions_FullMethodName      = "/allstop.v1.ControllerService/ListNodeSessions"
+	ControllerService_GetZone_FullMethodName               = "/allstop.v1.ControllerService/GetZone"
 	ControllerService_ExchangeDebugState_FullMethodName    = "/allstop.v1.ControllerService/ExchangeDebugState"
 	ControllerService_StoreAuditRecord_FullMethodName      = "/allstop.v1.ControllerService/StoreAuditRecord"
 	ControllerService_ForwardAuditRecord_FullMethodName    = "/allstop.v1.ControllerService/ForwardAuditRecord"
@@ -857,6 +858,7 @@ type ControllerServiceClient interface {
 	// Returns once the live nodes have killed the commands of an ended build that this controller has coordinated.
 	WaitForCoordinator(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (*Empty, error)
 	ListNodeSessions(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*NodeSessionList, error)
+	GetZone(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ControllerZone, error)
 	// Keeps the request's state, if that is newer than the present copy, and returns the latter if the request has none.
 	// Fails if a request of a higher term has preceded it.
 	ExchangeDebugState(ctx context.Context, in *DebugStateCopy, opts ...grpc.CallOption) (*DebugStateCopy, error)
@@ -904,6 +906,16 @@ func (c *controllerServiceClient) ListNodeSessions(ctx context.Context, in *Empt
 	return out, nil
 }
 
+func (c *controllerServiceClient) GetZone(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ControllerZone, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ControllerZone)
+	err := c.cc.Invoke(ctx, ControllerService_GetZone_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controllerServiceClient) ExchangeDebugState(ctx context.Context, in *DebugStateCopy, opts ...grpc.CallOption) (*DebugStateCopy, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DebugStateCopy)
@@ -945,6 +957,7 @@ type ControllerServiceServer interface {
 	// Returns once the live nodes have killed the commands of an ended build that this controller has coordinated.
 	WaitForCoordinator(context.Context, *BuildRequest) (*Empty, error)
 	ListNodeSessions(context.Context, *Empty) (*NodeSessionList, error)
+	GetZone(context.Context, *Empty) (*ControllerZone, error)
 	// Keeps the request's state, if that is newer than the present copy, and returns the latter if the request has none.
 	// Fails if a request of a higher term has preceded it.
 	ExchangeDebugState(context.Context, *DebugStateCopy) (*DebugStateCopy, error)
@@ -970,6 +983,9 @@ func (UnimplementedControllerServiceServer) WaitForCoordinator(context.Context, 
 }
 func (UnimplementedControllerServiceServer) ListNodeSessions(context.Context, *Empty) (*NodeSessionList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListNodeSessions not implemented")
+}
+func (UnimplementedControllerServiceServer) GetZone(context.Context, *Empty) (*ControllerZone, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetZone not implemented")
 }
 func (UnimplementedControllerServiceServer) ExchangeDebugState(context.Context, *DebugStateCopy) (*DebugStateCopy, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExchangeDebugState not implemented")
@@ -1055,6 +1071,24 @@ func _ControllerService_ListNodeSessions_Handler(srv interface{}, ctx context.Co
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ControllerService_GetZone_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControllerServiceServer).GetZone(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ControllerService_GetZone_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControllerServiceServer).GetZone(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ControllerService_ExchangeDebugState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DebugStateCopy)
 	if err := dec(in); err != nil {
@@ -1127,6 +1161,10 @@ var ControllerService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListNodeSessions",
 			Handler:    _ControllerService_ListNodeSessions_Handler,
+		},
+		{
+			MethodName: "GetZone",
+			Handler:    _ControllerService_GetZone_Handler,
 		},
 		{
 			MethodName: "ExchangeDebugState",

@@ -49,6 +49,8 @@ type Config struct {
 	Controllers map[string]string
 	// Bootstrap and TrustDisk are described in consensus.Config.
 	Bootstrap, TrustDisk bool
+	// Zone is the failure domain, as in the label of nodes. It may be empty.
+	Zone string
 	// Retention defaults to DefaultRetention. The Raft leader's value applies.
 	Retention time.Duration
 	// MaxStopDuration caps how long a build stays stopped; 0 for no limit.
@@ -75,6 +77,7 @@ type controller struct {
 	state       *poolstate.State
 	raft        *consensus.Node
 	registry    *membership.Registry
+	peerZones   sync.Map // controller name -> the zone that it has last reported
 	router      *mesh.Router
 	auditWrites auditWrites
 	stalls      stallDetector
@@ -139,7 +142,7 @@ func serveRequests(ctx context.Context, config Config, credentials *identity.Cre
 	group.Go(func() error {
 		return metrics.ServeMetrics(ctx, config.MetricsAddress, c.checkHealth, metrics.NewExpiryGauge(credentials.GetExpiryTime))
 	})
-	for _, run := range []func(context.Context){c.registry.MonitorNodes, c.runReconciliation, c.runMaintenance, c.runGauges, c.monitorPeerSessions, c.monitorProgress, c.proposeStoredAuditCopies} {
+	for _, run := range []func(context.Context){c.registry.MonitorNodes, c.runReconciliation, c.runMaintenance, c.runGauges, c.monitorPeerSessions, c.monitorPeerZones, c.monitorProgress, c.proposeStoredAuditCopies} {
 		group.Go(func() error {
 			run(ctx)
 			return nil

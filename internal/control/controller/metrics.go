@@ -27,6 +27,10 @@ var (
 		Name: "allstop_nodes",
 		Help: "Registered nodes, by their health as this controller sees it.",
 	}, []string{"health"})
+	toleranceGauge = metrics.Factory.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "allstop_tolerated_failures",
+		Help: "How many nodes or controllers may fail at once now; 1 if a zone or all spot nodes may.",
+	}, []string{"kind"})
 	buildGauge = metrics.Factory.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "allstop_builds",
 		Help: "Unended builds that are assigned to this controller.",
@@ -57,6 +61,12 @@ func (c *controller) sampleGauges() {
 		count := countNodes(c.ListNodes(), func(node *pb.NodeStatus) bool { return node.Health == health })
 		nodeGauge.WithLabelValues(membership.FormatHealth(health)).Set(float64(count))
 	}
+
+	tolerance := membership.ComputeTolerance(c.ListPoolNodes(), c.listControllers().Controllers)
+	toleranceGauge.WithLabelValues("nodes").Set(float64(tolerance.NodeCount))
+	toleranceGauge.WithLabelValues("controllers").Set(float64(tolerance.ControllerCount))
+	toleranceGauge.WithLabelValues("zone").Set(toNumber[tolerance.ZoneProblem == ""])
+	toleranceGauge.WithLabelValues("spot").Set(toNumber[tolerance.SpotProblem == ""])
 
 	buildCounts := map[string]float64{"queued": 0, "running": 0, "stopped": 0}
 	for _, record := range c.state.ListUnendedBuilds() {

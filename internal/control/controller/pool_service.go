@@ -20,6 +20,7 @@ import (
 	"allstop/internal/control/coordinator"
 	"allstop/internal/control/poolstate"
 	"allstop/internal/net/identity"
+	"allstop/internal/net/membership"
 	"allstop/internal/net/transport"
 )
 
@@ -151,7 +152,8 @@ func (s *poolService) ListNodes(ctx context.Context, _ *pb.Empty) (*pb.NodeList,
 	if _, err := s.controller.synchronizeForUser(ctx); err != nil {
 		return nil, err
 	}
-	return &pb.NodeList{Nodes: s.controller.describeNodes(ctx)}, nil
+	nodes := s.controller.describeNodes(ctx)
+	return &pb.NodeList{Nodes: nodes, Tolerance: membership.ComputeTolerance(nodes, s.controller.listControllers().Controllers)}, nil
 }
 
 func (s *poolService) ListControllers(ctx context.Context, _ *pb.Empty) (*pb.ControllerList, error) {
@@ -191,6 +193,7 @@ func (c *controller) listControllers() *pb.ControllerList {
 			Leader:     member.Name == raftStatus.Leader,
 			Ready:      member.Ready,
 			Learner:    member.Learner,
+			Zone:       c.getZone(member.Name),
 			BuildCount: buildCounts[member.Name],
 		})
 	}
