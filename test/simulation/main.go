@@ -49,7 +49,7 @@ func runCommand(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	options := runOptions{scheduleCount: *scheduleCount, isVerbose: *isVerbose, extraArguments: []string{fmt.Sprint("--failure-interval=", *failureInterval), "--lasting=" + *lastingKind, fmt.Sprint("--groups=", *hasGroups)}}
+	options := runOptions{scheduleCount: *scheduleCount, isVerbose: *isVerbose, hasGroups: *hasGroups, extraArguments: []string{fmt.Sprint("--failure-interval=", *failureInterval), "--lasting=" + *lastingKind}}
 	if *mutantName == "all" {
 		return checkMutants(ctx, directory, options)
 	}

@@ -19,12 +19,16 @@ import (
 // scheduleTimeout bounds the real time of a seed, for each of its schedules. Only a goroutine that never blocks reaches it.
 const scheduleTimeout = 3 * time.Second
 
+// groupCostFactor covers the larger pools and longer repairs of --groups.
+const groupCostFactor = 5
+
 var crashPattern = regexp.MustCompile(`(?ms)^(panic|fatal error): .{0,1000}`)
 
 type runOptions struct {
 	binaryPath    string
 	scheduleCount int
 	isVerbose     bool
+	hasGroups     bool
 	// extraArguments go to the simulator.
 	extraArguments []string
 }
@@ -63,9 +67,13 @@ func (o runOptions) runSeed(ctx context.Context, seed uint64) seedResult {
 		return result
 	}
 	defer os.RemoveAll(directory)
-	ctx, cancel := context.WithTimeout(ctx, time.Minute+time.Duration(o.scheduleCount)*scheduleTimeout)
+	timeout := time.Minute + time.Duration(o.scheduleCount)*scheduleTimeout
+	if o.hasGroups {
+		timeout *= groupCostFactor
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	arguments := []string{fmt.Sprint("--seed=", seed), fmt.Sprint("--schedules=", o.scheduleCount), fmt.Sprint("--verbose=", o.isVerbose)}
+	arguments := []string{fmt.Sprint("--seed=", seed), fmt.Sprint("--schedules=", o.scheduleCount), fmt.Sprint("--verbose=", o.isVerbose), fmt.Sprint("--groups=", o.hasGroups)}
 	command := exec.CommandContext(ctx, o.binaryPath, append(arguments, o.extraArguments...)...)
 	var log bytes.Buffer
 	command.Dir, command.Env, command.Stderr = directory, []string{"GOMAXPROCS=1", "GOGC=off"}, &log

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness"
 )
 
 func TestSimulation(t *testing.T) {
@@ -40,8 +42,9 @@ func TestSimulation(t *testing.T) {
 	})
 
 	t.Run("KeepsPromisesWhenGroupsFail", func(t *testing.T) {
+		harness.SkipUnlessLong(t)
 		t.Parallel()
-		groups, totals := runOptions{binaryPath: binaryPath, scheduleCount: 12, extraArguments: []string{"--groups", "--failure-interval=2"}}, map[string]int{}
+		groups, totals := runOptions{binaryPath: binaryPath, scheduleCount: 12, hasGroups: true, extraArguments: []string{"--failure-interval=2"}}, map[string]int{}
 		groups.runSeeds(t.Context(), 1, 4, *parallelCount, func(result seedResult) {
 			assert.Empty(t, result.Violation, "replay with: go run ./test/simulation --verbose --groups --failure-interval 2 --schedules %d --seed %d", groups.scheduleCount, result.seed)
 			for key, count := range result.Counts {
